@@ -1,0 +1,23 @@
+package dev.allot.api;
+
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The weight tree as users write it: the lane file, and the body of {@code /v1/lanes}. */
+public record Lanes(Map<String, Node> lanes) {
+
+  /**
+   * A lane, or a group of lanes if it has children.
+   *
+   * @param weight its share among its siblings
+   * @param cap the most slots that it and everything under it may use
+   * @param paused nothing under it starts
+   * @param shards how many shards a new lane is spread over
+   */
+  public record Node(
+      double weight,
+      @Nullable Integer cap,
+      @Nullable Boolean paused,
+      @Nullable Integer shards,
+      @Nullable Map<String, Node> lanes) {}
+}

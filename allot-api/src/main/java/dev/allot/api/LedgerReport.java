@@ -1,0 +1,32 @@
+package dev.allot.api;
+
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An audit of the ledger, in slot-milliseconds.
+ *
+ * @param heldMs the sum of the holders' balances, after merging their counters
+ * @param unreachableShards shards whose spending and holdings are left out, as they did not answer
+ */
+public record LedgerReport(
+    long mintedMs,
+    long spentMs,
+    long heldMs,
+    Map<String, Lane> lanes,
+    List<Holder> holders,
+    List<Integer> unreachableShards) {
+
+  /** What was charged to a lane and the lanes under it. */
+  public record Lane(long spentMs) {}
+
+  /**
+   * Allowance in the hands of one peer.
+   *
+   * @param role {@code owner} for a shard's undelegated and lane balances, {@code worker} for the
+   *     escrow of the tasks that the peer runs
+   * @param shard the owner's shard; null for a worker
+   */
+  public record Holder(String peer, String role, @Nullable Integer shard, long heldMs) {}
+}

@@ -1,0 +1,24 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>dev.allot</groupId>
+    <artifactId>allot</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>allot-bench</artifactId>
+  <description>Local pools of real processes, and workloads on them.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>dev.allot</groupId>
+      <artifactId>allot-client</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>dev.allot</groupId>
+      <artifactId>allot-workload</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+  </dependencies>
+</project>

@@ -1,0 +1,9 @@
+package dev.allot.env;
+
+/** Where a peer listens for other peers. Peers with the same host share a machine. */
+public record Address(String host, int port) {
+  @Override
+  public String toString() {
+    return com.google.common.net.HostAndPort.fromParts(host, port).toString();
+  }
+}

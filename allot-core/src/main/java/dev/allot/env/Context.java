@@ -1,0 +1,19 @@
+package dev.allot.env;
+
+import java.util.random.RandomGenerator;
+
+/** What one incarnation's parts share. Its timers and disk callbacks end when it does. */
+public record Context(
+    PeerId self,
+    Loop loop,
+    Network network,
+    Store store,
+    StateFile stateFile,
+    RandomGenerator random,
+    Trace trace) {
+
+  /** Sends over a direct link. */
+  public void send(Address address, PeerId to, Message message) {
+    network.send(address, new Envelope(self, to, message));
+  }
+}

@@ -1,0 +1,13 @@
+package dev.allot.env;
+
+import java.util.random.RandomGenerator;
+
+/** One process's world. It outlives the incarnations that run in it. */
+public record Environment(
+    Loop loop,
+    Network network,
+    Store store,
+    StateFile stateFile,
+    Runner runner,
+    RandomGenerator random,
+    Trace trace) {}

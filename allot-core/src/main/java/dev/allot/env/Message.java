@@ -1,0 +1,13 @@
+package dev.allot.env;
+
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+
+/**
+ * What peers tell each other: an immutable record in one of the sealed families that {@code
+ * peer.Wire} lists. A message may be lost, repeated, late or out of order.
+ */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, include = JsonTypeInfo.As.WRAPPER_ARRAY)
+public interface Message {
+  /** Demand and ledger gossip, which a workload's {@code gossip_lag} delays. */
+  interface Gossip extends Message {}
+}

@@ -1,0 +1,37 @@
+package dev.allot.env;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An ordered key-value store on the peer's disk, opened on first use. Keys sort as unsigned bytes.
+ *
+ * <p>A write is atomic and can be read at once. A crash keeps a prefix of the writes, which
+ * includes every synced one. Any call may throw {@link DiskException}.
+ */
+public interface Store {
+  byte @Nullable [] get(byte[] key);
+
+  /** Rows with {@code from <= key < to}, in order, until either limit is reached or passed. */
+  List<Row> scan(byte[] from, byte[] to, int maxRows, int maxBytes);
+
+  void write(List<Mutation> mutations);
+
+  /**
+   * Calls back, in order of asking, once every earlier write is durable. Waiting calls share one
+   * sync. If the sync fails, the callback never runs and later calls throw.
+   */
+  void sync(Runnable onDurable);
+
+  /** Whether the disk holds a store, without opening it. */
+  boolean exists();
+
+  /**
+   * Deletes the store, readable or not. Waiting syncs never call back. The next use starts empty.
+   */
+  void erase();
+
+  /** A key and its value. */
+  @SuppressWarnings("ArrayRecordComponent") // Never compared, and too hot to copy.
+  record Row(byte[] key, byte[] value) {}
+}

@@ -1,0 +1,18 @@
+package dev.allot.env;
+
+import dev.allot.api.TaskRequest;
+
+/** What a peer reports about itself. Nothing in the protocol depends on it. */
+public interface Trace {
+  /** A rare event that an operator should know of. */
+  void log(String event);
+
+  /** The worker's own record of a start, from which benchmarks take their figures. */
+  void runStarted(PeerId peer, String taskId, int attempt, TaskRequest request);
+
+  /** The run ended, by itself or because it was killed. */
+  void runEnded(PeerId peer, String taskId, int attempt, boolean killed);
+
+  /** An internal fact, as an immutable record, for checkers that watch every step. */
+  default void observe(PeerId peer, Record fact) {}
+}

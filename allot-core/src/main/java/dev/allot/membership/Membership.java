@@ -1,0 +1,62 @@
+package dev.allot.membership;
+
+import dev.allot.api.Lanes;
+import dev.allot.env.Address;
+import dev.allot.env.PeerId;
+import dev.allot.env.Reply;
+import dev.allot.view.Amendment;
+import dev.allot.view.View;
+import java.util.List;
+
+/** One incarnation's part in agreeing on views. */
+public interface Membership {
+  /** Starts to join, to recover the pool, or to wait for its founding. */
+  void start();
+
+  void receive(PeerId from, MembershipMessage message);
+
+  /** See {@link dev.allot.env.Network.Listener#refused}. */
+  void refused(Address address);
+
+  /** Another part of this peer has had no answer from that member, which prompts a check. */
+  void doubt(PeerId member);
+
+  /** Another part heard of a later epoch from that member, which prompts catching up. */
+  void heardOf(long epoch, PeerId member);
+
+  /** Founds the pool from the waiting peers in the join list. */
+  void found(Lanes lanes, String adminTokenHash, Reply<View> reply);
+
+  /** Best effort: the caller watches the views, and asks again if it must. */
+  void propose(Amendment amendment);
+
+  /** Answers with a view as new as any decided before the call, or fails within a few seconds. */
+  void refresh(Reply<View> reply);
+
+  /** Asks to be marked as draining, and keeps asking. */
+  void drain();
+
+  /** Asks to be removed. The peer calls it once it is drained. */
+  void leave();
+
+  /**
+   * False well before the others may remove this peer. It reads the clock, so it is false at once
+   * after a long pause.
+   */
+  boolean inTouch();
+
+  /** What stands between this peer and a working membership, in sentences for an operator. */
+  List<String> waitingFor();
+
+  /** The operator's word: recover from the voters' disks that can be heard now. */
+  void forceRecovery(boolean confirmed, Reply<String> whatCouldBeLost);
+
+  /** What membership tells the rest of the peer. */
+  interface Listener {
+    /** A later view that has this incarnation as a member. Epochs may be skipped. */
+    void viewChanged(View view);
+
+    /** This incarnation is over. The peer starts a new one, unless it asked to leave. */
+    void removed();
+  }
+}

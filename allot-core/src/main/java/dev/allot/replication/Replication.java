@@ -1,0 +1,26 @@
+package dev.allot.replication;
+
+import dev.allot.env.Address;
+import dev.allot.env.PeerId;
+import dev.allot.env.Reply;
+import dev.allot.view.View;
+import java.util.List;
+
+/** One incarnation's copies of shards, and its part in keeping each on three disks. */
+public interface Replication {
+  void viewChanged(View view);
+
+  void receive(PeerId from, ReplicationMessage message);
+
+  /** See {@link dev.allot.env.Network.Listener#refused}. */
+  void refused(Address address);
+
+  /** True when no shard needs this peer's disk any more, so that a draining peer may leave. */
+  boolean handedOver();
+
+  /** The operator's word on a shard that waits for disks: go on with what can be reached. */
+  void forceRecovery(int shard, boolean confirmed, Reply<String> whatCouldBeLost);
+
+  /** Which shards wait for which disks, and any damage here, in sentences for an operator. */
+  List<String> waitingFor();
+}

@@ -1,0 +1,42 @@
+package dev.allot.replication;
+
+import dev.allot.env.Mutation;
+import dev.allot.env.Store;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An owner's handle on one shard: an ordered key-value space of its own, copied on three disks.
+ *
+ * <p>When it opens, it holds every batch that any earlier owner committed, and everything readable
+ * in it is committed. Reads see appended batches at once, committed or not.
+ */
+public interface ShardLog {
+  /** Higher than that of any earlier log of this shard. */
+  long term();
+
+  byte @Nullable [] get(byte[] key);
+
+  /** See {@link dev.allot.env.Store#scan}. Keys are under 1 KiB and never start with 0xff. */
+  List<Store.Row> scan(byte[] from, byte[] to, int maxRows, int maxBytes);
+
+  /**
+   * Appends an atomic batch. Calls back, in order, once it is synced on all three replicas, or
+   * never if the log closes first; the batch may then still take effect.
+   *
+   * <p>An empty batch writes nothing, but still proves that no later owner had opened the shard
+   * when it was appended, which makes a read linearizable.
+   */
+  void append(List<Mutation> batch, Runnable onCommitted);
+
+  /** False while a replica is known to be missing or far behind, so that new work is refused. */
+  boolean writable();
+
+  /** Told when this peer starts and stops owning a shard. */
+  interface Listener {
+    void opened(int shard, ShardLog log);
+
+    /** Never called from inside a call on the log. */
+    void closed(int shard);
+  }
+}

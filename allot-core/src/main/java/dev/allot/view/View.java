@@ -1,0 +1,23 @@
+package dev.allot.view;
+
+import dev.allot.env.PeerId;
+import java.util.Collection;
+import org.jspecify.annotations.Nullable;
+
+/** One agreed state of the pool. Epochs count up by one. */
+public interface View {
+  long epoch();
+
+  /** Null if that incarnation was removed, or is not admitted yet in this view. */
+  @Nullable Member member(PeerId id);
+
+  /** Every member, in order of id. */
+  Collection<Member> members();
+
+  /** The slots of all members. */
+  int slots();
+
+  ShardTable shards();
+
+  Charter charter();
+}

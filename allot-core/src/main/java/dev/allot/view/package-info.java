@@ -1,0 +1,2 @@
+/** What the pool agrees on. Everything here is an immutable value. */
+package dev.allot.view;
