@@ -1,0 +1,37 @@
+package dev.allot.node;
+
+import static java.util.Objects.requireNonNullElse;
+
+import dev.allot.env.Address;
+import dev.allot.env.PeerConfig;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What an operator says about a peer process.
+ *
+ * @param key the pool key's file
+ * @param data the folder that holds everything the peer keeps
+ * @param advertise the address that other peers dial, if it is not {@code listen}
+ * @param grace how long running tasks get to finish after SIGTERM
+ * @param recordRuns a file to which every run's start and end is appended, for benchmarks
+ */
+public record NodeConfig(
+    Path key,
+    Path data,
+    Address listen,
+    @Nullable Address advertise,
+    Address http,
+    List<Address> join,
+    int slots,
+    List<String> labels,
+    String zone,
+    Duration grace,
+    @Nullable Path recordRuns) {
+
+  PeerConfig peerConfig() {
+    return new PeerConfig(requireNonNullElse(advertise, listen), join, slots, labels, zone);
+  }
+}

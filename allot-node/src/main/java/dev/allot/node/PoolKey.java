@@ -1,0 +1,79 @@
+package dev.allot.node;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.hash.Hashing;
+import dev.allot.node.tls.Certificates;
+import dev.allot.node.tls.Identity;
+import dev.allot.node.tls.Pem;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.security.GeneralSecurityException;
+import java.util.Set;
+
+/**
+ * The secret that makes a process a peer of one pool. Its file is PEM: a P-256 private key and the
+ * self-signed certificate that goes with it.
+ */
+public final class PoolKey {
+  private static final int MAX_FILE_BYTES = 64 * 1024;
+
+  private final Identity identity;
+
+  private PoolKey(Identity identity) {
+    this.identity = identity;
+  }
+
+  /** Writes a new key that only its owner can read. It never overwrites a file. */
+  public static PoolKey generate(Path file) throws IOException {
+    Identity identity = Certificates.newAuthority();
+    var ownerOnly =
+        PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------"));
+    var options = Set.of(StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE);
+    try (FileChannel channel = FileChannel.open(file, options, ownerOnly)) {
+      channel.write(UTF_8.encode(Pem.of(identity.key()) + Pem.of(identity.certificate())));
+      channel.force(true);
+    } catch (FileAlreadyExistsException e) {
+      throw new IOException(file + " exists already; a pool key is never overwritten", e);
+    } catch (IOException e) {
+      throw new IOException("cannot write the pool key " + file + ": " + Failures.reason(e), e);
+    }
+    return new PoolKey(identity);
+  }
+
+  /** Reads a key. The message of a failure names the file and the cause. */
+  public static PoolKey load(Path file) throws IOException {
+    try (var in = Files.newInputStream(file)) {
+      String text = new String(in.readNBytes(MAX_FILE_BYTES), UTF_8);
+      return new PoolKey(new Identity(Pem.privateKey(text), Pem.certificate(text)));
+    } catch (IOException e) {
+      throw new IOException("cannot read the pool key " + file + ": " + Failures.reason(e), e);
+    } catch (GeneralSecurityException | IllegalArgumentException e) {
+      throw new IOException(
+          file + " is not a pool key (" + e.getMessage() + "); `allot keygen` writes one", e);
+    }
+  }
+
+  /**
+   * A bearer token with the admin's rights that also founds the pool. It doesn't reveal the key.
+   */
+  public String operatorToken() {
+    return Hashing.hmacSha256(identity.key().getEncoded())
+        .hashString("allot operator token", UTF_8)
+        .toString();
+  }
+
+  /** The authority that signs every peer's HTTPS certificate. It is not secret. */
+  public String certificatePem() {
+    return Pem.of(identity.certificate());
+  }
+
+  public Identity identity() {
+    return identity;
+  }
+}

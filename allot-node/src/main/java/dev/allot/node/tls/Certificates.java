@@ -1,0 +1,107 @@
+package dev.allot.node.tls;
+
+import com.google.common.net.InetAddresses;
+import java.io.IOException;
+import java.math.BigInteger;
+import java.security.GeneralSecurityException;
+import java.security.KeyPair;
+import java.security.KeyPairGenerator;
+import java.security.PrivateKey;
+import java.security.SecureRandom;
+import java.security.cert.X509Certificate;
+import java.security.spec.ECGenParameterSpec;
+import java.time.Instant;
+import java.util.Collection;
+import java.util.Date;
+import javax.security.auth.x500.X500Principal;
+import org.bouncycastle.asn1.x509.BasicConstraints;
+import org.bouncycastle.asn1.x509.ExtendedKeyUsage;
+import org.bouncycastle.asn1.x509.Extension;
+import org.bouncycastle.asn1.x509.GeneralName;
+import org.bouncycastle.asn1.x509.GeneralNames;
+import org.bouncycastle.asn1.x509.KeyPurposeId;
+import org.bouncycastle.asn1.x509.KeyUsage;
+import org.bouncycastle.cert.X509v3CertificateBuilder;
+import org.bouncycastle.cert.jcajce.JcaX509CertificateConverter;
+import org.bouncycastle.cert.jcajce.JcaX509ExtensionUtils;
+import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
+import org.bouncycastle.operator.OperatorCreationException;
+import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
+
+/** Issues certificates. They never expire, so that a wrong clock cannot stop a pool. */
+public final class Certificates {
+  private static final Instant VALID_FROM = Instant.parse("2000-01-01T00:00:00Z");
+  private static final Instant VALID_UNTIL = Instant.parse("9999-12-31T23:59:59Z");
+  private static final SecureRandom RANDOM = new SecureRandom();
+
+  private Certificates() {}
+
+  /** The root of a new pool. */
+  public static Identity newAuthority() {
+    try {
+      KeyPair keys = newKeys();
+      // A name of its own lets one trust store hold several pools.
+      var name = new X500Principal("CN=allot pool " + Long.toHexString(RANDOM.nextLong()));
+      var usage = new KeyUsage(KeyUsage.keyCertSign | KeyUsage.digitalSignature);
+      X509v3CertificateBuilder draft =
+          draft(name, name, keys)
+              .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
+              .addExtension(Extension.keyUsage, true, usage);
+      return new Identity(keys.getPrivate(), sign(draft, keys.getPrivate()));
+    } catch (GeneralSecurityException | IOException | OperatorCreationException e) {
+      throw new IllegalStateException("cannot make a pool key", e);
+    }
+  }
+
+  /** An HTTPS server's identity for these host names and IP addresses. */
+  static Identity newServer(Identity authority, Collection<String> hosts) {
+    try {
+      KeyPair keys = newKeys();
+      X509Certificate issuer = authority.certificate();
+      var names =
+          new GeneralNames(hosts.stream().map(Certificates::name).toArray(GeneralName[]::new));
+      var issuerId =
+          new JcaX509ExtensionUtils().createAuthorityKeyIdentifier(issuer.getPublicKey());
+      var usage = new ExtendedKeyUsage(KeyPurposeId.id_kp_serverAuth);
+      X509v3CertificateBuilder draft =
+          draft(issuer.getSubjectX500Principal(), new X500Principal("CN=allot peer"), keys)
+              .addExtension(Extension.authorityKeyIdentifier, false, issuerId)
+              .addExtension(Extension.extendedKeyUsage, false, usage)
+              .addExtension(Extension.subjectAlternativeName, false, names);
+      return new Identity(keys.getPrivate(), sign(draft, authority.key()));
+    } catch (GeneralSecurityException | IOException | OperatorCreationException e) {
+      throw new IllegalStateException("cannot make an HTTPS certificate", e);
+    }
+  }
+
+  private static GeneralName name(String host) {
+    int kind = InetAddresses.isInetAddress(host) ? GeneralName.iPAddress : GeneralName.dNSName;
+    return new GeneralName(kind, host);
+  }
+
+  private static KeyPair newKeys() throws GeneralSecurityException {
+    KeyPairGenerator generator = KeyPairGenerator.getInstance("EC");
+    generator.initialize(new ECGenParameterSpec("secp256r1"));
+    return generator.generateKeyPair();
+  }
+
+  private static X509v3CertificateBuilder draft(
+      X500Principal issuer, X500Principal subject, KeyPair keys)
+      throws GeneralSecurityException, IOException {
+    var keyId = new JcaX509ExtensionUtils().createSubjectKeyIdentifier(keys.getPublic());
+    return new JcaX509v3CertificateBuilder(
+            issuer,
+            new BigInteger(120, RANDOM),
+            Date.from(VALID_FROM),
+            Date.from(VALID_UNTIL),
+            subject,
+            keys.getPublic())
+        .addExtension(Extension.subjectKeyIdentifier, false, keyId);
+  }
+
+  private static X509Certificate sign(X509v3CertificateBuilder draft, PrivateKey key)
+      throws GeneralSecurityException, OperatorCreationException {
+    var signer = new JcaContentSignerBuilder("SHA256withECDSA").build(key);
+    return new JcaX509CertificateConverter().getCertificate(draft.build(signer));
+  }
+}

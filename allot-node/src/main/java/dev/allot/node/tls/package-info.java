@@ -1,0 +1,2 @@
+/** Keys, certificates and TLS settings, all derived from the pool key. */
+package dev.allot.node.tls;
