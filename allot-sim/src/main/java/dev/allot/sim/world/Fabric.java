@@ -1,0 +1,142 @@
+package dev.allot.sim.world;
+
+import dev.allot.codec.Codec;
+import dev.allot.env.Envelope;
+import dev.allot.env.Message;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.jspecify.annotations.Nullable;
+
+/** The network between all machines: its delays and its faults. */
+public final class Fabric {
+  private static final long MIN_ONE_WAY_MICROS = 100;
+  private static final long MAX_ONE_WAY_MICROS = 250;
+  private static final long MIN_HANDSHAKE_MICROS = 2000;
+  private static final long MAX_HANDSHAKE_MICROS = 5000;
+
+  private final SplittableRandom random;
+  private final List<Split> splits = new ArrayList<>();
+  private Weather weather = Weather.CALM;
+  private long extraDelayMicros;
+  private long gossipLagMicros;
+  private @Nullable Codec codec;
+
+  Fabric(SplittableRandom random) {
+    this.random = random;
+  }
+
+  /** Cuts these machines off from all others, not from each other. Splits may overlap. */
+  public Split split(Collection<Machine> side) {
+    return add(side, true);
+  }
+
+  /** Loses what these machines send to the others. They still hear everything. */
+  public Split splitOneWay(Collection<Machine> side) {
+    return add(side, false);
+  }
+
+  private Split add(Collection<Machine> side, boolean bothWays) {
+    Split split = new Split(side, bothWays);
+    splits.add(split);
+    return split;
+  }
+
+  public void setWeather(Weather weather) {
+    this.weather = weather;
+  }
+
+  /** Adds to the one-way time of every message, keeping their order. */
+  public void setExtraDelayMicros(long delayMicros) {
+    extraDelayMicros = delayMicros;
+  }
+
+  /** Delays every {@link Message.Gossip}. */
+  public void setGossipLagMs(long lagMs) {
+    gossipLagMicros = lagMs * 1000;
+  }
+
+  /** Ends every split, delay and lag, and calms the weather. */
+  public void heal() {
+    splits.clear();
+    weather = Weather.CALM;
+    extraDelayMicros = 0;
+    gossipLagMicros = 0;
+  }
+
+  /** Passes every message through the codec, and counts its bytes. Otherwise none is copied. */
+  public void encodeWith(Codec codec) {
+    this.codec = codec;
+  }
+
+  boolean reaches(Machine from, Machine to) {
+    for (int i = 0; i < splits.size(); i++) {
+      if (splits.get(i).blocks(from, to)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  long oneWayMicros() {
+    return extraDelayMicros + random.nextLong(MIN_ONE_WAY_MICROS, MAX_ONE_WAY_MICROS);
+  }
+
+  long handshakeMicros() {
+    return 4 * extraDelayMicros + random.nextLong(MIN_HANDSHAKE_MICROS, MAX_HANDSHAKE_MICROS);
+  }
+
+  /** How many copies of the next message arrive. */
+  int copies() {
+    if (happens(weather.lost())) {
+      return 0;
+    }
+    return happens(weather.repeated()) ? 2 : 1;
+  }
+
+  /** How long after its turn on the link a message arrives. */
+  long latenessMicros(Message body) {
+    long lag = gossipLagMicros > 0 && body instanceof Message.Gossip ? gossipLagMicros : 0;
+    if (!happens(weather.late())) {
+      return lag;
+    }
+    // Log-uniform, so that near misses and very old messages both occur.
+    return lag + (long) StrictMath.pow(weather.maxLateMs() * 1000.0, random.nextDouble(0.4, 1));
+  }
+
+  /** The envelope as its receiver will read it. */
+  Envelope transcode(Envelope envelope, Traffic sender) {
+    if (codec == null) {
+      return envelope;
+    }
+    byte[] bytes = codec.encode(envelope);
+    sender.bytesSent += bytes.length;
+    return codec.decode(bytes, Envelope.class);
+  }
+
+  private boolean happens(double probability) {
+    return probability > 0 && random.nextDouble() < probability;
+  }
+
+  /** A cut between some machines and the rest. */
+  public final class Split {
+    private final BitSet side = new BitSet();
+    private final boolean bothWays;
+
+    private Split(Collection<Machine> machines, boolean bothWays) {
+      machines.forEach(machine -> side.set(machine.index()));
+      this.bothWays = bothWays;
+    }
+
+    public void heal() {
+      splits.remove(this);
+    }
+
+    private boolean blocks(Machine from, Machine to) {
+      boolean fromSide = side.get(from.index());
+      return fromSide != side.get(to.index()) && (bothWays || fromSide);
+    }
+  }
+}

@@ -1,0 +1,36 @@
+package dev.allot.sim.world;
+
+import dev.allot.api.TaskRequest;
+import dev.allot.env.PeerId;
+import dev.allot.env.Trace;
+
+/** Hands one machine's trace to the world's observers. */
+record ObservedTrace(World world, Machine machine) implements Trace {
+  @Override
+  public void log(String event) {
+    for (Observer observer : world.observers()) {
+      observer.log(machine, event);
+    }
+  }
+
+  @Override
+  public void runStarted(PeerId peer, String taskId, int attempt, TaskRequest request) {
+    for (Observer observer : world.observers()) {
+      observer.runStarted(machine, peer, taskId, attempt, request);
+    }
+  }
+
+  @Override
+  public void runEnded(PeerId peer, String taskId, int attempt, boolean killed) {
+    for (Observer observer : world.observers()) {
+      observer.runEnded(machine, peer, taskId, attempt, killed);
+    }
+  }
+
+  @Override
+  public void observe(PeerId peer, Record fact) {
+    for (Observer observer : world.observers()) {
+      observer.fact(machine, peer, fact);
+    }
+  }
+}

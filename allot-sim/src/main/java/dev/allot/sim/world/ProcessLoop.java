@@ -1,0 +1,129 @@
+package dev.allot.sim.world;
+
+import dev.allot.env.Loop;
+import java.util.ArrayDeque;
+
+/** The loop of one process. Each input is a turn of its own, and takes no simulated time. */
+final class ProcessLoop implements Loop {
+  private final World world;
+  private final Machine machine;
+  private final ArrayDeque<Runnable> endOfTurn = new ArrayDeque<>();
+  private final ArrayDeque<Runnable> heldByPause = new ArrayDeque<>();
+  private boolean alive = true;
+  private boolean paused;
+  private boolean inTurn;
+
+  ProcessLoop(World world, Machine machine) {
+    this.world = world;
+    this.machine = machine;
+  }
+
+  @Override
+  public long nowMicros() {
+    return world.nowMicros();
+  }
+
+  @Override
+  public long wallMicros() {
+    return machine.wallMicros();
+  }
+
+  @Override
+  public Timer afterMicros(long delayMicros, Runnable action) {
+    return world.schedule(delayMicros, new Alarm(action));
+  }
+
+  @Override
+  public void atEndOfTurn(Runnable action) {
+    if (inTurn) {
+      endOfTurn.add(action);
+    } else {
+      afterMicros(0, action);
+    }
+  }
+
+  /** Schedules what the hardware does for the process. A pause does not hold it up. */
+  void inBackground(long delayMicros, Runnable action) {
+    world.afterMicros(
+        delayMicros,
+        () -> {
+          if (alive) {
+            action.run();
+          }
+        });
+  }
+
+  void execute(Runnable input) {
+    if (!alive) {
+      return;
+    }
+    if (paused) {
+      heldByPause.add(input);
+    } else if (inTurn) {
+      afterMicros(0, input);
+    } else {
+      takeTurn(input);
+    }
+  }
+
+  private void takeTurn(Runnable input) {
+    inTurn = true;
+    try {
+      input.run();
+      while (alive && !endOfTurn.isEmpty()) {
+        endOfTurn.remove().run();
+      }
+    } catch (ProcessFailure e) {
+      throw e;
+    } catch (RuntimeException e) {
+      throw new ProcessFailure(machine, world.nowMicros(), e);
+    } finally {
+      inTurn = false;
+    }
+  }
+
+  boolean alive() {
+    return alive;
+  }
+
+  boolean paused() {
+    return paused;
+  }
+
+  void pause() {
+    paused = true;
+  }
+
+  void resume() {
+    paused = false;
+    while (!paused && !heldByPause.isEmpty()) {
+      execute(heldByPause.remove());
+    }
+  }
+
+  void kill() {
+    alive = false;
+    heldByPause.clear();
+  }
+
+  /** A timer, which can still be cancelled while a pause holds it. */
+  private final class Alarm extends Event implements Runnable {
+    private final Runnable action;
+
+    Alarm(Runnable action) {
+      this.action = action;
+    }
+
+    @Override
+    void fire() {
+      execute(this);
+    }
+
+    @Override
+    public void run() {
+      if (!cancelled) {
+        action.run();
+      }
+    }
+  }
+}

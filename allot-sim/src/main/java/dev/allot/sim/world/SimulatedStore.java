@@ -1,0 +1,119 @@
+package dev.allot.sim.world;
+
+import dev.allot.env.DiskException;
+import dev.allot.env.Mutation;
+import dev.allot.env.Store;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One process's handle on the store of its disk, with group commit. */
+final class SimulatedStore implements Store {
+  private final Disk disk;
+  private final ProcessLoop loop;
+  private List<Runnable> waiting = new ArrayList<>();
+  private boolean syncing;
+  private boolean syncFailed;
+  private int erasures;
+
+  SimulatedStore(Disk disk, ProcessLoop loop) {
+    this.disk = disk;
+    this.loop = loop;
+  }
+
+  @Override
+  public byte @Nullable [] get(byte[] key) {
+    return open().get(key);
+  }
+
+  @Override
+  public List<Row> scan(byte[] from, byte[] to, int maxRows, int maxBytes) {
+    return open().scan(from, to, maxRows, maxBytes);
+  }
+
+  @Override
+  public void write(List<Mutation> mutations) {
+    Rows rows = open();
+    if (disk.full) {
+      throw new DiskException("store: no space left on device", false, null);
+    }
+    // An observer may have crashed the process in the middle of this turn.
+    if (loop.alive()) {
+      rows.write(mutations);
+    }
+  }
+
+  @Override
+  public void sync(Runnable onDurable) {
+    open();
+    waiting.add(onDurable);
+    if (!syncing) {
+      syncing = true;
+      loop.inBackground(0, this::beginSync);
+    }
+  }
+
+  private void beginSync() {
+    Rows rows = disk.rows;
+    if (rows == null || waiting.isEmpty() || syncFailed) {
+      syncing = false;
+      return;
+    }
+    List<Runnable> callbacks = waiting;
+    waiting = new ArrayList<>();
+    long writes = rows.writes();
+    int erasuresAtStart = erasures;
+    loop.inBackground(
+        disk.beginSync(),
+        () -> {
+          if (erasures == erasuresAtStart) {
+            finishSync(rows, writes, callbacks);
+          }
+          beginSync();
+        });
+  }
+
+  private void finishSync(Rows rows, long writes, List<Runnable> callbacks) {
+    if (disk.storeDamaged || (disk.full && rows.unsyncedWrites() > 0)) {
+      syncFailed = true;
+      return;
+    }
+    rows.markSynced(writes);
+    int erasuresAtEnd = erasures;
+    loop.execute(
+        () -> {
+          for (int i = 0; i < callbacks.size() && erasures == erasuresAtEnd; i++) {
+            callbacks.get(i).run();
+          }
+        });
+  }
+
+  @Override
+  public boolean exists() {
+    return disk.hasStore();
+  }
+
+  @Override
+  public void erase() {
+    if (loop.alive()) {
+      disk.rows = null;
+      disk.storeDamaged = false;
+      syncFailed = false;
+      waiting.clear();
+      erasures++;
+    }
+  }
+
+  private Rows open() {
+    if (disk.storeDamaged) {
+      throw new DiskException("store: checksum mismatch", true, null);
+    }
+    if (syncFailed) {
+      throw new DiskException("store: an earlier sync failed", false, null);
+    }
+    if (disk.rows == null) {
+      disk.rows = new Rows();
+    }
+    return disk.rows;
+  }
+}

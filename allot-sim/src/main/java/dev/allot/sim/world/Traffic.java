@@ -1,0 +1,27 @@
+package dev.allot.sim.world;
+
+/** What one machine has sent and received, over all its processes. */
+public final class Traffic {
+  long messagesSent;
+  long messagesReceived;
+  long bytesSent;
+  long linksOpened;
+
+  public long messagesSent() {
+    return messagesSent;
+  }
+
+  public long messagesReceived() {
+    return messagesReceived;
+  }
+
+  /** Zero unless messages pass through a codec: see {@link Fabric#encodeWith}. */
+  public long bytesSent() {
+    return bytesSent;
+  }
+
+  /** The links that it dialled. */
+  public long linksOpened() {
+    return linksOpened;
+  }
+}
