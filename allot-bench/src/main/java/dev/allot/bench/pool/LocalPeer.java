@@ -1,0 +1,197 @@
+package dev.allot.bench.pool;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.HttpURLConnection;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** One peer of a local pool. It keeps its addresses and its data folder across restarts. */
+public final class LocalPeer {
+  private static final Duration START_LIMIT = Duration.ofMinutes(3);
+  private static final Duration DEATH_LIMIT = Duration.ofSeconds(30);
+  private static final int PROBE_TIMEOUT_MS = 2_000;
+  private static final int LOG_LINES_SHOWN = 10;
+
+  /** All that another process needs to take charge of the peer. */
+  record Plan(int index, String address, String http, PeerSpec spec, List<String> arguments) {}
+
+  private final Plan plan;
+  private final Path dir;
+  private final PoolOptions options;
+  private volatile @Nullable Process child;
+
+  LocalPeer(Plan plan, Path dir, PoolOptions options) {
+    this.plan = plan;
+    this.dir = dir;
+    this.options = options;
+  }
+
+  Plan plan() {
+    return plan;
+  }
+
+  public int index() {
+    return plan.index();
+  }
+
+  public PeerSpec spec() {
+    return plan.spec();
+  }
+
+  /** Its {@code --listen}, which is its address in {@code /v1/peers}. */
+  public String address() {
+    return plan.address();
+  }
+
+  public URI url() {
+    return URI.create("http://" + plan.http());
+  }
+
+  public Path dataDir() {
+    return dir.resolve("data");
+  }
+
+  /** Its output, from all its starts. */
+  public Path logFile() {
+    return dir.resolve("peer.log");
+  }
+
+  /** The running or paused process, if there is one. */
+  public Optional<ProcessHandle> process() {
+    Process own = child;
+    if (own != null) {
+      return own.isAlive() ? Optional.of(own.toHandle()) : Optional.empty();
+    }
+    try {
+      // Process ids are reused, so the id counts only while its process has this peer's arguments.
+      String pid = Files.readString(dir.resolve("pid"));
+      String commandLine = Files.readString(Path.of("/proc", pid, "cmdline"), ISO_8859_1);
+      boolean isThisPeer = commandLine.contains("\0--listen\0" + address() + "\0");
+      return isThisPeer ? ProcessHandle.of(Long.parseLong(pid)) : Optional.empty();
+    } catch (IOException gone) {
+      return Optional.empty();
+    }
+  }
+
+  public boolean isAlive() {
+    return process().isPresent();
+  }
+
+  /** Starts the process on whatever its data folder holds, and does not wait for it. */
+  public synchronized void start() {
+    if (isAlive()) {
+      throw new LocalPoolException(this + " is already running");
+    }
+    var arguments = new ArrayList<>(List.of("peer", "--data", dataDir().toString()));
+    arguments.addAll(plan.arguments());
+    try {
+      Files.createDirectories(dir);
+      Process started = Program.startPeer(arguments, options, logFile());
+      child = started;
+      Files.writeString(dir.resolve("pid"), Long.toString(started.pid()));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Sends SIGKILL, and returns once the process is gone. */
+  public void kill() {
+    process().ifPresent(ProcessHandle::destroyForcibly);
+    if (!awaitExit(DEATH_LIMIT)) {
+      throw new LocalPoolException(this + " survived SIGKILL");
+    }
+  }
+
+  /** Sends SIGTERM, on which the peer leaves the pool cleanly, and does not wait for it. */
+  public void stop() {
+    process().ifPresent(ProcessHandle::destroy);
+  }
+
+  /** Returns whether the process ended in time. */
+  public boolean awaitExit(Duration limit) {
+    return Waiting.until(() -> !isAlive(), limit);
+  }
+
+  public void restart() {
+    kill();
+    start();
+  }
+
+  public void pause() {
+    process().ifPresent(process -> Program.signal(process.pid(), "STOP"));
+  }
+
+  public void resume() {
+    process().ifPresent(process -> Program.signal(process.pid(), "CONT"));
+  }
+
+  /** Kills the peer and deletes its data folder. */
+  public void wipe() {
+    kill();
+    Folders.delete(dataDir());
+  }
+
+  /** Whether it is a member and has caught up. */
+  public boolean isReady() {
+    return answers("/readyz");
+  }
+
+  public void awaitReady() {
+    awaitAnswer("/readyz");
+  }
+
+  void awaitServing() {
+    awaitAnswer("/healthz");
+  }
+
+  void deleteFiles() {
+    Folders.delete(dir);
+  }
+
+  private void awaitAnswer(String path) {
+    if (!Waiting.until(() -> !isAlive() || answers(path), START_LIMIT)) {
+      throw failure("did not pass " + path + " in " + START_LIMIT.toSeconds() + " s");
+    }
+    if (!isAlive()) {
+      throw failure("ended");
+    }
+  }
+
+  private LocalPoolException failure(String what) {
+    try {
+      List<String> lines = Files.readAllLines(logFile());
+      List<String> tail = lines.subList(Math.max(0, lines.size() - LOG_LINES_SHOWN), lines.size());
+      return new LocalPoolException(
+          this + " " + what + ". The end of " + logFile() + ":\n" + String.join("\n", tail));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private boolean answers(String path) {
+    try {
+      var connection = (HttpURLConnection) url().resolve(path).toURL().openConnection();
+      connection.setConnectTimeout(PROBE_TIMEOUT_MS);
+      connection.setReadTimeout(PROBE_TIMEOUT_MS);
+      int status = connection.getResponseCode();
+      connection.disconnect();
+      return status == HttpURLConnection.HTTP_OK;
+    } catch (IOException notYet) {
+      return false;
+    }
+  }
+
+  @Override
+  public String toString() {
+    return "peer " + index() + " (" + address() + ")";
+  }
+}

@@ -1,0 +1,84 @@
+package dev.allot.bench.pool;
+
+import static java.util.Objects.requireNonNull;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+
+/** Starts the {@code allot} command from the same JDK and classes as this process. */
+final class Program {
+  private static final String MAIN_CLASS = "dev.allot.cli.Main";
+
+  /** The kernel ties a child's death signal to the thread that spawned it; this one never ends. */
+  private static final ExecutorService SPAWNER =
+      Executors.newSingleThreadExecutor(Thread.ofPlatform().name("spawner").daemon().factory());
+
+  private Program() {}
+
+  static Process startPeer(List<String> arguments, PoolOptions options, Path log) {
+    String home = requireNonNull(System.getProperty("allot.home"), "allot.home is not set");
+    var flags = new ArrayList<String>();
+    flags.add("-Dallot.home=" + home);
+    flags.add("@" + Path.of(home, "conf", "peer.jvm.options"));
+    flags.addAll(options.jvmFlags());
+
+    var command = new ArrayList<String>();
+    command.addAll(
+        options.detached() ? List.of("setsid") : List.of("setpriv", "--pdeathsig", "KILL"));
+    command.addAll(javaCommand(flags, arguments));
+    var builder =
+        new ProcessBuilder(command)
+            .redirectInput(Path.of("/dev/null").toFile())
+            .redirectOutput(ProcessBuilder.Redirect.appendTo(log.toFile()))
+            .redirectErrorStream(true);
+    return CompletableFuture.supplyAsync(() -> start(builder), SPAWNER).join();
+  }
+
+  /** Runs a short command to its end, and returns its standard output. */
+  static String run(List<String> arguments) {
+    return outputOf(javaCommand(List.of("-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1"), arguments));
+  }
+
+  static void signal(long pid, String signal) {
+    outputOf(List.of("sh", "-c", "kill -s " + signal + " " + pid));
+  }
+
+  private static String outputOf(List<String> command) {
+    Process process = start(new ProcessBuilder(command));
+    try {
+      String output = process.inputReader().readAllAsString();
+      String errors = process.errorReader().readAllAsString();
+      if (process.onExit().join().exitValue() != 0) {
+        throw new LocalPoolException(errors.strip());
+      }
+      return output.strip();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private static List<String> javaCommand(List<String> flags, List<String> arguments) {
+    var command = new ArrayList<String>();
+    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    command.addAll(List.of("-Xlog:disable", "-Xlog:all=warning:stderr"));
+    command.add("--enable-native-access=ALL-UNNAMED");
+    command.addAll(flags);
+    command.addAll(List.of("-cp", System.getProperty("java.class.path"), MAIN_CLASS));
+    command.addAll(arguments);
+    return command;
+  }
+
+  private static Process start(ProcessBuilder builder) {
+    try {
+      return builder.start();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}
