@@ -1,5 +1,6 @@
 package dev.allot.sim.world;
 
+import dev.allot.env.Mutation;
 import dev.allot.env.Store;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -8,6 +9,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,6 +23,7 @@ public final class Disk {
   private static final long MAX_SLOW_SYNC_MICROS = 4000;
 
   private final SplittableRandom random;
+  final Consumer<List<Mutation>> onDurable;
 
   /** Null until a store is opened. */
   @Nullable Rows rows;
@@ -33,7 +36,8 @@ public final class Disk {
   long syncs;
   private long extraSyncMicros;
 
-  Disk(SplittableRandom random) {
+  Disk(SplittableRandom random, Consumer<List<Mutation>> onDurable) {
+    this.onDurable = onDurable;
     this.random = random;
   }
 
@@ -110,6 +114,7 @@ public final class Disk {
   void loseUnsyncedWrites() {
     if (rows != null) {
       rows.lose(random.nextInt(rows.unsyncedWrites() + 1));
+      rows.markSynced(rows.writes(), onDurable);
     }
     if (!unsyncedFiles.isEmpty() && random.nextBoolean()) {
       finishFileWrite();

@@ -47,7 +47,7 @@ final class Endpoint implements Network {
     for (Observer observer : world.observers()) {
       observer.sent(machine, to, envelope);
     }
-    Link link = use(to);
+    Link link = loop.alive() ? use(to) : null;
     if (link == null || !fabric.reaches(machine, link.far.machine)) {
       return;
     }

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkState;
 
 import dev.allot.env.Address;
 import dev.allot.env.Environment;
+import dev.allot.env.Mutation;
 import dev.allot.env.Network;
 import java.util.ArrayList;
 import java.util.List;
@@ -28,7 +29,13 @@ public final class Machine {
     this.index = index;
     this.address = address;
     this.random = random;
-    this.disk = new Disk(random.split());
+    this.disk = new Disk(random.split(), this::becameDurable);
+  }
+
+  private void becameDurable(List<Mutation> write) {
+    for (Observer observer : world.observers()) {
+      observer.durable(this, write);
+    }
   }
 
   /** Its place in {@link World#machines}. */

@@ -3,9 +3,11 @@ package dev.allot.sim.world;
 import dev.allot.api.TaskRequest;
 import dev.allot.env.Address;
 import dev.allot.env.Envelope;
+import dev.allot.env.Mutation;
 import dev.allot.env.PeerId;
+import java.util.List;
 
-/** Watches a world from outside. It must not call into the machines. */
+/** Watches a world from outside. It may crash a machine at any of these moments. */
 public interface Observer {
   default void log(Machine machine, String event) {}
 
@@ -19,6 +21,12 @@ public interface Observer {
 
   /** A message was handed to the network, which may still lose it. */
   default void sent(Machine from, Address to, Envelope envelope) {}
+
+  /** A write to the store became durable, by a sync or by surviving a crash. */
+  default void durable(Machine machine, List<Mutation> write) {}
+
+  /** The process has handled one input, and all that it put off to the end of the turn. */
+  default void turnEnded(Machine machine) {}
 
   default void crashed(Machine machine) {}
 }

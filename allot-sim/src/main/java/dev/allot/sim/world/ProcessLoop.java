@@ -80,6 +80,9 @@ final class ProcessLoop implements Loop {
     } finally {
       inTurn = false;
     }
+    for (Observer observer : world.observers()) {
+      observer.turnEnded(machine);
+    }
   }
 
   boolean alive() {

@@ -8,14 +8,14 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A store's rows, with what it takes to undo the writes that are not yet synced. */
 final class Rows {
   private final TreeMap<byte[], byte[]> rows = new TreeMap<>(Arrays::compareUnsigned);
 
-  /** For each unsynced write, oldest first, the earlier state of the keys that it changed. */
-  private final ArrayDeque<List<Mutation>> undo = new ArrayDeque<>();
+  private final ArrayDeque<Write> unsynced = new ArrayDeque<>();
 
   private long writes;
 
@@ -48,7 +48,7 @@ final class Rows {
         doomed.clear();
       }
     }
-    undo.add(before);
+    unsynced.add(new Write(List.copyOf(mutations), before));
     writes++;
   }
 
@@ -58,27 +58,27 @@ final class Rows {
   }
 
   int unsyncedWrites() {
-    return undo.size();
+    return unsynced.size();
   }
 
-  void markSynced(long upToWrites) {
-    while (writes - undo.size() < upToWrites) {
-      undo.remove();
+  void markSynced(long upToWrites, Consumer<List<Mutation>> onDurable) {
+    while (writes - unsynced.size() < upToWrites) {
+      onDurable.accept(unsynced.remove().mutations());
     }
   }
 
-  /** Undoes the latest writes, and makes the rest durable. */
+  /** Undoes the latest writes. */
   void lose(int latestWrites) {
     for (int i = 0; i < latestWrites; i++) {
-      undo.removeLast().reversed().forEach(this::set);
+      unsynced.removeLast().undo().reversed().forEach(this::set);
+      writes--;
     }
-    undo.clear();
   }
 
   /** The value that the worst crash would leave. */
   byte @Nullable [] getSynced(byte[] key) {
-    for (List<Mutation> before : undo) {
-      for (Mutation old : before) {
+    for (Write write : unsynced) {
+      for (Mutation old : write.undo()) {
         if (Arrays.equals(old.key(), key)) {
           return old.value();
         }
@@ -91,8 +91,9 @@ final class Rows {
   Rows copySynced() {
     Rows copy = new Rows();
     copy.rows.putAll(rows);
-    copy.undo.addAll(undo);
-    copy.lose(undo.size());
+    copy.unsynced.addAll(unsynced);
+    copy.writes = writes;
+    copy.lose(unsynced.size());
     return copy;
   }
 
@@ -106,4 +107,6 @@ final class Rows {
     byte[] value = mutation.value();
     return value == null ? rows.remove(mutation.key()) : rows.put(mutation.key(), value);
   }
+
+  private record Write(List<Mutation> mutations, List<Mutation> undo) {}
 }

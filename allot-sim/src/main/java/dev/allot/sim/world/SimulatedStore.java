@@ -78,11 +78,11 @@ final class SimulatedStore implements Store {
       syncFailed = true;
       return;
     }
-    rows.markSynced(writes);
+    rows.markSynced(writes, disk.onDurable);
     int erasuresAtEnd = erasures;
     loop.execute(
         () -> {
-          for (int i = 0; i < callbacks.size() && erasures == erasuresAtEnd; i++) {
+          for (int i = 0; i < callbacks.size() && erasures == erasuresAtEnd && loop.alive(); i++) {
             callbacks.get(i).run();
           }
         });
