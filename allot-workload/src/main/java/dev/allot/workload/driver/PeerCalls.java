@@ -1,0 +1,33 @@
+package dev.allot.workload.driver;
+
+import dev.allot.api.Lanes;
+import dev.allot.api.LedgerReport;
+import dev.allot.api.Peers;
+import dev.allot.api.PoolStatus;
+import dev.allot.api.ResultPage;
+import dev.allot.api.Submission;
+import dev.allot.api.Task;
+import dev.allot.api.TaskRequest;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The public interface of one peer. An answer never comes inside the call. It may never come at
+ * all, as from a paused peer: the load keeps its own time limits.
+ */
+public interface PeerCalls {
+  void submit(List<TaskRequest> tasks, Answer<List<Submission>> answer);
+
+  void cancel(String id, Answer<Task> answer);
+
+  void results(
+      @Nullable String lane, @Nullable String after, long waitMs, Answer<ResultPage> answer);
+
+  void setLanes(Lanes lanes, Answer<Lanes> answer);
+
+  void peers(Answer<Peers> answer);
+
+  void ledger(Answer<LedgerReport> answer);
+
+  void status(Answer<PoolStatus> answer);
+}

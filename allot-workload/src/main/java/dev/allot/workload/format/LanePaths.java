@@ -1,0 +1,54 @@
+package dev.allot.workload.format;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
+import dev.allot.api.Lanes;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+
+/** Converts between a weight tree and its nodes listed by path. */
+public final class LanePaths {
+  private LanePaths() {}
+
+  /** The parent's path, which is empty for a child of the root. */
+  public static String parent(String path) {
+    return path.substring(0, Math.max(0, path.lastIndexOf('/')));
+  }
+
+  public static Lanes toTree(Map<String, Double> weights) {
+    Map<String, List<String>> children =
+        weights.keySet().stream().collect(Collectors.groupingBy(LanePaths::parent));
+    return new Lanes(nodesUnder("", children, weights));
+  }
+
+  public static Map<String, Double> toPaths(Lanes tree) {
+    Map<String, Double> weights = new LinkedHashMap<>();
+    addPaths("", tree.lanes(), weights);
+    return weights;
+  }
+
+  private static Map<String, Lanes.Node> nodesUnder(
+      String parent, Map<String, List<String>> children, Map<String, Double> weights) {
+    Map<String, Lanes.Node> nodes = new LinkedHashMap<>();
+    for (String path : children.getOrDefault(parent, List.of())) {
+      Map<String, Lanes.Node> below = nodesUnder(path, children, weights);
+      double weight = requireNonNull(weights.get(path));
+      nodes.put(
+          path.substring(path.lastIndexOf('/') + 1),
+          new Lanes.Node(weight, null, null, null, below.isEmpty() ? null : below));
+    }
+    return nodes;
+  }
+
+  private static void addPaths(
+      String prefix, Map<String, Lanes.Node> nodes, Map<String, Double> weights) {
+    nodes.forEach(
+        (name, node) -> {
+          weights.put(prefix + name, node.weight());
+          addPaths(prefix + name + "/", requireNonNullElse(node.lanes(), Map.of()), weights);
+        });
+  }
+}

@@ -1,0 +1,100 @@
+package dev.allot.workload.format;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNullElse;
+
+import com.fasterxml.jackson.annotation.JsonProperty;
+import dev.allot.api.Lanes;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A pool, its lanes, what they submit and what goes wrong. Times count from the first submission.
+ *
+ * @param lanes every node of the weight tree, by path, with its weight among its siblings
+ */
+public record Workload(
+    @Nullable String about,
+    long seed,
+    double runS,
+    double warmupS,
+    List<Group> pool,
+    Map<String, Double> lanes,
+    List<TaskStream> streams,
+    List<Fault> faults) {
+
+  /** The longest window over which figures are taken, and the span of the fairness promise. */
+  public static final double FULL_WINDOW_S = 600;
+
+  /** Peers that are alike. */
+  public record Group(
+      int peers, @JsonProperty(required = true) int slots, List<String> labels, String zone) {
+    public Group {
+      checkArgument(peers > 0, "peers must be 1 or more");
+      checkArgument(slots >= 0, "slots must not be negative");
+      labels = List.copyOf(requireNonNullElse(labels, List.of()));
+      zone = requireNonNullElse(zone, "");
+    }
+  }
+
+  public Workload {
+    checkArgument(runS > 0, "run_s must be more than 0");
+    checkArgument(warmupS >= 0 && warmupS < runS, "warmup_s must be from 0 to less than run_s");
+    checkArgument(pool != null && !pool.isEmpty(), "pool must have a group of peers");
+    checkArgument(lanes != null && !lanes.isEmpty(), "lanes must have a lane");
+    checkArgument(streams != null && !streams.isEmpty(), "streams must have a stream");
+    pool = List.copyOf(pool);
+    lanes = Collections.unmodifiableMap(new LinkedHashMap<>(lanes));
+    streams = List.copyOf(streams);
+    faults = List.copyOf(requireNonNullElse(faults, List.of()));
+    CrossChecks.check(pool, lanes, streams, faults);
+  }
+
+  /** The group of each peer that the pool starts with, by the peer's number. */
+  public List<Group> initialPeers() {
+    return pool.stream()
+        .flatMap(group -> Collections.nCopies(group.peers(), group).stream())
+        .toList();
+  }
+
+  /** The group of any peer. Those that join later are numbered on, and are like the first group. */
+  public Group groupOf(int peer) {
+    int first = 0;
+    for (Group group : pool) {
+      first += group.peers();
+      if (peer < first) {
+        return group;
+      }
+    }
+    return pool.getFirst();
+  }
+
+  /** The tree with which the pool is founded. */
+  public Lanes initialLanes() {
+    return LanePaths.toTree(lanes);
+  }
+
+  /** Every node of the tree, those that a reweight creates included. Parents come first. */
+  public List<String> allLanes() {
+    TreeSet<String> paths = new TreeSet<>(lanes.keySet());
+    faults.forEach(fault -> paths.addAll(fault.lanes().keySet()));
+    return List.copyOf(paths);
+  }
+
+  public double windowEndS() {
+    return Math.min(runS, warmupS + FULL_WINDOW_S);
+  }
+
+  public Workload withSeed(long newSeed) {
+    return new Workload(about, newSeed, runS, warmupS, pool, lanes, streams, faults);
+  }
+
+  /** The file's seconds in the unit of every clock and record. */
+  public static long micros(double seconds) {
+    return Math.round(seconds * 1e6);
+  }
+}

@@ -1,0 +1,2 @@
+/** The workload file: its records, which check themselves, and its parser. */
+package dev.allot.workload.format;
