@@ -1,0 +1,125 @@
+package dev.allot.client;
+
+import dev.allot.api.ApiError;
+import dev.allot.api.Submission;
+import dev.allot.api.TaskRequest;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Tasks that go out in one request, and again until each has a final status or patience ends. */
+final class Batch {
+  private static final int MAX_TASKS = 10_000;
+
+  /** Far below a peer's limit on a request, so that one batch never holds a peer up for long. */
+  private static final int MAX_BYTES = 1 << 20;
+
+  private record Request(List<TaskRequest> tasks) {}
+
+  private record Reply(List<Submission> tasks) {}
+
+  private final List<TaskRequest> tasks;
+  private final List<Submission> outcomes = new ArrayList<>();
+
+  private Batch(List<TaskRequest> tasks) {
+    this.tasks = tasks;
+    var unsent = new ApiError(ApiError.Code.UNAVAILABLE, "not sent");
+    tasks.forEach(task -> outcomes.add(withoutId(task, Submission.Status.REFUSED, unsent)));
+  }
+
+  /** Gives every task a key, and cuts the list into requests. */
+  static List<Batch> split(List<TaskRequest> tasks) {
+    var batches = new ArrayList<Batch>();
+    var open = new ArrayList<TaskRequest>();
+    int openBytes = 0;
+    for (TaskRequest task : tasks) {
+      TaskRequest keyed = task.key() == null ? task.withKey(UUID.randomUUID().toString()) : task;
+      int bytes = sizeOf(keyed);
+      if (!open.isEmpty() && (open.size() == MAX_TASKS || openBytes + bytes > MAX_BYTES)) {
+        batches.add(new Batch(List.copyOf(open)));
+        open.clear();
+        openBytes = 0;
+      }
+      open.add(keyed);
+      openBytes += bytes;
+    }
+    if (!open.isEmpty()) {
+      batches.add(new Batch(open));
+    }
+    return batches;
+  }
+
+  List<Submission> outcomes() {
+    return outcomes;
+  }
+
+  /** Returns whether every task got a final status. */
+  boolean send(Failover failover) {
+    Failover.Attempts attempts = failover.begin();
+    List<Integer> open = unsettled();
+    do {
+      var request = new Request(open.stream().map(tasks::get).toList());
+      Response response = attempts.send(Call.post("/v1/tasks", request));
+      if (response != null && response.body().path("tasks").size() == open.size()) {
+        List<Submission> replies = response.as(Reply.class).tasks();
+        for (int i = 0; i < open.size(); i++) {
+          record(open.get(i), replies.get(i));
+        }
+      } else if (response != null && !response.isTransient()) {
+        throw response.failure();
+      } else {
+        // Only a status for each task says that a request which arrived stored nothing.
+        var status = attempts.lastWasSent() ? Submission.Status.UNKNOWN : Submission.Status.REFUSED;
+        ApiError cause = attempts.lastFailure().error();
+        open.forEach(index -> record(index, withoutId(tasks.get(index), status, cause)));
+      }
+      open = unsettled();
+    } while (!open.isEmpty() && attempts.prepareNext());
+    return open.isEmpty();
+  }
+
+  /**
+   * A refusal speaks for one request only: an earlier one with a lost outcome may have stored it.
+   */
+  private void record(int index, Submission latest) {
+    boolean stillUnknown =
+        outcomes.get(index).status() == Submission.Status.UNKNOWN
+            && latest.status() == Submission.Status.REFUSED;
+    outcomes.set(
+        index,
+        stillUnknown
+            ? withoutId(tasks.get(index), Submission.Status.UNKNOWN, latest.error())
+            : latest);
+  }
+
+  private List<Integer> unsettled() {
+    return IntStream.range(0, tasks.size())
+        .filter(index -> !isFinal(outcomes.get(index)))
+        .boxed()
+        .toList();
+  }
+
+  private static boolean isFinal(Submission outcome) {
+    return switch (outcome.status()) {
+      case ACCEPTED, DUPLICATE, CONFLICT -> true;
+      case REFUSED, UNKNOWN -> false;
+    };
+  }
+
+  private static Submission withoutId(
+      TaskRequest task, Submission.Status status, @Nullable ApiError cause) {
+    return new Submission(null, task.key(), status, cause);
+  }
+
+  private static int sizeOf(TaskRequest task) {
+    try {
+      return Response.JSON.writeValueAsBytes(task).length;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

@@ -1,0 +1,142 @@
+package dev.allot.client;
+
+import dev.allot.api.ApiError;
+import dev.allot.api.ApiException;
+import java.io.IOException;
+import java.net.URI;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicInteger;
+import javax.net.ssl.SSLHandshakeException;
+import org.jspecify.annotations.Nullable;
+
+/** Keeps to one peer while it serves, and moves to the next when it does not. */
+final class Failover {
+  private static final long FIRST_PAUSE_MS = 50;
+  private static final long LONGEST_PAUSE_MS = 1_000;
+
+  /** Trying more peers than this without a pause would turn a pool's trouble into a flood. */
+  private static final int PEERS_BETWEEN_PAUSES = 3;
+
+  private final ClientConfig config;
+  private final Http http;
+  private final AtomicInteger current;
+  private volatile boolean everConnected;
+
+  Failover(ClientConfig config) {
+    this.config = config;
+    http = new Http(config);
+    current = new AtomicInteger(ThreadLocalRandom.current().nextInt(config.urls().size()));
+  }
+
+  /** Sends a call that is safe to repeat until it succeeds, fails for good, or patience ends. */
+  Response send(Call call) {
+    var attempts = new Attempts();
+    do {
+      Response response = attempts.send(call);
+      if (response != null && response.isOk()) {
+        return response;
+      }
+      if (response != null && !response.isTransient()) {
+        throw response.failure();
+      }
+    } while (attempts.prepareNext());
+    throw attempts.lastFailure();
+  }
+
+  boolean hasOnePeer() {
+    return config.urls().size() == 1;
+  }
+
+  Attempts begin() {
+    return new Attempts();
+  }
+
+  /** The tries of one call. */
+  final class Attempts {
+    private final long startNs = System.nanoTime();
+    private int count;
+    private int peerIndex;
+    private long pauseMs = FIRST_PAUSE_MS;
+    private long retryAfterMs;
+    private boolean lastWasSent;
+    private @Nullable ApiException peersAnswer;
+    private String connectionFailure = "";
+
+    /** Returns null if no reply came. */
+    @Nullable Response send(Call call) {
+      count++;
+      peerIndex = current.get();
+      URI peer = config.urls().get(peerIndex);
+      try {
+        Response response = http.send(peer, call);
+        lastWasSent = true;
+        everConnected = true;
+        retryAfterMs = response.retryAfter().toMillis();
+        peersAnswer = response.isOk() ? null : response.failure();
+        return response;
+      } catch (IOException e) {
+        lastWasSent = !(e instanceof Http.NotSentException);
+        everConnected |= lastWasSent;
+        connectionFailure = describe(peer, e);
+        return null;
+      }
+    }
+
+    /** Whether the last request may have reached its peer. */
+    boolean lastWasSent() {
+      return lastWasSent;
+    }
+
+    /**
+     * Moves to the next peer, after a pause if one is due. Returns false if it is time to give up.
+     */
+    boolean prepareNext() {
+      int peers = config.urls().size();
+      current.compareAndSet(peerIndex, (peerIndex + 1) % peers);
+      long leftMs = config.patience().minusNanos(System.nanoTime() - startNs).toMillis();
+      if (Thread.currentThread().isInterrupted()) {
+        return false;
+      }
+      if (!lastWasSent && count < peers) {
+        return true;
+      }
+      // URLs that have never led anywhere are more likely a mistake than an outage.
+      if (!everConnected || leftMs <= 0) {
+        return false;
+      }
+      if (count % Math.min(peers, PEERS_BETWEEN_PAUSES) == 0) {
+        return pause(leftMs);
+      }
+      return true;
+    }
+
+    /** What a peer said explains more than another's silence, so it comes first. */
+    ApiException lastFailure() {
+      return peersAnswer != null
+          ? peersAnswer
+          : new ApiException(ApiError.Code.UNAVAILABLE, connectionFailure);
+    }
+
+    private boolean pause(long leftMs) {
+      long jitteredMs = ThreadLocalRandom.current().nextLong(pauseMs / 2, pauseMs + 1);
+      pauseMs = Math.min(2 * pauseMs, LONGEST_PAUSE_MS);
+      try {
+        Thread.sleep(Math.min(leftMs, Math.max(jitteredMs, retryAfterMs)));
+        return true;
+      } catch (InterruptedException e) {
+        Thread.currentThread().interrupt();
+        return false;
+      }
+    }
+  }
+
+  private String describe(URI peer, IOException failure) {
+    int others = config.urls().size() - 1;
+    String where = others == 0 ? peer.toString() : peer + " or the other " + others;
+    String advice =
+        failure.getCause() instanceof SSLHandshakeException
+            ? "; ALLOT_CA must name the file that `allot cert` prints"
+            : "";
+    return "cannot reach a peer at " + where + ": " + failure.getMessage() + advice;
+  }
+}
