@@ -1,16 +1,73 @@
 package dev.allot.view;
 
 import dev.allot.env.PeerId;
+import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The peers that hold one shard.
  *
  * @param term the epoch in which the set last changed
- * @param replicas owner first; they need not all be alive
+ * @param seats owner first; they need not all be alive
+ * @param earlier the sets from {@code wholeTerm} on, oldest first, whose disks keep their data
+ * @param wholeTerm the last term in which all three replicas were known to be whole, or 0
+ * @param forced whether an operator has let this term start from the disks that can be reached
+ * @param waiting why the owner cannot open the shard, if it has said so
  */
-public record ReplicaSet(long term, List<PeerId> replicas) {
+public record ReplicaSet(
+    long term,
+    List<Seat> seats,
+    List<Earlier> earlier,
+    long wholeTerm,
+    boolean forced,
+    @Nullable String waiting) {
+  public static final int COPIES = 3;
+
+  /** A set that has been replaced. */
+  public record Earlier(long term, List<Seat> seats) {}
+
+  public static ReplicaSet founding(long term, List<Seat> seats) {
+    return new ReplicaSet(term, seats, List.of(), 0, false, null);
+  }
+
   public PeerId owner() {
-    return replicas.getFirst();
+    return seats.getFirst().id();
+  }
+
+  /** Owner first. */
+  public List<PeerId> replicas() {
+    return seats.stream().map(Seat::id).toList();
+  }
+
+  public boolean seated(PeerId peer) {
+    return seats.stream().anyMatch(seat -> seat.id().equals(peer));
+  }
+
+  /** Whether all three replicas hold the whole shard, so that no other disk is needed. */
+  public boolean whole() {
+    return wholeTerm == term;
+  }
+
+  /** The seats of this set and then of the earlier ones, newest first. */
+  public List<Seat> everySeat() {
+    List<Seat> all = new ArrayList<>(seats);
+    earlier.reversed().forEach(set -> all.addAll(set.seats()));
+    return all;
+  }
+
+  public ReplicaSet succeededBy(long newTerm, List<Seat> newSeats, boolean byForce) {
+    List<Earlier> sets = new ArrayList<>(earlier);
+    sets.add(new Earlier(term, seats));
+    return new ReplicaSet(newTerm, newSeats, List.copyOf(sets), wholeTerm, byForce, null);
+  }
+
+  public ReplicaSet madeWhole() {
+    List<Seat> wholeSeats = seats.stream().map(seat -> seat.withWhole(true)).toList();
+    return new ReplicaSet(term, wholeSeats, List.of(), term, false, null);
+  }
+
+  public ReplicaSet waitingFor(@Nullable String reason) {
+    return new ReplicaSet(term, seats, earlier, wholeTerm, forced, reason);
   }
 }

@@ -1,7 +1,30 @@
 package dev.allot.view;
 
+import dev.allot.env.PeerId;
+import org.jspecify.annotations.Nullable;
+
 /** What replicas and operators tell the view about shards. */
 public sealed interface ShardAmendment extends Amendment {
+  int shard();
+
+  /** The amendment does nothing once the shard has left this term. */
+  long term();
+
   /** Every replica of the set of this term holds the whole shard. */
   record Whole(int shard, long term) implements ShardAmendment {}
+
+  /** This replica has lost its copy, or never had all of it. The shard needs a new term. */
+  record Lacks(int shard, long term, PeerId replica) implements ShardAmendment {}
+
+  /** This replica holds the shard up, and should lose its duties. */
+  record Bench(int shard, long term, PeerId replica) implements ShardAmendment {}
+
+  /** A benched member is fit again. The shard and term only keep a late copy from counting. */
+  record Unbench(int shard, long term, PeerId member) implements ShardAmendment {}
+
+  /** Why the owner cannot open the shard, or null once it can. */
+  record Waiting(int shard, long term, @Nullable String reason) implements ShardAmendment {}
+
+  /** The operator's word: start a term from whatever disks can be reached. */
+  record Force(int shard, long term) implements ShardAmendment {}
 }

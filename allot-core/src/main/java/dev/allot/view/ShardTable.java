@@ -1,9 +1,14 @@
 package dev.allot.view;
 
+import dev.allot.env.PeerId;
 import java.util.List;
 
-/** Which peers hold each shard. */
-public record ShardTable(List<ReplicaSet> sets) {
+/**
+ * Which peers hold each shard.
+ *
+ * @param benched members whose disks are full or slow, which hold shards only if no others can
+ */
+public record ShardTable(List<ReplicaSet> sets, List<PeerId> benched) {
   public int count() {
     return sets.size();
   }

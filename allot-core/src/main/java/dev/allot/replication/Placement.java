@@ -1,0 +1,223 @@
+package dev.allot.replication;
+
+import dev.allot.env.PeerId;
+import dev.allot.view.Member;
+import dev.allot.view.ReplicaSet;
+import dev.allot.view.Seat;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Chooses replicas by rendezvous hashing with bounded load: of the peers that share the fewest
+ * machines and zones with the rest of the set, and among those carry the least, the one whose disk
+ * hashes highest with the shard.
+ */
+final class Placement {
+  private static final int SAME_MACHINE = ReplicaSet.COPIES;
+  private static final int SAME_ZONE = 1;
+
+  private final Map<PeerId, Node> nodes = new HashMap<>();
+  private final List<Node> fit = new ArrayList<>();
+  private final List<Node> reachable = new ArrayList<>();
+
+  /** The replicas on one machine. */
+  private static final class Machine {
+    int load;
+  }
+
+  /** A member that is not suspect, and the replicas on it. */
+  private static final class Node {
+    final Member member;
+    final Machine machine;
+    final int zone;
+    final boolean fit;
+    int load;
+
+    Node(Member member, Machine machine, int zone, boolean fit) {
+      this.member = member;
+      this.machine = machine;
+      this.zone = zone;
+      this.fit = fit;
+    }
+  }
+
+  Placement(Collection<Member> members, Set<PeerId> benched, List<Draft> drafts) {
+    Map<String, Machine> machines = new HashMap<>();
+    Map<String, Integer> zones = new HashMap<>();
+    for (Member member : members) {
+      if (member.state() == Member.State.SUSPECT) {
+        continue;
+      }
+      Machine machine = machines.computeIfAbsent(member.address().host(), _ -> new Machine());
+      zones.putIfAbsent(member.zone(), zones.size());
+      boolean isFit = member.state() == Member.State.UP && !benched.contains(member.id());
+      Node node = new Node(member, machine, zones.getOrDefault(member.zone(), 0), isFit);
+      nodes.put(member.id(), node);
+      reachable.add(node);
+      if (isFit) {
+        fit.add(node);
+      }
+    }
+    drafts.forEach(draft -> count(draft, 1));
+  }
+
+  boolean allFit(Draft draft) {
+    return nodesOf(draft).stream().filter(node -> node.fit).count() == ReplicaSet.COPIES;
+  }
+
+  void found(Draft draft) {
+    seat(draft, fill(draft, new ArrayList<>()));
+  }
+
+  /** Replaces the replicas that cannot serve. A set that cannot be filled stays as it is. */
+  void repair(Draft draft) {
+    if (allFit(draft) || reachable.size() < ReplicaSet.COPIES) {
+      return;
+    }
+    List<Node> kept = nodesOf(draft);
+    if (kept.size() == ReplicaSet.COPIES) {
+      dropOneUnfit(draft, kept);
+    }
+    seat(draft, fill(draft, kept));
+  }
+
+  /** Swaps one replica, if that spreads the duties better. The owner goes last. */
+  boolean improve(Draft draft) {
+    List<Node> seated = nodesOf(draft);
+    for (Node leaving : seated.reversed()) {
+      List<Node> rest = new ArrayList<>(seated);
+      rest.remove(leaving);
+      add(leaving, -1);
+      Node best = best(fit, draft.shard(), rest);
+      boolean better = best != null && compare(best, leaving, rest) < 0;
+      add(leaving, 1);
+      if (better) {
+        rest.add(best);
+        seat(draft, rest);
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** A draining or benched replica still works, so it stays while the set needs its history. */
+  private void dropOneUnfit(Draft draft, List<Node> kept) {
+    if (kept.containsAll(fit)) {
+      return;
+    }
+    for (Node node : kept.reversed()) {
+      boolean mustGo = node.member.state() == Member.State.UP || draft.base().whole();
+      if (!node.fit && mustGo) {
+        kept.remove(node);
+        return;
+      }
+    }
+  }
+
+  private List<Node> fill(Draft draft, List<Node> chosen) {
+    List<Node> returned = fit.stream().filter(node -> heldWhole(draft, node)).toList();
+    for (List<Node> candidates : List.of(returned, fit, reachable)) {
+      while (chosen.size() < ReplicaSet.COPIES) {
+        Node best = best(candidates, draft.shard(), chosen);
+        if (best == null) {
+          break;
+        }
+        chosen.add(best);
+      }
+    }
+    return chosen;
+  }
+
+  private static boolean heldWhole(Draft draft, Node node) {
+    long disk = node.member.disk();
+    for (Seat seat : draft.base().seats()) {
+      if (seat.disk() == disk) {
+        return seat.whole();
+      }
+    }
+    for (ReplicaSet.Earlier set : draft.base().earlier().reversed()) {
+      for (Seat seat : set.seats()) {
+        if (seat.disk() == disk) {
+          return seat.whole();
+        }
+      }
+    }
+    return false;
+  }
+
+  private static @Nullable Node best(List<Node> candidates, int shard, List<Node> rest) {
+    Node best = null;
+    long bestRank = 0;
+    for (Node node : candidates) {
+      int order = best == null ? -1 : compare(node, best, rest);
+      if (order > 0 || rest.contains(node)) {
+        continue;
+      }
+      long rank = new SplittableRandom(node.member.disk() * 8191 + shard).nextLong();
+      if (order < 0 || rank > bestRank) {
+        best = node;
+        bestRank = rank;
+      }
+    }
+    return best;
+  }
+
+  private static int compare(Node one, Node other, List<Node> rest) {
+    int order = Integer.compare(crowding(one, rest), crowding(other, rest));
+    if (order == 0) {
+      order = Integer.compare(one.load, other.load);
+    }
+    return order != 0 ? order : Integer.compare(one.machine.load, other.machine.load);
+  }
+
+  private static int crowding(Node node, List<Node> rest) {
+    int crowding = 0;
+    for (int i = 0; i < rest.size(); i++) {
+      crowding += rest.get(i).machine == node.machine ? SAME_MACHINE : 0;
+      crowding += rest.get(i).zone == node.zone ? SAME_ZONE : 0;
+    }
+    return crowding;
+  }
+
+  private void seat(Draft draft, List<Node> chosen) {
+    List<Seat> seats = chosen.stream().map(node -> seatOf(draft, node)).toList();
+    count(draft, -1);
+    draft.reseat(seats);
+    count(draft, 1);
+  }
+
+  private static Seat seatOf(Draft draft, Node node) {
+    Member member = node.member;
+    return draft.seats().stream()
+        .filter(seat -> seat.id().equals(member.id()))
+        .findFirst()
+        .orElseGet(
+            () -> new Seat(member.id(), member.disk(), member.address(), heldWhole(draft, node)));
+  }
+
+  private List<Node> nodesOf(Draft draft) {
+    List<Node> seated = new ArrayList<>();
+    for (Seat seat : draft.seats()) {
+      Node node = nodes.get(seat.id());
+      if (node != null) {
+        seated.add(node);
+      }
+    }
+    return seated;
+  }
+
+  private void count(Draft draft, int change) {
+    nodesOf(draft).forEach(node -> add(node, change));
+  }
+
+  private static void add(Node node, int change) {
+    node.load += change;
+    node.machine.load += change;
+  }
+}

@@ -1,0 +1,101 @@
+package dev.allot.replication;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import dev.allot.env.PeerId;
+import dev.allot.view.Member;
+import dev.allot.view.ReplicaSet;
+import dev.allot.view.ShardAmendment;
+import dev.allot.view.ShardTable;
+import java.util.Collection;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.IntStream;
+
+/**
+ * Decides who holds each shard in the next view. It is a pure function of its arguments.
+ *
+ * <p>A replica that cannot serve is replaced at once. Every other move waits until its set is
+ * whole, swaps one replica, and happens only if it spreads the duties better.
+ */
+public final class ShardPlanner {
+  private final long epoch;
+  private final List<Draft> drafts;
+  private final Placement placement;
+
+  private ShardPlanner(
+      List<Draft> drafts, Collection<Member> members, Set<PeerId> benched, long epoch) {
+    this.epoch = epoch;
+    this.drafts = drafts;
+    this.placement = new Placement(members, benched, drafts);
+  }
+
+  public static ShardTable founding(int shards, Collection<Member> members, long epoch) {
+    checkArgument(members.size() >= ReplicaSet.COPIES, "a pool needs at least 3 peers");
+    ReplicaSet vacant = ReplicaSet.founding(epoch, List.of());
+    List<Draft> drafts = IntStream.range(0, shards).mapToObj(s -> new Draft(s, vacant)).toList();
+    Placement placement = new Placement(members, Set.of(), drafts);
+    drafts.forEach(placement::found);
+    boolean moved = true;
+    while (moved) {
+      moved = drafts.stream().filter(placement::improve).count() > 0;
+    }
+    new Ownership(drafts, drafts).spread();
+    return new ShardTable(
+        drafts.stream().map(draft -> ReplicaSet.founding(epoch, draft.seats())).toList(),
+        List.of());
+  }
+
+  /** Returns {@code previous} itself if nothing changes, and keeps unchanged sets' objects. */
+  public static ShardTable next(
+      ShardTable previous,
+      Collection<Member> members,
+      List<ShardAmendment> amendments,
+      long newEpoch) {
+    List<Draft> drafts =
+        IntStream.range(0, previous.count()).mapToObj(s -> new Draft(s, previous.set(s))).toList();
+    Set<PeerId> benched = new TreeSet<>(previous.benched());
+    for (ShardAmendment amendment : amendments) {
+      int shard = amendment.shard();
+      if (shard >= 0 && shard < drafts.size() && previous.set(shard).term() == amendment.term()) {
+        amend(drafts.get(shard), amendment, benched);
+      }
+    }
+    benched.removeIf(id -> members.stream().noneMatch(member -> member.id().equals(id)));
+    List<ReplicaSet> sets = new ShardPlanner(drafts, members, benched, newEpoch).plan();
+    ShardTable next = new ShardTable(sets, List.copyOf(benched));
+    return next.equals(previous) ? previous : next;
+  }
+
+  private static void amend(Draft draft, ShardAmendment amendment, Set<PeerId> benched) {
+    switch (amendment) {
+      case ShardAmendment.Whole _ -> draft.markWhole();
+      case ShardAmendment.Lacks lacks -> draft.markLacking(lacks.replica());
+      case ShardAmendment.Bench bench -> benched.add(bench.replica());
+      case ShardAmendment.Unbench unbench -> benched.remove(unbench.member());
+      case ShardAmendment.Waiting waiting -> draft.markWaiting(waiting.reason());
+      case ShardAmendment.Force _ -> draft.force();
+    }
+  }
+
+  private List<ReplicaSet> plan() {
+    drafts.forEach(placement::repair);
+    for (Draft draft : drafts) {
+      if (movable(draft)) {
+        placement.improve(draft);
+      }
+    }
+    List<Draft> movable = drafts.stream().filter(this::movable).toList();
+    Ownership ownership = new Ownership(drafts, movable);
+    drafts.stream().filter(Draft::needsOwner).forEach(ownership::appoint);
+    if (drafts.stream().noneMatch(Draft::changed)) {
+      ownership.spread();
+    }
+    return drafts.stream().map(draft -> draft.finish(epoch)).toList();
+  }
+
+  private boolean movable(Draft draft) {
+    return draft.settled() && placement.allFit(draft);
+  }
+}
