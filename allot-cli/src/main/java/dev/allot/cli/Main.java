@@ -1,17 +1,142 @@
 package dev.allot.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.allot.cli.command.CancelCommand;
+import dev.allot.cli.command.CertCommand;
+import dev.allot.cli.command.CompletionCommand;
+import dev.allot.cli.command.DemoCommand;
+import dev.allot.cli.command.DownCommand;
+import dev.allot.cli.command.DrainCommand;
+import dev.allot.cli.command.Host;
+import dev.allot.cli.command.InitCommand;
+import dev.allot.cli.command.KeygenCommand;
+import dev.allot.cli.command.LanesCommand;
+import dev.allot.cli.command.LedgerCommand;
+import dev.allot.cli.command.PeerCommand;
+import dev.allot.cli.command.PeersCommand;
+import dev.allot.cli.command.RecoverCommand;
+import dev.allot.cli.command.ResultsCommand;
+import dev.allot.cli.command.StatusCommand;
+import dev.allot.cli.command.Subcommand;
+import dev.allot.cli.command.SubmitCommand;
+import dev.allot.cli.command.TaskCommand;
+import dev.allot.cli.command.UpCommand;
+import dev.allot.cli.input.Durations;
+import java.io.FileDescriptor;
+import java.io.FileOutputStream;
+import java.io.InputStream;
+import java.io.PrintWriter;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
 
 /** The entry point of {@code allot}. */
 @Command(
     name = "allot",
-    mixinStandardHelpOptions = true,
-    description = "Shares a pool of machines among teams by weight.")
-public final class Main {
-  private Main() {}
+    description = "Shares a pool of machines among teams by weight.",
+    versionProvider = Main.Version.class,
+    footer = {"", "Start with `allot demo`, or `allot up` for a pool of your own."})
+public final class Main implements Host {
+  private static final List<Class<? extends Subcommand>> COMMANDS =
+      List.of(
+          DemoCommand.class,
+          UpCommand.class,
+          DownCommand.class,
+          SubmitCommand.class,
+          TaskCommand.class,
+          CancelCommand.class,
+          ResultsCommand.class,
+          StatusCommand.class,
+          PeersCommand.class,
+          LanesCommand.class,
+          LedgerCommand.class,
+          KeygenCommand.class,
+          CertCommand.class,
+          PeerCommand.class,
+          InitCommand.class,
+          DrainCommand.class,
+          RecoverCommand.class,
+          CompletionCommand.class);
+
+  @Option(
+      names = {"-h", "--help"},
+      usageHelp = true,
+      scope = CommandLine.ScopeType.INHERIT,
+      description = "Show this help.")
+  boolean help;
+
+  @Option(names = "--version", versionHelp = true, description = "Show the version.")
+  boolean version;
+
+  private final Map<String, String> environment;
+  private final InputStream input;
+
+  Main(Map<String, String> environment, InputStream input) {
+    this.environment = environment;
+    this.input = input;
+  }
 
   public static void main(String[] arguments) {
-    System.exit(new CommandLine(new Main()).execute(arguments));
+    // Unlike System.out, this writer shows when its reader has gone, as after `| head`.
+    var out = new PrintWriter(new FileOutputStream(FileDescriptor.out), false, UTF_8);
+    var err = new PrintWriter(System.err, true, UTF_8);
+    System.exit(new Main(System.getenv(), System.in).run(out, err, arguments));
+  }
+
+  int run(PrintWriter out, PrintWriter err, String... arguments) {
+    var commandLine = new CommandLine(this);
+    commandsNeededFor(arguments).forEach(commandLine::addSubcommand);
+    commandLine
+        .setOut(out)
+        .setErr(err)
+        .setExpandAtFiles(false)
+        .setCaseInsensitiveEnumValuesAllowed(true)
+        .setUsageHelpWidth(100)
+        .registerConverter(Duration.class, Durations::parse)
+        .setParameterExceptionHandler((mistake, _) -> Errors.reportUsage(mistake))
+        .setExecutionExceptionHandler((failure, command, _) -> Errors.report(failure, command));
+    Optional.ofNullable(commandLine.getSubcommands().get("submit"))
+        .ifPresent(submit -> submit.setStopAtPositional(true));
+    try {
+      return commandLine.execute(arguments);
+    } finally {
+      out.flush();
+      err.flush();
+    }
+  }
+
+  @Override
+  public Map<String, String> environment() {
+    return environment;
+  }
+
+  @Override
+  public InputStream input() {
+    return input;
+  }
+
+  /** Modelling every command's options would take a good part of a short command's time. */
+  private static List<Class<? extends Subcommand>> commandsNeededFor(String[] arguments) {
+    String name = arguments.length == 0 ? "" : arguments[0];
+    return COMMANDS.stream()
+        .filter(
+            type ->
+                type != CompletionCommand.class
+                    && type.getAnnotation(Command.class).name().equals(name))
+        .findFirst()
+        .<List<Class<? extends Subcommand>>>map(List::of)
+        .orElse(COMMANDS);
+  }
+
+  static final class Version implements CommandLine.IVersionProvider {
+    @Override
+    public String[] getVersion() {
+      return new String[] {"allot " + Main.class.getPackage().getImplementationVersion()};
+    }
   }
 }

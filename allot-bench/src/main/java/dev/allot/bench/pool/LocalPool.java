@@ -20,7 +20,7 @@ import java.util.stream.Stream;
  * for each peer, so another process can {@link #open} it. Any thread may use it.
  */
 public final class LocalPool implements AutoCloseable {
-  private static final int FOUNDERS = 3;
+  public static final int FOUNDERS = 3;
   private static final int FORMAT_VERSION = 1;
   private static final String MANIFEST_FILE = "pool.json";
   private static final String KEY_FILE = "pool.key";

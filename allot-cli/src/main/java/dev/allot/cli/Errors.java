@@ -1,0 +1,52 @@
+package dev.allot.cli;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.allot.api.ApiError;
+import dev.allot.api.ApiException;
+import dev.allot.bench.pool.LocalPoolException;
+import dev.allot.cli.command.CommandException;
+import dev.allot.cli.output.Text;
+import dev.allot.node.Failures;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.UncheckedIOException;
+import java.nio.file.FileSystemException;
+import picocli.CommandLine;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.UnmatchedArgumentException;
+
+/**
+ * Turns what a command throws into a line for the user and an exit code. Only a bug shows a stack.
+ */
+final class Errors {
+  private Errors() {}
+
+  static int reportUsage(ParameterException mistake) {
+    CommandLine command = mistake.getCommandLine();
+    PrintWriter err = command.getErr();
+    err.println("allot: " + mistake.getMessage());
+    UnmatchedArgumentException.printSuggestions(mistake, err);
+    err.println("See `" + command.getCommandSpec().qualifiedName() + " --help`.");
+    return ExitCode.USAGE;
+  }
+
+  static int report(Exception failure, CommandLine command) throws Exception {
+    command.getOut().flush();
+    command.getErr().println("allot: " + Text.printableLines(explain(failure)));
+    return ExitCode.SOFTWARE;
+  }
+
+  private static String explain(Exception failure) throws Exception {
+    return switch (failure) {
+      case UncheckedIOException e -> explain(requireNonNull(e.getCause()));
+      case FileSystemException e -> e.getFile() + ": " + Failures.reason(e);
+      case ApiException e when e.error().code() == ApiError.Code.UNAUTHORIZED ->
+          e.getMessage() + " (check ALLOT_TOKEN)";
+      case ApiException _, CommandException _, LocalPoolException _, IOException _ ->
+          String.valueOf(failure.getMessage());
+      default -> throw failure;
+    };
+  }
+}

@@ -1,0 +1,25 @@
+package dev.allot.cli.command;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.Optional;
+
+/** What a command learns from its process, besides its arguments. */
+public interface Host {
+  Map<String, String> environment();
+
+  InputStream input();
+
+  /** Opens a file that the user named, where {@code -} is standard input. */
+  default InputStream open(Path file) throws IOException {
+    return file.toString().equals("-") ? input() : Files.newInputStream(file);
+  }
+
+  /** An empty variable counts as unset. */
+  default Optional<String> variable(String name) {
+    return Optional.ofNullable(environment().get(name)).filter(value -> !value.isBlank());
+  }
+}

@@ -1,0 +1,42 @@
+package dev.allot.cli.command;
+
+import dev.allot.api.Lanes;
+import dev.allot.api.PoolStatus;
+import dev.allot.cli.output.LaneShares;
+import dev.allot.cli.output.Table;
+import dev.allot.cli.output.Text;
+import dev.allot.client.AllotClient;
+import java.util.List;
+import picocli.CommandLine.Command;
+
+@Command(
+    name = "lanes",
+    description = "Show the weight tree, or change it with `lanes apply`.",
+    subcommands = LanesApplyCommand.class)
+public final class LanesCommand extends ReportCommand<Lanes> {
+  @Override
+  Lanes fetch(AllotClient client) {
+    return client.lanes();
+  }
+
+  @Override
+  void print(Lanes lanes, AllotClient client) {
+    List<PoolStatus.Lane> loads = client.status().lanes();
+    var table = new Table("LANE", ">WEIGHT", ">SHARE", ">CAP", ">DUE", ">RUNNING", ">WAITING", "");
+    for (LaneShares.Share share : LaneShares.of(lanes).values()) {
+      String prefix = share.path() + "/";
+      List<PoolStatus.Lane> leaves =
+          loads.stream().filter(load -> (load.lane() + "/").startsWith(prefix)).toList();
+      table.add(
+          share.path(),
+          Text.weight(share.node().weight()),
+          Text.percent(share.fraction()),
+          share.node().cap(),
+          Text.decimal(leaves.stream().mapToDouble(PoolStatus.Lane::due).sum()),
+          Text.count(leaves.stream().mapToLong(PoolStatus.Lane::running).sum()),
+          Text.count(leaves.stream().mapToLong(PoolStatus.Lane::waiting).sum()),
+          share.isPaused() ? "paused" : "");
+    }
+    table.print(out());
+  }
+}

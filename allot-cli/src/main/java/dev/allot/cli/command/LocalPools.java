@@ -1,0 +1,66 @@
+package dev.allot.cli.command;
+
+import static java.util.Objects.requireNonNullElse;
+
+import dev.allot.bench.pool.LocalPool;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Where the pools of {@code allot up} live, and which of them client commands use. */
+final class LocalPools {
+  private final Path stateDir;
+  private @Nullable LocalPool current;
+
+  LocalPools(Host host) {
+    String home = host.variable("HOME").orElse(System.getProperty("user.home"));
+    stateDir =
+        host.variable("XDG_STATE_HOME")
+            .map(Path::of)
+            .orElse(Path.of(home, ".local", "state"))
+            .resolve("allot");
+  }
+
+  /** A pool has a folder of its own inside {@code --dir}, as tasks must not see into it. */
+  Path folderIn(@Nullable Path dir) {
+    return requireNonNullElse(dir, stateDir).toAbsolutePath().normalize().resolve("pool");
+  }
+
+  /** The pool that was started last, if it still exists. */
+  Optional<LocalPool> current() {
+    if (current == null) {
+      Path folder =
+          Stream.of(pointer(), folderIn(null)).filter(LocalPool::existsIn).findFirst().orElse(null);
+      current = folder == null ? null : LocalPool.open(realPath(folder));
+    }
+    return Optional.ofNullable(current);
+  }
+
+  void makeCurrent(LocalPool pool) throws IOException {
+    Files.createDirectories(stateDir);
+    Files.deleteIfExists(pointer());
+    Files.createSymbolicLink(pointer(), pool.dir());
+  }
+
+  void forgetIfGone() throws IOException {
+    if (!LocalPool.existsIn(pointer())) {
+      Files.deleteIfExists(pointer());
+    }
+  }
+
+  private Path pointer() {
+    return stateDir.resolve("current");
+  }
+
+  private static Path realPath(Path folder) {
+    try {
+      return folder.toRealPath();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

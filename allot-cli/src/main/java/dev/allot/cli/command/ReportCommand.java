@@ -1,0 +1,34 @@
+package dev.allot.cli.command;
+
+import dev.allot.client.AllotClient;
+import java.io.IOException;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** A command that asks the pool one thing, and prints it for people or as JSON. */
+abstract class ReportCommand<T> extends Subcommand {
+  @Option(names = "--json", description = "Print JSON, as the HTTP interface does.")
+  boolean json;
+
+  @Mixin final Connection connection = new Connection();
+
+  abstract T fetch(AllotClient client);
+
+  abstract void print(T report, AllotClient client);
+
+  AllotClient connect() throws IOException {
+    return connection.open(host());
+  }
+
+  @Override
+  public final Integer call() throws IOException {
+    AllotClient client = connect();
+    T report = fetch(client);
+    if (json) {
+      printJson(report);
+    } else {
+      print(report, client);
+    }
+    return OK;
+  }
+}

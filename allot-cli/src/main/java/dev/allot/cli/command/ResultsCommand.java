@@ -1,0 +1,59 @@
+package dev.allot.cli.command;
+
+import dev.allot.api.ResultPage;
+import dev.allot.api.Task;
+import dev.allot.cli.output.TaskText;
+import dev.allot.client.AllotClient;
+import java.io.IOException;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(name = "results", description = "List finished tasks, each once.")
+public final class ResultsCommand extends Subcommand {
+  private static final Duration FOLLOW_POLL = Duration.ofSeconds(5);
+
+  @Option(names = "--lane", paramLabel = "LANE", description = "Only this lane and those under it.")
+  @Nullable String lane;
+
+  @Option(
+      names = "--after",
+      paramLabel = "CURSOR",
+      description = "Carry on from where an earlier listing ended.")
+  @Nullable String after;
+
+  @Option(
+      names = {"-f", "--follow"},
+      description = "Keep printing results as they come.")
+  boolean follow;
+
+  @Option(names = "--json", description = "Print each task as one line of JSON.")
+  boolean json;
+
+  @Mixin final Connection connection = new Connection();
+
+  @Override
+  public Integer call() throws IOException {
+    AllotClient client = connection.open(host());
+    String cursor = after;
+    ResultPage page;
+    do {
+      page = client.results(lane, cursor, follow ? FOLLOW_POLL : Duration.ZERO);
+      for (Task task : page.tasks()) {
+        if (json) {
+          printJson(task);
+        } else {
+          out().println(TaskText.line(task));
+        }
+      }
+      cursor = page.next();
+      if (out().checkError()) {
+        return FAILED;
+      }
+    } while (follow || !page.tasks().isEmpty());
+    err().println("To carry on from here: --after " + cursor);
+    return OK;
+  }
+}

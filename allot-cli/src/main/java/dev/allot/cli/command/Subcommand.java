@@ -1,0 +1,45 @@
+package dev.allot.cli.command;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.allot.api.Json;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Spec;
+
+/** A command of {@code allot}. Results go to standard output, and all else to standard error. */
+@Command(sortOptions = false, abbreviateSynopsis = true)
+public abstract class Subcommand implements Callable<Integer> {
+  static final int OK = 0;
+  static final int FAILED = 1;
+
+  @Spec CommandSpec spec;
+
+  final Host host() {
+    return (Host) spec.root().userObject();
+  }
+
+  final PrintWriter out() {
+    return spec.commandLine().getOut();
+  }
+
+  final PrintWriter err() {
+    return spec.commandLine().getErr();
+  }
+
+  /** Prints a value on one line, as the HTTP interface spells it. */
+  final void printJson(Object value) throws IOException {
+    out().println(JsonOutput.MAPPER.writeValueAsString(value));
+  }
+
+  final ParameterException usage(String message) {
+    return new ParameterException(spec.commandLine(), message);
+  }
+
+  private static final class JsonOutput {
+    static final ObjectMapper MAPPER = Json.builder().build();
+  }
+}

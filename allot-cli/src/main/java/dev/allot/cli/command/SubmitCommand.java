@@ -1,0 +1,88 @@
+package dev.allot.cli.command;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.allot.api.ApiException;
+import dev.allot.api.Result;
+import dev.allot.api.Submission;
+import dev.allot.api.Task;
+import dev.allot.api.TaskRequest;
+import dev.allot.cli.output.TaskText;
+import dev.allot.cli.output.Text;
+import dev.allot.client.AllotClient;
+import java.io.IOException;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(name = "submit", description = "Submit a task and print its id, or submit a job of many.")
+public final class SubmitCommand extends Subcommand {
+  /** For a task that did not succeed and has no failing exit code of its own. */
+  private static final int NO_EXIT_CODE = 125;
+
+  @Mixin final TaskOptions task = new TaskOptions();
+
+  @Option(
+      names = "--wait",
+      description = "Print the task's output and exit with its code; for a job, wait for all.")
+  boolean wait;
+
+  @Mixin final Connection connection = new Connection();
+
+  @Override
+  public Integer call() throws IOException {
+    if (task.lane == null) {
+      throw usage("--lane is missing; `allot lanes` lists them");
+    }
+    if (task.command.isEmpty() == (task.sleep == null)) {
+      throw usage("give either a command after `--`, or --sleep");
+    }
+    return submitOne(connection.open(host()), task.template(host()));
+  }
+
+  private int submitOne(AllotClient client, TaskRequest request) {
+    String id = idOf(client.submit(request));
+    if (!wait) {
+      out().println(id);
+      return OK;
+    }
+    Task finished = await(client, id);
+    Result result = requireNonNull(finished.result());
+    out().print(result.output());
+    out().flush();
+    if (finished.state() == Task.State.SUCCEEDED) {
+      return OK;
+    }
+    boolean hasFailingCode = result.exitCode() != null && result.exitCode() != 0;
+    if (!hasFailingCode || result.reason() != null) {
+      err().println("allot: task " + id + " " + Text.printable(TaskText.outcome(finished)));
+    }
+    return hasFailingCode ? requireNonNull(result.exitCode()) : NO_EXIT_CODE;
+  }
+
+  /** The task outlives this command, so whoever stops waiting is told its id. */
+  private Task await(AllotClient client, String id) {
+    String notice = "task " + id + " goes on; `allot task` shows it and `allot cancel` ends it";
+    try (var _ = new ExitGuard(() -> err().println("allot: " + notice))) {
+      return client.await(id);
+    } catch (ApiException e) {
+      throw new CommandException(e.getMessage() + "\n" + notice);
+    }
+  }
+
+  private static String idOf(Submission submission) {
+    String cause = submission.error() == null ? "" : ": " + submission.error().message();
+    return switch (submission.status()) {
+      case ACCEPTED, DUPLICATE -> requireNonNull(submission.id());
+      case CONFLICT -> throw new CommandException("conflict" + cause);
+      case REFUSED -> throw new CommandException("refused, and nothing was stored" + cause);
+      case UNKNOWN ->
+          throw new CommandException(
+              "the outcome is unknown"
+                  + cause
+                  + "\nSending it again with --key "
+                  + submission.key()
+                  + " is safe.");
+    };
+  }
+}

@@ -1,0 +1,204 @@
+package dev.allot.cli.demo;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
+import dev.allot.api.Lanes;
+import dev.allot.api.LedgerReport;
+import dev.allot.api.Result;
+import dev.allot.api.ResultPage;
+import dev.allot.api.Submission;
+import dev.allot.api.Task;
+import dev.allot.api.TaskRequest;
+import dev.allot.bench.pool.LocalPeer;
+import dev.allot.bench.pool.LocalPool;
+import dev.allot.bench.pool.LocalPoolException;
+import dev.allot.bench.pool.PeerSpec;
+import dev.allot.cli.output.LaneShares;
+import dev.allot.cli.output.LedgerText;
+import dev.allot.cli.output.Progress;
+import dev.allot.cli.output.Table;
+import dev.allot.cli.output.Text;
+import dev.allot.client.AllotClient;
+import dev.allot.client.ClientConfig;
+import java.io.PrintWriter;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/** Two teams fill a pool, a peer is killed, and the promises are checked from the client's side. */
+public final class Demo {
+  private static final int PEERS = 5;
+  private static final int SLOTS = 8;
+  private static final int TASKS_PER_TEAM = 1_500;
+  private static final long TASK_MS = 300;
+  private static final int RESULTS_BEFORE_KILL = 800;
+  private static final Duration TIME_LIMIT = Duration.ofMinutes(5);
+  private static final String HEAVY = "search";
+  private static final String LIGHT = "reports";
+  private static final Lanes LANES =
+      new Lanes(
+          Map.of(
+              HEAVY,
+              new Lanes.Node(3, null, null, null, null),
+              LIGHT,
+              new Lanes.Node(1, null, null, null, null)));
+
+  private final LocalPool pool;
+  private final PrintWriter out;
+  private final PrintWriter err;
+
+  public Demo(LocalPool pool, PrintWriter out, PrintWriter err) {
+    this.pool = pool;
+    this.out = out;
+    this.err = err;
+  }
+
+  /** Returns whether each task got one result and the ledger balanced. */
+  public boolean run() {
+    say("Starting " + PEERS + " peer processes with " + SLOTS + " slots each.");
+    pool.found(LANES, Collections.nCopies(PEERS, PeerSpec.withSlots(SLOTS)));
+    var client = new AllotClient(new ClientConfig(pool.urls(), pool.token()));
+
+    say(
+        "Teams %s (weight 3) and %s (weight 1) each send %s tasks of %d ms."
+            .formatted(HEAVY, LIGHT, Text.count(TASKS_PER_TEAM), TASK_MS));
+    Set<String> accepted = submit(client);
+    long backloggedFromMs = System.currentTimeMillis();
+    List<Task> results = collect(client, accepted.size());
+
+    printShares(results, backloggedFromMs);
+    boolean oneResultEach = printResults(accepted, results);
+    LedgerReport ledger = client.ledger();
+    say("\nThe ledger, merged from the peers that are left:");
+    LedgerText.print(ledger, out);
+    long chargedMs = results.stream().mapToLong(task -> resultOf(task).chargedMs()).sum();
+    say(
+        "The results' charges add up to "
+            + Text.seconds(chargedMs)
+            + ", which "
+            + (chargedMs == ledger.spentMs() ? "equals" : "DIFFERS FROM")
+            + " what was spent.");
+    return oneResultEach && LedgerText.isConserved(ledger) && chargedMs == ledger.spentMs();
+  }
+
+  private static Set<String> submit(AllotClient client) {
+    List<TaskRequest> tasks =
+        IntStream.range(0, 2 * TASKS_PER_TEAM)
+            .mapToObj(i -> TaskRequest.sleep(i % 2 == 0 ? HEAVY : LIGHT, null, TASK_MS))
+            .toList();
+    var ids = new HashSet<String>();
+    for (Submission submission : client.submit(tasks)) {
+      if (submission.id() == null) {
+        throw new LocalPoolException("a task was not accepted: " + submission);
+      }
+      ids.add(submission.id());
+    }
+    return ids;
+  }
+
+  private List<Task> collect(AllotClient client, int total) {
+    var results = new ArrayList<Task>();
+    Instant deadline = Instant.now().plus(TIME_LIMIT);
+    boolean killed = false;
+    try (var progress = new Progress(err, "finished", total)) {
+      Iterator<ResultPage> feed = client.follow(null, null).iterator();
+      while (results.size() < total && Instant.now().isBefore(deadline)) {
+        results.addAll(feed.next().tasks());
+        if (!killed && results.size() >= RESULTS_BEFORE_KILL) {
+          progress.clear();
+          kill(pool.peer(0));
+          killed = true;
+        }
+        progress.show(results.size());
+      }
+    }
+    return results;
+  }
+
+  private void kill(LocalPeer victim) {
+    victim.kill();
+    say(
+        "Killed "
+            + victim
+            + ", a founder, with SIGKILL. Its tasks run again once the others remove it.");
+  }
+
+  /**
+   * Shares mean something only while both teams have work, so the window ends before either runs
+   * out.
+   */
+  private void printShares(List<Task> results, long fromMs) {
+    long toMs =
+        results.stream()
+            .filter(task -> task.lane().equals(HEAVY))
+            .mapToLong(task -> resultOf(task).finishedAtMs())
+            .sorted()
+            .limit(TASKS_PER_TEAM * 4 / 5)
+            .max()
+            .orElse(fromMs);
+    Map<String, Long> serviceMs =
+        results.stream()
+            .collect(
+                Collectors.groupingBy(
+                    Task::lane,
+                    Collectors.summingLong(task -> overlapMs(resultOf(task), fromMs, toMs))));
+    double totalMs = serviceMs.values().stream().mapToLong(Long::longValue).sum();
+
+    say(
+        "\nShares over "
+            + Text.decimal((toMs - fromMs) / 1000.0)
+            + " s in which both teams had work waiting:");
+    var table = new Table("TEAM", ">WEIGHT", ">DUE", ">RECEIVED", ">SLOT-SECONDS");
+    for (LaneShares.Share share : LaneShares.of(LANES).values()) {
+      long ms = serviceMs.getOrDefault(share.path(), 0L);
+      table.add(
+          share.path(),
+          Text.weight(share.node().weight()),
+          Text.percent(share.fraction()),
+          Text.percent(ms / totalMs),
+          Text.seconds(ms));
+    }
+    table.print(out);
+  }
+
+  private boolean printResults(Set<String> accepted, List<Task> results) {
+    Set<String> finished = results.stream().map(Task::id).collect(Collectors.toSet());
+    long succeeded = results.stream().filter(task -> task.state() == Task.State.SUCCEEDED).count();
+    long missing = accepted.stream().filter(id -> !finished.contains(id)).count();
+    int duplicates = results.size() - finished.size();
+    var table = new Table("", ">TASKS");
+    table.add("accepted", Text.count(accepted.size()));
+    table.add("succeeded", Text.count(succeeded));
+    table.add(
+        "placed again after the crash",
+        Text.count(results.stream().filter(task -> task.attempts() > 1).count()));
+    table.add("without a result", Text.count(missing));
+    table.add("with two results", Text.count(duplicates));
+    say("\nResults:");
+    table.print(out);
+    return missing == 0 && duplicates == 0 && succeeded == accepted.size();
+  }
+
+  private static long overlapMs(Result run, long fromMs, long toMs) {
+    long startMs = requireNonNullElse(run.startedAtMs(), run.finishedAtMs());
+    return Math.max(0, Math.min(run.finishedAtMs(), toMs) - Math.max(startMs, fromMs));
+  }
+
+  private static Result resultOf(Task task) {
+    return requireNonNull(task.result());
+  }
+
+  private void say(String line) {
+    out.println(line);
+    out.flush();
+  }
+}

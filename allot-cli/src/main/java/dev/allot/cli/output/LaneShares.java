@@ -1,0 +1,82 @@
+package dev.allot.cli.output;
+
+import dev.allot.api.Lanes;
+import java.io.PrintWriter;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/** Each node's part of the whole pool when every lane has work, before caps and pauses. */
+public final class LaneShares {
+  /** One node of the tree. */
+  public record Share(String path, Lanes.Node node, double fraction) {
+    public boolean isLeaf() {
+      return node.lanes() == null || node.lanes().isEmpty();
+    }
+
+    /** Its weight, cap and pause in a few words. */
+    String settings() {
+      return "weight "
+          + Text.weight(node.weight())
+          + (node.cap() == null ? "" : ", cap " + node.cap())
+          + (isPaused() ? ", paused" : "");
+    }
+
+    public boolean isPaused() {
+      return Boolean.TRUE.equals(node.paused());
+    }
+  }
+
+  private LaneShares() {}
+
+  /** By path, with each group just before its lanes. */
+  public static Map<String, Share> of(Lanes lanes) {
+    var shares = new LinkedHashMap<String, Share>();
+    divide(1.0, "", lanes.lanes(), shares);
+    return shares;
+  }
+
+  /** Prints the lanes whose settings or share differ. */
+  public static void printChange(Lanes before, Lanes after, PrintWriter out) {
+    Map<String, Share> old = of(before);
+    Map<String, Share> next = of(after);
+    var paths = new TreeSet<>(old.keySet());
+    paths.addAll(next.keySet());
+    List<String> changed =
+        paths.stream().filter(path -> !cells(old.get(path)).equals(cells(next.get(path)))).toList();
+    if (changed.isEmpty()) {
+      out.println("No weight, cap or pause changes.");
+      return;
+    }
+    var table = new Table("LANE", ">SHARE NOW", ">SHARE AFTER", "NOW", "AFTER");
+    for (String path : changed) {
+      List<String> was = cells(old.get(path));
+      List<String> becomes = cells(next.get(path));
+      table.add(path, was.getFirst(), becomes.getFirst(), was.getLast(), becomes.getLast());
+    }
+    table.print(out);
+  }
+
+  private static List<String> cells(@Nullable Share share) {
+    return share == null
+        ? List.of("-", "absent")
+        : List.of(Text.percent(share.fraction()), share.settings());
+  }
+
+  private static void divide(
+      double fraction, String prefix, Map<String, Lanes.Node> siblings, Map<String, Share> shares) {
+    double total = siblings.values().stream().mapToDouble(Lanes.Node::weight).sum();
+    new TreeMap<>(siblings)
+        .forEach(
+            (name, node) -> {
+              var share = new Share(prefix + name, node, fraction * node.weight() / total);
+              shares.put(share.path(), share);
+              if (node.lanes() != null) {
+                divide(share.fraction(), share.path() + "/", node.lanes(), shares);
+              }
+            });
+  }
+}

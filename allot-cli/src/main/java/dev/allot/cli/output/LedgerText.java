@@ -1,0 +1,46 @@
+package dev.allot.cli.output;
+
+import dev.allot.api.LedgerReport;
+import java.io.PrintWriter;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+
+/** A ledger audit for people. */
+public final class LedgerText {
+  private LedgerText() {}
+
+  public static boolean isConserved(LedgerReport ledger) {
+    return ledger.spentMs() + ledger.heldMs() <= ledger.mintedMs();
+  }
+
+  public static void print(LedgerReport ledger, PrintWriter out) {
+    var table = new Table("", ">SLOT-SECONDS");
+    table.add("minted", Text.seconds(ledger.mintedMs()));
+    table.add("spent", Text.seconds(ledger.spentMs()));
+    new TreeMap<>(ledger.lanes())
+        .forEach((lane, account) -> table.add("  by " + lane, Text.seconds(account.spentMs())));
+    table.add("held", Text.seconds(ledger.heldMs()));
+    ledger.holders().stream()
+        .collect(
+            Collectors.groupingBy(
+                LedgerReport.Holder::role,
+                TreeMap::new,
+                Collectors.summingLong(LedgerReport.Holder::heldMs)))
+        .forEach((role, heldMs) -> table.add("  by " + role + "s", Text.seconds(heldMs)));
+    table.print(out);
+
+    long unaccountedMs = ledger.mintedMs() - ledger.spentMs() - ledger.heldMs();
+    if (!isConserved(ledger)) {
+      out.println(
+          "VIOLATION: spent + held exceeds minted by " + Text.seconds(-unaccountedMs) + ".");
+    } else if (unaccountedMs == 0) {
+      out.println("Conserved: spent + held = minted.");
+    } else {
+      out.println(
+          "Conserved: spent + held is " + Text.seconds(unaccountedMs) + " short of minted.");
+    }
+    if (!ledger.unreachableShards().isEmpty()) {
+      out.println("Left out, as they did not answer: shards " + ledger.unreachableShards() + ".");
+    }
+  }
+}

@@ -1,0 +1,55 @@
+package dev.allot.cli.output;
+
+import java.io.PrintWriter;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Aligned columns. A heading that starts with {@code >} aligns its column to the right. */
+public final class Table {
+  private final List<Boolean> rightAligned;
+  private final List<List<String>> rows = new ArrayList<>();
+
+  public Table(String... headings) {
+    rightAligned = Arrays.stream(headings).map(heading -> heading.startsWith(">")).toList();
+    if (!String.join("", headings).isEmpty()) {
+      rows.add(Arrays.stream(headings).map(heading -> heading.replace(">", "")).toList());
+    }
+  }
+
+  /** A table of names and values, with no headings. */
+  public static Table ofFields() {
+    return new Table("", "");
+  }
+
+  /** A null cell is left blank. */
+  public void add(@Nullable Object... cells) {
+    rows.add(Arrays.stream(cells).map(cell -> Text.printable(Objects.toString(cell, ""))).toList());
+  }
+
+  public void addUnlessNull(String name, @Nullable Object value) {
+    if (value != null) {
+      add(name, value);
+    }
+  }
+
+  public void print(PrintWriter out) {
+    int[] widths = IntStream.range(0, rightAligned.size()).map(this::widthOf).toArray();
+    for (List<String> row : rows) {
+      var line = new StringBuilder();
+      for (int column = 0; column < widths.length; column++) {
+        String cell = row.get(column);
+        String padding = " ".repeat(widths[column] - cell.length());
+        line.append(rightAligned.get(column) ? padding + cell : cell + padding).append("  ");
+      }
+      out.println(line.toString().stripTrailing());
+    }
+  }
+
+  private int widthOf(int column) {
+    return rows.stream().mapToInt(row -> row.get(column).length()).max().orElse(0);
+  }
+}

@@ -1,0 +1,2 @@
+/** What the commands print for people: tables, numbers with units, and progress. */
+package dev.allot.cli.output;
