@@ -2,90 +2,176 @@ package dev.allot.node.exec;
 
 import dev.allot.env.Runner;
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
+import java.lang.System.Logger.Level;
+import java.nio.file.Path;
+import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
-import java.util.concurrent.CompletableFuture;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Runs commands as processes. No method blocks, and callbacks go through the loop. */
+/**
+ * Runs commands as isolated processes. Only {@link #close} blocks, and callbacks go through the
+ * loop. A peer that is never sent a command starts no thread or process for them.
+ */
 public final class ProcessRunner implements Runner, AutoCloseable {
-  private static final int TAIL_BYTES = 4096;
-  private final Executor loop;
+  private static final System.Logger LOG = System.getLogger(ProcessRunner.class.getName());
+  private static final int EXPIRY_PERIOD_SECONDS = 60;
+  private static final int READER_THREADS = 2;
 
-  private ProcessRunner(Executor loop) {
+  private final ExecConfig config;
+  private final Executor loop;
+  private final HiddenPaths hidden;
+  private final OutputStore outputs;
+  private final Set<CommandRun> runs = ConcurrentHashMap.newKeySet();
+
+  /** One thread for each running command, so the worker's slots bound it. */
+  private final Executor background = Executors.newCachedThreadPool(threads("allot-task"));
+
+  /** Reads and expires output. */
+  private final ScheduledExecutorService keeper =
+      Executors.newScheduledThreadPool(READER_THREADS, threads("allot-output"));
+
+  private @Nullable CellPool cells;
+  private boolean expiring;
+  private boolean closed;
+  private volatile String lastFault = "";
+
+  private ProcessRunner(ExecConfig config, Executor loop, HiddenPaths hidden) {
+    this.config = config;
     this.loop = loop;
+    this.hidden = hidden;
+    outputs =
+        new OutputStore(
+            config.folder().resolve("output"), OutputStore.BUDGET_BYTES, InstantSource.system());
   }
 
+  /** Never fails for want of isolation: such a peer still runs synthetic tasks. */
   public static ProcessRunner open(ExecConfig config, Executor loop) {
-    return new ProcessRunner(loop);
+    List<Path> secrets = new ArrayList<>(config.hidden());
+    secrets.add(config.folder());
+    ProcessRunner runner = new ProcessRunner(config, loop, new HiddenPaths(secrets));
+    try {
+      Folders.create(config.folder(), "rwx------");
+      runner.hidden.publish();
+    } catch (IOException e) {
+      LOG.log(
+          Level.WARNING, "Other peers on this host cannot learn what to hide of this one: " + e);
+    }
+    if (runner.outputs.exists()) {
+      runner.startExpiry();
+    }
+    return runner;
   }
 
   @Override
   public Run start(Launch launch, Consumer<Exit> onExit) {
-    CompletableFuture<Process> started = new CompletableFuture<>();
-    Thread.ofPlatform()
-        .daemon()
-        .start(
-            () -> {
-              Exit exit = run(launch, started);
-              loop.execute(() -> onExit.accept(exit));
-            });
-    return new Run() {
-      @Override
-      public void kill() {
-        var _ = started.thenAcceptAsync(Process::destroyForcibly);
-      }
-
-      @Override
-      public void freeze() {}
-
-      @Override
-      public void thaw() {}
-    };
-  }
-
-  private static Exit run(Launch launch, CompletableFuture<Process> started) {
-    List<String> command =
-        new ArrayList<>(
-            List.of(
-                "setpriv",
-                "--pdeathsig",
-                "KILL",
-                "unshare",
-                "--user",
-                "--pid",
-                "--fork",
-                "--kill-child",
-                "--"));
-    command.addAll(Objects.requireNonNull(launch.request().command()));
-    ProcessBuilder builder = new ProcessBuilder(command).redirectErrorStream(true);
-    builder.environment().keySet().retainAll(List.of("PATH"));
-    builder.environment().put("ALLOT_TASK_ID", launch.taskId());
-    builder.environment().put("ALLOT_TASK_KEY", Objects.toString(launch.request().key(), ""));
-    builder.environment().put("ALLOT_LANE", launch.request().lane());
-    builder.environment().put("ALLOT_ATTEMPT", Integer.toString(launch.attempt()));
-    try {
-      Process process = builder.start();
-      started.complete(process);
-      process.getOutputStream().close();
-      byte[] output = process.getInputStream().readNBytes(TAIL_BYTES);
-      process.getInputStream().transferTo(java.io.OutputStream.nullOutputStream());
-      return new Exit(process.waitFor(), new String(output, StandardCharsets.UTF_8), null);
-    } catch (IOException | InterruptedException e) {
-      return new Exit(-1, "", e.toString());
-    }
+    OutputLog log = outputs.begin(launch.taskId(), launch.attempt());
+    CommandRun run = new CommandRun(launch, log, background);
+    runs.add(run);
+    background.execute(
+        () -> {
+          Exit exit = execute(run);
+          outputs.end(log);
+          runs.remove(run);
+          answer(() -> onExit.accept(exit));
+        });
+    return run;
   }
 
   @Override
   public void readOutput(
       String taskId, int attempt, long offset, Consumer<@Nullable Output> onRead) {
-    loop.execute(() -> onRead.accept(null));
+    keeper.execute(
+        () -> {
+          Output output = outputs.read(taskId, attempt, offset);
+          answer(() -> onRead.accept(output));
+        });
   }
 
+  private Exit execute(CommandRun run) {
+    try {
+      return run.execute(cells());
+    } catch (IOException | RuntimeException e) {
+      // The message of a file system's exception is often only a path.
+      String cause = e.getClass() == IOException.class ? e.getMessage() : e.toString();
+      String fault =
+          "this peer cannot run commands" + (config.isolate() ? " in isolation: " : ": ") + cause;
+      if (!fault.equals(lastFault)) {
+        lastFault = fault;
+        LOG.log(Level.WARNING, fault);
+      }
+      return new Exit(TaskScript.CANNOT_RUN, "", fault);
+    }
+  }
+
+  private synchronized CellPool cells() throws IOException {
+    if (closed) {
+      throw new IOException("it is stopping");
+    }
+    if (cells == null) {
+      outputs.load();
+      cells = new CellPool(new Sandbox(config, hidden), config.slots(), background);
+      startExpiry();
+    }
+    return cells;
+  }
+
+  private synchronized void startExpiry() {
+    if (!expiring) {
+      expiring = true;
+      var _ =
+          keeper.scheduleWithFixedDelay(
+              this::expire, EXPIRY_PERIOD_SECONDS, EXPIRY_PERIOD_SECONDS, TimeUnit.SECONDS);
+    }
+  }
+
+  private void expire() {
+    synchronized (this) {
+      if (cells != null) {
+        cells.expire();
+      }
+    }
+    try {
+      outputs.load();
+      outputs.expire();
+    } catch (IOException e) {
+      LOG.log(Level.WARNING, "Cannot expire old output: " + e);
+    }
+  }
+
+  private void answer(Runnable callback) {
+    try {
+      loop.execute(callback);
+    } catch (RejectedExecutionException _) {
+      // The peer has stopped, so nobody waits.
+    }
+  }
+
+  /** Kills the running commands, and waits a few seconds for their cells to be removed. */
   @Override
-  public void close() {}
+  public synchronized void close() {
+    closed = true;
+    keeper.shutdown();
+    runs.forEach(CommandRun::kill);
+    try {
+      if (cells != null) {
+        cells.close();
+      }
+    } catch (IOException e) {
+      LOG.log(Level.WARNING, "Cannot clean up after commands: " + e);
+    }
+  }
+
+  private static ThreadFactory threads(String name) {
+    return Thread.ofPlatform().daemon().name(name + "-", 1).factory();
+  }
 }

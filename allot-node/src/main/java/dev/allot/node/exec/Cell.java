@@ -1,0 +1,97 @@
+package dev.allot.node.exec;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStreamReader;
+import java.nio.ByteBuffer;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
+/**
+ * PID, mount and IPC namespaces that run one task at a time. When the cell's first process dies,
+ * the kernel kills all the others. {@code cell.sh} is that process, and describes the protocol.
+ */
+final class Cell {
+  private static final int SET_UP_LIMIT_SECONDS = 30;
+
+  private final Process process;
+  private final ProcessHandle init;
+  private final CellFiles files;
+  private final MountPlan plan;
+  private final boolean isolated;
+
+  /** Waits until the cell is ready, and throws with the system's own words if it fails. */
+  Cell(Process process, CellFiles files, MountPlan plan, boolean isolated) throws IOException {
+    this.process = process;
+    this.files = files;
+    this.plan = plan;
+    this.isolated = isolated;
+    CompletableFuture<Boolean> ready = new CompletableFuture<>();
+    var _ =
+        ready
+            .orTimeout(SET_UP_LIMIT_SECONDS, TimeUnit.SECONDS)
+            .exceptionally(_ -> process.toHandle().destroyForcibly());
+    // The cell prints nothing more before its first task, so this reader takes only the one line.
+    String pid =
+        new BufferedReader(new InputStreamReader(process.getInputStream(), UTF_8)).readLine();
+    ready.complete(true);
+    if (pid == null) {
+      String reason = new String(process.getErrorStream().readAllBytes(), UTF_8).strip();
+      process.onExit().join();
+      throw new IOException(
+          reason.isEmpty() ? "a cell was killed or stuck while starting" : reason);
+    }
+    init =
+        ProcessHandle.of(Long.parseLong(pid))
+            .orElseThrow(() -> new IOException("a new cell was killed"));
+  }
+
+  boolean canServe(MountPlan currentPlan) {
+    return process.isAlive() && plan.equals(currentPlan);
+  }
+
+  CellFiles files() {
+    return files;
+  }
+
+  /** Runs the task that {@link CellFiles#prepare} wrote, until its main process ends. */
+  CellOutput.End run(Consumer<ByteBuffer> onOutput) throws IOException {
+    String mark = UUID.randomUUID().toString();
+    process.getOutputStream().write((mark + "\n").getBytes(UTF_8));
+    process.getOutputStream().flush();
+    return CellOutput.copy(process.getInputStream(), mark, onOutput);
+  }
+
+  void freeze() throws IOException {
+    ProcessTree.stop(init);
+  }
+
+  void thaw() throws IOException {
+    ProcessTree.resume(init);
+  }
+
+  void kill() throws IOException {
+    if (!isolated) {
+      init.descendants().forEach(ProcessHandle::destroyForcibly);
+    }
+    init.destroyForcibly();
+    if (!isolated) {
+      process.getOutputStream().close();
+    }
+  }
+
+  /** Returns when no process of the cell is left. */
+  void destroy() {
+    try {
+      kill();
+    } catch (IOException _) {
+      // Its pipe was closed already.
+    }
+    process.onExit().join();
+    files.remove();
+  }
+}

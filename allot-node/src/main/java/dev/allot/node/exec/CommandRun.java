@@ -1,0 +1,152 @@
+package dev.allot.node.exec;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.allot.env.Runner;
+import java.io.IOException;
+import java.lang.System.Logger.Level;
+import java.nio.ByteBuffer;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One attempt at a command. The loop only notes what it wants; other threads bring the processes to
+ * that state, so the last wish stands whichever thread comes first.
+ */
+final class CommandRun implements Runner.Run {
+  private static final System.Logger LOG = System.getLogger(CommandRun.class.getName());
+
+  private final Runner.Launch launch;
+  private final Executor background;
+  private final OutputLog log;
+  private final OutputTail tail = new OutputTail();
+
+  private volatile boolean killWanted;
+  private volatile boolean freezeWanted;
+
+  /** The cell, while this run may signal it. */
+  private @Nullable Cell cell;
+
+  private boolean frozen;
+  private boolean signalled;
+
+  CommandRun(Runner.Launch launch, OutputLog log, Executor background) {
+    this.launch = launch;
+    this.log = log;
+    this.background = background;
+  }
+
+  @Override
+  public void kill() {
+    killWanted = true;
+    background.execute(this::applyWishes);
+  }
+
+  @Override
+  public void freeze() {
+    freezeWanted = true;
+    background.execute(this::applyWishes);
+  }
+
+  @Override
+  public void thaw() {
+    freezeWanted = false;
+    background.execute(this::applyWishes);
+  }
+
+  /** Blocks until no process of the run is left. Throws if the peer, not the task, is at fault. */
+  Runner.Exit execute(CellPool cells) throws IOException {
+    String problem = TaskScript.problem(launch.request());
+    if (problem != null) {
+      note(problem);
+      return exit(TaskScript.CANNOT_RUN);
+    }
+    CellPool.Tenant tenant =
+        new CellPool.Tenant(launch.request().lane(), launch.request().slotsOrDefault());
+    Cell taken = cells.take(tenant);
+    boolean reusable = false;
+    try {
+      taken.files().prepare(launch);
+      CellOutput.End end = runIn(taken);
+      MemoryGroup memory = taken.files().memory();
+      if (memory != null && memory.ranOutOfMemory()) {
+        note(
+            "a process was killed for lack of memory; the task's limit is %d MiB"
+                .formatted(cells.memoryBytes(tenant) >> 20));
+      } else {
+        reusable = end.cellEmpty() && clear(taken);
+      }
+      return exit(end.code());
+    } finally {
+      if (reusable) {
+        cells.giveBack(taken, tenant);
+      } else {
+        taken.destroy();
+      }
+    }
+  }
+
+  private CellOutput.End runIn(Cell taken) throws IOException {
+    synchronized (this) {
+      cell = taken;
+      applyWishes();
+    }
+    CellOutput.End end;
+    try {
+      end = taken.run(this::keep);
+    } catch (IOException e) {
+      if (!killWanted) {
+        throw e;
+      }
+      end = new CellOutput.End(CellOutput.KILLED, false);
+    } finally {
+      synchronized (this) {
+        cell = null;
+      }
+    }
+    return signalled ? new CellOutput.End(end.code(), false) : end;
+  }
+
+  /** A task can make this fail, which must not count against the peer. */
+  private static boolean clear(Cell emptied) {
+    try {
+      emptied.files().clear();
+      return true;
+    } catch (IOException _) {
+      return false;
+    }
+  }
+
+  private synchronized void applyWishes() {
+    if (cell == null || (!killWanted && frozen == freezeWanted)) {
+      return;
+    }
+    signalled = true;
+    try {
+      if (killWanted) {
+        cell.kill();
+      } else if (frozen) {
+        frozen = false;
+        cell.thaw();
+      } else {
+        frozen = true;
+        cell.freeze();
+      }
+    } catch (IOException e) {
+      LOG.log(Level.WARNING, "Could not signal task " + launch.taskId() + ": " + e);
+    }
+  }
+
+  private void note(String message) {
+    keep(UTF_8.encode("allot: " + message + "\n"));
+  }
+
+  private void keep(ByteBuffer output) {
+    tail.append(output.duplicate());
+    log.append(output);
+  }
+
+  private Runner.Exit exit(int code) {
+    return new Runner.Exit(code, tail.text(), null);
+  }
+}

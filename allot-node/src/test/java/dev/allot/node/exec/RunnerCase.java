@@ -1,0 +1,38 @@
+package dev.allot.node.exec;
+
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Gives each test a runner of its own, on a host that can isolate. */
+@Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+abstract class RunnerCase {
+  /** Leaves three sleepers: one in its own session, one deaf to TERM, one orphaned. */
+  static final String STUBBORN = "trap '' TERM; setsid sleep $1 & sleep $1 & (sleep $1 &); ";
+
+  @TempDir Path folder;
+  TestRunner peer;
+
+  @BeforeEach
+  void openRunner() throws IOException {
+    String userNamespace = Account.peerUid() == Account.ROOT_UID ? "" : "--map-current-user";
+    String probe = "unshare $1 --pid --fork --mount-proc true || :";
+    assumeTrue(Shell.run(probe, List.of(userNamespace)).isEmpty(), "this host has no namespaces");
+    Folders.create(folder, "rwxr-xr-x");
+    peer = new TestRunner(folder.resolve("pool/peer"));
+    Folders.create(folder.resolve("pool"), "rwxr-xr-x");
+  }
+
+  @AfterEach
+  void closeRunner() {
+    if (peer != null) {
+      peer.close();
+    }
+  }
+}

@@ -1,0 +1,99 @@
+package dev.allot.node.exec;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.allot.api.TaskRequest;
+import dev.allot.env.Runner;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+
+/** A runner with a key file and a data folder to hide, called in a blocking style. */
+final class TestRunner implements AutoCloseable {
+  record Started(String id, Runner.Run run, CompletableFuture<Runner.Exit> exit) {}
+
+  final Path key;
+  final Path data;
+  private final ProcessRunner runner;
+
+  TestRunner(Path folder) throws IOException {
+    this(folder, 4, true, ExecConfig.DEFAULT_TASK_USER);
+  }
+
+  /** The secrets are open to all by their modes, so that only the runner protects them. */
+  TestRunner(Path folder, int slots, boolean isolate, String taskUser) throws IOException {
+    Folders.create(folder, "rwxr-xr-x");
+    key = Folders.replace(folder.resolve("pool key"), "SECRET", "rw-r--r--");
+    data = Folders.create(folder.resolve("data"), "rwxr-xr-x");
+    Folders.replace(data.resolve("store"), "SECRET", "rw-r--r--");
+    ExecConfig config =
+        new ExecConfig(data.resolve("tasks"), List.of(key, data), slots, isolate, taskUser);
+    runner = ProcessRunner.open(config, Runnable::run);
+  }
+
+  static TaskRequest shell(String lane, String script, Object... arguments) {
+    List<String> command = new ArrayList<>(List.of("sh", "-c", script, "sh"));
+    Arrays.stream(arguments).map(Object::toString).forEach(command::add);
+    return TaskRequest.command(lane, "key", command);
+  }
+
+  static TaskRequest request(
+      List<String> command, Map<String, String> env, String cwd, String stdin) {
+    return new TaskRequest(
+        "a", "key", command, null, env, cwd, stdin, null, null, null, null, null, null, null);
+  }
+
+  Started start(TaskRequest request) {
+    String id = UUID.randomUUID().toString();
+    CompletableFuture<Runner.Exit> exit = new CompletableFuture<>();
+    return new Started(id, runner.start(new Runner.Launch(id, 2, request), exit::complete), exit);
+  }
+
+  Runner.Exit run(TaskRequest request) {
+    return start(request).exit().join();
+  }
+
+  Runner.Exit sh(String script, Object... arguments) {
+    return run(shell("a", script, arguments));
+  }
+
+  Runner.Output read(Started task, long offset) {
+    CompletableFuture<Runner.Output> output = new CompletableFuture<>();
+    runner.readOutput(task.id(), 2, offset, output::complete);
+    return output.join();
+  }
+
+  String printed(Started task) {
+    return new String(read(task, 0).bytes(), UTF_8);
+  }
+
+  /** The test's time-out ends a wait that is in vain. */
+  static void await(BooleanSupplier condition) throws InterruptedException {
+    while (!condition.getAsBoolean()) {
+      Thread.sleep(10);
+    }
+  }
+
+  /** A length of sleep by which a test knows its own processes. */
+  static String uniqueSeconds() {
+    return "300." + new SplittableRandom().nextInt(100_000_000, 1_000_000_000);
+  }
+
+  static List<ProcessHandle> sleepers(String seconds) {
+    return ProcessHandle.allProcesses()
+        .filter(process -> process.info().commandLine().orElse("").endsWith("sleep " + seconds))
+        .toList();
+  }
+
+  @Override
+  public void close() {
+    runner.close();
+  }
+}
