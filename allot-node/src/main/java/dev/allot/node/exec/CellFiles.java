@@ -5,6 +5,8 @@ import java.io.IOException;
 import java.lang.System.Logger.Level;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,9 +15,16 @@ import org.jspecify.annotations.Nullable;
  * @param inside where tasks see the folder
  */
 record CellFiles(Path onHost, Path inside, Account account, @Nullable MemoryGroup memory) {
+  static final String MODE = "rwx--x--x";
   private static final System.Logger LOG = System.getLogger(CellFiles.class.getName());
   private static final String SCRATCH = "scratch";
   private static final String STDIN = "stdin";
+  private static final String SCRIPT = "task.sh";
+  private static final String MOUNTS = "mounts";
+
+  Path writeMounts(MountPlan plan, Path blank) throws IOException {
+    return Folders.replace(onHost.resolve(MOUNTS), plan.table(onHost, inside, blank), "r--------");
+  }
 
   void prepare(Runner.Launch launch) throws IOException {
     Path scratch = Folders.create(onHost.resolve(SCRATCH), "rwx------");
@@ -26,20 +35,25 @@ record CellFiles(Path onHost, Path inside, Account account, @Nullable MemoryGrou
     }
     Path input = stdin == null ? Path.of("/dev/null") : inside.resolve(STDIN);
     String script = TaskScript.of(launch, account.name(), inside.resolve(SCRATCH), input);
-    Folders.replace(onHost.resolve("task.sh"), script, "r--r--r--");
+    Folders.replace(onHost.resolve(SCRIPT), script, "r--r--r--");
   }
 
+  /** Undoes {@link #prepare}, and whatever a task under the peer's own account put in its place. */
   void clear() throws IOException {
-    Folders.wipe(onHost.resolve(SCRATCH));
-    Files.deleteIfExists(onHost.resolve(STDIN));
+    Files.setPosixFilePermissions(onHost, PosixFilePermissions.fromString(MODE));
+    for (String name : List.of(SCRATCH, STDIN, SCRIPT, MOUNTS)) {
+      Folders.wipe(onHost.resolve(name));
+    }
   }
 
   void remove() {
     try {
-      Folders.wipe(onHost);
       if (memory != null) {
         Files.deleteIfExists(memory.folder());
       }
+      // Cleared first, since wiping a folder that holds anything takes a process.
+      clear();
+      Folders.wipe(onHost);
     } catch (IOException e) {
       LOG.log(Level.WARNING, "Part of a task's cell stays until the peer stops: " + e);
     }

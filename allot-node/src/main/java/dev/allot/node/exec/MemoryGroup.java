@@ -1,5 +1,7 @@
 package dev.allot.node.exec;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.base.Splitter;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -11,6 +13,7 @@ import java.util.UUID;
 /** A memory cgroup, of either version. */
 record MemoryGroup(Path folder, boolean unified) {
   private static final Path CGROUPS = Path.of("/sys/fs/cgroup");
+  private static final String PEER_LEAF = "allot-peer";
 
   /** Makes a child of the peer's own cgroup, to hold the cells' groups. */
   static MemoryGroup createRoot() throws IOException {
@@ -36,7 +39,9 @@ record MemoryGroup(Path folder, boolean unified) {
         unifiedPath = fields.get(2);
       }
     }
-    return new MemoryGroup(Path.of(CGROUPS + unifiedPath), true);
+    Path folder = Path.of(CGROUPS + unifiedPath);
+    boolean movedDown = folder.endsWith(PEER_LEAF);
+    return new MemoryGroup(movedDown ? requireNonNull(folder.getParent()) : folder, true);
   }
 
   /** Version 2 limits the children only of a group with no processes, so the peer moves down. */
@@ -51,7 +56,7 @@ record MemoryGroup(Path folder, boolean unified) {
     if (!Files.readAllLines(folder.resolve("cgroup.procs")).equals(List.of(peerPid))) {
       throw new IOException("the peer shares its cgroup, " + folder + ", with other processes");
     }
-    createChild("peer").write("cgroup.procs", peerPid);
+    createChild(PEER_LEAF).write("cgroup.procs", peerPid);
     write("cgroup.subtree_control", "+memory");
   }
 

@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 final class Sandbox implements AutoCloseable {
   private static final System.Logger LOG = System.getLogger(Sandbox.class.getName());
   private static final String CELLS_PREFIX = "allot-cells-";
+  private static final int SPAWNER_THREADS = 8;
   private static final double TASKS_SHARE_OF_MEMORY = 0.9;
   private static final long LEAST_SLOT_BYTES = 64L << 20;
 
@@ -48,10 +49,10 @@ final class Sandbox implements AutoCloseable {
   private final long slotBytes;
   private final Process janitor;
 
-  /** The death signal follows the thread that spawned, so this one lives as long as the cells. */
+  /** The death signal follows the thread that spawned, so these live as long as the cells. */
   private final ExecutorService spawner =
-      Executors.newSingleThreadExecutor(
-          Thread.ofPlatform().daemon().name("allot-spawner").factory());
+      Executors.newFixedThreadPool(
+          SPAWNER_THREADS, Thread.ofPlatform().daemon().name("allot-spawner").factory());
 
   Sandbox(ExecConfig config, HiddenPaths hidden) throws IOException {
     this.config = config;
@@ -73,7 +74,7 @@ final class Sandbox implements AutoCloseable {
         config.isolate()
             ? Files.createTempDirectory(folder, CELLS_PREFIX)
             : Files.createTempDirectory(CELLS_PREFIX);
-    Folders.create(cells, "rwx--x--x");
+    Folders.create(cells, CellFiles.MODE);
     memory = createMemoryGroup();
     slotBytes = memory == null ? 0 : slotBytes(config.slots());
     janitor = startJanitor(cells, memory);
@@ -124,18 +125,12 @@ final class Sandbox implements AutoCloseable {
 
   Cell createCell(MountPlan plan) throws IOException {
     String name = UUID.randomUUID().toString();
-    Path onHost = Folders.create(cells.resolve(name), "rwx--x--x");
+    Path onHost = Folders.create(cells.resolve(name), CellFiles.MODE);
     Path inside = config.isolate() ? HiddenPaths.registry() : onHost;
     MemoryGroup group = memory == null ? null : memory.createChild(name);
     CellFiles files = new CellFiles(onHost, inside, account, group);
     try {
-      String mounts = "";
-      if (config.isolate()) {
-        mounts =
-            Folders.replace(
-                    onHost.resolve("mounts"), plan.table(onHost, inside, blank), "r--------")
-                .toString();
-      }
+      String mounts = config.isolate() ? files.writeMounts(plan, blank).toString() : "";
       List<String> words = new ArrayList<>(List.of(Shell.SETSID));
       words.addAll(namespaceCommand());
       words.addAll(List.of("/bin/sh", cellScript.toString(), inside.toString(), mounts));
@@ -172,7 +167,7 @@ final class Sandbox implements AutoCloseable {
     }
   }
 
-  /** Ends the spawning thread, and so any cell that is left, and waits for the janitor. */
+  /** Ends the spawning threads, and so any cell that is left, and waits for the janitor. */
   @Override
   public void close() throws IOException {
     spawner.shutdown();

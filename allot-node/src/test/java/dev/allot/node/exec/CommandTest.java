@@ -84,6 +84,13 @@ class CommandTest extends RunnerCase {
   }
 
   @Test
+  void aTaskThatWrecksItsCellIsNotThePeersFault() {
+    peer.sh("cd .. && rm -f task.sh && mkdir -p task.sh/a stdin/a && chmod 0 .");
+    assertThat(peer.run(request(List.of("cat"), null, null, "in")))
+        .isEqualTo(new Runner.Exit(0, "in", null));
+  }
+
+  @Test
   void whatCannotRunIsTheTasksFailure() {
     assertThat(peer.run(request(List.of("no-such"), null, null, null)))
         .isEqualTo(new Runner.Exit(127, "allot: command not found: no-such\n", null));

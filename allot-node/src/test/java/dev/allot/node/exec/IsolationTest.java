@@ -31,6 +31,16 @@ class IsolationTest extends RunnerCase {
   }
 
   @Test
+  void namespacesOfItsOwnUncoverNothing() {
+    String inner = "umount -l \"$1\" \"$2\"; cat \"$1\" \"$2/store\"";
+    String script = "unshare --map-root-user --mount sh -c \"$1\" sh \"$2\" \"$3\"";
+    Runner.Exit exit = peer.sh(script, inner, peer.key, peer.data);
+
+    assertThat(exit.code()).isNotZero();
+    assertThat(exit.output()).doesNotContain("SECRET");
+  }
+
+  @Test
   void aNeighbourThatStartsLaterIsHiddenToo() throws IOException {
     peer.sh("true");
     try (TestRunner neighbour = new TestRunner(folder.resolve("neighbour"))) {
