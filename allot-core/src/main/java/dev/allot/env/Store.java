@@ -23,6 +23,12 @@ public interface Store {
    */
   void sync(Runnable onDurable);
 
+  /**
+   * Gives a store that has failed another try, as a restart would: unsynced writes may be lost, and
+   * waiting syncs never call back. It returns false, and does nothing, if it needs none.
+   */
+  boolean reopen();
+
   /** Whether the disk holds a store, without opening it. */
   boolean exists();
 

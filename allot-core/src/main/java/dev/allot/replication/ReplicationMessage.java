@@ -1,9 +1,10 @@
 package dev.allot.replication;
 
 import dev.allot.env.Message;
+import java.util.List;
 
 /** The messages of replication. */
 public sealed interface ReplicationMessage extends Message {
-  /** A replica has synced the owner's log up to an index. */
-  record Synced(int shard, long term, long index) implements ReplicationMessage {}
+  /** What one turn has to say to one peer, about all the shards that they share. */
+  record Parcel(List<ShardMessage> messages) implements ReplicationMessage {}
 }

@@ -10,6 +10,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>When it opens, it holds every batch that any earlier owner committed, and everything readable
  * in it is committed. Reads see appended batches at once, committed or not.
+ *
+ * <p>If the disk fails, reads find nothing and appends are ignored, and the log closes at the end
+ * of that turn.
  */
 public interface ShardLog {
   /** Higher than that of any earlier log of this shard. */

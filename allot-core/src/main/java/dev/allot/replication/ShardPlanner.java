@@ -59,7 +59,7 @@ public final class ShardPlanner {
     for (ShardAmendment amendment : amendments) {
       int shard = amendment.shard();
       if (shard >= 0 && shard < drafts.size() && previous.set(shard).term() == amendment.term()) {
-        amend(drafts.get(shard), amendment, benched);
+        amend(drafts.get(shard), amendment, benched, members.size());
       }
     }
     benched.removeIf(id -> members.stream().noneMatch(member -> member.id().equals(id)));
@@ -68,11 +68,17 @@ public final class ShardPlanner {
     return next.equals(previous) ? previous : next;
   }
 
-  private static void amend(Draft draft, ShardAmendment amendment, Set<PeerId> benched) {
+  private static void amend(
+      Draft draft, ShardAmendment amendment, Set<PeerId> benched, int members) {
     switch (amendment) {
       case ShardAmendment.Whole _ -> draft.markWhole();
       case ShardAmendment.Lacks lacks -> draft.markLacking(lacks.replica());
-      case ShardAmendment.Bench bench -> benched.add(bench.replica());
+      case ShardAmendment.Bench bench -> {
+        // When the whole pool is slow, crowding the shards onto fewer peers makes it worse.
+        if (bench.broken() || benched.size() < Math.max(1, members / 4)) {
+          benched.add(bench.replica());
+        }
+      }
       case ShardAmendment.Unbench unbench -> benched.remove(unbench.member());
       case ShardAmendment.Waiting waiting -> draft.markWaiting(waiting.reason());
       case ShardAmendment.Force _ -> draft.force();

@@ -16,8 +16,12 @@ public sealed interface ShardAmendment extends Amendment {
   /** This replica has lost its copy, or never had all of it. The shard needs a new term. */
   record Lacks(int shard, long term, PeerId replica) implements ShardAmendment {}
 
-  /** This replica holds the shard up, and should lose its duties. */
-  record Bench(int shard, long term, PeerId replica) implements ShardAmendment {}
+  /**
+   * This replica holds the shard up, and should lose its duties.
+   *
+   * @param broken true if it says itself that its disk cannot be written; false if it seems slow
+   */
+  record Bench(int shard, long term, PeerId replica, boolean broken) implements ShardAmendment {}
 
   /** A benched member is fit again. The shard and term only keep a late copy from counting. */
   record Unbench(int shard, long term, PeerId member) implements ShardAmendment {}

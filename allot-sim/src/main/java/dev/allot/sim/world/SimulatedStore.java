@@ -89,6 +89,20 @@ final class SimulatedStore implements Store {
   }
 
   @Override
+  public boolean reopen() {
+    if (!syncFailed || !loop.alive()) {
+      return false;
+    }
+    if (disk.rows != null) {
+      disk.rows.lose(disk.rows.unsyncedWrites());
+    }
+    syncFailed = false;
+    waiting.clear();
+    erasures++;
+    return true;
+  }
+
+  @Override
   public boolean exists() {
     return disk.hasStore();
   }

@@ -1,0 +1,124 @@
+package dev.allot.replication;
+
+import dev.allot.env.PeerId;
+import dev.allot.view.View;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * This peer's part in one term of one shard.
+ *
+ * <pre>
+ * owner:     Recovery, then OwnedLog
+ * replica:   patched by the owner's order, then Follower
+ * any other: answers for what its disk still holds
+ * </pre>
+ *
+ * A seat whose disk fails is not taken up again in the same term.
+ */
+final class Duty {
+  private final Term term;
+  private final Copy copy;
+  private final Mender mender;
+  private @Nullable Recovery recovery;
+  private @Nullable OwnedLog log;
+  private @Nullable Follower follower;
+
+  Duty(Term term, Copy copy) {
+    this.term = term;
+    this.copy = copy;
+    this.mender = new Mender(term, copy, this::repaired);
+  }
+
+  void takeSeat() {
+    if (term.set().owner().equals(term.self())) {
+      recovery = new Recovery(term, copy, mender, this::recovered);
+      recovery.viewChanged();
+    } else {
+      follower = new Follower(term, copy);
+    }
+  }
+
+  void viewChanged(View view) {
+    term.update(view);
+    if (recovery != null) {
+      recovery.viewChanged();
+    } else if (log != null) {
+      log.viewChanged();
+    }
+  }
+
+  void end() {
+    term.end();
+    if (log != null) {
+      log.close();
+    }
+  }
+
+  void receive(PeerId from, ShardMessage message) {
+    switch (message) {
+      case ShardMessage.Append append when follower != null -> follower.handle(append);
+      case ShardMessage.Synced synced when log != null -> log.handle(from, synced);
+      case ShardMessage.Confirm confirm when follower != null -> follower.handle(confirm);
+      case ShardMessage.Missing missing when log != null -> log.handle(from, missing);
+      case ShardMessage.Seal _ -> answerSeal(from);
+      case ShardMessage.Sealed sealed when recovery != null -> recovery.handle(from, sealed);
+      case ShardMessage.CatchUp order -> catchUp(order);
+      case ShardMessage.FetchPatch request -> sendPatch(from, request);
+      case ShardMessage.Patch patch -> mender.handle(patch);
+      case ShardMessage.FetchHistory request -> Source.sendHistory(term, copy, from, request);
+      case ShardMessage.History piece -> mender.handle(piece);
+      default -> {}
+    }
+  }
+
+  void refused(PeerId peer) {
+    if (log != null) {
+      log.refused(peer);
+    }
+  }
+
+  void tick() {
+    mender.tick();
+    if (recovery != null) {
+      recovery.tick();
+    } else if (log != null) {
+      log.tick();
+    }
+  }
+
+  private void answerSeal(PeerId owner) {
+    long erasedEpoch = term.site().fitness().erasedEpoch();
+    term.send(
+        owner, new ShardMessage.Sealed(term.shard(), term.number(), copy.state(), erasedEpoch));
+  }
+
+  private void catchUp(ShardMessage.CatchUp order) {
+    if (copy.term() == term.number() && follower != null) {
+      follower.acknowledgeOnceSynced();
+    } else {
+      mender.handle(order);
+    }
+  }
+
+  private void sendPatch(PeerId asker, ShardMessage.FetchPatch request) {
+    if (log != null) {
+      log.askedForPatch(asker, request.from());
+    }
+    Source.sendPatch(term, copy, asker, request);
+  }
+
+  private void repaired() {
+    if (follower != null) {
+      follower.acknowledgeOnceSynced();
+    } else if (recovery != null) {
+      recovery.decide();
+    }
+  }
+
+  private void recovered() {
+    recovery = null;
+    mender.stop();
+    log = new OwnedLog(term, copy);
+    log.start();
+  }
+}

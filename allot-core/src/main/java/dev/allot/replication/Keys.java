@@ -1,0 +1,81 @@
+package dev.allot.replication;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import dev.allot.env.Mutation;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+
+/**
+ * Where a shard lies in the store: after its two-byte number come its rows, and then, behind 0xff,
+ * its header and its footprints, newest first.
+ */
+final class Keys {
+  static final int MAX_SHARDS = 0xffff;
+
+  private static final int PREFIX_BYTES = 2;
+  private static final byte RESERVED = (byte) 0xff;
+  private static final byte HEADER = 0;
+  private static final byte FOOTPRINTS = 1;
+
+  private final int shard;
+
+  Keys(int shard) {
+    checkArgument(shard >= 0 && shard < MAX_SHARDS, "no such shard: %s", shard);
+    this.shard = shard;
+  }
+
+  byte[] start() {
+    return prefix(shard, 0).array();
+  }
+
+  byte[] endOfRows() {
+    return prefix(shard, 1).put(RESERVED).array();
+  }
+
+  byte[] end() {
+    return prefix(shard + 1, 0).array();
+  }
+
+  byte[] header() {
+    return prefix(shard, 2).put(RESERVED).put(HEADER).array();
+  }
+
+  byte[] footprint(long index) {
+    return prefix(shard, 2 + Long.BYTES).put(RESERVED).put(FOOTPRINTS).putLong(~index).array();
+  }
+
+  static long indexOfFootprint(byte[] key) {
+    return ~ByteBuffer.wrap(key).getLong(key.length - Long.BYTES);
+  }
+
+  /** A bound that starts with 0xff means the end of the rows. */
+  byte[] stored(byte[] key) {
+    if (key.length > 0 && key[0] == RESERVED) {
+      return endOfRows();
+    }
+    byte[] stored = new byte[PREFIX_BYTES + key.length];
+    stored[0] = (byte) (shard >> Byte.SIZE);
+    stored[1] = (byte) shard;
+    System.arraycopy(key, 0, stored, PREFIX_BYTES, key.length);
+    return stored;
+  }
+
+  Mutation stored(Mutation mutation) {
+    byte[] until = mutation.until();
+    return new Mutation(
+        stored(mutation.key()), mutation.value(), until == null ? null : stored(until));
+  }
+
+  static byte[] plain(byte[] stored) {
+    return Arrays.copyOfRange(stored, PREFIX_BYTES, stored.length);
+  }
+
+  static byte[] following(byte[] key) {
+    return Arrays.copyOf(key, key.length + 1);
+  }
+
+  private static ByteBuffer prefix(int shard, int moreBytes) {
+    return ByteBuffer.allocate(PREFIX_BYTES + moreBytes).putShort((short) shard);
+  }
+}

@@ -1,0 +1,292 @@
+package dev.allot.replication;
+
+import dev.allot.env.DiskException;
+import dev.allot.env.Mutation;
+import dev.allot.env.PeerId;
+import dev.allot.env.Store;
+import dev.allot.view.ShardAmendment;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The owner's side of a term. It begins with an empty batch, and opens when that is on all three
+ * disks, which commits all before it. Batches go to the replicas and to this disk at the same time,
+ * and none waits for the one before.
+ */
+final class OwnedLog implements ShardLog {
+  /** New work is refused past this much that is not yet committed. */
+  private static final long WINDOW_BYTES = 16 << 20;
+
+  private static final int RESENT_BYTES = 2 << 20;
+
+  private final Term term;
+  private final Copy copy;
+  private final GroupCommit disk;
+  private final Progress own;
+  private final List<Progress> followers = new ArrayList<>();
+  private final List<Progress> replicas = new ArrayList<>();
+  private final Deque<Pending> pending = new ArrayDeque<>();
+  private final long firstIndex;
+  private long committed;
+  private long round;
+  private long pendingBytes;
+  private boolean confirmScheduled;
+  private boolean open;
+
+  /** Waits for an index to be synced, and for a round to be confirmed if it has no batch. */
+  private record Pending(
+      long index,
+      long round,
+      ShardMessage.@Nullable Append append,
+      int bytes,
+      Runnable onCommitted) {}
+
+  OwnedLog(Term term, Copy copy) {
+    this.term = term;
+    this.copy = copy;
+    this.disk = term.site().disk();
+    term.set().replicas().forEach(peer -> replicas.add(new Progress(peer)));
+    own = replicas.getFirst();
+    followers.addAll(replicas.subList(1, replicas.size()));
+    committed = copy.state().committed();
+    firstIndex = copy.last() + 1;
+  }
+
+  void start() {
+    term.observe(
+        new ShardFact.TermStarted(
+            term.shard(), term.number(), copy.position(), term.set().forced()));
+    copy.append(term.number(), committed, List.of());
+    pending.add(new Pending(firstIndex, 0, null, 0, this::open));
+    followers.forEach(this::prompt);
+    syncOwnDisk();
+    viewChanged();
+  }
+
+  private void open() {
+    open = true;
+    term.observe(new ShardFact.LogOpened(term.shard(), term.number(), firstIndex));
+    term.site().listener().opened(term.shard(), this);
+  }
+
+  void close() {
+    pending.clear();
+    if (open) {
+      open = false;
+      term.site().listener().closed(term.shard());
+    }
+  }
+
+  @Override
+  public long term() {
+    return term.number();
+  }
+
+  @Override
+  public byte @Nullable [] get(byte[] key) {
+    try {
+      return term.live() ? disk.get(copy.keys().stored(key)) : null;
+    } catch (DiskException e) {
+      disk.fault(e);
+      return null;
+    }
+  }
+
+  @Override
+  public List<Store.Row> scan(byte[] from, byte[] to, int maxRows, int maxBytes) {
+    if (!term.live()) {
+      return List.of();
+    }
+    try {
+      List<Store.Row> stored =
+          disk.scan(copy.keys().stored(from), copy.keys().stored(to), maxRows, maxBytes);
+      List<Store.Row> rows = new ArrayList<>(stored.size());
+      stored.forEach(row -> rows.add(new Store.Row(Keys.plain(row.key()), row.value())));
+      return rows;
+    } catch (DiskException e) {
+      disk.fault(e);
+      return List.of();
+    }
+  }
+
+  @Override
+  public void append(List<Mutation> batch, Runnable onCommitted) {
+    if (!term.live()) {
+      return;
+    }
+    if (batch.isEmpty()) {
+      confirm(onCommitted);
+      return;
+    }
+    List<Mutation> stored = new ArrayList<>(batch.size());
+    for (Mutation mutation : batch) {
+      stored.add(copy.keys().stored(mutation));
+    }
+    int bytes = Outbox.bytesOf(stored);
+    ShardMessage.Append append =
+        new ShardMessage.Append(term.shard(), term.number(), copy.last() + 1, committed, stored);
+    for (Progress follower : followers) {
+      term.send(follower.peer, append, bytes);
+    }
+    copy.append(term.number(), committed, stored);
+    if (term.set().whole()) {
+      copy.trim();
+    }
+    pending.add(new Pending(append.index(), 0, append, bytes, onCommitted));
+    pendingBytes += bytes;
+    syncOwnDisk();
+  }
+
+  @Override
+  public boolean writable() {
+    boolean writable = term.live() && pendingBytes < WINDOW_BYTES;
+    for (int i = 0; i < replicas.size(); i++) {
+      writable &= replicas.get(i).keepingUp();
+    }
+    return writable;
+  }
+
+  void handle(PeerId from, ShardMessage.Synced synced) {
+    Progress follower = progressOf(from);
+    if (follower != null) {
+      follower.advance(synced.index(), synced.round(), synced.whole());
+      commit();
+    }
+  }
+
+  void handle(PeerId from, ShardMessage.Missing missing) {
+    int bytes = 0;
+    for (Pending next : pending) {
+      if (next.append() != null && next.index() >= missing.from() && bytes < RESENT_BYTES) {
+        term.send(from, next.append(), next.bytes());
+        bytes += next.bytes();
+      }
+    }
+  }
+
+  /** A replica that is still fetching its patch is not stalled. */
+  void askedForPatch(PeerId from, long index) {
+    Progress follower = progressOf(from);
+    if (follower != null && index > follower.patchedTo) {
+      follower.patchedTo = index;
+      follower.stalledTicks = 0;
+    }
+  }
+
+  void refused(PeerId peer) {
+    Progress follower = progressOf(peer);
+    if (follower != null) {
+      follower.refused = true;
+    }
+  }
+
+  void viewChanged() {
+    followers.forEach(follower -> follower.absent = !term.present(follower.peer));
+  }
+
+  void tick() {
+    List<PeerId> late = new ArrayList<>(0);
+    int longest = 0;
+    for (Progress replica : replicas) {
+      boolean owes = replica.synced < copy.last() || replica.round < round;
+      replica.stalledTicks = owes ? replica.stalledTicks + 1 : 0;
+      longest = Math.max(longest, replica.stalledTicks);
+    }
+    for (Progress follower : followers) {
+      if (follower.stalledTicks > 1 || follower.refused || !follower.whole) {
+        prompt(follower);
+      }
+    }
+    if (own.stalledTicks > 1) {
+      // A sync that has failed never calls back, but the next call on the store says why.
+      disk.get(copy.keys().header());
+    }
+    for (Progress replica : replicas) {
+      if (replica.stalledTicks > 1 && 2 * replica.stalledTicks > longest) {
+        late.add(replica.peer);
+      }
+    }
+    Silence.judge(term, late, longest);
+    reportIfWhole();
+  }
+
+  private void prompt(Progress follower) {
+    if (follower.synced < firstIndex) {
+      term.send(
+          follower.peer,
+          new ShardMessage.CatchUp(term.shard(), term.number(), term.self(), copy.state()));
+    } else {
+      askToConfirm(follower);
+    }
+  }
+
+  private void askToConfirm(Progress follower) {
+    term.send(
+        follower.peer, new ShardMessage.Confirm(term.shard(), term.number(), round, copy.last()));
+  }
+
+  /** One round serves all the empty batches of a turn, as it leaves only after them. */
+  private void confirm(Runnable onConfirmed) {
+    if (!confirmScheduled) {
+      confirmScheduled = true;
+      own.round = ++round;
+      term.site().context().loop().atEndOfTurn(this::sendRound);
+    }
+    pending.add(new Pending(copy.last(), round, null, 0, onConfirmed));
+  }
+
+  private void sendRound() {
+    confirmScheduled = false;
+    followers.forEach(this::askToConfirm);
+  }
+
+  private void syncOwnDisk() {
+    long index = copy.last();
+    term.afterSync(
+        () -> {
+          own.advance(index, 0, true);
+          commit();
+        });
+  }
+
+  private void commit() {
+    long synced = Long.MAX_VALUE;
+    long confirmed = Long.MAX_VALUE;
+    for (int i = 0; i < replicas.size(); i++) {
+      synced = Math.min(synced, replicas.get(i).synced);
+      confirmed = Math.min(confirmed, replicas.get(i).round);
+    }
+    if (synced > committed) {
+      committed = synced;
+      term.observe(new ShardFact.Committed(term.shard(), term.number(), committed));
+    }
+    while (term.live() && !pending.isEmpty()) {
+      Pending next = pending.getFirst();
+      if (next.index() > synced || next.round() > confirmed) {
+        break;
+      }
+      pending.removeFirst();
+      pendingBytes -= next.bytes();
+      next.onCommitted().run();
+    }
+    reportIfWhole();
+  }
+
+  private void reportIfWhole() {
+    if (open && !term.set().whole() && replicas.stream().allMatch(replica -> replica.whole)) {
+      term.propose(new ShardAmendment.Whole(term.shard(), term.number()));
+    }
+  }
+
+  private @Nullable Progress progressOf(PeerId peer) {
+    for (Progress follower : followers) {
+      if (follower.peer.equals(peer)) {
+        return follower;
+      }
+    }
+    return null;
+  }
+}

@@ -1,0 +1,190 @@
+package dev.allot.replication;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.allot.env.PeerId;
+import dev.allot.view.Member;
+import dev.allot.view.Seat;
+import dev.allot.view.ShardAmendment;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A new owner's way to a whole copy that holds every committed batch. It asks the disks of the
+ * present and the earlier sets what they hold, and decides afresh from each answer, so any disk may
+ * come or go meanwhile.
+ */
+final class Recovery {
+  /** An earlier replica that is alive is worth this wait: its last batches need not be undone. */
+  private static final int GRACE_TICKS = 2;
+
+  private static final int FORCED_GRACE_TICKS = 40;
+
+  /** After this long an answer no longer counts, a wait is made known, and polling slows. */
+  private static final int PATIENCE_TICKS = 30;
+
+  private static final int SLOW_POLL_TICKS = 5;
+
+  private final Term term;
+  private final Copy copy;
+  private final Mender mender;
+  private final Runnable onRecovered;
+  private final Map<PeerId, Answer> answers = new LinkedHashMap<>();
+  private final Map<PeerId, Member> holders = new LinkedHashMap<>();
+  private @Nullable String blockedBy;
+  private int ticks;
+  private boolean finished;
+
+  private record Answer(Survey.Report report, int tick) {}
+
+  Recovery(Term term, Copy copy, Mender mender, Runnable onRecovered) {
+    this.term = term;
+    this.copy = copy;
+    this.mender = mender;
+    this.onRecovered = onRecovered;
+  }
+
+  /** Looks for the members that have the listed disks now, and asks any that are new. */
+  void viewChanged() {
+    Set<PeerId> known = Set.copyOf(holders.keySet());
+    holders.clear();
+    for (Seat seat : term.set().everySeat()) {
+      Collection<Member> candidates =
+          term.present(seat.id())
+              ? List.of(requireNonNull(term.view().member(seat.id())))
+              : term.view().members();
+      candidates.stream().filter(seat::answeredBy).forEach(found -> holders.put(found.id(), found));
+    }
+    holders.remove(term.self());
+    answers.keySet().retainAll(holders.keySet());
+    holders.keySet().stream().filter(peer -> !known.contains(peer)).forEach(this::ask);
+    decide();
+  }
+
+  void handle(PeerId from, ShardMessage.Sealed sealed) {
+    Member member = holders.get(from);
+    if (member != null) {
+      Survey.Report report = new Survey.Report(member, sealed.copy(), sealed.erasedEpoch());
+      answers.put(from, new Answer(report, ticks));
+      decide();
+    }
+  }
+
+  void tick() {
+    ticks++;
+    answers.values().removeIf(answer -> ticks - answer.tick() > PATIENCE_TICKS);
+    if (ticks < PATIENCE_TICKS || ticks % SLOW_POLL_TICKS == 0) {
+      holders.keySet().forEach(this::ask);
+    }
+    Silence.judge(term, unheardReplicas(), ticks);
+    decide();
+    if (!finished && ticks >= PATIENCE_TICKS && !Objects.equals(blockedBy, term.set().waiting())) {
+      term.propose(new ShardAmendment.Waiting(term.shard(), term.number(), blockedBy));
+    }
+  }
+
+  void decide() {
+    if (finished) {
+      return;
+    }
+    Survey survey = survey();
+    boolean forced = term.set().forced();
+    if (!unheardReplicas().isEmpty() || worthWaiting(forced ? FORCED_GRACE_TICKS : GRACE_TICKS)) {
+      return;
+    }
+    if (survey.highest().term() >= term.number()) {
+      // Only a view that an operator has rolled back can be behind the disks.
+      term.propose(new ShardAmendment.Lacks(term.shard(), term.number(), PeerId.ANY));
+      return;
+    }
+    blockedBy = null;
+    if (!forced && (!survey.unsealed().isEmpty() || survey.outdated())) {
+      blockedBy = Blockage.ofUnheardDisks(survey);
+    } else {
+      gather(survey, forced);
+    }
+  }
+
+  private void gather(Survey survey, boolean forced) {
+    Optional<Survey.Report> whole = survey.bestWhole();
+    if (whole.isPresent() && whole.get().copy().position().equals(survey.highest())) {
+      adopt(whole.get());
+      return;
+    }
+    Optional<Survey.Merge> merge = survey.merge(false).or(() -> survey.merge(forced));
+    if (merge.isPresent()) {
+      order(merge.get());
+    } else if (!forced) {
+      blockedBy = Blockage.ofMissingHistory(survey);
+    } else if (whole.isPresent() && !whole.get().copy().position().equals(Position.ZERO)) {
+      adopt(whole.get());
+    } else {
+      copy.drop();
+      finish();
+    }
+  }
+
+  private void adopt(Survey.Report best) {
+    CopyState own = copy.state();
+    if (own.whole() && own.exact() && own.position().equals(best.copy().position())) {
+      finish();
+      return;
+    }
+    boolean needsFullCopy = !own.whole() || own.patchableFrom(best.copy()) == null;
+    if (needsFullCopy && term.set().seats().getFirst().whole() && !term.set().forced()) {
+      // Another replica may be able to open the shard without waiting for history.
+      term.propose(new ShardAmendment.Lacks(term.shard(), term.number(), term.self()));
+    }
+    mender.follow(best.member().id(), best.copy());
+  }
+
+  private void order(Survey.Merge merge) {
+    PeerId history = merge.history().member().id();
+    PeerId news = merge.news().member().id();
+    if (history.equals(term.self())) {
+      mender.follow(news, merge.news().copy());
+    } else {
+      term.send(
+          history,
+          new ShardMessage.CatchUp(term.shard(), term.number(), news, merge.news().copy()));
+    }
+  }
+
+  private void finish() {
+    finished = true;
+    onRecovered.run();
+  }
+
+  private Survey survey() {
+    Member self = requireNonNull(term.view().member(term.self()));
+    List<Survey.Report> reports = new ArrayList<>();
+    reports.add(new Survey.Report(self, copy.state(), term.site().fitness().erasedEpoch()));
+    answers.values().forEach(answer -> reports.add(answer.report()));
+    return new Survey(term.set(), reports);
+  }
+
+  private List<PeerId> unheardReplicas() {
+    return term.set().replicas().stream()
+        .filter(peer -> !peer.equals(term.self()) && !answers.containsKey(peer))
+        .toList();
+  }
+
+  private boolean worthWaiting(int graceTicks) {
+    List<PeerId> benched = term.view().shards().benched();
+    return ticks < graceTicks
+        && holders.keySet().stream()
+            .filter(peer -> term.present(peer) && (term.set().forced() || !benched.contains(peer)))
+            .anyMatch(peer -> !answers.containsKey(peer));
+  }
+
+  private void ask(PeerId holder) {
+    term.send(holder, new ShardMessage.Seal(term.shard(), term.number()));
+  }
+}

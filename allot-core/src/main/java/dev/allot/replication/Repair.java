@@ -1,0 +1,156 @@
+package dev.allot.replication;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.allot.env.Mutation;
+import dev.allot.env.PeerId;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Brings this disk's copy to a source's state: first a patch, after which it can take new batches,
+ * and then whatever history it lacks.
+ *
+ * <p>A copy that shares a recent state with the source is patched from there. Any other starts
+ * again at the source's committed index, which every earlier replica has reached. Its footprints
+ * can then bring one of their disks forward, should the source die before the history is across.
+ */
+final class Repair {
+  private static final int TICKS_BEFORE_RETRY = 4;
+
+  private final Term term;
+  private final Copy copy;
+  private final PeerId source;
+  private final CopyState target;
+  private final Runnable onProgress;
+  private @Nullable Request request;
+  private int silentTicks;
+  private boolean cancelled;
+
+  /** The patch that is on its way, and what to do to the copy in the same write. */
+  private record Request(ShardMessage.FetchPatch message, boolean restart, List<Mutation> undone) {}
+
+  Repair(Term term, Copy copy, PeerId source, CopyState target, Runnable onProgress) {
+    this.term = term;
+    this.copy = copy;
+    this.source = source;
+    this.target = target;
+    this.onProgress = onProgress;
+  }
+
+  void start() {
+    CopyState own = copy.state();
+    if (own.exact() && own.position().equals(target.position())) {
+      patched();
+      return;
+    }
+    Position fork = own.patchableFrom(target);
+    if (fork == null && target.whole()) {
+      ask(target.committed(), true, List.of(), List.of());
+    } else if (fork != null
+        && (target.whole() || fork.equals(own.position()) || term.set().forced())) {
+      askFrom(fork.index());
+    }
+  }
+
+  void cancel() {
+    cancelled = true;
+  }
+
+  PeerId source() {
+    return source;
+  }
+
+  boolean wholeSource() {
+    return target.whole();
+  }
+
+  Position goal() {
+    return target.position();
+  }
+
+  /** Whether an owner cannot open its log until this history has arrived. */
+  boolean urgent() {
+    return term.set().owner().equals(term.self());
+  }
+
+  boolean needsHistory() {
+    return !cancelled && term.live() && !copy.whole();
+  }
+
+  void tick() {
+    if (request != null && ++silentTicks % TICKS_BEFORE_RETRY == 0) {
+      term.send(source, request.message());
+      term.site().membership().doubt(source);
+    }
+  }
+
+  void handle(ShardMessage.Patch patch) {
+    Request answered = request;
+    if (answered == null || answered.message().request() != patch.request()) {
+      return;
+    }
+    request = null;
+    long from = answered.message().from();
+    if (answered.restart()) {
+      term.observe(new ShardFact.CopyStarted(term.shard(), term.number(), copy.position()));
+      copy.restartAt(target.lineage().at(from));
+    }
+    answered.undone().forEach(range -> copy.lacksFrom(range.key()));
+    copy.patch(from, target, patch);
+    if (copy.position().equals(target.position())) {
+      patched();
+    } else {
+      ask(copy.last(), false, List.of(), List.of());
+    }
+  }
+
+  void fetchHistory() {
+    byte[] from = requireNonNull(copy.cursor());
+    term.send(source, new ShardMessage.FetchHistory(term.shard(), term.number(), from));
+  }
+
+  /** A piece travels in order with the batches, so it normally finds the copy at its position. */
+  void handle(ShardMessage.History piece) {
+    if (request != null || !Arrays.equals(piece.from(), copy.cursor())) {
+      return;
+    }
+    if (piece.at().equals(copy.position()) && copy.state().exact()) {
+      copy.addHistory(piece.rows(), piece.next());
+      if (copy.whole()) {
+        onProgress.run();
+      }
+    }
+    term.afterSync(() -> term.site().pacer().answered(this));
+  }
+
+  /** Only a whole source can say what the keys of abandoned batches should hold. */
+  private void askFrom(long fork) {
+    List<byte[]> strays = new ArrayList<>();
+    List<Mutation> undone = new ArrayList<>();
+    for (long index = fork + 1; index <= copy.last() && target.whole(); index++) {
+      Footprint abandoned = copy.footprint(index);
+      strays.addAll(abandoned.keys());
+      undone.addAll(abandoned.ranges());
+    }
+    ask(fork, false, strays, undone);
+  }
+
+  private void ask(long from, boolean restart, List<byte[]> strays, List<Mutation> undone) {
+    long id = term.site().context().random().nextLong();
+    ShardMessage.FetchPatch message =
+        new ShardMessage.FetchPatch(term.shard(), term.number(), id, from, goal(), strays);
+    request = new Request(message, restart, undone);
+    silentTicks = 0;
+    term.send(source, message);
+  }
+
+  private void patched() {
+    if (!copy.whole() && target.whole()) {
+      term.site().pacer().add(this);
+    }
+    onProgress.run();
+  }
+}

@@ -1,0 +1,191 @@
+package dev.allot.replication;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.allot.api.ApiError;
+import dev.allot.env.Address;
+import dev.allot.env.Context;
+import dev.allot.env.DiskException;
+import dev.allot.env.PeerId;
+import dev.allot.env.Reply;
+import dev.allot.membership.Membership;
+import dev.allot.view.Member;
+import dev.allot.view.ReplicaSet;
+import dev.allot.view.Seat;
+import dev.allot.view.ShardAmendment;
+import dev.allot.view.View;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Routes views, messages and disk faults to this incarnation's shards. */
+public final class Replicas implements Replication {
+  private static final int PROPOSAL_TICKS = 500 / Term.TICK_MS;
+  private static final int WARM_TICKS = 5000 / Term.TICK_MS;
+
+  private final Context context;
+  private final Membership membership;
+  private final Fitness fitness;
+  private final GroupCommit disk;
+  private final Site site;
+  private final List<Holding> holdings = new ArrayList<>();
+  private @Nullable View view;
+  private boolean ticking;
+  private long ticks;
+
+  public Replicas(Context context, Membership membership, ShardLog.Listener listener) {
+    this.context = context;
+    this.membership = membership;
+    this.fitness = new Fitness(context);
+    this.disk = new GroupCommit(context, this::diskFaulted);
+    Outbox outbox = new Outbox(context);
+    HistoryPacer pacer = new HistoryPacer(context.loop());
+    this.site = new Site(context, membership, listener, disk, outbox, pacer, fitness);
+  }
+
+  @Override
+  public void viewChanged(View later) {
+    view = later;
+    while (holdings.size() < later.shards().count()) {
+      holdings.add(new Holding(site, holdings.size()));
+    }
+    fitness.setBenched(later.shards().benched().contains(context.self()));
+    holdings.forEach(holding -> holding.setView(later));
+    advance();
+  }
+
+  @Override
+  public void receive(PeerId from, ReplicationMessage message) {
+    List<ShardMessage> messages =
+        switch (message) {
+          case ReplicationMessage.Parcel parcel -> parcel.messages();
+        };
+    disk.guard(() -> deliver(from, messages));
+    keepTicking();
+  }
+
+  private void deliver(PeerId from, List<ShardMessage> messages) {
+    for (int i = 0; i < messages.size() && !disk.faulted(); i++) {
+      ShardMessage message = messages.get(i);
+      if (message.shard() >= 0 && message.shard() < holdings.size()) {
+        holdings.get(message.shard()).receive(from, message);
+      } else {
+        membership.heardOf(message.term(), from);
+      }
+    }
+  }
+
+  @Override
+  public void refused(Address address) {
+    for (int shard = 0; shard < holdings.size(); shard++) {
+      for (Seat seat : requireNonNull(view).shards().set(shard).seats()) {
+        if (seat.address().equals(address)) {
+          holdings.get(shard).refused(seat.id());
+        }
+      }
+    }
+  }
+
+  @Override
+  public boolean handedOver() {
+    return view == null || new Standing(view).handedOver(context.self());
+  }
+
+  @Override
+  public void forceRecovery(int shard, boolean confirmed, Reply<String> whatCouldBeLost) {
+    if (view == null) {
+      whatCouldBeLost.fail(
+          new ApiError(ApiError.Code.UNAVAILABLE, "this peer is not a member of a pool yet"));
+    } else if (shard < 0 || shard >= view.shards().count()) {
+      whatCouldBeLost.fail(new ApiError(ApiError.Code.NOT_FOUND, "there is no shard " + shard));
+    } else if (view.shards().set(shard).waiting() == null) {
+      whatCouldBeLost.fail(
+          new ApiError(
+              ApiError.Code.CONFLICT, "shard " + shard + " is not waiting for an operator"));
+    } else {
+      ReplicaSet set = view.shards().set(shard);
+      if (confirmed) {
+        context.trace().log("an operator forces the recovery of shard " + shard);
+        insist(new ShardAmendment.Force(shard, set.term()));
+      }
+      whatCouldBeLost.ok("Shard " + shard + " " + set.waiting() + ".");
+    }
+  }
+
+  @Override
+  public List<String> waitingFor() {
+    List<String> sentences = fitness.complaints();
+    if (view != null) {
+      sentences.addAll(new Standing(view).waitingFor());
+    }
+    return sentences;
+  }
+
+  /** Repeats the operator's word for as long as the wait that it was given for lasts. */
+  private void insist(ShardAmendment.Force force) {
+    ReplicaSet set = requireNonNull(view).shards().set(force.shard());
+    if (set.term() == force.term() && set.waiting() != null) {
+      membership.propose(force);
+      context.loop().afterMs((long) PROPOSAL_TICKS * Term.TICK_MS, () -> insist(force));
+    }
+  }
+
+  private void advance() {
+    View current = requireNonNull(view);
+    Member self = requireNonNull(current.member(context.self()));
+    holdings.forEach(holding -> disk.guard(() -> holding.advance(self)));
+    if (holdings.stream().noneMatch(Holding::vacant) && new Standing(current).settled(self.id())) {
+      fitness.healed();
+    }
+    keepTicking();
+  }
+
+  private void diskFaulted(DiskException cause) {
+    boolean wasFailing = fitness.failing();
+    holdings.forEach(Holding::diskLost);
+    fitness.faulted(cause, requireNonNull(view).epoch());
+    if (!wasFailing) {
+      proposeAboutOwnDisk();
+    }
+    keepTicking();
+  }
+
+  private void proposeAboutOwnDisk() {
+    long term = requireNonNull(view).shards().set(0).term();
+    if (fitness.mayReturn()) {
+      membership.propose(new ShardAmendment.Unbench(0, term, context.self()));
+    }
+    if (!fitness.failing()) {
+      holdings.forEach(Holding::renewIfVacant);
+    } else if (!fitness.benched()) {
+      membership.propose(new ShardAmendment.Bench(0, term, context.self(), true));
+    }
+  }
+
+  /** A peer that holds nothing has no timer. */
+  private void keepTicking() {
+    if (!ticking
+        && (fitness.failing() || fitness.benched() || holdings.stream().anyMatch(Holding::busy))) {
+      ticking = true;
+      context.loop().afterMs(Term.TICK_MS, this::tick);
+    }
+  }
+
+  private void tick() {
+    ticking = false;
+    ticks++;
+    disk.guard(
+        () -> {
+          holdings.forEach(Holding::tick);
+          fitness.probe(disk, () -> holdings.forEach(Holding::diskLost), this::advance);
+        });
+    if (ticks % PROPOSAL_TICKS == 0) {
+      proposeAboutOwnDisk();
+    }
+    if (ticks % WARM_TICKS == 1) {
+      // So that a failover does not begin with a handshake.
+      new Standing(requireNonNull(view)).setMates(context.self()).forEach(context.network()::warm);
+    }
+    keepTicking();
+  }
+}

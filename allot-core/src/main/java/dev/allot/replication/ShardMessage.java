@@ -1,0 +1,66 @@
+package dev.allot.replication;
+
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import dev.allot.env.Mutation;
+import dev.allot.env.PeerId;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A message about one shard. It counts only while the receiver's view is at the same term. */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, include = JsonTypeInfo.As.WRAPPER_ARRAY)
+@SuppressWarnings("ArrayRecordComponent") // Never compared.
+public sealed interface ShardMessage {
+  int shard();
+
+  long term();
+
+  /** The new owner asks what a disk holds. */
+  record Seal(int shard, long term) implements ShardMessage {}
+
+  /**
+   * The answer. Its sender has seen this term, and so takes nothing more from earlier ones.
+   *
+   * @param erasedEpoch when this incarnation last erased a damaged store, or 0
+   */
+  record Sealed(int shard, long term, CopyState copy, long erasedEpoch) implements ShardMessage {}
+
+  /** The owner tells a disk to bring its copy to the source's state. */
+  record CatchUp(int shard, long term, PeerId source, CopyState target) implements ShardMessage {}
+
+  /**
+   * Asks a source that is at {@code to} for what changed after {@code from}.
+   *
+   * @param strays keys that the asker wrote in batches that the source never had
+   */
+  record FetchPatch(int shard, long term, long request, long from, Position to, List<byte[]> strays)
+      implements ShardMessage {}
+
+  /** The footprints of the next batches, and the source's present rows for their keys. */
+  record Patch(int shard, long term, long request, List<Footprint> footprints, List<Mutation> rows)
+      implements ShardMessage {}
+
+  /** Asks a whole copy for the next piece of history. */
+  record FetchHistory(int shard, long term, byte[] from) implements ShardMessage {}
+
+  /** The rows from a key on, as they were at a position. {@code next} is null after the last. */
+  record History(
+      int shard, long term, Position at, byte[] from, byte @Nullable [] next, List<Mutation> rows)
+      implements ShardMessage {}
+
+  /** One batch, with keys as they are stored. */
+  record Append(int shard, long term, long index, long committed, List<Mutation> batch)
+      implements ShardMessage {}
+
+  /** Asks a replica whether it is still in the term, and has been sent all up to {@code last}. */
+  record Confirm(int shard, long term, long round, long last) implements ShardMessage {}
+
+  /** What a replica has on its disk, and the last round that it has confirmed. */
+  record Synced(int shard, long term, long index, long round, boolean whole)
+      implements ShardMessage {}
+
+  /** Asks for the batches from an index on again. */
+  record Missing(int shard, long term, long from) implements ShardMessage {}
+
+  /** Tells a peer that the shard has moved on to this term. */
+  record Outdated(int shard, long term) implements ShardMessage {}
+}

@@ -1,0 +1,81 @@
+package dev.allot.replication;
+
+import dev.allot.env.Mutation;
+import dev.allot.env.PeerId;
+import dev.allot.env.Store;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/** Answers other disks' requests from this one's copy. It keeps no state between them. */
+final class Source {
+  /** More than an owner normally has in flight, so that a failover's patch is one atomic write. */
+  private static final int PATCH_BYTES = 2 << 20;
+
+  /** Small enough that reading or writing one piece delays live batches by well under 1 ms. */
+  private static final int HISTORY_BYTES = 128 << 10;
+
+  private static final int HISTORY_ROWS = 512;
+
+  private Source() {}
+
+  static void sendPatch(Term term, Copy copy, PeerId asker, ShardMessage.FetchPatch request) {
+    CopyState state = copy.state();
+    boolean stillThere = state.exact() && state.position().equals(request.to());
+    if (!stillThere || request.from() < state.lineage().floor().index()) {
+      return;
+    }
+    List<Footprint> footprints = new ArrayList<>();
+    List<Mutation> ranges = new ArrayList<>();
+    List<Mutation> rows = new ArrayList<>();
+    Set<ByteBuffer> read = new HashSet<>();
+    int bytes = readRows(term, request.strays(), read, rows);
+    for (long index = request.from() + 1; index <= copy.last(); index++) {
+      Footprint footprint = copy.footprint(index);
+      footprints.add(footprint);
+      ranges.addAll(footprint.ranges());
+      bytes += Long.BYTES + readRows(term, footprint.keys(), read, rows);
+      if (bytes > PATCH_BYTES) {
+        break;
+      }
+    }
+    // The rows are as they are now, so they must land after every range deletion.
+    rows.addAll(0, ranges);
+    term.send(
+        asker,
+        new ShardMessage.Patch(term.shard(), term.number(), request.request(), footprints, rows),
+        bytes);
+  }
+
+  private static int readRows(
+      Term term, List<byte[]> keys, Set<ByteBuffer> read, List<Mutation> rows) {
+    int bytes = 0;
+    for (byte[] key : keys) {
+      bytes += key.length;
+      if (read.add(ByteBuffer.wrap(key))) {
+        byte[] value = term.site().disk().get(key);
+        rows.add(new Mutation(key, value, null));
+        bytes += key.length + (value == null ? 0 : value.length);
+      }
+    }
+    return bytes;
+  }
+
+  static void sendHistory(Term term, Copy copy, PeerId asker, ShardMessage.FetchHistory request) {
+    if (!copy.whole() || !copy.state().exact()) {
+      return;
+    }
+    byte[] end = copy.keys().endOfRows();
+    List<Store.Row> found =
+        term.site().disk().scan(request.from(), end, HISTORY_ROWS, HISTORY_BYTES);
+    List<Mutation> rows = found.stream().map(row -> Mutation.put(row.key(), row.value())).toList();
+    byte[] next = found.isEmpty() ? null : Keys.following(found.getLast().key());
+    term.send(
+        asker,
+        new ShardMessage.History(
+            term.shard(), term.number(), copy.position(), request.from(), next, rows),
+        Outbox.bytesOf(rows));
+  }
+}

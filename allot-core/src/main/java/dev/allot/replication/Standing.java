@@ -1,0 +1,93 @@
+package dev.allot.replication;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.allot.env.Address;
+import dev.allot.env.PeerId;
+import dev.allot.view.Member;
+import dev.allot.view.ReplicaSet;
+import dev.allot.view.Seat;
+import dev.allot.view.View;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** What a view says about the shards as a whole, and about one peer's place among them. */
+record Standing(View view) {
+  /**
+   * A peer that has nobody to hand over to may go once the other replicas are whole. Its disk keeps
+   * its data.
+   */
+  boolean handedOver(PeerId peer) {
+    Member self = requireNonNull(view.member(peer));
+    List<ReplicaSet> holding =
+        sets()
+            .filter(set -> set.everySeat().stream().anyMatch(seat -> seat.answeredBy(self)))
+            .toList();
+    long successors =
+        view.members().stream()
+            .filter(member -> member.state() == Member.State.UP && !member.id().equals(peer))
+            .limit(ReplicaSet.COPIES)
+            .count();
+    return holding.isEmpty()
+        || (successors < ReplicaSet.COPIES && holding.stream().allMatch(ReplicaSet::whole));
+  }
+
+  /** Whether every set that the peer sits in is whole. */
+  boolean settled(PeerId peer) {
+    return sets().allMatch(set -> set.whole() || !set.seated(peer));
+  }
+
+  List<Address> setMates(PeerId peer) {
+    return sets()
+        .filter(set -> set.seated(peer))
+        .flatMap(set -> set.seats().stream())
+        .filter(seat -> !seat.id().equals(peer) && view.member(seat.id()) != null)
+        .map(Seat::address)
+        .distinct()
+        .toList();
+  }
+
+  /** One sentence for each cause, with all the shards that share it. */
+  List<String> waitingFor() {
+    Map<String, List<String>> shardsByCause = new LinkedHashMap<>();
+    for (int shard = 0; shard < view.shards().count(); shard++) {
+      String cause = cause(view.shards().set(shard));
+      if (cause != null) {
+        shardsByCause.computeIfAbsent(cause, _ -> new ArrayList<>()).add(String.valueOf(shard));
+      }
+    }
+    List<String> sentences = new ArrayList<>();
+    shardsByCause.forEach(
+        (cause, shards) -> {
+          String subject = shards.size() == 1 ? "Shard " : "Each of shards ";
+          sentences.add(subject + String.join(", ", shards) + " " + cause + ".");
+        });
+    return sentences;
+  }
+
+  private @Nullable String cause(ReplicaSet set) {
+    String absent =
+        set.seats().stream()
+            .filter(seat -> !present(seat))
+            .map(seat -> seat.address().toString())
+            .sorted()
+            .collect(Collectors.joining(", "));
+    return absent.isEmpty()
+        ? set.waiting()
+        : "needs 3 replicas to take work, and waits for " + absent + " or for a new peer";
+  }
+
+  private boolean present(Seat seat) {
+    Member member = view.member(seat.id());
+    return member != null && member.state() != Member.State.SUSPECT;
+  }
+
+  private Stream<ReplicaSet> sets() {
+    return view.shards().sets().stream();
+  }
+}

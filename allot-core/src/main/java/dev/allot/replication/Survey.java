@@ -1,0 +1,92 @@
+package dev.allot.replication;
+
+import dev.allot.view.Member;
+import dev.allot.view.ReplicaSet;
+import dev.allot.view.Seat;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/**
+ * What a new owner can conclude from the disks that have answered it.
+ *
+ * <p>A batch commits only on all three replicas, so any one of them that still has all it synced
+ * both ends its term and holds every committed batch. That is certain only of the very incarnation
+ * that was seated. After a restart a disk may be an old one, so all three must be heard.
+ */
+record Survey(ReplicaSet set, List<Report> reports) {
+  /** One disk's answer. */
+  record Report(Member member, CopyState copy, long erasedEpoch) {}
+
+  /** A whole copy that a partial one can bring forward. */
+  record Merge(Report history, Report news) {}
+
+  /** The state that holds every committed batch, once no set is left unsealed. */
+  Position highest() {
+    return reports.stream()
+        .map(report -> report.copy().horizon())
+        .max(Comparator.naturalOrder())
+        .orElse(Position.ZERO);
+  }
+
+  /** Whoever wrote in a term had sealed all before it, so those sets need not be heard. */
+  List<ReplicaSet.Earlier> unsealed() {
+    long from = highest().term();
+    return set.earlier().stream().filter(old -> old.term() >= from && !sealed(old)).toList();
+  }
+
+  /** Whether the disks are all older than a term that is known to have written. */
+  boolean outdated() {
+    return highest().term() < set.wholeTerm();
+  }
+
+  boolean heard(Seat seat) {
+    return reports.stream().anyMatch(report -> seat.answeredBy(report.member()));
+  }
+
+  /** The whole copy that is furthest on. */
+  Optional<Report> bestWhole() {
+    return furthestFirst()
+        .filter(report -> report.copy().whole() && report.copy().exact())
+        .findFirst();
+  }
+
+  /**
+   * @param keepStrays whether a whole copy will do that has batches which were abandoned
+   */
+  Optional<Merge> merge(boolean keepStrays) {
+    return furthestFirst()
+        .filter(news -> news.copy().exact() && !news.copy().whole())
+        .flatMap(news -> furthestFirst().map(history -> new Merge(history, news)))
+        .filter(merge -> possible(merge.history().copy(), merge.news().copy(), keepStrays))
+        .findFirst();
+  }
+
+  private static boolean possible(CopyState history, CopyState news, boolean keepStrays) {
+    Position fork = history.patchableFrom(news);
+    return history.whole()
+        && news.position().after(history.position())
+        && fork != null
+        && (keepStrays || fork.equals(history.position()));
+  }
+
+  private Stream<Report> furthestFirst() {
+    return reports.stream()
+        .sorted(Comparator.comparing((Report report) -> report.copy().position()).reversed());
+  }
+
+  private boolean sealed(ReplicaSet.Earlier old) {
+    boolean someDiskIntact = false;
+    for (Seat seat : old.seats()) {
+      for (Report report : reports) {
+        boolean intact = report.erasedEpoch() < old.term();
+        if (intact && report.member().id().equals(seat.id())) {
+          return true;
+        }
+        someDiskIntact |= intact && report.member().disk() == seat.disk();
+      }
+    }
+    return someDiskIntact && old.seats().stream().allMatch(this::heard);
+  }
+}
