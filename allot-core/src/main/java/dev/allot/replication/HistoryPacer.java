@@ -58,7 +58,7 @@ final class HistoryPacer {
   }
 
   private void passOver() {
-    if (waiting.remove(asked)) {
+    if (asked != null && waiting.remove(asked)) {
       waiting.addLast(asked);
     }
     askNext();

@@ -89,6 +89,10 @@ public final class Disk {
     return rows == null ? List.of() : rows.scan(from, to, Integer.MAX_VALUE, Integer.MAX_VALUE);
   }
 
+  public boolean storeDamaged() {
+    return storeDamaged;
+  }
+
   public boolean hasStore() {
     return rows != null;
   }

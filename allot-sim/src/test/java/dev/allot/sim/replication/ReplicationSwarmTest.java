@@ -1,0 +1,43 @@
+package dev.allot.sim.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Runs {@link Storm}s. {@code -Dreplication.seeds=100000} runs more of them. */
+class ReplicationSwarmTest {
+  private static final int SEEDS = Integer.getInteger("replication.seeds", 200);
+
+  @Test
+  void noCommittedBatchIsLostOrForkedAndEveryShardReopens() {
+    LongStream.range(0, SEEDS).parallel().forEach(ReplicationSwarmTest::weather);
+  }
+
+  @Test
+  void aSeedRepeatsExactly() {
+    Storm first = new Storm(7, Bug.NONE);
+    Storm second = new Storm(7, Bug.NONE);
+    first.run();
+    second.run();
+    assertThat(second.rig().world().events()).isEqualTo(first.rig().world().events());
+    assertThat(second.rig().views().current()).isEqualTo(first.rig().views().current());
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"SKIP_SYNC", "ACKNOWLEDGE_EARLY", "SKIP_SEAL", "TRUST_OLD_DISK"})
+  void aPlantedBugIsCaught(Bug bug) {
+    assertThatThrownBy(() -> LongStream.range(0, 2000).forEach(seed -> new Storm(seed, bug).run()))
+        .hasStackTraceContaining(History.class.getName() + ".require");
+  }
+
+  private static void weather(long seed) {
+    try {
+      new Storm(seed, Bug.NONE).run();
+    } catch (RuntimeException | AssertionError e) {
+      throw new AssertionError("new Storm(" + seed + ", Bug.NONE).run() fails", e);
+    }
+  }
+}

@@ -1,0 +1,105 @@
+package dev.allot.sim.replication;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.nio.ByteBuffer;
+import java.util.stream.IntStream;
+import java.util.List;
+import dev.allot.env.Mutation;
+import java.util.NavigableMap;
+import org.jspecify.annotations.Nullable;
+import dev.allot.replication.ShardLog;
+import java.util.SplittableRandom;
+import dev.allot.env.Store;
+import com.google.common.primitives.Ints;
+
+/** Uses one open log as its owner would, and tells the shard's {@link History} what it sees. */
+final class Writer {
+  /** Every batch puts its own id here, so a log's content names the state that it claims. */
+  static final byte[] HEAD = {0};
+
+  private static final int KEYS = 3000;
+
+  private final History history;
+  private final ShardLog log;
+  private final SplittableRandom random;
+  private History.@Nullable Batch head;
+
+  Writer(History history, ShardLog log, SplittableRandom random) {
+    this.history = history;
+    this.log = log;
+    this.random = random;
+  }
+
+  boolean writable() {
+    return log.writable();
+  }
+
+  /** Compares every row with the model, unless the disk fails during the reading. */
+  void checkContent(boolean exactly) {
+    byte[] id = log.get(HEAD);
+    List<Store.Row> rows = log.scan(new byte[0], new byte[] {-1}, Integer.MAX_VALUE, Integer.MAX_VALUE);
+    if (rows.isEmpty() && !log.writable()) {
+      return;
+    }
+    head = history.batch(id == null ? 0 : Ints.fromByteArray(id));
+    history.opened(log.term(), head);
+    NavigableMap<byte[], byte[]> expected = history.rowsAt(head);
+    boolean same =
+        rows.size() == expected.size()
+            && rows.stream().allMatch(row -> Arrays.equals(row.value(), expected.get(row.key())));
+    history.require(same || !exactly, "term " + log.term() + " opened with wrong rows");
+  }
+
+  void writeAtRandom(int valueBytes, Runnable onCommitted) {
+    List<Mutation> batch = new ArrayList<>();
+    for (int count = random.nextInt(1, 8); count > 0; count--) {
+      int key = 1 + random.nextInt(KEYS);
+      int kind = random.nextInt(100);
+      if (kind == 0) {
+        batch.add(Mutation.deleteRange(key(key), key(key + random.nextInt(1, 40))));
+      } else if (kind < 20) {
+        batch.add(Mutation.delete(key(key)));
+      } else {
+        byte[] value = Arrays.copyOf(Ints.toByteArray(random.nextInt()), valueBytes);
+        batch.add(Mutation.put(key(key), value));
+      }
+    }
+    write(batch, onCommitted);
+  }
+
+  /** Adds rows that random writes leave alone. */
+  void writeBacklog(int first, int count, byte[] value) {
+    write(
+        IntStream.range(first, first + count)
+            .mapToObj(row -> Mutation.put(key(2 * KEYS + row), value))
+            .toList(),
+        () -> {});
+  }
+
+  void read() {
+    boolean superseded = history.openedTerm() > log.term();
+    log.append(List.of(), () -> history.require(!superseded, "a stale owner passed as current"));
+  }
+
+  private void write(List<Mutation> mutations, Runnable onCommitted) {
+    if (head == null) {
+      return;
+    }
+    History.Batch batch = history.extend(head);
+    head = batch;
+    batch.mutations.addAll(mutations);
+    byte[] stamp = ByteBuffer.allocate(8).putInt(batch.id).putInt(history.shard()).array();
+    batch.mutations.add(Mutation.put(HEAD, stamp));
+    log.append(
+        batch.mutations,
+        () -> {
+          history.acknowledged(log.term(), batch);
+          onCommitted.run();
+        });
+  }
+
+  private static byte[] key(int number) {
+    return ByteBuffer.allocate(5).put((byte) 1).putInt(number).array();
+  }
+}
