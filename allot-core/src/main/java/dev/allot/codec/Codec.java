@@ -32,7 +32,7 @@ public final class Codec {
     mapper =
         CBORMapper.builder()
             .annotationIntrospector(new RecordsAsArrays())
-            .disable(MapperFeature.AUTO_DETECT_GETTERS, MapperFeature.AUTO_DETECT_IS_GETTERS)
+            .disable(MapperFeature.AUTO_DETECT_IS_GETTERS)
             .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
             .build();
     families.forEach(family -> mapper.registerSubtypes(family.getPermittedSubclasses()));
@@ -57,7 +57,9 @@ public final class Codec {
   private static final class RecordsAsArrays extends JacksonAnnotationIntrospector {
     @Override
     public JsonFormat.Value findFormat(Annotated annotated) {
-      if (annotated instanceof AnnotatedClass type && type.getRawType().isRecord()) {
+      if (annotated instanceof AnnotatedClass type
+          && type.getRawType().isRecord()
+          && !type.hasAnnotation(JsonFormat.class)) {
         return JsonFormat.Value.forShape(JsonFormat.Shape.ARRAY);
       }
       return super.findFormat(annotated);

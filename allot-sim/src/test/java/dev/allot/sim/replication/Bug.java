@@ -3,16 +3,16 @@ package dev.allot.sim.replication;
 import dev.allot.env.Address;
 import dev.allot.env.Envelope;
 import dev.allot.env.Environment;
-import java.util.List;
 import dev.allot.env.Network;
+import dev.allot.env.Store;
+import dev.allot.replication.ReplicationMessage.Parcel;
+import dev.allot.replication.ShardMessage;
 import dev.allot.view.ReplicaSet;
 import dev.allot.view.Seat;
 import dev.allot.view.ShardAmendment;
-import dev.allot.replication.ShardMessage;
 import dev.allot.view.ShardTable;
-import dev.allot.env.Store;
 import dev.allot.view.View;
-import dev.allot.replication.ReplicationMessage.Parcel;
+import java.util.List;
 
 /** Mistakes planted around the shipped code, to show that the checks would notice them. */
 enum Bug {
@@ -105,7 +105,10 @@ enum Bug {
   }
 
   private static ShardMessage boast(ShardMessage message) {
-    return message instanceof ShardMessage.Synced(int shard, long term, long index, long round, boolean whole) && index > 0
+    return message
+                instanceof
+                ShardMessage.Synced(int shard, long term, long index, long round, boolean whole)
+            && index > 0
         ? new ShardMessage.Synced(shard, term, index + 1, round, whole)
         : message;
   }

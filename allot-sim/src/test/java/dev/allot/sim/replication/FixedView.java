@@ -1,13 +1,14 @@
 package dev.allot.sim.replication;
 
-import dev.allot.view.Charter;
-import java.util.Collection;
-import dev.allot.view.Member;
-import org.jspecify.annotations.Nullable;
 import dev.allot.env.PeerId;
+import dev.allot.view.Charter;
+import dev.allot.view.Member;
 import dev.allot.view.ShardTable;
-import java.util.SortedMap;
 import dev.allot.view.View;
+import java.util.Collection;
+import java.util.SortedMap;
+import org.jspecify.annotations.Nullable;
+
 /** A view with only what replication reads. */
 record FixedView(long epoch, SortedMap<PeerId, Member> byId, ShardTable shards) implements View {
   @Override

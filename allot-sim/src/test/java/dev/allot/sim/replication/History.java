@@ -1,16 +1,18 @@
 package dev.allot.sim.replication;
 
 import static java.util.Objects.requireNonNull;
+
+import dev.allot.env.Mutation;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Deque;
 import java.util.List;
-import dev.allot.env.Mutation;
 import java.util.NavigableMap;
-import org.jspecify.annotations.Nullable;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
 /**
  * The judge of one shard. Every batch ever appended is a node in a tree, under the state that its
  * owner saw. All that is acknowledged, or found in an opened log, must lie on one path.

@@ -1,28 +1,29 @@
 package dev.allot.sim.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.allot.api.Lanes;
 import dev.allot.env.Address;
-import dev.allot.view.Amendment;
 import dev.allot.env.Context;
 import dev.allot.env.Envelope;
 import dev.allot.env.Environment;
-import dev.allot.api.Lanes;
-import java.util.List;
-import java.util.Map;
-import dev.allot.view.Member;
+import dev.allot.env.Network;
+import dev.allot.env.PeerId;
+import dev.allot.env.Reply;
 import dev.allot.membership.Membership;
 import dev.allot.membership.MembershipMessage;
-import dev.allot.env.Network;
-import org.jspecify.annotations.Nullable;
-import dev.allot.env.PeerId;
 import dev.allot.replication.Replicas;
 import dev.allot.replication.ReplicationMessage;
-import dev.allot.env.Reply;
-import dev.allot.view.ShardAmendment;
 import dev.allot.replication.ShardLog;
-import java.util.TreeMap;
-import dev.allot.view.View;
 import dev.allot.sim.world.Machine;
+import dev.allot.view.Amendment;
+import dev.allot.view.Member;
+import dev.allot.view.ShardAmendment;
+import dev.allot.view.View;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** One incarnation: the shipped replication, with a writer on each shard that it owns. */
 final class Host implements Network.Listener, ShardLog.Listener, Membership {

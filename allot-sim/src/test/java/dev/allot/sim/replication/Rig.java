@@ -1,25 +1,26 @@
 package dev.allot.sim.replication;
 
-import static org.assertj.core.api.Assertions.assertThat;
 import static java.util.Objects.requireNonNull;
-import java.util.ArrayList;
-import java.util.function.BooleanSupplier;
-import java.nio.ByteBuffer;
-import java.util.function.Consumer;
-import java.util.HashMap;
-import java.util.stream.IntStream;
-import java.util.LinkedHashMap;
-import java.util.List;
-import java.util.Map;
-import dev.allot.view.Member;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.allot.env.Mutation;
 import dev.allot.env.PeerId;
-import dev.allot.view.ReplicaSet;
 import dev.allot.replication.ShardFact;
-import java.util.SplittableRandom;
 import dev.allot.sim.world.Machine;
 import dev.allot.sim.world.Observer;
 import dev.allot.sim.world.World;
+import dev.allot.view.Member;
+import dev.allot.view.ReplicaSet;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
 
 /** A pool that runs only replication, under the eye of one {@link History} for each shard. */
 final class Rig implements Observer {
@@ -80,7 +81,9 @@ final class Rig implements Observer {
 
   /** The machines of a shard's present set, owner first. */
   List<Machine> machinesOf(int shard) {
-    return set(shard).seats().stream().map(seat -> requireNonNull(world.machineAt(seat.address()))).toList();
+    return set(shard).seats().stream()
+        .map(seat -> requireNonNull(world.machineAt(seat.address())))
+        .toList();
   }
 
   /** The latest incarnation on the machine, alive or not. */

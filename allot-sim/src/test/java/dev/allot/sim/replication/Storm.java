@@ -1,25 +1,26 @@
 package dev.allot.sim.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.BitSet;
+
 import dev.allot.codec.Codec;
-import java.util.HashMap;
-import java.util.LinkedHashMap;
-import java.util.List;
-import java.util.Map;
-import dev.allot.view.Member;
 import dev.allot.env.PeerId;
-import dev.allot.view.ReplicaSet;
-import dev.allot.replication.ReplicationMessage;
 import dev.allot.env.Reply;
-import java.util.SplittableRandom;
+import dev.allot.replication.ReplicationMessage;
 import dev.allot.sim.world.Disk;
 import dev.allot.sim.world.Fabric;
 import dev.allot.sim.world.Machine;
 import dev.allot.sim.world.Weather;
 import dev.allot.sim.world.World;
+import dev.allot.view.Member;
+import dev.allot.view.ReplicaSet;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
 
 /**
  * One run of the swarm. The seed draws the pool, the load and the kinds of fault. Any number of

@@ -1,19 +1,20 @@
 package dev.allot.sim.replication;
 
 import static java.util.Objects.requireNonNull;
+
+import dev.allot.env.PeerId;
+import dev.allot.replication.ShardPlanner;
+import dev.allot.sim.world.World;
+import dev.allot.view.Member;
+import dev.allot.view.ShardAmendment;
+import dev.allot.view.ShardTable;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import dev.allot.view.Member;
-import org.jspecify.annotations.Nullable;
-import dev.allot.env.PeerId;
-import dev.allot.view.ShardAmendment;
-import dev.allot.replication.ShardPlanner;
-import dev.allot.view.ShardTable;
 import java.util.SortedMap;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
-import dev.allot.sim.world.World;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Stands in for membership: agrees on views by fiat, with the shipped planner. Unlike the real one

@@ -1,17 +1,17 @@
 package dev.allot.sim.replication;
 
+import com.google.common.primitives.Ints;
+import dev.allot.env.Mutation;
+import dev.allot.env.Store;
+import dev.allot.replication.ShardLog;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.nio.ByteBuffer;
-import java.util.stream.IntStream;
 import java.util.List;
-import dev.allot.env.Mutation;
 import java.util.NavigableMap;
-import org.jspecify.annotations.Nullable;
-import dev.allot.replication.ShardLog;
 import java.util.SplittableRandom;
-import dev.allot.env.Store;
-import com.google.common.primitives.Ints;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Uses one open log as its owner would, and tells the shard's {@link History} what it sees. */
 final class Writer {
@@ -38,7 +38,8 @@ final class Writer {
   /** Compares every row with the model, unless the disk fails during the reading. */
   void checkContent(boolean exactly) {
     byte[] id = log.get(HEAD);
-    List<Store.Row> rows = log.scan(new byte[0], new byte[] {-1}, Integer.MAX_VALUE, Integer.MAX_VALUE);
+    List<Store.Row> rows =
+        log.scan(new byte[0], new byte[] {-1}, Integer.MAX_VALUE, Integer.MAX_VALUE);
     if (rows.isEmpty() && !log.writable()) {
       return;
     }
