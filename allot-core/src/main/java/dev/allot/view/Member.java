@@ -18,6 +18,10 @@ public record Member(
     String zone,
     State state) {
 
+  public Member in(State newState) {
+    return new Member(id, address, disk, slots, labels, zone, newState);
+  }
+
   /** A suspect and a draining peer get no new tasks and give up their shard duties. */
   public enum State {
     UP,

@@ -4,7 +4,7 @@ import dev.allot.env.PeerId;
 import java.util.Collection;
 import org.jspecify.annotations.Nullable;
 
-/** One agreed state of the pool. Epochs count up by one. */
+/** One agreed state of the pool. Epochs count up by one, except that a forced recovery leaps. */
 public interface View {
   long epoch();
 

@@ -1,0 +1,229 @@
+package dev.allot.membership;
+
+import dev.allot.env.Address;
+import dev.allot.env.PeerId;
+import dev.allot.membership.MembershipMessage.Present;
+import dev.allot.membership.Petition.Accusation;
+import dev.allot.membership.Petition.Amend;
+import dev.allot.membership.Petition.Application;
+import dev.allot.membership.Petition.Evidence;
+import dev.allot.membership.Petition.Inquiry;
+import dev.allot.membership.Petition.Plea;
+import dev.allot.membership.Petition.Resignation;
+import dev.allot.view.Amendment;
+import dev.allot.view.Decree;
+import dev.allot.view.Member;
+import dev.allot.view.Member.State;
+import java.util.Collection;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A voter as proposer. Petitions end at the first voter that answers, so there is usually one chair
+ * and no duel, but it has no authority and no term: any number may act at once.
+ */
+final class Chair implements Election.Question {
+  /** After this long without a quorum, petitioners are told to try another voter. */
+  private static final long STUCK_AFTER_MS = 2000;
+
+  /** Lets the observers of one failure, or of one rack's, be heard in the same decree. */
+  private static final long GATHER_MS = 30;
+
+  /** Every peer handles every decree, so a larger pool takes routine changes in larger batches. */
+  private static final int MEMBERS_PER_SPACING_MS = 16;
+
+  private static final int MAX_APPLICATIONS = 4096;
+  private static final int MAX_REQUESTS = 8192;
+  private static final long PETITION_LIFE_MS = 2000;
+
+  private final Self self;
+  private final Judge judge;
+  private final ViewFeed feed;
+  private final Joiner joiner;
+  private final Census census;
+  private final Alarm sitting;
+  private final Expiring<PeerId, Application> applications;
+  private final Expiring<Petition, Petition> requests;
+  private @Nullable Election election;
+  private boolean lowestBallotSpent;
+  private long installedAtMs;
+
+  /** The requests that the last draft weighed. */
+  private List<Petition> weighed = List.of();
+
+  private long draftId;
+
+  Chair(Self self, Judge judge, ViewFeed feed, Joiner joiner) {
+    this.self = self;
+    this.judge = judge;
+    this.feed = feed;
+    this.joiner = joiner;
+    census = new Census(self, this::settle);
+    sitting = new Alarm(self, this::sit);
+    applications = new Expiring<>(self, MAX_APPLICATIONS);
+    requests = new Expiring<>(self, MAX_REQUESTS);
+  }
+
+  boolean stuck() {
+    return election != null && election.ageMs() > STUCK_AFTER_MS;
+  }
+
+  /** Takes petitions. Even none makes it look for suspects whose time is up. */
+  void take(List<Petition> petitions) {
+    sitting.setWithinMs(Math.max(GATHER_MS, spacingLeftMs()));
+    for (Petition petition : petitions) {
+      switch (petition) {
+        case Accusation accusation -> {
+          judge.hear(accusation);
+          sitting.setWithinMs(accusation.evidence() == Evidence.REFUSED ? 0 : GATHER_MS);
+        }
+        case Application application ->
+            applications.put(application.member().id(), application, PETITION_LIFE_MS);
+        case Inquiry inquiry -> census.take(inquiry);
+        case Plea _, Resignation _, Amend _ -> {
+          requests.put(petition, petition, PETITION_LIFE_MS);
+          sitting.setWithinMs(spacingLeftMs());
+        }
+      }
+    }
+  }
+
+  private long spacingLeftMs() {
+    long spacingMs = self.view().roster().size() / MEMBERS_PER_SPACING_MS;
+    return Math.max(0, installedAtMs + spacingMs - self.nowMs());
+  }
+
+  void receive(PeerId from, MembershipMessage message) {
+    if (message instanceof Present present) {
+      census.receive(present);
+    } else if (election != null) {
+      election.receive(from, message);
+    }
+  }
+
+  void viewChanged() {
+    if (election != null) {
+      election.cancel();
+      election = null;
+    }
+    if (self.viewId() == draftId) {
+      weighed.forEach(requests::remove);
+    }
+    lowestBallotSpent = false;
+    installedAtMs = self.nowMs();
+    census.viewChanged();
+    if (judge.hasAccusations()) {
+      sitting.setWithinMs(0);
+    } else if (!requests.values().isEmpty() || !applications.values().isEmpty()) {
+      sitting.setWithinMs(spacingLeftMs());
+    }
+  }
+
+  private void sit() {
+    Decree decree = election == null && self.seated() ? propose(List.of()) : null;
+    if (decree == null) {
+      return;
+    }
+    election = new Election(self, this);
+    if (self.view().voters().getFirst().id().equals(self.id()) && !lowestBallotSpent) {
+      lowestBallotSpent = true;
+      election.startWithLowestBallot(decree);
+    } else {
+      election.start();
+    }
+  }
+
+  /** Finishes any ballot that another proposer left half done. */
+  private void settle() {
+    if (election == null && self.seated()) {
+      election = new Election(self, this);
+      election.start();
+    }
+  }
+
+  @Override
+  public Collection<Address> unanswered(Map<Long, PeerId> answers) {
+    Set<Address> addresses = new LinkedHashSet<>();
+    Stream<Member> applicants = applications.values().stream().map(Application::member);
+    Stream<Member> restarted = Stream.concat(applicants, joiner.restartedVoters().stream());
+    Stream.concat(self.view().voters().stream(), restarted)
+        .filter(peer -> self.view().voterOn(peer.disk()) != null)
+        .filter(voter -> !answers.containsKey(voter.disk()))
+        .forEach(voter -> addresses.add(voter.address()));
+    return addresses;
+  }
+
+  @Override
+  public boolean isQuorum(Map<Long, PeerId> answers) {
+    return Seats.isQuorum(self.view().voters(), answers);
+  }
+
+  @Override
+  public @Nullable Decree propose(List<Application> fromVoters) {
+    Draft draft = new Draft(self.view());
+    judge.suspect(draft);
+    weighed = requests.values();
+    for (Petition request : weighed) {
+      switch (request) {
+        case Plea plea -> judge.weigh(plea, draft);
+        case Resignation(PeerId member) -> draft.remove(member);
+        case Amend(Amendment amendment) -> draft.amend(amendment);
+        default -> throw new IllegalStateException("not a request: " + request);
+      }
+    }
+    // The newest first: of two incarnations on one disk, it is the likelier to be alive.
+    Stream.concat(fromVoters.stream(), applications.values().reversed().stream())
+        .filter(application -> !looksCopied(application.member(), draft))
+        .forEach(draft::admit);
+    judge.removeOverdue(draft);
+    draftId = self.random().nextLong();
+    Decree decree = draft.finish(draftId);
+    if (decree == null) {
+      weighed.forEach(requests::remove);
+    }
+    return decree;
+  }
+
+  /** Two peers on copies of one data folder would otherwise replace each other without end. */
+  private boolean looksCopied(Member applicant, Draft draft) {
+    return self.admitted()
+        && self.view().roster().incumbents(applicant).stream()
+            .filter(incumbent -> !incumbent.address().equals(applicant.address()))
+            .map(incumbent -> draft.member(incumbent.id()))
+            .anyMatch(incumbent -> incumbent != null && incumbent.state() != State.SUSPECT);
+  }
+
+  @Override
+  public void closed(@Nullable Decree chosen) {
+    Set<Address> electorate = new LinkedHashSet<>(unanswered(Map.of()));
+    election = null;
+    if (chosen != null) {
+      feed.announce(chosen, electorate);
+    }
+  }
+
+  /** Why the election is stuck, for an operator. */
+  Optional<String> waitingFor() {
+    if (election == null || !stuck()) {
+      return Optional.empty();
+    }
+    Map<Long, PeerId> answers = election.answers();
+    List<Member> voters = self.view().voters();
+    return Optional.of(
+        ("The view after epoch %d needs %d of its %d voters still running, or %d of their disks; %d"
+                + " answered. Start the peers at %s on their data folders. If those are lost, force"
+                + " recovery.")
+            .formatted(
+                self.epoch(),
+                Seats.majority(voters.size()),
+                voters.size(),
+                Seats.recoveryQuorum(voters.size()),
+                answers.size(),
+                unanswered(answers)));
+  }
+}

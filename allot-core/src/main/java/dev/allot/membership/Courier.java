@@ -1,0 +1,172 @@
+package dev.allot.membership;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.allot.env.Address;
+import dev.allot.env.PeerId;
+import dev.allot.membership.MembershipMessage.PetitionReceipt;
+import dev.allot.membership.MembershipMessage.Petitions;
+import dev.allot.membership.Petition.Accusation;
+import dev.allot.membership.Petition.Evidence;
+import dev.allot.view.Member;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Takes petitions toward a chair. A peer without a seat hands them to a voter picked by its id, and
+ * a voter to the first voter that answers, which may be itself. So the reports of a large failure
+ * cost each voter a few new links, and the chair none.
+ */
+final class Courier {
+  private static final long MIN_TIMEOUT_MS = 200;
+  private static final long MAX_TIMEOUT_MS = 4000;
+  private static final long SHUN_SILENT_MS = 10_000;
+  private static final long SHUN_UNABLE_MS = 2000;
+
+  /** How long a receipt proves that this peer can hear the voter. */
+  private static final long PROOF_LIFE_MS = 1500;
+
+  private static final long ACCUSATION_LIFE_MS = 750;
+  private static final long PETITION_LIFE_MS = 3000;
+  private static final int MAX_WAITING = 8192;
+
+  private record Trip(Member voter, long sentAtMs, List<Petition> petitions) {}
+
+  private final Self self;
+  private final Chair chair;
+  private final Strain strain;
+  private final Expiring<Petition, Petition> outbox;
+  private final Expiring<Long, Boolean> shunnedDisks;
+  private final Expiring<Long, Boolean> provenDisks;
+  private final Alarm departure;
+  private final Alarm timeout;
+  private @Nullable Trip trip;
+  private boolean hailing;
+  private int misses;
+  private long slowestReceiptMs;
+
+  Courier(Self self, Chair chair, Strain strain) {
+    this.self = self;
+    this.chair = chair;
+    this.strain = strain;
+    outbox = new Expiring<>(self, MAX_WAITING);
+    shunnedDisks = new Expiring<>(self, 2 * Seats.MAX);
+    provenDisks = new Expiring<>(self, 2 * Seats.MAX);
+    departure = new Alarm(self, this::depart);
+    timeout = new Alarm(self, this::timedOut);
+  }
+
+  void submit(Petition petition) {
+    outbox.put(
+        petition, petition, petition instanceof Accusation ? ACCUSATION_LIFE_MS : PETITION_LIFE_MS);
+    departure.setWithinMs(0);
+  }
+
+  /** Reaches a chair with nothing to say. That finds one that works, and opens the links to it. */
+  void hail() {
+    hailing = true;
+    departure.setWithinMs(0);
+  }
+
+  void receive(PeerId from, Petitions batch, boolean willing) {
+    boolean taken = willing && self.seated() && !(chair.stuck() && isSelf(destination()));
+    PetitionReceipt receipt = new PetitionReceipt(self.disk().id(), batch.sentAtMs(), taken);
+    self.send(batch.replyTo(), from, receipt);
+    if (taken) {
+      batch.petitions().forEach(this::submit);
+      hail();
+    }
+  }
+
+  void receive(PetitionReceipt receipt) {
+    slowestReceiptMs = Math.max(slowestReceiptMs * 7 / 8, self.nowMs() - receipt.sentAtMs());
+    if (receipt.taken()) {
+      misses = 0;
+      shunnedDisks.remove(receipt.disk());
+      provenDisks.put(receipt.disk(), true, PROOF_LIFE_MS + slowestReceiptMs);
+    }
+    if (trip == null
+        || trip.voter().disk() != receipt.disk()
+        || trip.sentAtMs() != receipt.sentAtMs()) {
+      return;
+    }
+    if (receipt.taken()) {
+      trip.petitions().forEach(outbox::remove);
+      endTrip();
+    } else {
+      giveUpOn(trip.voter(), SHUN_UNABLE_MS);
+    }
+  }
+
+  void refused(Address address) {
+    for (Member voter : self.view().voters()) {
+      if (voter.address().equals(address)) {
+        giveUpOn(voter, SHUN_UNABLE_MS);
+      }
+    }
+  }
+
+  private void timedOut() {
+    misses++;
+    giveUpOn(requireNonNull(trip).voter(), SHUN_SILENT_MS);
+  }
+
+  private void giveUpOn(Member voter, long forMs) {
+    shunnedDisks.put(voter.disk(), true, forMs);
+    if (trip != null && trip.voter().disk() == voter.disk()) {
+      hailing = true;
+      endTrip();
+    }
+  }
+
+  private void endTrip() {
+    trip = null;
+    timeout.cancel();
+    departure.setWithinMs(0);
+  }
+
+  /** One trip at a time, so that petitions gather into batches when there are many. */
+  private void depart() {
+    List<Petition> waiting = outbox.values();
+    if (trip != null || !self.hasView() || (waiting.isEmpty() && !hailing)) {
+      return;
+    }
+    hailing = false;
+    Member voter = destination();
+    if (voter == null) {
+      shunnedDisks.clear();
+    } else if (isSelf(voter)) {
+      outbox.clear();
+      chair.take(waiting);
+    } else {
+      // A deaf peer finds everyone silent, so only one that hears the voter may say that of others.
+      boolean proven = provenDisks.has(voter.disk());
+      List<Petition> load = waiting.stream().filter(p -> proven || !restsOnSilence(p)).toList();
+      trip = new Trip(voter, self.nowMs(), load);
+      self.send(voter.address(), new Petitions(self.epoch(), self.address(), self.nowMs(), load));
+      long patienceMs = MIN_TIMEOUT_MS + 50L * misses + 2 * slowestReceiptMs + strain.allowanceMs();
+      timeout.setInMs(Math.min(patienceMs, MAX_TIMEOUT_MS));
+    }
+  }
+
+  private static boolean restsOnSilence(Petition petition) {
+    return petition instanceof Accusation accusation && accusation.evidence() != Evidence.REFUSED;
+  }
+
+  /** Null if every voter has failed this peer lately. */
+  private @Nullable Member destination() {
+    List<Member> voters = self.view().voters();
+    int first = self.seated() ? 0 : Math.floorMod(self.id().bits(), voters.size());
+    for (int i = 0; i < voters.size(); i++) {
+      Member voter = voters.get((first + i) % voters.size());
+      if (isSelf(voter) || !shunnedDisks.has(voter.disk())) {
+        return voter;
+      }
+    }
+    return null;
+  }
+
+  private boolean isSelf(@Nullable Member voter) {
+    return voter != null && voter.disk() == self.disk().id();
+  }
+}

@@ -1,0 +1,184 @@
+package dev.allot.membership;
+
+import dev.allot.api.Lanes;
+import dev.allot.env.Address;
+import dev.allot.env.PeerId;
+import dev.allot.membership.Petition.Application;
+import dev.allot.replication.ShardPlanner;
+import dev.allot.view.AgreedView;
+import dev.allot.view.Amendment;
+import dev.allot.view.Charter;
+import dev.allot.view.CharterAmendment;
+import dev.allot.view.Decree;
+import dev.allot.view.Member;
+import dev.allot.view.Member.State;
+import dev.allot.view.Roster;
+import dev.allot.view.ShardAmendment;
+import dev.allot.view.ShardTable;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** The next view in the making. It holds the rules that every view keeps, whoever proposes it. */
+final class Draft {
+  private static final int SHARDS = 64;
+
+  /** With fewer, no majority of three seats would be left. */
+  private static final int MIN_TRUSTED = 2;
+
+  private final AgreedView base;
+  private final Map<PeerId, Member> changed = new LinkedHashMap<>();
+  private final Set<PeerId> removed = new LinkedHashSet<>();
+  private final Set<Address> addressesTaken = new HashSet<>();
+  private final Set<Long> disksTaken = new HashSet<>();
+  private final List<Amendment> amendments = new ArrayList<>();
+  private int size;
+  private int trusted;
+
+  Draft(AgreedView base) {
+    this.base = base;
+    size = base.roster().size();
+    trusted = base.roster().trusted();
+  }
+
+  static Decree founding(long id, List<Member> members, Lanes lanes, String adminTokenHash) {
+    long epoch = 1;
+    Roster roster = Roster.EMPTY.with(members, List.of());
+    ShardTable table = ShardPlanner.founding(SHARDS, roster.all(), epoch);
+    return new Decree(
+        id,
+        0,
+        epoch,
+        roster.all(),
+        List.of(),
+        Seats.draw(roster.all(), List.of()),
+        shardChanges(table, _ -> true),
+        table.benched(),
+        List.of(),
+        Charter.founding(lanes, adminTokenHash, SHARDS, roster.slots()));
+  }
+
+  /** The member as the next view will have it. */
+  @Nullable Member member(PeerId id) {
+    Member member = changed.get(id);
+    return member != null || removed.contains(id) ? member : base.member(id);
+  }
+
+  void mark(PeerId id, State state) {
+    Member member = member(id);
+    if (member != null && member.state() != state) {
+      trusted += trust(state) - trust(member.state());
+      changed.put(id, member.in(state));
+    }
+  }
+
+  /** Removes the member, unless too few that answer would be left to decide anything again. */
+  void remove(PeerId id) {
+    Member member = member(id);
+    if (member == null) {
+      return;
+    }
+    int needed =
+        member.state() == State.SUSPECT
+            ? MIN_TRUSTED
+            : Seats.majority(Math.min(size - 1, Seats.MAX));
+    if (trusted - trust(member.state()) >= needed) {
+      drop(member);
+    }
+  }
+
+  private void drop(Member member) {
+    size--;
+    trusted -= trust(member.state());
+    changed.remove(member.id());
+    removed.add(member.id());
+  }
+
+  /** Admits the applicant in place of its predecessors, unless the request could be stale. */
+  void admit(Application application) {
+    Member newcomer = application.member();
+    List<PeerId> incumbents = base.roster().incumbents(newcomer).stream().map(Member::id).toList();
+    if (base.member(newcomer.id()) != null
+        || base.mayHaveRemoved(newcomer.id(), application.sinceEpoch())
+        || !application.replaces().containsAll(incumbents)
+        || addressesTaken.contains(newcomer.address())
+        || disksTaken.contains(newcomer.disk())) {
+      return;
+    }
+    incumbents.stream().map(this::member).filter(Objects::nonNull).forEach(this::drop);
+    addressesTaken.add(newcomer.address());
+    disksTaken.add(newcomer.disk());
+    changed.put(newcomer.id(), newcomer);
+    size++;
+    trusted++;
+  }
+
+  void amend(Amendment amendment) {
+    amendments.add(amendment);
+  }
+
+  /** The decree for the next epoch, or null if it would change nothing. */
+  @Nullable Decree finish(long id) {
+    return finish(id, base.epoch() + 1, base.voterIds());
+  }
+
+  /** As {@link #finish(long)}, where only the given voters have a claim to their seats. */
+  @Nullable Decree finish(long id, long epoch, List<PeerId> sitting) {
+    Roster roster = base.roster().with(changed.values(), removed);
+    boolean sameMembers = changed.isEmpty() && removed.isEmpty();
+    if (sameMembers && amendments.isEmpty()) {
+      return null;
+    }
+    List<ShardAmendment> ofShards = new ArrayList<>();
+    List<CharterAmendment> ofCharter = new ArrayList<>();
+    Charter charter = base.charter();
+    for (Amendment amendment : amendments) {
+      switch (amendment) {
+        case ShardAmendment ofShard -> ofShards.add(ofShard);
+        case CharterAmendment change -> {
+          Charter amended = charter.amend(change, roster.slots());
+          if (!amended.equals(charter)) {
+            ofCharter.add(change);
+            charter = amended;
+          }
+        }
+      }
+    }
+    ShardTable before = base.shards();
+    ShardTable table = ShardPlanner.next(before, roster.all(), ofShards, epoch);
+    if (sameMembers && ofCharter.isEmpty() && table.equals(before)) {
+      return null;
+    }
+    List<PeerId> voters = sameMembers ? base.voterIds() : Seats.draw(roster.all(), sitting);
+    return new Decree(
+        id,
+        base.id(),
+        epoch,
+        List.copyOf(changed.values()),
+        List.copyOf(removed),
+        voters.equals(base.voterIds()) ? List.of() : voters,
+        shardChanges(table, shard -> !table.set(shard).equals(before.set(shard))),
+        table.benched(),
+        List.copyOf(ofCharter),
+        null);
+  }
+
+  private static List<Decree.ShardChange> shardChanges(ShardTable table, IntPredicate changed) {
+    return IntStream.range(0, table.count())
+        .filter(changed)
+        .mapToObj(shard -> new Decree.ShardChange(shard, table.set(shard)))
+        .toList();
+  }
+
+  private static int trust(State state) {
+    return state == State.SUSPECT ? 0 : 1;
+  }
+}

@@ -1,0 +1,211 @@
+package dev.allot.membership;
+
+import dev.allot.env.Address;
+import dev.allot.env.PeerId;
+import dev.allot.membership.MembershipMessage.Beat;
+import dev.allot.membership.MembershipMessage.Beckon;
+import dev.allot.membership.MembershipMessage.Invitation;
+import dev.allot.membership.MembershipMessage.Knock;
+import dev.allot.membership.MembershipMessage.Referral;
+import dev.allot.membership.Petition.Application;
+import dev.allot.view.Member;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gets this incarnation admitted. It knocks at one contact at a time until a member sponsors it. If
+ * none does and its disk holds a seat, the whole pool may have restarted, so it petitions the other
+ * seats' disks itself.
+ */
+final class Joiner {
+  private static final long KNOCK_EVERY_MS = 500;
+  private static final long MIN_WAIT_MS = 20;
+  private static final long MAX_REFUSED_WAIT_MS = 500;
+  private static final long MAX_WAIT_MS = 4000;
+
+  /** A sponsor that gets nowhere in this time may be cut off itself. */
+  private static final long SPONSOR_PATIENCE_MS = 5000;
+
+  private static final long RECOVER_AFTER_MS = 500;
+  private static final long SIGHTING_LIFE_MS = 10_000;
+
+  private final Self self;
+  private final Alarm nextKnock;
+  private final Expiring<Long, Member> restarted;
+  private final Set<PeerId> predecessors = new LinkedHashSet<>();
+  private final Set<PeerId> witnessesHeard = new HashSet<>();
+  private final long startedAtMs;
+  private @Nullable Invitation invitation;
+  private @Nullable Address contact;
+  private @Nullable Address beckoner;
+  private long contactUntilMs;
+  private boolean answered;
+  private int failures;
+  private int turn;
+
+  /** Negative until it first applies. */
+  private long sinceEpoch = -1;
+
+  private String lastReason = "";
+
+  Joiner(Self self) {
+    this.self = self;
+    nextKnock = new Alarm(self, this::knock);
+    restarted = new Expiring<>(self, 2 * Seats.MAX);
+    startedAtMs = self.nowMs();
+  }
+
+  void start() {
+    turn = self.random().nextInt(1 << 16);
+    answered = true;
+    // The disk's id must be durable before any view names it.
+    self.disk().whenDurable(this::knock);
+  }
+
+  private List<Address> contacts() {
+    Set<Address> known = new LinkedHashSet<>(self.seeds());
+    known.addAll(self.disk().contacts());
+    restartedVoters().forEach(voter -> known.add(voter.address()));
+    if (beckoner != null) {
+      known.add(beckoner);
+    }
+    if (self.hasView()) {
+      known.add(self.anyOf(self.view().voters()).address());
+    }
+    known.remove(self.address());
+    return List.copyOf(known);
+  }
+
+  private void knock() {
+    if (self.admitted()) {
+      return;
+    }
+    failures += answered ? 0 : 1;
+    if (contact == null || self.nowMs() > contactUntilMs) {
+      List<Address> contacts = contacts();
+      contact = contacts.isEmpty() ? null : contacts.get(turn++ % contacts.size());
+      contactUntilMs = 0;
+    }
+    answered = contact == null;
+    if (contact != null) {
+      Application application = invitation != null && vouchedFor(invitation) ? application() : null;
+      self.send(contact, new Knock(self.description(), self.pool(), self.epoch(), application));
+    }
+    nextKnock.setInMs(jittered(Math.min(KNOCK_EVERY_MS * (1 + failures), MAX_WAIT_MS)));
+  }
+
+  private long jittered(long waitMs) {
+    return waitMs + self.random().nextLong(waitMs / 4 + 1);
+  }
+
+  private void stayWith(Address next) {
+    if (!next.equals(contact) || contactUntilMs == 0) {
+      contact = next;
+      contactUntilMs = self.nowMs() + SPONSOR_PATIENCE_MS;
+    }
+  }
+
+  void receive(Invitation offer) {
+    boolean couldApply = invitation != null && vouchedFor(invitation);
+    boolean news = predecessors.addAll(offer.incumbents()) || !couldApply;
+    answered = true;
+    failures = 0;
+    invitation = offer;
+    stayWith(offer.sponsor());
+    if (vouchedFor(offer)) {
+      lastReason = "It has applied through " + offer.sponsor() + ".";
+      nextKnock.setWithinMs(news ? 0 : KNOCK_EVERY_MS);
+      return;
+    }
+    List<Member> unheard =
+        offer.witnesses().stream().filter(w -> !witnessesHeard.contains(w.id())).toList();
+    lastReason = "It cannot reach " + unheard.stream().map(Member::address).toList() + ".";
+    Beat ping = new Beat(0, self.nowMs(), 0, 0, -1, new byte[0], self.address());
+    unheard.forEach(witness -> self.send(witness.address(), witness.id(), ping));
+  }
+
+  void heardFrom(PeerId member) {
+    if (invitation != null
+        && !vouchedFor(invitation)
+        && witnessesHeard.add(member)
+        && vouchedFor(invitation)) {
+      nextKnock.setWithinMs(0);
+    }
+  }
+
+  private boolean vouchedFor(Invitation offer) {
+    long heard = offer.witnesses().stream().filter(w -> witnessesHeard.contains(w.id())).count();
+    return Watch.enough(heard, offer.witnesses().size());
+  }
+
+  void receive(Referral referral) {
+    answered = true;
+    failures = 0;
+    lastReason = referral.reason();
+    referral.restarted().forEach(this::sighted);
+    contact = null;
+    if (referral.next() != null) {
+      // Should that one not answer, the next knock goes elsewhere.
+      contact = referral.next();
+      contactUntilMs = self.nowMs() + 2 * referral.waitMs() + MIN_WAIT_MS;
+    }
+    nextKnock.setInMs(jittered(referral.waitMs()));
+  }
+
+  void receive(Beckon beckon) {
+    beckoner = beckon.member();
+  }
+
+  void refused(Address address) {
+    if (address.equals(contact)) {
+      contact = null;
+      answered = false;
+      nextKnock.setWithinMs(Math.min(MIN_WAIT_MS * (1 + failures), MAX_REFUSED_WAIT_MS));
+    }
+  }
+
+  /** Notes where a voter's disk is now, which may not be where the view has it. */
+  void sighted(Member peer) {
+    if (!self.hasView() || self.view().voterOn(peer.disk()) != null) {
+      restarted.put(peer.disk(), peer, SIGHTING_LIFE_MS);
+    }
+  }
+
+  List<Member> restartedVoters() {
+    return restarted.values();
+  }
+
+  /** True if it is time for this disk to use its seat. */
+  boolean recovering() {
+    return self.seated() && !self.admitted() && self.nowMs() - startedAtMs >= RECOVER_AFTER_MS;
+  }
+
+  /** True if no view can admit this incarnation any more. */
+  boolean hopeless() {
+    return sinceEpoch >= 0 && self.view().mayHaveRemoved(self.id(), sinceEpoch);
+  }
+
+  Application application() {
+    if (sinceEpoch < 0) {
+      sinceEpoch = Math.max(self.epoch(), invitation == null ? 0 : invitation.epoch());
+    }
+    if (self.hasView()) {
+      self.view()
+          .roster()
+          .incumbents(self.description())
+          .forEach(old -> predecessors.add(old.id()));
+    }
+    return new Application(self.description(), sinceEpoch, List.copyOf(predecessors));
+  }
+
+  String waitingFor() {
+    String why =
+        failures > 0 || lastReason.isEmpty()
+            ? "No member answers at " + self.seeds() + "."
+            : lastReason;
+    return "This peer is not a member yet. " + why;
+  }
+}

@@ -1,0 +1,81 @@
+package dev.allot.membership;
+
+import dev.allot.membership.MembershipMessage.Beat;
+import dev.allot.view.Member;
+import org.jspecify.annotations.Nullable;
+
+/** One member that this peer watches. It counts as heard only if it hears this peer too. */
+final class Link {
+  /** The longest gap between two beats on a link, on a peer that is not strained. */
+  static final long PERIOD_MS = 1000;
+
+  private static final long NEVER = Long.MIN_VALUE / 2;
+
+  private final Member member;
+  private @Nullable Beat last;
+  private long receivedAtMs;
+  private long dueAtMs;
+  private long confirmedAtMs = NEVER;
+  private long refusedAtMs = NEVER;
+  private long neededUntilMs = NEVER;
+
+  Link(Member member, long dueAtMs) {
+    this.member = member;
+    this.dueAtMs = dueAtMs;
+  }
+
+  Member member() {
+    return member;
+  }
+
+  void receive(Beat beat, long nowMs) {
+    if (last != null && beat.sentAtMs() < last.sentAtMs()) {
+      return;
+    }
+    last = beat;
+    receivedAtMs = nowMs;
+    if (beat.heldMs() >= 0) {
+      confirmedAtMs = beat.echoMs();
+      dueAtMs = Math.min(nowMs, beat.echoMs() + PERIOD_MS) + beat.nextInMs();
+    }
+  }
+
+  long echoMs() {
+    return last == null ? 0 : last.sentAtMs();
+  }
+
+  long heldMs(long nowMs) {
+    return last == null ? -1 : nowMs - receivedAtMs;
+  }
+
+  long dueAtMs() {
+    return dueAtMs;
+  }
+
+  /** Whether it has answered a beat that this peer sent at that time or later. */
+  boolean confirmedSince(long sinceMs) {
+    return confirmedAtMs >= sinceMs;
+  }
+
+  void refusedAt(long nowMs) {
+    if (!refused()) {
+      refusedAtMs = nowMs;
+    }
+  }
+
+  boolean refused() {
+    return refusedAtMs > confirmedAtMs;
+  }
+
+  long refusedAtMs() {
+    return refusedAtMs;
+  }
+
+  void needUntil(long untilMs) {
+    neededUntilMs = untilMs;
+  }
+
+  boolean needed(long nowMs) {
+    return nowMs < neededUntilMs;
+  }
+}

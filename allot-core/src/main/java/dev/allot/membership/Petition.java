@@ -1,0 +1,51 @@
+package dev.allot.membership;
+
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import dev.allot.env.Address;
+import dev.allot.env.PeerId;
+import dev.allot.view.Amendment;
+import dev.allot.view.Member;
+import java.util.List;
+
+/** A request for a change of view. It is soft state: whoever wants the change keeps asking. */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, include = JsonTypeInfo.As.WRAPPER_ARRAY)
+public sealed interface Petition {
+  /** The accuser, as of that epoch, cannot reach the subject. */
+  record Accusation(PeerId accuser, PeerId subject, long epoch, Evidence evidence)
+      implements Petition {}
+
+  /** What an accusation rests on. */
+  enum Evidence {
+    /** A neighbour's beats have stopped. */
+    SILENT,
+    /** The same, of a member that the accuser cannot work without. */
+    NEEDED,
+    /** Nothing listens at its address. */
+    REFUSED
+  }
+
+  /**
+   * An incarnation asks to be admitted.
+   *
+   * @param sinceEpoch an epoch before it first asked, which never changes
+   * @param replaces members that it has itself seen at its address or on its disk, which proves
+   *     that it is their successor and not a dead incarnation's late request
+   */
+  record Application(Member member, long sinceEpoch, List<PeerId> replaces) implements Petition {}
+
+  /**
+   * A member asks for a state other than the one that it has in that epoch.
+   *
+   * @param steady its neighbours have been answering it
+   */
+  record Plea(PeerId member, long epoch, Member.State state, boolean steady) implements Petition {}
+
+  /** A member asks to be removed. */
+  record Resignation(PeerId member) implements Petition {}
+
+  /** A change that does not concern membership. */
+  record Amend(Amendment amendment) implements Petition {}
+
+  /** Asks for the latest epoch, which a majority of voters must confirm. */
+  record Inquiry(PeerId asker, Address replyTo, long nonce) implements Petition {}
+}

@@ -1,0 +1,79 @@
+package dev.allot.membership;
+
+import dev.allot.env.PeerId;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * When each voter was last known to be alive and connected to this peer, by any path. Every beat
+ * carries these ages, a byte each, so a whole minority side notices its loss with no extra message.
+ */
+final class Pulse {
+  private static final long UNIT_MS = 100;
+  private static final int UNKNOWN = 255;
+
+  private final Self self;
+  private List<PeerId> voters = List.of();
+  private long[] heardAtMs = {};
+  private int ownSeat = -1;
+  private long majorityAtMs;
+
+  Pulse(Self self) {
+    this.self = self;
+  }
+
+  void viewChanged() {
+    List<PeerId> next = self.view().voterIds();
+    if (voters.isEmpty()) {
+      majorityAtMs = self.nowMs();
+    }
+    if (!next.equals(voters)) {
+      heardAtMs = next.stream().mapToLong(this::lastHeard).toArray();
+      voters = next;
+      ownSeat = voters.indexOf(self.id());
+    }
+  }
+
+  /** A new voter starts where the majority stands, so a change of seats proves nothing. */
+  private long lastHeard(PeerId voter) {
+    int seat = voters.indexOf(voter);
+    return seat < 0 ? majorityAtMs : heardAtMs[seat];
+  }
+
+  /**
+   * Takes a neighbour's ages, for the same view, which were true no earlier than the given time.
+   */
+  void merge(byte[] ages, long asOfMs) {
+    for (int seat = 0; seat < Math.min(ages.length, heardAtMs.length); seat++) {
+      int age = Byte.toUnsignedInt(ages[seat]);
+      if (age != UNKNOWN) {
+        heardAtMs[seat] = Math.max(heardAtMs[seat], asOfMs - age * UNIT_MS);
+      }
+    }
+  }
+
+  /** Rounded up, so that no age gets younger by going round in a circle. */
+  byte[] ages() {
+    long now = self.nowMs();
+    byte[] ages = new byte[heardAtMs.length];
+    for (int seat = 0; seat < ages.length; seat++) {
+      long ageMs = seat == ownSeat ? 0 : now - heardAtMs[seat];
+      ages[seat] = (byte) Math.min(Math.ceilDiv(ageMs, UNIT_MS), UNKNOWN);
+    }
+    return ages;
+  }
+
+  void tick() {
+    if (ownSeat >= 0) {
+      heardAtMs[ownSeat] = self.nowMs();
+    }
+    long[] sorted = heardAtMs.clone();
+    Arrays.sort(sorted);
+    majorityAtMs = sorted[sorted.length - Seats.majority(sorted.length)];
+  }
+
+  /** The latest moment since which a majority of the voters has been heard. */
+  long majorityAtMs() {
+    return majorityAtMs;
+  }
+}

@@ -1,0 +1,70 @@
+package dev.allot.membership;
+
+import dev.allot.api.ApiError;
+import dev.allot.env.Reply;
+import dev.allot.membership.MembershipMessage.Latest;
+import dev.allot.membership.Petition.Inquiry;
+import dev.allot.view.View;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+
+/** The callers that wait for a view as new as any decided before they asked. */
+final class Refresher {
+  private static final long TIMEOUT_MS = 3000;
+  private static final long UNKNOWN = Long.MAX_VALUE;
+
+  private record Call(Reply<View> reply, long deadlineMs, long epoch) {}
+
+  private final Self self;
+  private final Courier courier;
+  private final NavigableMap<Long, Call> calls = new TreeMap<>();
+  private long lastNonce;
+
+  Refresher(Self self, Courier courier) {
+    this.self = self;
+    this.courier = courier;
+  }
+
+  void refresh(Reply<View> reply) {
+    calls.put(++lastNonce, new Call(reply, self.nowMs() + TIMEOUT_MS, UNKNOWN));
+    inquire();
+  }
+
+  /** An answer to the latest call serves all earlier ones. */
+  private void inquire() {
+    courier.submit(new Inquiry(self.id(), self.address(), calls.lastKey()));
+  }
+
+  void receive(Latest latest) {
+    calls
+        .headMap(latest.nonce(), true)
+        .replaceAll(
+            (_, call) ->
+                new Call(call.reply(), call.deadlineMs(), Math.min(call.epoch(), latest.epoch())));
+    answer();
+  }
+
+  void answer() {
+    while (!calls.isEmpty() && calls.firstEntry().getValue().epoch() <= self.epoch()) {
+      calls.pollFirstEntry().getValue().reply().ok(self.view());
+    }
+  }
+
+  void tick() {
+    failDueBy(self.nowMs());
+    if (!calls.isEmpty()) {
+      inquire();
+    }
+  }
+
+  void failDueBy(long deadlineMs) {
+    while (!calls.isEmpty() && calls.firstEntry().getValue().deadlineMs() <= deadlineMs) {
+      String message = "this peer cannot reach a majority of the voters";
+      calls
+          .pollFirstEntry()
+          .getValue()
+          .reply()
+          .fail(new ApiError(ApiError.Code.UNAVAILABLE, message));
+    }
+  }
+}

@@ -1,0 +1,136 @@
+package dev.allot.membership;
+
+import dev.allot.membership.Petition.Plea;
+import dev.allot.membership.Petition.Resignation;
+import dev.allot.view.Member.State;
+import java.util.ArrayList;
+import java.util.List;
+
+/** This member's own place in the pool: whether it is in touch, and what it asks for itself. */
+final class Standing {
+  private static final long OUT_OF_TOUCH_MS = 10_000;
+
+  /** Gossip brings a majority's news in 1 to 3 s. Older than this, something is wrong. */
+  private static final long ADRIFT_MS = 6000;
+
+  private static final long FIRST_HOLD_MS = 250;
+  private static final long MAX_HOLD_MS = 3000;
+  private static final long FORGIVE_AFTER_MS = 60_000;
+  private static final long ASK_EVERY_MS = 500;
+
+  private final Self self;
+  private final Watch watch;
+  private final Pulse pulse;
+  private final Courier courier;
+  private final ViewFeed feed;
+  private boolean draining;
+  private boolean leaving;
+  private boolean suspect;
+  private long inTouchAtMs;
+  private long unsteadyAtMs;
+  private long suspectedAtMs = -FORGIVE_AFTER_MS;
+  private long nextAskAtMs;
+
+  /** How long its links must hold before it asks to be restored. It grows if the peer flaps. */
+  private long holdMs;
+
+  Standing(Self self, Watch watch, Pulse pulse, Courier courier, ViewFeed feed) {
+    this.self = self;
+    this.watch = watch;
+    this.pulse = pulse;
+    this.courier = courier;
+    this.feed = feed;
+  }
+
+  void drain() {
+    draining = true;
+    askNow();
+  }
+
+  void leave() {
+    leaving = true;
+    askNow();
+  }
+
+  private void askNow() {
+    if (self.admitted()) {
+      ask();
+    }
+  }
+
+  void viewChanged() {
+    long now = self.nowMs();
+    if (self.is(State.SUSPECT) && !suspect) {
+      boolean again = now - suspectedAtMs < FORGIVE_AFTER_MS;
+      holdMs = again ? Math.min(3 * holdMs, MAX_HOLD_MS) : FIRST_HOLD_MS;
+      suspectedAtMs = now;
+      unsteadyAtMs = now;
+      self.log("the pool suspects this peer since epoch " + self.epoch());
+    }
+    suspect = self.is(State.SUSPECT);
+    noteTouch();
+  }
+
+  /** A suspect is on its way to removal however well it hears, so for it the time stands still. */
+  private void noteTouch() {
+    if (!suspect) {
+      inTouchAtMs = pulse.majorityAtMs();
+    }
+  }
+
+  void tick() {
+    noteTouch();
+    if (suspect && !watch.steady()) {
+      unsteadyAtMs = self.nowMs();
+    }
+    if (self.nowMs() >= nextAskAtMs) {
+      ask();
+    }
+  }
+
+  private void ask() {
+    long now = self.nowMs();
+    nextAskAtMs = now + ASK_EVERY_MS;
+    if (leaving) {
+      courier.submit(new Resignation(self.id()));
+    }
+    State wanted = draining ? State.DRAINING : State.UP;
+    if (suspect || (draining && !self.is(wanted))) {
+      courier.submit(new Plea(self.id(), self.epoch(), wanted, now - unsteadyAtMs >= holdMs));
+    }
+    if (adrift()) {
+      // Its neighbours may all be gone, and with them the news that it was removed.
+      boolean askSeed = !self.seeds().isEmpty() && self.random().nextInt(16) == 0;
+      feed.fetchFrom(
+          askSeed ? self.anyOf(self.seeds()) : self.anyOf(self.view().voters()).address());
+    }
+  }
+
+  /** True if it has not heard a majority lately. */
+  boolean adrift() {
+    return self.nowMs() - pulse.majorityAtMs() > ADRIFT_MS;
+  }
+
+  boolean inTouch() {
+    return self.admitted() && self.nowMs() - inTouchAtMs < OUT_OF_TOUCH_MS;
+  }
+
+  List<String> waitingFor() {
+    List<String> reasons = new ArrayList<>();
+    if (adrift()) {
+      reasons.add(
+          "This peer has not heard a majority of the %d voters of epoch %d for %d s."
+              .formatted(
+                  self.view().voters().size(),
+                  self.epoch(),
+                  (self.nowMs() - pulse.majorityAtMs()) / 1000));
+    }
+    if (suspect) {
+      reasons.add("The pool suspects this peer, and restores it once its links are steady.");
+    }
+    if (leaving) {
+      reasons.add("This peer has asked to leave, which needs a working majority to stay behind.");
+    }
+    return reasons;
+  }
+}

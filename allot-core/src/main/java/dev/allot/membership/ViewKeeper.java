@@ -1,0 +1,384 @@
+package dev.allot.membership;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.allot.api.ApiError;
+import dev.allot.api.Lanes;
+import dev.allot.env.Address;
+import dev.allot.env.Context;
+import dev.allot.env.PeerConfig;
+import dev.allot.env.PeerId;
+import dev.allot.env.Reply;
+import dev.allot.membership.MembershipFact.ViewInstalled;
+import dev.allot.membership.MembershipMessage.Beat;
+import dev.allot.membership.MembershipMessage.Beckon;
+import dev.allot.membership.MembershipMessage.Decided;
+import dev.allot.membership.MembershipMessage.Dismissed;
+import dev.allot.membership.MembershipMessage.FetchView;
+import dev.allot.membership.MembershipMessage.Invitation;
+import dev.allot.membership.MembershipMessage.Knock;
+import dev.allot.membership.MembershipMessage.Latest;
+import dev.allot.membership.MembershipMessage.NewerView;
+import dev.allot.membership.MembershipMessage.Outbid;
+import dev.allot.membership.MembershipMessage.PetitionReceipt;
+import dev.allot.membership.MembershipMessage.Petitions;
+import dev.allot.membership.MembershipMessage.Present;
+import dev.allot.membership.MembershipMessage.Promised;
+import dev.allot.membership.MembershipMessage.Proposal;
+import dev.allot.membership.MembershipMessage.Referral;
+import dev.allot.membership.MembershipMessage.RollCall;
+import dev.allot.membership.MembershipMessage.Voted;
+import dev.allot.membership.MembershipMessage.WholeView;
+import dev.allot.membership.Petition.Amend;
+import dev.allot.view.AgreedView;
+import dev.allot.view.Amendment;
+import dev.allot.view.Decree;
+import dev.allot.view.Member;
+import dev.allot.view.View;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One incarnation's membership: it routes input to the parts, and installs each view. */
+public final class ViewKeeper implements Membership {
+  /** This many voters keep links to all the others, so that no election waits for a handshake. */
+  private static final int WARM_CHAIRS = 2;
+
+  private static final int CHORE_TICKS = 20;
+  private static final int CONTACTS = 8;
+
+  /** The flood normally brings a view within this time of any other sign of it. */
+  private static final long FLOOD_WAIT_MS = 10;
+
+  private final Listener listener;
+  private final Self self;
+  private final Strain strain = new Strain();
+  private final Pulse pulse;
+  private final Watch watch;
+  private final ViewFeed feed;
+  private final Joiner joiner;
+  private final Acceptor acceptor;
+  private final Judge judge;
+  private final Chair chair;
+  private final Courier courier;
+  private final Doorman doorman;
+  private final Standing standing;
+  private final Refresher refresher;
+  private final Alarm catchUp;
+  private @Nullable NewerView rumour;
+  private @Nullable Founder founder;
+  private @Nullable Rescue rescue;
+  private long tickedAtMs;
+  private long ticks;
+
+  public ViewKeeper(Context context, PeerConfig config, Listener listener) {
+    this.listener = listener;
+    self = new Self(context, config, new VoterDisk(context), own -> receive(context.self(), own));
+    pulse = new Pulse(self);
+    watch = new Watch(self, strain, pulse, this::submit, this::hail);
+    feed = new ViewFeed(self, watch::neighbours, this::install);
+    joiner = new Joiner(self);
+    acceptor = new Acceptor(self, feed, joiner);
+    judge = new Judge(self, watch::watch);
+    chair = new Chair(self, judge, feed, joiner);
+    courier = new Courier(self, chair, strain);
+    doorman = new Doorman(self, joiner, this::submit, chair::waitingFor);
+    standing = new Standing(self, watch, pulse, courier, feed);
+    refresher = new Refresher(self, courier);
+    catchUp = new Alarm(self, this::followRumour);
+  }
+
+  private void submit(Petition petition) {
+    courier.submit(petition);
+  }
+
+  private void hail() {
+    courier.hail();
+  }
+
+  @Override
+  public void start() {
+    self.disk().load();
+    AgreedView stored = self.disk().view();
+    if (stored != null) {
+      self.hold(stored);
+      judge.viewChanged();
+    }
+    joiner.start();
+    tickedAtMs = self.nowMs();
+    self.afterMs(self.random().nextLong(Watch.TICK_MS), this::tick);
+  }
+
+  private void tick() {
+    long elapsedMs = self.nowMs() - tickedAtMs;
+    tickedAtMs = self.nowMs();
+    self.afterMs(Watch.TICK_MS, this::tick);
+    strain.ticked(tickedAtMs, elapsedMs - Watch.TICK_MS);
+    refresher.tick();
+    if (!self.admitted()) {
+      if (joiner.recovering()) {
+        self.disk().whenDurable(() -> courier.submit(joiner.application()));
+      }
+      return;
+    }
+    pulse.tick();
+    watch.tick();
+    standing.tick();
+    if (!standing.adrift()) {
+      judge.advanceClock(Math.min(elapsedMs, 2 * Watch.TICK_MS));
+    }
+    if (judge.anyOverdue()) {
+      courier.hail();
+    }
+    if (++ticks % CHORE_TICKS == 0 && warmLinksIfChair()) {
+      doorman.beckonMissingSeeds();
+    }
+  }
+
+  private boolean warmLinksIfChair() {
+    List<Member> voters = self.view().voters();
+    boolean chairs = voters.stream().limit(WARM_CHAIRS).anyMatch(v -> v.id().equals(self.id()));
+    if (chairs) {
+      voters.forEach(voter -> self.warm(voter.address()));
+    }
+    return chairs;
+  }
+
+  @Override
+  public void receive(PeerId from, MembershipMessage message) {
+    if (self.ended()) {
+      return;
+    }
+    if (founder != null && !founder.done()) {
+      founder.receive(from, message);
+    }
+    switch (message) {
+      case Beat beat -> beat(from, beat);
+      case Petitions batch -> {
+        courier.receive(from, batch, self.admitted() || joiner.recovering());
+        compareEpochs(from, batch.epoch(), batch.replyTo());
+      }
+      case PetitionReceipt receipt -> courier.receive(receipt);
+      case Latest latest -> {
+        refresher.receive(latest);
+        feed.heardOf(latest.epoch(), latest.holder());
+      }
+      case Proposal proposal -> acceptor.receive(proposal);
+      case Promised _, Voted _, Outbid _ -> chair.receive(from, message);
+      case RollCall call -> answer(from, call);
+      case Present present -> present(from, present);
+      case Decided decided -> feed.receive(decided);
+      case WholeView whole -> feed.receive(whole);
+      case NewerView newer -> feed.heardOf(newer.epoch(), newer.holder());
+      case FetchView fetch -> feed.receive(from, fetch);
+      case Dismissed _ -> end("the pool has removed this incarnation");
+      case Knock knock -> knock(knock);
+      case Invitation invitation -> joiner.receive(invitation);
+      case Referral referral -> joiner.receive(referral);
+      case Beckon beckon -> joiner.receive(beckon);
+    }
+  }
+
+  private void beat(PeerId from, Beat beat) {
+    watch.receive(from, beat);
+    if (!self.admitted() && beat.replyTo() == null) {
+      joiner.heardFrom(from);
+    } else if (beat.replyTo() != null) {
+      feed.heardOf(beat.epoch(), beat.replyTo());
+    } else {
+      heardOf(beat.epoch(), from);
+    }
+  }
+
+  private void knock(Knock knock) {
+    doorman.receive(knock);
+    if (self.hasView() && knock.pool() == self.pool()) {
+      feed.heardOf(knock.epoch(), knock.peer().address());
+    }
+  }
+
+  private void compareEpochs(PeerId other, long epoch, Address address) {
+    feed.heardOf(epoch, address);
+    if (epoch < self.epoch() && self.view().member(other) == null) {
+      self.send(address, other, new NewerView(self.epoch(), self.address()));
+    }
+  }
+
+  private void answer(PeerId from, RollCall call) {
+    Present present =
+        new Present(
+            call.nonce(),
+            self.pool(),
+            self.epoch(),
+            self.viewId(),
+            self.description(),
+            self.admitted(),
+            self.disk().vote());
+    self.send(call.replyTo(), from, present);
+    feed.heardOf(call.epoch(), call.replyTo());
+  }
+
+  private void present(PeerId from, Present present) {
+    if (rescue != null) {
+      rescue.receive(present);
+    }
+    chair.receive(from, present);
+    feed.heardOf(present.epoch(), present.peer().address());
+  }
+
+  /** The one place where this peer's view moves on. */
+  private void install(AgreedView next, List<Decree> steps) {
+    boolean wasAdmitted = self.admitted();
+    boolean wasSeated = self.seated();
+    boolean sameMembers = wasAdmitted && self.view().roster().equals(next.roster());
+    self.hold(next);
+    self.observe(new ViewInstalled(next));
+    if (wasSeated || self.seated()) {
+      self.disk().setView(next, steps);
+    }
+    if (founder != null && !founder.done()) {
+      founder.viewChanged();
+    }
+    judge.viewChanged();
+    chair.viewChanged();
+    if (!self.admitted() && (wasAdmitted || joiner.hopeless())) {
+      end("epoch " + next.epoch() + " leaves this incarnation out");
+      return;
+    }
+    acceptor.viewChanged();
+    if (self.admitted()) {
+      if (!wasAdmitted) {
+        self.log("admitted as " + self.id() + " by epoch " + next.epoch());
+      }
+      if (!sameMembers) {
+        membersChanged();
+      }
+      standing.viewChanged();
+      listener.viewChanged(next);
+      refresher.answer();
+    }
+  }
+
+  private void membersChanged() {
+    pulse.viewChanged();
+    watch.membersChanged();
+    doorman.viewChanged();
+    warmLinksIfChair();
+    rememberContacts();
+  }
+
+  /** Lets a restart find the pool even if its seeds are gone. Rewritten once half have left. */
+  private void rememberContacts() {
+    List<Address> voters = self.view().voters().stream().map(Member::address).toList();
+    long current = self.disk().contacts().stream().filter(voters::contains).count();
+    if (2 * current <= Math.min(CONTACTS, voters.size())) {
+      self.disk().setPool(self.pool(), voters.stream().limit(CONTACTS).toList());
+    }
+  }
+
+  private void end(String why) {
+    self.log(why);
+    self.end();
+    refresher.failDueBy(Long.MAX_VALUE);
+    if (rescue != null && !rescue.done()) {
+      rescue.fail(ApiError.Code.UNAVAILABLE, why + "; try again");
+    }
+    listener.removed();
+  }
+
+  @Override
+  public void refused(Address address) {
+    if (self.ended()) {
+      return;
+    }
+    if (self.hasView()) {
+      courier.refused(address);
+    }
+    if (self.admitted()) {
+      watch.refused(address);
+    } else {
+      joiner.refused(address);
+    }
+  }
+
+  @Override
+  public void doubt(PeerId member) {
+    watch.doubt(member);
+  }
+
+  @Override
+  public void heardOf(long epoch, PeerId member) {
+    Member holder = epoch > self.epoch() && self.hasView() ? self.view().member(member) : null;
+    if (holder != null) {
+      rumour = new NewerView(epoch, holder.address());
+      catchUp.setWithinMs(FLOOD_WAIT_MS);
+    }
+  }
+
+  private void followRumour() {
+    NewerView news = requireNonNull(rumour);
+    feed.heardOf(news.epoch(), news.holder());
+  }
+
+  @Override
+  public void found(Lanes lanes, String adminTokenHash, Reply<View> reply) {
+    if (founder != null && !founder.done()) {
+      reply.fail(new ApiError(ApiError.Code.CONFLICT, "the pool is being founded already"));
+      return;
+    }
+    founder = new Founder(self, feed, lanes, adminTokenHash, reply);
+    founder.start();
+  }
+
+  @Override
+  public void propose(Amendment amendment) {
+    if (self.admitted()) {
+      courier.submit(new Amend(amendment));
+    }
+  }
+
+  @Override
+  public void refresh(Reply<View> reply) {
+    if (self.admitted() && !self.ended()) {
+      refresher.refresh(reply);
+    } else {
+      reply.fail(new ApiError(ApiError.Code.UNAVAILABLE, joiner.waitingFor()));
+    }
+  }
+
+  @Override
+  public void drain() {
+    standing.drain();
+  }
+
+  @Override
+  public void leave() {
+    standing.leave();
+  }
+
+  @Override
+  public boolean inTouch() {
+    return !self.ended() && standing.inTouch();
+  }
+
+  @Override
+  public List<String> waitingFor() {
+    List<String> reasons =
+        new ArrayList<>(self.admitted() ? standing.waitingFor() : List.of(joiner.waitingFor()));
+    chair.waitingFor().ifPresent(reasons::add);
+    if (self.disk().stalled()) {
+      reasons.add("This peer cannot write its membership state. Its disk may be full.");
+    }
+    return List.copyOf(reasons);
+  }
+
+  @Override
+  public void forceRecovery(boolean confirmed, Reply<String> whatCouldBeLost) {
+    if (rescue != null && !rescue.done()) {
+      whatCouldBeLost.fail(new ApiError(ApiError.Code.CONFLICT, "a recovery is under way"));
+      return;
+    }
+    rescue = new Rescue(self, joiner, confirmed, whatCouldBeLost);
+    rescue.start();
+  }
+}
