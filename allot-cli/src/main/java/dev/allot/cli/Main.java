@@ -2,6 +2,7 @@ package dev.allot.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.allot.cli.command.BenchCommandsCommand;
 import dev.allot.cli.command.CancelCommand;
 import dev.allot.cli.command.CertCommand;
 import dev.allot.cli.command.CompletionCommand;
@@ -61,6 +62,7 @@ public final class Main implements Host {
           InitCommand.class,
           DrainCommand.class,
           RecoverCommand.class,
+          BenchCommandsCommand.class,
           CompletionCommand.class);
 
   @Option(

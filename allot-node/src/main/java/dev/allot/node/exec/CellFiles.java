@@ -4,6 +4,7 @@ import dev.allot.env.Runner;
 import java.io.IOException;
 import java.lang.System.Logger.Level;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
@@ -54,6 +55,8 @@ record CellFiles(Path onHost, Path inside, Account account, @Nullable MemoryGrou
       // Cleared first, since wiping a folder that holds anything takes a process.
       clear();
       Folders.wipe(onHost);
+    } catch (NoSuchFileException _) {
+      // The peer is stopping, and its janitor came first.
     } catch (IOException e) {
       LOG.log(Level.WARNING, "Part of a task's cell stays until the peer stops: " + e);
     }
