@@ -61,6 +61,10 @@ public record Workload(
         .toList();
   }
 
+  public long initialSlots() {
+    return pool.stream().mapToLong(group -> (long) group.peers() * group.slots()).sum();
+  }
+
   /** The group of any peer. Those that join later are numbered on, and are like the first group. */
   public Group groupOf(int peer) {
     int first = 0;
@@ -85,8 +89,9 @@ public record Workload(
     return List.copyOf(paths);
   }
 
-  public double windowEndS() {
-    return Math.min(runS, warmupS + FULL_WINDOW_S);
+  /** The span over which figures are taken. */
+  public Span window() {
+    return new Span(micros(warmupS), micros(Math.min(runS, warmupS + FULL_WINDOW_S)));
   }
 
   public Workload withSeed(long newSeed) {

@@ -1,0 +1,57 @@
+package dev.allot.workload.judge;
+
+import dev.allot.workload.format.Fault;
+import dev.allot.workload.format.Span;
+import dev.allot.workload.format.Workload;
+import dev.allot.workload.history.Findings;
+import dev.allot.workload.history.History;
+import dev.allot.workload.report.Figures;
+import dev.allot.workload.report.LaneShare;
+import dev.allot.workload.report.Violation.Promise;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** The fairness promise, which covers a full window on a healthy network. */
+final class FairnessCheck {
+  private static final double LIMIT = 0.05;
+
+  /** The stricter reading is promised only where the ideal does this well by it. */
+  private static final double IDEAL_AT_FINISH = 0.03;
+
+  private FairnessCheck() {}
+
+  /** Why this run's share errors are only figures, or nothing if they are promised. */
+  static Optional<String> exemption(History history) {
+    Workload workload = history.workload();
+    Span window = workload.window();
+    if (window.lengthMicros() < Workload.micros(Workload.FULL_WINDOW_S)) {
+      return Optional.of("the window is under 10 minutes");
+    }
+    if (workload.streams().stream().anyMatch(stream -> !stream.needs().isEmpty())) {
+      return Optional.of("labels may keep a lane from its due");
+    }
+    return history.strikes().stream()
+        .filter(strike -> strike.span().overlaps(window))
+        .map(History.Strike::kind)
+        .filter(kind -> kind == Fault.Kind.SPLIT || kind == Fault.Kind.GOSSIP_LAG)
+        .findFirst()
+        .map(kind -> "the network was not healthy (" + kind + ")");
+  }
+
+  static void check(List<LaneShare> lanes, @Nullable Figures ideal, Findings findings) {
+    Double idealError = ideal == null ? null : ideal.worstShareErrorAtFinish();
+    boolean strict = idealError != null && idealError <= IDEAL_AT_FINISH;
+    for (LaneShare lane : lanes.stream().filter(LaneShare::backlogged).toList()) {
+      if (Math.abs(lane.error()) > LIMIT) {
+        findings.add(Promise.FAIRNESS, "a backlogged lane is over 5% off its due", lane::toString);
+      }
+      if (strict && Math.abs(lane.errorAtFinish()) > LIMIT) {
+        findings.add(
+            Promise.FAIRNESS,
+            "a backlogged lane is over 5% off its due, crediting tasks as they finish",
+            lane::toString);
+      }
+    }
+  }
+}

@@ -1,0 +1,209 @@
+package dev.allot.workload.judge;
+
+import dev.allot.api.Task;
+import dev.allot.workload.format.Span;
+import dev.allot.workload.format.Workload;
+import dev.allot.workload.history.Findings;
+import dev.allot.workload.history.History;
+import dev.allot.workload.history.RunLog;
+import dev.allot.workload.history.TaskLog;
+import dev.allot.workload.judge.TaskRuns.Attempt;
+import dev.allot.workload.report.Figures;
+import dev.allot.workload.report.Report;
+import dev.allot.workload.report.Violation.Promise;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Turns the evidence of a run into its report. It uses none of the scheduler's own counters. */
+public final class Judge {
+  private static final String SPENT_TOO_MUCH = "a lane spent more than its results were charged";
+
+  private final History history;
+  private final Workload workload;
+  private final TaskLog tasks;
+  private final Span window;
+  private final Findings findings;
+  private final Removals removals;
+  private final TaskChecks checks;
+  private final Meter meter;
+  private final Stalls stalls = new Stalls();
+  private final Sample acceptWaits = new Sample();
+  private final long[] chargedMsByStream;
+  private final List<String> notes;
+  private long accepted;
+  private long results;
+  private long resultsInWindow;
+  private long cancelled;
+
+  private Judge(History history, RunLog runs) {
+    this.history = history;
+    workload = history.workload();
+    tasks = history.tasks();
+    window = workload.window();
+    findings = tasks.findings().copy();
+    removals = new Removals(history);
+    checks = new TaskChecks(history, removals, findings);
+    meter = new Meter(workload);
+    chargedMsByStream = new long[workload.streams().size()];
+    notes = new ArrayList<>(history.notes());
+    TaskRuns joined = new TaskRuns(history, runs);
+    for (int task = 0; task < tasks.size(); task++) {
+      take(task, joined.of(task));
+    }
+  }
+
+  public static Report judge(History history, RunLog runs) {
+    return new Judge(history, runs)
+        .report(IdealScheduler.figures(history.workload(), history.weights()));
+  }
+
+  /** Quicker, but with no ideal to say where the stricter reading of fairness is promised. */
+  public static Report withoutIdeal(History history, RunLog runs) {
+    return new Judge(history, runs).report(null);
+  }
+
+  private void take(int task, List<Attempt> attempts) {
+    int stream = tasks.stream(task);
+    String lane = workload.streams().get(stream).lane();
+    long answeredAt = Math.min(tasks.acceptedAt(task), history.endedAt());
+    long startedAt = TaskLog.NEVER;
+    for (Attempt attempt : attempts) {
+      startedAt = Math.min(startedAt, attempt.startedAt());
+      stalls.progressed(lane, attempt.startedAt());
+    }
+    // A task that never started has waited at least until its cancel, or the end of the run.
+    long waitedUntil = Math.min(startedAt, Math.min(tasks.resultAt(task), history.endedAt()));
+    meter.started(stream, tasks.meantAt(task), waitedUntil);
+    stalls.asked(lane, tasks.meantAt(task), answeredAt);
+    if (window.contains(tasks.meantAt(task))) {
+      acceptWaits.add(answeredAt - tasks.meantAt(task));
+    }
+    if (tasks.isAccepted(task)) {
+      accepted++;
+      stalls.progressed(lane, answeredAt);
+      Attempt recorded = recordedAttempt(task, attempts);
+      checks.check(task, attempts, recorded);
+      meterAccepted(task, Math.min(startedAt, tasks.storedAt(task)), recorded);
+    }
+    if (tasks.isFinished(task)) {
+      results++;
+      resultsInWindow += window.contains(tasks.resultAt(task)) ? 1 : 0;
+      cancelled += tasks.state(task) == Task.State.CANCELLED ? 1 : 0;
+      chargedMsByStream[stream] += tasks.chargedMs(task);
+    }
+  }
+
+  private @Nullable Attempt recordedAttempt(int task, List<Attempt> attempts) {
+    for (Attempt attempt : attempts) {
+      if (attempt.number() == tasks.attempt(task)
+          && attempt.peer().equals(tasks.resultPeer(task))) {
+        return attempt;
+      }
+    }
+    return null;
+  }
+
+  private void meterAccepted(int task, long sinceMicros, @Nullable Attempt recorded) {
+    int stream = tasks.stream(task);
+    int slots = workload.streams().get(stream).slotsOrDefault();
+    long endedAt = tasks.resultAt(task);
+    if (recorded != null) {
+      endedAt =
+          recorded.endedAt() == TaskLog.NEVER ? presumedEnd(task, recorded) : recorded.endedAt();
+      meter.served(stream, recorded.startedAt(), endedAt, slots);
+    }
+    meter.changeDemand(stream, sinceMicros, slots);
+    meter.changeDemand(stream, endedAt, -slots);
+  }
+
+  /** The run's end is not on record: its peer crashed, or had yet to hear of the cancel. */
+  private long presumedEnd(int task, Attempt recorded) {
+    long endedAt =
+        Math.min(tasks.resultAt(task), recorded.startedAt() + 1000L * tasks.durationMs(task));
+    History.Strike strike = removals.fatalStrike(recorded.peer());
+    if (strike != null && strike.kind().crashes()) {
+      endedAt = Math.min(endedAt, strike.span().fromMicros());
+    }
+    return Math.max(endedAt, recorded.startedAt());
+  }
+
+  private Report report(@Nullable Figures ideal) {
+    Shares shares = meter.shares(history.capacities(), history.weights());
+    FairnessCheck.exemption(history)
+        .ifPresentOrElse(
+            why -> notes.add("fairness is measured but not judged, as " + why),
+            () -> FairnessCheck.check(shares.lanes(), ideal, findings));
+    checkCharges();
+    checkProgress();
+    Report.Recovery recovery = removals.check(findings);
+    History.Usage usage = history.usage();
+    Long uncertainty = history.clockUncertaintyMicros();
+    double windowS = window.lengthMicros() / 1e6;
+    return new Report(
+        workload.seed(),
+        workload.initialPeers().size(),
+        windowS,
+        meter.figures(shares),
+        resultsInWindow / windowS,
+        acceptWaits.percentileMs(99),
+        acceptWaits.percentileMs(100),
+        usage == null || resultsInWindow == 0 ? null : usage.cpuMs() / resultsInWindow,
+        usage == null ? null : usage.rssMb(),
+        accepted,
+        tasks.size() - accepted,
+        results,
+        cancelled,
+        findings.count(TaskChecks.LOST),
+        findings.count(TaskLog.SECOND_RESULT),
+        findings.count(TaskChecks.OVERCHARGED) + findings.count(SPENT_TOO_MUCH),
+        checks.repeatRuns(),
+        stalls.longestMicros(new Span(window.fromMicros(), Workload.micros(workload.runS()))) / 1e6,
+        recovery,
+        uncertainty == null ? null : uncertainty / 1e3,
+        Stream.of(findings, history.audits().findings())
+            .flatMap(found -> found.violations().stream())
+            .toList(),
+        notes,
+        ideal,
+        shares.lanes());
+  }
+
+  /** With a result missing, the ledger may rightly hold a charge that the load never saw. */
+  private void checkCharges() {
+    if (!history.audits().closed() || results < accepted) {
+      return;
+    }
+    Map<String, Long> chargedMs = new TreeMap<>();
+    for (int stream = 0; stream < chargedMsByStream.length; stream++) {
+      chargedMs.merge(workload.streams().get(stream).lane(), chargedMsByStream[stream], Long::sum);
+    }
+    chargedMs.forEach(
+        (lane, charged) -> {
+          long spent = history.audits().spentMs(lane);
+          if (spent != charged) {
+            findings.add(
+                Promise.CONSERVATION,
+                spent > charged ? SPENT_TOO_MUCH : "a result's charge is missing from the ledger",
+                () -> lane + " spent " + spent + ", and its results were charged " + charged);
+          }
+        });
+  }
+
+  private void checkProgress() {
+    for (String failure : history.failures()) {
+      findings.add(Promise.PROGRESS, "the run could not be completed", () -> failure);
+    }
+    if (accepted == 0 && tasks.size() > 0) {
+      findings.add(Promise.PROGRESS, "no task was accepted", () -> tasks.size() + " were sent");
+    }
+    if (checks.unrecorded() > 0) {
+      notes.add(
+          checks.unrecorded()
+              + " results of removed peers have no run on record and count as no service");
+    }
+  }
+}

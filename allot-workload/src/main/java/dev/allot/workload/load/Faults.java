@@ -1,0 +1,208 @@
+package dev.allot.workload.load;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.allot.api.ApiError;
+import dev.allot.api.Lanes;
+import dev.allot.workload.driver.Machines;
+import dev.allot.workload.format.Fault;
+import dev.allot.workload.format.LanePaths;
+import dev.allot.workload.format.Span;
+import dev.allot.workload.format.Workload;
+import dev.allot.workload.history.History;
+import dev.allot.workload.history.TaskLog;
+import dev.allot.workload.load.FaultPlan.Blow;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+
+/** Carries out a fault plan. */
+final class Faults {
+  private static final long RETRY_MS = 100;
+
+  private record Step(long atMicros, Runnable act) {}
+
+  private final Client client;
+  private final FaultPlan plan;
+  private final Machines machines;
+  private final PeerStates peers;
+  private final Deque<Step> steps = new ArrayDeque<>();
+
+  /** The splits, lags, clock moves and reweights in force, oldest first. */
+  private final List<Blow> inForce = new ArrayList<>();
+
+  private final Map<String, Double> baseWeights;
+  private int reweightsOwed;
+  private long lastActAt = Long.MIN_VALUE;
+
+  Faults(Client client, FaultPlan plan) {
+    this.client = client;
+    this.plan = plan;
+    this.machines = client.driver().machines();
+    this.peers = new PeerStates(client);
+    this.baseWeights = new LinkedHashMap<>(client.workload().lanes());
+  }
+
+  void start() {
+    client.history().notes().addAll(plan.shortfalls());
+    List<Step> all = new ArrayList<>();
+    for (int number = 0; number < plan.blows().size(); number++) {
+      Blow blow = plan.blows().get(number);
+      int copy = number;
+      if (blow.fault().ageS() != null) {
+        long copyAt = blow.span().fromMicros() - Workload.micros(blow.fault().ageS());
+        all.add(new Step(Math.max(0, copyAt), () -> machines.copyDisk(blow.peer(), copy)));
+      }
+      all.add(new Step(blow.span().fromMicros(), () -> strike(blow, copy)));
+      if (blow.span().toMicros() != TaskLog.NEVER) {
+        all.add(new Step(blow.span().toMicros(), () -> undo(blow)));
+      }
+    }
+    all.sort(Comparator.comparingLong(Step::atMicros));
+    steps.addAll(all);
+    takeDueSteps();
+  }
+
+  /** Every fault has struck, and has been undone if it ever will be. */
+  boolean over() {
+    return steps.isEmpty();
+  }
+
+  boolean anyLeaving() {
+    return peers.anyLeaving();
+  }
+
+  long lastActAt() {
+    return lastActAt;
+  }
+
+  private void takeDueSteps() {
+    while (!steps.isEmpty() && steps.getFirst().atMicros() <= client.clock().now()) {
+      lastActAt = client.clock().now();
+      steps.removeFirst().act().run();
+    }
+    if (!steps.isEmpty()) {
+      client.clock().at(steps.getFirst().atMicros(), this::takeDueSteps);
+    }
+  }
+
+  private void strike(Blow blow, int copy) {
+    int peer = blow.peer();
+    switch (blow.fault().kind()) {
+      case KILL -> peers.inTurn(peer, () -> peers.kill(peer));
+      case WIPE -> killAnd(peer, () -> machines.wipeDisk(peer));
+      case ROLLBACK -> killAnd(peer, () -> machines.restoreDisk(peer, copy));
+      case PAUSE -> peers.inTurn(peer, () -> peers.pause(peer));
+      case LEAVE -> peers.inTurn(peer, () -> peers.leave(peer));
+      case JOIN -> peers.start(peer);
+      case SPLIT, GOSSIP_LAG, CLOCK, REWEIGHT -> {
+        inForce.add(blow);
+        enforce(blow);
+      }
+    }
+    record(blow.fault().kind(), peer, blow.span().toMicros());
+  }
+
+  private void undo(Blow blow) {
+    int peer = blow.peer();
+    switch (blow.fault().kind()) {
+      case KILL, WIPE, ROLLBACK, LEAVE -> peers.inTurn(peer, () -> peers.start(peer));
+      case PAUSE -> peers.inTurn(peer, () -> peers.resume(peer));
+      case JOIN -> {
+        peers.inTurn(peer, () -> peers.leave(peer));
+        record(Fault.Kind.LEAVE, peer, TaskLog.NEVER);
+      }
+      case SPLIT, GOSSIP_LAG, CLOCK, REWEIGHT -> {
+        inForce.remove(blow);
+        enforce(blow);
+      }
+    }
+  }
+
+  private void killAnd(int peer, Runnable changeDisk) {
+    peers.inTurn(
+        peer,
+        () -> {
+          peers.kill(peer);
+          changeDisk.run();
+        });
+  }
+
+  private void record(Fault.Kind kind, int peer, long toMicros) {
+    String address = peer == FaultPlan.WHOLE_POOL ? "" : client.driver().address(peer);
+    Span span = new Span(client.clock().now(), toMicros);
+    client.history().strikes().add(new History.Strike(kind, address, span));
+  }
+
+  /** Brings the world in line with all the faults of the changed one's kind, which may overlap. */
+  private void enforce(Blow changed) {
+    Fault.Kind kind = changed.fault().kind();
+    List<Blow> alike = inForce.stream().filter(blow -> blow.fault().kind() == kind).toList();
+    switch (kind) {
+      case SPLIT -> split(alike);
+      case GOSSIP_LAG -> machines.setGossipLag(sumMs(alike, changed.peer()));
+      case CLOCK -> machines.setClockOffset(changed.peer(), sumMs(alike, changed.peer()));
+      default -> {
+        // A lane that a reweight created stays when it is undone, as it may hold tasks.
+        changed.fault().lanes().forEach(baseWeights::putIfAbsent);
+        if (reweightsOwed++ == 0) {
+          reweight();
+        }
+      }
+    }
+  }
+
+  private static long sumMs(List<Blow> blows, int peer) {
+    return blows.stream()
+        .filter(blow -> blow.peer() == peer)
+        .mapToLong(blow -> requireNonNull(blow.fault().ms()))
+        .sum();
+  }
+
+  private void split(List<Blow> cutOff) {
+    List<Machines.Split> splits = new ArrayList<>();
+    for (List<Blow> side :
+        cutOff.stream()
+            .collect(Collectors.groupingBy(Blow::draw, TreeMap::new, Collectors.toList()))
+            .values()) {
+      List<Integer> members = side.stream().map(Blow::peer).toList();
+      splits.add(new Machines.Split(members, side.getFirst().fault().oneWay()));
+    }
+    machines.setSplits(splits);
+    client.targets().setCutOff(splits);
+  }
+
+  /** One change is on its way at a time, so that an older one cannot overtake a newer. */
+  private void reweight() {
+    int covered = reweightsOwed;
+    Map<String, Double> weights = new LinkedHashMap<>(baseWeights);
+    inForce.forEach(blow -> weights.putAll(blow.fault().lanes()));
+    client
+        .calls()
+        .<Lanes>call(
+            client.targets().steady(),
+            Calls.USUAL_LIMIT_MS,
+            (calls, answer) -> calls.setLanes(LanePaths.toTree(weights), answer),
+            _ -> {
+              client.history().weights().add(new History.Weights(client.clock().now(), weights));
+              reweightsOwed -= covered;
+              if (reweightsOwed > 0) {
+                reweight();
+              }
+            },
+            error -> {
+              if (error.code() == ApiError.Code.UNAVAILABLE) {
+                client.clock().afterMs(RETRY_MS, this::reweight);
+              } else {
+                client.history().failures().add("a reweight was refused: " + error.message());
+                reweightsOwed = 0;
+              }
+            });
+  }
+}

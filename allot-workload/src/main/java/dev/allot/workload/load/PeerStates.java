@@ -1,0 +1,128 @@
+package dev.allot.workload.load;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.allot.api.PoolStatus;
+import dev.allot.workload.driver.Machines;
+import dev.allot.workload.driver.PeerCalls;
+import dev.allot.workload.history.History;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/** Starts and stops peers in an order that makes sense, and keeps count of the live slots. */
+final class PeerStates {
+  private static final long READY_POLL_MS = 250;
+
+  private final Client client;
+  private final Machines machines;
+
+  /** The acts that wait for a peer's clean leave to end, which takes as long as its tasks do. */
+  private final Map<Integer, List<Runnable>> afterLeave = new HashMap<>();
+
+  /** Counts each peer's stops, so that a wait for readiness ends with the process it was for. */
+  private final Map<Integer, Integer> stops = new HashMap<>();
+
+  private long liveSlots;
+
+  PeerStates(Client client) {
+    this.client = client;
+    this.machines = client.driver().machines();
+    this.liveSlots = client.workload().initialSlots();
+  }
+
+  /** Does the act now, or once the peer has left if it is leaving. */
+  void inTurn(int peer, Runnable act) {
+    List<Runnable> waiting = afterLeave.get(peer);
+    if (waiting == null) {
+      act.run();
+    } else {
+      waiting.add(act);
+    }
+  }
+
+  boolean anyLeaving() {
+    return !afterLeave.isEmpty();
+  }
+
+  void start(int peer) {
+    machines.start(peer);
+    client.targets().setDown(peer, true);
+    revive(peer);
+  }
+
+  void resume(int peer) {
+    machines.resume(peer);
+    revive(peer);
+  }
+
+  void kill(int peer) {
+    machines.kill(peer);
+    stopAtOnce(peer);
+  }
+
+  void pause(int peer) {
+    machines.pause(peer);
+    stopAtOnce(peer);
+  }
+
+  void leave(int peer) {
+    avoid(peer);
+    afterLeave.put(peer, new ArrayList<>());
+    machines.leave(peer, () -> client.clock().runUnlessStopped(() -> left(peer)));
+  }
+
+  private void left(int peer) {
+    stopAtOnce(peer);
+    requireNonNull(afterLeave.remove(peer)).forEach(act -> inTurn(peer, act));
+  }
+
+  private void stopAtOnce(int peer) {
+    avoid(peer);
+    addSlots(-client.workload().groupOf(peer).slots());
+    client.calls().abandon(peer);
+  }
+
+  private void avoid(int peer) {
+    stops.merge(peer, 1, Integer::sum);
+    client.targets().setDown(peer, true);
+  }
+
+  private void revive(int peer) {
+    addSlots(client.workload().groupOf(peer).slots());
+    awaitReady(peer, stops.getOrDefault(peer, 0));
+  }
+
+  private void awaitReady(int peer, int stopsBefore) {
+    client.clock().afterMs(READY_POLL_MS, () -> askIfReady(peer, stopsBefore));
+  }
+
+  private void askIfReady(int peer, int stopsBefore) {
+    Consumer<Boolean> onAnswer =
+        ready -> {
+          if (stops.getOrDefault(peer, 0) != stopsBefore) {
+            return;
+          }
+          if (ready) {
+            client.targets().setDown(peer, false);
+          } else {
+            awaitReady(peer, stopsBefore);
+          }
+        };
+    client
+        .calls()
+        .call(
+            peer,
+            Calls.USUAL_LIMIT_MS,
+            PeerCalls::status,
+            (PoolStatus status) -> onAnswer.accept(status.ready()),
+            _ -> onAnswer.accept(false));
+  }
+
+  private void addSlots(int slots) {
+    liveSlots += slots;
+    client.history().capacities().add(new History.Capacity(client.clock().now(), liveSlots));
+  }
+}

@@ -1,0 +1,74 @@
+package dev.allot.workload.report;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
+import com.fasterxml.jackson.core.JsonProcessingException;
+import dev.allot.api.Json;
+import java.io.UncheckedIOException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The outcome of a run. docs/workloads.md defines each figure.
+ *
+ * @param unaccepted tasks that the pool never acknowledged, however often they were sent
+ * @param clockUncertaintyMs how far a run record may be off the load's clock; null on one clock
+ * @param notes what a reader must know to weigh the figures
+ */
+public record Report(
+    long seed,
+    int peers,
+    double windowS,
+    @JsonUnwrapped Figures figures,
+    double tasksPerS,
+    @Nullable Double acceptP99Ms,
+    @Nullable Double acceptMaxMs,
+    @Nullable Double cpuMsPerTask,
+    @Nullable Memory peerRssMb,
+    long accepted,
+    long unaccepted,
+    long results,
+    long cancelled,
+    long lost,
+    long duplicateResults,
+    long doubleCharges,
+    RepeatRuns repeatRuns,
+    double longestStallS,
+    @JsonUnwrapped Recovery recovery,
+    @Nullable Double clockUncertaintyMs,
+    List<Violation> violations,
+    List<String> notes,
+    @Nullable Figures ideal,
+    List<LaneShare> lanes) {
+
+  /** Resident memory of the peers. */
+  public record Memory(double median, double max) {}
+
+  /** Starts beyond a task's first, by what became of the peer of the run before. */
+  public record RepeatRuns(long total, long crashed, long removed, long left, long noCause) {}
+
+  /**
+   * The peers that membership removed, and the longest that their holdings took to come back.
+   *
+   * @param removedWithoutFault those that no fault of the workload touched
+   * @param holdingsBackS counted from the crash or pause
+   */
+  public record Recovery(
+      int removedPeers,
+      int removedWithoutFault,
+      @Nullable Double holdingsBackS,
+      @Nullable Double holdingsBackFromRemovalS) {}
+
+  /** Every key is always there, with null for a figure that does not apply. */
+  public String toJson() {
+    try {
+      return Json.builder()
+          .defaultPropertyInclusion(JsonInclude.Value.construct(JsonInclude.Include.ALWAYS, null))
+          .build()
+          .writerWithDefaultPrettyPrinter()
+          .writeValueAsString(this);
+    } catch (JsonProcessingException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

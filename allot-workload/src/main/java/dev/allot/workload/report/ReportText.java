@@ -1,0 +1,133 @@
+package dev.allot.workload.report;
+
+import com.google.errorprone.annotations.FormatMethod;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** A report as a table for people. */
+public final class ReportText {
+  private static final int LANES_SHOWN = 8;
+
+  private final StringBuilder text = new StringBuilder();
+  private final Report report;
+
+  private ReportText(Report report) {
+    this.report = report;
+  }
+
+  public static String render(Report report) {
+    ReportText page = new ReportText(report);
+    page.addFigures();
+    page.addCounts();
+    page.addLanes();
+    page.addVerdict();
+    return page.text.toString();
+  }
+
+  private void addFigures() {
+    line("%d peers, seed %d, window of %.0f s%n", report.peers(), report.seed(), report.windowS());
+    line("%-34s %12s %12s", "", "pool", "ideal");
+    compare("start wait p50", f -> number("%.2f ms", f.startWaitP50Ms()));
+    compare("start wait p99", f -> number("%.2f ms", f.startWaitP99Ms()));
+    compare("  in the worst lane", f -> number("%.2f ms", worstLaneP99(f)));
+    compare("  tasks watched", f -> f.watchedTasks() == 0 ? "-" : "" + f.watchedTasks());
+    compare("worst share error", f -> percent(f.worstShareError()));
+    compare("  lanes due 20 slots or more", f -> percent(f.worstShareError20()));
+    compare("  crediting tasks as they finish", f -> percent(f.worstShareErrorAtFinish()));
+    compare("  lanes backlogged", f -> "" + f.backloggedLanes());
+    compare("utilisation", f -> percent(f.utilisation()));
+    compare("time to share, median", f -> number("%.1f s", f.timeToShareP50S()));
+    compare("time to share, worst", f -> number("%.1f s", f.timeToShareS()));
+    row("tasks a second", "%.1f", report.tasksPerS());
+    row("accept p99", "%.2f ms", report.acceptP99Ms());
+    row("accept, longest", "%.2f ms", report.acceptMaxMs());
+    row("longest stall", "%.2f s", report.longestStallS());
+    row("holdings back after the fault", "%.1f s", report.recovery().holdingsBackS());
+    row("holdings back after removal", "%.1f s", report.recovery().holdingsBackFromRemovalS());
+    row("CPU a task", "%.3f ms", report.cpuMsPerTask());
+    if (report.peerRssMb() != null) {
+      row("peer memory, median", "%.0f MB", report.peerRssMb().median());
+      row("peer memory, largest", "%.0f MB", report.peerRssMb().max());
+    }
+    row("clock uncertainty", "%.2f ms", report.clockUncertaintyMs());
+  }
+
+  private void addCounts() {
+    line(
+        "%naccepted %,d, results %,d (%,d cancelled at the end), never accepted %,d",
+        report.accepted(), report.results(), report.cancelled(), report.unaccepted());
+    line(
+        "lost %,d, duplicate results %,d, double charges %,d",
+        report.lost(), report.duplicateResults(), report.doubleCharges());
+    Report.RepeatRuns repeats = report.repeatRuns();
+    line(
+        "repeat runs %,d: peer crashed %,d, removed %,d, left %,d, no cause %,d",
+        repeats.total(), repeats.crashed(), repeats.removed(), repeats.left(), repeats.noCause());
+    line(
+        "peers removed %,d, of them untouched by the workload's faults %,d",
+        report.recovery().removedPeers(), report.recovery().removedWithoutFault());
+  }
+
+  private void addLanes() {
+    List<LaneShare> worst =
+        report.lanes().stream()
+            .filter(LaneShare::backlogged)
+            .sorted(Comparator.comparingDouble(lane -> -Math.abs(lane.error())))
+            .limit(LANES_SHOWN)
+            .toList();
+    if (!worst.isEmpty()) {
+      line("%n%-34s %12s %12s %9s", "lanes furthest from their due", "due", "served", "error");
+    }
+    for (LaneShare lane : worst) {
+      line(
+          "%-34s %12.2f %12.2f %+8.2f%%",
+          lane.lane(), lane.dueSlots(), lane.servedSlots(), 100 * lane.error());
+    }
+  }
+
+  private void addVerdict() {
+    text.append('\n');
+    report.notes().forEach(note -> line("Note: %s", note));
+    if (report.violations().isEmpty()) {
+      line("No violations.");
+    }
+    for (Violation violation : report.violations()) {
+      line("VIOLATION of %s: %s (%,d)", violation.promise(), violation.what(), violation.count());
+      violation.records().forEach(record -> line("  %s", record));
+    }
+  }
+
+  private void compare(String name, Function<Figures, String> cell) {
+    String pool = cell.apply(report.figures());
+    String ideal = report.ideal() == null ? "-" : cell.apply(report.ideal());
+    if (!pool.equals("-") || !ideal.equals("-")) {
+      line("%-34s %12s %12s", name, pool, ideal);
+    }
+  }
+
+  private void row(String name, String format, @Nullable Double value) {
+    if (value != null) {
+      line("%-34s %12s", name, number(format, value));
+    }
+  }
+
+  @FormatMethod
+  private void line(String format, Object... values) {
+    text.append(String.format(Locale.ROOT, format, values)).append('\n');
+  }
+
+  private static @Nullable Double worstLaneP99(Figures figures) {
+    return figures.worstLaneWait() == null ? null : figures.worstLaneWait().startWaitP99Ms();
+  }
+
+  private static String percent(@Nullable Double fraction) {
+    return number("%.2f%%", fraction == null ? null : 100 * fraction);
+  }
+
+  private static String number(String format, @Nullable Double value) {
+    return value == null ? "-" : String.format(Locale.ROOT, format, value);
+  }
+}

@@ -1,0 +1,2 @@
+/** What a run found, for programs and for people. */
+package dev.allot.workload.report;
