@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNullElse;
 import dev.allot.env.Address;
 import dev.allot.env.PeerConfig;
 import java.nio.file.Path;
+import java.util.stream.Stream;
+import dev.allot.node.exec.ExecConfig;
 import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -16,6 +18,8 @@ import org.jspecify.annotations.Nullable;
  * @param data the folder that holds everything the peer keeps
  * @param advertise the address that other peers dial, if it is not {@code listen}
  * @param grace how long running tasks get to finish after SIGTERM
+ * @param hide what tasks must not read, besides the key and the data folder
+ * @param isolate false if the operator opts out of isolating tasks
  * @param recordRuns a file to which every run's start and end is appended, for benchmarks
  */
 public record NodeConfig(
@@ -29,7 +33,14 @@ public record NodeConfig(
     List<String> labels,
     String zone,
     Duration grace,
+    List<Path> hide,
+    boolean isolate,
     @Nullable Path recordRuns) {
+
+  ExecConfig execConfig() {
+    List<Path> hidden = Stream.concat(Stream.of(key, data), hide.stream()).toList();
+    return new ExecConfig(data.resolve("tasks"), hidden, slots, isolate);
+  }
 
   PeerConfig peerConfig() {
     return new PeerConfig(requireNonNullElse(advertise, listen), join, slots, labels, zone);

@@ -3,6 +3,7 @@ package dev.allot.node;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.Hashing;
+import dev.allot.node.log.Failures;
 import dev.allot.node.tls.Certificates;
 import dev.allot.node.tls.Identity;
 import dev.allot.node.tls.Pem;

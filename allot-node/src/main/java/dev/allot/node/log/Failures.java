@@ -1,4 +1,4 @@
-package dev.allot.node;
+package dev.allot.node.log;
 
 import static java.util.Objects.requireNonNullElse;
 

@@ -1,0 +1,50 @@
+package dev.allot.node.api;
+
+import dev.allot.api.ApiException;
+import java.util.function.BiConsumer;
+import java.util.Collection;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Function;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import dev.allot.gateway.PoolApi;
+import dev.allot.env.Reply;
+import dev.allot.node.http.Response;
+import java.util.function.Supplier;
+/** Carries a call from an HTTP thread to the protocol loop, and its outcome back. */
+public final class PoolCalls {
+  private final Executor loop;
+  private final Supplier<PoolApi> api;
+
+  public PoolCalls(Executor loop, Supplier<PoolApi> api) {
+    this.loop = loop;
+    this.api = api;
+  }
+
+  /** The future ends on the loop, so what is chained to it must be quick. */
+  <T> CompletableFuture<T> call(BiConsumer<PoolApi, Reply<T>> call) {
+    var outcome = new CompletableFuture<T>();
+    Reply<T> reply =
+        Reply.of(outcome::complete, error -> outcome.completeExceptionally(new ApiException(error)));
+    loop.execute(
+        () -> {
+          try {
+            call.accept(api.get(), reply);
+          } catch (ApiException e) {
+            outcome.completeExceptionally(e);
+          }
+        });
+    return outcome;
+  }
+
+  <T> CompletableFuture<Response> json(BiConsumer<PoolApi, Reply<T>> call) {
+    return call(call).thenApply(Response::json);
+  }
+
+  /** For a reply that may hold many records. */
+  <T> CompletableFuture<Response> json(
+      BiConsumer<PoolApi, Reply<T>> call, Function<T, Collection<?>> records) {
+    int ok = HttpResponseStatus.OK.code();
+    return call(call).thenApply(value -> Response.json(ok, value, records.apply(value).size()));
+  }
+}

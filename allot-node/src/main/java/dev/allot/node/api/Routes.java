@@ -1,0 +1,49 @@
+package dev.allot.node.api;
+
+import dev.allot.node.http.Access;
+import dev.allot.api.ApiError;
+import dev.allot.api.ApiException;
+import java.util.ArrayList;
+import java.util.function.BooleanSupplier;
+import java.util.concurrent.CompletableFuture;
+import java.util.List;
+import dev.allot.gateway.PoolApi;
+import dev.allot.node.http.Response;
+import dev.allot.node.http.Route;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+
+/** The whole table of routes. {@code docs/openapi.yaml} describes it, and a test compares them. */
+public final class Routes {
+  private record Probe(String status) {}
+
+  private Routes() {}
+
+  /** {@code ready} and {@code drain} are called off the loop. */
+  public static List<Route> all(
+      PoolCalls pool, Metrics metrics, BooleanSupplier ready, Runnable drain) {
+    List<Route> routes = new ArrayList<>(new TaskRoutes(pool).routes());
+    routes.addAll(new PoolRoutes(pool, drain).routes());
+    routes.add(Route.get("/healthz", Access.ANYONE, _ -> health()));
+    routes.add(Route.get("/readyz", Access.ANYONE, _ -> readiness(ready)));
+    routes.add(
+        Route.get("/metrics", Access.ADMIN, _ -> pool.call(PoolApi::status).thenApply(metrics::page)));
+    return routes;
+  }
+
+  /** The header lets a benchmark measure how far machines' clocks are apart. */
+  private static CompletableFuture<Response> health() {
+    long micros = ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
+    return CompletableFuture.completedFuture(
+        Response.json(new Probe("ok")).withHeader("Allot-Time-Micros", Long.toString(micros)));
+  }
+
+  private static CompletableFuture<Response> readiness(BooleanSupplier ready) {
+    if (!ready.getAsBoolean()) {
+      throw new ApiException(
+          ApiError.Code.UNAVAILABLE,
+          "this peer is not a caught-up member of a pool; `allot status` says what it waits for");
+    }
+    return CompletableFuture.completedFuture(Response.json(new Probe("ready")));
+  }
+}

@@ -1,0 +1,54 @@
+package dev.allot.node.disk;
+
+import org.rocksdb.BlockBasedTableConfig;
+import org.rocksdb.BloomFilter;
+import org.rocksdb.CompressionType;
+import org.rocksdb.LRUCache;
+import org.rocksdb.Options;
+import org.rocksdb.WALRecoveryMode;
+
+/** How RocksDB is set up. Memory is taken as it is used, so a quiet store stays small. */
+final class RocksSettings implements AutoCloseable {
+  private static final long MIB = 1 << 20;
+
+  private final LRUCache cache = new LRUCache(32 * MIB, 2);
+  private final BloomFilter filter = new BloomFilter(10);
+  private final Options options = new Options();
+
+  RocksSettings() {
+    options.setCreateIfMissing(true);
+    options.setMaxLogFileSize(MIB).setKeepLogFileNum(2).setStatsDumpPeriodSec(0);
+    options.setStatsPersistPeriodSec(0).setMaxFileOpeningThreads(1);
+
+    // A write on the loop makes no system call; the sync thread hands the log to the kernel.
+    options.setManualWalFlush(true).setWalRecoveryMode(WALRecoveryMode.PointInTimeRecovery);
+
+    // A stalled write stalls the whole peer, so flushes and compactions may fall far behind.
+    options.setWriteBufferSize(16 * MIB).setMaxWriteBufferNumber(6).setArenaBlockSize(MIB / 4);
+    options.setLevel0SlowdownWritesTrigger(64).setLevel0StopWritesTrigger(128);
+    options.setMaxBackgroundJobs(2).setAvoidUnnecessaryBlockingIO(true);
+    options.setCompressionType(CompressionType.LZ4_COMPRESSION);
+
+    // Tables go to the disk in small pieces, so that a log sync never queues behind a whole one.
+    options.setBytesPerSync(MIB);
+
+    // Every new task's key is looked up and not found.
+    options.setMemtablePrefixBloomSizeRatio(0.02).setMemtableWholeKeyFiltering(true);
+    options.setTableFormatConfig(
+        new BlockBasedTableConfig().setBlockCache(cache).setFilterPolicy(filter));
+
+    // After a range deletion, the next read sorts all those of its memtable again.
+    options.setMemtableMaxRangeDeletions(2000);
+  }
+
+  Options options() {
+    return options;
+  }
+
+  @Override
+  public void close() {
+    options.close();
+    filter.close();
+    cache.close();
+  }
+}

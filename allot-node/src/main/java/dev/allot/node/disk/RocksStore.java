@@ -1,0 +1,193 @@
+package dev.allot.node.disk;
+
+import static java.util.Objects.requireNonNull;
+import java.util.ArrayList;
+import dev.allot.env.DiskException;
+import java.util.concurrent.ExecutorService;
+import dev.allot.node.log.Failures;
+import java.nio.file.Files;
+import java.io.IOException;
+import java.util.List;
+import dev.allot.node.log.Log;
+import dev.allot.env.Mutation;
+import dev.allot.node.loop.NettyLoop;
+import org.jspecify.annotations.Nullable;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import dev.allot.env.Store;
+import dev.allot.node.loop.Threads;
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+
+/**
+ * The protocol's store. Reads and writes run on the loop, mostly in memory. Syncs run on a thread
+ * of their own, and all that are asked for during one share the next.
+ */
+public final class RocksStore implements Store, AutoCloseable {
+  private final Path folder;
+  private final Path erased;
+  private final NettyLoop loop;
+  private final Log log;
+  private final ExecutorService syncer = Threads.onDemand("sync", 1);
+  private @Nullable Session session;
+  private @Nullable DiskException openFailure;
+
+  public RocksStore(Path folder, NettyLoop loop, Log log) {
+    this.folder = folder.toAbsolutePath();
+    this.erased = this.folder.resolveSibling("erased");
+    this.loop = loop;
+    this.log = log;
+  }
+
+  /**
+   * Does the slow part of opening before the loop has duties: loads the library and, if there is a
+   * store, replays its log. A failure is kept for the first use.
+   */
+  public void prepare() {
+    try {
+      deleteErased();
+      Database.loadLibrary(requireNonNull(folder.getParent()));
+      if (exists()) {
+        session = new Session(new Database(folder));
+      }
+    } catch (DiskException e) {
+      openFailure = e;
+    }
+  }
+
+  @Override
+  public byte @Nullable [] get(byte[] key) {
+    return session().database.get(key);
+  }
+
+  @Override
+  public List<Row> scan(byte[] from, byte[] to, int maxRows, int maxBytes) {
+    return session().database.scan(from, to, maxRows, maxBytes);
+  }
+
+  @Override
+  public void write(List<Mutation> mutations) {
+    session().database.write(mutations);
+  }
+
+  @Override
+  public void sync(Runnable onDurable) {
+    session().sync(onDurable);
+  }
+
+  @Override
+  public boolean exists() {
+    return Files.isDirectory(folder);
+  }
+
+  @Override
+  public void erase() {
+    closeSession();
+    openFailure = null;
+    if (!exists()) {
+      return;
+    }
+    try {
+      // One rename, so that a crash cannot leave half a store that looks whole.
+      deleteErased();
+      Files.move(folder, erased, StandardCopyOption.ATOMIC_MOVE);
+      DurableFiles.syncParent(folder);
+    } catch (IOException e) {
+      throw new DiskException("cannot erase " + folder + ": " + Failures.reason(e), false, e);
+    }
+    deleteErased();
+  }
+
+  private void deleteErased() {
+    try {
+      if (Files.exists(erased)) {
+        MoreFiles.deleteRecursively(erased, RecursiveDeleteOption.ALLOW_INSECURE);
+      }
+    } catch (IOException e) {
+      throw new DiskException("cannot delete " + erased + ": " + Failures.reason(e), false, e);
+    }
+  }
+
+  private Session session() {
+    if (session == null) {
+      if (openFailure != null && openFailure.damaged()) {
+        throw openFailure;
+      }
+      Database.loadLibrary(requireNonNull(folder.getParent()));
+      session = new Session(new Database(folder));
+    }
+    DiskException failure = session.failure;
+    if (failure != null) {
+      throw failure;
+    }
+    return session;
+  }
+
+  private void closeSession() {
+    if (session != null) {
+      session.database.close();
+      session = null;
+    }
+  }
+
+  /** Call it once the loop has stopped. */
+  @Override
+  public void close() {
+    closeSession();
+    syncer.close();
+  }
+
+  /** One opening of the database, with the syncs that wait for it. */
+  private final class Session {
+    final Database database;
+    volatile @Nullable DiskException failure;
+    private List<Runnable> askedThisTurn = new ArrayList<>();
+    private List<Runnable> handedOver = new ArrayList<>();
+
+    Session(Database database) {
+      this.database = database;
+    }
+
+    void sync(Runnable onDurable) {
+      if (askedThisTurn.isEmpty()) {
+        loop.atEndOfTurn(this::handOver);
+      }
+      askedThisTurn.add(onDurable);
+    }
+
+    private synchronized void handOver() {
+      if (handedOver.isEmpty()) {
+        syncer.execute(this::syncHandedOver);
+      }
+      handedOver.addAll(askedThisTurn);
+      askedThisTurn = new ArrayList<>();
+    }
+
+    private synchronized List<Runnable> takeHandedOver() {
+      List<Runnable> callbacks = handedOver;
+      handedOver = new ArrayList<>();
+      return callbacks;
+    }
+
+    private void syncHandedOver() {
+      List<Runnable> callbacks = takeHandedOver();
+      try {
+        // After a failed sync the kernel may have dropped the pages, so a later success is a lie.
+        if (failure == null && database.sync()) {
+          loop.execute(() -> callBack(callbacks));
+        }
+      } catch (DiskException e) {
+        failure = e;
+        log.say("a sync failed: " + e.getMessage());
+      }
+    }
+
+    private void callBack(List<Runnable> callbacks) {
+      for (Runnable callback : callbacks) {
+        if (equals(session)) {
+          callback.run();
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,109 @@
+package dev.allot.node.disk;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.nio.ByteBuffer;
+import java.util.Deque;
+import dev.allot.env.DiskException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import dev.allot.node.log.Failures;
+import java.nio.file.Files;
+import java.io.IOException;
+import java.util.List;
+import dev.allot.node.log.Log;
+import java.nio.file.NoSuchFileException;
+import org.jspecify.annotations.Nullable;
+import java.nio.file.Path;
+import dev.allot.env.StateFile;
+import dev.allot.node.loop.Threads;
+import java.util.zip.CRC32C;
+
+/** Membership's state, as files of a CRC-32C, a length and the content, written off the loop. */
+public final class StateFiles implements StateFile, AutoCloseable {
+  private static final int HEADER_BYTES = 2 * Integer.BYTES;
+
+  private final Path folder;
+  private final Executor loop;
+  private final Log log;
+  private final ExecutorService writer = Threads.onDemand("state", 1);
+  private final Deque<Write> waiting = new ArrayDeque<>();
+
+  public StateFiles(Path folder, Executor loop, Log log) {
+    this.folder = folder;
+    this.loop = loop;
+    this.log = log;
+  }
+
+  @Override
+  public byte @Nullable [] read(String name) {
+    Path file = folder.resolve(name);
+    byte[] bytes;
+    try {
+      bytes = Files.readAllBytes(file);
+    } catch (NoSuchFileException e) {
+      return null;
+    } catch (IOException e) {
+      throw new DiskException("cannot read " + file + ": " + Failures.reason(e), false, e);
+    }
+    if (bytes.length < HEADER_BYTES || ByteBuffer.wrap(bytes).getInt() != checksum(bytes)) {
+      throw new DiskException(file + " is damaged: its checksum is wrong", true, null);
+    }
+    return Arrays.copyOfRange(bytes, HEADER_BYTES, bytes.length);
+  }
+
+  /** A write that still waits last in line is overtaken, so a slow disk builds no queue of views. */
+  @Override
+  public synchronized void write(String name, byte[] content, Runnable onDurable) {
+    Write last = waiting.peekLast();
+    if (last == null || !last.name.equals(name)) {
+      last = new Write(name);
+      waiting.add(last);
+      writer.execute(this::writeNext);
+    }
+    last.content = content;
+    last.callbacks.add(onDurable);
+  }
+
+  private synchronized Write takeNext() {
+    return waiting.remove();
+  }
+
+  private void writeNext() {
+    Write write = takeNext();
+    ByteBuffer bytes = ByteBuffer.allocate(HEADER_BYTES + write.content.length);
+    bytes.putInt(0).putInt(write.content.length).put(write.content);
+    bytes.putInt(0, checksum(bytes.array()));
+    Path file = folder.resolve(write.name);
+    try {
+      DurableFiles.replace(file, bytes.flip());
+      write.callbacks.forEach(loop::execute);
+    } catch (IOException e) {
+      log.sayRarely("state", "cannot write " + file + ": " + Failures.reason(e));
+    }
+  }
+
+  /** Covers the length too, so that a zeroed file never passes as an empty one. */
+  private static int checksum(byte[] file) {
+    var crc = new CRC32C();
+    crc.update(file, Integer.BYTES, file.length - Integer.BYTES);
+    return (int) crc.getValue();
+  }
+
+  /** Waits for the writes at hand. */
+  @Override
+  public void close() {
+    writer.close();
+  }
+
+  private static final class Write {
+    final String name;
+    final List<Runnable> callbacks = new ArrayList<>();
+    byte[] content = {};
+
+    Write(String name) {
+      this.name = name;
+    }
+  }
+}

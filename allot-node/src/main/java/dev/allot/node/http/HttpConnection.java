@@ -1,0 +1,112 @@
+package dev.allot.node.http;
+
+import java.util.ArrayDeque;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import java.util.Deque;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpObject;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.HttpVersion;
+import java.io.IOException;
+import io.netty.handler.codec.http.LastHttpContent;
+import org.jspecify.annotations.Nullable;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.handler.timeout.IdleStateEvent;
+
+/** A client's connection. Replies leave in the order in which their requests came. */
+@SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the channel; no more is due.
+final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
+  private static final int MAX_PIPELINED = 32;
+
+  private final HttpServer server;
+  private final Deque<Exchange> unanswered = new ArrayDeque<>();
+  private @Nullable Exchange reading;
+
+  HttpConnection(HttpServer server) {
+    this.server = server;
+  }
+
+  @Override
+  protected void channelRead0(ChannelHandlerContext context, HttpObject message) {
+    if (message instanceof HttpRequest head) {
+      begin(context, head);
+    }
+    if (message instanceof HttpContent content && reading != null) {
+      Exchange exchange = reading;
+      if (content instanceof LastHttpContent) {
+        reading = null;
+      }
+      exchange.read(content);
+    }
+  }
+
+  private void begin(ChannelHandlerContext context, HttpRequest head) {
+    if (unanswered.size() >= MAX_PIPELINED) {
+      context.close();
+      return;
+    }
+    var exchange =
+        new Exchange(server, context.channel().eventLoop(), head, () -> writeReady(context));
+    reading = exchange;
+    unanswered.add(exchange);
+    if (exchange.begin() && HttpUtil.is100ContinueExpected(head) && unanswered.size() == 1) {
+      context.writeAndFlush(
+          new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
+    }
+  }
+
+  /** A client that does not read its replies gets no more of them, and soon meets the limit. */
+  private void writeReady(ChannelHandlerContext context) {
+    while (!unanswered.isEmpty() && context.channel().isWritable()) {
+      FullHttpResponse reply = unanswered.element().reply();
+      if (reply == null) {
+        return;
+      }
+      unanswered.remove();
+      context
+          .writeAndFlush(reply)
+          .addListener(
+              HttpUtil.isKeepAlive(reply)
+                  ? ChannelFutureListener.CLOSE_ON_FAILURE
+                  : ChannelFutureListener.CLOSE);
+    }
+  }
+
+  @Override
+  public void channelWritabilityChanged(ChannelHandlerContext context) {
+    writeReady(context);
+  }
+
+  @Override
+  public void userEventTriggered(ChannelHandlerContext context, Object event) {
+    boolean waitsForClient =
+        unanswered.isEmpty() || reading != null || !context.channel().isWritable();
+    if (event instanceof IdleStateEvent && waitsForClient) {
+      context.close();
+    }
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    if (reading != null) {
+      reading.abandon();
+    }
+  }
+
+  /** A client's reset or failed handshake is its own affair. */
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    Throwable root = com.google.common.base.Throwables.getRootCause(cause);
+    if (root instanceof io.netty.handler.ssl.NotSslRecordException) {
+      server.log().sayRarely("https", "a client spoke plain HTTP; this address needs https://");
+    } else if (!(root instanceof IOException)) {
+      server.log().sayRarely("http", "closed a client's connection: " + root);
+    }
+    context.close();
+  }
+}

@@ -1,0 +1,35 @@
+package dev.allot.node.http;
+
+import java.util.concurrent.CompletableFuture;
+import io.netty.handler.codec.http.HttpMethod;
+import java.util.List;
+/**
+ * One call of the API.
+ *
+ * @param path a segment in braces matches any one segment
+ * @param query the query parameters that it takes; any other is an error
+ */
+public record Route(
+    HttpMethod method, String path, Access access, List<String> query, Handler handler) {
+
+  /** Runs off the protocol loop and must not block. It may throw {@link ApiException}. */
+  public interface Handler {
+    CompletableFuture<Response> handle(Request request);
+  }
+
+  public static Route get(String path, Access access, Handler handler) {
+    return new Route(HttpMethod.GET, path, access, List.of(), handler);
+  }
+
+  public static Route post(String path, Access access, Handler handler) {
+    return new Route(HttpMethod.POST, path, access, List.of(), handler);
+  }
+
+  public static Route put(String path, Access access, Handler handler) {
+    return new Route(HttpMethod.PUT, path, access, List.of(), handler);
+  }
+
+  public Route withQuery(String... names) {
+    return new Route(method, path, access, List.of(names), handler);
+  }
+}

@@ -1,0 +1,143 @@
+package dev.allot.node.http;
+
+import static java.util.Objects.requireNonNullElse;
+import dev.allot.api.ApiException;
+import java.util.Collection;
+import java.util.stream.Collectors;
+import dev.allot.node.log.Failures;
+import java.io.IOException;
+import dev.allot.api.Json;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import java.io.UncheckedIOException;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
+import com.fasterxml.jackson.core.JsonLocation;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.StreamReadConstraints;
+import com.fasterxml.jackson.core.StreamReadFeature;
+import com.fasterxml.jackson.core.exc.InputCoercionException;
+import com.fasterxml.jackson.core.exc.StreamConstraintsException;
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.JsonMappingException;
+import com.fasterxml.jackson.databind.cfg.CoercionAction;
+import com.fasterxml.jackson.databind.cfg.CoercionInputShape;
+import com.fasterxml.jackson.databind.exc.InvalidNullException;
+import com.fasterxml.jackson.databind.exc.MismatchedInputException;
+import com.fasterxml.jackson.databind.exc.UnrecognizedPropertyException;
+import com.fasterxml.jackson.databind.type.LogicalType;
+import com.google.common.base.Throwables;
+import com.google.common.primitives.Primitives;
+
+/** JSON that guesses nothing: a wrong type, a repeated or unknown field is an error that names it. */
+final class StrictJson {
+  /** A body of tiny objects would otherwise take thirty times its size on the heap. */
+  private static final int MAX_TOKENS = 1_000_000;
+
+  private static final int MAX_DEPTH = 100;
+  private static final ObjectMapper MAPPER = newMapper();
+
+  private StrictJson() {}
+
+  private static ObjectMapper newMapper() {
+    ObjectMapper mapper =
+        Json.builder()
+            .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
+            .disable(DeserializationFeature.ACCEPT_FLOAT_AS_INT)
+            .disable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
+            .disable(com.fasterxml.jackson.databind.MapperFeature.ALLOW_COERCION_OF_SCALARS)
+            .defaultSetterInfo(JsonSetter.Value.forContentNulls(Nulls.FAIL))
+            .withCoercionConfig(
+                LogicalType.Textual,
+                text ->
+                    text.setCoercion(CoercionInputShape.Integer, CoercionAction.Fail)
+                        .setCoercion(CoercionInputShape.Float, CoercionAction.Fail)
+                        .setCoercion(CoercionInputShape.Boolean, CoercionAction.Fail))
+            .build();
+    var limits = StreamReadConstraints.builder().maxTokenCount(MAX_TOKENS).maxNestingDepth(MAX_DEPTH);
+    mapper.getFactory().setStreamReadConstraints(limits.build());
+    return mapper;
+  }
+
+  static byte[] write(Object value) {
+    try {
+      return MAPPER.writeValueAsBytes(value);
+    } catch (JsonProcessingException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  static <T> T read(byte[] body, Class<T> type) {
+    try (JsonParser parser = MAPPER.createParser(body)) {
+      if (parser.nextToken() != com.fasterxml.jackson.core.JsonToken.START_OBJECT) {
+        throw ApiException.invalid("the body must be a JSON object");
+      }
+      T value = MAPPER.readValue(parser, type);
+      if (parser.nextToken() != null) {
+        throw ApiException.invalid("the body goes on after its JSON object");
+      }
+      return value;
+    } catch (IOException e) {
+      throw explain(e);
+    }
+  }
+
+  private static ApiException explain(IOException failure) {
+    String field = failure instanceof JsonMappingException e ? fieldOf(e) : "the body";
+    return switch (Throwables.getRootCause(failure)) {
+      case StreamConstraintsException _ ->
+          ApiException.invalid(
+              "the body is too intricate: the limits are %,d JSON tokens and a depth of %d"
+                  .formatted(MAX_TOKENS, MAX_DEPTH));
+      case UnrecognizedPropertyException e ->
+          ApiException.invalid(field + ": unknown field; the fields here are " + knownFields(e));
+      case InvalidNullException _ -> ApiException.invalid(field + ": must not hold null");
+      case InputCoercionException _ -> ApiException.invalid(field + ": the number is too large");
+      case MismatchedInputException e -> ApiException.invalid(field + ": must be " + kindOf(e));
+      case JsonProcessingException e -> ApiException.invalid(syntaxError(e));
+      case Throwable e -> ApiException.invalid(field + ": " + Failures.reason(e));
+    };
+  }
+
+  private static String syntaxError(JsonProcessingException failure) {
+    JsonLocation at = failure.getLocation();
+    String where =
+        at == null ? "" : " at line %d, column %d".formatted(at.getLineNr(), at.getColumnNr());
+    // The rest of Jackson's sentence is about its own settings.
+    String cause = failure.getOriginalMessage().replaceFirst("(?s)( \\(start marker|: enable).*", "");
+    return "the body is not valid JSON" + where + ": " + cause;
+  }
+
+  private static String fieldOf(JsonMappingException failure) {
+    var path = new StringBuilder();
+    for (JsonMappingException.Reference step : failure.getPath()) {
+      if (step.getFieldName() != null) {
+        path.append(path.isEmpty() ? "" : ".").append(step.getFieldName());
+      } else {
+        path.append('[').append(step.getIndex()).append(']');
+      }
+    }
+    return path.isEmpty() ? "the body" : path.toString();
+  }
+
+  private static String knownFields(UnrecognizedPropertyException failure) {
+    return failure.getKnownPropertyIds().stream()
+        .map(String::valueOf)
+        .sorted()
+        .collect(Collectors.joining(", "));
+  }
+
+  private static String kindOf(MismatchedInputException failure) {
+    Class<?> type = Primitives.wrap(requireNonNullElse(failure.getTargetType(), Object.class));
+    if (type == String.class) {
+      return "a string";
+    } else if (type == Integer.class || type == Long.class) {
+      return "a whole number";
+    } else if (type == Double.class) {
+      return "a number";
+    } else if (type == Boolean.class) {
+      return "true or false";
+    }
+    return Collection.class.isAssignableFrom(type) ? "a list" : "an object";
+  }
+}

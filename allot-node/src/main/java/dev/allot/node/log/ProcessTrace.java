@@ -1,0 +1,80 @@
+package dev.allot.node.log;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+import java.io.IOException;
+import dev.allot.env.Loop;
+import org.jspecify.annotations.Nullable;
+import java.nio.file.Path;
+import dev.allot.env.PeerId;
+import dev.allot.api.TaskRequest;
+import dev.allot.env.Trace;
+import java.io.FileOutputStream;
+import java.io.OutputStream;
+
+/**
+ * Sends the protocol's events to the log and, if asked, its runs to a file of tab-separated lines:
+ *
+ * <pre>
+ * S wallMicros peer taskId attempt slots
+ * E wallMicros peer taskId attempt killed(0|1)
+ * </pre>
+ *
+ * A turn's lines reach the kernel in one write before any of its messages leave. So whatever
+ * another peer has heard of is in the file, even after SIGKILL.
+ */
+public final class ProcessTrace implements Trace, AutoCloseable {
+  private final Loop loop;
+  private final Log log;
+  private final @Nullable OutputStream runs;
+  private final StringBuilder lines = new StringBuilder();
+
+  public ProcessTrace(Loop loop, Log log, @Nullable Path runsFile) throws IOException {
+    this.loop = loop;
+    this.log = log;
+    this.runs = runsFile == null ? null : new FileOutputStream(runsFile.toFile(), true);
+  }
+
+  @Override
+  public void log(String event) {
+    log.say(event);
+  }
+
+  @Override
+  public void runStarted(PeerId peer, String taskId, int attempt, TaskRequest request) {
+    append('S', peer, taskId, attempt, request.slotsOrDefault());
+  }
+
+  @Override
+  public void runEnded(PeerId peer, String taskId, int attempt, boolean killed) {
+    append('E', peer, taskId, attempt, killed ? 1 : 0);
+  }
+
+  private void append(char kind, PeerId peer, String taskId, int attempt, int detail) {
+    if (runs == null) {
+      return;
+    }
+    if (lines.isEmpty()) {
+      loop.atEndOfTurn(this::writeLines);
+    }
+    lines.append(kind).append('\t').append(loop.wallMicros()).append('\t').append(peer);
+    lines.append('\t').append(taskId).append('\t').append(attempt);
+    lines.append('\t').append(detail).append('\n');
+  }
+
+  private void writeLines() {
+    try {
+      requireNonNull(runs).write(lines.toString().getBytes(UTF_8));
+    } catch (IOException e) {
+      log.sayRarely("runs", "cannot record runs: " + Failures.reason(e));
+    }
+    lines.setLength(0);
+  }
+
+  @Override
+  public void close() throws IOException {
+    if (runs != null) {
+      runs.close();
+    }
+  }
+}

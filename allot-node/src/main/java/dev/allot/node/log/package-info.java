@@ -1,0 +1,2 @@
+/** What a peer process tells its operator. */
+package dev.allot.node.log;

@@ -1,0 +1,126 @@
+package dev.allot.node.loop;
+
+import static com.google.common.base.Preconditions.checkState;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.function.Consumer;
+import java.util.Deque;
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import java.util.concurrent.Executor;
+import java.util.List;
+import dev.allot.env.Loop;
+import java.util.concurrent.TimeUnit;
+import io.netty.channel.SingleThreadEventLoop;
+import java.time.Instant;
+import java.util.concurrent.Future;
+import java.util.concurrent.RejectedExecutionException;
+
+/**
+ * The protocol's thread, which also reads and writes the links to other peers, so that a message
+ * crosses no other thread.
+ *
+ * <p>A turn is: ready sockets, then handed-over work and due timers, then the end-of-turn actions,
+ * then the turn's closers, which flush the links. Sockets come first, so after a pause the peer
+ * hears what arrived before it acts on a timeout.
+ */
+public final class NettyLoop implements Loop, Executor, AutoCloseable {
+  private final EventLoopGroup group = Threads.eventLoop("protocol");
+  private final SingleThreadEventLoop thread = (SingleThreadEventLoop) group.next();
+  private final long originNanos = System.nanoTime();
+  private final Deque<Runnable> endOfTurn = new ArrayDeque<>();
+  private final List<Runnable> closers = new ArrayList<>();
+  private final Consumer<Throwable> onFailure;
+  private boolean turnOpen;
+  private volatile boolean stopped;
+
+  /** After an action throws, {@code onFailure} is told and no other action ever runs. */
+  public NettyLoop(Consumer<Throwable> onFailure) {
+    this.onFailure = onFailure;
+  }
+
+  public EventLoop eventLoop() {
+    return thread;
+  }
+
+  @Override
+  public long nowMicros() {
+    return (System.nanoTime() - originNanos) / 1000;
+  }
+
+  @Override
+  public long wallMicros() {
+    Instant now = Instant.now();
+    return now.getEpochSecond() * 1_000_000 + now.getNano() / 1000;
+  }
+
+  @Override
+  public Timer afterMicros(long delayMicros, Runnable action) {
+    Future<?> timer = thread.schedule(() -> run(action), delayMicros, TimeUnit.MICROSECONDS);
+    return () -> timer.cancel(false);
+  }
+
+  @Override
+  public void atEndOfTurn(Runnable action) {
+    endOfTurn.add(action);
+    openTurn();
+  }
+
+  /** Runs the action last in every turn. Call it on the loop. */
+  public void closeEveryTurnWith(Runnable closer) {
+    closers.add(closer);
+  }
+
+  /** Hands work to the loop from any thread. */
+  @Override
+  public void execute(Runnable action) {
+    try {
+      thread.execute(() -> run(action));
+    } catch (RejectedExecutionException e) {
+      checkState(stopped, "the loop refused work while running: %s", e);
+    }
+  }
+
+  /** Runs protocol code now. Only for Netty's own callbacks, which would swallow a failure. */
+  public void run(Runnable action) {
+    if (!stopped) {
+      openTurn();
+      guard(action);
+    }
+  }
+
+  private void openTurn() {
+    if (!turnOpen) {
+      turnOpen = true;
+      thread.executeAfterEventLoopIteration(this::closeTurn);
+    }
+  }
+
+  private void closeTurn() {
+    do {
+      while (!endOfTurn.isEmpty()) {
+        guard(endOfTurn.remove());
+      }
+      closers.forEach(this::guard);
+    } while (!endOfTurn.isEmpty());
+    turnOpen = false;
+  }
+
+  private void guard(Runnable action) {
+    if (stopped) {
+      return;
+    }
+    try {
+      action.run();
+    } catch (Throwable failure) {
+      stopped = true;
+      onFailure.accept(failure);
+    }
+  }
+
+  @Override
+  public void close() {
+    stopped = true;
+    Threads.stop(group);
+  }
+}

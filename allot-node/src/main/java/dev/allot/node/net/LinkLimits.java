@@ -1,0 +1,15 @@
+package dev.allot.node.net;
+
+/**
+ * The bounds of a link. Patience is counted in ticks of the peer's own loop, so a peer that was
+ * paused does not blame its links.
+ *
+ * @param silentTicks how long sent data may go unanswered before its connection is replaced
+ * @param idleTicks how long a link stays open unused
+ * @param linkQueueBytes a link with this much unsent drops further messages
+ * @param totalQueueBytes the same, for all links together
+ */
+record LinkLimits(
+    long tickMs, int silentTicks, int idleTicks, long linkQueueBytes, long totalQueueBytes) {
+  static final LinkLimits DEFAULT = new LinkLimits(1000, 6, 120, 64L << 20, 256L << 20);
+}

@@ -1,0 +1,143 @@
+package dev.allot.node.net;
+
+import dev.allot.env.Address;
+import io.netty.bootstrap.Bootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import java.util.function.Consumer;
+import io.netty.channel.epoll.EpollChannelOption;
+import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.EventLoop;
+import java.util.concurrent.Executor;
+import dev.allot.node.log.Failures;
+import java.util.function.Function;
+import java.io.IOException;
+import dev.allot.node.tls.Identity;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslHandler;
+import dev.allot.node.loop.Threads;
+import dev.allot.node.tls.Tls;
+import com.google.common.net.InetAddresses;
+import java.net.ConnectException;
+import java.net.UnknownHostException;
+import javax.net.ssl.SSLException;
+
+/** Listens and dials, and wraps each socket in TLS. */
+public final class Sockets {
+  private static final int CONNECT_TIMEOUT_MS = 2500;
+
+  private final EventLoop loop;
+  private final SslContext serverTls;
+  private final SslContext clientTls;
+  private final Address listen;
+  private final InetSocketAddress local;
+  private final Executor signers = Threads.onDemand("handshake", 1);
+  private final Executor resolvers = Threads.onDemand("resolve", 4);
+
+  Sockets(EventLoop loop, Identity pool, Address listen) throws IOException {
+    this.loop = loop;
+    this.serverTls = Tls.peerServer(pool);
+    this.clientTls = Tls.peerClient(pool);
+    this.listen = listen;
+    this.local = resolve(listen);
+  }
+
+  /** Looks the host up, which may block. */
+  public static InetSocketAddress resolve(Address address) throws UnknownHostException {
+    return new InetSocketAddress(InetAddress.getByName(address.host()), address.port());
+  }
+
+  /** Opens a port on the loop. Call it from another thread. */
+  public static Channel listen(EventLoop loop, Address address, Consumer<Channel> onAccepted)
+      throws IOException {
+    ChannelFuture bound =
+        new ServerBootstrap()
+            .group(loop)
+            .channel(EpollServerSocketChannel.class)
+            .childHandler(initializer(onAccepted))
+            .bind(resolve(address))
+            .awaitUninterruptibly();
+    if (!bound.isSuccess()) {
+      String reason = Failures.reason(bound.cause());
+      throw new IOException("cannot listen on " + address + ": " + reason, bound.cause());
+    }
+    return bound.channel();
+  }
+
+  void accept(Function<Channel, Connection> newConnection) throws IOException {
+    listen(loop, listen, channel -> secure(channel, serverTls, newConnection));
+  }
+
+  /** {@code onFailure} hears of a dial that reached no process. */
+  void dial(Address to, Function<Channel, Connection> newConnection, Consumer<Throwable> onFailure) {
+    Executor lookUp = InetAddresses.isInetAddress(to.host()) ? Runnable::run : resolvers;
+    lookUp.execute(
+        () -> {
+          try {
+            connect(resolve(to), newConnection, onFailure);
+          } catch (UnknownHostException | IllegalArgumentException e) {
+            loop.execute(() -> onFailure.accept(e));
+          }
+        });
+  }
+
+  /** True only for a refusal; Netty reports a timeout as a subclass of the same exception. */
+  static boolean isRefusal(Throwable failure) {
+    return failure instanceof ConnectException
+        && String.valueOf(failure.getMessage()).contains("refused");
+  }
+
+  /** True if the other end speaks TLS but one side did not accept the other's certificate. */
+  static boolean isWrongKey(Throwable failure) {
+    return com.google.common.base.Throwables.getCausalChain(failure).stream()
+        .anyMatch(
+            cause ->
+                cause instanceof java.security.cert.CertificateException
+                    || (cause instanceof SSLException
+                        && String.valueOf(cause.getMessage()).contains("CERTIFICATE")));
+  }
+
+  private void connect(
+      InetSocketAddress remote,
+      Function<Channel, Connection> newConnection,
+      Consumer<Throwable> onFailure) {
+    // Dialling from the listening host lets a firewall tell peers on one machine apart.
+    ChannelFuture dial =
+        new Bootstrap()
+            .group(loop)
+            .channel(EpollSocketChannel.class)
+            .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MS)
+            .option(EpollChannelOption.IP_BIND_ADDRESS_NO_PORT, true)
+            .handler(initializer(_ -> {}))
+            .connect(remote, new InetSocketAddress(local.getAddress(), 0));
+    dial.addListener(
+        _ -> {
+          if (dial.isSuccess()) {
+            secure(dial.channel(), clientTls, newConnection);
+          } else {
+            onFailure.accept(dial.cause());
+          }
+        });
+  }
+
+  private void secure(
+      Channel channel, SslContext tls, Function<Channel, Connection> newConnection) {
+    SslHandler handler = tls.newHandler(channel.alloc(), signers);
+    channel.pipeline().addLast(newConnection.apply(channel)).addFirst(handler);
+  }
+
+  private static ChannelInitializer<Channel> initializer(Consumer<Channel> setUp) {
+    return new ChannelInitializer<>() {
+      @Override
+      protected void initChannel(Channel channel) {
+        setUp.accept(channel);
+      }
+    };
+  }
+}

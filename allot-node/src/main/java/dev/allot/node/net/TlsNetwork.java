@@ -1,0 +1,240 @@
+package dev.allot.node.net;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+import dev.allot.env.Address;
+import java.util.ArrayDeque;
+import java.util.concurrent.atomic.AtomicLong;
+import dev.allot.codec.Codec;
+import java.util.Deque;
+import dev.allot.env.Envelope;
+import dev.allot.node.log.Failures;
+import java.util.HashMap;
+import java.io.IOException;
+import dev.allot.node.tls.Identity;
+import java.util.List;
+import dev.allot.node.log.Log;
+import java.util.Map;
+import dev.allot.node.loop.NettyLoop;
+import dev.allot.env.Network;
+import org.jspecify.annotations.Nullable;
+import com.google.common.base.Throwables;
+import java.net.ProtocolException;
+import java.net.UnknownHostException;
+
+/** The protocol's network on real sockets. All but its construction and start run on the loop. */
+public final class TlsNetwork implements Network {
+  /** How long a connection that no link sends on is still read. */
+  private static final int SPARE_TICKS = 15;
+
+  private final NettyLoop loop;
+  private final Codec codec;
+  private final Address self;
+  private final Log log;
+  private final LinkLimits limits;
+  private final Sockets sockets;
+  private final Events events = new Events();
+  private final Map<Address, Link> links = new HashMap<>();
+  private final Deque<Link> toFlush = new ArrayDeque<>();
+
+  /** Every open connection, with its link once it has one. */
+  private final Map<Connection, @Nullable Link> connections = new HashMap<>();
+
+  private @Nullable Listener listener;
+  private long queuedBytes;
+  private volatile int connectionCount;
+  private final AtomicLong sentBytes = new AtomicLong();
+  private final AtomicLong droppedMessages = new AtomicLong();
+
+  /** Other peers know this one as {@code self}, which may differ from {@code listen}. */
+  public TlsNetwork(
+      NettyLoop loop, Codec codec, Identity pool, Address listen, Address self, Log log)
+      throws IOException {
+    this(loop, codec, pool, listen, self, log, LinkLimits.DEFAULT);
+  }
+
+  TlsNetwork(
+      NettyLoop loop,
+      Codec codec,
+      Identity pool,
+      Address listen,
+      Address self,
+      Log log,
+      LinkLimits limits)
+      throws IOException {
+    this.loop = loop;
+    this.codec = codec;
+    this.self = self;
+    this.log = log;
+    this.limits = limits;
+    this.sockets = new Sockets(loop.eventLoop(), pool, listen);
+  }
+
+  /** Opens the port. Messages that come before {@link #start} are dropped. */
+  public void listen() throws IOException {
+    sockets.accept(channel -> track(new Connection(channel, events, null)));
+  }
+
+  public void start(Listener newListener) {
+    listener = newListener;
+    loop.closeEveryTurnWith(this::flush);
+    loop.everyMs(limits.tickMs(), this::tick);
+  }
+
+  @Override
+  public void send(Address to, Envelope envelope) {
+    if (to.equals(self)) {
+      loop.execute(() -> requireNonNull(listener).receive(envelope));
+      return;
+    }
+    Link link = link(to);
+    if (link.full() || queuedBytes >= limits.totalQueueBytes()) {
+      drop(to, envelope, "too much is waiting to be sent");
+      return;
+    }
+    byte[] frame = codec.encode(envelope);
+    if (frame.length > Connection.MAX_FRAME_BYTES) {
+      drop(to, envelope, "it takes " + frame.length + " bytes");
+      return;
+    }
+    sentBytes.addAndGet(frame.length);
+    link.send(frame);
+  }
+
+  @Override
+  public void warm(Address to) {
+    if (!to.equals(self)) {
+      link(to).warm();
+    }
+  }
+
+  /** Open connections to other peers. Like the other counts, any thread may read it. */
+  public int connectionCount() {
+    return connectionCount;
+  }
+
+  public long sentBytes() {
+    return sentBytes.get();
+  }
+
+  public long droppedMessages() {
+    return droppedMessages.get();
+  }
+
+  private void drop(Address to, Envelope envelope, String reason) {
+    droppedMessages.incrementAndGet();
+    String kind = envelope.body().getClass().getSimpleName();
+    log.sayRarely("drop", "dropped a " + kind + " for " + to + ": " + reason);
+  }
+
+  private Link link(Address address) {
+    return links.computeIfAbsent(address, to -> new Link(this, loop, limits, self, to));
+  }
+
+  void flushAtEndOfTurn(Link link) {
+    toFlush.add(link);
+  }
+
+  void countQueued(long bytes) {
+    queuedBytes += bytes;
+  }
+
+  private void flush() {
+    while (!toFlush.isEmpty()) {
+      toFlush.remove().flush();
+    }
+  }
+
+  void dial(Address to) {
+    sockets.dial(
+        to,
+        channel -> track(new Connection(channel, events, new Hello(self, to))),
+        failure -> loop.run(() -> unreachable(to, failure)));
+  }
+
+  private void unreachable(Address address, Throwable failure) {
+    boolean refused = Sockets.isRefusal(failure);
+    link(address).dialFailed(refused);
+    if (refused) {
+      requireNonNull(listener).refused(address);
+    } else if (failure instanceof UnknownHostException) {
+      log.sayRarely("resolve", "cannot resolve " + address + ": " + Failures.reason(failure));
+    }
+  }
+
+  private Connection track(Connection connection) {
+    connections.put(connection, null);
+    connectionCount = connections.size();
+    return connection;
+  }
+
+  private void tick() {
+    for (Connection connection : List.copyOf(connections.keySet())) {
+      connection.tick();
+      Link link = connections.get(connection);
+      boolean carriesLink = link != null && link.uses(connection);
+      boolean alias = link == null && connection.greeted();
+      int patience = alias ? limits.idleTicks() : SPARE_TICKS;
+      if (connection.ticksUnanswered() > limits.silentTicks()
+          || (!carriesLink && connection.ticksSinceData() > patience)) {
+        connection.close(null);
+      }
+    }
+    links.values().removeIf(Link::tick);
+  }
+
+  private void explain(Connection connection, Throwable failure) {
+    Throwable cause = Throwables.getRootCause(failure);
+    String turnedAway = "turned away " + connection.remote() + ": ";
+    if (Sockets.isWrongKey(failure)) {
+      log.sayRarely("key", turnedAway + "it has a different pool key; give both the same --key");
+    } else if (cause instanceof io.netty.handler.ssl.NotSslRecordException) {
+      log.sayRarely("tls", turnedAway + "it is no allot peer; are --listen and --http mixed up?");
+    } else if (cause instanceof ProtocolException
+        || cause instanceof com.fasterxml.jackson.core.JacksonException
+        || !(cause instanceof IOException)) {
+      log.sayRarely("protocol", turnedAway + Failures.reason(cause));
+    }
+  }
+
+  private final class Events implements Connection.Events {
+    @Override
+    public void greeted(Connection connection, Hello hello) {
+      Address dialled = connection.dialled();
+      if (dialled == null) {
+        connection.greet(new Hello(self, hello.from()));
+      }
+      // A caller that knows this peer by another name may also hold a link under the usual one.
+      // Each would keep replacing the other, so such a connection is only read.
+      if (dialled != null || hello.to().equals(self)) {
+        Link link = link(requireNonNullElse(dialled, hello.from()));
+        connections.put(connection, link);
+        loop.run(() -> link.adopt(connection));
+      }
+    }
+
+    @Override
+    public void received(byte[] frame) {
+      Envelope envelope = codec.decode(frame, Envelope.class);
+      Listener receiver = listener;
+      if (receiver != null) {
+        loop.run(() -> receiver.receive(envelope));
+      }
+    }
+
+    @Override
+    public void closed(Connection connection, @Nullable Throwable cause) {
+      Link link = connections.remove(connection);
+      connectionCount = connections.size();
+      if (cause != null) {
+        explain(connection, cause);
+      }
+      Address dialled = connection.dialled();
+      if (link != null && link.uses(connection)) {
+        loop.run(link::broke);
+      } else if (link == null && dialled != null) {
+        loop.run(() -> link(dialled).dialFailed(false));
+      }
+    }
+  }
+}
