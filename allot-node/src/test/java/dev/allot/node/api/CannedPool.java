@@ -1,0 +1,115 @@
+package dev.allot.node.api;
+
+import dev.allot.api.ApiError;
+import java.util.concurrent.BlockingQueue;
+import dev.allot.api.Lanes;
+import dev.allot.api.LedgerReport;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.List;
+import java.util.Map;
+import dev.allot.api.Peers;
+import dev.allot.gateway.PoolApi;
+import dev.allot.api.PoolStatus;
+import dev.allot.env.Reply;
+import dev.allot.api.Result;
+import dev.allot.api.ResultPage;
+import dev.allot.api.Submission;
+import dev.allot.api.Task;
+import dev.allot.api.TaskRequest;
+/** A protocol that gives fixed answers and keeps what it was asked. */
+final class CannedPool implements PoolApi {
+  static final Task TASK =
+      new Task(
+          "t1", "k1", "a", Task.State.SUCCEEDED, 1, 1, new Result(0, "hi", "p", 1, 2L, 3, 1, null), null);
+  private static final Peers PEERS =
+      new Peers(7, List.of(new Peers.Peer("p", "127.0.0.1:1", 8, "up", List.of(), "")));
+
+  final BlockingQueue<Object> asked = new LinkedBlockingQueue<>();
+  final BlockingQueue<Reply<Task>> held = new LinkedBlockingQueue<>();
+  volatile ApiError foundingFailure;
+
+  @Override
+  public void found(Lanes lanes, String adminTokenHash, Reply<Peers> reply) {
+    asked.add(adminTokenHash);
+    if (foundingFailure == null) {
+      reply.ok(PEERS);
+    } else {
+      reply.fail(foundingFailure);
+    }
+  }
+
+  /** A task's key names the outcome that it gets. */
+  @Override
+  public void submit(List<TaskRequest> tasks, Reply<List<Submission>> reply) {
+    asked.add(tasks);
+    reply.ok(tasks.stream().map(task -> outcome(task.key())).toList());
+  }
+
+  private static Submission outcome(String key) {
+    return switch (String.valueOf(key)) {
+      case "conflict" -> failed(key, Submission.Status.CONFLICT, ApiError.Code.CONFLICT);
+      case "full" -> failed(key, Submission.Status.REFUSED, ApiError.Code.LANE_FULL);
+      case "unknown" -> failed(key, Submission.Status.UNKNOWN, ApiError.Code.UNAVAILABLE);
+      default -> new Submission("t1", key, Submission.Status.ACCEPTED, null);
+    };
+  }
+
+  private static Submission failed(String key, Submission.Status status, ApiError.Code code) {
+    return new Submission(null, key, status, new ApiError(code, "because " + key));
+  }
+
+  @Override
+  public void task(String id, long waitMs, Reply<Task> reply) {
+    asked.add(id + " " + waitMs);
+    switch (id) {
+      case "missing" -> reply.fail(new ApiError(ApiError.Code.NOT_FOUND, "no such task"));
+      case "slow" -> held.add(reply);
+      default -> reply.ok(TASK);
+    }
+  }
+
+  @Override
+  public void cancel(String id, Reply<Task> reply) {
+    reply.ok(TASK);
+  }
+
+  @Override
+  public void results(String lane, String after, long waitMs, Reply<ResultPage> reply) {
+    asked.add(lane + " " + after + " " + waitMs);
+    reply.ok(new ResultPage(List.of(TASK), "next"));
+  }
+
+  @Override
+  public void lanes(Reply<Lanes> reply) {
+    reply.ok(new Lanes(Map.of("a", new Lanes.Node(3, null, null, null, null))));
+  }
+
+  @Override
+  public void setLanes(Lanes lanes, Reply<Lanes> reply) {
+    asked.add(lanes);
+    reply.ok(lanes);
+  }
+
+  @Override
+  public void peers(Reply<Peers> reply) {
+    reply.ok(PEERS);
+  }
+
+  @Override
+  public void ledger(Reply<LedgerReport> reply) {
+    var holders = List.of(new LedgerReport.Holder("p", "owner", 0, 6));
+    reply.ok(new LedgerReport(9, 3, 6, Map.of("a", new LedgerReport.Lane(3)), holders, List.of()));
+  }
+
+  @Override
+  public void status(Reply<PoolStatus> reply) {
+    var lanes = List.of(new PoolStatus.Lane("a/b", 4, 5, 2.5));
+    var shards = List.of(new PoolStatus.Shard(0, List.of("p"), true));
+    reply.ok(new PoolStatus("p", true, 7, 1, 8, lanes, shards, List.of()));
+  }
+
+  @Override
+  public void forceRecovery(Integer shard, boolean confirmed, Reply<String> reply) {
+    reply.ok(shard + " " + confirmed);
+  }
+}

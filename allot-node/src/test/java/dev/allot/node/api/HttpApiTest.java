@@ -1,0 +1,239 @@
+package dev.allot.node.api;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import org.junit.jupiter.api.AfterEach;
+import dev.allot.api.ApiError;
+import org.junit.jupiter.api.BeforeEach;
+import java.util.Collections;
+import java.util.stream.Collectors;
+import java.io.IOException;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.allot.env.Reply;
+import java.net.Socket;
+import java.util.stream.Stream;
+import dev.allot.api.Task;
+import org.junit.jupiter.api.Test;
+import dev.allot.node.http.Tokens;
+import java.net.URI;
+import static dev.allot.node.api.TestServer.ADMIN;
+import static dev.allot.node.api.TestServer.OPERATOR;
+
+import dev.allot.node.TestLoop;
+import java.net.http.HttpResponse;
+import java.security.KeyStore;
+import javax.net.ssl.HttpsURLConnection;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.TrustManagerFactory;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class HttpApiTest {
+  private static final String LANES = "{\"lanes\": {\"a\": {\"weight\": 1}}}";
+
+  private TestServer server;
+
+  @BeforeEach
+  void start() throws IOException {
+    server = new TestServer("127.0.0.1");
+  }
+
+  @AfterEach
+  void stop() {
+    server.close();
+  }
+
+  private static JsonNode json(HttpResponse<String> response) throws IOException {
+    return new ObjectMapper().readTree(response.body());
+  }
+
+  private HttpResponse<String> submit(String... keys) {
+    String tasks =
+        Stream.of(keys)
+            .map(key -> "{\"lane\": \"a\", \"key\": \"" + key + "\", \"sleep_ms\": 5}")
+            .collect(Collectors.joining(","));
+    return server.send("POST", "/v1/tasks", ADMIN, "{\"tasks\": [" + tasks + "]}");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "k1 k2, 200, false",
+    "k1 conflict, 409, false",
+    "conflict full k1, 429, true",
+    "full unknown conflict, 503, true"
+  })
+  void theWorstOutcomeDecidesTheStatus(String keys, int status, boolean retry) throws IOException {
+    String[] each = keys.split(" ", -1);
+    HttpResponse<String> response = submit(each);
+
+    assertThat(response.statusCode()).isEqualTo(status);
+    assertThat(response.headers().firstValue("Retry-After").isPresent()).isEqualTo(retry);
+    assertThat(json(response).get("tasks").findValuesAsText("key")).containsExactly(each);
+    assertThat(json(response).has("error")).isEqualTo(status != 200);
+  }
+
+  @Test
+  void tenThousandTasksPassAndOneMoreDoesNot() throws IOException {
+    assertThat(submit(Collections.nCopies(10_001, "k").toArray(String[]::new)).body())
+        .contains("at most 10000");
+    assertThat(server.pool.asked).isEmpty();
+    assertThat(json(submit(Collections.nCopies(10_000, "k").toArray(String[]::new))).get("tasks"))
+        .hasSize(10_000);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          ``                                               | the body must be a JSON object
+          []                                               | the body must be a JSON object
+          {}                                               | tasks: missing
+          {"tasks": []} {}                                 | goes on after
+          {"tasks": [                                      | not valid JSON at line 1, column 12
+          {'tasks': []}                                    | not valid JSON at line 1
+          {"tasks": {}}                                    | tasks: must be a list
+          {"tasks": [null]}                                | tasks[0]: must not hold null
+          {"tasks": ["a"]}                                 | tasks[0]: must be an object
+          {"tasks": [{"sleep_ms": 1}]}                     | tasks[0].lane: missing
+          {"tasks": [{"lane": 7}]}                         | tasks[0].lane: must be a string
+          {"tasks": [{"lane": "a", "lane": "b"}]}          | Duplicate field 'lane'
+          {"tasks": [{"lane": "a"}, {"sleep": 1}]}         | tasks[1].sleep: unknown field
+          {"tasks": [{"sleep_ms": "5"}]}                   | tasks[0].sleep_ms: must be a whole number
+          {"tasks": [{"sleep_ms": ""}]}                    | tasks[0].sleep_ms: must be a whole number
+          {"tasks": [{"sleep_ms": 1.5}]}                   | tasks[0].sleep_ms: must be a whole number
+          {"tasks": [{"slots": 4294967297}]}               | tasks[0].slots: the number is too large
+          {"tasks": [{"command": "ls -l"}]}                | tasks[0].command: must be a list
+          {"tasks": [{"command": ["ls", null]}]}           | tasks[0].command[1]: must not hold null
+          {"tasks": [{"env": {"A": 1}}]}                   | tasks[0].env.A: must be a string
+          {"tasks": [{"env": {"A": null}}]}                | tasks[0].env.A: must not hold null
+          {"tasks": [{"at_most_once": 1}]}                 | tasks[0].at_most_once: must be true or false
+          """)
+  void badInputIsNamedAndGoesNoFurther(String body, String message) throws IOException {
+    HttpResponse<String> response = server.send("POST", "/v1/tasks", ADMIN, body);
+
+    assertThat(json(response).at("/error/message").asText()).contains(message);
+    assertThat(json(response).at("/error/code").asText()).isEqualTo("invalid");
+    assertThat(response.statusCode()).isEqualTo(400);
+    assertThat(server.pool.asked).isEmpty();
+  }
+
+  @Test
+  void aLaneFileMayHaveAByteOrderMarkButNoHoles() {
+    assertThat(server.send("PUT", "/v1/lanes", ADMIN, "\uFEFF" + LANES).statusCode()).isEqualTo(200);
+    assertThat(server.send("PUT", "/v1/lanes", ADMIN, "{\"lanes\": {\"a\": null}}").body())
+        .contains("lanes.a: must not hold null");
+    assertThat(server.send("PUT", "/v1/lanes", ADMIN, "{}").body()).contains("lanes: missing");
+  }
+
+  @Test
+  void oversizedBodiesAreRefusedAndTheServerGoesOn() {
+    assertThat(server.send("POST", "/v1/tasks", ADMIN, " ".repeat(17 << 20)).statusCode())
+        .isEqualTo(413);
+    String swarm = "{\"tasks\": [" + "{},".repeat(600_000) + "{}]}";
+    assertThat(server.send("POST", "/v1/tasks", ADMIN, swarm).body()).contains("too intricate");
+    assertThat(submit("k").statusCode()).isEqualTo(200);
+  }
+
+  @Test
+  void parametersAreDecodedAndChecked() {
+    server.get("/v1/tasks/a%2Fb+c?wait=1.5s");
+    server.get("/v1/results?lane=a%2Fb&after=&wait=9h");
+    assertThat(server.pool.asked).containsExactly("a/b+c 1500", "a/b null 300000");
+
+    assertThat(server.get("/v1/tasks/t?wait=soon").body()).contains("wait: must be a time");
+    assertThat(server.get("/v1/results?lanes=a").body()).contains("lanes: unknown query parameter");
+    assertThat(server.get("/v1/results?lane=a&lane=b").body()).contains("more than once");
+    assertThat(server.get("/v1/tasks/missing").statusCode()).isEqualTo(404);
+    assertThat(server.get("/v2/tasks").statusCode()).isEqualTo(404);
+    assertThat(server.get("/v1/tasks").headers().allValues("Allow")).containsExactly("POST");
+  }
+
+  @Test
+  void onlyThePoolKeyFoundsAndARetryKeepsItsToken() throws IOException {
+    assertThat(server.send("POST", "/v1/init", ADMIN, LANES).statusCode()).isEqualTo(401);
+    server.pool.foundingFailure = new ApiError(ApiError.Code.UNAVAILABLE, "timed out");
+    assertThat(server.send("POST", "/v1/init", OPERATOR, LANES).statusCode()).isEqualTo(503);
+    server.pool.foundingFailure = null;
+
+    String token = json(server.send("POST", "/v1/init", OPERATOR, LANES)).get("token").asText();
+    assertThat(server.pool.asked).containsExactly(Tokens.hash(token), Tokens.hash(token));
+  }
+
+  @Test
+  void aPeerWithoutAPoolServesItsOperatorAndDoesNotCallATokenWrong() {
+    server.adminHash.set(null);
+    server.ready.set(false);
+
+    assertThat(server.get("/v1/status").statusCode()).isEqualTo(503);
+    assertThat(server.send("GET", "/v1/status", OPERATOR, "").statusCode()).isEqualTo(200);
+    assertThat(server.send("GET", "/readyz", null, "").statusCode()).isEqualTo(503);
+    assertThat(server.send("HEAD", "/healthz", null, "").statusCode()).isEqualTo(200);
+  }
+
+  @Test
+  void metricsShowThePoolAndTheRequests() {
+    submit("k");
+
+    assertThat(server.get("/metrics").body().lines())
+        .contains(
+            "allot_epoch 7.0",
+            "allot_shards_serving 1.0",
+            "allot_lane_due_slots{lane=\"a/b\"} 2.5",
+            "allot_things_total 3.0",
+            "allot_http_requests_total{route=\"/v1/tasks\",status=\"200\"} 1.0",
+            "allot_http_request_seconds_count{route=\"/v1/tasks\"} 1");
+  }
+
+  @Test
+  void pipelinedRepliesKeepTheirOrder() throws Exception {
+    try (Socket socket = server.connect()) {
+      String requests =
+          """
+          GET /v1/tasks/slow HTTP/1.1\r
+          Authorization: bearer admin-token\r
+          \r
+          GET /v1/tasks/%zz HTTP/1.1\r
+          Connection: close\r
+          \r
+          """;
+      socket.getOutputStream().write(requests.getBytes(UTF_8));
+      Reply<Task> held = TestLoop.next(server.pool.held);
+      server.test.run(() -> held.ok(CannedPool.TASK));
+
+      assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8))
+          .containsSubsequence("200 OK", "succeeded", "400 Bad Request", "URL is malformed");
+    }
+  }
+
+  @Test
+  void garbageGetsAnErrorAndIsHungUpOn() throws IOException {
+    try (Socket socket = server.connect()) {
+      socket.getOutputStream().write("hello there\r\n\r\n".getBytes(UTF_8));
+
+      assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8))
+          .containsSubsequence("400", "not an HTTP request");
+    }
+  }
+
+  @Test
+  void offLoopbackAClientNeedsOnlyThePoolsCertificate() throws Exception {
+    KeyStore trusted = KeyStore.getInstance("PKCS12");
+    trusted.load(null, null);
+    trusted.setCertificateEntry("pool", TestServer.KEY.certificate());
+    TrustManagerFactory trust = TrustManagerFactory.getInstance("PKIX");
+    trust.init(trusted);
+    SSLContext tls = SSLContext.getInstance("TLS");
+    tls.init(null, trust.getTrustManagers(), null);
+
+    try (var open = new TestServer("0.0.0.0")) {
+      assertThat(open.url).hasScheme("https");
+      URI health = URI.create("https://127.0.0.1:" + open.url.getPort() + "/healthz");
+      var connection = (HttpsURLConnection) health.toURL().openConnection();
+      connection.setSSLSocketFactory(tls.getSocketFactory());
+      assertThat(connection.getResponseCode()).isEqualTo(200);
+    }
+  }
+}

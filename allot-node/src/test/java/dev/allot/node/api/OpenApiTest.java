@@ -1,0 +1,124 @@
+package dev.allot.node.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import org.junit.jupiter.api.AfterAll;
+import java.util.Arrays;
+import org.junit.jupiter.api.BeforeAll;
+import java.io.IOException;
+import dev.allot.api.Json;
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.Locale;
+import java.util.Map;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import java.nio.file.Path;
+import dev.allot.node.http.Route;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
+import com.networknt.schema.SchemaRegistry;
+import com.networknt.schema.SpecificationVersion;
+import java.net.http.HttpResponse;
+
+/** Holds {@code docs/openapi.yaml} to the server. */
+class OpenApiTest {
+  private static final ObjectMapper JSON = Json.builder().build();
+  private static final String LANES = "{\"lanes\": {\"a\": {\"weight\": 1}}}";
+  private static final Map<String, String> BODIES =
+      Map.of(
+          "submit", "{\"tasks\": [{\"lane\": \"a\", \"command\": [\"true\"]}]}",
+          "setLanes", LANES,
+          "init", LANES,
+          "recover", "{\"shard\": 3, \"confirm\": true}");
+
+  private static JsonNode document;
+  private static TestServer server;
+
+  @BeforeAll
+  static void start() throws IOException {
+    document = new YAMLMapper().readTree(Path.of("../docs/openapi.yaml").toFile());
+    server = new TestServer("127.0.0.1");
+  }
+
+  @AfterAll
+  static void stop() {
+    server.close();
+  }
+
+  private static JsonNode follow(JsonNode node) {
+    return node.has("$ref") ? document.at(node.get("$ref").asText().substring(1)) : node;
+  }
+
+  private static JsonNode operation(Route route) {
+    return document.at("/paths").path(route.path()).path(route.method().name().toLowerCase(Locale.ROOT));
+  }
+
+  private static void assertFits(JsonNode holder, String body) throws IOException {
+    ObjectNode schema = follow(holder).at("/content/application~1json/schema").deepCopy();
+    schema.set("components", document.get("components"));
+    var registry = SchemaRegistry.withDefaultDialect(SpecificationVersion.DRAFT_2020_12);
+    assertThat(registry.getSchema(schema).validate(JSON.readTree(body))).as(body).isEmpty();
+  }
+
+  @Test
+  void itListsExactlyTheRoutesAndTheirParameters() {
+    int operations = document.get("paths").valueStream().mapToInt(JsonNode::size).sum();
+    assertThat(operations).isEqualTo(server.routes.size());
+    for (Route route : server.routes) {
+      assertThat(operation(route).isObject()).as(route.method() + " " + route.path()).isTrue();
+      assertThat(
+              operation(route)
+                  .path("parameters")
+                  .valueStream()
+                  .map(OpenApiTest::follow)
+                  .filter(parameter -> parameter.get("in").asText().equals("query"))
+                  .map(parameter -> parameter.get("name").asText()))
+          .containsExactlyInAnyOrderElementsOf(route.query());
+    }
+  }
+
+  @Test
+  void everyCallAnswersAsDescribedAndChecksItsToken() throws IOException {
+    for (Route route : server.routes) {
+      JsonNode operation = operation(route);
+      String method = route.method().name();
+      String path = route.path().replaceAll("\\{\\w+}", "x");
+      String body = BODIES.getOrDefault(operation.get("operationId").asText(), "");
+      if (operation.has("requestBody")) {
+        assertFits(operation.get("requestBody"), body);
+      }
+
+      HttpResponse<String> served = server.send(method, path, TestServer.OPERATOR, body);
+      assertThat(served.statusCode()).as(path).isEqualTo(200);
+      String type = served.headers().firstValue("Content-Type").orElseThrow().replaceAll(";.*", "");
+      assertThat(follow(operation.at("/responses/200")).get("content").has(type)).isTrue();
+      if (type.equals("application/json")) {
+        assertFits(operation.at("/responses/200"), served.body());
+      }
+
+      for (String token : Arrays.asList(null, "wrong")) {
+        HttpResponse<String> stranger = server.send(method, path, token, body);
+        assertThat(stranger.statusCode()).as(path).isEqualTo(operation.has("security") ? 200 : 401);
+        if (stranger.statusCode() == 401) {
+          assertFits(operation.at("/responses/default"), stranger.body());
+        }
+      }
+    }
+    assertThat(server.draining).isTrue();
+  }
+
+  @Test
+  void aSchemaNamedAfterARecordHasExactlyItsFields() throws ClassNotFoundException {
+    for (var schema : document.at("/components/schemas").properties()) {
+      if (Set.of("Failure", "Outcomes").contains(schema.getKey())) {
+        continue;
+      }
+      Class<?> record = Class.forName("dev.allot.api." + schema.getKey().replace('.', '$'));
+      var fields = JSON.getSerializationConfig().introspect(JSON.constructType(record));
+      assertThat(schema.getValue().get("properties").propertyStream().map(Map.Entry::getKey))
+          .as(schema.getKey())
+          .containsExactlyInAnyOrderElementsOf(
+              fields.findProperties().stream().map(field -> field.getName()).toList());
+    }
+  }
+}

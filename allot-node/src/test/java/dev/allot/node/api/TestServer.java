@@ -1,0 +1,75 @@
+package dev.allot.node.api;
+
+import dev.allot.env.Address;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
+import dev.allot.node.tls.Certificates;
+import java.time.Duration;
+import dev.allot.node.http.HttpServer;
+import java.io.IOException;
+import dev.allot.node.tls.Identity;
+import java.net.InetAddress;
+import java.util.List;
+import dev.allot.node.http.Route;
+import java.net.Socket;
+import dev.allot.node.http.Tokens;
+import java.net.URI;
+import dev.allot.node.TestLoop;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+
+/** The real server and routes over a {@link CannedPool}. */
+final class TestServer implements AutoCloseable {
+  static final Identity KEY = Certificates.newAuthority();
+  static final String ADMIN = "admin-token";
+  static final String OPERATOR = "operator-token";
+
+  final TestLoop test = new TestLoop();
+  final CannedPool pool = new CannedPool();
+  final AtomicBoolean ready = new AtomicBoolean(true);
+  final AtomicBoolean draining = new AtomicBoolean();
+  final AtomicReference<String> adminHash = new AtomicReference<>(Tokens.hash(ADMIN));
+  final List<Route> routes;
+  final URI url;
+  private final HttpServer server;
+  private final HttpClient client =
+      HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+
+  TestServer(String host) throws IOException {
+    var metrics = new Metrics();
+    metrics.addCounter("allot_things", "Things.", () -> 3);
+    var calls = new PoolCalls(test.loop, () -> pool);
+    routes = Routes.all(calls, metrics, ready::get, () -> draining.set(true));
+    server = new HttpServer(routes, new Tokens(OPERATOR, adminHash::get), metrics, test.log);
+    url = URI.create(server.listen(new Address(host, 0), KEY, host));
+  }
+
+  HttpResponse<String> send(String method, String path, String token, String body) {
+    var request =
+        HttpRequest.newBuilder(url.resolve(path))
+            .timeout(Duration.ofMinutes(1))
+            .method(method, HttpRequest.BodyPublishers.ofString(body));
+    if (token != null) {
+      request.header("Authorization", "Bearer " + token);
+    }
+    return client.sendAsync(request.build(), HttpResponse.BodyHandlers.ofString()).join();
+  }
+
+  HttpResponse<String> get(String path) {
+    return send("GET", path, ADMIN, "");
+  }
+
+  Socket connect() throws IOException {
+    var socket = new Socket(InetAddress.getLoopbackAddress(), url.getPort());
+    socket.setSoTimeout(60_000);
+    return socket;
+  }
+
+  @Override
+  public void close() {
+    client.shutdownNow();
+    server.close();
+    test.close();
+  }
+}

@@ -1,0 +1,57 @@
+package dev.allot.node.disk;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import java.util.ArrayList;
+import dev.allot.codec.Codec;
+import java.nio.file.Files;
+import java.io.IOException;
+import java.util.List;
+import dev.allot.node.log.Log;
+import java.nio.file.Path;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.Test;
+import java.nio.file.attribute.PosixFilePermissions;
+
+class DataFolderTest {
+  @TempDir Path parent;
+  private final List<String> logged = new ArrayList<>();
+  private final Log log = new Log(logged::add);
+
+  private static String mode(Path path) throws IOException {
+    return PosixFilePermissions.toString(Files.getPosixFilePermissions(path));
+  }
+
+  @Test
+  void aFolderIsPrivateAndServesOnePeerAtATime() throws IOException {
+    Path root = parent.resolve("a/b");
+    try (var folder = DataFolder.open(root, log)) {
+      assertThat(mode(folder.root())).isEqualTo("rwx------");
+      assertThatThrownBy(() -> DataFolder.open(root, log))
+          .hasMessageContainingAll(root + "", "another peer is running");
+    }
+    DataFolder.open(root, log).close();
+  }
+
+  @Test
+  void aFolderWithOthersFilesKeepsItsMode() throws IOException {
+    Files.setPosixFilePermissions(parent, PosixFilePermissions.fromString("rwxr-xr-x"));
+    Files.writeString(parent.resolve("notes"), "mine");
+
+    try (var folder = DataFolder.open(parent, log)) {
+      assertThat(mode(parent)).isEqualTo("rwxr-xr-x");
+      assertThat(mode(folder.state())).isEqualTo("rwx------");
+    }
+  }
+
+  @Test
+  void anotherFormatIsRefusedButADamagedMarkIsRepaired() throws IOException {
+    Files.writeString(parent.resolve("format"), "allot data format 99\n");
+    assertThatThrownBy(() -> DataFolder.open(parent, log)).hasMessageContaining("format 99");
+
+    Files.write(parent.resolve("format"), new byte[20]);
+    DataFolder.open(parent, log).close();
+    assertThat(logged).singleElement().asString().contains("damaged");
+    assertThat(parent.resolve("format")).hasContent("allot data format " + Codec.FORMAT_VERSION);
+  }
+}

@@ -1,0 +1,77 @@
+package dev.allot.node.disk;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import org.junit.jupiter.api.AfterEach;
+import java.util.Arrays;
+import java.util.concurrent.BlockingQueue;
+import dev.allot.env.DiskException;
+import java.nio.file.Files;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.List;
+import java.nio.file.Path;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.Test;
+import dev.allot.node.TestLoop;
+
+class StateFilesTest {
+  @TempDir Path folder;
+  private final TestLoop test = new TestLoop();
+  private final BlockingQueue<Integer> durable = new LinkedBlockingQueue<>();
+
+  @AfterEach
+  void stop() {
+    test.close();
+  }
+
+  private StateFiles open() {
+    return new StateFiles(folder, test.loop, test.log);
+  }
+
+  @Test
+  void writesLandInOrderAndTheLastIsRead() throws InterruptedException {
+    try (StateFiles files = open()) {
+      assertThat(files.read("view")).isNull();
+      for (int i = 0; i < 50; i++) {
+        int number = i;
+        files.write(i % 10 == 0 ? "vote" : "view", new byte[] {(byte) i}, () -> durable.add(number));
+      }
+      TestLoop.eventually(() -> durable.size() == 50);
+
+      assertThat(List.copyOf(durable)).isSorted();
+      assertThat(files.read("view")).containsExactly(49);
+      assertThat(files.read("vote")).containsExactly(40);
+    }
+  }
+
+  @Test
+  void aZeroedCutOrChangedFileIsDamaged() throws Exception {
+    try (StateFiles files = open()) {
+      files.write("view", "some content".getBytes(UTF_8), () -> durable.add(1));
+      TestLoop.next(durable);
+      byte[] whole = Files.readAllBytes(folder.resolve("view"));
+      byte[] flipped = whole.clone();
+      flipped[whole.length - 1] ^= 1;
+
+      for (byte[] harmed :
+          List.of(new byte[whole.length], new byte[8], new byte[0], Arrays.copyOf(whole, 10), flipped)) {
+        Files.write(folder.resolve("view"), harmed);
+        assertThatThrownBy(() -> files.read("view"))
+            .isInstanceOfSatisfying(DiskException.class, e -> assertThat(e.damaged()).isTrue());
+      }
+    }
+  }
+
+  @Test
+  void aFailedWriteIsLoggedAndNeverCallsBack() throws Exception {
+    Files.createDirectory(folder.resolve("view.new"));
+    try (StateFiles files = open()) {
+      files.write("view", new byte[1], () -> durable.add(1));
+      files.write("vote", new byte[1], () -> durable.add(2));
+
+      assertThat(TestLoop.next(durable)).isEqualTo(2);
+      assertThat(TestLoop.next(test.logged)).contains("cannot write " + folder.resolve("view"));
+    }
+  }
+}

@@ -1,0 +1,67 @@
+package dev.allot.node.net;
+
+import dev.allot.env.Address;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.util.List;
+import java.net.ServerSocket;
+import java.util.Set;
+import java.util.Queue;
+import java.net.Socket;
+/** Forwards TCP to one address, and can lose its connections' bytes as a broken path would. */
+final class Relay implements AutoCloseable {
+  private final ServerSocket port = new ServerSocket(0, 10, InetAddress.getLoopbackAddress());
+  private final Queue<Socket> sockets = new ConcurrentLinkedQueue<>();
+  private final Set<Socket> silenced = ConcurrentHashMap.newKeySet();
+
+  Relay(Address target) throws IOException {
+    Thread.startVirtualThread(() -> accept(target));
+  }
+
+  Address address() {
+    return new Address("127.0.0.1", port.getLocalPort());
+  }
+
+  /** The open connections stay open and carry nothing. New ones work. */
+  void silence() {
+    silenced.addAll(sockets);
+  }
+
+  private void accept(Address target) {
+    try {
+      while (true) {
+        Socket caller = port.accept();
+        var callee = new Socket(InetAddress.getLoopbackAddress(), target.port());
+        sockets.addAll(List.of(caller, callee));
+        Thread.startVirtualThread(() -> copy(caller, callee));
+        Thread.startVirtualThread(() -> copy(callee, caller));
+      }
+    } catch (IOException _) {
+      // The relay was closed.
+    }
+  }
+
+  private void copy(Socket from, Socket to) {
+    byte[] buffer = new byte[8192];
+    try (from;
+        to) {
+      for (int count; (count = from.getInputStream().read(buffer)) > 0; ) {
+        if (!silenced.contains(from)) {
+          to.getOutputStream().write(buffer, 0, count);
+        }
+      }
+    } catch (IOException _) {
+      // One end hung up.
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    port.close();
+    for (Socket socket : sockets) {
+      socket.close();
+    }
+  }
+}

@@ -1,0 +1,63 @@
+package dev.allot.node.net;
+
+import dev.allot.env.Address;
+import java.util.concurrent.BlockingQueue;
+import dev.allot.codec.Codec;
+import dev.allot.env.Envelope;
+import java.io.IOException;
+import dev.allot.node.tls.Identity;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.List;
+import dev.allot.env.Message;
+import dev.allot.env.Network;
+import dev.allot.env.PeerId;
+import dev.allot.node.TestLoop;
+
+/** A network with nothing above it but queues. */
+final class TestPeer implements Network.Listener, AutoCloseable {
+  sealed interface TestMessage extends Message {}
+
+  record Text(String text) implements TestMessage {}
+
+  final TestLoop test = new TestLoop();
+  final Address address;
+  final TlsNetwork network;
+  final BlockingQueue<String> received = new LinkedBlockingQueue<>();
+  final BlockingQueue<Address> refusals = new LinkedBlockingQueue<>();
+
+  TestPeer(Identity key, Address address, LinkLimits limits) throws IOException {
+    this.address = address;
+    var codec = new Codec(List.of(TestMessage.class));
+    network = new TlsNetwork(test.loop, codec, key, address, address, test.log, limits);
+    network.listen();
+    test.run(() -> network.start(this));
+  }
+
+  void send(Address to, String... texts) {
+    test.run(
+        () -> {
+          for (String text : texts) {
+            network.send(to, new Envelope(new PeerId(1), PeerId.ANY, new Text(text)));
+          }
+        });
+  }
+
+  String next() throws InterruptedException {
+    return TestLoop.next(received);
+  }
+
+  @Override
+  public void receive(Envelope envelope) {
+    received.add(((Text) envelope.body()).text());
+  }
+
+  @Override
+  public void refused(Address address) {
+    refusals.add(address);
+  }
+
+  @Override
+  public void close() {
+    test.close();
+  }
+}

@@ -1,0 +1,201 @@
+package dev.allot.node.net;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import dev.allot.env.Address;
+import org.junit.jupiter.api.AfterEach;
+import java.util.ArrayList;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.ByteBufUtil;
+import dev.allot.node.tls.Certificates;
+import dev.allot.codec.Codec;
+import java.io.IOException;
+import dev.allot.node.tls.Identity;
+import java.net.InetAddress;
+import java.util.List;
+import java.net.Socket;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import org.junit.jupiter.api.Test;
+import dev.allot.node.tls.Tls;
+import io.netty.buffer.Unpooled;
+import static dev.allot.node.TestLoop.eventually;
+import static dev.allot.node.TestLoop.freeAddress;
+import static dev.allot.node.TestLoop.next;
+
+import io.netty.channel.embedded.EmbeddedChannel;
+
+class TlsNetworkTest {
+  private static final Identity KEY = Certificates.newAuthority();
+  private static final long MIB = 1 << 20;
+  private static final LinkLimits QUICK = new LinkLimits(20, 10_000, 10_000, 64 * MIB, 64 * MIB);
+
+  private final List<TestPeer> peers = new ArrayList<>();
+
+  private TestPeer start(Identity key, Address address, LinkLimits limits) throws IOException {
+    peers.add(new TestPeer(key, address, limits));
+    return peers.getLast();
+  }
+
+  private TestPeer start(LinkLimits limits) throws IOException {
+    return start(KEY, freeAddress(), limits);
+  }
+
+  @AfterEach
+  void stop() {
+    peers.forEach(TestPeer::close);
+  }
+
+  @Test
+  void messagesOfAnySizeArriveInOrderAndRepliesShareTheConnection() throws Exception {
+    TestPeer a = start(LinkLimits.DEFAULT);
+    TestPeer b = start(LinkLimits.DEFAULT);
+    String big = "x".repeat(12 << 20);
+
+    a.send(b.address, "first", big, "last");
+    assertThat(b.next()).isEqualTo("first");
+    assertThat(b.next().equals(big)).isTrue();
+    assertThat(b.next()).isEqualTo("last");
+    b.send(a.address, "reply");
+    assertThat(a.next()).isEqualTo("reply");
+    a.send(a.address, "to itself");
+    assertThat(a.next()).isEqualTo("to itself");
+    assertThat(a.network.connectionCount()).isEqualTo(1);
+  }
+
+  @Test
+  void peersThatDialEachOtherAtOnceLoseNothingAndKeepOneConnection() throws Exception {
+    var limits = new LinkLimits(100, 10_000, 10_000, MIB, MIB);
+    List<TestPeer> mesh = List.of(start(limits), start(limits), start(limits), start(limits));
+    for (int round = 0; round < 50; round++) {
+      mesh.parallelStream().forEach(from -> mesh.forEach(to -> from.send(to.address, "hello")));
+    }
+
+    for (TestPeer peer : mesh) {
+      eventually(() -> peer.received.size() == 200 && peer.network.connectionCount() == 3);
+    }
+  }
+
+  @Test
+  void aPeerIsReachedByAnyOfItsNames() throws Exception {
+    TestPeer a = start(LinkLimits.DEFAULT);
+    TestPeer b = start(LinkLimits.DEFAULT);
+
+    a.send(new Address("localhost", b.address.port()), "by name");
+    a.send(b.address, "by number");
+    assertThat(List.of(b.next(), b.next())).containsExactlyInAnyOrder("by name", "by number");
+  }
+
+  @Test
+  void aPeerThatStopsIsReportedUnaskedAndReachedAgainOnceBack() throws Exception {
+    TestPeer a = start(LinkLimits.DEFAULT);
+    TestPeer b = start(LinkLimits.DEFAULT);
+    a.send(b.address, "hello");
+    b.next();
+
+    b.close();
+    assertThat(next(a.refusals)).isEqualTo(b.address);
+
+    TestPeer reborn = start(KEY, b.address, LinkLimits.DEFAULT);
+    a.send(b.address, "again");
+    assertThat(reborn.next()).isEqualTo("again");
+  }
+
+  @Test
+  void aSilentConnectionIsReplacedAndIsNoRefusal() throws Exception {
+    TestPeer a = start(new LinkLimits(50, 20, 10_000, MIB, MIB));
+    TestPeer b = start(QUICK);
+    try (var relay = new Relay(b.address)) {
+      eventually(() -> sendUntilHeard(a, relay.address(), b, "before"));
+
+      relay.silence();
+      eventually(() -> sendUntilHeard(a, relay.address(), b, "after"));
+      assertThat(a.refusals).isEmpty();
+    }
+  }
+
+  private static boolean sendUntilHeard(TestPeer from, Address via, TestPeer to, String text) {
+    from.send(via, text);
+    return to.received.contains(text);
+  }
+
+  @Test
+  void anIdleLinkClosesAndOpensAgainOnUse() throws Exception {
+    var limits = new LinkLimits(20, 10_000, 20, MIB, MIB);
+    TestPeer a = start(limits);
+    TestPeer b = start(limits);
+    a.send(b.address, "hello");
+    b.next();
+
+    eventually(() -> a.network.connectionCount() + b.network.connectionCount() == 0);
+    a.send(b.address, "again");
+    assertThat(b.next()).isEqualTo("again");
+  }
+
+  @Test
+  void aFullQueueDropsMessagesUntilItHasDrained() throws Exception {
+    TestPeer a = start(new LinkLimits(1000, 60, 60, 1500, MIB));
+    TestPeer b = start(LinkLimits.DEFAULT);
+    String kilobyte = "x".repeat(1000);
+
+    a.send(b.address, kilobyte, kilobyte, "dropped");
+    assertThat(List.of(b.next(), b.next())).containsOnly(kilobyte);
+    a.send(b.address, "later");
+    assertThat(b.next()).isEqualTo("later");
+    assertThat(a.network.droppedMessages()).isEqualTo(1);
+  }
+
+  @Test
+  void bothSidesNameAWrongKey() throws Exception {
+    TestPeer a = start(LinkLimits.DEFAULT);
+    TestPeer stranger = start(Certificates.newAuthority(), freeAddress(), LinkLimits.DEFAULT);
+
+    stranger.send(a.address, "let me in");
+    assertThat(next(stranger.test.logged)).contains(a.address + "", "different pool key");
+    assertThat(next(a.test.logged)).contains("different pool key");
+    assertThat(a.received).isEmpty();
+    assertThat(stranger.refusals).isEmpty();
+  }
+
+  @Test
+  void aCallerWithoutTheKeyIsNotHeardEvenIfItTrustsThePool() throws Exception {
+    TestPeer a = start(LinkLimits.DEFAULT);
+    Identity own = Certificates.newAuthority();
+    SslContext tls =
+        SslContextBuilder.forClient()
+            .keyManager(own.key(), own.certificate())
+            .trustManager(KEY.certificate())
+            .endpointIdentificationAlgorithm(null)
+            .build();
+
+    assertThat(sendVersion(a, tls, Codec.FORMAT_VERSION)).as("bytes answered").isZero();
+  }
+
+  @Test
+  void aWrongVersionIsNamed() throws Exception {
+    TestPeer a = start(LinkLimits.DEFAULT);
+
+    assertThat(sendVersion(a, Tls.peerClient(KEY), 99)).as("its own version").isEqualTo(4);
+    assertThat(next(a.test.logged))
+        .contains("format version 99", "this peer speaks " + Codec.FORMAT_VERSION);
+  }
+
+  /** Returns how many bytes the peer said before it hung up. */
+  private static int sendVersion(TestPeer peer, SslContext tls, int version) throws Exception {
+    var client = new EmbeddedChannel(tls.newHandler(ByteBufAllocator.DEFAULT));
+    var _ = client.writeAndFlush(Unpooled.copyInt(version));
+    try (var socket = new Socket(InetAddress.getLoopbackAddress(), peer.address.port())) {
+      socket.setSoTimeout(60_000);
+      byte[] buffer = new byte[8192];
+      for (int count = 0; count >= 0; count = socket.getInputStream().read(buffer)) {
+        client.writeInbound(Unpooled.copiedBuffer(buffer, 0, count));
+        for (ByteBuf out; (out = client.readOutbound()) != null; out.release()) {
+          socket.getOutputStream().write(ByteBufUtil.getBytes(out));
+        }
+      }
+    } catch (io.netty.handler.codec.DecoderException | java.net.SocketException _) {
+      // An alert or a reset is one way of hanging up.
+    }
+    return client.inboundMessages().stream().mapToInt(m -> ((ByteBuf) m).readableBytes()).sum();
+  }
+}

@@ -1,0 +1,410 @@
+openapi: 3.1.0
+info:
+  title: allot
+  version: "1"
+  description: Any peer answers any call. docs/http.md explains tokens, TLS, limits and retries.
+security:
+  - bearer: []
+paths:
+  /v1/tasks:
+    post:
+      operationId: submit
+      summary: Submit tasks. Outcomes come back in the same order.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [tasks]
+              properties:
+                tasks:
+                  type: array
+                  maxItems: 10000
+                  items: {$ref: "#/components/schemas/TaskRequest"}
+      responses:
+        "200":
+          description: Every task is accepted or a duplicate.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Outcomes"}
+        default:
+          description: >-
+            With `tasks`, at least one is in conflict (409), refused (429, 503) or unknown (503).
+            Without, the request failed as a whole.
+          content:
+            application/json:
+              schema:
+                anyOf:
+                  - $ref: "#/components/schemas/Outcomes"
+                  - $ref: "#/components/schemas/Failure"
+  /v1/tasks/{id}:
+    get:
+      operationId: task
+      summary: One task. 404 only if it surely does not exist.
+      parameters:
+        - $ref: "#/components/parameters/id"
+        - $ref: "#/components/parameters/wait"
+      responses:
+        "200": {$ref: "#/components/responses/Task"}
+        default: {$ref: "#/components/responses/Failure"}
+  /v1/tasks/{id}/cancel:
+    post:
+      operationId: cancel
+      summary: Cancel a task. Whichever result is recorded first stands.
+      parameters:
+        - $ref: "#/components/parameters/id"
+      responses:
+        "200": {$ref: "#/components/responses/Task"}
+        default: {$ref: "#/components/responses/Failure"}
+  /v1/results:
+    get:
+      operationId: results
+      summary: Finished tasks. Following `next` yields each exactly once.
+      parameters:
+        - name: lane
+          in: query
+          description: This lane and those under it. All lanes if left out.
+          schema: {type: string}
+        - name: after
+          in: query
+          description: An earlier page's `next`. 410 if it is older than the results kept.
+          schema: {type: string}
+        - $ref: "#/components/parameters/wait"
+      responses:
+        "200":
+          description: A page, perhaps empty.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/ResultPage"}
+        default: {$ref: "#/components/responses/Failure"}
+  /v1/lanes:
+    get:
+      operationId: lanes
+      summary: The weight tree.
+      responses:
+        "200": {$ref: "#/components/responses/Lanes"}
+        default: {$ref: "#/components/responses/Failure"}
+    put:
+      operationId: setLanes
+      summary: Replace the weight tree, whole or not at all.
+      requestBody: {$ref: "#/components/requestBodies/Lanes"}
+      responses:
+        "200": {$ref: "#/components/responses/Lanes"}
+        default: {$ref: "#/components/responses/Failure"}
+  /v1/peers:
+    get:
+      operationId: peers
+      summary: The members of this peer's view.
+      responses:
+        "200":
+          description: The members.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Peers"}
+        default: {$ref: "#/components/responses/Failure"}
+  /v1/ledger:
+    get:
+      operationId: ledger
+      summary: An audit of the ledger, in slot-milliseconds.
+      responses:
+        "200":
+          description: The audit.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/LedgerReport"}
+        default: {$ref: "#/components/responses/Failure"}
+  /v1/status:
+    get:
+      operationId: status
+      summary: The pool as this peer sees it. Answers before the peer is ready, too.
+      responses:
+        "200":
+          description: The status.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/PoolStatus"}
+        default: {$ref: "#/components/responses/Failure"}
+  /v1/init:
+    post:
+      operationId: init
+      summary: Found the pool, once. Needs the operator token, which derives from the pool key.
+      requestBody: {$ref: "#/components/requestBodies/Lanes"}
+      responses:
+        "200":
+          description: The admin token, shown only this once.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [token]
+                properties:
+                  token: {type: string}
+        default: {$ref: "#/components/responses/Failure"}
+  /v1/recover:
+    post:
+      operationId: recover
+      summary: Say what a forced recovery could lose and, if confirmed, force it.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              properties:
+                shard: {type: integer, description: Membership is meant if it is left out.}
+                confirm: {type: boolean, default: false}
+      responses:
+        "200": {$ref: "#/components/responses/Notice"}
+        default: {$ref: "#/components/responses/Failure"}
+  /v1/drain:
+    post:
+      operationId: drain
+      summary: The answering peer finishes its tasks, hands over its duties, leaves and exits.
+      responses:
+        "200": {$ref: "#/components/responses/Notice"}
+        default: {$ref: "#/components/responses/Failure"}
+  /healthz:
+    get:
+      operationId: health
+      summary: The process serves HTTP.
+      security: []
+      responses:
+        "200": {$ref: "#/components/responses/Probe"}
+  /readyz:
+    get:
+      operationId: readiness
+      summary: The peer is a member and has caught up.
+      security: []
+      responses:
+        "200": {$ref: "#/components/responses/Probe"}
+        default: {$ref: "#/components/responses/Failure"}
+  /metrics:
+    get:
+      operationId: metrics
+      summary: Prometheus metrics.
+      responses:
+        "200":
+          description: The text format, version 0.0.4.
+          content:
+            text/plain:
+              schema: {type: string}
+        default: {$ref: "#/components/responses/Failure"}
+components:
+  securitySchemes:
+    bearer: {type: http, scheme: bearer}
+  parameters:
+    id:
+      name: id
+      in: path
+      required: true
+      schema: {type: string}
+    wait:
+      name: wait
+      in: query
+      description: How long to hold the reply for a result, such as 500ms, 30s or 2m.
+      schema: {type: string}
+  requestBodies:
+    Lanes:
+      required: true
+      content:
+        application/json:
+          schema: {$ref: "#/components/schemas/Lanes"}
+  responses:
+    Failure:
+      description: The call failed. 429 and 503 come with Retry-After.
+      content:
+        application/json:
+          schema: {$ref: "#/components/schemas/Failure"}
+    Task:
+      description: The task.
+      content:
+        application/json:
+          schema: {$ref: "#/components/schemas/Task"}
+    Lanes:
+      description: The tree in force.
+      content:
+        application/json:
+          schema: {$ref: "#/components/schemas/Lanes"}
+    Notice:
+      description: What was or would be done.
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [message]
+            properties:
+              message: {type: string}
+    Probe:
+      description: All is well.
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [status]
+            properties:
+              status: {type: string}
+  schemas:
+    Failure:
+      type: object
+      required: [error]
+      properties:
+        error: {$ref: "#/components/schemas/ApiError"}
+    ApiError:
+      type: object
+      required: [code, message]
+      properties:
+        code:
+          enum: [invalid, unauthorized, forbidden, not_found, method_not_allowed, conflict,
+                 cursor_expired, too_large, lane_full, internal, unavailable]
+        message: {type: string, description: Names the cause and the field.}
+    TaskRequest:
+      type: object
+      description: Has either `command` or `sleep_ms`.
+      additionalProperties: false
+      required: [lane]
+      properties:
+        lane: {type: string}
+        key: {type: string, description: "A lane accepts each key once, so a resend is harmless."}
+        command: {type: array, items: {type: string}}
+        sleep_ms: {type: integer, description: A synthetic task that only sleeps.}
+        env: {type: object, additionalProperties: {type: string}}
+        cwd: {type: string}
+        stdin: {type: string}
+        time_limit_ms: {type: integer}
+        priority: {type: integer, description: "Higher starts first, within the lane only."}
+        slots: {type: integer, default: 1}
+        needs: {type: array, items: {type: string}, description: Labels that its peer must have.}
+        retries: {type: integer, description: How often a failed command is run again.}
+        at_most_once: {type: boolean, description: "End as lost, not run again, if its peer dies."}
+        job: {type: string}
+    Outcomes:
+      type: object
+      required: [tasks]
+      properties:
+        tasks: {type: array, items: {$ref: "#/components/schemas/Submission"}}
+        error: {$ref: "#/components/schemas/ApiError"}
+    Submission:
+      type: object
+      required: [status]
+      properties:
+        id: {type: string}
+        key: {type: string}
+        status: {enum: [accepted, duplicate, conflict, refused, unknown]}
+        error: {$ref: "#/components/schemas/ApiError"}
+    Task:
+      type: object
+      required: [id, lane, state, accepted_at_ms, attempts]
+      properties:
+        id: {type: string}
+        key: {type: string}
+        lane: {type: string}
+        state: {enum: [waiting, running, succeeded, failed, cancelled, lost]}
+        accepted_at_ms: {type: integer}
+        attempts: {type: integer}
+        result: {$ref: "#/components/schemas/Result"}
+        job: {type: string}
+    Result:
+      type: object
+      required: [output, attempt, finished_at_ms, charged_ms]
+      properties:
+        exit_code: {type: integer, description: Missing if the task was cancelled or lost.}
+        output: {type: string, description: The tail of what it printed.}
+        peer: {type: string}
+        attempt: {type: integer}
+        started_at_ms: {type: integer}
+        finished_at_ms: {type: integer}
+        charged_ms: {type: integer, description: Slot-milliseconds.}
+        reason: {type: string, description: "Why it ended, if not by itself."}
+    ResultPage:
+      type: object
+      required: [tasks, next]
+      properties:
+        tasks: {type: array, items: {$ref: "#/components/schemas/Task"}}
+        next: {type: string}
+    Lanes:
+      type: object
+      additionalProperties: false
+      required: [lanes]
+      properties:
+        lanes: {type: object, additionalProperties: {$ref: "#/components/schemas/Lanes.Node"}}
+    Lanes.Node:
+      type: object
+      additionalProperties: false
+      required: [weight]
+      properties:
+        weight: {type: number, description: Its share among its siblings.}
+        cap: {type: integer, description: The most slots that it and all under it may use.}
+        paused: {type: boolean}
+        shards: {type: integer, description: How many shards a new lane is spread over.}
+        lanes: {type: object, additionalProperties: {$ref: "#/components/schemas/Lanes.Node"}}
+    Peers:
+      type: object
+      required: [epoch, peers]
+      properties:
+        epoch: {type: integer}
+        peers: {type: array, items: {$ref: "#/components/schemas/Peers.Peer"}}
+    Peers.Peer:
+      type: object
+      required: [id, address, slots, state]
+      properties:
+        id: {type: string, description: Names one incarnation.}
+        address: {type: string}
+        slots: {type: integer}
+        state: {enum: [up, suspect, draining]}
+        labels: {type: array, items: {type: string}}
+        zone: {type: string}
+    LedgerReport:
+      type: object
+      required: [minted_ms, spent_ms, held_ms, lanes, holders]
+      properties:
+        minted_ms: {type: integer}
+        spent_ms: {type: integer}
+        held_ms: {type: integer, description: The sum of the holders' balances.}
+        lanes:
+          type: object
+          additionalProperties: {$ref: "#/components/schemas/LedgerReport.Lane"}
+        holders: {type: array, items: {$ref: "#/components/schemas/LedgerReport.Holder"}}
+        unreachable_shards: {type: array, items: {type: integer}}
+    LedgerReport.Lane:
+      type: object
+      required: [spent_ms]
+      properties:
+        spent_ms: {type: integer}
+    LedgerReport.Holder:
+      type: object
+      required: [peer, role, held_ms]
+      properties:
+        peer: {type: string}
+        role: {enum: [owner, worker]}
+        shard: {type: integer}
+        held_ms: {type: integer}
+    PoolStatus:
+      type: object
+      required: [peer, ready, epoch, peers, slots, lanes, shards, waiting_for]
+      properties:
+        peer: {type: string}
+        ready: {type: boolean}
+        epoch: {type: integer}
+        peers: {type: integer}
+        slots: {type: integer}
+        lanes: {type: array, items: {$ref: "#/components/schemas/PoolStatus.Lane"}}
+        shards: {type: array, items: {$ref: "#/components/schemas/PoolStatus.Shard"}}
+        waiting_for: {type: array, items: {type: string}, description: "What is stuck, and why."}
+    PoolStatus.Lane:
+      type: object
+      required: [lane, running, waiting, due]
+      properties:
+        lane: {type: string}
+        running: {type: integer, description: Slots in use.}
+        waiting: {type: integer, description: Tasks not started.}
+        due: {type: number, description: Slots that the tree gives it under the present demand.}
+    PoolStatus.Shard:
+      type: object
+      required: [shard, replicas, serving]
+      properties:
+        shard: {type: integer}
+        replicas: {type: array, items: {type: string}, description: The owner is first.}
+        serving: {type: boolean}
