@@ -21,5 +21,22 @@
     <dependencySet>
       <outputDirectory>lib</outputDirectory>
     </dependencySet>
+    <!-- Unpacked once, so that peers share these libraries and write no copy at each start. -->
+    <dependencySet>
+      <outputDirectory>native</outputDirectory>
+      <includes>
+        <include>org.rocksdb:rocksdbjni</include>
+        <include>io.netty:netty-transport-native-epoll</include>
+        <include>io.netty:netty-tcnative-boringssl-static</include>
+      </includes>
+      <unpack>true</unpack>
+      <unpackOptions>
+        <includes>
+          <include>librocksdbjni-linux64.so</include>
+          <include>librocksdbjni-linux-aarch64.so</include>
+          <include>META-INF/native/*.so</include>
+        </includes>
+      </unpackOptions>
+    </dependencySet>
   </dependencySets>
 </assembly>

@@ -4,11 +4,11 @@ import static java.util.Objects.requireNonNullElse;
 
 import dev.allot.env.Address;
 import dev.allot.env.PeerConfig;
-import java.nio.file.Path;
-import java.util.stream.Stream;
 import dev.allot.node.exec.ExecConfig;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,24 +1,25 @@
 package dev.allot.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.allot.env.Address;
+import dev.allot.node.log.Log;
+import dev.allot.node.loop.NettyLoop;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.util.concurrent.BlockingQueue;
-import java.util.function.BooleanSupplier;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executors;
-import java.io.IOException;
-import java.net.InetAddress;
 import java.util.concurrent.LinkedBlockingQueue;
-import dev.allot.node.log.Log;
-import dev.allot.node.loop.NettyLoop;
-import java.net.ServerSocket;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.Callable;
+import java.util.function.BooleanSupplier;
 
 /** A real loop and log for tests, with ways to wait for what happens on them. */
 public final class TestLoop implements AutoCloseable {
-  private static final long PATIENCE_SECONDS = Long.getLong("p", 60);
+  private static final long PATIENCE_SECONDS = 60;
 
   public final BlockingQueue<Throwable> failures = new LinkedBlockingQueue<>();
   public final BlockingQueue<String> logged = new LinkedBlockingQueue<>();

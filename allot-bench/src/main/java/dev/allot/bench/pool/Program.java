@@ -26,6 +26,7 @@ final class Program {
     var flags = new ArrayList<String>();
     flags.add("-Dallot.home=" + home);
     flags.add("@" + Path.of(home, "conf", "peer.jvm.options"));
+    flags.add("-Djava.library.path=" + home + "/native:" + home + "/native/META-INF/native");
     flags.addAll(options.jvmFlags());
 
     var command = new ArrayList<String>();

@@ -88,6 +88,17 @@ public final class PeerCommand extends Subcommand {
   Duration grace = Duration.ofSeconds(60);
 
   @Option(
+      names = "--hide",
+      paramLabel = "PATH",
+      description = "Something else that tasks must not read, besides --key and --data.")
+  List<Path> hide = new ArrayList<>();
+
+  @Option(
+      names = "--no-isolation",
+      description = "Let tasks see and signal all that their user can. Only for trusted teams.")
+  boolean noIsolation;
+
+  @Option(
       names = "--record-runs",
       paramLabel = "FILE",
       description = "Append each run's start and end, for benchmarks.")
@@ -101,7 +112,19 @@ public final class PeerCommand extends Subcommand {
     }
     var config =
         new NodeConfig(
-            key, data, listen, advertise, http, join, slotCount, labels, zone, grace, recordRuns);
+            key,
+            data,
+            listen,
+            advertise,
+            http,
+            join,
+            slotCount,
+            labels,
+            zone,
+            grace,
+            hide,
+            !noIsolation,
+            recordRuns);
     throw new CommandException("this build cannot run a peer yet: " + config.listen());
   }
 

@@ -1,17 +1,9 @@
 package dev.allot.node.api;
 
-import java.util.ArrayList;
-import io.netty.handler.codec.http.HttpResponseStatus;
-import dev.allot.node.http.HttpServer;
-import java.io.IOException;
-import java.util.List;
-import java.util.function.LongSupplier;
-import java.util.Map;
 import dev.allot.api.PoolStatus;
+import dev.allot.node.http.HttpServer;
 import dev.allot.node.http.Response;
-import java.util.function.Supplier;
-import java.util.function.ToDoubleFunction;
-import java.io.UncheckedIOException;
+import io.netty.handler.codec.http.HttpResponseStatus;
 import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.core.metrics.Histogram;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
@@ -23,6 +15,14 @@ import io.prometheus.metrics.model.snapshots.Labels;
 import io.prometheus.metrics.model.snapshots.MetricSnapshot;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+import java.util.function.ToDoubleFunction;
 
 /** The Prometheus page: the pool as this peer sees it, and this process's own counts. */
 public final class Metrics implements HttpServer.Observer {
@@ -96,7 +96,8 @@ public final class Metrics implements HttpServer.Observer {
         gauge("allot_slots", "Slots of all members.", status.slots()),
         gauge("allot_shards", "Shards of the task store.", status.shards().size()),
         gauge("allot_shards_serving", "Shards that accept and start tasks.", (double) serving),
-        gauge("allot_waiting_for", "Things that status lists as stuck.", status.waitingFor().size()),
+        gauge(
+            "allot_waiting_for", "Things that status lists as stuck.", status.waitingFor().size()),
         byLane("allot_lane_running_slots", "Slots in use.", status, l -> (double) l.running()),
         byLane("allot_lane_waiting_tasks", "Tasks not started.", status, l -> (double) l.waiting()),
         byLane("allot_lane_due_slots", "Slots that the tree gives.", status, PoolStatus.Lane::due));

@@ -1,16 +1,17 @@
 package dev.allot.node.api;
 
 import dev.allot.api.ApiException;
-import java.util.function.BiConsumer;
+import dev.allot.env.Reply;
+import dev.allot.gateway.PoolApi;
+import dev.allot.node.http.Response;
+import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.Collection;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
-import io.netty.handler.codec.http.HttpResponseStatus;
-import dev.allot.gateway.PoolApi;
-import dev.allot.env.Reply;
-import dev.allot.node.http.Response;
 import java.util.function.Supplier;
+
 /** Carries a call from an HTTP thread to the protocol loop, and its outcome back. */
 public final class PoolCalls {
   private final Executor loop;
@@ -25,7 +26,8 @@ public final class PoolCalls {
   <T> CompletableFuture<T> call(BiConsumer<PoolApi, Reply<T>> call) {
     var outcome = new CompletableFuture<T>();
     Reply<T> reply =
-        Reply.of(outcome::complete, error -> outcome.completeExceptionally(new ApiException(error)));
+        Reply.of(
+            outcome::complete, error -> outcome.completeExceptionally(new ApiException(error)));
     loop.execute(
         () -> {
           try {

@@ -1,21 +1,21 @@
 package dev.allot.node.api;
 
-import dev.allot.node.http.Access;
 import dev.allot.api.ApiException;
-import java.util.concurrent.CompletableFuture;
-import java.util.HexFormat;
 import dev.allot.api.Lanes;
 import dev.allot.api.LedgerReport;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
 import dev.allot.api.Peers;
-import dev.allot.gateway.PoolApi;
 import dev.allot.api.PoolStatus;
+import dev.allot.gateway.PoolApi;
+import dev.allot.node.http.Access;
 import dev.allot.node.http.Request;
 import dev.allot.node.http.Response;
 import dev.allot.node.http.Route;
 import dev.allot.node.http.Tokens;
 import java.security.SecureRandom;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** Founding, inspecting and repairing the pool. */
 final class PoolRoutes {
@@ -43,7 +43,8 @@ final class PoolRoutes {
         Route.get("/v1/lanes", Access.ADMIN, _ -> pool.<Lanes>json(PoolApi::lanes)),
         Route.put("/v1/lanes", Access.ADMIN, this::setLanes),
         Route.get("/v1/peers", Access.ADMIN, _ -> pool.json(PoolApi::peers, Peers::peers)),
-        Route.get("/v1/ledger", Access.ADMIN, _ -> pool.json(PoolApi::ledger, LedgerReport::holders)),
+        Route.get(
+            "/v1/ledger", Access.ADMIN, _ -> pool.json(PoolApi::ledger, LedgerReport::holders)),
         Route.get("/v1/status", Access.ADMIN, _ -> pool.json(PoolApi::status, PoolStatus::lanes)),
         Route.post("/v1/init", Access.OPERATOR, this::found),
         Route.post("/v1/recover", Access.ADMIN, this::recover),

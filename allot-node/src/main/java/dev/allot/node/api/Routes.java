@@ -1,17 +1,17 @@
 package dev.allot.node.api;
 
-import dev.allot.node.http.Access;
 import dev.allot.api.ApiError;
 import dev.allot.api.ApiException;
-import java.util.ArrayList;
-import java.util.function.BooleanSupplier;
-import java.util.concurrent.CompletableFuture;
-import java.util.List;
 import dev.allot.gateway.PoolApi;
+import dev.allot.node.http.Access;
 import dev.allot.node.http.Response;
 import dev.allot.node.http.Route;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 
 /** The whole table of routes. {@code docs/openapi.yaml} describes it, and a test compares them. */
 public final class Routes {
@@ -27,7 +27,8 @@ public final class Routes {
     routes.add(Route.get("/healthz", Access.ANYONE, _ -> health()));
     routes.add(Route.get("/readyz", Access.ANYONE, _ -> readiness(ready)));
     routes.add(
-        Route.get("/metrics", Access.ADMIN, _ -> pool.call(PoolApi::status).thenApply(metrics::page)));
+        Route.get(
+            "/metrics", Access.ADMIN, _ -> pool.call(PoolApi::status).thenApply(metrics::page)));
     return routes;
   }
 

@@ -1,20 +1,21 @@
 package dev.allot.node.api;
 
-import dev.allot.node.http.Access;
 import dev.allot.api.ApiError;
 import dev.allot.api.ApiException;
-import java.util.concurrent.CompletableFuture;
-import io.netty.handler.codec.http.HttpResponseStatus;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import dev.allot.node.http.Request;
-import dev.allot.node.http.Response;
 import dev.allot.api.ResultPage;
-import dev.allot.node.http.Route;
 import dev.allot.api.Submission;
 import dev.allot.api.Task;
 import dev.allot.api.TaskRequest;
+import dev.allot.node.http.Access;
+import dev.allot.node.http.Request;
+import dev.allot.node.http.Response;
+import dev.allot.node.http.Route;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
 /** Submitting tasks and reading what became of them. */
 final class TaskRoutes {
   private static final int MAX_TASKS = 10_000;

@@ -1,25 +1,24 @@
 package dev.allot.node.disk;
 
+import dev.allot.env.DiskException;
+import dev.allot.env.Mutation;
+import dev.allot.env.Store;
+import dev.allot.node.log.Failures;
+import java.io.IOException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
-import dev.allot.env.DiskException;
-import dev.allot.node.log.Failures;
-import java.nio.file.Files;
-import java.io.IOException;
 import java.util.List;
-import dev.allot.env.Mutation;
 import org.jspecify.annotations.Nullable;
-import java.nio.file.Path;
+import org.rocksdb.NativeLibraryLoader;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
-import dev.allot.env.Store;
-import org.rocksdb.WriteBatch;
-import org.rocksdb.WriteOptions;
-import org.rocksdb.NativeLibraryLoader;
 import org.rocksdb.Slice;
 import org.rocksdb.Status;
+import org.rocksdb.WriteBatch;
+import org.rocksdb.WriteOptions;
 
 /** An open RocksDB. One thread reads and writes it, and another may sync it meanwhile. */
 final class Database implements AutoCloseable {

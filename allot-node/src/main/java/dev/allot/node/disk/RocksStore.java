@@ -1,23 +1,24 @@
 package dev.allot.node.disk;
 
 import static java.util.Objects.requireNonNull;
-import java.util.ArrayList;
-import dev.allot.env.DiskException;
-import java.util.concurrent.ExecutorService;
-import dev.allot.node.log.Failures;
-import java.nio.file.Files;
-import java.io.IOException;
-import java.util.List;
-import dev.allot.node.log.Log;
-import dev.allot.env.Mutation;
-import dev.allot.node.loop.NettyLoop;
-import org.jspecify.annotations.Nullable;
-import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
-import dev.allot.env.Store;
-import dev.allot.node.loop.Threads;
+
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
+import dev.allot.env.DiskException;
+import dev.allot.env.Mutation;
+import dev.allot.env.Store;
+import dev.allot.node.log.Failures;
+import dev.allot.node.log.Log;
+import dev.allot.node.loop.NettyLoop;
+import dev.allot.node.loop.Threads;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.ExecutorService;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The protocol's store. Reads and writes run on the loop, mostly in memory. Syncs run on a thread
@@ -67,12 +68,28 @@ public final class RocksStore implements Store, AutoCloseable {
 
   @Override
   public void write(List<Mutation> mutations) {
-    session().database.write(mutations);
+    Session open = session();
+    try {
+      open.database.write(mutations);
+    } catch (DiskException e) {
+      // RocksDB refuses all writes after a failed one.
+      open.failure = e;
+      throw e;
+    }
   }
 
   @Override
   public void sync(Runnable onDurable) {
     session().sync(onDurable);
+  }
+
+  @Override
+  public boolean reopen() {
+    if (session == null || session.failure == null) {
+      return false;
+    }
+    closeSession();
+    return true;
   }
 
   @Override

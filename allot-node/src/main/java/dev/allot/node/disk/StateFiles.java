@@ -1,24 +1,24 @@
 package dev.allot.node.disk;
 
+import dev.allot.env.DiskException;
+import dev.allot.env.StateFile;
+import dev.allot.node.log.Failures;
+import dev.allot.node.log.Log;
+import dev.allot.node.loop.Threads;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.nio.ByteBuffer;
 import java.util.Deque;
-import dev.allot.env.DiskException;
+import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
-import dev.allot.node.log.Failures;
-import java.nio.file.Files;
-import java.io.IOException;
-import java.util.List;
-import dev.allot.node.log.Log;
-import java.nio.file.NoSuchFileException;
-import org.jspecify.annotations.Nullable;
-import java.nio.file.Path;
-import dev.allot.env.StateFile;
-import dev.allot.node.loop.Threads;
 import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 
 /** Membership's state, as files of a CRC-32C, a length and the content, written off the loop. */
 public final class StateFiles implements StateFile, AutoCloseable {
@@ -53,7 +53,9 @@ public final class StateFiles implements StateFile, AutoCloseable {
     return Arrays.copyOfRange(bytes, HEADER_BYTES, bytes.length);
   }
 
-  /** A write that still waits last in line is overtaken, so a slow disk builds no queue of views. */
+  /**
+   * A write that still waits last in line is overtaken, so a slow disk builds no queue of views.
+   */
   @Override
   public synchronized void write(String name, byte[] content, Runnable onDurable) {
     Write last = waiting.peekLast();

@@ -1,11 +1,11 @@
 package dev.allot.node.disk;
 
+import java.io.IOException;
+import java.nio.MappedByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
-import java.io.IOException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
-import java.nio.MappedByteBuffer;
 
 /**
  * The number of the last write that a sync made durable, kept beside the database.

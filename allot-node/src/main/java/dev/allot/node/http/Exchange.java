@@ -3,11 +3,9 @@ package dev.allot.node.http;
 import dev.allot.api.ApiError;
 import dev.allot.api.ApiException;
 import io.netty.buffer.ByteBufUtil;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
-import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.EventLoop;
-import java.util.concurrent.Executor;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpHeaderNames;
@@ -16,15 +14,19 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
-import org.jspecify.annotations.Nullable;
-import io.netty.buffer.Unpooled;
 import java.io.ByteArrayOutputStream;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
 
 /** One request and its reply. It lives on the HTTP thread and sends only long work elsewhere. */
 final class Exchange {
   static final int MAX_BODY_BYTES = 16 << 20;
 
-  /** JSON beyond these sizes takes a millisecond or more, which small requests must not wait for. */
+  /**
+   * JSON beyond these sizes takes a millisecond or more, which small requests must not wait for.
+   */
   private static final int LONG_BODY_BYTES = 64 << 10;
 
   private static final int LONG_REPLY_ITEMS = 500;
@@ -175,7 +177,9 @@ final class Exchange {
   private void finish(FullHttpResponse encoded) {
     server.release(reservedBytes);
     reply = encoded;
-    server.observer().served(routed.label(), encoded.status().code(), System.nanoTime() - startNanos);
+    server
+        .observer()
+        .served(routed.label(), encoded.status().code(), System.nanoTime() - startNanos);
     onReply.run();
   }
 }

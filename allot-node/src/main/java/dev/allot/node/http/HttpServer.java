@@ -1,28 +1,28 @@
 package dev.allot.node.http;
 
 import dev.allot.env.Address;
+import dev.allot.node.log.Log;
+import dev.allot.node.loop.Threads;
+import dev.allot.node.net.Sockets;
+import dev.allot.node.tls.Identity;
+import dev.allot.node.tls.Tls;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoopGroup;
-import java.util.concurrent.Executor;
-import java.util.concurrent.ExecutorService;
-import java.nio.file.Files;
 import io.netty.handler.codec.http.HttpServerCodec;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.timeout.IdleStateHandler;
 import java.io.IOException;
-import dev.allot.node.tls.Identity;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.NetworkInterface;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.LinkedHashSet;
 import java.util.List;
-import dev.allot.node.log.Log;
-import org.jspecify.annotations.Nullable;
-import java.nio.file.Path;
 import java.util.Set;
-import dev.allot.node.net.Sockets;
-import io.netty.handler.ssl.SslContext;
-import dev.allot.node.loop.Threads;
-import dev.allot.node.tls.Tls;
-import io.netty.handler.timeout.IdleStateHandler;
-import java.net.NetworkInterface;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import org.jspecify.annotations.Nullable;
 
 /** Serves a table of routes: plain on a loopback address, and over TLS on any other. */
 public final class HttpServer implements AutoCloseable {

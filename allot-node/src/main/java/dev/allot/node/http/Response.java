@@ -1,12 +1,12 @@
 package dev.allot.node.http;
 
 import dev.allot.api.ApiError;
-import java.util.HashMap;
+import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpResponseStatus;
+import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
 import java.util.function.Supplier;
-import io.netty.handler.codec.http.HttpHeaderValues;
 
 /**
  * A reply. Making one is cheap, as its body is encoded later, off the protocol loop.

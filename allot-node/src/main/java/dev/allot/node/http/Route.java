@@ -1,8 +1,9 @@
 package dev.allot.node.http;
 
-import java.util.concurrent.CompletableFuture;
 import io.netty.handler.codec.http.HttpMethod;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
 /**
  * One call of the API.
  *

@@ -1,21 +1,23 @@
 package dev.allot.node.http;
 
+import com.google.common.base.Splitter;
 import dev.allot.api.ApiError;
 import dev.allot.api.ApiException;
-import java.util.ArrayList;
 import dev.allot.node.log.Failures;
-import java.util.HashMap;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.QueryStringDecoder;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import io.netty.handler.codec.http.QueryStringDecoder;
-import com.google.common.base.Splitter;
 
-/** Decides from a request's head alone whether to serve it, so that a stranger's body costs nothing. */
+/**
+ * Decides from a request's head alone whether to serve it, so that a stranger's body costs nothing.
+ */
 final class Router {
   private static final Splitter SEGMENTS = Splitter.on('/').omitEmptyStrings();
 
@@ -59,7 +61,8 @@ final class Router {
     try {
       return find(head, new QueryStringDecoder(head.uri()));
     } catch (IllegalArgumentException e) {
-      return new Refusal(NO_ROUTE, ApiError.Code.INVALID, "the URL is malformed: " + e.getMessage());
+      return new Refusal(
+          NO_ROUTE, ApiError.Code.INVALID, "the URL is malformed: " + e.getMessage());
     }
   }
 
@@ -83,7 +86,8 @@ final class Router {
     String message = uri.path() + " takes " + methods + ", not " + method;
     int status = HttpResponseStatus.METHOD_NOT_ALLOWED.code();
     return new Refusal(
-        NO_ROUTE, Response.error(status, "method_not_allowed", message).withHeader("Allow", methods));
+        NO_ROUTE,
+        Response.error(status, "method_not_allowed", message).withHeader("Allow", methods));
   }
 
   private static @Nullable Map<String, String> match(List<String> pattern, List<String> segments) {

@@ -1,14 +1,7 @@
 package dev.allot.node.http;
 
 import static java.util.Objects.requireNonNullElse;
-import dev.allot.api.ApiException;
-import java.util.Collection;
-import java.util.stream.Collectors;
-import dev.allot.node.log.Failures;
-import java.io.IOException;
-import dev.allot.api.Json;
-import com.fasterxml.jackson.databind.ObjectMapper;
-import java.io.UncheckedIOException;
+
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import com.fasterxml.jackson.core.JsonLocation;
@@ -20,6 +13,7 @@ import com.fasterxml.jackson.core.exc.InputCoercionException;
 import com.fasterxml.jackson.core.exc.StreamConstraintsException;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonMappingException;
+import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.cfg.CoercionAction;
 import com.fasterxml.jackson.databind.cfg.CoercionInputShape;
 import com.fasterxml.jackson.databind.exc.InvalidNullException;
@@ -28,9 +22,18 @@ import com.fasterxml.jackson.databind.exc.UnrecognizedPropertyException;
 import com.fasterxml.jackson.databind.type.LogicalType;
 import com.google.common.base.Throwables;
 import com.google.common.primitives.Primitives;
+import dev.allot.api.ApiException;
+import dev.allot.api.Json;
+import dev.allot.node.log.Failures;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.Collection;
+import java.util.stream.Collectors;
 
-/** JSON that guesses nothing: a wrong type, a repeated or unknown field is an error that names it. */
-final class StrictJson {
+/**
+ * JSON that guesses nothing: a wrong type, a repeated or unknown field is an error that names it.
+ */
+public final class StrictJson {
   /** A body of tiny objects would otherwise take thirty times its size on the heap. */
   private static final int MAX_TOKENS = 1_000_000;
 
@@ -54,7 +57,8 @@ final class StrictJson {
                         .setCoercion(CoercionInputShape.Float, CoercionAction.Fail)
                         .setCoercion(CoercionInputShape.Boolean, CoercionAction.Fail))
             .build();
-    var limits = StreamReadConstraints.builder().maxTokenCount(MAX_TOKENS).maxNestingDepth(MAX_DEPTH);
+    var limits =
+        StreamReadConstraints.builder().maxTokenCount(MAX_TOKENS).maxNestingDepth(MAX_DEPTH);
     mapper.getFactory().setStreamReadConstraints(limits.build());
     return mapper;
   }
@@ -67,7 +71,8 @@ final class StrictJson {
     }
   }
 
-  static <T> T read(byte[] body, Class<T> type) {
+  /** Throws {@link ApiException} if the bytes are not one object of this type. */
+  public static <T> T read(byte[] body, Class<T> type) {
     try (JsonParser parser = MAPPER.createParser(body)) {
       if (parser.nextToken() != com.fasterxml.jackson.core.JsonToken.START_OBJECT) {
         throw ApiException.invalid("the body must be a JSON object");
@@ -104,7 +109,8 @@ final class StrictJson {
     String where =
         at == null ? "" : " at line %d, column %d".formatted(at.getLineNr(), at.getColumnNr());
     // The rest of Jackson's sentence is about its own settings.
-    String cause = failure.getOriginalMessage().replaceFirst("(?s)( \\(start marker|: enable).*", "");
+    String cause =
+        failure.getOriginalMessage().replaceFirst("(?s)( \\(start marker|: enable).*", "");
     return "the body is not valid JSON" + where + ": " + cause;
   }
 

@@ -1,12 +1,13 @@
 package dev.allot.node.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.hash.Hashing;
 import dev.allot.api.ApiError;
 import dev.allot.api.ApiException;
-import com.google.common.hash.Hashing;
-import org.jspecify.annotations.Nullable;
-import java.util.function.Supplier;
 import java.security.MessageDigest;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Checks bearer tokens. Only their hashes are kept, and are compared in constant time. */
 public final class Tokens {
@@ -40,7 +41,8 @@ public final class Tokens {
     }
     if (needed == Access.OPERATOR) {
       throw new ApiException(
-          ApiError.Code.UNAUTHORIZED, "this call needs the pool key that the peer was started with");
+          ApiError.Code.UNAUTHORIZED,
+          "this call needs the pool key that the peer was started with");
     }
     String admin = adminHash.get();
     if (admin == null) {

@@ -1,12 +1,12 @@
 package dev.allot.node.log;
 
-import java.util.function.Consumer;
-import java.util.HashMap;
-import java.util.Map;
-import java.util.regex.Pattern;
-import java.util.concurrent.TimeUnit;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.regex.Pattern;
 
 /** Events for the operator, one a line. Any thread may use it. */
 public final class Log {

@@ -2,15 +2,16 @@ package dev.allot.node.log;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
-import java.io.IOException;
-import dev.allot.env.Loop;
-import org.jspecify.annotations.Nullable;
-import java.nio.file.Path;
-import dev.allot.env.PeerId;
+
 import dev.allot.api.TaskRequest;
+import dev.allot.env.Loop;
+import dev.allot.env.PeerId;
 import dev.allot.env.Trace;
 import java.io.FileOutputStream;
+import java.io.IOException;
 import java.io.OutputStream;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sends the protocol's events to the log and, if asked, its runs to a file of tab-separated lines:

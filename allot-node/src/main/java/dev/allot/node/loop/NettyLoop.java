@@ -1,20 +1,21 @@
 package dev.allot.node.loop;
 
 import static com.google.common.base.Preconditions.checkState;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.function.Consumer;
-import java.util.Deque;
+
+import dev.allot.env.Loop;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
-import java.util.concurrent.Executor;
-import java.util.List;
-import dev.allot.env.Loop;
-import java.util.concurrent.TimeUnit;
 import io.netty.channel.SingleThreadEventLoop;
 import java.time.Instant;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 
 /**
  * The protocol's thread, which also reads and writes the links to other peers, so that a message

@@ -1,13 +1,13 @@
 package dev.allot.node.loop;
 
-import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.LinkedBlockingQueue;
-import io.netty.channel.MultiThreadIoEventLoopGroup;
-import java.util.concurrent.TimeUnit;
-import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
 
 /** Makes the process's threads. All are daemons, named for their job. */
 public final class Threads {

@@ -1,16 +1,16 @@
 package dev.allot.node.net;
 
+import dev.allot.codec.Codec;
 import dev.allot.env.Address;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
-import dev.allot.codec.Codec;
+import io.netty.handler.codec.ByteToMessageDecoder;
+import io.netty.handler.ssl.SslHandshakeCompletionEvent;
+import java.net.ProtocolException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import io.netty.handler.ssl.SslHandshakeCompletionEvent;
-import io.netty.handler.codec.ByteToMessageDecoder;
-import java.net.ProtocolException;
 
 /**
  * One socket to a peer, above TLS. Each side opens with its format version and a {@link Hello}.

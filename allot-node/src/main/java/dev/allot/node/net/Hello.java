@@ -1,6 +1,7 @@
 package dev.allot.node.net;
 
 import dev.allot.env.Address;
+
 /**
  * The first frame each way on a connection, after the sender's format version.
  *

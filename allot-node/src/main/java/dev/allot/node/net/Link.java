@@ -1,10 +1,11 @@
 package dev.allot.node.net;
 
 import dev.allot.env.Address;
+import dev.allot.env.Loop;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
-import dev.allot.env.Loop;
 import org.jspecify.annotations.Nullable;
+
 /** The way to one address: the frames that wait for it, and the connection that carries them. */
 final class Link {
   private static final long MIN_RETRY_MS = 20;

@@ -1,31 +1,31 @@
 package dev.allot.node.net;
 
+import com.google.common.net.InetAddresses;
 import dev.allot.env.Address;
+import dev.allot.node.log.Failures;
+import dev.allot.node.loop.Threads;
+import dev.allot.node.tls.Identity;
+import dev.allot.node.tls.Tls;
 import io.netty.bootstrap.Bootstrap;
+import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
-import java.util.function.Consumer;
+import io.netty.channel.EventLoop;
 import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.epoll.EpollSocketChannel;
-import io.netty.channel.EventLoop;
-import java.util.concurrent.Executor;
-import dev.allot.node.log.Failures;
-import java.util.function.Function;
-import java.io.IOException;
-import dev.allot.node.tls.Identity;
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
-import io.netty.bootstrap.ServerBootstrap;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
-import dev.allot.node.loop.Threads;
-import dev.allot.node.tls.Tls;
-import com.google.common.net.InetAddresses;
+import java.io.IOException;
 import java.net.ConnectException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import javax.net.ssl.SSLException;
 
 /** Listens and dials, and wraps each socket in TLS. */
@@ -75,7 +75,8 @@ public final class Sockets {
   }
 
   /** {@code onFailure} hears of a dial that reached no process. */
-  void dial(Address to, Function<Channel, Connection> newConnection, Consumer<Throwable> onFailure) {
+  void dial(
+      Address to, Function<Channel, Connection> newConnection, Consumer<Throwable> onFailure) {
     Executor lookUp = InetAddresses.isInetAddress(to.host()) ? Runnable::run : resolvers;
     lookUp.execute(
         () -> {

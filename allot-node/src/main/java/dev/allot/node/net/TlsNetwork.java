@@ -2,25 +2,26 @@ package dev.allot.node.net;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
-import dev.allot.env.Address;
-import java.util.ArrayDeque;
-import java.util.concurrent.atomic.AtomicLong;
-import dev.allot.codec.Codec;
-import java.util.Deque;
-import dev.allot.env.Envelope;
-import dev.allot.node.log.Failures;
-import java.util.HashMap;
-import java.io.IOException;
-import dev.allot.node.tls.Identity;
-import java.util.List;
-import dev.allot.node.log.Log;
-import java.util.Map;
-import dev.allot.node.loop.NettyLoop;
-import dev.allot.env.Network;
-import org.jspecify.annotations.Nullable;
+
 import com.google.common.base.Throwables;
+import dev.allot.codec.Codec;
+import dev.allot.env.Address;
+import dev.allot.env.Envelope;
+import dev.allot.env.Network;
+import dev.allot.node.log.Failures;
+import dev.allot.node.log.Log;
+import dev.allot.node.loop.NettyLoop;
+import dev.allot.node.tls.Identity;
+import java.io.IOException;
 import java.net.ProtocolException;
 import java.net.UnknownHostException;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 
 /** The protocol's network on real sockets. All but its construction and start run on the loop. */
 public final class TlsNetwork implements Network {

@@ -1,12 +1,12 @@
 package dev.allot.node.tls;
 
-import io.netty.handler.ssl.ClientAuth;
-import java.util.Collection;
 import com.google.common.hash.Hashing;
+import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
 import io.netty.handler.ssl.util.FingerprintTrustManagerFactory;
+import java.util.Collection;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.TrustManagerFactory;
 

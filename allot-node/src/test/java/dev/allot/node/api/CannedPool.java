@@ -1,26 +1,34 @@
 package dev.allot.node.api;
 
 import dev.allot.api.ApiError;
-import java.util.concurrent.BlockingQueue;
 import dev.allot.api.Lanes;
 import dev.allot.api.LedgerReport;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.List;
-import java.util.Map;
 import dev.allot.api.Peers;
-import dev.allot.gateway.PoolApi;
 import dev.allot.api.PoolStatus;
-import dev.allot.env.Reply;
 import dev.allot.api.Result;
 import dev.allot.api.ResultPage;
 import dev.allot.api.Submission;
 import dev.allot.api.Task;
 import dev.allot.api.TaskRequest;
+import dev.allot.env.Reply;
+import dev.allot.gateway.PoolApi;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+
 /** A protocol that gives fixed answers and keeps what it was asked. */
 final class CannedPool implements PoolApi {
   static final Task TASK =
       new Task(
-          "t1", "k1", "a", Task.State.SUCCEEDED, 1, 1, new Result(0, "hi", "p", 1, 2L, 3, 1, null), null);
+          "t1",
+          "k1",
+          "a",
+          Task.State.SUCCEEDED,
+          1,
+          1,
+          new Result(0, "hi", "p", 1, 2L, 3, 1, null),
+          null);
   private static final Peers PEERS =
       new Peers(7, List.of(new Peers.Peer("p", "127.0.0.1:1", 8, "up", List.of(), "")));
 

@@ -1,31 +1,31 @@
 package dev.allot.node.api;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-import static org.assertj.core.api.Assertions.assertThat;
-import org.junit.jupiter.api.AfterEach;
-import dev.allot.api.ApiError;
-import org.junit.jupiter.api.BeforeEach;
-import java.util.Collections;
-import java.util.stream.Collectors;
-import java.io.IOException;
-import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.ObjectMapper;
-import dev.allot.env.Reply;
-import java.net.Socket;
-import java.util.stream.Stream;
-import dev.allot.api.Task;
-import org.junit.jupiter.api.Test;
-import dev.allot.node.http.Tokens;
-import java.net.URI;
 import static dev.allot.node.api.TestServer.ADMIN;
 import static dev.allot.node.api.TestServer.OPERATOR;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.allot.api.ApiError;
+import dev.allot.api.Task;
+import dev.allot.env.Reply;
 import dev.allot.node.TestLoop;
+import dev.allot.node.http.Tokens;
+import java.io.IOException;
+import java.net.Socket;
+import java.net.URI;
 import java.net.http.HttpResponse;
 import java.security.KeyStore;
+import java.util.Collections;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import javax.net.ssl.HttpsURLConnection;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -122,7 +122,8 @@ class HttpApiTest {
 
   @Test
   void aLaneFileMayHaveAByteOrderMarkButNoHoles() {
-    assertThat(server.send("PUT", "/v1/lanes", ADMIN, "\uFEFF" + LANES).statusCode()).isEqualTo(200);
+    assertThat(server.send("PUT", "/v1/lanes", ADMIN, "\uFEFF" + LANES).statusCode())
+        .isEqualTo(200);
     assertThat(server.send("PUT", "/v1/lanes", ADMIN, "{\"lanes\": {\"a\": null}}").body())
         .contains("lanes.a: must not hold null");
     assertThat(server.send("PUT", "/v1/lanes", ADMIN, "{}").body()).contains("lanes: missing");

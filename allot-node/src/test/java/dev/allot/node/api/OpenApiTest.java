@@ -1,24 +1,25 @@
 package dev.allot.node.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import org.junit.jupiter.api.AfterAll;
-import java.util.Arrays;
-import org.junit.jupiter.api.BeforeAll;
-import java.io.IOException;
-import dev.allot.api.Json;
+
 import com.fasterxml.jackson.databind.JsonNode;
-import java.util.Locale;
-import java.util.Map;
 import com.fasterxml.jackson.databind.ObjectMapper;
-import java.nio.file.Path;
-import dev.allot.node.http.Route;
-import java.util.Set;
-import org.junit.jupiter.api.Test;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
 import com.networknt.schema.SchemaRegistry;
 import com.networknt.schema.SpecificationVersion;
+import dev.allot.api.Json;
+import dev.allot.node.http.Route;
+import java.io.IOException;
 import java.net.http.HttpResponse;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 
 /** Holds {@code docs/openapi.yaml} to the server. */
 class OpenApiTest {
@@ -26,10 +27,14 @@ class OpenApiTest {
   private static final String LANES = "{\"lanes\": {\"a\": {\"weight\": 1}}}";
   private static final Map<String, String> BODIES =
       Map.of(
-          "submit", "{\"tasks\": [{\"lane\": \"a\", \"command\": [\"true\"]}]}",
-          "setLanes", LANES,
-          "init", LANES,
-          "recover", "{\"shard\": 3, \"confirm\": true}");
+          "submit",
+          "{\"tasks\": [{\"lane\": \"a\", \"command\": [\"true\"]}]}",
+          "setLanes",
+          LANES,
+          "init",
+          LANES,
+          "recover",
+          "{\"shard\": 3, \"confirm\": true}");
 
   private static JsonNode document;
   private static TestServer server;
@@ -50,7 +55,10 @@ class OpenApiTest {
   }
 
   private static JsonNode operation(Route route) {
-    return document.at("/paths").path(route.path()).path(route.method().name().toLowerCase(Locale.ROOT));
+    return document
+        .at("/paths")
+        .path(route.path())
+        .path(route.method().name().toLowerCase(Locale.ROOT));
   }
 
   private static void assertFits(JsonNode holder, String body) throws IOException {

@@ -1,23 +1,23 @@
 package dev.allot.node.api;
 
 import dev.allot.env.Address;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicReference;
-import dev.allot.node.tls.Certificates;
-import java.time.Duration;
-import dev.allot.node.http.HttpServer;
-import java.io.IOException;
-import dev.allot.node.tls.Identity;
-import java.net.InetAddress;
-import java.util.List;
-import dev.allot.node.http.Route;
-import java.net.Socket;
-import dev.allot.node.http.Tokens;
-import java.net.URI;
 import dev.allot.node.TestLoop;
+import dev.allot.node.http.HttpServer;
+import dev.allot.node.http.Route;
+import dev.allot.node.http.Tokens;
+import dev.allot.node.tls.Certificates;
+import dev.allot.node.tls.Identity;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.Socket;
+import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
 
 /** The real server and routes over a {@link CannedPool}. */
 final class TestServer implements AutoCloseable {

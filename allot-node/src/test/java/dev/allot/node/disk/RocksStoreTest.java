@@ -3,22 +3,23 @@ package dev.allot.node.disk;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import org.junit.jupiter.api.AfterEach;
-import java.util.Arrays;
-import java.util.concurrent.atomic.AtomicBoolean;
-import org.junit.jupiter.api.BeforeEach;
+
 import dev.allot.env.DiskException;
-import java.nio.file.Files;
-import java.io.IOException;
-import java.util.stream.IntStream;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.List;
 import dev.allot.env.Mutation;
-import java.nio.file.Path;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
 import dev.allot.node.TestLoop;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -70,7 +71,9 @@ class RocksStoreTest {
   void rowsAreOrderedLimitedDeletedAndKept() throws InterruptedException {
     assertThat(store.exists()).isFalse();
     writeAndSync(
-        Stream.of("é", "a", "b", "c", "d", "e").map(k -> Mutation.put(bytes(k), bytes("v"))).toList());
+        Stream.of("é", "a", "b", "c", "d", "e")
+            .map(k -> Mutation.put(bytes(k), bytes("v")))
+            .toList());
     writeAndSync(
         List.of(
             Mutation.delete(bytes("a")),

@@ -3,17 +3,18 @@ package dev.allot.node.disk;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import org.junit.jupiter.api.AfterEach;
-import java.util.Arrays;
-import java.util.concurrent.BlockingQueue;
+
 import dev.allot.env.DiskException;
-import java.nio.file.Files;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.List;
-import java.nio.file.Path;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
 import dev.allot.node.TestLoop;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class StateFilesTest {
   @TempDir Path folder;
@@ -35,7 +36,8 @@ class StateFilesTest {
       assertThat(files.read("view")).isNull();
       for (int i = 0; i < 50; i++) {
         int number = i;
-        files.write(i % 10 == 0 ? "vote" : "view", new byte[] {(byte) i}, () -> durable.add(number));
+        files.write(
+            i % 10 == 0 ? "vote" : "view", new byte[] {(byte) i}, () -> durable.add(number));
       }
       TestLoop.eventually(() -> durable.size() == 50);
 
@@ -55,7 +57,12 @@ class StateFilesTest {
       flipped[whole.length - 1] ^= 1;
 
       for (byte[] harmed :
-          List.of(new byte[whole.length], new byte[8], new byte[0], Arrays.copyOf(whole, 10), flipped)) {
+          List.of(
+              new byte[whole.length],
+              new byte[8],
+              new byte[0],
+              Arrays.copyOf(whole, 10),
+              flipped)) {
         Files.write(folder.resolve("view"), harmed);
         assertThatThrownBy(() -> files.read("view"))
             .isInstanceOfSatisfying(DiskException.class, e -> assertThat(e.damaged()).isTrue());

@@ -1,14 +1,14 @@
 package dev.allot.node.loop;
 
-import static org.assertj.core.api.Assertions.assertThat;
-import org.junit.jupiter.api.AfterEach;
-import java.util.concurrent.BlockingQueue;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.List;
-import org.junit.jupiter.api.Test;
 import static dev.allot.node.TestLoop.next;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.allot.node.TestLoop;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
 
 class NettyLoopTest {
   private final TestLoop test = new TestLoop();

@@ -1,15 +1,16 @@
 package dev.allot.node.net;
 
 import dev.allot.env.Address;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.io.IOException;
 import java.net.InetAddress;
-import java.util.List;
 import java.net.ServerSocket;
-import java.util.Set;
-import java.util.Queue;
 import java.net.Socket;
+import java.util.List;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+
 /** Forwards TCP to one address, and can lose its connections' bytes as a broken path would. */
 final class Relay implements AutoCloseable {
   private final ServerSocket port = new ServerSocket(0, 10, InetAddress.getLoopbackAddress());

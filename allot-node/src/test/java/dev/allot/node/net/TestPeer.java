@@ -1,17 +1,17 @@
 package dev.allot.node.net;
 
-import dev.allot.env.Address;
-import java.util.concurrent.BlockingQueue;
 import dev.allot.codec.Codec;
+import dev.allot.env.Address;
 import dev.allot.env.Envelope;
-import java.io.IOException;
-import dev.allot.node.tls.Identity;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.List;
 import dev.allot.env.Message;
 import dev.allot.env.Network;
 import dev.allot.env.PeerId;
 import dev.allot.node.TestLoop;
+import dev.allot.node.tls.Identity;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
 
 /** A network with nothing above it but queues. */
 final class TestPeer implements Network.Listener, AutoCloseable {

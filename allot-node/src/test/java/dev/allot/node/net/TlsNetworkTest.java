@@ -1,29 +1,29 @@
 package dev.allot.node.net;
 
-import static org.assertj.core.api.Assertions.assertThat;
-import dev.allot.env.Address;
-import org.junit.jupiter.api.AfterEach;
-import java.util.ArrayList;
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufAllocator;
-import io.netty.buffer.ByteBufUtil;
-import dev.allot.node.tls.Certificates;
-import dev.allot.codec.Codec;
-import java.io.IOException;
-import dev.allot.node.tls.Identity;
-import java.net.InetAddress;
-import java.util.List;
-import java.net.Socket;
-import io.netty.handler.ssl.SslContext;
-import io.netty.handler.ssl.SslContextBuilder;
-import org.junit.jupiter.api.Test;
-import dev.allot.node.tls.Tls;
-import io.netty.buffer.Unpooled;
 import static dev.allot.node.TestLoop.eventually;
 import static dev.allot.node.TestLoop.freeAddress;
 import static dev.allot.node.TestLoop.next;
+import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.allot.codec.Codec;
+import dev.allot.env.Address;
+import dev.allot.node.tls.Certificates;
+import dev.allot.node.tls.Identity;
+import dev.allot.node.tls.Tls;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.Socket;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
 
 class TlsNetworkTest {
   private static final Identity KEY = Certificates.newAuthority();
