@@ -7,7 +7,7 @@ import dev.allot.api.ApiException;
 import dev.allot.bench.pool.LocalPoolException;
 import dev.allot.cli.command.CommandException;
 import dev.allot.cli.output.Text;
-import dev.allot.node.Failures;
+import dev.allot.node.log.Failures;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
