@@ -6,6 +6,7 @@ import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
 import java.nio.ByteBuffer;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -47,7 +48,17 @@ final class Cell {
     }
     init =
         ProcessHandle.of(Long.parseLong(pid))
-            .orElseThrow(() -> new IOException("a new cell was killed"));
+            .filter(
+                found ->
+                    isolated
+                        ? found.parent().equals(Optional.of(process.toHandle()))
+                        : found.pid() == process.pid())
+            .orElseThrow(() -> abandon(process));
+  }
+
+  private static IOException abandon(Process process) {
+    process.destroyForcibly();
+    return new IOException("a new cell was killed, or /proc is not of the peer's PID namespace");
   }
 
   boolean canServe(MountPlan currentPlan) {

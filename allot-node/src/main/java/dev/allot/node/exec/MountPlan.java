@@ -9,6 +9,7 @@ import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -25,8 +26,8 @@ record MountPlan(List<Path> pinned, List<Path> readOnly, List<Cover> covers) {
   static final MountPlan NONE = new MountPlan(List.of(), List.of(), List.of());
   private static final int GROUP_AND_OTHER_BITS = 0077;
 
-  /** A path to hide. The inode notices a replaced file, whose mount the kernel drops. */
-  record Cover(Path path, boolean folder, long inode) {}
+  /** A path to hide. Inode and birth reveal a replaced file, whose mount the kernel drops. */
+  record Cover(Path path, boolean folder, long inode, FileTime birth) {}
 
   static MountPlan of(List<Path> hidden, Account tasks) throws IOException {
     if (tasks.uid() != Account.peerUid()) {
@@ -52,7 +53,8 @@ record MountPlan(List<Path> pinned, List<Path> readOnly, List<Cover> covers) {
     List<Cover> covers = new ArrayList<>();
     for (Path path : hidden) {
       try {
-        Map<String, Object> file = Files.readAttributes(path, "unix:uid,mode,ino,isDirectory");
+        Map<String, Object> file =
+            Files.readAttributes(path, "unix:uid,mode,ino,isDirectory,creationTime");
         boolean closed =
             (int) requireNonNull(file.get("uid")) != tasks.uid()
                 && ((int) requireNonNull(file.get("mode")) & GROUP_AND_OTHER_BITS) == 0;
@@ -61,7 +63,8 @@ record MountPlan(List<Path> pinned, List<Path> readOnly, List<Cover> covers) {
               new Cover(
                   path,
                   (boolean) requireNonNull(file.get("isDirectory")),
-                  (long) requireNonNull(file.get("ino"))));
+                  (long) requireNonNull(file.get("ino")),
+                  (FileTime) requireNonNull(file.get("creationTime"))));
         }
       } catch (NoSuchFileException | AccessDeniedException _) {
         // What the peer cannot reach, its tasks cannot.

@@ -51,6 +51,19 @@ class IsolationTest extends RunnerCase {
   }
 
   @Test
+  void aWipedFolderStaysHiddenThoughItsInodeIsReused() throws IOException {
+    try (TestRunner neighbour = new TestRunner(folder.resolve("neighbour"))) {
+      peer.sh("true");
+      Folders.wipe(neighbour.data);
+      Folders.create(neighbour.data, "rwxr-xr-x");
+      Folders.replace(neighbour.data.resolve("store"), "SECRET", "rw-r--r--");
+
+      assertThat(peer.sh("cat \"$1/store\"", neighbour.data).output())
+          .contains("Permission denied");
+    }
+  }
+
+  @Test
   void aReplacedKeyStaysHidden() throws IOException {
     peer.sh("true");
     Path next = Folders.replace(folder.resolve("next"), "SECRET", "rw-r--r--");
