@@ -3,6 +3,7 @@ package dev.allot.cli.command;
 import com.google.common.net.HostAndPort;
 import dev.allot.env.Address;
 import dev.allot.node.NodeConfig;
+import dev.allot.node.exec.ExecConfig;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -99,6 +100,12 @@ public final class PeerCommand extends Subcommand {
   boolean noIsolation;
 
   @Option(
+      names = "--task-user",
+      paramLabel = "NAME",
+      description = "The account of tasks, if the peer is root. Default: nobody.")
+  String taskUser = ExecConfig.DEFAULT_TASK_USER;
+
+  @Option(
       names = "--record-runs",
       paramLabel = "FILE",
       description = "Append each run's start and end, for benchmarks.")
@@ -124,6 +131,7 @@ public final class PeerCommand extends Subcommand {
             grace,
             hide,
             !noIsolation,
+            taskUser,
             recordRuns);
     throw new CommandException("this build cannot run a peer yet: " + config.listen());
   }

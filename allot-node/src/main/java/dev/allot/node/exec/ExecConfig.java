@@ -20,8 +20,4 @@ public record ExecConfig(
     folder = folder.toAbsolutePath();
     hidden = List.copyOf(hidden);
   }
-
-  public ExecConfig(Path folder, List<Path> hidden, int slots, boolean isolate) {
-    this(folder, hidden, slots, isolate, DEFAULT_TASK_USER);
-  }
 }
