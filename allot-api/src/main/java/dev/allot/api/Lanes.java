@@ -13,11 +13,22 @@ public record Lanes(Map<String, Node> lanes) {
    * @param cap the most slots that it and everything under it may use
    * @param paused nothing under it starts
    * @param shards how many shards a new lane is spread over
+   * @param maxWaiting the most tasks that may wait in a lane
    */
   public record Node(
       double weight,
       @Nullable Integer cap,
       @Nullable Boolean paused,
       @Nullable Integer shards,
-      @Nullable Map<String, Node> lanes) {}
+      @Nullable Map<String, Node> lanes,
+      @Nullable Long maxWaiting) {
+    public Node(
+        double weight,
+        @Nullable Integer cap,
+        @Nullable Boolean paused,
+        @Nullable Integer shards,
+        @Nullable Map<String, Node> lanes) {
+      this(weight, cap, paused, shards, lanes, null);
+    }
+  }
 }

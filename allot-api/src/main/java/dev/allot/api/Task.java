@@ -1,8 +1,14 @@
 package dev.allot.api;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** A task's state at one moment. It has a result exactly when its state is final. */
+/**
+ * A task's state at one moment. It has a result exactly when its state is final.
+ *
+ * @param peers the peer of each attempt; left out when the result's peer says it all
+ * @param request what was submitted; kept for a task that did not succeed, so that it can be rerun
+ */
 public record Task(
     String id,
     @Nullable String key,
@@ -11,7 +17,21 @@ public record Task(
     long acceptedAtMs,
     int attempts,
     @Nullable Result result,
-    @Nullable String job) {
+    @Nullable String job,
+    @Nullable List<String> peers,
+    @Nullable TaskRequest request) {
+
+  public Task(
+      String id,
+      @Nullable String key,
+      String lane,
+      State state,
+      long acceptedAtMs,
+      int attempts,
+      @Nullable Result result,
+      @Nullable String job) {
+    this(id, key, lane, state, acceptedAtMs, attempts, result, job, null, null);
+  }
 
   /** Every state but waiting and running is final. */
   public enum State {

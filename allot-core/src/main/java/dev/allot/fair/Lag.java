@@ -1,0 +1,56 @@
+package dev.allot.fair;
+
+/**
+ * A lane's due minus its service, in slot-milliseconds, as one of its holders reckons it.
+ *
+ * <p>Service comes from cumulative counters, so late news of it delays a correction and loses none.
+ */
+public final class Lag {
+  /** A lane that could not be served may catch up on this much of its share. */
+  private static final double MAX_CREDIT_MS = 30_000;
+
+  /** Tasks are never preempted, so a lane may stay over its share for as long as they run. */
+  private static final double MAX_DEBT_MS = 120_000;
+
+  /** Bounds are at least those of a lane this large, as each holder starts only whole tasks. */
+  private static final double MIN_SLOTS = 4;
+
+  private static final double IDLE_CREDIT_FADES_MS = 2_000;
+  private static final double HOLDERS_AGREE_MS = 5_000;
+
+  private double ms;
+
+  public Lag(double ms) {
+    this.ms = ms;
+  }
+
+  public double ms() {
+    return ms;
+  }
+
+  /**
+   * Accounts for a stretch of time.
+   *
+   * @param backlogged whether the lane asked for more than its rate; if not, it may work off a debt
+   *     but gains no credit
+   */
+  public void advance(
+      double elapsedMs, double dueMs, double serviceMs, double rate, boolean backlogged) {
+    double scale = Math.max(rate, MIN_SLOTS);
+    double ceiling =
+        backlogged
+            ? MAX_CREDIT_MS * scale
+            : Math.max(0, ms) * Math.exp(-elapsedMs / IDLE_CREDIT_FADES_MS);
+    ms = Math.clamp(ms + dueMs - serviceMs, -MAX_DEBT_MS * scale, ceiling);
+  }
+
+  /** Moves toward the other holders' reckoning, so that rounding never drives them apart. */
+  public void approach(double othersMs, double elapsedMs) {
+    ms += (othersMs - ms) * Math.min(1, elapsedMs / HOLDERS_AGREE_MS);
+  }
+
+  /** Whether the lane has long been unable to use its rate: it may need a scarce label, say. */
+  public boolean starved(double rate) {
+    return ms >= 0.9 * MAX_CREDIT_MS * Math.max(rate, MIN_SLOTS);
+  }
+}

@@ -1,0 +1,43 @@
+package dev.allot.fair;
+
+import dev.allot.ledger.Purse;
+
+/**
+ * Where a holder's next task stands in the fair order.
+ *
+ * @param deadline its virtual deadline, from now, in deposits
+ */
+public record Standing(Urgency urgency, double deadline) implements Comparable<Standing> {
+
+  /**
+   * Each running task counts as a request of one deposit that has been served already.
+   *
+   * @param target the deposits that the holder's float and lag pay for
+   * @param rate the holder's part of the lane's share, in slots
+   * @param canPay whether the holder has a deposit in the ledger
+   */
+  public static Standing of(
+      long running, double target, double rate, boolean canPay, boolean underShare) {
+    double deadline = (running + 1 - target) / Math.max(rate, 1e-9);
+    if (!canPay) {
+      return new Standing(Urgency.BORROW, deadline);
+    }
+    if (underShare) {
+      return new Standing(Urgency.PROMPT, deadline);
+    }
+    return new Standing(deadline <= 0 ? Urgency.OWED : Urgency.ELIGIBLE, deadline);
+  }
+
+  /**
+   * The slots that a lane may hold: one for each slot of its rate, and one for each deposit of lag.
+   */
+  public static double target(double rate, double lagMs) {
+    return rate + lagMs / Purse.DEPOSIT_MS;
+  }
+
+  @Override
+  public int compareTo(Standing other) {
+    int byUrgency = urgency.compareTo(other.urgency);
+    return byUrgency != 0 ? byUrgency : Double.compare(deadline, other.deadline);
+  }
+}

@@ -1,0 +1,82 @@
+package dev.allot.lane;
+
+import dev.allot.api.ApiException;
+import dev.allot.api.Lanes;
+import java.util.Map;
+import java.util.regex.Pattern;
+
+/** The limits on a weight tree. */
+public final class LaneRules {
+  /** Counts closed lanes too, as ledger accounts are numbered by lane. */
+  public static final int MAX_EVER = 60_000;
+
+  private static final int MAX_LANES = 5_000;
+  private static final int MAX_DEPTH = 8;
+  private static final int MAX_SHARDS = 64;
+  private static final double MIN_WEIGHT = 0.001;
+  private static final double MAX_WEIGHT = 1_000_000;
+  private static final Pattern NAME = Pattern.compile("[\\p{L}\\p{N}_][\\p{L}\\p{N}_.-]{0,63}");
+
+  private int count;
+
+  private LaneRules() {}
+
+  static void check(Lanes lanes) {
+    if (lanes.lanes() == null || lanes.lanes().isEmpty()) {
+      throw ApiException.invalid("lanes: name at least one lane");
+    }
+    new LaneRules().check(lanes.lanes(), "", 1);
+  }
+
+  static String join(String parent, String name) {
+    return parent.isEmpty() ? name : parent + "/" + name;
+  }
+
+  private void check(Map<String, Lanes.Node> nodes, String parent, int depth) {
+    nodes.forEach(
+        (name, node) -> {
+          String path = join(parent, name);
+          require(
+              NAME.matcher(name).matches(),
+              path,
+              "a name is 1 to 64 letters, digits, '_', '.' or '-', and starts with none of the last two");
+          require(node != null, path, "needs a weight");
+          require(depth <= MAX_DEPTH, path, "lanes nest at most " + MAX_DEPTH + " deep");
+          require(++count <= MAX_LANES, path, "a tree has at most " + MAX_LANES + " lanes");
+          checkNode(path, node);
+          if (node.lanes() != null) {
+            check(node.lanes(), path, depth + 1);
+          }
+        });
+  }
+
+  private static void checkNode(String path, Lanes.Node node) {
+    require(
+        node.weight() >= MIN_WEIGHT && node.weight() <= MAX_WEIGHT,
+        path,
+        "weight must be between 0.001 and 1000000, not " + node.weight());
+    require(
+        node.cap() == null || node.cap() >= 1,
+        path,
+        "cap must be at least 1 slot; to stop a lane, set paused");
+    require(
+        node.shards() == null || (node.shards() >= 1 && node.shards() <= MAX_SHARDS),
+        path,
+        "shards must be between 1 and " + MAX_SHARDS);
+    require(
+        node.maxWaiting() == null || node.maxWaiting() >= 1,
+        path,
+        "max_waiting must be at least 1");
+    boolean leaf = node.lanes() == null || node.lanes().isEmpty();
+    require(
+        leaf || (node.shards() == null && node.maxWaiting() == null),
+        path,
+        "shards and max_waiting apply only to a lane with no lanes under it");
+  }
+
+  private static void require(boolean holds, String path, String rule) {
+    if (!holds) {
+      throw ApiException.invalid(path + ": " + rule);
+    }
+  }
+}

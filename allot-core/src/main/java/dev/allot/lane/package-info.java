@@ -1,0 +1,2 @@
+/** The weight tree. */
+package dev.allot.lane;

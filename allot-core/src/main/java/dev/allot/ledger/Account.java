@@ -1,0 +1,54 @@
+package dev.allot.ledger;
+
+import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonValue;
+import dev.allot.lane.Lane;
+
+/** A place where units can be. Every account but the mint belongs to one shard. */
+public record Account(@JsonValue int code) {
+  public static final Account MINT = of(Kind.MINT, 0, 0);
+
+  /** The order is part of the disk format. */
+  public enum Kind {
+    /** The source of all units, and the one account whose balance is negative. */
+    MINT,
+    /** A node of the weight tree. The root's holds the shard's undelegated units. */
+    LANE,
+    /** Passes on, and so records, what a lane borrows from the root beyond its share. */
+    LOAN,
+    /** Out with workers, for a lane's claimed tasks. */
+    ESCROW,
+    /** Charged to a lane. Nothing leaves it. */
+    SPENT
+  }
+
+  @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
+  public Account {}
+
+  @SuppressWarnings("EnumOrdinal")
+  public static Account of(Kind kind, int shard, int lane) {
+    return new Account(lane << 13 | shard << 3 | kind.ordinal());
+  }
+
+  public static Account root(int shard) {
+    return of(Kind.LANE, shard, Lane.ROOT);
+  }
+
+  @SuppressWarnings("EnumOrdinal")
+  public Kind kind() {
+    return Kind.values()[code & 0x7];
+  }
+
+  public int shard() {
+    return (code >> 3) & 0x3ff;
+  }
+
+  public int lane() {
+    return code >> 13;
+  }
+
+  @Override
+  public String toString() {
+    return kind() + "(shard " + shard() + ", lane " + lane() + ")";
+  }
+}

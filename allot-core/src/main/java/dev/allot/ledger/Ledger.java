@@ -1,0 +1,114 @@
+package dev.allot.ledger;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static com.google.common.base.Preconditions.checkState;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * A set of grow-only counters, and the balances that follow from them.
+ *
+ * <p>A shard's ledger holds its own counters and copies of those that pay into it, so only its own
+ * accounts' balances mean anything. A copy can only be behind, which makes a balance too low and
+ * never too high.
+ */
+public final class Ledger {
+  private final Map<Edge, Flow> flows = new LinkedHashMap<>();
+  private final Map<Account, Balance> balances = new LinkedHashMap<>();
+  private final List<Flow> changed = new ArrayList<>();
+
+  private record Edge(Account from, Account to) {}
+
+  private static final class Balance {
+    long units;
+  }
+
+  private final class Flow {
+    final Edge edge;
+    final Balance source;
+    final Balance target;
+    long total;
+    boolean unsaved;
+
+    Flow(Edge edge) {
+      this.edge = edge;
+      source = balances.computeIfAbsent(edge.from(), _ -> new Balance());
+      target = balances.computeIfAbsent(edge.to(), _ -> new Balance());
+    }
+
+    void raise(long units) {
+      total = Math.addExact(total, units);
+      source.units -= units;
+      target.units += units;
+      if (!unsaved) {
+        unsaved = true;
+        changed.add(this);
+      }
+    }
+
+    Counter counter() {
+      return new Counter(edge.from(), edge.to(), total);
+    }
+  }
+
+  /** Moves units that {@code from} holds. Sync the change before telling anyone of it. */
+  public void move(Account from, Account to, long units) {
+    if (units == 0) {
+      return;
+    }
+    Flow flow = flow(from, to);
+    checkState(units > 0 && units <= flow.source.units, "%s cannot pay %s", from, units);
+    flow.raise(units);
+  }
+
+  /** Takes in a counter by maximum, so that repeats and any order give the same ledger. */
+  public void merge(Counter counter) {
+    Flow flow = flow(counter.from(), counter.to());
+    if (counter.total() > flow.total) {
+      flow.raise(counter.total() - flow.total);
+    }
+  }
+
+  public long balance(Account account) {
+    Balance balance = balances.get(account);
+    return balance == null ? 0 : balance.units;
+  }
+
+  public Set<Account> accounts() {
+    return Collections.unmodifiableSet(balances.keySet());
+  }
+
+  public Counter counter(Account from, Account to) {
+    Flow flow = flows.get(new Edge(from, to));
+    return new Counter(from, to, flow == null ? 0 : flow.total);
+  }
+
+  public List<Counter> counters() {
+    return flows.values().stream().filter(flow -> flow.total > 0).map(Flow::counter).toList();
+  }
+
+  public boolean hasChanges() {
+    return !changed.isEmpty();
+  }
+
+  /** The counters raised since the last call. */
+  public List<Counter> takeChanges() {
+    List<Counter> counters = new ArrayList<>(changed.size());
+    for (Flow flow : changed) {
+      flow.unsaved = false;
+      counters.add(flow.counter());
+    }
+    changed.clear();
+    return counters;
+  }
+
+  private Flow flow(Account from, Account to) {
+    checkArgument(!from.equals(to), "%s cannot pay itself", from);
+    return flows.computeIfAbsent(new Edge(from, to), Flow::new);
+  }
+}

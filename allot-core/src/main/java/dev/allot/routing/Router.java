@@ -1,0 +1,117 @@
+package dev.allot.routing;
+
+import com.google.common.hash.Hashing;
+import dev.allot.env.Context;
+import dev.allot.env.Message;
+import dev.allot.env.PeerId;
+import dev.allot.view.Member;
+import dev.allot.view.View;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import java.util.function.BiConsumer;
+
+/**
+ * Shard owners talk to each other directly. Every other peer talks through its home, an owner that
+ * consistent hashing picks. So the links that a task's start needs are always open already.
+ */
+public final class Router {
+  /**
+   * Peers whose views differ may disagree about homes; after this many hops a message goes direct.
+   */
+  private static final int MAX_HOPS = 2;
+
+  private final Context context;
+  private final BiConsumer<PeerId, Message> local;
+  private final Set<PeerId> owners = new LinkedHashSet<>();
+  private View view;
+
+  public Router(Context context, View view, BiConsumer<PeerId, Message> local) {
+    this.context = context;
+    this.local = local;
+    this.view = view;
+    findOwners();
+  }
+
+  public void viewChanged(View next) {
+    boolean moved = next.shards() != view.shards();
+    view = next;
+    if (moved) {
+      findOwners();
+    }
+  }
+
+  public View view() {
+    return view;
+  }
+
+  public Set<PeerId> owners() {
+    return owners;
+  }
+
+  public PeerId ownerOf(int shard) {
+    return view.shards().set(shard).owner();
+  }
+
+  /** The owner that relays for a peer and is first offered its slots. An owner is its own home. */
+  public PeerId homeOf(PeerId peer) {
+    if (owners.contains(peer)) {
+      return peer;
+    }
+    int count = view.shards().count();
+    int first = Hashing.consistentHash(peer.bits(), count);
+    for (int step = 0; step < count; step++) {
+      PeerId owner = ownerOf((first + step) % count);
+      if (answers(owner)) {
+        return owner;
+      }
+    }
+    return ownerOf(first);
+  }
+
+  /** Whether the peer is a member that nobody suspects. */
+  public boolean answers(PeerId peer) {
+    Member member = view.member(peer);
+    return member != null && member.state() != Member.State.SUSPECT;
+  }
+
+  public void send(PeerId to, Message message) {
+    if (to.equals(context.self())) {
+      context.loop().atEndOfTurn(() -> local.accept(to, message));
+      return;
+    }
+    PeerId next = nextHop(to);
+    sendDirect(
+        next, next.equals(to) ? message : new RoutingMessage.Relay(context.self(), to, 1, message));
+  }
+
+  public void receive(RoutingMessage.Relay relay) {
+    if (relay.to().equals(context.self())) {
+      local.accept(relay.from(), relay.body());
+      return;
+    }
+    PeerId next = relay.hops() < MAX_HOPS ? nextHop(relay.to()) : relay.to();
+    sendDirect(
+        next, new RoutingMessage.Relay(relay.from(), relay.to(), relay.hops() + 1, relay.body()));
+  }
+
+  private PeerId nextHop(PeerId to) {
+    if (view.members().size() <= view.shards().count()) {
+      return to;
+    }
+    PeerId self = context.self();
+    PeerId next = homeOf(owners.contains(self) ? to : self);
+    return next.equals(self) ? to : next;
+  }
+
+  private void sendDirect(PeerId to, Message message) {
+    Member member = view.member(to);
+    if (member != null) {
+      context.send(member.address(), to, message);
+    }
+  }
+
+  private void findOwners() {
+    owners.clear();
+    view.shards().sets().forEach(set -> owners.add(set.owner()));
+  }
+}

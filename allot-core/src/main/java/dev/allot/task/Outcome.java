@@ -1,0 +1,33 @@
+package dev.allot.task;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How a claim ended at its worker.
+ *
+ * @param meteredMs the slot-time used, which is provisional until the shard records it as a charge
+ */
+public record Outcome(
+    TaskRef task,
+    long claim,
+    Kind kind,
+    int exitCode,
+    String output,
+    @Nullable String reason,
+    long startedAtMs,
+    long finishedAtMs,
+    long meteredMs) {
+
+  /** Only {@code RAN} is a result. */
+  public enum Kind {
+    RAN,
+    /** The worker has not started the task, and never will under this claim. */
+    GIVEN_BACK,
+    /** The worker tried, but could not launch the command. */
+    PEER_FAULT
+  }
+
+  public static Outcome givenBack(TaskRef task, long claim) {
+    return new Outcome(task, claim, Kind.GIVEN_BACK, 0, "", null, 0, 0, 0);
+  }
+}

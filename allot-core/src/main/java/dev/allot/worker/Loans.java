@@ -1,0 +1,101 @@
+package dev.allot.worker;
+
+import dev.allot.env.Loop;
+import dev.allot.env.PeerId;
+import dev.allot.task.Slot;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.function.Predicate;
+
+/** The slots that this worker has lent to owners and not yet been given tasks for. */
+final class Loans {
+  /** A loan that nobody renews lapses, so a lost message costs one slot for this long. */
+  private static final long LAPSE_MS = 3_000;
+
+  private static final long AHEAD_LAPSE_MS = 200;
+
+  /** Loans that came back later than this were idle, and say nothing of the round trip. */
+  private static final long MAX_ROUND_TRIP_MICROS = 60_000;
+
+  private static final double RATE_WINDOW_MICROS = 100_000;
+  private static final double AHEAD_MARGIN = 1.5;
+
+  private final PeerId self;
+  private final Loop loop;
+  private final Map<Long, Loan> firm = new LinkedHashMap<>();
+  private final LinkedHashMap<Long, Loan> ahead = new LinkedHashMap<>();
+  private long nextSerial;
+  private double roundTripMicros;
+  private double recentEnds;
+  private long lastEndMicros;
+
+  private record Loan(PeerId holder, long sinceMicros, boolean renewed) {}
+
+  Loans(PeerId self, Loop loop) {
+    this.self = self;
+    this.loop = loop;
+  }
+
+  /** The free slots that are promised to owners. */
+  int firmCount() {
+    return firm.size();
+  }
+
+  Slot lend(PeerId to, boolean early) {
+    (early ? ahead : firm).put(nextSerial, new Loan(to, loop.nowMicros(), false));
+    return new Slot(self, nextSerial++, early);
+  }
+
+  /** Ends a loan that a task has come for. */
+  void redeem(long serial) {
+    Loan loan = firm.remove(serial);
+    if (loan == null) {
+      loan = ahead.remove(serial);
+    }
+    if (loan != null && !loan.renewed()) {
+      long ageMicros = loop.nowMicros() - loan.sinceMicros();
+      if (ageMicros < MAX_ROUND_TRIP_MICROS) {
+        roundTripMicros += (ageMicros - roundTripMicros) / 16;
+      }
+    }
+  }
+
+  /** Answers false if the loan has lapsed. */
+  boolean renew(long serial, PeerId holder) {
+    return firm.replace(serial, new Loan(holder, loop.nowMicros(), true)) != null;
+  }
+
+  void lapse(Predicate<PeerId> holderAnswers) {
+    long oldest = loop.nowMicros() - LAPSE_MS * 1000;
+    firm.values()
+        .removeIf(loan -> loan.sinceMicros() < oldest || !holderAnswers.test(loan.holder()));
+  }
+
+  void recallAll() {
+    firm.clear();
+    ahead.clear();
+  }
+
+  void runEnded() {
+    long now = loop.nowMicros();
+    recentEnds = recentEnds * Math.exp((lastEndMicros - now) / RATE_WINDOW_MICROS) + 1;
+    lastEndMicros = now;
+  }
+
+  /**
+   * Whether to ask for a task ahead of a free slot. By Little's law, slots stay busy if as many
+   * tasks are on their way as end during one round trip.
+   */
+  boolean wantsAhead(int tasksHeld) {
+    long oldest = loop.nowMicros() - AHEAD_LAPSE_MS * 1000;
+    while (!ahead.isEmpty() && ahead.firstEntry().getValue().sinceMicros() < oldest) {
+      ahead.pollFirstEntry();
+    }
+    // With few recent ends, the next one is too far off to hold a task for.
+    if (recentEnds < 8) {
+      return false;
+    }
+    double endsInRoundTrip = recentEnds * roundTripMicros / RATE_WINDOW_MICROS;
+    return ahead.size() + tasksHeld < Math.round(AHEAD_MARGIN * endsInRoundTrip);
+  }
+}

@@ -1,0 +1,93 @@
+package dev.allot.worker;
+
+import dev.allot.task.Outcome;
+import dev.allot.task.OwnerMessage;
+import dev.allot.task.Slot;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A worker's dealings with one shard: which claims it has, and the outcomes that the shard has not
+ * yet recorded.
+ */
+final class ShardLink {
+  private static final long RESEND_MS = 1_000;
+  private static final int MAX_OUTCOMES_RESENT = 1_024;
+
+  final int shard;
+  final Map<Long, Execution> executions = new LinkedHashMap<>();
+
+  private final Map<Long, Unrecorded> unrecorded = new LinkedHashMap<>();
+  private long highestClaim;
+  private long term;
+  private List<Outcome> outcomes = new ArrayList<>();
+  private List<Long> holding = new ArrayList<>();
+  private List<Slot> freed = new ArrayList<>();
+
+  private record Unrecorded(Outcome outcome, long sinceMs) {}
+
+  ShardLink(int shard, long term) {
+    this.shard = shard;
+    this.term = term;
+  }
+
+  boolean knows(long claim) {
+    return executions.containsKey(claim) || unrecorded.containsKey(claim);
+  }
+
+  /**
+   * Whether a claim is later than any heard of. Only such a claim may start, so a repeated or late
+   * assignment never runs a task twice, nor one that was given back.
+   */
+  boolean advanceTo(long claim) {
+    boolean later = claim > highestClaim;
+    highestClaim = Math.max(highestClaim, claim);
+    return later;
+  }
+
+  void ended(Outcome outcome, long nowMs) {
+    executions.remove(outcome.claim());
+    unrecorded.put(outcome.claim(), new Unrecorded(outcome, nowMs));
+    outcomes.add(outcome);
+  }
+
+  void confirm(long claim) {
+    holding.add(claim);
+  }
+
+  void lendBack(Slot slot) {
+    freed.add(slot);
+  }
+
+  void recorded(long claim) {
+    unrecorded.remove(claim);
+  }
+
+  boolean idle() {
+    return executions.isEmpty() && unrecorded.isEmpty();
+  }
+
+  /** Repeats outcomes that are overdue, or all of them if the shard has a new term. */
+  void resend(long presentTerm, long nowMs) {
+    boolean moved = presentTerm != term;
+    term = presentTerm;
+    unrecorded.values().stream()
+        .takeWhile(entry -> moved || nowMs - entry.sinceMs() >= RESEND_MS)
+        .limit(MAX_OUTCOMES_RESENT)
+        .forEach(entry -> outcomes.add(entry.outcome()));
+  }
+
+  OwnerMessage.@Nullable Report takeReport() {
+    if (outcomes.isEmpty() && holding.isEmpty() && freed.isEmpty()) {
+      return null;
+    }
+    OwnerMessage.Report report = new OwnerMessage.Report(shard, outcomes, holding, freed);
+    outcomes = new ArrayList<>();
+    holding = new ArrayList<>();
+    freed = new ArrayList<>();
+    return report;
+  }
+}

@@ -1,0 +1,305 @@
+package dev.allot.worker;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.allot.env.Context;
+import dev.allot.env.PeerId;
+import dev.allot.env.Runner;
+import dev.allot.routing.Router;
+import dev.allot.task.Assignment;
+import dev.allot.task.Outcome;
+import dev.allot.task.OwnerMessage;
+import dev.allot.task.Slot;
+import dev.allot.task.WorkerMessage;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
+
+/**
+ * The authority on one peer's slots. It lends the free ones, starts committed claims, and repeats
+ * each outcome until the shard has recorded it.
+ */
+public final class Worker {
+  private static final long TICK_MS = 500;
+
+  /** A task that finds no slot is held this long, and then given back. */
+  private static final long HOLD_MS = 100;
+
+  private static final long MAX_SET_ASIDE_MS = 60_000;
+
+  private final Context context;
+  private final Runner runner;
+  private final Router router;
+  private final BooleanSupplier inTouch;
+  private final int slots;
+  private final Loans loans;
+  private final Map<Integer, ShardLink> links = new LinkedHashMap<>();
+  private final Set<ShardLink> withNews = new LinkedHashSet<>();
+  private final Deque<Execution> held = new ArrayDeque<>();
+  private int busySlots;
+  private boolean frozen;
+  private boolean draining;
+  private boolean abandoned;
+  private boolean holdTimerSet;
+  private long setAsideForMs;
+  private long setAsideUntilMs = Long.MIN_VALUE;
+
+  public Worker(Context context, Runner runner, Router router, BooleanSupplier inTouch, int slots) {
+    this.context = context;
+    this.runner = runner;
+    this.router = router;
+    this.inTouch = inTouch;
+    this.slots = slots;
+    loans = new Loans(context.self(), context.loop());
+    context.loop().everyMs(TICK_MS, this::review);
+  }
+
+  /** Catches up with the view and the clock. */
+  public void review() {
+    boolean lostTouch = !inTouch.getAsBoolean();
+    if (lostTouch != frozen) {
+      frozen = lostTouch;
+      context
+          .trace()
+          .log(
+              frozen
+                  ? "out of touch with the pool: tasks are frozen"
+                  : "back in touch: tasks go on");
+      executions().forEach(frozen ? Execution::freeze : Execution::thaw);
+    }
+    for (ShardLink link : links.values()) {
+      if (!link.idle()) {
+        link.resend(termOf(link.shard), context.loop().nowMs());
+        tell(link);
+      }
+    }
+    loans.lapse(router::answers);
+    startHeld();
+    offerFreeSlots();
+  }
+
+  public void receive(PeerId from, WorkerMessage.Orders orders) {
+    ShardLink link =
+        links.computeIfAbsent(orders.shard(), shard -> new ShardLink(shard, termOf(shard)));
+    orders.recorded().forEach(link::recorded);
+    orders.assignments().forEach(assignment -> take(link, assignment));
+    orders.checks().forEach(check -> answer(link, check));
+    startHeld();
+  }
+
+  public void receive(PeerId from, WorkerMessage.KeepSlots keep) {
+    List<Long> lapsed =
+        keep.serials().stream().filter(serial -> !loans.renew(serial, from)).toList();
+    if (!lapsed.isEmpty()) {
+      router.send(from, new OwnerMessage.VoidSlots(lapsed));
+    }
+  }
+
+  /** Takes no more tasks. */
+  public void drain() {
+    draining = true;
+    loans.recallAll();
+    giveBackHeld(_ -> true);
+  }
+
+  /** Whether every task has ended and its outcome is recorded. */
+  public boolean idle() {
+    return abandoned || links.values().stream().allMatch(ShardLink::idle);
+  }
+
+  /** Kills every task and reports none, so that they run again once this peer is removed. */
+  public void abandonTasks() {
+    drain();
+    abandoned = true;
+    executions().forEach(execution -> execution.kill("its peer stopped"));
+  }
+
+  private void take(ShardLink link, Assignment assignment) {
+    if (link.knows(assignment.claim())) {
+      return;
+    }
+    assignment.loans().forEach(loans::redeem);
+    if (!link.advanceTo(assignment.claim()) || !takesWork() || gathering()) {
+      finish(link, Outcome.givenBack(assignment.task(), assignment.claim()));
+      return;
+    }
+    Execution execution = new Execution(context, link.shard, assignment, this::ended);
+    link.executions.put(assignment.claim(), execution);
+    if (execution.slots() > unlentSlots() && execution.slots() > 1) {
+      // A wide task gathers slots as they come free, so that small ones cannot starve it.
+      loans.recallAll();
+      giveBackHeld(_ -> true);
+    }
+    if (execution.slots() <= unlentSlots()) {
+      start(execution);
+    } else {
+      held.add(execution);
+      watchHeld();
+    }
+  }
+
+  private void answer(ShardLink link, WorkerMessage.Check check) {
+    Execution execution = link.executions.get(check.claim());
+    if (!link.knows(check.claim())) {
+      link.advanceTo(check.claim());
+      finish(link, Outcome.givenBack(check.task(), check.claim()));
+    } else if (!check.stop()) {
+      link.confirm(check.claim());
+      tell(link);
+    } else if (execution != null && execution.started()) {
+      execution.kill("cancelled");
+    } else {
+      giveBackHeld(other -> other.equals(execution));
+    }
+  }
+
+  private void start(Execution execution) {
+    busySlots += execution.slots();
+    execution.start(runner);
+  }
+
+  private void startHeld() {
+    while (!held.isEmpty() && held.getFirst().slots() <= unlentSlots() && takesWork()) {
+      start(held.removeFirst());
+    }
+  }
+
+  private void ended(Execution execution, Outcome outcome) {
+    busySlots -= execution.slots();
+    if (abandoned) {
+      return;
+    }
+    ShardLink link = requireNonNull(links.get(execution.shard));
+    finish(link, outcome);
+    noteHealth(execution, outcome);
+    loans.runEnded();
+    startHeld();
+    if (takesWork() && !gathering()) {
+      lendBack(link);
+    }
+  }
+
+  /**
+   * The owner gets the slot back with the result, so a lane that can pay keeps it with no further
+   * message.
+   */
+  private void lendBack(ShardLink link) {
+    PeerId owner = router.ownerOf(link.shard);
+    if (!router.answers(owner)) {
+      offerFreeSlots();
+      return;
+    }
+    while (unlentSlots() > 0) {
+      link.lendBack(loans.lend(owner, false));
+    }
+    // At most two for each end, which spreads them over the owners as the ends are spread.
+    for (int i = 0; i < 2 && loans.wantsAhead(held.size()); i++) {
+      link.lendBack(loans.lend(owner, true));
+    }
+  }
+
+  private void offerFreeSlots() {
+    if (unlentSlots() == 0 || !held.isEmpty() || !takesWork()) {
+      return;
+    }
+    PeerId home = router.homeOf(context.self());
+    List<Slot> offered = new ArrayList<>();
+    while (unlentSlots() > 0) {
+      offered.add(loans.lend(home, false));
+    }
+    router.send(home, new OwnerMessage.OfferSlots(router.view().epoch(), 0, offered));
+  }
+
+  /** A peer that cannot launch commands would otherwise swallow the whole backlog. */
+  private void noteHealth(Execution execution, Outcome outcome) {
+    if (outcome.kind() == Outcome.Kind.PEER_FAULT) {
+      setAsideForMs = Math.clamp(2 * setAsideForMs, 1_000, MAX_SET_ASIDE_MS);
+      setAsideUntilMs = context.loop().nowMs() + setAsideForMs;
+      loans.recallAll();
+      context.trace().log("set aside for " + setAsideForMs + " ms: " + outcome.reason());
+    } else if (execution.assignment.request().command() != null) {
+      setAsideForMs = 0;
+    }
+  }
+
+  private void watchHeld() {
+    if (holdTimerSet || held.isEmpty()) {
+      return;
+    }
+    holdTimerSet = true;
+    context
+        .loop()
+        .afterMs(
+            HOLD_MS / 2,
+            () -> {
+              holdTimerSet = false;
+              long oldest = context.loop().nowMs() - HOLD_MS;
+              giveBackHeld(execution -> execution.slots() == 1 && execution.arrivedAtMs <= oldest);
+              watchHeld();
+            });
+  }
+
+  private void giveBackHeld(Predicate<Execution> which) {
+    for (Iterator<Execution> each = held.iterator(); each.hasNext(); ) {
+      Execution execution = each.next();
+      if (which.test(execution)) {
+        each.remove();
+        Assignment assignment = execution.assignment;
+        finish(
+            requireNonNull(links.get(execution.shard)),
+            Outcome.givenBack(assignment.task(), assignment.claim()));
+      }
+    }
+  }
+
+  private void finish(ShardLink link, Outcome outcome) {
+    link.ended(outcome, context.loop().nowMs());
+    tell(link);
+  }
+
+  private void tell(ShardLink link) {
+    if (withNews.isEmpty()) {
+      context.loop().atEndOfTurn(this::sendReports);
+    }
+    withNews.add(link);
+  }
+
+  private void sendReports() {
+    for (ShardLink link : withNews) {
+      OwnerMessage.Report report = link.takeReport();
+      if (report != null) {
+        router.send(router.ownerOf(link.shard), report);
+      }
+    }
+    withNews.clear();
+    offerFreeSlots();
+  }
+
+  private boolean takesWork() {
+    return !draining && context.loop().nowMs() >= setAsideUntilMs && inTouch.getAsBoolean();
+  }
+
+  private boolean gathering() {
+    return !held.isEmpty() && held.getFirst().slots() > 1;
+  }
+
+  private int unlentSlots() {
+    return slots - busySlots - loans.firmCount();
+  }
+
+  private long termOf(int shard) {
+    return router.view().shards().set(shard).term();
+  }
+
+  private List<Execution> executions() {
+    return links.values().stream().flatMap(link -> link.executions.values().stream()).toList();
+  }
+}
