@@ -1,0 +1,19 @@
+package dev.allot.api;
+
+/** Why a task is in its state, as a sentence and as a word for programs. */
+public record Explanation(Cause cause, String message) {
+
+  /** The first of these that applies is given. */
+  public enum Cause {
+    FINISHED,
+    RUNNING,
+    SHARD_UNREACHABLE,
+    PAUSED,
+    NO_ELIGIBLE_PEER,
+    CAPPED,
+    NO_ALLOWANCE,
+    OVER_SHARE,
+    BEHIND_OTHERS,
+    NEXT_IN_LINE
+  }
+}

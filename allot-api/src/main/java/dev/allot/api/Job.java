@@ -1,0 +1,25 @@
+package dev.allot.api;
+
+/** How many of a job's tasks are in each state. */
+public record Job(
+    String lane,
+    String job,
+    long waiting,
+    long running,
+    long succeeded,
+    long failed,
+    long cancelled,
+    long lost) {
+
+  public Job plus(Job other) {
+    return new Job(
+        lane,
+        job,
+        waiting + other.waiting,
+        running + other.running,
+        succeeded + other.succeeded,
+        failed + other.failed,
+        cancelled + other.cancelled,
+        lost + other.lost);
+  }
+}

@@ -1,0 +1,14 @@
+package dev.allot.api;
+
+import java.util.List;
+
+/**
+ * Slot-time that each leaf was due and that it received, in equal steps of time.
+ *
+ * @param unreachableShards shards whose part is left out, as they did not answer
+ */
+public record Usage(long fromMs, long stepMs, List<Lane> lanes, List<Integer> unreachableShards) {
+
+  /** One leaf's slot-milliseconds in each step. */
+  public record Lane(String lane, List<Long> dueMs, List<Long> receivedMs) {}
+}

@@ -1,0 +1,48 @@
+package dev.allot.env;
+
+/** A loop whose pending actions can all be dropped at once, when whatever they belong to ends. */
+public final class Scope implements Loop {
+  private final Loop loop;
+  private boolean closed;
+
+  public Scope(Loop loop) {
+    this.loop = loop;
+  }
+
+  public void close() {
+    closed = true;
+  }
+
+  public boolean closed() {
+    return closed;
+  }
+
+  /** Wraps an action so that it does nothing once the scope is closed. */
+  public Runnable guard(Runnable action) {
+    return () -> {
+      if (!closed) {
+        action.run();
+      }
+    };
+  }
+
+  @Override
+  public long nowMicros() {
+    return loop.nowMicros();
+  }
+
+  @Override
+  public long wallMicros() {
+    return loop.wallMicros();
+  }
+
+  @Override
+  public Timer afterMicros(long delayMicros, Runnable action) {
+    return loop.afterMicros(delayMicros, guard(action));
+  }
+
+  @Override
+  public void atEndOfTurn(Runnable action) {
+    loop.atEndOfTurn(guard(action));
+  }
+}

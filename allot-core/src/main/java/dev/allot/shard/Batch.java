@@ -1,0 +1,88 @@
+package dev.allot.shard;
+
+import dev.allot.codec.Codec;
+import dev.allot.env.Mutation;
+import dev.allot.env.Store;
+import dev.allot.replication.ShardLog;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The writes that the shard will append next, and what must wait until they are committed. */
+final class Batch {
+  private final ShardLog log;
+  private final Runnable onFirstUse;
+  private final Map<ByteBuffer, Mutation> latest = new HashMap<>();
+  private List<Mutation> mutations = new ArrayList<>();
+  private List<Runnable> onCommit = new ArrayList<>();
+  private boolean used;
+
+  Batch(ShardLog log, Runnable onFirstUse) {
+    this.log = log;
+    this.onFirstUse = onFirstUse;
+  }
+
+  <T> @Nullable T get(byte[] key, Class<T> type) {
+    Mutation pending = latest.get(ByteBuffer.wrap(key));
+    byte[] value = pending == null ? log.get(key) : pending.value();
+    return value == null ? null : Codec.PLAIN.decode(value, type);
+  }
+
+  /** Sees only what has been appended. */
+  List<Store.Row> scan(byte[] from, byte[] to, int maxRows, int maxBytes) {
+    return log.scan(from, to, maxRows, maxBytes);
+  }
+
+  /** Returns the size of the stored value. */
+  int put(byte[] key, Object value) {
+    byte[] bytes = Codec.PLAIN.encode(value);
+    add(Mutation.put(key, bytes));
+    return bytes.length;
+  }
+
+  void delete(byte[] key) {
+    add(Mutation.delete(key));
+  }
+
+  /** Runs once all that the shard now knows is on three disks, and it is still the owner. */
+  void afterCommit(Runnable action) {
+    onCommit.add(action);
+    use();
+  }
+
+  /** As {@link #afterCommit}, but ahead of the batch's other actions. */
+  void firstAfterCommit(Runnable action) {
+    onCommit.addFirst(action);
+  }
+
+  /** Makes sure that the batch is appended, for changes that only the journal will carry. */
+  void use() {
+    if (!used) {
+      used = true;
+      onFirstUse.run();
+    }
+  }
+
+  boolean used() {
+    return used;
+  }
+
+  void append() {
+    List<Mutation> writes = mutations;
+    List<Runnable> actions = onCommit;
+    mutations = new ArrayList<>();
+    onCommit = new ArrayList<>();
+    latest.clear();
+    used = false;
+    log.append(writes, () -> actions.forEach(Runnable::run));
+  }
+
+  private void add(Mutation mutation) {
+    mutations.add(mutation);
+    latest.put(ByteBuffer.wrap(mutation.key()), mutation);
+    use();
+  }
+}

@@ -1,0 +1,99 @@
+package dev.allot.shard;
+
+import dev.allot.lane.Lane;
+import dev.allot.lane.LaneTree;
+import dev.allot.ledger.Account;
+import dev.allot.ledger.Counter;
+import dev.allot.ledger.Currency;
+import dev.allot.ledger.Ledger;
+import dev.allot.view.Charter;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+
+/** A shard's ledgers: one of slot-time, and one of permits for each cap. */
+public final class Books {
+  private final int shard;
+  private final Map<Currency, Ledger> ledgers = new LinkedHashMap<>();
+
+  Books(int shard) {
+    this.shard = shard;
+  }
+
+  Ledger ledger(Currency currency) {
+    return ledgers.computeIfAbsent(currency, _ -> new Ledger());
+  }
+
+  /** The units at the shard's root. */
+  public long balance(Currency currency) {
+    return ledger(currency).balance(Account.root(shard));
+  }
+
+  /**
+   * Takes in what the charter has minted for this shard, and drops the permits of outdated caps.
+   */
+  void follow(Charter charter) {
+    LaneTree tree = charter.lanes();
+    ledger(Currency.SLOT_TIME).merge(charter.mint().counter(shard));
+    ledgers
+        .keySet()
+        .removeIf(
+            currency ->
+                currency.cappedLane() < tree.size()
+                    && currency.capVersion() < tree.get(currency.cappedLane()).capVersion());
+    int shardCount = charter.mint().mintedMs().size();
+    for (int id = shard; id < tree.size(); id += shardCount) {
+      Lane lane = tree.get(id);
+      if (lane.cap() != Lane.NO_CAP) {
+        ledger(Currency.permitsOf(lane))
+            .merge(new Counter(Account.MINT, Account.root(shard), lane.cap()));
+      }
+    }
+  }
+
+  /** All that this shard ever sent to others. */
+  List<ShardRecord.Book> transfersOut() {
+    return books(
+        ledger ->
+            ledger.counters().stream()
+                .filter(
+                    counter ->
+                        counter.from().equals(Account.root(shard)) && counter.to().shard() != shard)
+                .toList());
+  }
+
+  boolean hasChanges() {
+    for (Ledger ledger : ledgers.values()) {
+      if (ledger.hasChanges()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  List<ShardRecord.Book> takeChanges() {
+    return books(Ledger::takeChanges);
+  }
+
+  List<ShardRecord.Book> all() {
+    return books(Ledger::counters);
+  }
+
+  void merge(ShardRecord.Book book) {
+    book.counters().forEach(ledger(book.currency())::merge);
+  }
+
+  private List<ShardRecord.Book> books(Function<Ledger, List<Counter>> which) {
+    List<ShardRecord.Book> books = new ArrayList<>();
+    ledgers.forEach(
+        (currency, ledger) -> {
+          List<Counter> counters = which.apply(ledger);
+          if (!counters.isEmpty()) {
+            books.add(new ShardRecord.Book(currency, counters));
+          }
+        });
+    return books;
+  }
+}

@@ -1,0 +1,85 @@
+package dev.allot.shard;
+
+import dev.allot.env.PeerId;
+import dev.allot.task.TaskRef;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An unfinished task that has left its place in the queue: it is with a worker, or waits for its
+ * next one.
+ *
+ * <pre>
+ * waiting --grant--> with a worker --result--> closed
+ *    ^                  |  |
+ *    '---given back, ---'  '--cancel--> stopping --worker answers or is removed--> closed
+ *        failed, or its worker removed
+ * </pre>
+ *
+ * @param number names this grant; only an outcome that bears it counts
+ * @param worker null while the task waits
+ * @param attempts the peer of each attempt, the present one included
+ * @param chargedMs what failed attempts were charged
+ * @param meterMs the lane's meter when it was granted; its escrow is a deposit plus the rise since
+ * @param stopping the task has been recorded as cancelled, but may still hold its slots
+ */
+public record Claim(
+    TaskRef task,
+    long number,
+    @Nullable PeerId worker,
+    List<PeerId> attempts,
+    int failures,
+    int peerFaults,
+    long chargedMs,
+    long meterMs,
+    long grantedAtMs,
+    boolean stopping) {
+
+  static Claim first(TaskRef task) {
+    return new Claim(task, 0, null, List.of(), 0, 0, 0, 0, 0, false);
+  }
+
+  Claim granted(long newNumber, PeerId to, long meter, long nowMs) {
+    List<PeerId> more = new ArrayList<>(attempts);
+    more.add(to);
+    return new Claim(
+        task,
+        newNumber,
+        to,
+        List.copyOf(more),
+        failures,
+        peerFaults,
+        chargedMs,
+        meter,
+        nowMs,
+        false);
+  }
+
+  /** The attempt never started, so it does not count. */
+  Claim givenBack() {
+    return waiting(
+        List.copyOf(attempts.subList(0, attempts.size() - 1)), failures, peerFaults, chargedMs);
+  }
+
+  Claim workerLost() {
+    return waiting(attempts, failures, peerFaults, chargedMs);
+  }
+
+  Claim peerFault() {
+    return waiting(attempts, failures, peerFaults + 1, chargedMs);
+  }
+
+  Claim failed(long chargeMs) {
+    return waiting(attempts, failures + 1, peerFaults, chargedMs + chargeMs);
+  }
+
+  Claim stoppingFrom(long meter) {
+    return new Claim(
+        task, number, worker, attempts, failures, peerFaults, chargedMs, meter, grantedAtMs, true);
+  }
+
+  private Claim waiting(List<PeerId> made, int failed, int faults, long charged) {
+    return new Claim(task, 0, null, made, failed, faults, charged, 0, 0, false);
+  }
+}

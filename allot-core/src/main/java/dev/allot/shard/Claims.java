@@ -1,0 +1,275 @@
+package dev.allot.shard;
+
+import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
+import dev.allot.api.Result;
+import dev.allot.api.Task;
+import dev.allot.env.Loop;
+import dev.allot.env.PeerId;
+import dev.allot.task.Assignment;
+import dev.allot.task.Outcome;
+import dev.allot.task.OwnerMessage;
+import dev.allot.task.Slot;
+import dev.allot.task.TaskRef;
+import dev.allot.task.WorkerMessage;
+import dev.allot.view.View;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Every move in the life of a {@link Claim}, each with its movement in the ledger. */
+final class Claims {
+  /**
+   * A claim that its worker has not confirmed by then is asked about, as its assignment may be
+   * lost.
+   */
+  private static final long CHECK_AFTER_MS = 1_000;
+
+  private static final int MAX_PEER_FAULTS = 3;
+
+  private final ShardState state;
+  private final Backlog backlog;
+  private final Results results;
+  private final Outbox outbox;
+  private final Loop loop;
+
+  /** The requests of claims granted in this term, which saves reading them again. */
+  private final Map<TaskRef, OpenTask> requests = new HashMap<>();
+
+  private final Map<Long, Unconfirmed> unconfirmed = new LinkedHashMap<>();
+  private final Map<TaskRef, Outcome> unpaid = new LinkedHashMap<>();
+
+  private record Unconfirmed(TaskRef task, long sinceMs) {}
+
+  Claims(ShardState state, Backlog backlog, Results results, Outbox outbox, Loop loop) {
+    this.state = state;
+    this.backlog = backlog;
+    this.results = results;
+    this.outbox = outbox;
+    this.loop = loop;
+  }
+
+  /**
+   * Gives a queue's next task to the worker of these slots, with a deposit that the shard must
+   * have.
+   */
+  void grant(TaskQueue queue, List<Slot> slots) {
+    OpenTask task = backlog.take(queue);
+    PeerId worker = slots.getFirst().worker();
+    Claim waiting = requireNonNullElse(state.claims.get(task.ref()), Claim.first(task.ref()));
+    Claim claim = waiting.granted(state.nextClaim++, worker, queue.holder.meterMs, loop.wallMs());
+    long deposit = escrowOf(claim);
+    queue.holder.purse().deposit(deposit);
+    state.setClaim(task.ref(), claim);
+    requests.put(task.ref(), task);
+    unconfirmed.put(claim.number(), new Unconfirmed(task.ref(), loop.nowMs()));
+    List<Long> loans = slots.stream().map(Slot::serial).toList();
+    outbox
+        .to(worker)
+        .assignments()
+        .add(
+            new Assignment(
+                task.ref(),
+                claim.number(),
+                claim.attempts().size(),
+                task.request(),
+                loans,
+                deposit));
+  }
+
+  void receive(PeerId worker, OwnerMessage.Report report) {
+    for (long number : report.holding()) {
+      unconfirmed.computeIfPresent(
+          number, (_, entry) -> claimOf(entry.task()).stopping() ? entry : null);
+    }
+    report.outcomes().forEach(outcome -> receive(worker, outcome));
+  }
+
+  /**
+   * Takes back all that was granted to peers that the view no longer has. Answers whether any was.
+   */
+  boolean fence(View view) {
+    List<Claim> orphans =
+        state.claims.values().stream()
+            .filter(claim -> claim.worker() != null && view.member(claim.worker()) == null)
+            .toList();
+    orphans.forEach(this::reclaim);
+    state.fencedEpoch = view.epoch();
+    return !orphans.isEmpty();
+  }
+
+  /** Records the task as cancelled. A run is charged what has been metered, and told to stop. */
+  void cancel(OpenTask task) {
+    Claim claim = requireNonNullElse(state.claims.get(task.ref()), Claim.first(task.ref()));
+    PeerId worker = claim.worker();
+    if (worker == null) {
+      state.queueOf(task.ref()).drop(task.ref());
+      state.setClaim(task.ref(), null);
+      results.finish(
+          task,
+          Task.State.CANCELLED,
+          claim.attempts(),
+          verdict(claim, 0, "cancelled while waiting"));
+      return;
+    }
+    Holder holder = state.queueOf(task.ref()).holder;
+    Claim stopping = claim.stoppingFrom(holder.meterMs);
+    long meteredMs = escrowOf(claim) - escrowOf(stopping);
+    checkState(holder.purse().settle(meteredMs, meteredMs));
+    state.setClaim(task.ref(), stopping);
+    results.finish(
+        task,
+        Task.State.CANCELLED,
+        claim.attempts(),
+        verdict(claim, meteredMs, "cancelled while running"));
+    check(stopping);
+  }
+
+  /** After a takeover, nothing is known of which assignments arrived. */
+  void checkAll() {
+    state.claims.values().stream().filter(claim -> claim.worker() != null).forEach(this::check);
+  }
+
+  void checkOverdue() {
+    long oldest = loop.nowMs() - CHECK_AFTER_MS;
+    List<Unconfirmed> overdue =
+        unconfirmed.values().stream().takeWhile(entry -> entry.sinceMs() <= oldest).toList();
+    overdue.forEach(entry -> check(claimOf(entry.task())));
+  }
+
+  /** While a result waits for allowance, nothing new starts. */
+  boolean inArrears() {
+    return !unpaid.isEmpty();
+  }
+
+  /** What the waiting results would be charged. */
+  long arrearsMs() {
+    return unpaid.values().stream().mapToLong(Outcome::meteredMs).sum();
+  }
+
+  void payArrears() {
+    if (inArrears()) {
+      state.holders.values().forEach(holder -> holder.purse().empty());
+      for (Outcome outcome : List.copyOf(unpaid.values())) {
+        receive(requireNonNull(claimOf(outcome.task()).worker()), outcome);
+      }
+    }
+  }
+
+  long escrowOf(Claim claim) {
+    TaskQueue queue = state.queueOf(claim.task());
+    return queue.holder.escrowOf(claim, queue.key().shape().slots());
+  }
+
+  private void receive(PeerId worker, Outcome outcome) {
+    Claim claim = state.claims.get(outcome.task());
+    boolean current =
+        claim != null && claim.number() == outcome.claim() && worker.equals(claim.worker());
+    if (current && !apply(requireNonNull(claim), outcome)) {
+      unpaid.put(outcome.task(), outcome);
+      return;
+    }
+    outbox.to(worker).recorded().add(outcome.claim());
+  }
+
+  /** Answers false, having changed nothing, if the charge cannot be paid yet. */
+  private boolean apply(Claim claim, Outcome outcome) {
+    if (claim.stopping()) {
+      return end(claim, 0, null);
+    }
+    if (outcome.kind() == Outcome.Kind.GIVEN_BACK) {
+      return end(claim, 0, claim.givenBack());
+    }
+    OpenTask task = taskOf(claim);
+    boolean ran = outcome.kind() == Outcome.Kind.RAN;
+    boolean succeeded = ran && outcome.exitCode() == 0;
+    long chargeMs = ran ? outcome.meteredMs() : 0;
+    if (!ran && claim.peerFaults() + 1 < MAX_PEER_FAULTS && !atMostOnce(task)) {
+      return end(claim, 0, claim.peerFault());
+    }
+    if (ran && !succeeded && claim.failures() < requireNonNullElse(task.request().retries(), 0)) {
+      return end(claim, chargeMs, claim.failed(chargeMs));
+    }
+    if (!end(claim, chargeMs, null)) {
+      return false;
+    }
+    Result result =
+        new Result(
+            outcome.exitCode(),
+            outcome.output(),
+            String.valueOf(claim.worker()),
+            claim.attempts().size(),
+            outcome.startedAtMs(),
+            outcome.finishedAtMs(),
+            claim.chargedMs() + chargeMs,
+            outcome.reason());
+    results.finish(
+        task, succeeded ? Task.State.SUCCEEDED : Task.State.FAILED, claim.attempts(), result);
+    return true;
+  }
+
+  private void reclaim(Claim claim) {
+    OpenTask task = claim.stopping() ? null : taskOf(claim);
+    boolean again = task != null && !atMostOnce(task);
+    end(claim, 0, again ? claim.workerLost() : null);
+    if (task != null && !again) {
+      results.finish(
+          task,
+          Task.State.LOST,
+          claim.attempts(),
+          verdict(claim, 0, "its peer was removed, and it may run at most once"));
+    }
+  }
+
+  /** Settles a claim's escrow and replaces the claim. */
+  private boolean end(Claim claim, long chargeMs, @Nullable Claim next) {
+    if (!state.queueOf(claim.task()).holder.purse().settle(escrowOf(claim), chargeMs)) {
+      return false;
+    }
+    state.setClaim(claim.task(), next);
+    requests.remove(claim.task());
+    unconfirmed.remove(claim.number());
+    unpaid.remove(claim.task());
+    return true;
+  }
+
+  private void check(Claim claim) {
+    unconfirmed.remove(claim.number());
+    unconfirmed.put(claim.number(), new Unconfirmed(claim.task(), loop.nowMs()));
+    outbox
+        .to(requireNonNull(claim.worker()))
+        .checks()
+        .add(new WorkerMessage.Check(claim.task(), claim.number(), claim.stopping()));
+  }
+
+  /** A result that the owner itself supplies. */
+  private Result verdict(Claim claim, long chargeMs, String reason) {
+    PeerId worker = claim.worker();
+    return new Result(
+        null,
+        "",
+        worker == null ? null : worker.toString(),
+        claim.attempts().size(),
+        worker == null ? null : claim.grantedAtMs(),
+        loop.wallMs(),
+        claim.chargedMs() + chargeMs,
+        reason);
+  }
+
+  private Claim claimOf(TaskRef task) {
+    return requireNonNull(state.claims.get(task));
+  }
+
+  private OpenTask taskOf(Claim claim) {
+    OpenTask cached = requests.get(claim.task());
+    return cached != null ? cached : backlog.load(claim.task());
+  }
+
+  private static boolean atMostOnce(OpenTask task) {
+    return Boolean.TRUE.equals(task.request().atMostOnce());
+  }
+}

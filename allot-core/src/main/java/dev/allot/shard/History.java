@@ -1,0 +1,116 @@
+package dev.allot.shard;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.allot.codec.Codec;
+import dev.allot.env.Store;
+import dev.allot.task.TaskId;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+
+/** What a shard keeps of the past, and for how long: usage samples, and the expiry of old rows. */
+final class History {
+  /** Counted in time that the shard was served, so that no jump of a clock forgets a key early. */
+  static final long KEEP_MS = Duration.ofDays(7).toMillis();
+
+  private static final int MAX_ROWS_EXPIRED = 2_000;
+  private static final int MAX_BYTES_EXPIRED = 256 << 10;
+  private static final long SWEEP_EVERY_MS = 60_000;
+
+  private final ShardState state;
+  private final Batch batch;
+  private UsageSample lastSample;
+  private long nextExpiryAgeMs;
+  private long nextSweepAgeMs;
+  private byte[] sweepFrom = Rows.queue(0, "", 0);
+
+  History(ShardState state, Batch batch) {
+    this.state = state;
+    this.batch = batch;
+    lastSample = present();
+  }
+
+  /** A row holds the totals from before the time that it ends, so idle times need no rows. */
+  void sampleUsage(long wallMs) {
+    UsageSample present = present();
+    if (!present.equals(lastSample)) {
+      batch.put(Rows.usage(wallMs), lastSample);
+      lastSample = present;
+    }
+  }
+
+  /** The totals at each of these times, and then now. */
+  List<UsageSample> usageAt(List<Long> wallMs) {
+    List<UsageSample> samples = new ArrayList<>();
+    for (long time : wallMs) {
+      List<Store.Row> rows = batch.scan(Rows.usage(time), Rows.usage(Long.MAX_VALUE), 1, 1);
+      samples.add(
+          rows.isEmpty()
+              ? lastSample
+              : Codec.PLAIN.decode(rows.getFirst().value(), UsageSample.class));
+    }
+    samples.add(present());
+    return samples;
+  }
+
+  /** Deletes a bounded number of expired rows. Call it with an empty batch, as it scans. */
+  void expire(long wallMs) {
+    if (state.ageMs < KEEP_MS) {
+      return;
+    }
+    if (state.ageMs >= nextExpiryAgeMs) {
+      expireResults();
+    }
+    if (state.ageMs >= nextSweepAgeMs) {
+      nextSweepAgeMs = state.ageMs + SWEEP_EVERY_MS;
+      sweepQueues();
+      batch
+          .scan(Rows.usage(0), Rows.usage(wallMs - KEEP_MS), MAX_ROWS_EXPIRED, MAX_BYTES_EXPIRED)
+          .forEach(row -> batch.delete(row.key()));
+    }
+  }
+
+  /** A queue's head never moves back, so a task whose rows are gone cannot run again. */
+  private void expireResults() {
+    for (Store.Row row :
+        batch.scan(
+            Rows.results(state.firstBlock),
+            Rows.results(state.nextBlock),
+            MAX_ROWS_EXPIRED,
+            MAX_BYTES_EXPIRED)) {
+      ResultBlock block = Codec.PLAIN.decode(row.value(), ResultBlock.class);
+      nextExpiryAgeMs = block.ageMs() + KEEP_MS;
+      if (nextExpiryAgeMs > state.ageMs) {
+        return;
+      }
+      for (ResultBlock.Entry entry : block.entries()) {
+        batch.delete(Rows.task(requireNonNull(TaskId.parse(entry.task().id())).ref()));
+        batch.delete(Rows.key(entry.lane(), requireNonNull(entry.task().key())));
+      }
+      batch.delete(row.key());
+      state.firstBlock++;
+    }
+  }
+
+  private void sweepQueues() {
+    List<Store.Row> rows =
+        batch.scan(
+            sweepFrom, Rows.afterQueuesOf(Integer.MAX_VALUE), MAX_ROWS_EXPIRED, MAX_BYTES_EXPIRED);
+    sweepFrom = rows.size() <= 1 ? Rows.queue(0, "", 0) : rows.getLast().key();
+    for (Store.Row row : rows) {
+      if (Codec.PLAIN.decode(row.value(), QueueRow.class).lastBlock() < state.firstBlock) {
+        batch.delete(row.key());
+      }
+    }
+  }
+
+  private UsageSample present() {
+    return new UsageSample(
+        state.holders.values().stream()
+            .map(
+                holder ->
+                    new UsageSample.Total(holder.lane(), (long) holder.dueMs, holder.serviceMs()))
+            .toList());
+  }
+}

@@ -1,0 +1,76 @@
+package dev.allot.shard;
+
+import dev.allot.ledger.Purse;
+import java.util.ArrayList;
+import java.util.List;
+
+/** One lane on one shard: its queues, its allowance, and the meter of its running tasks. */
+public final class Holder {
+  private final int lane;
+  private final Purse purse;
+  final List<TaskQueue> queues = new ArrayList<>();
+
+  /** Slots of claims that are with workers. */
+  long runningSlots;
+
+  /** What each running slot has been topped up with, since the holder began. */
+  long meterMs;
+
+  double dueMs;
+
+  Holder(int lane, Purse purse) {
+    this.lane = lane;
+    this.purse = purse;
+  }
+
+  public int lane() {
+    return lane;
+  }
+
+  public Purse purse() {
+    return purse;
+  }
+
+  public List<TaskQueue> queues() {
+    return queues;
+  }
+
+  public long runningSlots() {
+    return runningSlots;
+  }
+
+  public long waitingTasks() {
+    long tasks = 0;
+    for (TaskQueue queue : queues) {
+      tasks += queue.waiting();
+    }
+    return tasks;
+  }
+
+  public long waitingSlots() {
+    long slots = 0;
+    for (TaskQueue queue : queues) {
+      slots += queue.waiting() * queue.key().shape().slots();
+    }
+    return slots;
+  }
+
+  /** Slot-time charged, plus that metered for tasks still running. */
+  public long serviceMs() {
+    return purse.spentMs() + purse.escrowMs() - runningSlots * Purse.DEPOSIT_MS;
+  }
+
+  /** Keeps count of this holder's part of the lane's share, for usage reports. */
+  public void accrueDue(double ms) {
+    dueMs += ms;
+  }
+
+  /** What a claim that is with a worker has in escrow. */
+  long escrowOf(Claim claim, int slots) {
+    return slots * (Purse.DEPOSIT_MS + meterMs - claim.meterMs());
+  }
+
+  ShardRecord.HolderRow row() {
+    return new ShardRecord.HolderRow(lane, meterMs, (long) dueMs);
+  }
+}

@@ -1,0 +1,65 @@
+package dev.allot.shard;
+
+import dev.allot.codec.Codec;
+import dev.allot.env.Store;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Stores a shard's in-memory state as a snapshot and the records since. A new snapshot starts over
+ * at the first row, so nothing is ever deleted, and a takeover reads an amount that the backlog
+ * does not change.
+ */
+final class Journal {
+  private static final int MIN_BYTES_BETWEEN_SNAPSHOTS = 32 << 10;
+  private static final int SNAPSHOTS_WORTH_BETWEEN = 4;
+  private static final int ROWS_PER_READ = 512;
+
+  private final Batch batch;
+  private long sequence;
+  private long place;
+  private long bytesUntilSnapshot;
+
+  Journal(Batch batch) {
+    this.batch = batch;
+  }
+
+  /** Rows past the last record are from before the snapshot, which their sequence gives away. */
+  List<ShardRecord> read() {
+    List<ShardRecord> records = new ArrayList<>();
+    while (true) {
+      List<Store.Row> rows =
+          batch.scan(
+              Rows.journal(records.size()),
+              Rows.journal(Long.MAX_VALUE),
+              ROWS_PER_READ,
+              MIN_BYTES_BETWEEN_SNAPSHOTS);
+      for (Store.Row row : rows) {
+        ShardRecord entry = Codec.PLAIN.decode(row.value(), ShardRecord.class);
+        if (!records.isEmpty() && entry.sequence() != sequence + 1) {
+          return records;
+        }
+        sequence = entry.sequence();
+        records.add(entry);
+      }
+      if (rows.isEmpty()) {
+        return records;
+      }
+    }
+  }
+
+  /**
+   * Puts the state's changes in the batch, and returns them. A term's first record is a snapshot.
+   */
+  ShardRecord write(ShardState state) {
+    ShardRecord changes = state.takeChanges(++sequence);
+    if (bytesUntilSnapshot > 0) {
+      bytesUntilSnapshot -= batch.put(Rows.journal(++place), changes);
+      return changes;
+    }
+    place = 0;
+    long bytes = batch.put(Rows.journal(place), state.snapshot(sequence));
+    bytesUntilSnapshot = Math.max(MIN_BYTES_BETWEEN_SNAPSHOTS, SNAPSHOTS_WORTH_BETWEEN * bytes);
+    return changes;
+  }
+}

@@ -1,0 +1,42 @@
+package dev.allot.shard;
+
+import dev.allot.env.PeerId;
+import dev.allot.routing.Router;
+import dev.allot.task.WorkerMessage;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.Map;
+
+/**
+ * What a shard has to tell its workers. Nothing leaves before the batch that it rests on is
+ * committed.
+ */
+final class Outbox {
+  private final int shard;
+  private final Batch batch;
+  private final Router router;
+  private Map<PeerId, WorkerMessage.Orders> orders = new LinkedHashMap<>();
+
+  Outbox(int shard, Batch batch, Router router) {
+    this.shard = shard;
+    this.batch = batch;
+    this.router = router;
+  }
+
+  WorkerMessage.Orders to(PeerId worker) {
+    batch.use();
+    return orders.computeIfAbsent(
+        worker,
+        _ ->
+            new WorkerMessage.Orders(
+                shard, new ArrayList<>(), new ArrayList<>(), new ArrayList<>()));
+  }
+
+  void seal() {
+    if (!orders.isEmpty()) {
+      Map<PeerId, WorkerMessage.Orders> sealed = orders;
+      orders = new LinkedHashMap<>();
+      batch.afterCommit(() -> sealed.forEach(router::send));
+    }
+  }
+}

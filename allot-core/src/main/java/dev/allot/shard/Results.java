@@ -1,0 +1,138 @@
+package dev.allot.shard;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.allot.api.Result;
+import dev.allot.api.Task;
+import dev.allot.api.TaskRequest;
+import dev.allot.env.PeerId;
+import dev.allot.env.Store;
+import dev.allot.task.TaskId;
+import dev.allot.task.TaskRef;
+import dev.allot.task.TaskRules;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Records each task's one result, finds it again, and feeds results to readers in order. */
+final class Results {
+  private static final int MAX_BLOCK_TASKS = 256;
+  private static final int MAX_BLOCK_CHARS = 128 << 10;
+  private static final int MAX_BLOCKS_READ = 2_048;
+
+  private final ShardState state;
+  private final Batch batch;
+  private final Map<TaskRef, List<Consumer<Task>>> watchers = new HashMap<>();
+  private List<ResultBlock.Entry> open = new ArrayList<>();
+  private List<Task> unreported = new ArrayList<>();
+  private int openChars;
+  private long committedUpTo;
+
+  Results(ShardState state, Batch batch) {
+    this.state = state;
+    this.batch = batch;
+    committedUpTo = state.nextBlock;
+  }
+
+  /** The task as users see it. */
+  Task describe(
+      OpenTask task, Task.State taskState, List<PeerId> attempts, @Nullable Result result) {
+    TaskRequest request = task.request();
+    boolean resultNamesPeer =
+        attempts.isEmpty() || (attempts.size() == 1 && result != null && result.peer() != null);
+    boolean mayBeRerun = result != null && taskState != Task.State.SUCCEEDED;
+    return new Task(
+        new TaskId(state.shard, task.ref()).toString(),
+        request.key(),
+        request.lane(),
+        taskState,
+        task.acceptedAtMs(),
+        attempts.size(),
+        result,
+        request.job(),
+        resultNamesPeer ? null : attempts.stream().map(PeerId::toString).toList(),
+        mayBeRerun ? request : null);
+  }
+
+  /** The caller closes the task's claim and charges it, in the same batch. */
+  void finish(OpenTask task, Task.State finalState, List<PeerId> attempts, Result result) {
+    TaskQueue queue = state.queueOf(task.ref());
+    Task finished = describe(task, finalState, attempts, result);
+    batch.put(Rows.task(task.ref()), new TaskRow(null, 0, state.nextBlock));
+    queue.finished(finalState, state.nextBlock);
+    state.changed(queue);
+    open.add(new ResultBlock.Entry(queue.key().lane(), finished));
+    unreported.add(finished);
+    openChars +=
+        result.output().length()
+            + (finished.request() == null ? 0 : TaskRules.size(task.request()));
+    if (open.size() == MAX_BLOCK_TASKS || openChars >= MAX_BLOCK_CHARS) {
+      closeBlock();
+    }
+    List<Consumer<Task>> waiting = watchers.isEmpty() ? null : watchers.remove(task.ref());
+    if (waiting != null) {
+      batch.afterCommit(() -> waiting.forEach(watcher -> watcher.accept(finished)));
+    }
+  }
+
+  /** Ends the batch's last block, and returns the results that the batch holds. */
+  List<Task> seal() {
+    closeBlock();
+    if (unreported.isEmpty()) {
+      return List.of();
+    }
+    long upTo = state.nextBlock;
+    batch.afterCommit(() -> committedUpTo = upTo);
+    List<Task> sealed = unreported;
+    unreported = new ArrayList<>();
+    return sealed;
+  }
+
+  Task find(TaskRef task, long block) {
+    List<ResultBlock.Entry> entries =
+        block == state.nextBlock
+            ? open
+            : requireNonNull(batch.get(Rows.results(block), ResultBlock.class)).entries();
+    String id = new TaskId(state.shard, task).toString();
+    return entries.stream()
+        .map(ResultBlock.Entry::task)
+        .filter(each -> each.id().equals(id))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  void watch(TaskRef task, Consumer<Task> watcher) {
+    watchers.computeIfAbsent(task, _ -> new ArrayList<>()).add(watcher);
+  }
+
+  void unwatch(TaskRef task, Consumer<Task> watcher) {
+    List<Consumer<Task>> waiting = watchers.get(task);
+    if (waiting != null && waiting.remove(watcher) && waiting.isEmpty()) {
+      watchers.remove(task);
+    }
+  }
+
+  /** Committed blocks never change, so even an owner that has been replaced answers rightly. */
+  FeedPart read(long fromBlock, int maxBytes) {
+    long from = fromBlock == FeedPart.OLDEST ? state.firstBlock : fromBlock;
+    boolean expired = from < state.firstBlock;
+    if (expired || from >= committedUpTo) {
+      return new FeedPart(state.shard, from, List.of(), expired);
+    }
+    List<Store.Row> rows =
+        batch.scan(Rows.results(from), Rows.results(committedUpTo), MAX_BLOCKS_READ, maxBytes);
+    return new FeedPart(
+        state.shard, from + rows.size(), rows.stream().map(Store.Row::value).toList(), false);
+  }
+
+  private void closeBlock() {
+    if (!open.isEmpty()) {
+      batch.put(Rows.results(state.nextBlock++), new ResultBlock(state.ageMs, open));
+      open = new ArrayList<>();
+      openChars = 0;
+    }
+  }
+}

@@ -1,0 +1,62 @@
+package dev.allot.shard;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.allot.task.TaskRef;
+import java.nio.ByteBuffer;
+
+/** The keys of a shard's rows. Numbers are big-endian, so that rows sort by them. */
+final class Rows {
+  private static final byte JOURNAL = 'J';
+  private static final byte KEY = 'K';
+  private static final byte QUEUE = 'Q';
+  private static final byte RESULTS = 'R';
+  private static final byte TASK = 'T';
+  private static final byte USAGE = 'U';
+
+  /** No UTF-8 text has this byte, so it sorts after every name. */
+  private static final byte AFTER_TEXT = (byte) 0xff;
+
+  private Rows() {}
+
+  static byte[] journal(long place) {
+    return numbered(JOURNAL, place);
+  }
+
+  static byte[] results(long block) {
+    return numbered(RESULTS, block);
+  }
+
+  static byte[] usage(long wallMs) {
+    return numbered(USAGE, Math.max(0, wallMs));
+  }
+
+  static long numberOf(byte[] key) {
+    return ByteBuffer.wrap(key).getLong(key.length - Long.BYTES);
+  }
+
+  static byte[] task(TaskRef task) {
+    return ByteBuffer.allocate(13).put(TASK).putInt(task.queue()).putLong(task.index()).array();
+  }
+
+  static byte[] key(int lane, String key) {
+    return named(KEY, lane, key, 0).array();
+  }
+
+  static byte[] queue(int lane, String job, int queue) {
+    return named(QUEUE, lane, job, 5).put((byte) 0).putInt(queue).array();
+  }
+
+  static byte[] afterQueuesOf(int lane) {
+    return named(QUEUE, lane, "", 1).put(AFTER_TEXT).array();
+  }
+
+  private static byte[] numbered(byte kind, long number) {
+    return ByteBuffer.allocate(9).put(kind).putLong(number).array();
+  }
+
+  private static ByteBuffer named(byte kind, int lane, String name, int moreBytes) {
+    byte[] text = name.getBytes(UTF_8);
+    return ByteBuffer.allocate(5 + text.length + moreBytes).put(kind).putInt(lane).put(text);
+  }
+}

@@ -1,0 +1,222 @@
+package dev.allot.shard;
+
+import dev.allot.api.Task;
+import dev.allot.env.Context;
+import dev.allot.env.PeerId;
+import dev.allot.env.Scope;
+import dev.allot.ledger.Account;
+import dev.allot.ledger.Counter;
+import dev.allot.ledger.Currency;
+import dev.allot.ledger.Ledger;
+import dev.allot.ledger.Purse;
+import dev.allot.replication.ShardLog;
+import dev.allot.routing.Router;
+import dev.allot.task.OwnerMessage;
+import dev.allot.task.Slot;
+import dev.allot.view.View;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/**
+ * A shard that this peer owns, for one term. Changes take effect in memory at once and go into one
+ * atomic batch; whatever tells the world of them waits until that batch is on three disks.
+ */
+public final class Shard {
+  private static final long USAGE_SAMPLE_MS = 10_000;
+
+  /** An idle shard still saves its age this often, or restarts would put off expiry for good. */
+  private static final long SAVE_AGE_MS = 600_000;
+
+  private final int id;
+  private final Context context;
+  private final Scope loop;
+  private final ShardLog log;
+  private final Batch batch;
+  private final Journal journal;
+  private final ShardState state;
+  private final Backlog backlog;
+  private final Results results;
+  private final Outbox outbox;
+  private final Claims claims;
+  private final Tasks tasks;
+  private final History history;
+  private long tickedAtMs;
+  private long sampledAtAgeMs;
+  private long savedAtAgeMs;
+  private long savedFirstBlock;
+
+  /**
+   * Loads the shard from its log. {@code onChange} asks for a {@link #flush} before the turn ends.
+   */
+  public Shard(int id, ShardLog log, Context context, Router router, Runnable onChange) {
+    this.id = id;
+    this.log = log;
+    this.context = context;
+    loop = new Scope(context.loop());
+    batch = new Batch(log, onChange);
+    journal = new Journal(batch);
+    state = new ShardState(id, log.term(), router.view().charter().lanes(), journal.read());
+    backlog = new Backlog(state, batch, this::flush);
+    results = new Results(state, batch);
+    outbox = new Outbox(id, batch, router);
+    claims = new Claims(state, backlog, results, outbox, loop);
+    tasks = new Tasks(state, batch, backlog, claims, results, loop);
+    history = new History(state, batch);
+    tickedAtMs = loop.nowMs();
+    sampledAtAgeMs = state.ageMs;
+    savedAtAgeMs = state.ageMs;
+    context
+        .trace()
+        .observe(context.self(), new ShardFacts.Opened(id, log.term(), state.snapshot(0)));
+    viewChanged(router.view());
+    claims.checkAll();
+  }
+
+  public int id() {
+    return id;
+  }
+
+  public Tasks tasks() {
+    return tasks;
+  }
+
+  public Books books() {
+    return state.books;
+  }
+
+  public Collection<Holder> holders() {
+    return state.holders.values();
+  }
+
+  /** Whether a new task could be stored on three disks now. */
+  public boolean writable() {
+    return log.writable();
+  }
+
+  public void close() {
+    loop.close();
+  }
+
+  public void viewChanged(View view) {
+    state.follow(view.charter());
+    if (claims.fence(view)) {
+      batch.use();
+    }
+  }
+
+  /** Whether the shard has the units for a task of this queue, as its lane's own or as a loan. */
+  public boolean canFund(TaskQueue queue) {
+    return !claims.inArrears()
+        && queue.holder.purse().canRaise(queue.key().shape().slots() * Purse.DEPOSIT_MS);
+  }
+
+  public long arrearsMs() {
+    return claims.arrearsMs();
+  }
+
+  public void grant(TaskQueue queue, List<Slot> slots) {
+    claims.grant(queue, slots);
+  }
+
+  public void receive(PeerId worker, OwnerMessage.Report report) {
+    claims.receive(worker, report);
+  }
+
+  /** Moves units to another shard's root, and gives the counter to send once that is committed. */
+  public void transfer(Currency currency, int toShard, long units, Consumer<Counter> onCommitted) {
+    Ledger ledger = state.books.ledger(currency);
+    ledger.move(Account.root(id), Account.root(toShard), units);
+    Counter counter = ledger.counter(Account.root(id), Account.root(toShard));
+    batch.afterCommit(() -> onCommitted.accept(counter));
+  }
+
+  /** Takes in another shard's committed counter. */
+  public void receiveTransfer(Currency currency, Counter counter, Runnable onCommitted) {
+    state.books.ledger(currency).merge(counter);
+    claims.payArrears();
+    batch.afterCommit(onCommitted);
+  }
+
+  /** Every transfer that this shard has made. All are committed if it has just opened. */
+  public List<ShardRecord.Book> transfersOut() {
+    return state.books.transfersOut();
+  }
+
+  public FeedPart readFeed(long fromBlock, int maxBytes) {
+    return results.read(fromBlock, maxBytes);
+  }
+
+  public List<UsageSample> usageAt(List<Long> wallMs) {
+    return history.usageAt(wallMs);
+  }
+
+  public void audit(Consumer<ShardAudit> reply) {
+    Map<PeerId, Long> held = new LinkedHashMap<>();
+    for (Claim claim : state.claims.values()) {
+      if (claim.worker() != null) {
+        held.merge(claim.worker(), claims.escrowOf(claim), Long::sum);
+      }
+    }
+    List<ShardAudit.Escrow> escrows =
+        held.entrySet().stream()
+            .map(each -> new ShardAudit.Escrow(each.getKey(), each.getValue()))
+            .toList();
+    ShardAudit audit =
+        new ShardAudit(
+            id, context.self(), state.books.ledger(Currency.SLOT_TIME).counters(), escrows);
+    batch.afterCommit(() -> reply.accept(audit));
+  }
+
+  /** Meters running tasks and does the chores. Top-ups cost no write: they ride on the next one. */
+  public void tick() {
+    long elapsedMs = loop.nowMs() - tickedAtMs;
+    tickedAtMs += elapsedMs;
+    state.ageMs += elapsedMs;
+    flush();
+    history.expire(loop.wallMs());
+    claims.payArrears();
+    for (Holder holder : state.holders.values()) {
+      if (holder.runningSlots > 0
+          && !claims.inArrears()
+          && holder.purse().topUp(holder.runningSlots * elapsedMs)) {
+        holder.meterMs += elapsedMs;
+        state.changed(holder);
+      }
+    }
+    if (log.writable()) {
+      claims.checkOverdue();
+    }
+    if (state.ageMs - sampledAtAgeMs >= USAGE_SAMPLE_MS) {
+      sampledAtAgeMs = state.ageMs;
+      history.sampleUsage(loop.wallMs());
+      backlog.shelveIdleQueues();
+    }
+    if (ageUnsaved()) {
+      batch.use();
+    }
+  }
+
+  /** Appends the open batch, if anything waits for it. */
+  public void flush() {
+    if (!batch.used()) {
+      return;
+    }
+    List<Task> finished = results.seal();
+    if (state.hasChanges() || state.firstBlock != savedFirstBlock || ageUnsaved()) {
+      ShardFacts.Committed fact =
+          new ShardFacts.Committed(id, log.term(), journal.write(state), finished);
+      batch.firstAfterCommit(() -> context.trace().observe(context.self(), fact));
+      savedAtAgeMs = state.ageMs;
+      savedFirstBlock = state.firstBlock;
+    }
+    outbox.seal();
+    batch.append();
+  }
+
+  private boolean ageUnsaved() {
+    return state.firstBlock < state.nextBlock && state.ageMs - savedAtAgeMs > SAVE_AGE_MS;
+  }
+}

@@ -1,0 +1,35 @@
+package dev.allot.shard;
+
+import dev.allot.ledger.Counter;
+import dev.allot.ledger.Currency;
+import dev.allot.task.TaskRef;
+import java.util.List;
+
+/**
+ * One journal entry: the new value of everything that changed. A snapshot has the same shape and
+ * lists everything, so recovery is one loop, and counters recover by the ledger's own merge.
+ *
+ * @param ageMs how long the shard has been served, by monotonic clocks; results expire by it
+ * @param fencedEpoch peers that this view lacks hold no claims
+ */
+public record ShardRecord(
+    long sequence,
+    long ageMs,
+    long fencedEpoch,
+    long nextClaim,
+    int nextQueue,
+    long firstBlock,
+    long nextBlock,
+    List<QueueRow> queues,
+    List<Integer> shelvedQueues,
+    List<Claim> claims,
+    List<TaskRef> closedClaims,
+    List<HolderRow> holders,
+    List<Book> books) {
+
+  /** A lane's cumulative top-up for each running slot, and its cumulative due on this shard. */
+  public record HolderRow(int lane, long meterMs, long dueMs) {}
+
+  /** Counters of one currency. */
+  public record Book(Currency currency, List<Counter> counters) {}
+}

@@ -1,0 +1,160 @@
+package dev.allot.shard;
+
+import static java.util.Objects.requireNonNullElse;
+
+import dev.allot.api.Job;
+import dev.allot.api.Task;
+import dev.allot.env.Loop;
+import dev.allot.task.TaskRef;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Looks tasks up and cancels them, one at a time or by job. Answers come once they are committed.
+ */
+public final class Tasks {
+  /** Cancelling yields after this many tasks, so that a large job delays no other lane. */
+  private static final int CANCELS_PER_BATCH = 200;
+
+  private final ShardState state;
+  private final Batch batch;
+  private final Backlog backlog;
+  private final Claims claims;
+  private final Results results;
+  private final Loop loop;
+
+  Tasks(ShardState state, Batch batch, Backlog backlog, Claims claims, Results results, Loop loop) {
+    this.state = state;
+    this.batch = batch;
+    this.backlog = backlog;
+    this.claims = claims;
+    this.results = results;
+    this.loop = loop;
+  }
+
+  public void submit(List<NewTask> tasks, Consumer<List<Admitted>> reply) {
+    long nowMs = loop.wallMs();
+    List<Admitted> answers = new ArrayList<>(tasks.size());
+    tasks.forEach(task -> answers.add(backlog.admit(task, nowMs)));
+    batch.afterCommit(() -> reply.accept(answers));
+  }
+
+  /** Answers when the task has a result or the wait is over; with null if there is no such task. */
+  public void read(TaskRef ref, long waitMs, Consumer<@Nullable Task> reply) {
+    Task task = find(ref);
+    if (task == null || task.result() != null || waitMs == 0) {
+      batch.afterCommit(() -> reply.accept(task));
+      return;
+    }
+    new Watcher(ref, waitMs, reply).watch();
+  }
+
+  public void cancel(TaskRef ref, Consumer<@Nullable Task> reply) {
+    Task task = find(ref);
+    if (task != null && task.result() == null) {
+      claims.cancel(backlog.load(ref));
+    }
+    read(ref, 0, reply);
+  }
+
+  /** Counts one job of a lane, or each of its jobs if {@code job} is null. */
+  public void countJobs(int lane, @Nullable String job, Consumer<List<Job>> reply) {
+    String path = state.lanes.get(lane).path();
+    List<Job> jobs =
+        backlog.queuesOf(lane, job).stream()
+            .filter(row -> !row.key().job().isEmpty())
+            .map(row -> row.toJob(path))
+            .toList();
+    batch.afterCommit(() -> reply.accept(jobs));
+  }
+
+  public void cancelJob(int lane, String job, Consumer<List<Job>> reply) {
+    List<TaskQueue> queues =
+        state.holder(lane).queues.stream().filter(queue -> queue.key().job().equals(job)).toList();
+    queues.forEach(queue -> queue.holds++);
+    for (Claim claim : List.copyOf(state.claims.values())) {
+      if (!claim.stopping() && queues.contains(state.queueOf(claim.task()))) {
+        claims.cancel(backlog.load(claim.task()));
+      }
+    }
+    cancelWaiting(new ArrayDeque<>(queues), () -> countJobs(lane, job, reply));
+  }
+
+  /** The queue of a task that waits. */
+  public TaskQueue queueOf(TaskRef task) {
+    return state.queueOf(task);
+  }
+
+  /** About how many of its lane's tasks on this shard start before a task that waits. */
+  public long tasksAhead(TaskRef task) {
+    TaskQueue queue = state.queueOf(task);
+    long ahead = Math.clamp(task.index() - queue.head(), 0, queue.waiting() - 1);
+    return ahead
+        + queue.holder.queues.stream()
+            .filter(other -> other.before(queue))
+            .mapToLong(TaskQueue::waiting)
+            .sum();
+  }
+
+  /** What the shard knows of a task now, committed or not. */
+  public @Nullable Task find(TaskRef ref) {
+    TaskRow row = batch.get(Rows.task(ref), TaskRow.class);
+    if (row == null) {
+      return null;
+    }
+    if (row.request() == null) {
+      return results.find(ref, row.resultBlock());
+    }
+    Claim claim = requireNonNullElse(state.claims.get(ref), Claim.first(ref));
+    Task.State taskState = claim.worker() == null ? Task.State.WAITING : Task.State.RUNNING;
+    return results.describe(
+        new OpenTask(ref, row.request(), row.acceptedAtMs()), taskState, claim.attempts(), null);
+  }
+
+  private void cancelWaiting(Deque<TaskQueue> queues, Runnable then) {
+    for (int count = 0; count < CANCELS_PER_BATCH && !queues.isEmpty(); count++) {
+      if (queues.getFirst().waiting() > 0) {
+        claims.cancel(backlog.take(queues.getFirst()));
+      } else {
+        queues.removeFirst().holds--;
+      }
+    }
+    batch.afterCommit(queues.isEmpty() ? then : () -> cancelWaiting(queues, then));
+  }
+
+  /** Waits for one task's result, for a limited time. */
+  private final class Watcher implements Consumer<Task> {
+    private final TaskRef task;
+    private final Consumer<@Nullable Task> reply;
+    private final Loop.Timer timeout;
+    private boolean answered;
+
+    Watcher(TaskRef task, long waitMs, Consumer<@Nullable Task> reply) {
+      this.task = task;
+      this.reply = reply;
+      timeout = loop.afterMs(waitMs, this::giveUp);
+    }
+
+    void watch() {
+      results.watch(task, this);
+    }
+
+    @Override
+    public void accept(Task finished) {
+      timeout.cancel();
+      if (!answered) {
+        reply.accept(finished);
+      }
+    }
+
+    private void giveUp() {
+      answered = true;
+      results.unwatch(task, this);
+      read(task, 0, reply);
+    }
+  }
+}

@@ -1,0 +1,167 @@
+package dev.allot.task;
+
+import static java.util.Objects.requireNonNullElse;
+
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
+import dev.allot.api.TaskRequest;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/** The limits on a task, and what makes two requests the same task. */
+public final class TaskRules {
+  public static final int MAX_TASKS_PER_CALL = 10_000;
+
+  private static final int MAX_CHARS = 256 << 10;
+  private static final int MAX_NAME_CHARS = 200;
+  private static final int MAX_SLOTS = 65_536;
+  private static final int MAX_LABELS = 16;
+  private static final int MAX_RETRIES = 100;
+  private static final long MAX_MS = Duration.ofDays(30).toMillis();
+
+  private TaskRules() {}
+
+  /**
+   * The cause, starting with the field, or null if the task is valid. Its lane is not looked up.
+   */
+  public static @Nullable String problem(TaskRequest task) {
+    if (task.lane() == null || task.lane().isEmpty()) {
+      return "lane: is required";
+    }
+    if ((task.command() == null) == (task.sleepMs() == null)) {
+      return "command: give either command or sleep_ms";
+    }
+    if (task.command() != null
+        && (task.command().isEmpty()
+            || !allPlain(task.command())
+            || task.command().getFirst().isEmpty())) {
+      return "command: needs a program, and words that are text with no NUL";
+    }
+    if (task.env() != null && !validEnv(task.env())) {
+      return "env: a name is not empty and has no '=', and names and values are text with no NUL";
+    }
+    if (task.cwd() != null && !(task.cwd().startsWith("/") && plain(task.cwd()))) {
+      return "cwd: must be an absolute path";
+    }
+    if (task.needs() != null
+        && (task.needs().size() > MAX_LABELS
+            || !task.needs().stream().allMatch(TaskRules::validName))) {
+      return "needs: at most "
+          + MAX_LABELS
+          + " labels, of 1 to "
+          + MAX_NAME_CHARS
+          + " characters each";
+    }
+    if (size(task) > MAX_CHARS) {
+      return "command: with env and stdin, it has "
+          + size(task)
+          + " characters, and the limit is "
+          + MAX_CHARS;
+    }
+    String problem = nameProblem("key", task.key());
+    problem = problem != null ? problem : nameProblem("job", task.job());
+    problem = problem != null ? problem : rangeProblem("sleep_ms", task.sleepMs(), 0, MAX_MS);
+    problem =
+        problem != null ? problem : rangeProblem("time_limit_ms", task.timeLimitMs(), 1, MAX_MS);
+    problem = problem != null ? problem : rangeProblem("slots", task.slots(), 1, MAX_SLOTS);
+    problem = problem != null ? problem : rangeProblem("retries", task.retries(), 0, MAX_RETRIES);
+    if (problem == null
+        && Boolean.TRUE.equals(task.atMostOnce())
+        && requireNonNullElse(task.retries(), 0) > 0) {
+      return "retries: a task that runs at most once cannot be retried";
+    }
+    return problem;
+  }
+
+  /** The characters of the parts that can be large. */
+  public static int size(TaskRequest task) {
+    int chars = length(task.stdin()) + length(task.cwd());
+    if (task.command() != null) {
+      chars += task.command().stream().mapToInt(word -> word.length() + 1).sum();
+    }
+    if (task.env() != null) {
+      chars +=
+          task.env().entrySet().stream()
+              .mapToInt(each -> each.getKey().length() + each.getValue().length() + 1)
+              .sum();
+    }
+    return chars;
+  }
+
+  /**
+   * Equal for requests that mean the same. Digests are stored, so a field that is added must add
+   * nothing while it has its default.
+   */
+  public static long digest(TaskRequest task) {
+    Hasher hasher = Hashing.murmur3_128().newHasher();
+    hasher.putLong(requireNonNullElse(task.sleepMs(), -1L));
+    hasher.putLong(requireNonNullElse(task.timeLimitMs(), 0L));
+    hasher.putInt(requireNonNullElse(task.priority(), 0));
+    hasher.putInt(task.slotsOrDefault());
+    hasher.putInt(requireNonNullElse(task.retries(), 0));
+    hasher.putBoolean(Boolean.TRUE.equals(task.atMostOnce()));
+    putAll(hasher, task.command());
+    putAll(hasher, task.needs() == null ? null : new TreeSet<>(task.needs()));
+    if (task.env() != null) {
+      new TreeMap<>(task.env()).forEach((name, value) -> put(hasher, name + "=" + value));
+    }
+    put(hasher, task.cwd());
+    put(hasher, task.stdin());
+    put(hasher, task.job());
+    return hasher.hash().asLong();
+  }
+
+  public static @Nullable String nameProblem(String field, @Nullable String name) {
+    return name == null || validName(name)
+        ? null
+        : field + ": must be 1 to " + MAX_NAME_CHARS + " characters, with no NUL";
+  }
+
+  private static @Nullable String rangeProblem(
+      String field, @Nullable Number value, long min, long max) {
+    if (value == null || (value.longValue() >= min && value.longValue() <= max)) {
+      return null;
+    }
+    return field + ": must be between " + min + " and " + max + ", not " + value;
+  }
+
+  private static boolean validName(@Nullable String name) {
+    return name != null && !name.isEmpty() && name.length() <= MAX_NAME_CHARS && plain(name);
+  }
+
+  private static boolean validEnv(Map<String, String> env) {
+    return allPlain(env.keySet())
+        && allPlain(env.values())
+        && env.keySet().stream().noneMatch(name -> name.isEmpty() || name.contains("="));
+  }
+
+  private static boolean allPlain(Collection<String> texts) {
+    return texts.stream().allMatch(TaskRules::plain);
+  }
+
+  /** Half a surrogate pair has no UTF-8 form, so two different keys would be stored as one. */
+  private static boolean plain(@Nullable String text) {
+    return text != null
+        && text.codePoints()
+            .noneMatch(point -> point == 0 || Character.getType(point) == Character.SURROGATE);
+  }
+
+  private static int length(@Nullable String text) {
+    return text == null ? 0 : text.length();
+  }
+
+  private static void putAll(Hasher hasher, @Nullable Collection<String> texts) {
+    hasher.putInt(texts == null ? 0 : texts.size());
+    if (texts != null) {
+      texts.forEach(text -> put(hasher, text));
+    }
+  }
+
+  private static void put(Hasher hasher, @Nullable String text) {
+    hasher.putInt(length(text)).putUnencodedChars(requireNonNullElse(text, ""));
+  }
+}
