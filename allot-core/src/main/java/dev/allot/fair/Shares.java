@@ -9,6 +9,7 @@ import java.util.List;
  */
 public final class Shares {
   private static final int NOBODY = -1;
+  private static final double ROUNDING = 1e-6;
 
   private final LaneTree tree;
   private final double capacity;
@@ -29,9 +30,14 @@ public final class Shares {
     return share[lane];
   }
 
+  /** Whether the lane could use more than its share. */
+  public boolean shortOfDemand(int lane) {
+    return share[lane] < usable[lane] - ROUNDING;
+  }
+
   /** The share that the lane would get if it asked for everything, and the others as they do. */
   public double entitlement(int lane) {
-    if (share[lane] < usable[lane]) {
+    if (shortOfDemand(lane)) {
       return share[lane];
     }
     List<Lane> lineage = tree.lineage(lane);

@@ -128,7 +128,7 @@ public final class TaskQueue {
 
   /** Forgets a task that was cancelled in its place. */
   void drop(TaskRef task) {
-    if (task.index() < cachedUpTo) {
+    if (task.index() >= head && task.index() < cachedUpTo) {
       front.removeIf(cached -> cached.task().ref().equals(task));
       cachedBytes = front.stream().mapToInt(Cached::bytes).sum();
     }

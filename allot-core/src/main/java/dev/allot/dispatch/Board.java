@@ -1,0 +1,115 @@
+package dev.allot.dispatch;
+
+import dev.allot.env.Loop;
+import dev.allot.env.PeerId;
+import dev.allot.routing.Router;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The latest load that each owner has reported, this one included. */
+final class Board {
+  /** An owner that has been silent for this long is out of reach, and counts for nothing. */
+  private static final long FRESH_MS = 4_000;
+
+  private final Loop loop;
+  private final Router router;
+  private final Map<PeerId, Notice> notices = new LinkedHashMap<>();
+  private final @Nullable Posted[] shards;
+
+  /** One owner's report. Counts go down as this peer acts on them, so it does not act twice. */
+  static final class Notice {
+    final PeerId owner;
+    final DispatchMessage.LoadReport report;
+    final long heardAtMs;
+    final long[] unmet;
+    int idleSlots;
+    int spareSlots;
+
+    Notice(PeerId owner, DispatchMessage.LoadReport report, long heardAtMs) {
+      this.owner = owner;
+      this.report = report;
+      this.heardAtMs = heardAtMs;
+      unmet = new long[report.wants().size()];
+      Arrays.setAll(unmet, i -> report.wants().get(i).count());
+      idleSlots = report.idleSlots();
+      spareSlots = report.spareSlots();
+    }
+  }
+
+  /** One shard's report. It outlives a change of owner, until the next owner reports. */
+  static final class Posted {
+    final ShardLoad load;
+    final long heardAtMs;
+    final long[] permitsUnmet;
+    long freeMs;
+
+    Posted(ShardLoad load, long heardAtMs) {
+      this.load = load;
+      this.heardAtMs = heardAtMs;
+      permitsUnmet = new long[load.permitWants().size()];
+      Arrays.setAll(permitsUnmet, i -> load.permitWants().get(i).count());
+      freeMs = load.freeMs();
+    }
+  }
+
+  Board(Loop loop, Router router) {
+    this.loop = loop;
+    this.router = router;
+    shards = new Posted[router.view().shards().count()];
+  }
+
+  void post(PeerId owner, DispatchMessage.LoadReport report) {
+    Notice previous = notices.get(owner);
+    if (!router.answers(owner)
+        || (previous != null && previous.report.sequence() >= report.sequence())) {
+      return;
+    }
+    long nowMs = loop.nowMs();
+    notices.put(owner, new Notice(owner, report, nowMs));
+    for (ShardLoad load : report.shards()) {
+      if (router.ownerOf(load.shard()).equals(owner)) {
+        shards[load.shard()] = new Posted(load, nowMs);
+      }
+    }
+  }
+
+  void forgetStale() {
+    long oldest = loop.nowMs() - FRESH_MS;
+    notices
+        .values()
+        .removeIf(
+            notice ->
+                notice.heardAtMs < oldest
+                    || !router.answers(notice.owner)
+                    || !router.owners().contains(notice.owner));
+    for (int shard = 0; shard < shards.length; shard++) {
+      Posted posted = shards[shard];
+      if (posted != null && posted.heardAtMs < oldest) {
+        shards[shard] = null;
+      }
+    }
+  }
+
+  Collection<Notice> notices() {
+    return notices.values();
+  }
+
+  @Nullable Posted shard(int shard) {
+    return shards[shard];
+  }
+
+  List<Posted> shards() {
+    List<Posted> known = new ArrayList<>(shards.length);
+    for (Posted posted : shards) {
+      if (posted != null) {
+        known.add(posted);
+      }
+    }
+    return known;
+  }
+}

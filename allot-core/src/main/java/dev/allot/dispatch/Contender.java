@@ -1,0 +1,132 @@
+package dev.allot.dispatch;
+
+import dev.allot.fair.Standing;
+import dev.allot.fair.Urgency;
+import dev.allot.lane.Lane;
+import dev.allot.lane.LaneTree;
+import dev.allot.shard.Holder;
+import dev.allot.shard.Shard;
+import dev.allot.shard.TaskQueue;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A holder's place in the fair order. A lane's target is split among its holders in proportion to
+ * their tasks, which evens out their waits, and needs no news of what the others have just started.
+ */
+final class Contender {
+  /**
+   * A holder stays in reports for this long after its last task, so that its final service is
+   * heard.
+   */
+  private static final long REPORTED_AFTER_MS = 3_000;
+
+  final Shard shard;
+  final Holder holder;
+  final LaneClock clock;
+
+  /** The capped lanes above and including this one. */
+  List<Lane> caps = List.of();
+
+  boolean paused;
+  Standing standing = new Standing(Urgency.BORROW, 0);
+  long waitingSlots;
+
+  private double target;
+  private long othersDemand;
+  private long reportedDemand;
+  private long reportedServiceMs;
+  private long busyAtMs;
+
+  Contender(Shard shard, Holder holder, LaneClock clock, LaneTree tree, long nowMs) {
+    this.shard = shard;
+    this.holder = holder;
+    this.clock = clock;
+    othersDemand = clock.demand();
+    busyAtMs = nowMs;
+    follow(tree);
+  }
+
+  void follow(LaneTree tree) {
+    List<Lane> lineage = tree.lineage(holder.lane());
+    caps = lineage.stream().filter(lane -> lane.cap() != Lane.NO_CAP).toList();
+    paused = lineage.stream().anyMatch(Lane::paused);
+  }
+
+  /** Call it once the lane's clock has advanced on a board that has this holder's latest report. */
+  void tick(long elapsedMs) {
+    othersDemand = Math.max(0, clock.demand() - reportedDemand);
+    if (reportedDemand > 0) {
+      holder.accrueDue(
+          clock.share() * elapsedMs * reportedDemand / (reportedDemand + othersDemand));
+    }
+    refresh();
+  }
+
+  /** Brings the lane's balance in line with its target, and finds where its next task stands. */
+  void refresh() {
+    waitingSlots = paused ? 0 : holder.waitingSlots();
+    if (waitingSlots == 0) {
+      holder.purse().holdDeposits(0);
+      return;
+    }
+    long running = holder.runningSlots();
+    long laneDemand = running + waitingSlots + othersDemand;
+    double part = (double) (running + waitingSlots) / laneDemand;
+    target = clock.target() * part;
+    holder.purse().holdDeposits(Math.clamp((long) Math.ceil(target) - running, 0, waitingSlots));
+    standing =
+        Standing.of(
+            running,
+            target,
+            clock.rate() * part,
+            holder.purse().deposits() > 0,
+            laneDemand <= clock.rate());
+  }
+
+  /** How many of its waiting slots have its present urgency. */
+  long wanted() {
+    return switch (standing.urgency()) {
+      case OWED -> Math.clamp((long) target - holder.runningSlots(), 1, waitingSlots);
+      case ELIGIBLE -> 1;
+      case PROMPT, SPARE, BORROW -> waitingSlots;
+    };
+  }
+
+  /** The slots that it runs, or will when its turn comes. */
+  long neededSlots() {
+    long more =
+        waitingSlots == 0
+            ? 0
+            : Math.clamp((long) Math.ceil(target) - holder.runningSlots(), 1, waitingSlots);
+    for (TaskQueue queue : holder.queues()) {
+      more =
+          Math.max(
+              more,
+              queue.startable()
+                  ? Math.min(
+                      queue.key().shape().slots(), (long) clock.rate() + Dispatcher.WIDEST_UNSHARED)
+                  : 0);
+    }
+    return holder.runningSlots() + more;
+  }
+
+  ShardLoad.@Nullable LaneLoad report(long nowMs) {
+    long waiting = holder.waitingSlots();
+    reportedDemand = holder.runningSlots() + waiting;
+    if (reportedDemand > 0 || holder.serviceMs() != reportedServiceMs) {
+      busyAtMs = nowMs;
+    }
+    if (nowMs - busyAtMs > REPORTED_AFTER_MS) {
+      return null;
+    }
+    reportedServiceMs = holder.serviceMs();
+    return new ShardLoad.LaneLoad(
+        holder.lane(),
+        holder.runningSlots(),
+        waiting,
+        reportedServiceMs,
+        clock.lagMs(),
+        clock.starved());
+  }
+}

@@ -1,0 +1,37 @@
+package dev.allot.dispatch;
+
+import dev.allot.env.Message;
+import dev.allot.ledger.Counter;
+import dev.allot.ledger.Currency;
+import java.util.List;
+
+/** What shard owners tell each other. */
+public sealed interface DispatchMessage extends Message {
+  /**
+   * An owner's load, sent to every other owner a few times a second.
+   *
+   * @param idleSlots free slots that it has no use for
+   * @param spareSlots free slots that it keeps for lanes under their share
+   * @param keepsSpares whether such lanes are sending it work
+   */
+  record LoadReport(
+      long sequence,
+      int idleSlots,
+      int spareSlots,
+      boolean keepsSpares,
+      List<Want> wants,
+      List<ShardLoad> shards)
+      implements DispatchMessage, Message.Gossip {}
+
+  /** Asks an owner that reported free slots for some of them now. */
+  record AskForSlots(int count, boolean prompt) implements DispatchMessage {}
+
+  /** Asks a shard that reported a surplus for slot-time. */
+  record AskForFunds(int donor, int shard, long units) implements DispatchMessage {}
+
+  /** A committed counter from one shard's root to another's. */
+  record Transfer(Currency currency, Counter counter) implements DispatchMessage {}
+
+  /** The receiving shard has committed that counter, so it need not be sent again. */
+  record TransferMerged(Currency currency, Counter counter) implements DispatchMessage {}
+}

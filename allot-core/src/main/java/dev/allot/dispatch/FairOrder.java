@@ -1,0 +1,95 @@
+package dev.allot.dispatch;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.allot.env.Loop;
+import dev.allot.lane.LaneTree;
+import dev.allot.shard.Holder;
+import dev.allot.shard.Shard;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** The holders on this peer's shards, and the clocks of their lanes. */
+final class FairOrder {
+  private final Loop loop;
+  private final Board board;
+  private final Map<Integer, LaneClock> clocks = new LinkedHashMap<>();
+  private final Map<Shard, List<Contender>> contenders = new LinkedHashMap<>();
+  private PoolLoad load;
+  private long tickedAtMs;
+
+  FairOrder(Loop loop, Board board, LaneTree tree) {
+    this.loop = loop;
+    this.board = board;
+    load = new PoolLoad(tree, board);
+    tickedAtMs = loop.nowMs();
+  }
+
+  void add(Shard shard) {
+    contenders.put(shard, new ArrayList<>());
+  }
+
+  /** Time in which this peer owned nothing is nobody's due. */
+  void resume() {
+    tickedAtMs = loop.nowMs();
+    clocks.clear();
+  }
+
+  void remove(Shard shard) {
+    contenders.remove(shard);
+  }
+
+  void follow(LaneTree tree) {
+    load = new PoolLoad(tree, board);
+    contenders.values().forEach(list -> list.forEach(contender -> contender.follow(tree)));
+  }
+
+  PoolLoad load() {
+    return load;
+  }
+
+  /** A shard never drops a holder, so those past the ones known here are new. */
+  List<Contender> of(Shard shard) {
+    List<Contender> known = requireNonNull(contenders.get(shard));
+    if (known.size() < shard.holders().size()) {
+      for (Holder holder : shard.holders().stream().skip(known.size()).toList()) {
+        LaneClock clock = clocks.computeIfAbsent(holder.lane(), lane -> new LaneClock(lane, load));
+        known.add(new Contender(shard, holder, clock, load.tree(), loop.nowMs()));
+      }
+    }
+    return known;
+  }
+
+  /** Those with tasks that could start, each with its standing brought up to date. */
+  List<Contender> waiting() {
+    List<Contender> waiting = new ArrayList<>();
+    for (Shard shard : contenders.keySet()) {
+      boolean writable = shard.writable();
+      for (Contender contender : of(shard)) {
+        if (writable && contender.holder.waitingTasks() > 0 && !contender.paused) {
+          contender.refresh();
+          waiting.add(contender);
+        }
+      }
+    }
+    return waiting;
+  }
+
+  /** Call it just after this peer's own report is on the board. */
+  void tick() {
+    long nowMs = loop.nowMs();
+    long elapsedMs = nowMs - tickedAtMs;
+    tickedAtMs = nowMs;
+    load = new PoolLoad(load.tree(), board);
+    BitSet held = new BitSet();
+    contenders
+        .values()
+        .forEach(list -> list.forEach(contender -> held.set(contender.holder.lane())));
+    clocks.keySet().removeIf(lane -> !held.get(lane));
+    clocks.values().forEach(clock -> clock.advance(load, board, nowMs, elapsedMs));
+    contenders.values().forEach(list -> list.forEach(contender -> contender.tick(elapsedMs)));
+  }
+}

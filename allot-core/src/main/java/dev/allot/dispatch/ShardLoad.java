@@ -1,0 +1,29 @@
+package dev.allot.dispatch;
+
+import dev.allot.fair.Standing;
+import dev.allot.ledger.Currency;
+import java.util.List;
+
+/**
+ * One shard's part of a load report.
+ *
+ * @param freeMs its undelegated units
+ * @param mintedMs all that it had been minted when it reported
+ * @param neededSlots the slots that it runs or is about to
+ * @param lanes those with work, or that had some a moment ago
+ */
+public record ShardLoad(
+    int shard,
+    long freeMs,
+    long mintedMs,
+    long neededSlots,
+    List<LaneLoad> lanes,
+    List<PermitWant> permitWants) {
+
+  /** One holder's slots, its cumulative service, and its reckoning of the whole lane's lag. */
+  public record LaneLoad(
+      int lane, long running, long waiting, long serviceMs, long lagMs, boolean starved) {}
+
+  /** Permits that the shard lacks under one cap. */
+  public record PermitWant(Currency currency, Standing standing, long count) {}
+}

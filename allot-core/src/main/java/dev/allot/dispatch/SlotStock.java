@@ -1,0 +1,134 @@
+package dev.allot.dispatch;
+
+import dev.allot.env.Context;
+import dev.allot.env.PeerId;
+import dev.allot.routing.Router;
+import dev.allot.task.OwnerMessage;
+import dev.allot.task.Slot;
+import dev.allot.task.WorkerMessage;
+import dev.allot.view.Member;
+import dev.allot.view.View;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** This owner's free slots: taking them in, keeping their loans alive, and passing them on. */
+final class SlotStock {
+  private static final long RENEW_AFTER_MS = 500;
+  private static final long SEND_HOME_AFTER_MS = 3_000;
+  private static final int MAX_EARLY_OFFERS = 4_096;
+
+  /** Slots that are free now. */
+  final FreeSlots firm = new FreeSlots();
+
+  /** Places in the line of a busy worker. They are good for one round of dispatch. */
+  final FreeSlots ahead = new FreeSlots();
+
+  private final Context context;
+  private final Router router;
+  private final Map<PeerId, List<FreeSlots.Loan>> outgoing = new LinkedHashMap<>();
+  private List<OwnerMessage.OfferSlots> early = new ArrayList<>();
+
+  SlotStock(Context context, Router router) {
+    this.context = context;
+    this.router = router;
+  }
+
+  /** An offer from a later view may name a worker that this peer has yet to hear of. */
+  void add(OwnerMessage.OfferSlots offer) {
+    boolean known =
+        offer.slots().stream().allMatch(slot -> router.view().member(slot.worker()) != null);
+    if (known || offer.epoch() <= router.view().epoch()) {
+      add(offer.slots(), offer.hops());
+    } else if (early.size() < MAX_EARLY_OFFERS) {
+      early.add(offer);
+    }
+  }
+
+  void add(List<Slot> slots, int hops) {
+    long nowMs = context.loop().nowMs();
+    for (Slot slot : slots) {
+      Member worker = router.view().member(slot.worker());
+      if (worker != null && worker.state() == Member.State.UP) {
+        (slot.ahead() ? ahead : firm).add(worker, new FreeSlots.Loan(slot, hops, nowMs));
+      }
+    }
+  }
+
+  void drop(PeerId worker, List<Long> serials) {
+    Set<Long> lapsed = new HashSet<>(serials);
+    firm.removeIf(slot -> slot.worker().equals(worker) && lapsed.contains(slot.serial()));
+  }
+
+  void viewChanged(View view) {
+    firm.removeIf(
+        slot ->
+            !(view.member(slot.worker()) instanceof Member worker
+                && worker.state() == Member.State.UP));
+    List<OwnerMessage.OfferSlots> waiting = early;
+    early = new ArrayList<>();
+    waiting.forEach(this::add);
+  }
+
+  boolean any() {
+    return firm.count() + ahead.count() > 0;
+  }
+
+  void pass(FreeSlots.Loan loan, PeerId owner) {
+    outgoing.computeIfAbsent(owner, _ -> new ArrayList<>()).add(loan);
+  }
+
+  void sendPassed() {
+    outgoing.forEach(
+        (owner, loans) -> {
+          int hops = 1 + loans.stream().mapToInt(FreeSlots.Loan::hops).max().orElse(0);
+          router.send(
+              owner,
+              new OwnerMessage.OfferSlots(
+                  router.view().epoch(), hops, loans.stream().map(FreeSlots.Loan::slot).toList()));
+        });
+    outgoing.clear();
+  }
+
+  /** For a peer that no longer owns a shard. */
+  void sendAllHome() {
+    for (FreeSlots.Lender lender : List.copyOf(firm.lenders())) {
+      while (!lender.loans().isEmpty()) {
+        FreeSlots.Loan loan = firm.take(lender);
+        // Peers with different views could each take the other for the home; the loan then lapses.
+        if (loan.hops() < Matcher.MAX_HOPS) {
+          pass(loan, router.homeOf(lender.peer().id()));
+        }
+      }
+    }
+  }
+
+  /**
+   * Sends long-idle slots back to their homes, all but {@code keep}, and renews the loans of the
+   * rest.
+   */
+  void tend(int keep) {
+    long nowMs = context.loop().nowMs();
+    for (FreeSlots.Lender lender : List.copyOf(firm.lenders())) {
+      PeerId home = router.homeOf(lender.peer().id());
+      while (!home.equals(context.self())
+          && firm.count() > keep
+          && !lender.loans().isEmpty()
+          && nowMs - lender.loans().getFirst().sinceMs() > SEND_HOME_AFTER_MS) {
+        pass(new FreeSlots.Loan(firm.take(lender).slot(), 0, nowMs), home);
+      }
+      List<Long> serials =
+          lender.loans().stream()
+              .filter(loan -> loan.hops() > 0 || nowMs - loan.sinceMs() >= RENEW_AFTER_MS)
+              .map(loan -> loan.slot().serial())
+              .toList();
+      if (!serials.isEmpty()) {
+        router.send(lender.peer().id(), new WorkerMessage.KeepSlots(serials));
+      }
+    }
+    sendPassed();
+  }
+}

@@ -1,0 +1,137 @@
+package dev.allot.dispatch;
+
+import dev.allot.env.Loop;
+import dev.allot.ledger.Currency;
+import dev.allot.ledger.Mint;
+import dev.allot.ledger.Purse;
+import dev.allot.routing.Router;
+import dev.allot.shard.Shard;
+import dev.allot.view.Amendment;
+import dev.allot.view.CharterAmendment;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.IntPredicate;
+
+/**
+ * Keeps each shard's root in slot-time: from richer shards at once, and from the mint by rounds.
+ */
+final class Treasury {
+  // How long a shard's undelegated units would pay for the slots that it needs.
+  private static final long ASK_BELOW_MS = 25_000;
+  private static final long DONOR_KEEPS_MS = 40_000;
+  private static final long ASK_UP_TO_MS = 60_000;
+
+  private static final long ASK_EVERY_MS = 200;
+
+  /** A new owner hears the others for this long before it judges that the pool is short. */
+  private static final long LISTEN_FIRST_MS = 3_000;
+
+  private final Loop loop;
+  private final Router router;
+  private final Board board;
+  private final Transfers transfers;
+  private final Consumer<Amendment> propose;
+  private final Map<Integer, Long> askedAtMs = new HashMap<>();
+  private final long createdAtMs;
+
+  Treasury(
+      Loop loop, Router router, Board board, Transfers transfers, Consumer<Amendment> propose) {
+    this.loop = loop;
+    this.router = router;
+    this.board = board;
+    this.transfers = transfers;
+    this.propose = propose;
+    createdAtMs = loop.nowMs();
+  }
+
+  void askIfLow(Shard shard, long neededSlots) {
+    long freeMs = shard.books().balance(Currency.SLOT_TIME) - shard.arrearsMs();
+    Long lastMs = askedAtMs.get(shard.id());
+    if (freeMs >= ASK_BELOW_MS * (neededSlots + 1)
+        || (lastMs != null && loop.nowMs() - lastMs < ASK_EVERY_MS)) {
+      return;
+    }
+    askedAtMs.put(shard.id(), loop.nowMs());
+    long lacking = ASK_UP_TO_MS * (neededSlots + 1) - freeMs;
+    List<Board.Posted> donors = board.shards();
+    donors.sort(Comparator.comparingLong(Treasury::surplus).reversed());
+    for (Board.Posted donor : donors) {
+      long units = Math.min(lacking, surplus(donor));
+      if (units >= Purse.DEPOSIT_MS && donor.load.shard() != shard.id()) {
+        router.send(
+            router.ownerOf(donor.load.shard()),
+            new DispatchMessage.AskForFunds(donor.load.shard(), shard.id(), units));
+        donor.freeMs -= units;
+        lacking -= units;
+      }
+    }
+  }
+
+  void give(Shard donor, long neededSlots, DispatchMessage.AskForFunds request) {
+    long units =
+        Math.min(
+            request.units(),
+            surplus(donor.books().balance(Currency.SLOT_TIME) - donor.arrearsMs(), neededSlots));
+    if (units > 0 && donor.writable()) {
+      transfers.pay(donor, Currency.SLOT_TIME, request.shard(), units);
+    }
+  }
+
+  /**
+   * Proposes a round when the shards in reach run low, so the holdings of those out of reach are
+   * minted again for the rest. Any owner could; only the first does, to save duplicates.
+   */
+  void mintIfLow(IntPredicate owns) {
+    List<Board.Posted> reachable = board.shards();
+    if (reachable.isEmpty()
+        || !owns.test(reachable.getFirst().load.shard())
+        || loop.nowMs() - createdAtMs < LISTEN_FIRST_MS) {
+      return;
+    }
+    Mint mint = router.view().charter().mint();
+    long roundMs = Mint.roundMs(router.view().slots());
+    long freeMs = reachable.stream().mapToLong(posted -> freeMs(posted.load, mint)).sum();
+    boolean anyShort =
+        reachable.stream()
+            .anyMatch(
+                posted -> freeMs(posted.load, mint) < Purse.DEPOSIT_MS * posted.load.neededSlots());
+    boolean anySurplus =
+        reachable.stream()
+            .anyMatch(
+                posted ->
+                    surplus(freeMs(posted.load, mint), posted.load.neededSlots())
+                        >= Purse.DEPOSIT_MS);
+    if (freeMs >= Mint.ROUNDS_AHEAD * roundMs && (anySurplus || !anyShort)) {
+      return;
+    }
+    double allSlots =
+        reachable.stream().mapToDouble(posted -> (double) (posted.load.neededSlots() + 1)).sum();
+    List<Long> needs = new ArrayList<>(Collections.nCopies(mint.mintedMs().size(), 0L));
+    for (Board.Posted posted : reachable) {
+      long fairMs = (long) ((freeMs + roundMs) * ((posted.load.neededSlots() + 1) / allSlots));
+      needs.set(posted.load.shard(), Math.max(0, fairMs - freeMs(posted.load, mint)));
+    }
+    propose.accept(new CharterAmendment.MintRound(mint.round() + 1, List.copyOf(needs)));
+  }
+
+  /**
+   * Counts what was minted after the report, or late gossip would mint the same round's worth
+   * twice.
+   */
+  private static long freeMs(ShardLoad load, Mint mint) {
+    return load.freeMs() + mint.mintedMs().get(load.shard()) - load.mintedMs();
+  }
+
+  private static long surplus(Board.Posted posted) {
+    return surplus(posted.freeMs, posted.load.neededSlots());
+  }
+
+  private static long surplus(long freeMs, long neededSlots) {
+    return freeMs - DONOR_KEEPS_MS * (neededSlots + 1);
+  }
+}
