@@ -1,6 +1,7 @@
 package dev.allot.dispatch;
 
 import dev.allot.api.Explanation;
+import dev.allot.api.Task;
 import dev.allot.env.Context;
 import dev.allot.env.PeerId;
 import dev.allot.replication.ShardLog;
@@ -92,14 +93,19 @@ public final class Dispatcher {
     return board.shard(shard) != null;
   }
 
-  public Explanation explain(Shard shard, TaskRef waitingTask) {
-    int lane = shard.tasks().queueOf(waitingTask).key().lane();
+  /** Null if there is no such task. */
+  public @Nullable Explanation explain(Shard shard, TaskRef ref) {
+    Task task = shard.tasks().find(ref);
+    if (task == null || task.state() != Task.State.WAITING) {
+      return task == null ? null : Explainer.explainStarted(task);
+    }
+    int lane = shard.tasks().queueOf(ref).key().lane();
     Contender contender =
         order.of(shard).stream()
             .filter(each -> each.holder.lane() == lane)
             .findFirst()
             .orElseThrow();
-    return Explainer.explain(contender, waitingTask, router.view(), order.load(), permits);
+    return Explainer.explain(contender, ref, router.view(), order.load(), permits);
   }
 
   public void viewChanged(View view) {
@@ -108,7 +114,7 @@ public final class Dispatcher {
       permits.follow(view.charter().lanes());
     }
     shards.values().forEach(shard -> shard.viewChanged(view));
-    stock.viewChanged(view);
+    stock.viewChanged();
     board.forgetStale();
     scheduleRound();
   }

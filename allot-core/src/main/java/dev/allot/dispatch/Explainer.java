@@ -1,6 +1,9 @@
 package dev.allot.dispatch;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.allot.api.Explanation;
+import dev.allot.api.Task;
 import dev.allot.fair.Urgency;
 import dev.allot.lane.Lane;
 import dev.allot.shard.TaskQueue;
@@ -13,6 +16,20 @@ import java.util.Locale;
 /** Says why a task waits. */
 final class Explainer {
   private Explainer() {}
+
+  static Explanation explainStarted(Task task) {
+    if (task.state() == Task.State.RUNNING) {
+      return say(
+          Explanation.Cause.RUNNING,
+          "It is with peer %s, on attempt %d.",
+          requireNonNull(task.peers()).getLast(),
+          task.attempts());
+    }
+    return say(
+        Explanation.Cause.FINISHED,
+        "It has finished: %s.",
+        task.state().name().toLowerCase(Locale.ROOT));
+  }
 
   static Explanation explain(
       Contender contender, TaskRef task, View view, PoolLoad load, CapPermits permits) {

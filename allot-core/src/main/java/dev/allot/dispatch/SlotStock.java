@@ -7,7 +7,6 @@ import dev.allot.task.OwnerMessage;
 import dev.allot.task.Slot;
 import dev.allot.task.WorkerMessage;
 import dev.allot.view.Member;
-import dev.allot.view.View;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -63,11 +62,8 @@ final class SlotStock {
     firm.removeIf(slot -> slot.worker().equals(worker) && lapsed.contains(slot.serial()));
   }
 
-  void viewChanged(View view) {
-    firm.removeIf(
-        slot ->
-            !(view.member(slot.worker()) instanceof Member worker
-                && worker.state() == Member.State.UP));
+  void viewChanged() {
+    firm.removeIf(slot -> !router.takesTasks(slot.worker()));
     List<OwnerMessage.OfferSlots> waiting = early;
     early = new ArrayList<>();
     waiting.forEach(this::add);

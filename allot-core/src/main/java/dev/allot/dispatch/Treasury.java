@@ -59,7 +59,7 @@ final class Treasury {
     askedAtMs.put(shard.id(), loop.nowMs());
     long lacking = ASK_UP_TO_MS * (neededSlots + 1) - freeMs;
     List<Board.Posted> donors = board.shards();
-    donors.sort(Comparator.comparingLong(Treasury::surplus).reversed());
+    donors.sort(Comparator.<Board.Posted>comparingLong(Treasury::surplus).reversed());
     for (Board.Posted donor : donors) {
       long units = Math.min(lacking, surplus(donor));
       if (units >= Purse.DEPOSIT_MS && donor.load.shard() != shard.id()) {

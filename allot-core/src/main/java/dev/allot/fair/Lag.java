@@ -35,7 +35,7 @@ public final class Lag {
    *     but gains no credit
    */
   public void advance(
-      double elapsedMs, double dueMs, double serviceMs, double rate, boolean backlogged) {
+      long elapsedMs, double dueMs, double serviceMs, double rate, boolean backlogged) {
     double scale = Math.max(rate, MIN_SLOTS);
     double ceiling =
         backlogged
@@ -45,7 +45,7 @@ public final class Lag {
   }
 
   /** Moves toward the other holders' reckoning, so that rounding never drives them apart. */
-  public void approach(double othersMs, double elapsedMs) {
+  public void approach(double othersMs, long elapsedMs) {
     ms += (othersMs - ms) * Math.min(1, elapsedMs / HOLDERS_AGREE_MS);
   }
 

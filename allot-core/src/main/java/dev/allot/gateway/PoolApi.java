@@ -1,13 +1,18 @@
 package dev.allot.gateway;
 
+import dev.allot.api.Explanation;
+import dev.allot.api.Job;
 import dev.allot.api.Lanes;
 import dev.allot.api.LedgerReport;
+import dev.allot.api.Output;
 import dev.allot.api.Peers;
 import dev.allot.api.PoolStatus;
 import dev.allot.api.ResultPage;
 import dev.allot.api.Submission;
 import dev.allot.api.Task;
 import dev.allot.api.TaskRequest;
+import dev.allot.api.Token;
+import dev.allot.api.Usage;
 import dev.allot.env.Reply;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -26,7 +31,43 @@ public interface PoolApi {
 
   void cancel(String id, Reply<Task> reply);
 
-  void results(@Nullable String lane, @Nullable String after, long waitMs, Reply<ResultPage> reply);
+  void why(String id, Reply<Explanation> reply);
+
+  /** A piece of what an attempt printed; of the latest if {@code attempt} is null. */
+  void output(String id, @Nullable Integer attempt, long offset, Reply<Output> reply);
+
+  void results(
+      @Nullable String lane,
+      @Nullable String job,
+      @Nullable String after,
+      long waitMs,
+      Reply<ResultPage> reply);
+
+  default void results(
+      @Nullable String lane, @Nullable String after, long waitMs, Reply<ResultPage> reply) {
+    results(lane, null, after, waitMs, reply);
+  }
+
+  /** Counts the tasks of one job, or of every job, in a lane and the lanes under it. */
+  void jobs(@Nullable String lane, @Nullable String job, Reply<List<Job>> reply);
+
+  /**
+   * Cancels what is unfinished of a job, and answers with its counts; with none if it has no tasks.
+   */
+  void cancelJob(String lane, String job, Reply<List<Job>> reply);
+
+  void usage(long sinceMs, int steps, Reply<Usage> reply);
+
+  void tokens(Reply<List<Token>> reply);
+
+  /** The caller makes the secret, and gives only its hex SHA-256. */
+  void addToken(String name, String lane, String hash, Reply<Token> reply);
+
+  /** Answers with the tokens that are left. */
+  void revokeToken(String name, Reply<List<Token>> reply);
+
+  /** Answers with these calls as far as a team's token allows them, or fails as unauthorized. */
+  void forTeam(String tokenHash, Reply<PoolApi> reply);
 
   void lanes(Reply<Lanes> reply);
 

@@ -33,7 +33,7 @@ public final class Router {
   }
 
   public void viewChanged(View next) {
-    boolean moved = next.shards() != view.shards();
+    boolean moved = !next.shards().equals(view.shards());
     view = next;
     if (moved) {
       findOwners();
@@ -74,6 +74,12 @@ public final class Router {
     return member != null && member.state() != Member.State.SUSPECT;
   }
 
+  /** Whether the peer may be given new tasks. */
+  public boolean takesTasks(PeerId peer) {
+    Member member = view.member(peer);
+    return member != null && member.state() == Member.State.UP;
+  }
+
   public void send(PeerId to, Message message) {
     if (to.equals(context.self())) {
       context.loop().atEndOfTurn(() -> local.accept(to, message));
@@ -94,7 +100,7 @@ public final class Router {
         next, new RoutingMessage.Relay(relay.from(), relay.to(), relay.hops() + 1, relay.body()));
   }
 
-  private PeerId nextHop(PeerId to) {
+  public PeerId nextHop(PeerId to) {
     if (view.members().size() <= view.shards().count()) {
       return to;
     }

@@ -53,7 +53,7 @@ final class Backlog {
 
   /** Reads a task that must have no result yet. */
   OpenTask load(TaskRef task) {
-    TaskRow row = requireNonNull(batch.get(Rows.task(task), TaskRow.class));
+    TaskRow row = batch.require(Rows.task(task), TaskRow.class);
     return new OpenTask(
         task, requireNonNull(row.request(), "the task has a result"), row.acceptedAtMs());
   }

@@ -1,5 +1,7 @@
 package dev.allot.shard;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import dev.allot.codec.Codec;
 import dev.allot.env.Mutation;
 import dev.allot.env.Store;
@@ -19,6 +21,9 @@ final class Batch {
   private List<Mutation> mutations = new ArrayList<>();
   private List<Runnable> onCommit = new ArrayList<>();
   private boolean used;
+  private boolean lost;
+
+  private static final class LogLost extends RuntimeException {}
 
   Batch(ShardLog log, Runnable onFirstUse) {
     this.log = log;
@@ -29,6 +34,36 @@ final class Batch {
     Mutation pending = latest.get(ByteBuffer.wrap(key));
     byte[] value = pending == null ? log.get(key) : pending.value();
     return value == null ? null : Codec.PLAIN.decode(value, type);
+  }
+
+  /** Reads a row that the shard's state says is there. */
+  <T> T require(byte[] key, Class<T> type) {
+    T value = get(key, type);
+    if (value == null) {
+      throw rowMissing();
+    }
+    return value;
+  }
+
+  /** A log whose disk has failed reads as empty until it closes. On any other, this is a bug. */
+  RuntimeException rowMissing() {
+    checkState(!log.writable(), "a row that the shard counts on is missing");
+    return new LogLost();
+  }
+
+  /** Runs an action that reads rows. If the disk fails under it, the shard does nothing more. */
+  void guarded(Runnable action) {
+    try {
+      if (!lost) {
+        action.run();
+      }
+    } catch (LogLost _) {
+      lost = true;
+    }
+  }
+
+  boolean lost() {
+    return lost;
   }
 
   /** Sees only what has been appended. */
@@ -77,7 +112,7 @@ final class Batch {
     onCommit = new ArrayList<>();
     latest.clear();
     used = false;
-    log.append(writes, () -> actions.forEach(Runnable::run));
+    log.append(writes, () -> actions.forEach(this::guarded));
   }
 
   private void add(Mutation mutation) {

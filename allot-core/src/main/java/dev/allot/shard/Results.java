@@ -1,7 +1,5 @@
 package dev.allot.shard;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.allot.api.Result;
 import dev.allot.api.Task;
 import dev.allot.api.TaskRequest;
@@ -95,7 +93,7 @@ final class Results {
     List<ResultBlock.Entry> entries =
         block == state.nextBlock
             ? open
-            : requireNonNull(batch.get(Rows.results(block), ResultBlock.class)).entries();
+            : batch.require(Rows.results(block), ResultBlock.class).entries();
     String id = new TaskId(state.shard, task).toString();
     return entries.stream()
         .map(ResultBlock.Entry::task)

@@ -93,7 +93,12 @@ public final class Shard {
 
   /** Whether a new task could be stored on three disks now. */
   public boolean writable() {
-    return log.writable();
+    return log.writable() && !batch.lost();
+  }
+
+  /** Runs calls on {@link #tasks}, which are cut short if the disk fails under them. */
+  public void guarded(Runnable action) {
+    batch.guarded(action);
   }
 
   public void close() {
@@ -102,14 +107,18 @@ public final class Shard {
 
   public void viewChanged(View view) {
     state.follow(view.charter());
-    if (claims.fence(view)) {
-      batch.use();
-    }
+    batch.guarded(
+        () -> {
+          if (claims.fence(view)) {
+            batch.use();
+          }
+        });
   }
 
   /** Whether the shard has the units for a task of this queue, as its lane's own or as a loan. */
   public boolean canFund(TaskQueue queue) {
-    return !claims.inArrears()
+    return !batch.lost()
+        && !claims.inArrears()
         && queue.holder.purse().canRaise(queue.key().shape().slots() * Purse.DEPOSIT_MS);
   }
 
@@ -118,11 +127,11 @@ public final class Shard {
   }
 
   public void grant(TaskQueue queue, List<Slot> slots) {
-    claims.grant(queue, slots);
+    batch.guarded(() -> claims.grant(queue, slots));
   }
 
   public void receive(PeerId worker, OwnerMessage.Report report) {
-    claims.receive(worker, report);
+    batch.guarded(() -> claims.receive(worker, report));
   }
 
   /** Moves units to another shard's root, and gives the counter to send once that is committed. */
@@ -136,7 +145,7 @@ public final class Shard {
   /** Takes in another shard's committed counter. */
   public void receiveTransfer(Currency currency, Counter counter, Runnable onCommitted) {
     state.books.ledger(currency).merge(counter);
-    claims.payArrears();
+    batch.guarded(claims::payArrears);
     batch.afterCommit(onCommitted);
   }
 
@@ -177,7 +186,7 @@ public final class Shard {
     state.ageMs += elapsedMs;
     flush();
     history.expire(loop.wallMs());
-    claims.payArrears();
+    batch.guarded(claims::payArrears);
     for (Holder holder : state.holders.values()) {
       if (holder.runningSlots > 0
           && !claims.inArrears()
@@ -201,7 +210,7 @@ public final class Shard {
 
   /** Appends the open batch, if anything waits for it. */
   public void flush() {
-    if (!batch.used()) {
+    if (!batch.used() || batch.lost()) {
       return;
     }
     List<Task> finished = results.seal();

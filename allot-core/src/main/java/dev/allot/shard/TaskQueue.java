@@ -1,7 +1,5 @@
 package dev.allot.shard;
 
-import static com.google.common.base.Preconditions.checkState;
-
 import com.google.common.hash.Hashing;
 import dev.allot.api.Task;
 import dev.allot.api.TaskRequest;
@@ -115,7 +113,9 @@ public final class TaskQueue {
    */
   OpenTask take(Batch batch, Runnable flush) {
     while (front.isEmpty()) {
-      checkState(cachedUpTo < tail, "queue %s counts a waiting task that it does not have", id);
+      if (cachedUpTo == tail) {
+        throw batch.rowMissing();
+      }
       flush.run();
       load(batch);
     }

@@ -61,13 +61,13 @@ public final class Tasks {
     read(ref, 0, reply);
   }
 
-  /** Counts one job of a lane, or each of its jobs if {@code job} is null. */
-  public void countJobs(int lane, @Nullable String job, Consumer<List<Job>> reply) {
-    String path = state.lanes.get(lane).path();
+  /** Counts one job of these lanes, or each of their jobs if {@code job} is null. */
+  public void countJobs(List<Integer> lanes, @Nullable String job, Consumer<List<Job>> reply) {
     List<Job> jobs =
-        backlog.queuesOf(lane, job).stream()
+        lanes.stream()
+            .flatMap(lane -> backlog.queuesOf(lane, job).stream())
             .filter(row -> !row.key().job().isEmpty())
-            .map(row -> row.toJob(path))
+            .map(row -> row.toJob(state.lanes.get(row.key().lane()).path()))
             .toList();
     batch.afterCommit(() -> reply.accept(jobs));
   }
@@ -81,7 +81,7 @@ public final class Tasks {
         claims.cancel(backlog.load(claim.task()));
       }
     }
-    cancelWaiting(new ArrayDeque<>(queues), () -> countJobs(lane, job, reply));
+    cancelWaiting(new ArrayDeque<>(queues), () -> countJobs(List.of(lane), job, reply));
   }
 
   /** The queue of a task that waits. */
@@ -136,7 +136,7 @@ public final class Tasks {
     Watcher(TaskRef task, long waitMs, Consumer<@Nullable Task> reply) {
       this.task = task;
       this.reply = reply;
-      timeout = loop.afterMs(waitMs, this::giveUp);
+      timeout = loop.afterMs(waitMs, () -> batch.guarded(this::giveUp));
     }
 
     void watch() {

@@ -20,7 +20,4 @@ public sealed interface WorkerMessage extends Message {
 
   /** The sender still holds these loans. */
   record KeepSlots(List<Long> serials) implements WorkerMessage {}
-
-  /** Asks for a piece of an attempt's output. */
-  record ReadOutput(long call, String taskId, int attempt, long offset) implements WorkerMessage {}
 }

@@ -7,6 +7,7 @@ import dev.allot.lane.LaneTree;
 import dev.allot.ledger.Mint;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The part of the view that says who may use how much.
@@ -34,6 +35,10 @@ public record Charter(
         List.of(),
         0,
         List.of());
+  }
+
+  public @Nullable TeamToken token(String hash) {
+    return tokens.stream().filter(token -> token.hash().equals(hash)).findFirst().orElse(null);
   }
 
   /** Returns this very object if the amendment changes nothing. */

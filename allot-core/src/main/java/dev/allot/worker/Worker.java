@@ -86,7 +86,7 @@ public final class Worker {
     offerFreeSlots();
   }
 
-  public void receive(PeerId from, WorkerMessage.Orders orders) {
+  public void receive(WorkerMessage.Orders orders) {
     ShardLink link =
         links.computeIfAbsent(orders.shard(), shard -> new ShardLink(shard, termOf(shard)));
     orders.recorded().forEach(link::recorded);

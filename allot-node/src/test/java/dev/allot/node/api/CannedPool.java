@@ -1,8 +1,11 @@
 package dev.allot.node.api;
 
 import dev.allot.api.ApiError;
+import dev.allot.api.Explanation;
+import dev.allot.api.Job;
 import dev.allot.api.Lanes;
 import dev.allot.api.LedgerReport;
+import dev.allot.api.Output;
 import dev.allot.api.Peers;
 import dev.allot.api.PoolStatus;
 import dev.allot.api.Result;
@@ -10,6 +13,8 @@ import dev.allot.api.ResultPage;
 import dev.allot.api.Submission;
 import dev.allot.api.Task;
 import dev.allot.api.TaskRequest;
+import dev.allot.api.Token;
+import dev.allot.api.Usage;
 import dev.allot.env.Reply;
 import dev.allot.gateway.PoolApi;
 import java.util.List;
@@ -82,7 +87,7 @@ final class CannedPool implements PoolApi {
   }
 
   @Override
-  public void results(String lane, String after, long waitMs, Reply<ResultPage> reply) {
+  public void results(String lane, String job, String after, long waitMs, Reply<ResultPage> reply) {
     asked.add(lane + " " + after + " " + waitMs);
     reply.ok(new ResultPage(List.of(TASK), "next"));
   }
@@ -119,5 +124,50 @@ final class CannedPool implements PoolApi {
   @Override
   public void forceRecovery(Integer shard, boolean confirmed, Reply<String> reply) {
     reply.ok(shard + " " + confirmed);
+  }
+
+  @Override
+  public void why(String id, Reply<Explanation> reply) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public void output(String id, Integer attempt, long offset, Reply<Output> reply) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public void jobs(String lane, String job, Reply<List<Job>> reply) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public void cancelJob(String lane, String job, Reply<List<Job>> reply) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public void usage(long sinceMs, int steps, Reply<Usage> reply) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public void tokens(Reply<List<Token>> reply) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public void addToken(String name, String lane, String hash, Reply<Token> reply) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public void revokeToken(String name, Reply<List<Token>> reply) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public void forTeam(String tokenHash, Reply<PoolApi> reply) {
+    throw new UnsupportedOperationException();
   }
 }

@@ -1,0 +1,11 @@
+package dev.allot.api;
+
+/**
+ * A piece of what one attempt printed.
+ *
+ * @param offset where the piece starts; later than was asked for if output was cut
+ * @param bytes base64 in JSON, as output need not be text
+ * @param ended the attempt is over, and nothing follows this piece
+ */
+@SuppressWarnings("ArrayRecordComponent") // Never compared.
+public record Output(int attempt, long offset, byte[] bytes, boolean ended) {}

@@ -1,0 +1,25 @@
+package dev.allot.calls;
+
+import dev.allot.env.Message;
+import java.util.List;
+
+/** The messages of calls. */
+public sealed interface CallMessage extends Message {
+  /** One attempt at a request. A sender's ids grow, and each retry has a new one. */
+  record Call(long id, long epoch, int shard, Request request) implements CallMessage {}
+
+  /** Reads on in the results of all the shards that one owner has. */
+  record ReadFeed(long id, List<FeedPosition> positions, int maxBytesEach) implements CallMessage {}
+
+  /** Asks a worker for a piece of an attempt's output. */
+  record ReadOutput(long id, String taskId, int attempt, long offset) implements CallMessage {}
+
+  /** Asks an owner for the pool's load, as only owners hear the gossip. */
+  record ReadLoad(long id) implements CallMessage {}
+
+  /** Answers the message with this id. */
+  record Answer(long id, Response response) implements CallMessage {}
+
+  /** The next block to read in one shard. */
+  record FeedPosition(int shard, long block) {}
+}

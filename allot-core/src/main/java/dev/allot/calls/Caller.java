@@ -1,0 +1,208 @@
+package dev.allot.calls;
+
+import dev.allot.api.ApiError;
+import dev.allot.env.Loop;
+import dev.allot.env.PeerId;
+import dev.allot.routing.Router;
+import dev.allot.view.Member;
+import dev.allot.view.ReplicaSet;
+import dev.allot.view.View;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Makes calls, and repeats those to a shard across changes of its owner until a deadline. */
+public final class Caller {
+  /** Longer than a failover takes. */
+  private static final long DEADLINE_MS = 5_000;
+
+  private static final long ATTEMPT_MS = 1_500;
+  private static final long MAX_PAUSE_MS = 64;
+  private static final int COPIES = 3;
+
+  private final Loop loop;
+  private final Router router;
+  private final Map<Long, Consumer<Response>> awaited = new HashMap<>();
+  private final Set<ShardCall> open = new LinkedHashSet<>();
+  private long nextId;
+  private boolean tooFewPeers;
+
+  /**
+   * Why a call got no answer.
+   *
+   * @param mayHaveActed some attempt went unanswered, so the shard may have acted on it
+   */
+  public record Failure(String reason, boolean mayHaveActed) {
+    public ApiError toError() {
+      return new ApiError(ApiError.Code.UNAVAILABLE, reason);
+    }
+  }
+
+  public Caller(Loop loop, Router router) {
+    this.loop = loop;
+    this.router = router;
+    countPeers(router.view());
+  }
+
+  /** Calls a shard, whose owner may take {@code holdMs} before it answers. */
+  public <R extends Response> void call(
+      int shard,
+      Request request,
+      long holdMs,
+      Class<R> type,
+      Consumer<R> onAnswer,
+      Consumer<Failure> onFailure) {
+    new ShardCall(
+            shard, request, holdMs, response -> onAnswer.accept(type.cast(response)), onFailure)
+        .attempt();
+  }
+
+  /** Sends one message, built for a new id, and takes its answer or, after the timeout, null. */
+  public void ask(
+      PeerId peer,
+      java.util.function.LongFunction<CallMessage> message,
+      long timeoutMs,
+      Consumer<@Nullable Response> onAnswer) {
+    long id = nextId++;
+    Loop.Timer timeout =
+        loop.afterMs(
+            timeoutMs,
+            () -> {
+              awaited.remove(id);
+              onAnswer.accept(null);
+            });
+    awaited.put(
+        id,
+        response -> {
+          timeout.cancel();
+          onAnswer.accept(response);
+        });
+    router.send(peer, message.apply(id));
+  }
+
+  public void receive(CallMessage.Answer answer) {
+    Consumer<Response> waiting = awaited.remove(answer.id());
+    if (waiting != null) {
+      waiting.accept(answer.response());
+    }
+  }
+
+  public void viewChanged(View view) {
+    countPeers(view);
+    List.copyOf(open).forEach(ShardCall::viewChanged);
+  }
+
+  private void countPeers(View view) {
+    tooFewPeers =
+        view.members().stream()
+                .filter(peer -> peer.state() != Member.State.SUSPECT)
+                .limit(COPIES)
+                .count()
+            < COPIES;
+  }
+
+  /** One request, through all of its attempts. */
+  private final class ShardCall {
+    private final int shard;
+    private final Request request;
+    private final long holdMs;
+    private final Consumer<Response> onAnswer;
+    private final Consumer<Failure> onFailure;
+    private final long deadlineMs;
+    private final List<Long> unanswered = new ArrayList<>(1);
+    private Loop.@Nullable Timer timer;
+    private long term;
+    private @Nullable PeerId via;
+    private long pauseMs = 1;
+    private String reason;
+
+    ShardCall(
+        int shard,
+        Request request,
+        long holdMs,
+        Consumer<Response> onAnswer,
+        Consumer<Failure> onFailure) {
+      this.shard = shard;
+      this.request = request;
+      this.holdMs = holdMs;
+      this.onAnswer = onAnswer;
+      this.onFailure = onFailure;
+      deadlineMs = loop.nowMs() + holdMs + DEADLINE_MS;
+      reason = "the owner of shard " + shard + " did not answer";
+      open.add(this);
+    }
+
+    void attempt() {
+      ReplicaSet set = router.view().shards().set(shard);
+      term = set.term();
+      via = router.nextHop(set.owner());
+      if (tooFewPeers) {
+        fail("fewer than 3 replicas are reachable");
+      } else if (loop.nowMs() >= deadlineMs) {
+        fail(reason);
+      } else if (!router.answers(set.owner())) {
+        reason = "shard " + shard + " is out of reach";
+        retryAfter(ATTEMPT_MS);
+      } else {
+        long id = nextId++;
+        unanswered.add(id);
+        awaited.put(id, response -> answered(id, response));
+        router.send(set.owner(), new CallMessage.Call(id, router.view().epoch(), shard, request));
+        retryAfter(holdMs + ATTEMPT_MS);
+      }
+    }
+
+    /**
+     * A shard drops its pending answers when its term ends, and a relay that is gone forwards none.
+     */
+    void viewChanged() {
+      ReplicaSet set = router.view().shards().set(shard);
+      if (open.contains(this)
+          && (tooFewPeers || set.term() != term || !router.nextHop(set.owner()).equals(via))) {
+        pauseMs = 1;
+        attempt();
+      }
+    }
+
+    private void answered(long id, Response response) {
+      unanswered.remove(Long.valueOf(id));
+      if (response instanceof Response.NotServed refusal) {
+        reason = refusal.reason();
+        retryAfter(pauseMs);
+        pauseMs = Math.min(MAX_PAUSE_MS, pauseMs + 1 + pauseMs / 4);
+      } else if (unanswered.stream().noneMatch(other -> other > id)
+          || !(request instanceof Request.Submit)) {
+        // A later attempt to submit could still store a task that this one refused.
+        end();
+        onAnswer.accept(response);
+      }
+    }
+
+    private void retryAfter(long delayMs) {
+      if (timer != null) {
+        timer.cancel();
+      }
+      timer =
+          loop.afterMs(
+              Math.min(delayMs, Math.max(MAX_PAUSE_MS, deadlineMs - loop.nowMs())), this::attempt);
+    }
+
+    private void fail(String cause) {
+      end();
+      onFailure.accept(new Failure(cause, !unanswered.isEmpty()));
+    }
+
+    private void end() {
+      open.remove(this);
+      unanswered.forEach(awaited::remove);
+      if (timer != null) {
+        timer.cancel();
+      }
+    }
+  }
+}

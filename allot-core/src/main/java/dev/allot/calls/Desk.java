@@ -1,0 +1,152 @@
+package dev.allot.calls;
+
+import dev.allot.api.PoolStatus;
+import dev.allot.dispatch.Dispatcher;
+import dev.allot.dispatch.PoolLoad;
+import dev.allot.env.PeerId;
+import dev.allot.env.Runner;
+import dev.allot.lane.Lane;
+import dev.allot.routing.Router;
+import dev.allot.shard.FeedPart;
+import dev.allot.shard.Shard;
+import dev.allot.shard.Tasks;
+import dev.allot.view.View;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+
+/** Answers calls, from this peer's shards and its tasks' output. */
+public final class Desk {
+  private final Router router;
+  private final Dispatcher dispatcher;
+  private final Runner runner;
+  private final Map<PeerId, LastSubmit> lastSubmits = new HashMap<>();
+
+  private record LastSubmit(long id, long epoch) {}
+
+  public Desk(Router router, Dispatcher dispatcher, Runner runner) {
+    this.router = router;
+    this.dispatcher = dispatcher;
+    this.runner = runner;
+  }
+
+  public void viewChanged(View view) {
+    lastSubmits.entrySet().removeIf(entry -> removed(entry.getKey(), entry.getValue().epoch()));
+  }
+
+  public void receive(PeerId from, CallMessage.Call call) {
+    if (call.request() instanceof Request.Submit && !firstDelivery(from, call)) {
+      return;
+    }
+    Consumer<Response> reply =
+        response -> router.send(from, new CallMessage.Answer(call.id(), response));
+    Shard shard = dispatcher.shard(call.shard());
+    if (shard == null) {
+      reply.accept(new Response.NotServed("shard " + call.shard() + " is changing owner"));
+    } else if (!shard.writable()) {
+      reply.accept(
+          new Response.NotServed(
+              "fewer than 3 replicas of shard " + call.shard() + " are reachable"));
+    } else if (!knowsLanes(call.request())) {
+      reply.accept(
+          new Response.NotServed(
+              "the owner of shard " + call.shard() + " has not heard of the lane yet"));
+    } else {
+      shard.guarded(() -> serve(shard, call.request(), reply));
+    }
+  }
+
+  public void receive(PeerId from, CallMessage.ReadFeed read) {
+    List<FeedPart> parts = new ArrayList<>();
+    for (CallMessage.FeedPosition position : read.positions()) {
+      Shard shard = dispatcher.shard(position.shard());
+      FeedPart part = shard == null ? null : shard.readFeed(position.block(), read.maxBytesEach());
+      if (part != null && (part.expired() || part.nextBlock() != position.block())) {
+        parts.add(part);
+      }
+    }
+    router.send(from, new CallMessage.Answer(read.id(), new Response.Feed(parts)));
+  }
+
+  public void receive(PeerId from, CallMessage.ReadOutput read) {
+    runner.readOutput(
+        read.taskId(),
+        read.attempt(),
+        read.offset(),
+        output ->
+            router.send(from, new CallMessage.Answer(read.id(), new Response.Printed(output))));
+  }
+
+  public void receive(PeerId from, CallMessage.ReadLoad read) {
+    PoolLoad load = dispatcher.load();
+    List<PoolStatus.Lane> lanes = new ArrayList<>();
+    for (Lane lane : router.view().charter().lanes().leavesWithin("")) {
+      int id = lane.id();
+      if (lane.open() || load.running(id) + load.waiting(id) > 0) {
+        lanes.add(
+            new PoolStatus.Lane(lane.path(), load.running(id), load.waiting(id), load.share(id)));
+      }
+    }
+    List<Integer> serving =
+        IntStream.range(0, router.view().shards().count())
+            .filter(dispatcher::serving)
+            .boxed()
+            .toList();
+    router.send(from, new CallMessage.Answer(read.id(), new Response.Loads(lanes, serving)));
+  }
+
+  /**
+   * A refusal promises that nothing was stored, so no copy of a submission may be served besides
+   * the one that is answered. One that arrives out of order is dropped too; its sender tries again.
+   */
+  private boolean firstDelivery(PeerId from, CallMessage.Call call) {
+    LastSubmit last = lastSubmits.get(from);
+    if (removed(from, call.epoch()) || (last != null && last.id() >= call.id())) {
+      return false;
+    }
+    lastSubmits.put(from, new LastSubmit(call.id(), call.epoch()));
+    return true;
+  }
+
+  private boolean removed(PeerId peer, long memberInEpoch) {
+    return router.view().epoch() >= memberInEpoch && router.view().member(peer) == null;
+  }
+
+  private boolean knowsLanes(Request request) {
+    int known = router.view().charter().lanes().size();
+    return switch (request) {
+      case Request.Submit submit -> submit.tasks().stream().allMatch(task -> task.lane() < known);
+      case Request.CountJobs count -> count.lanes().stream().allMatch(lane -> lane < known);
+      case Request.CancelJob cancel -> cancel.lane() < known;
+      default -> true;
+    };
+  }
+
+  private void serve(Shard shard, Request request, Consumer<Response> reply) {
+    Tasks tasks = shard.tasks();
+    switch (request) {
+      case Request.Submit submit ->
+          tasks.submit(submit.tasks(), admitted -> reply.accept(new Response.Admissions(admitted)));
+      case Request.Read read ->
+          tasks.read(read.task(), read.waitMs(), task -> reply.accept(new Response.Found(task)));
+      case Request.Cancel cancel ->
+          tasks.cancel(cancel.task(), task -> reply.accept(new Response.Found(task)));
+      case Request.CountJobs count ->
+          tasks.countJobs(
+              count.lanes(), count.job(), jobs -> reply.accept(new Response.Jobs(jobs)));
+      case Request.CancelJob cancel ->
+          tasks.cancelJob(
+              cancel.lane(), cancel.job(), jobs -> reply.accept(new Response.Jobs(jobs)));
+      case Request.Audit _ -> shard.audit(audit -> reply.accept(new Response.Audited(audit)));
+      case Request.UsageAt usage ->
+          reply.accept(new Response.Sampled(shard.usageAt(usage.wallMs())));
+      case Request.Why why -> {
+        Response response = new Response.Explained(dispatcher.explain(shard, why.task()));
+        tasks.read(why.task(), 0, _ -> reply.accept(response));
+      }
+    }
+  }
+}

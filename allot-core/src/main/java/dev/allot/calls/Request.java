@@ -1,0 +1,35 @@
+package dev.allot.calls;
+
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import dev.allot.shard.NewTask;
+import dev.allot.task.TaskRef;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** What can be asked of a shard. Each is harmless to repeat. */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, include = JsonTypeInfo.As.WRAPPER_ARRAY)
+public sealed interface Request {
+  /** Answered with {@link Response.Admissions}. */
+  record Submit(List<NewTask> tasks) implements Request {}
+
+  /** Answered with {@link Response.Found}. */
+  record Read(TaskRef task, long waitMs) implements Request {}
+
+  /** Answered with {@link Response.Found}. */
+  record Cancel(TaskRef task) implements Request {}
+
+  /** Answered with {@link Response.Explained}. */
+  record Why(TaskRef task) implements Request {}
+
+  /** Answered with {@link Response.Jobs}. */
+  record CountJobs(List<Integer> lanes, @Nullable String job) implements Request {}
+
+  /** Answered with {@link Response.Jobs}. */
+  record CancelJob(int lane, String job) implements Request {}
+
+  /** Answered with {@link Response.Audited}. */
+  record Audit() implements Request {}
+
+  /** Answered with {@link Response.Sampled}. */
+  record UsageAt(List<Long> wallMs) implements Request {}
+}

@@ -1,0 +1,48 @@
+package dev.allot.calls;
+
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import dev.allot.api.Explanation;
+import dev.allot.api.Job;
+import dev.allot.api.PoolStatus;
+import dev.allot.api.Task;
+import dev.allot.env.Runner;
+import dev.allot.shard.Admitted;
+import dev.allot.shard.FeedPart;
+import dev.allot.shard.ShardAudit;
+import dev.allot.shard.UsageSample;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The answers to calls. */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, include = JsonTypeInfo.As.WRAPPER_ARRAY)
+public sealed interface Response {
+  /** This attempt did nothing, and never will. */
+  record NotServed(String reason) implements Response {}
+
+  /** In the order of the tasks. */
+  record Admissions(List<Admitted> tasks) implements Response {}
+
+  /** Null if the task surely does not exist. */
+  record Found(@Nullable Task task) implements Response {}
+
+  /** Null if the task does not exist. */
+  record Explained(@Nullable Explanation explanation) implements Response {}
+
+  /** One entry for each queue, so a job may have several. */
+  record Jobs(List<Job> jobs) implements Response {}
+
+  /** The shard's committed ledger. */
+  record Audited(ShardAudit audit) implements Response {}
+
+  /** A sample for each time asked for, and a last one for now. */
+  record Sampled(List<UsageSample> samples) implements Response {}
+
+  /** Leaves out shards that have nothing new or that the peer does not own. */
+  record Feed(List<FeedPart> parts) implements Response {}
+
+  /** Each leaf's load, and the shards that some owner serves. */
+  record Loads(List<PoolStatus.Lane> lanes, List<Integer> serving) implements Response {}
+
+  /** Null if the worker has no such output. */
+  record Printed(Runner.@Nullable Output output) implements Response {}
+}

@@ -1,0 +1,221 @@
+package dev.allot.gateway;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.primitives.Longs;
+import dev.allot.api.ApiError;
+import dev.allot.api.ApiException;
+import dev.allot.api.ResultPage;
+import dev.allot.api.Task;
+import dev.allot.calls.CallMessage;
+import dev.allot.calls.Caller;
+import dev.allot.calls.Response;
+import dev.allot.codec.Codec;
+import dev.allot.env.Loop;
+import dev.allot.env.PeerId;
+import dev.allot.env.Reply;
+import dev.allot.lane.Lane;
+import dev.allot.routing.Router;
+import dev.allot.shard.FeedPart;
+import dev.allot.shard.ResultBlock;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Follows the results of many shards as one feed. A cursor is the next block of each shard, so it
+ * means the same at every peer and through every failover.
+ */
+final class FeedReader {
+  private static final int PAGE_BYTES = 1 << 20;
+  private static final long OWNER_TIMEOUT_MS = 3_000;
+
+  /** A page does not wait longer than this for a slow owner, if it has results from others. */
+  private static final long STRAGGLER_MS = 100;
+
+  /** A follower gets small pages no faster than this, as each page costs a call to every owner. */
+  private static final long MIN_PERIOD_MS = 10;
+
+  private static final long MAX_PERIOD_MS = 200;
+  private static final int LARGE_PAGE = 1_000;
+
+  private final Loop loop;
+  private final Router router;
+  private final Caller caller;
+
+  FeedReader(Loop loop, Router router, Caller caller) {
+    this.loop = loop;
+    this.router = router;
+    this.caller = caller;
+  }
+
+  void read(
+      String lane,
+      @Nullable String job,
+      @Nullable String after,
+      long waitMs,
+      Reply<ResultPage> reply) {
+    int count = router.view().shards().count();
+    new Page(lane, job, after == null ? new long[count] : parse(after, count), waitMs, reply)
+        .poll();
+  }
+
+  private static long[] parse(String cursor, int shards) {
+    try {
+      long[] blocks = Codec.PLAIN.decode(Base64.getUrlDecoder().decode(cursor), long[].class);
+      checkArgument(blocks != null && blocks.length == shards && Longs.min(blocks) >= 0);
+      return blocks;
+    } catch (IllegalArgumentException | UncheckedIOException e) {
+      throw ApiException.invalid("after: not a cursor of this pool");
+    }
+  }
+
+  /** One reply in the making. */
+  private final class Page {
+    private final String lane;
+    private final @Nullable String job;
+    private final long[] blocks;
+    private final Reply<ResultPage> reply;
+    private final long startedAtMs = loop.nowMs();
+    private final long waitMs;
+    private final List<Task> tasks = new ArrayList<>();
+    private final Set<PeerId> asked = new HashSet<>();
+    private boolean moved;
+    private boolean answered;
+
+    Page(String lane, @Nullable String job, long[] blocks, long waitMs, Reply<ResultPage> reply) {
+      this.lane = lane;
+      this.job = job;
+      this.blocks = blocks;
+      this.waitMs = waitMs;
+      this.reply = reply;
+    }
+
+    void poll() {
+      moved = false;
+      Map<PeerId, List<CallMessage.FeedPosition>> byOwner = new LinkedHashMap<>();
+      int[] shards = shards();
+      for (int shard : shards) {
+        PeerId owner = router.ownerOf(shard);
+        if (router.answers(owner) && !asked.contains(owner)) {
+          byOwner
+              .computeIfAbsent(owner, _ -> new ArrayList<>())
+              .add(new CallMessage.FeedPosition(shard, blocks[shard]));
+        }
+      }
+      Round round = new Round(byOwner.size());
+      byOwner.forEach(
+          (owner, positions) -> {
+            asked.add(owner);
+            caller.ask(
+                owner,
+                id -> new CallMessage.ReadFeed(id, positions, PAGE_BYTES / shards.length),
+                OWNER_TIMEOUT_MS,
+                response -> {
+                  asked.remove(owner);
+                  if (response instanceof Response.Feed feed) {
+                    feed.parts().forEach(part -> take(part, positions));
+                  }
+                  round.owners.done();
+                });
+          });
+    }
+
+    private int[] shards() {
+      if (lane.isEmpty()) {
+        return IntStream.range(0, blocks.length).toArray();
+      }
+      return router.view().charter().lanes().leavesWithin(lane).stream()
+          .flatMap(leaf -> leaf.shards().stream())
+          .distinct()
+          .mapToInt(shard -> shard)
+          .toArray();
+    }
+
+    /**
+     * An answer counts only if the cursor is still where it was asked from; a new owner may have
+     * moved it.
+     */
+    private void take(FeedPart part, List<CallMessage.FeedPosition> askedFrom) {
+      if (answered
+          || !askedFrom.contains(
+              new CallMessage.FeedPosition(part.shard(), blocks[part.shard()]))) {
+        return;
+      }
+      if (part.expired()) {
+        answered = true;
+        reply.fail(
+            new ApiError(
+                ApiError.Code.CURSOR_EXPIRED,
+                "after: the results at this cursor are no longer kept"));
+        return;
+      }
+      blocks[part.shard()] = part.nextBlock();
+      moved |= !part.blocks().isEmpty();
+      for (byte[] block : part.blocks()) {
+        for (ResultBlock.Entry entry : Codec.PLAIN.decode(block, ResultBlock.class).entries()) {
+          Task task = entry.task();
+          if (Lane.within(task.lane(), lane) && (job == null || job.equals(task.job()))) {
+            tasks.add(task);
+          }
+        }
+      }
+    }
+
+    private void decide() {
+      long elapsedMs = loop.nowMs() - startedAtMs;
+      // An empty page says that the reader has caught up, so others' results and slow owners don't
+      // end it.
+      boolean caughtUp = !moved && asked.isEmpty();
+      if (answered) {
+        return;
+      } else if (!tasks.isEmpty()) {
+        boolean pace = waitMs > 0 && tasks.size() < LARGE_PAGE && elapsedMs < MIN_PERIOD_MS;
+        answered = true;
+        loop.afterMs(pace ? MIN_PERIOD_MS - elapsedMs : 0, this::answer);
+      } else if (elapsedMs >= waitMs + (caughtUp ? 0 : OWNER_TIMEOUT_MS)) {
+        answered = true;
+        answer();
+      } else {
+        loop.afterMs(
+            moved && elapsedMs >= waitMs
+                ? 0
+                : Math.clamp(moved ? 0 : elapsedMs / 2, MIN_PERIOD_MS, MAX_PERIOD_MS),
+            this::poll);
+      }
+    }
+
+    private void answer() {
+      reply.ok(
+          new ResultPage(
+              tasks,
+              Base64.getUrlEncoder().withoutPadding().encodeToString(Codec.PLAIN.encode(blocks))));
+    }
+
+    /** One question to every owner. It ends when all have answered, or when the rest are late. */
+    private final class Round {
+      final Countdown owners;
+      private final Loop.Timer timeout = loop.afterMs(STRAGGLER_MS, this::end);
+      private boolean ended;
+
+      Round(int count) {
+        owners = new Countdown(count, this::end);
+      }
+
+      private void end() {
+        timeout.cancel();
+        if (!ended) {
+          ended = true;
+          decide();
+        }
+      }
+    }
+  }
+}

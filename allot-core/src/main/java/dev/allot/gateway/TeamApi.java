@@ -1,0 +1,238 @@
+package dev.allot.gateway;
+
+import static java.util.Objects.requireNonNullElse;
+
+import dev.allot.api.ApiError;
+import dev.allot.api.Explanation;
+import dev.allot.api.Job;
+import dev.allot.api.Lanes;
+import dev.allot.api.LedgerReport;
+import dev.allot.api.Output;
+import dev.allot.api.Peers;
+import dev.allot.api.PoolStatus;
+import dev.allot.api.ResultPage;
+import dev.allot.api.Submission;
+import dev.allot.api.Task;
+import dev.allot.api.TaskRequest;
+import dev.allot.api.Token;
+import dev.allot.api.Usage;
+import dev.allot.env.Reply;
+import dev.allot.lane.Lane;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** What a team's token allows: its own lanes' tasks, and a look at the pool as a whole. */
+public final class TeamApi implements PoolApi {
+  private final PoolApi pool;
+  private final String subtree;
+
+  public TeamApi(PoolApi pool, String subtree) {
+    this.pool = pool;
+    this.subtree = subtree;
+  }
+
+  @Override
+  public void submit(List<TaskRequest> tasks, Reply<List<Submission>> reply) {
+    for (int i = 0; i < tasks.size(); i++) {
+      if (!allowed(tasks.get(i).lane(), "tasks[" + i + "].lane", reply)) {
+        return;
+      }
+    }
+    pool.submit(tasks, reply);
+  }
+
+  @Override
+  public void task(String id, long waitMs, Reply<Task> reply) {
+    ifOwn(
+        id,
+        reply,
+        task -> {
+          if (waitMs == 0 || task.result() != null) {
+            reply.ok(task);
+          } else {
+            pool.task(id, waitMs, reply);
+          }
+        });
+  }
+
+  @Override
+  public void cancel(String id, Reply<Task> reply) {
+    ifOwn(id, reply, _ -> pool.cancel(id, reply));
+  }
+
+  @Override
+  public void why(String id, Reply<Explanation> reply) {
+    ifOwn(id, reply, _ -> pool.why(id, reply));
+  }
+
+  @Override
+  public void output(String id, @Nullable Integer attempt, long offset, Reply<Output> reply) {
+    ifOwn(id, reply, _ -> pool.output(id, attempt, offset, reply));
+  }
+
+  @Override
+  public void results(
+      @Nullable String lane,
+      @Nullable String job,
+      @Nullable String after,
+      long waitMs,
+      Reply<ResultPage> reply) {
+    if (allowed(lane, "lane", reply)) {
+      pool.results(requireNonNullElse(lane, subtree), job, after, waitMs, reply);
+    }
+  }
+
+  @Override
+  public void jobs(@Nullable String lane, @Nullable String job, Reply<List<Job>> reply) {
+    if (allowed(lane, "lane", reply)) {
+      pool.jobs(requireNonNullElse(lane, subtree), job, reply);
+    }
+  }
+
+  @Override
+  public void cancelJob(String lane, String job, Reply<List<Job>> reply) {
+    if (allowed(lane, "lane", reply)) {
+      pool.cancelJob(lane, job, reply);
+    }
+  }
+
+  @Override
+  public void usage(long sinceMs, int steps, Reply<Usage> reply) {
+    pool.usage(
+        sinceMs,
+        steps,
+        Reply.of(
+            usage -> {
+              List<Usage.Lane> own =
+                  usage.lanes().stream().filter(lane -> Lane.within(lane.lane(), subtree)).toList();
+              reply.ok(new Usage(usage.fromMs(), usage.stepMs(), own, usage.unreachableShards()));
+            },
+            reply::fail));
+  }
+
+  @Override
+  public void ledger(Reply<LedgerReport> reply) {
+    pool.ledger(
+        Reply.of(
+            report -> {
+              Map<String, LedgerReport.Lane> own = new TreeMap<>(report.lanes());
+              own.keySet().removeIf(lane -> !Lane.within(lane, subtree));
+              reply.ok(
+                  new LedgerReport(
+                      report.mintedMs(),
+                      report.spentMs(),
+                      report.heldMs(),
+                      own,
+                      report.holders(),
+                      report.unreachableShards()));
+            },
+            reply::fail));
+  }
+
+  @Override
+  public void status(Reply<PoolStatus> reply) {
+    pool.status(
+        Reply.of(
+            status -> {
+              List<PoolStatus.Lane> own =
+                  status.lanes().stream()
+                      .filter(lane -> Lane.within(lane.lane(), subtree))
+                      .toList();
+              reply.ok(
+                  new PoolStatus(
+                      status.peer(),
+                      status.ready(),
+                      status.epoch(),
+                      status.peers(),
+                      status.slots(),
+                      own,
+                      status.shards(),
+                      status.waitingFor()));
+            },
+            reply::fail));
+  }
+
+  @Override
+  public void lanes(Reply<Lanes> reply) {
+    pool.lanes(reply);
+  }
+
+  @Override
+  public void peers(Reply<Peers> reply) {
+    pool.peers(reply);
+  }
+
+  @Override
+  public void found(Lanes lanes, String adminTokenHash, Reply<Peers> reply) {
+    adminOnly(reply);
+  }
+
+  @Override
+  public void setLanes(Lanes lanes, Reply<Lanes> reply) {
+    adminOnly(reply);
+  }
+
+  @Override
+  public void tokens(Reply<List<Token>> reply) {
+    adminOnly(reply);
+  }
+
+  @Override
+  public void addToken(String name, String lane, String hash, Reply<Token> reply) {
+    adminOnly(reply);
+  }
+
+  @Override
+  public void revokeToken(String name, Reply<List<Token>> reply) {
+    adminOnly(reply);
+  }
+
+  @Override
+  public void forTeam(String tokenHash, Reply<PoolApi> reply) {
+    adminOnly(reply);
+  }
+
+  @Override
+  public void forceRecovery(@Nullable Integer shard, boolean confirmed, Reply<String> reply) {
+    adminOnly(reply);
+  }
+
+  private void ifOwn(String id, Reply<?> reply, Consumer<Task> action) {
+    pool.task(
+        id,
+        0,
+        Reply.of(
+            task -> {
+              if (Lane.within(task.lane(), subtree)) {
+                action.accept(task);
+              } else {
+                reply.fail(
+                    new ApiError(
+                        ApiError.Code.FORBIDDEN,
+                        "id: this token is for lane "
+                            + subtree
+                            + ", and the task is another team's"));
+              }
+            },
+            reply::fail));
+  }
+
+  private boolean allowed(@Nullable String lane, String field, Reply<?> reply) {
+    boolean allowed = lane == null || Lane.within(lane, subtree);
+    if (!allowed) {
+      reply.fail(
+          new ApiError(
+              ApiError.Code.FORBIDDEN,
+              field + ": this token is for lane " + subtree + ", not '" + lane + "'"));
+    }
+    return allowed;
+  }
+
+  private static void adminOnly(Reply<?> reply) {
+    reply.fail(
+        new ApiError(ApiError.Code.FORBIDDEN, "Authorization: this call needs the admin token"));
+  }
+}

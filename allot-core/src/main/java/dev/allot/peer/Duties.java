@@ -1,0 +1,72 @@
+package dev.allot.peer;
+
+import dev.allot.calls.CallMessage;
+import dev.allot.calls.Caller;
+import dev.allot.calls.Desk;
+import dev.allot.dispatch.DispatchMessage;
+import dev.allot.dispatch.Dispatcher;
+import dev.allot.env.Context;
+import dev.allot.env.Message;
+import dev.allot.env.PeerId;
+import dev.allot.env.Runner;
+import dev.allot.gateway.Gateway;
+import dev.allot.membership.Membership;
+import dev.allot.routing.Router;
+import dev.allot.routing.RoutingMessage;
+import dev.allot.task.OwnerMessage;
+import dev.allot.task.WorkerMessage;
+import dev.allot.view.View;
+import dev.allot.worker.Worker;
+
+/** What an incarnation does once a view has admitted it: work, own shards, and answer calls. */
+final class Duties {
+  final Router router;
+  final Worker worker;
+  final Dispatcher dispatcher;
+  final Gateway gateway;
+
+  private final Membership membership;
+
+  private final Desk desk;
+  private final Caller caller;
+
+  Duties(Context context, Runner runner, Membership membership, View view, int slots) {
+    this.membership = membership;
+    router = new Router(context, view, this::receive);
+    worker = new Worker(context, runner, router, membership::inTouch, slots);
+    dispatcher = new Dispatcher(context, router, membership::propose);
+    desk = new Desk(router, dispatcher, runner);
+    caller = new Caller(context.loop(), router);
+    gateway = new Gateway(context, router, caller, membership);
+  }
+
+  void viewChanged(View view) {
+
+    dispatcher.viewChanged(view);
+    desk.viewChanged(view);
+    worker.review();
+    caller.viewChanged(view);
+    gateway.viewChanged(view);
+  }
+
+  void receive(PeerId from, Message message) {
+    switch (message) {
+      case RoutingMessage.Relay relay -> router.receive(relay);
+      case OwnerMessage news -> dispatcher.receive(from, news);
+      case DispatchMessage news -> dispatcher.receive(from, news);
+      case WorkerMessage.Orders orders -> worker.receive(orders);
+      case WorkerMessage.KeepSlots keep -> worker.receive(from, keep);
+      case CallMessage.Answer answer -> caller.receive(answer);
+      case CallMessage.ReadFeed read -> desk.receive(from, read);
+      case CallMessage.ReadOutput read -> desk.receive(from, read);
+      case CallMessage.ReadLoad read -> desk.receive(from, read);
+      case CallMessage.Call call -> {
+        if (call.epoch() > router.view().epoch()) {
+          membership.heardOf(call.epoch(), from);
+        }
+        desk.receive(from, call);
+      }
+      default -> throw new IllegalArgumentException("no part takes " + message.getClass());
+    }
+  }
+}

@@ -1,0 +1,56 @@
+package dev.allot.peer;
+
+import dev.allot.env.Mutation;
+import dev.allot.env.Scope;
+import dev.allot.env.StateFile;
+import dev.allot.env.Store;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The disk as one incarnation sees it: its callbacks end when the incarnation does. */
+record ScopedDisk(Store store, StateFile stateFile, Scope scope) implements Store, StateFile {
+  @Override
+  public byte @Nullable [] get(byte[] key) {
+    return store.get(key);
+  }
+
+  @Override
+  public List<Row> scan(byte[] from, byte[] to, int maxRows, int maxBytes) {
+    return store.scan(from, to, maxRows, maxBytes);
+  }
+
+  @Override
+  public void write(List<Mutation> mutations) {
+    store.write(mutations);
+  }
+
+  @Override
+  public void write(String name, byte[] content, Runnable onDurable) {
+    stateFile.write(name, content, scope.guard(onDurable));
+  }
+
+  @Override
+  public void sync(Runnable onDurable) {
+    store.sync(scope.guard(onDurable));
+  }
+
+  @Override
+  public boolean exists() {
+    return store.exists();
+  }
+
+  @Override
+  public boolean reopen() {
+    return store.reopen();
+  }
+
+  @Override
+  public void erase() {
+    store.erase();
+  }
+
+  @Override
+  public byte @Nullable [] read(String name) {
+    return stateFile.read(name);
+  }
+}
