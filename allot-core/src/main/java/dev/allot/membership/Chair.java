@@ -80,7 +80,10 @@ final class Chair implements Election.Question {
       switch (petition) {
         case Accusation accusation -> {
           judge.hear(accusation);
-          sitting.setWithinMs(accusation.evidence() == Evidence.REFUSED ? 0 : GATHER_MS);
+          sitting.setWithinMs(
+              accusation.evidence() == Evidence.REFUSED
+                  ? 0
+                  : Math.max(GATHER_MS, spacingLeftMs() / 2));
         }
         case Application application ->
             applications.put(application.member().id(), application, PETITION_LIFE_MS);
@@ -117,7 +120,7 @@ final class Chair implements Election.Question {
     lowestBallotSpent = false;
     installedAtMs = self.nowMs();
     census.viewChanged();
-    if (judge.hasAccusations()) {
+    if (judge.hasRefusals()) {
       sitting.setWithinMs(0);
     } else if (!requests.values().isEmpty() || !applications.values().isEmpty()) {
       sitting.setWithinMs(spacingLeftMs());

@@ -69,7 +69,13 @@ final class Courier {
   }
 
   void receive(PeerId from, Petitions batch, boolean willing) {
-    boolean taken = willing && self.seated() && !(chair.stuck() && isSelf(destination()));
+    // A restarted disk that is behind may have lost its seat, and must then knock like any other.
+    boolean stale = batch.epoch() < self.epoch() && self.view().member(from) == null;
+    if (stale) {
+      self.send(
+          batch.replyTo(), from, new MembershipMessage.NewerView(self.epoch(), self.address()));
+    }
+    boolean taken = willing && !stale && self.seated() && !(chair.stuck() && isSelf(destination()));
     PetitionReceipt receipt = new PetitionReceipt(self.disk().id(), batch.sentAtMs(), taken);
     self.send(batch.replyTo(), from, receipt);
     if (taken) {
@@ -128,7 +134,7 @@ final class Courier {
   /** One trip at a time, so that petitions gather into batches when there are many. */
   private void depart() {
     List<Petition> waiting = outbox.values();
-    if (trip != null || !self.hasView() || (waiting.isEmpty() && !hailing)) {
+    if (trip != null || !(self.admitted() || self.seated()) || (waiting.isEmpty() && !hailing)) {
       return;
     }
     hailing = false;

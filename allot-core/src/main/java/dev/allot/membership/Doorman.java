@@ -29,6 +29,8 @@ final class Doorman {
   /** Those turned away are spread out to come back at this interval. */
   private static final long RETURN_SPACING_MS = 3;
 
+  private static final int CROWD_MOVES_ONE_IN = 8;
+
   private final Self self;
   private final Joiner joiner;
   private final Consumer<Petition> submit;
@@ -74,7 +76,10 @@ final class Doorman {
                 .get()
                 .orElse("The peer at " + self.address() + " is not a member either.");
     List<Member> restarted = knock.epoch() == 0 ? List.of() : joiner.restartedVoters();
-    reply(peer, new Referral(null, waitMs(), restarted, reason));
+    long waitMs = waitMs();
+    // A crowd that went round the seeds would cost each of them a new link for every peer in it.
+    boolean stay = waitMs > MIN_WAIT_MS && self.random().nextInt(CROWD_MOVES_ONE_IN) > 0;
+    reply(peer, new Referral(stay ? self.address() : null, waitMs, restarted, reason));
   }
 
   private void sponsor(Knock knock) {
@@ -89,7 +94,9 @@ final class Doorman {
       return;
     }
     if (!guests.put(peer.id(), peer, GUEST_LIFE_MS)) {
-      Address other = self.anyOf(view.members()).address();
+      // In a small pool the others are as busy, and trying them would only cost more new links.
+      boolean small = view.members().size() < MAX_GUESTS;
+      Address other = small ? self.address() : self.anyOf(view.members()).address();
       reply(peer, new Referral(other, waitMs(), List.of(), "Many peers are joining at once."));
       return;
     }

@@ -108,8 +108,14 @@ final class Judge {
     charges.put(dispute, new Charge(accusation, sinceMs), ACCUSATION_LIFE_MS);
   }
 
-  boolean hasAccusations() {
-    return !charges.values().isEmpty();
+  /** Whether a refused connection has been reported that the view does not show yet. */
+  boolean hasRefusals() {
+    Draft unchanged = new Draft(self.view());
+    return charges.values().stream()
+        .map(Charge::accusation)
+        .anyMatch(
+            accusation ->
+                accusation.evidence() == Evidence.REFUSED && counts(accusation, unchanged));
   }
 
   /** Marks those against whom the evidence suffices. */

@@ -156,7 +156,7 @@ public final class ViewKeeper implements Membership {
       case Beat beat -> beat(from, beat);
       case Petitions batch -> {
         courier.receive(from, batch, self.admitted() || joiner.recovering());
-        compareEpochs(from, batch.epoch(), batch.replyTo());
+        feed.heardOf(batch.epoch(), batch.replyTo());
       }
       case PetitionReceipt receipt -> courier.receive(receipt);
       case Latest latest -> {
@@ -194,13 +194,6 @@ public final class ViewKeeper implements Membership {
     doorman.receive(knock);
     if (self.hasView() && knock.pool() == self.pool()) {
       feed.heardOf(knock.epoch(), knock.peer().address());
-    }
-  }
-
-  private void compareEpochs(PeerId other, long epoch, Address address) {
-    feed.heardOf(epoch, address);
-    if (epoch < self.epoch() && self.view().member(other) == null) {
-      self.send(address, other, new NewerView(self.epoch(), self.address()));
     }
   }
 

@@ -38,6 +38,16 @@ public final class Fabric {
     return add(side, false);
   }
 
+  /** Cuts two groups off from each other. Both still reach every other machine. */
+  public Split cut(Collection<Machine> side, Collection<Machine> otherSide) {
+    Split split = add(side, true);
+    split.otherSide = new BitSet();
+    for (Machine machine : otherSide) {
+      split.otherSide.set(machine.index());
+    }
+    return split;
+  }
+
   private Split add(Collection<Machine> side, boolean bothWays) {
     Split split = new Split(side, bothWays);
     splits.add(split);
@@ -125,6 +135,9 @@ public final class Fabric {
     private final BitSet side = new BitSet();
     private final boolean bothWays;
 
+    /** Null for all the rest. */
+    private @Nullable BitSet otherSide;
+
     private Split(Collection<Machine> machines, boolean bothWays) {
       machines.forEach(machine -> side.set(machine.index()));
       this.bothWays = bothWays;
@@ -136,7 +149,9 @@ public final class Fabric {
 
     private boolean blocks(Machine from, Machine to) {
       boolean fromSide = side.get(from.index());
-      return fromSide != side.get(to.index()) && (bothWays || fromSide);
+      return fromSide != side.get(to.index())
+          && (bothWays || fromSide)
+          && (otherSide == null || otherSide.get((fromSide ? to : from).index()));
     }
   }
 }

@@ -1,0 +1,185 @@
+package dev.allot.sim.membership;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.allot.api.Lanes;
+import dev.allot.codec.Codec;
+import dev.allot.env.Address;
+import dev.allot.env.PeerConfig;
+import dev.allot.env.PeerId;
+import dev.allot.env.Reply;
+import dev.allot.membership.Membership;
+import dev.allot.membership.MembershipMessage;
+import dev.allot.sim.world.Machine;
+import dev.allot.sim.world.World;
+import dev.allot.view.AgreedView;
+import dev.allot.view.Member.State;
+import dev.allot.view.View;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
+import java.util.function.IntFunction;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/** Hosts in a simulated world, with the verbs that the tests are written in. */
+final class Pool {
+  static final Lanes LANES = new Lanes(Map.of("a", new Lanes.Node(1, null, null, null, null)));
+  static final Codec CODEC = new Codec(List.of(MembershipMessage.class));
+
+  final World world;
+  final Agreement agreement = new Agreement();
+  private final SplittableRandom random;
+  private final Map<Machine, Host> hosts = new LinkedHashMap<>();
+  private final List<Address> seeds;
+  private IntFunction<String> zones = _ -> "";
+
+  /** Machines with no process yet. The first three are the seeds. */
+  Pool(long seed, int size) {
+    world = new World(seed);
+    random = world.forkRandom();
+    world.watch(agreement);
+    IntStream.range(0, size).forEach(_ -> world.addMachine());
+    seeds = machines().stream().limit(3).map(Machine::address).toList();
+  }
+
+  /** A founded pool that has been quiet for a while. */
+  static Pool running(long seed, int size) {
+    return new Pool(seed, size).startAndFound();
+  }
+
+  Pool inZones(IntFunction<String> zoneOfMachine) {
+    zones = zoneOfMachine;
+    return this;
+  }
+
+  Pool startAndFound() {
+    machines().forEach(this::start);
+    Answer<View> founded = call(machine(0), (keeper, reply) -> keeper.found(LANES, "hash", reply));
+    assertThat(founded.error).isNull();
+    settlesWithinMs(120_000);
+    world.runForMs(5000);
+    return this;
+  }
+
+  void start(Machine machine) {
+    PeerConfig config =
+        new PeerConfig(machine.address(), seeds, 8, List.of(), zones.apply(machine.index()));
+    hosts.put(machine, machine.start(environment -> new Host(environment, config)));
+  }
+
+  void startAllStopped() {
+    machines().stream().filter(machine -> !machine.running()).forEach(this::start);
+  }
+
+  List<Machine> machines() {
+    return List.copyOf(world.machines());
+  }
+
+  Machine machine(int index) {
+    return world.machines().get(index);
+  }
+
+  /** The machine of the voter at this place in the latest view. */
+  Machine voter(int place) {
+    return world.machineAt(latest().voters().get(place).address());
+  }
+
+  List<Machine> pick(int count) {
+    List<Machine> shuffled = new ArrayList<>(world.machines());
+    Collections.shuffle(shuffled, random);
+    return List.copyOf(shuffled.subList(0, count));
+  }
+
+  List<Machine> allBut(Collection<Machine> excluded) {
+    Set<Machine> skip = new HashSet<>(excluded);
+    return machines().stream().filter(machine -> !skip.contains(machine)).toList();
+  }
+
+  Host host(Machine machine) {
+    return hosts.get(machine);
+  }
+
+  List<PeerId> ids(Collection<Machine> machines) {
+    return machines.stream().map(machine -> host(machine).id()).toList();
+  }
+
+  AgreedView latest() {
+    return agreement.latest();
+  }
+
+  <T> Answer<T> begin(Machine machine, BiConsumer<Membership, Reply<T>> call) {
+    Answer<T> answer = new Answer<>();
+    machine.run(() -> call.accept(host(machine).keeper(), answer));
+    return answer;
+  }
+
+  <T> Answer<T> call(Machine machine, BiConsumer<Membership, Reply<T>> call) {
+    Answer<T> answer = begin(machine, call);
+    assertThat(world.runUntil(answer::arrived, 20_000)).as("a reply").isTrue();
+    return answer;
+  }
+
+  /** Whether every one of these hosts holds a view that passes the test. */
+  boolean allSee(Collection<Machine> machines, Predicate<View> test) {
+    Set<View> views = new HashSet<>();
+    machines.forEach(machine -> views.add(host(machine).view()));
+    return !views.contains(null) && views.stream().allMatch(test);
+  }
+
+  /** Whether these machines, and no others, are members, all up and in touch on the latest view. */
+  boolean settled(Collection<Machine> machines) {
+    return latest() != null
+        && latest().members().size() == machines.size()
+        && latest().roster().suspects().isEmpty()
+        && allSee(machines, view -> view.epoch() == latest().epoch())
+        && machines.stream().allMatch(machine -> host(machine).keeper().inTouch());
+  }
+
+  long settlesWithinMs(long limitMs) {
+    List<Machine> running = machines().stream().filter(Machine::running).toList();
+    return withinMs(limitMs, () -> settled(running));
+  }
+
+  /** Runs until the condition holds, and returns how long that took. */
+  long withinMs(long limitMs, BooleanSupplier condition) {
+    long startMs = world.nowMs();
+    while (!condition.getAsBoolean()) {
+      long elapsedMs = world.nowMs() - startMs;
+      if (elapsedMs >= limitMs) {
+        throw new AssertionError("not within " + limitMs + " ms:\n" + describe());
+      }
+      world.runForMs(Math.min(limitMs - elapsedMs, 1 + elapsedMs / 50));
+    }
+    return world.nowMs() - startMs;
+  }
+
+  private String describe() {
+    return latest()
+        + "\n"
+        + machines().stream()
+            .filter(Machine::running)
+            .limit(20)
+            .map(this::describe)
+            .collect(Collectors.joining("\n"));
+  }
+
+  private String describe(Machine machine) {
+    Host host = host(machine);
+    return "%s %s holds %s %s"
+        .formatted(machine, host.id(), host.view(), host.keeper().waitingFor());
+  }
+
+  static boolean suspects(View view, Collection<PeerId> ids) {
+    return ids.stream().map(view::member).allMatch(m -> m == null || m.state() == State.SUSPECT);
+  }
+}

@@ -1,0 +1,144 @@
+package dev.allot.sim.membership;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.allot.sim.world.Disk;
+import dev.allot.sim.world.Machine;
+import dev.allot.sim.world.Observer;
+import dev.allot.view.Member;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Coming back when no majority of the voters is still running. */
+class RecoveryTest {
+  @ParameterizedTest
+  @ValueSource(ints = {3, 5, 100})
+  void aPoolComesBackFromAPowerCut(int size) {
+    Pool pool = Pool.running(1, size);
+    List<Long> disks = pool.latest().members().stream().map(Member::disk).toList();
+    pool.machines().forEach(Machine::powerOff);
+    pool.startAllStopped();
+
+    pool.settlesWithinMs(10_000);
+    assertThat(pool.latest().members()).extracting(Member::disk).hasSameElementsAs(disks);
+  }
+
+  @Test
+  void alsoWithOneDiskOldAndAnotherEmpty() {
+    for (int seed = 0; seed < 20; seed++) {
+      Pool pool = Pool.running(seed, 4 + seed % 3);
+      List<Machine> unlucky = pool.pick(3);
+      Disk.Snapshot old = unlucky.get(0).disk().snapshot();
+      unlucky.get(2).crash();
+      pool.start(unlucky.get(2));
+      pool.settlesWithinMs(2000);
+      // One after another, as a script would, so that the last ones still decide views.
+      for (Machine machine : pool.machines()) {
+        machine.crash();
+        pool.world.runForMs(seed);
+      }
+      unlucky.get(0).disk().restore(old);
+      unlucky.get(1).disk().wipe();
+      pool.startAllStopped();
+      pool.settlesWithinMs(5000);
+    }
+  }
+
+  @Test
+  void anOldDiskAndAStaleSurvivorAreNoMajority() {
+    Pool pool = Pool.running(2, 3);
+    Machine stale = pool.machine(0);
+    Machine forgetful = pool.machine(1);
+    Disk.Snapshot old = forgetful.disk().snapshot();
+    pool.world.network().split(List.of(stale));
+    pool.withinMs(3000, () -> pool.agreement.suspicions() == 1);
+    long epoch = pool.latest().epoch();
+
+    pool.machine(2).powerOff();
+    forgetful.powerOff();
+    forgetful.disk().restore(old);
+    pool.world.network().heal();
+    pool.start(forgetful);
+    pool.world.runForMs(30_000);
+    assertThat(pool.host(forgetful).view()).isNull();
+    assertThat(pool.latest().epoch()).isEqualTo(epoch);
+
+    pool.start(pool.machine(2));
+    pool.settlesWithinMs(10_000);
+  }
+
+  @Test
+  void disksMayComeBackAtOtherAddresses() {
+    Pool pool = Pool.running(3, 7);
+    pool.machines().forEach(Machine::powerOff);
+    pool.start(pool.machine(0));
+    for (int i = 1; i < 7; i++) {
+      Machine moved = pool.world.addMachine();
+      moved.disk().restore(pool.machine(i).disk().snapshot());
+      pool.start(moved);
+    }
+    pool.settlesWithinMs(30_000);
+  }
+
+  @Test
+  void aDamagedStateFileIsNamedAndCountsAsAnEmptyDisk() {
+    Pool pool = Pool.running(4, 5);
+    List<String> log = new ArrayList<>();
+    pool.world.watch(
+        new Observer() {
+          @Override
+          public void log(Machine machine, String event) {
+            log.add(event);
+          }
+        });
+    Member before = pool.latest().voters().getFirst();
+    Machine damaged = pool.voter(0);
+    damaged.crash();
+    damaged.disk().damageStateFiles();
+    pool.start(damaged);
+
+    pool.settlesWithinMs(2000);
+    assertThat(log).anyMatch(event -> event.contains("counts as empty: membership: checksum"));
+    assertThat(pool.latest().roster().at(before.address()).disk()).isNotEqualTo(before.disk());
+  }
+
+  @Test
+  void withTooFewDisksItSaysWhatForAndTakesAnOperatorsWord() {
+    Pool pool = Pool.running(5, 5);
+    pool.world.network().encodeWith(Pool.CODEC);
+    long epoch = pool.latest().epoch();
+    pool.machines().forEach(Machine::powerOff);
+    Machine empty = pool.machine(1);
+    empty.disk().wipe();
+    Stream.of(0, 1, 2, 3).map(pool::machine).forEach(pool::start);
+    pool.world.runForMs(20_000);
+    assertThat(String.join(" ", pool.host(pool.machine(3)).keeper().waitingFor()))
+        .contains("4 of their disks", "m1:7400", "m4:7400");
+
+    Answer<String> warning =
+        pool.call(empty, (keeper, reply) -> keeper.forceRecovery(false, reply));
+    assertThat(warning.value).contains("3 of its 5", "is lost");
+    pool.world.runForMs(5000);
+    assertThat(pool.latest().epoch()).isEqualTo(epoch);
+
+    pool.<String>call(empty, (keeper, reply) -> keeper.forceRecovery(true, reply));
+    pool.settlesWithinMs(17_000);
+    pool.start(pool.machine(4));
+    pool.settlesWithinMs(5000);
+  }
+
+  @Test
+  void forcingAHealthyPoolChangesNothing() {
+    Pool pool = Pool.running(6, 5);
+    long epoch = pool.latest().epoch();
+    Answer<String> answer =
+        pool.call(pool.machine(4), (keeper, reply) -> keeper.forceRecovery(true, reply));
+
+    assertThat(answer.value).startsWith("Nothing to force");
+    assertThat(pool.latest().epoch()).isEqualTo(epoch);
+  }
+}
