@@ -64,7 +64,7 @@ final class Connection extends ByteToMessageDecoder {
   }
 
   String remote() {
-    return dialledWith == null ? "a caller at " + channel.remoteAddress() : "" + dialledWith.to();
+    return dialledWith == null ? Sockets.caller(channel) : dialledWith.to().toString();
   }
 
   boolean greeted() {
@@ -124,18 +124,11 @@ final class Connection extends ByteToMessageDecoder {
   }
 
   @Override
-  public void userEventTriggered(ChannelHandlerContext context, Object event) throws Exception {
-    if (event instanceof SslHandshakeCompletionEvent handshake) {
-      if (handshake.isSuccess()) {
-        write(channel.alloc().buffer().writeInt(Codec.FORMAT_VERSION));
-        if (dialledWith != null) {
-          greet(dialledWith);
-        }
-      } else {
-        close(handshake.cause());
-      }
+  public void handlerAdded(ChannelHandlerContext context) {
+    write(channel.alloc().buffer().writeInt(Codec.FORMAT_VERSION));
+    if (dialledWith != null) {
+      greet(dialledWith);
     }
-    super.userEventTriggered(context, event);
   }
 
   @Override

@@ -1,5 +1,8 @@
 package dev.allot.node.net;
 
+import java.util.function.BiConsumer;
+import io.netty.channel.EventLoopGroup;
+import dev.allot.node.loop.NettyLoop;
 import com.google.common.net.InetAddresses;
 import dev.allot.env.Address;
 import dev.allot.node.log.Failures;
@@ -32,20 +35,21 @@ import javax.net.ssl.SSLException;
 public final class Sockets {
   private static final int CONNECT_TIMEOUT_MS = 2500;
 
-  private final EventLoop loop;
+  private final NettyLoop loop;
   private final SslContext serverTls;
   private final SslContext clientTls;
   private final Address listen;
   private final InetSocketAddress local;
-  private final Executor signers = Threads.onDemand("handshake", 1);
+  private final EventLoopGroup handshakes;
   private final Executor resolvers = Threads.onDemand("resolve", 4);
 
-  Sockets(EventLoop loop, Identity pool, Address listen) throws IOException {
+  Sockets(NettyLoop loop, Identity pool, Address listen) throws IOException {
     this.loop = loop;
     this.serverTls = Tls.peerServer(pool);
     this.clientTls = Tls.peerClient(pool);
     this.listen = listen;
     this.local = resolve(listen);
+    this.handshakes = Threads.eventLoop("handshake");
   }
 
   /** Looks the host up, which may block. */
@@ -70,22 +74,39 @@ public final class Sockets {
     return bound.channel();
   }
 
-  void accept(Function<Channel, Connection> newConnection) throws IOException {
-    listen(loop, listen, channel -> secure(channel, serverTls, newConnection));
+  /** {@code onFailure} hears who failed the handshake, and why. */
+  void accept(Function<Channel, Connection> newConnection, BiConsumer<String, Throwable> onFailure) throws IOException {
+    listen(
+        handshakes.next(),
+        listen,
+        channel -> {
+          String caller = caller(channel);
+          var handover = new Handover(loop, newConnection, cause -> onFailure.accept(caller, cause));
+          secure(channel, serverTls, handover);
+        });
   }
 
-  /** {@code onFailure} hears of a dial that reached no process. */
-  void dial(
-      Address to, Function<Channel, Connection> newConnection, Consumer<Throwable> onFailure) {
-    Executor lookUp = InetAddresses.isInetAddress(to.host()) ? Runnable::run : resolvers;
+  /** Calls exactly one of the two functions, on the protocol loop. */
+  void dial(Address to, Function<Channel, Connection> newConnection, Consumer<Throwable> onFailure) {
+    Executor lookUp = InetAddresses.isInetAddress(to.host()) ? handshakes : resolvers;
     lookUp.execute(
         () -> {
           try {
             connect(resolve(to), newConnection, onFailure);
-          } catch (UnknownHostException | IllegalArgumentException e) {
+          } catch (UnknownHostException | RuntimeException e) {
             loop.execute(() -> onFailure.accept(e));
           }
         });
+  }
+
+  static String caller(Channel channel) {
+    return channel.remoteAddress() instanceof InetSocketAddress remote
+        ? "a caller at " + remote.getHostString()
+        : "a caller";
+  }
+
+  void close() {
+    Threads.stop(handshakes);
   }
 
   /** True only for a refusal; Netty reports a timeout as a subclass of the same exception. */
@@ -111,7 +132,7 @@ public final class Sockets {
     // Dialling from the listening host lets a firewall tell peers on one machine apart.
     ChannelFuture dial =
         new Bootstrap()
-            .group(loop)
+            .group(handshakes)
             .channel(EpollSocketChannel.class)
             .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MS)
             .option(EpollChannelOption.IP_BIND_ADDRESS_NO_PORT, true)
@@ -120,17 +141,15 @@ public final class Sockets {
     dial.addListener(
         _ -> {
           if (dial.isSuccess()) {
-            secure(dial.channel(), clientTls, newConnection);
+            secure(dial.channel(), clientTls, new Handover(loop, newConnection, onFailure));
           } else {
-            onFailure.accept(dial.cause());
+            loop.execute(() -> onFailure.accept(dial.cause()));
           }
         });
   }
 
-  private void secure(
-      Channel channel, SslContext tls, Function<Channel, Connection> newConnection) {
-    SslHandler handler = tls.newHandler(channel.alloc(), signers);
-    channel.pipeline().addLast(newConnection.apply(channel)).addFirst(handler);
+  private static void secure(Channel channel, SslContext tls, Handover handover) {
+    channel.pipeline().addLast(handover).addFirst(tls.newHandler(channel.alloc()));
   }
 
   private static ChannelInitializer<Channel> initializer(Consumer<Channel> setUp) {

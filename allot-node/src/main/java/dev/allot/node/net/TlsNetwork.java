@@ -24,7 +24,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /** The protocol's network on real sockets. All but its construction and start run on the loop. */
-public final class TlsNetwork implements Network {
+public final class TlsNetwork implements Network, AutoCloseable {
   /** How long a connection that no link sends on is still read. */
   private static final int SPARE_TICKS = 15;
 
@@ -68,12 +68,12 @@ public final class TlsNetwork implements Network {
     this.self = self;
     this.log = log;
     this.limits = limits;
-    this.sockets = new Sockets(loop.eventLoop(), pool, listen);
+    this.sockets = new Sockets(loop, pool, listen);
   }
 
   /** Opens the port. Messages that come before {@link #start} are dropped. */
   public void listen() throws IOException {
-    sockets.accept(channel -> track(new Connection(channel, events, null)));
+    sockets.accept(channel -> track(new Connection(channel, events, null)), this::explain);
   }
 
   public void start(Listener newListener) {
@@ -150,16 +150,18 @@ public final class TlsNetwork implements Network {
     sockets.dial(
         to,
         channel -> track(new Connection(channel, events, new Hello(self, to))),
-        failure -> loop.run(() -> unreachable(to, failure)));
+        failure -> dialFailed(to, failure));
   }
 
-  private void unreachable(Address address, Throwable failure) {
+  private void dialFailed(Address address, Throwable failure) {
     boolean refused = Sockets.isRefusal(failure);
     link(address).dialFailed(refused);
     if (refused) {
       requireNonNull(listener).refused(address);
     } else if (failure instanceof UnknownHostException) {
       log.sayRarely("resolve", "cannot resolve " + address + ": " + Failures.reason(failure));
+    } else {
+      explain(address.toString(), failure);
     }
   }
 
@@ -184,9 +186,9 @@ public final class TlsNetwork implements Network {
     links.values().removeIf(Link::tick);
   }
 
-  private void explain(Connection connection, Throwable failure) {
+  private void explain(String remote, Throwable failure) {
     Throwable cause = Throwables.getRootCause(failure);
-    String turnedAway = "turned away " + connection.remote() + ": ";
+    String turnedAway = "turned away " + remote + ": ";
     if (Sockets.isWrongKey(failure)) {
       log.sayRarely("key", turnedAway + "it has a different pool key; give both the same --key");
     } else if (cause instanceof io.netty.handler.ssl.NotSslRecordException) {
@@ -196,6 +198,12 @@ public final class TlsNetwork implements Network {
         || !(cause instanceof IOException)) {
       log.sayRarely("protocol", turnedAway + Failures.reason(cause));
     }
+  }
+
+  /** Closes the port. Connections close with the loop. */
+  @Override
+  public void close() {
+    sockets.close();
   }
 
   private final class Events implements Connection.Events {
@@ -228,7 +236,7 @@ public final class TlsNetwork implements Network {
       Link link = connections.remove(connection);
       connectionCount = connections.size();
       if (cause != null) {
-        explain(connection, cause);
+        explain(connection.remote(), cause);
       }
       Address dialled = connection.dialled();
       if (link != null && link.uses(connection)) {

@@ -58,6 +58,7 @@ final class TestPeer implements Network.Listener, AutoCloseable {
 
   @Override
   public void close() {
+    network.close();
     test.close();
   }
 }

@@ -1,0 +1,78 @@
+package dev.allot.node.net;
+
+import dev.allot.node.loop.NettyLoop;
+import java.util.ArrayList;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import java.util.function.Consumer;
+import io.netty.channel.EventLoop;
+import java.util.function.Function;
+import java.util.List;
+import io.netty.handler.ssl.SslHandshakeCompletionEvent;
+/**
+ * Waits behind TLS on the handshake thread, and moves the socket to the protocol loop once it is
+ * secure. A handshake takes milliseconds, which no message should wait for.
+ */
+final class Handover extends ChannelInboundHandlerAdapter {
+  private final NettyLoop destination;
+  private final Function<Channel, Connection> newConnection;
+  private final Consumer<Throwable> onFailure;
+  private final List<Object> early = new ArrayList<>();
+  private boolean settled;
+
+  /** Exactly one of the two functions is called, on the destination. */
+  Handover(
+      NettyLoop destination,
+      Function<Channel, Connection> newConnection,
+      Consumer<Throwable> onFailure) {
+    this.destination = destination;
+    this.newConnection = newConnection;
+    this.onFailure = onFailure;
+  }
+
+  /** The other side's first bytes may come with the end of the handshake. */
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object bytes) {
+    early.add(bytes);
+  }
+
+  @Override
+  public void userEventTriggered(ChannelHandlerContext context, Object event) {
+    if (event instanceof SslHandshakeCompletionEvent handshake && !settled) {
+      settled = true;
+      if (handshake.isSuccess()) {
+        context.deregister().addListener(_ -> move(context));
+      } else {
+        fail(context, handshake.cause());
+      }
+    }
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    var _ = context.close();
+  }
+
+  private void move(ChannelHandlerContext context) {
+    destination
+        .eventLoop()
+        .register(context.channel())
+        .addListener(
+            moved -> {
+              if (moved.isSuccess() && context.channel().isActive()) {
+                context.pipeline().addLast(newConnection.apply(context.channel()));
+                early.forEach(context::fireChannelRead);
+                context.pipeline().remove(this);
+              } else {
+                fail(context, new java.nio.channels.ClosedChannelException());
+              }
+            });
+  }
+
+  private void fail(ChannelHandlerContext context, Throwable cause) {
+    early.forEach(io.netty.util.ReferenceCountUtil::release);
+    var _ = context.close();
+    destination.execute(() -> onFailure.accept(cause));
+  }
+}
