@@ -2,6 +2,7 @@ package dev.allot.cli.command;
 
 import com.google.common.net.HostAndPort;
 import dev.allot.env.Address;
+import dev.allot.node.Node;
 import dev.allot.node.NodeConfig;
 import dev.allot.node.exec.ExecConfig;
 import java.io.IOException;
@@ -133,7 +134,8 @@ public final class PeerCommand extends Subcommand {
             !noIsolation,
             taskUser,
             recordRuns);
-    throw new CommandException("this build cannot run a peer yet: " + config.listen());
+    Node.run(config);
+    return 0;
   }
 
   static final class Addresses implements ITypeConverter<Address> {

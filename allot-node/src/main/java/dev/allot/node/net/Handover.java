@@ -1,15 +1,15 @@
 package dev.allot.node.net;
 
 import dev.allot.node.loop.NettyLoop;
-import java.util.ArrayList;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
-import java.util.function.Consumer;
-import io.netty.channel.EventLoop;
-import java.util.function.Function;
-import java.util.List;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
 /**
  * Waits behind TLS on the handshake thread, and moves the socket to the protocol loop once it is
  * secure. A handshake takes milliseconds, which no message should wait for.

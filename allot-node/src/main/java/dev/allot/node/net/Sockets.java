@@ -1,11 +1,9 @@
 package dev.allot.node.net;
 
-import java.util.function.BiConsumer;
-import io.netty.channel.EventLoopGroup;
-import dev.allot.node.loop.NettyLoop;
 import com.google.common.net.InetAddresses;
 import dev.allot.env.Address;
 import dev.allot.node.log.Failures;
+import dev.allot.node.loop.NettyLoop;
 import dev.allot.node.loop.Threads;
 import dev.allot.node.tls.Identity;
 import dev.allot.node.tls.Tls;
@@ -16,17 +14,18 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
 import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.handler.ssl.SslContext;
-import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
 import java.net.ConnectException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
 import java.util.concurrent.Executor;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import javax.net.ssl.SSLException;
@@ -75,19 +74,22 @@ public final class Sockets {
   }
 
   /** {@code onFailure} hears who failed the handshake, and why. */
-  void accept(Function<Channel, Connection> newConnection, BiConsumer<String, Throwable> onFailure) throws IOException {
+  void accept(Function<Channel, Connection> newConnection, BiConsumer<String, Throwable> onFailure)
+      throws IOException {
     listen(
         handshakes.next(),
         listen,
         channel -> {
           String caller = caller(channel);
-          var handover = new Handover(loop, newConnection, cause -> onFailure.accept(caller, cause));
+          var handover =
+              new Handover(loop, newConnection, cause -> onFailure.accept(caller, cause));
           secure(channel, serverTls, handover);
         });
   }
 
   /** Calls exactly one of the two functions, on the protocol loop. */
-  void dial(Address to, Function<Channel, Connection> newConnection, Consumer<Throwable> onFailure) {
+  void dial(
+      Address to, Function<Channel, Connection> newConnection, Consumer<Throwable> onFailure) {
     Executor lookUp = InetAddresses.isInetAddress(to.host()) ? handshakes : resolvers;
     lookUp.execute(
         () -> {

@@ -1,0 +1,169 @@
+package dev.allot.node;
+
+import com.google.common.net.InetAddresses;
+import dev.allot.env.Environment;
+import dev.allot.env.PeerConfig;
+import dev.allot.node.api.Metrics;
+import dev.allot.node.api.PoolCalls;
+import dev.allot.node.api.Routes;
+import dev.allot.node.disk.DataFolder;
+import dev.allot.node.disk.RocksStore;
+import dev.allot.node.disk.StateFiles;
+import dev.allot.node.exec.ProcessRunner;
+import dev.allot.node.http.HttpServer;
+import dev.allot.node.http.Route;
+import dev.allot.node.http.Tokens;
+import dev.allot.node.log.Log;
+import dev.allot.node.log.ProcessTrace;
+import dev.allot.node.loop.NettyLoop;
+import dev.allot.node.net.TlsNetwork;
+import dev.allot.peer.Peer;
+import dev.allot.peer.Wire;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
+
+/** One peer as a process: the protocol, with real sockets, disk and task processes around it. */
+public final class Node implements AutoCloseable {
+  /** EX_SOFTWARE. A supervisor should start the peer again. */
+  private static final int EXIT_BROKEN = 70;
+
+  private final Log log;
+  private final Deque<AutoCloseable> opened = new ArrayDeque<>();
+  private final Departure departure;
+
+  /** Runs a peer until it has left the pool, after a drain or SIGTERM. */
+  public static void run(NodeConfig config) throws IOException {
+    run(config, UnaryOperator.identity());
+  }
+
+  /** The same, for a benchmark that puts faults between the protocol and its world. */
+  public static void run(NodeConfig config, UnaryOperator<Environment> faults) throws IOException {
+    var log = new Log(System.err::println);
+    Consumer<Throwable> crash = failure -> crash(log, failure);
+    Thread.setDefaultUncaughtExceptionHandler((_, failure) -> crash.accept(failure));
+    var closed = new CompletableFuture<Void>();
+    try (var node = new Node(config, faults, log, crash)) {
+      Runtime.getRuntime().addShutdownHook(new Thread(() -> node.onSignal(config, closed)));
+      node.departure.await();
+    } finally {
+      closed.complete(null);
+    }
+  }
+
+  /** State that may be wrong must not be acted on, so nothing is flushed or closed. */
+  private static void crash(Log log, Throwable failure) {
+    try {
+      log.bug("the peer stops on an internal error, and is safe to start again", failure);
+    } finally {
+      Runtime.getRuntime().halt(EXIT_BROKEN);
+    }
+  }
+
+  /** Starts the peer. If that fails, all that was opened is closed again. */
+  Node(NodeConfig config, UnaryOperator<Environment> faults, Log log, Consumer<Throwable> crash)
+      throws IOException {
+    this.log = log;
+    try {
+      departure = start(config, faults, crash);
+    } catch (IOException | RuntimeException e) {
+      close();
+      throw e;
+    }
+  }
+
+  private Departure start(
+      NodeConfig config, UnaryOperator<Environment> faults, Consumer<Throwable> crash)
+      throws IOException {
+    PeerConfig peerConfig = config.peerConfig();
+    if (InetAddresses.isInetAddress(peerConfig.listen().host())
+        && InetAddresses.forString(peerConfig.listen().host()).isAnyLocalAddress()) {
+      throw new IOException(
+          "other peers cannot dial " + peerConfig.listen() + "; name its address with --advertise");
+    }
+    PoolKey key = PoolKey.load(config.key());
+    DataFolder data = own(DataFolder.open(config.data(), log));
+    NettyLoop loop = own(new NettyLoop(crash));
+    var network =
+        own(
+            new TlsNetwork(
+                loop, Wire.CODEC, key.identity(), config.listen(), peerConfig.listen(), log));
+    RocksStore store = own(new RocksStore(data.store(), loop, log));
+    StateFiles state = own(new StateFiles(data.state(), loop, log));
+    ProcessRunner runner = own(ProcessRunner.open(config.execConfig(), loop));
+    ProcessTrace trace = own(new ProcessTrace(loop, log, config.recordRuns()));
+    // The loop stops before what it uses is closed.
+    own(loop);
+    store.prepare();
+
+    var random = new SplittableRandom(new java.security.SecureRandom().nextLong());
+    var world = new Environment(loop, network, store, state, runner, random, trace);
+    network.listen();
+    Peer peer =
+        CompletableFuture.supplyAsync(
+                () -> startPeer(peerConfig, faults.apply(world), network), loop)
+            .join();
+    var standing = new Standing(peer, state, log);
+    loop.execute(() -> loop.closeEveryTurnWith(standing::refresh));
+    var leaving = new Departure(peer, loop, log);
+
+    Metrics metrics = metricsOf(network);
+    List<Route> routes =
+        Routes.all(new PoolCalls(loop, peer::api), metrics, standing::ready, leaving::drain);
+    var tokens = new Tokens(key.operatorToken(), standing::adminTokenHash);
+    HttpServer http = own(new HttpServer(routes, tokens, metrics, log));
+    String url = http.listen(config.http(), key.identity(), peerConfig.listen().host());
+    log.say("listening for peers on " + config.listen() + " and for clients on " + url);
+    return leaving;
+  }
+
+  private static Peer startPeer(PeerConfig config, Environment world, TlsNetwork network) {
+    var peer = new Peer(config, world);
+    network.start(peer);
+    peer.start();
+    return peer;
+  }
+
+  private static Metrics metricsOf(TlsNetwork network) {
+    var metrics = new Metrics();
+    metrics.addGauge("allot_links", "Connections to other peers.", network::connectionCount);
+    metrics.addCounter("allot_sent_bytes", "Bytes of messages to peers.", network::sentBytes);
+    metrics.addCounter(
+        "allot_dropped_messages", "Messages that a full queue dropped.", network::droppedMessages);
+    return metrics;
+  }
+
+  private <T extends AutoCloseable> T own(T resource) {
+    opened.push(resource);
+    return resource;
+  }
+
+  Departure departure() {
+    return departure;
+  }
+
+  /** The JVM would exit with the signal's number, but a peer that left as asked has succeeded. */
+  private void onSignal(NodeConfig config, CompletableFuture<Void> closed) {
+    if (!closed.isDone()) {
+      departure.within(config.grace());
+      closed.join();
+      Runtime.getRuntime().halt(0);
+    }
+  }
+
+  @Override
+  public void close() {
+    while (!opened.isEmpty()) {
+      try {
+        opened.pop().close();
+      } catch (Exception e) {
+        log.bug("could not shut down cleanly", e);
+      }
+    }
+  }
+}
