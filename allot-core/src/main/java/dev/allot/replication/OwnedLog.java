@@ -29,6 +29,7 @@ final class OwnedLog implements ShardLog {
   private final List<Progress> followers = new ArrayList<>();
   private final List<Progress> replicas = new ArrayList<>();
   private final Deque<Pending> pending = new ArrayDeque<>();
+  private final Watch watch;
   private final long firstIndex;
   private long committed;
   private long round;
@@ -51,6 +52,7 @@ final class OwnedLog implements ShardLog {
     term.set().replicas().forEach(peer -> replicas.add(new Progress(peer)));
     own = replicas.getFirst();
     followers.addAll(replicas.subList(1, replicas.size()));
+    watch = new Watch(term, replicas);
     committed = copy.state().committed();
     firstIndex = copy.last() + 1;
   }
@@ -152,7 +154,7 @@ final class OwnedLog implements ShardLog {
   void handle(PeerId from, ShardMessage.Synced synced) {
     Progress follower = progressOf(from);
     if (follower != null) {
-      follower.advance(synced.index(), synced.round(), synced.whole());
+      follower.advance(synced.index(), synced.round(), synced.whole(), copy.last());
       commit();
     }
   }
@@ -188,12 +190,8 @@ final class OwnedLog implements ShardLog {
   }
 
   void tick() {
-    List<PeerId> late = new ArrayList<>(0);
-    int longest = 0;
-    for (Progress replica : replicas) {
-      boolean owes = replica.synced < copy.last() || replica.round < round;
-      replica.stalledTicks = owes ? replica.stalledTicks + 1 : 0;
-      longest = Math.max(longest, replica.stalledTicks);
+    if (watch.tick(copy.last(), round)) {
+      confirm(() -> {});
     }
     for (Progress follower : followers) {
       if (follower.stalledTicks > 1 || follower.refused || !follower.whole) {
@@ -204,12 +202,6 @@ final class OwnedLog implements ShardLog {
       // A sync that has failed never calls back, but the next call on the store says why.
       disk.get(copy.keys().header());
     }
-    for (Progress replica : replicas) {
-      if (replica.stalledTicks > 1 && 2 * replica.stalledTicks > longest) {
-        late.add(replica.peer);
-      }
-    }
-    Silence.judge(term, late, longest);
     reportIfWhole();
   }
 
@@ -247,7 +239,7 @@ final class OwnedLog implements ShardLog {
     long index = copy.last();
     term.afterSync(
         () -> {
-          own.advance(index, 0, true);
+          own.advance(index, 0, true, copy.last());
           commit();
         });
   }

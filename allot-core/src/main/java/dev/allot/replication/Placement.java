@@ -25,6 +25,9 @@ final class Placement {
   private final Map<PeerId, Node> nodes = new HashMap<>();
   private final List<Node> fit = new ArrayList<>();
   private final List<Node> reachable = new ArrayList<>();
+  private final int machineCount;
+  private final int zoneCount;
+  private final int leastMachineLoad;
 
   /** The replicas on one machine. */
   private static final class Machine {
@@ -65,6 +68,9 @@ final class Placement {
       }
     }
     drafts.forEach(draft -> count(draft, 1));
+    machineCount = machines.size();
+    zoneCount = zones.size();
+    leastMachineLoad = fit.stream().mapToInt(node -> node.machine.load).min().orElse(0);
   }
 
   boolean allFit(Draft draft) {
@@ -94,7 +100,7 @@ final class Placement {
       List<Node> rest = new ArrayList<>(seated);
       rest.remove(leaving);
       add(leaving, -1);
-      Node best = best(fit, draft.shard(), rest);
+      Node best = unbeatable(leaving, rest) ? null : best(fit, draft.shard(), rest);
       boolean better = best != null && compare(best, leaving, rest) < 0;
       add(leaving, 1);
       if (better) {
@@ -104,6 +110,24 @@ final class Placement {
       }
     }
     return false;
+  }
+
+  /** Spares a large pool, where this holds for nearly every seat, a search of all its members. */
+  private boolean unbeatable(Node node, List<Node> rest) {
+    int leastCrowding =
+        SAME_MACHINE * leastShared(machineCount, rest.get(0).machine == rest.get(1).machine)
+            + SAME_ZONE * leastShared(zoneCount, rest.get(0).zone == rest.get(1).zone);
+    return node.load == 0
+        && node.machine.load <= leastMachineLoad
+        && crowding(node, rest) <= leastCrowding;
+  }
+
+  /** With how many of the other two replicas a third must share one of so many places. */
+  private static int leastShared(int places, boolean othersTogether) {
+    if (places == 1) {
+      return 2;
+    }
+    return places == 2 && !othersTogether ? 1 : 0;
   }
 
   /** A draining or benched replica still works, so it stays while the set needs its history. */

@@ -21,12 +21,16 @@ final class Progress {
   /** For how many ticks it has owed something and not advanced. */
   int stalledTicks;
 
+  /** Rises on ticks when its disk alone is behind, and falls on other busy ticks. */
+  int slowTicks;
+
   Progress(PeerId peer) {
     this.peer = peer;
   }
 
-  void advance(long index, long confirmedRound, boolean isWhole) {
-    if (index > synced || (confirmedRound > round && index == synced)) {
+  /** A round counts as progress only if no batch is owed: a hung disk can still confirm. */
+  void advance(long index, long confirmedRound, boolean isWhole, long last) {
+    if (index > synced || (confirmedRound > round && index == last)) {
       stalledTicks = 0;
     }
     synced = Math.max(synced, index);
@@ -36,6 +40,6 @@ final class Progress {
   }
 
   boolean keepingUp() {
-    return !refused && !absent && stalledTicks < Silence.UNWRITABLE_TICKS;
+    return !refused && !absent && stalledTicks < Watch.UNWRITABLE_TICKS;
   }
 }

@@ -83,7 +83,7 @@ final class Recovery {
     if (ticks < PATIENCE_TICKS || ticks % SLOW_POLL_TICKS == 0) {
       holders.keySet().forEach(this::ask);
     }
-    Silence.judge(term, unheardReplicas(), ticks);
+    Watch.judgeSilence(term, unheardReplicas(), ticks);
     decide();
     if (!finished && ticks >= PATIENCE_TICKS && !Objects.equals(blockedBy, term.set().waiting())) {
       term.propose(new ShardAmendment.Waiting(term.shard(), term.number(), blockedBy));

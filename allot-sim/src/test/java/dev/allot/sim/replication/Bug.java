@@ -1,5 +1,6 @@
 package dev.allot.sim.replication;
 
+import com.google.common.reflect.Reflection;
 import dev.allot.env.Address;
 import dev.allot.env.Envelope;
 import dev.allot.env.Environment;
@@ -9,7 +10,6 @@ import dev.allot.replication.ReplicationMessage.Parcel;
 import dev.allot.replication.ShardMessage;
 import dev.allot.view.ReplicaSet;
 import dev.allot.view.Seat;
-import dev.allot.view.ShardAmendment;
 import dev.allot.view.ShardTable;
 import dev.allot.view.View;
 import java.util.List;
@@ -28,20 +28,13 @@ enum Bug {
   SKIP_SEAL,
 
   /** A restarted peer passes for the incarnation that had its disk. */
-  TRUST_OLD_DISK,
-
-  /** No mistake, but the other side of a trade: an owner waits for a slow replica for ever. */
-  NEVER_BENCH;
-
-  boolean allows(ShardAmendment amendment) {
-    return this != NEVER_BENCH || !(amendment instanceof ShardAmendment.Bench);
-  }
+  TRUST_OLD_DISK;
 
   Store store(Environment environment) {
     if (this != SKIP_SYNC) {
       return environment.store();
     }
-    return com.google.common.reflect.Reflection.newProxy(
+    return Reflection.newProxy(
         Store.class,
         (_, method, arguments) -> {
           if (method.getName().equals("sync")) {

@@ -118,9 +118,7 @@ final class Host implements Network.Listener, ShardLog.Listener, Membership {
 
   @Override
   public void propose(Amendment amendment) {
-    if (rig.bug().allows((ShardAmendment) amendment)) {
-      rig.views().propose((ShardAmendment) amendment);
-    }
+    rig.views().propose((ShardAmendment) amendment);
   }
 
   @Override

@@ -34,6 +34,8 @@ final class Storm {
   private enum Fault {
     CRASH,
     POWER_CUT,
+    POWER_CUT_WITH_LOSSES,
+    LOSSES_DURING_COPY,
     PAUSE,
     SPLIT,
     FALSE_SUSPICION,
@@ -85,6 +87,8 @@ final class Storm {
     rig.load(random.nextLong(valueBytes > 8 ? 5000 : 1000, 20_000), valueBytes, () -> raging);
     long meanGapMs = random.nextLong(20, 600);
     while (world.nowMs() < STORM_MS) {
+      Machine copied = anyMachine();
+      snapshots.put(copied, copied.disk().snapshot());
       world.runForMs(random.nextLong(2 * meanGapMs));
       rig.onLogs(random.nextInt(shards), Writer::read);
       strike(faults.get(random.nextInt(faults.size())), anyMachine());
@@ -100,6 +104,15 @@ final class Storm {
     switch (fault) {
       case CRASH -> crash(machine, () -> {});
       case POWER_CUT -> List.copyOf(world.machines()).forEach(each -> crash(each, () -> {}));
+      case POWER_CUT_WITH_LOSSES -> {
+        loseTwoReplicas();
+        strike(Fault.POWER_CUT, machine);
+      }
+      case LOSSES_DURING_COPY -> {
+        markAWhile(rig.machinesOf(0).get(random.nextInt(3)), Member.State.SUSPECT);
+        world.runForMs(random.nextLong(4, 40));
+        loseTwoReplicas();
+      }
       case PAUSE -> {
         machine.pause();
         suspectAWhile(machine);
@@ -151,11 +164,17 @@ final class Storm {
     }
   }
 
+  private void loseTwoReplicas() {
+    List<Machine> replicas = new ArrayList<>(rig.machinesOf(0));
+    replicas.remove(random.nextInt(3));
+    for (Machine machine : replicas) {
+      strike(random.nextBoolean() ? Fault.WIPE : Fault.ROLL_BACK, machine);
+    }
+  }
+
   private void rollBack(Machine machine) {
-    Disk.Snapshot old = snapshots.remove(machine);
-    if (old == null) {
-      world.machines().forEach(each -> snapshots.put(each, each.disk().snapshot()));
-    } else {
+    Disk.Snapshot old = snapshots.get(machine);
+    if (old != null) {
       loseData(machine, () -> machine.disk().restore(old));
     }
   }

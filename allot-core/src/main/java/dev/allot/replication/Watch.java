@@ -1,0 +1,91 @@
+package dev.allot.replication;
+
+import dev.allot.env.PeerId;
+import dev.allot.view.ShardAmendment;
+import java.util.List;
+
+/**
+ * What an owner does about replicas that hold its shard up, itself among them. Every commit waits
+ * for all three, so one that is silent, or whose disk is always behind, is swapped for another.
+ */
+final class Watch {
+  private static final int DOUBT_TICKS = 4;
+
+  /** From here on the log refuses new work. */
+  static final int UNWRITABLE_TICKS = 10;
+
+  /** A swap costs a copy of all that the replica holds, so a hiccup must not cause one. */
+  private static final int SILENT_TICKS = Integer.getInteger("silent", 20);
+
+  private static final int SLOW_TICKS = Integer.getInteger("slow", 40);
+
+  private final Term term;
+  private final List<Progress> replicas;
+  private long lastAtLastTick;
+
+  Watch(Term term, List<Progress> replicas) {
+    this.term = term;
+    this.replicas = replicas;
+  }
+
+  /** Returns whether the owner should start a round, which tells a slow disk from a busy peer. */
+  boolean tick(long last, long round) {
+    int longest = 0;
+    for (Progress replica : replicas) {
+      boolean owes = replica.synced < last || replica.round < round;
+      replica.stalledTicks = owes ? replica.stalledTicks + 1 : 0;
+      longest = Math.max(longest, replica.stalledTicks);
+    }
+    if (longest > 1) {
+      judgeSilence(term, stalledFor(longest / 2), longest);
+    }
+    boolean someoneLags = judgeDisks(last, round);
+    lastAtLastTick = last;
+    return someoneLags;
+  }
+
+  static void judgeSilence(Term term, List<PeerId> silent, int ticks) {
+    if (silent.isEmpty()) {
+      return;
+    }
+    if (ticks % DOUBT_TICKS == 0) {
+      silent.stream()
+          .filter(peer -> !peer.equals(term.self()))
+          .forEach(term.site().membership()::doubt);
+    }
+    if (ticks >= SILENT_TICKS && silent.stream().allMatch(term::present)) {
+      // When two are silent, the likelier cause is what they have in common.
+      bench(term, silent.size() == 1 ? silent.getFirst() : term.self());
+    }
+  }
+
+  private List<PeerId> stalledFor(int ticks) {
+    return replicas.stream()
+        .filter(replica -> replica.stalledTicks > ticks)
+        .map(replica -> replica.peer)
+        .toList();
+  }
+
+  /** A peer that is short of CPU is late with rounds too. Moving its shards would only add load. */
+  private boolean judgeDisks(long last, long round) {
+    List<Progress> lagging =
+        replicas.stream().filter(replica -> replica.synced < lastAtLastTick).toList();
+    for (Progress replica : replicas) {
+      if (lagging.equals(List.of(replica)) && replica.round == round) {
+        replica.slowTicks++;
+      } else if (last > lastAtLastTick && replica.slowTicks > 0) {
+        replica.slowTicks--;
+      }
+      if (replica.slowTicks >= SLOW_TICKS) {
+        bench(term, replica.peer);
+      }
+    }
+    return lagging.size() == 1 && lagging.getFirst().round == round && last > lastAtLastTick;
+  }
+
+  private static void bench(Term term, PeerId culprit) {
+    if (!term.view().shards().benched().contains(culprit)) {
+      term.propose(new ShardAmendment.Bench(term.shard(), term.number(), culprit, false));
+    }
+  }
+}

@@ -1,0 +1,267 @@
+package dev.allot.sim.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.allot.env.Address;
+import dev.allot.env.Envelope;
+import dev.allot.env.Mutation;
+import dev.allot.env.PeerId;
+import dev.allot.env.Reply;
+import dev.allot.replication.Replicas;
+import dev.allot.replication.ShardFact;
+import dev.allot.sim.world.Disk;
+import dev.allot.sim.world.Machine;
+import dev.allot.sim.world.Observer;
+import dev.allot.view.Member;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Hard cases, one at a time. The rig checks every opened log against all that was committed. */
+class ReplicationStoriesTest {
+  @Test
+  void anIdleShardSendsAndWritesNothingAndOtherPeersOpenNoStore() {
+    Rig rig = Rig.founded(5, 1);
+    rig.loadForMs(50);
+    rig.world().runForMs(200);
+    List<Object> activity = new ArrayList<>();
+    rig.world()
+        .watch(
+            new Observer() {
+              @Override
+              public void sent(Machine from, Address to, Envelope envelope) {
+                activity.add(envelope);
+              }
+
+              @Override
+              public void durable(Machine machine, List<Mutation> write) {
+                activity.add(write);
+              }
+            });
+
+    rig.world().runForMs(30_000);
+
+    assertThat(activity).isEmpty();
+    assertThat(storesOf(rig)).containsExactlyInAnyOrderElementsOf(rig.machinesOf(0));
+  }
+
+  @Test
+  void aPeerSyncsOnceATurnForAllItsShards() {
+    Rig rig = Rig.founded(3, 63);
+    Machine owner = rig.machinesOf(0).getFirst();
+    Host host = rig.host(owner);
+    long syncs = owner.disk().syncs();
+    BitSet committed = new BitSet();
+
+    host.run(
+        () -> {
+          for (int shard = 0; shard < 63; shard++) {
+            int written = shard;
+            Writer writer = host.writer(shard);
+            if (writer != null) {
+              writer.writeAtRandom(8, () -> committed.set(written));
+            }
+          }
+        });
+    rig.world().runForMs(20);
+
+    assertThat(committed.cardinality()).isEqualTo(21);
+    assertThat(owner.disk().syncs()).isEqualTo(syncs + 1);
+  }
+
+  @Test
+  void aShardReopensLongBeforeItsHistoryIsCopied() {
+    Rig rig = Rig.founded(4, 1);
+    rig.addBacklog(0, 100_000);
+    long term = rig.set(0).term();
+
+    rig.kill(rig.machinesOf(0).getFirst());
+
+    assertThat(rig.world().runUntil(() -> rig.history(0).openedTerm() > term, 25)).isTrue();
+    rig.loadForMs(100);
+    assertThat(rig.set(0).whole()).isFalse();
+    rig.awaitHealthy(5000);
+  }
+
+  @Test
+  void writesSurviveTheLossOfBothWholeReplicasDuringACopy() {
+    Rig rig = Rig.founded(6, 1);
+    rig.addBacklog(0, 50_000);
+    List<Machine> first = rig.machinesOf(0);
+    rig.kill(first.get(2));
+    int before = rig.history(0).committedDepth();
+    rig.loadForMs(80);
+    assertThat(rig.history(0).committedDepth()).isGreaterThan(before + 20);
+    assertThat(rig.set(0).whole()).isFalse();
+
+    first.subList(0, 2).forEach(rig::kill);
+    rig.world().runForMs(3000);
+    assertThat(rig.set(0).waiting()).contains("not all its history", first.get(2).toString());
+
+    rig.start(first.get(2));
+    rig.awaitHealthy(5000);
+  }
+
+  @Test
+  void aRestartedPeerIsPatchedAndNotCopiedAgain() {
+    Rig rig = Rig.founded(3, 3);
+    rig.loadForMs(100);
+    int copies = rig.facts(ShardFact.CopyStarted.class).size();
+    Machine victim = rig.machinesOf(0).getFirst();
+
+    victim.crash();
+    rig.world().runForMs(10);
+    assertThat(IntStream.range(0, 3).filter(rig::open)).isEmpty();
+    rig.start(victim);
+
+    rig.awaitHealthy(1000);
+    assertThat(rig.facts(ShardFact.CopyStarted.class)).hasSize(copies);
+  }
+
+  @Test
+  void aWholePoolComesBackWithOneDiskOldAndAnotherEmpty() {
+    Rig rig = Rig.founded(3, 3);
+    List<Machine> machines = rig.machinesOf(0);
+    rig.loadForMs(50);
+    Disk.Snapshot old = machines.get(0).disk().snapshot();
+    rig.loadForMs(2000);
+    machines.forEach(Machine::powerOff);
+    machines.get(0).disk().restore(old);
+    rig.wipe(machines.get(1));
+
+    machines.forEach(rig::start);
+
+    rig.awaitHealthy(5000);
+  }
+
+  @Test
+  void restartedDisksWaitForTheThirdUntilAnOperatorSaysOtherwise() {
+    Rig rig = Rig.founded(4, 1);
+    rig.loadForMs(50);
+    rig.world().runForMs(20);
+    List<Machine> machines = rig.machinesOf(0);
+    machines.forEach(rig::kill);
+    machines.subList(0, 2).forEach(rig::start);
+
+    assertThat(rig.becomesHealthy(60_000)).isFalse();
+    Host any = rig.host(machines.getFirst());
+    assertThat(any.replicas().waitingFor())
+        .singleElement()
+        .asString()
+        .contains("Shard 0 waits", machines.get(2).toString());
+    assertThat(force(any, false)).contains("Forcing it loses any task");
+    assertThat(rig.becomesHealthy(5000)).isFalse();
+
+    force(any, true);
+    rig.awaitHealthy(5000);
+  }
+
+  @Test
+  void aShardWhoseDisksAreAllWipedIsNeverRestartedEmptyUnasked() {
+    Rig rig = Rig.founded(3, 1);
+    rig.loadForMs(50);
+    for (Machine machine : rig.machinesOf(0)) {
+      machine.crash();
+      rig.wipe(machine);
+      rig.start(machine);
+    }
+    assertThat(rig.becomesHealthy(60_000)).isFalse();
+
+    rig.history(0).forgive();
+    assertThat(force(rig.host(rig.machinesOf(0).get(1)), true)).contains("starts it empty");
+    rig.awaitHealthy(5000);
+  }
+
+  @Test
+  void aDamagedOwnerNamesTheDamageAndHeals() {
+    Rig rig = Rig.founded(3, 1);
+    rig.loadForMs(50);
+    Machine owner = rig.machinesOf(0).getFirst();
+
+    owner.disk().damageStore();
+    rig.onLogs(0, writer -> writer.checkContent(true));
+
+    assertThat(rig.open(0)).isFalse();
+    assertThat(rig.host(owner).replicas().waitingFor().getFirst()).contains("checksum mismatch");
+    rig.awaitHealthy(2000);
+    assertThat(rig.host(owner).replicas().waitingFor()).isEmpty();
+  }
+
+  @Test
+  void aFullDiskHandsItsDutiesOverAndTakesThemBackOnceItHasRoom() {
+    Rig rig = Rig.founded(4, 4);
+    Machine full = rig.machinesOf(0).getFirst();
+    PeerId id = rig.host(full).id();
+
+    full.disk().setFull(true);
+    rig.loadForMs(100);
+    rig.world().runForMs(30_000);
+    rig.awaitHealthy(1000);
+    assertThat(IntStream.range(0, 4)).noneMatch(shard -> rig.set(shard).seated(id));
+    assertThat(rig.host(full).replicas().waitingFor().getFirst()).contains("no space left");
+
+    full.disk().setFull(false);
+    rig.world().runForMs(3000);
+    rig.awaitHealthy(1000);
+    assertThat(IntStream.range(0, 4).filter(shard -> rig.set(shard).seated(id))).hasSize(3);
+  }
+
+  @Test
+  void aDrainingPeerKeepsItsDataUntilItsSuccessorIsWhole() {
+    Rig rig = Rig.founded(4, 1);
+    rig.addBacklog(0, 20_000);
+    Machine leaving = rig.machinesOf(0).getFirst();
+    Replicas replicas = rig.host(leaving).replicas();
+
+    rig.views().mark(rig.host(leaving).id(), Member.State.DRAINING);
+    rig.world().runForMs(30);
+    assertThat(rig.machinesOf(0)).doesNotContain(leaving);
+    assertThat(replicas.handedOver()).isFalse();
+    assertThat(rowsOn(leaving)).isGreaterThan(20_000);
+
+    rig.awaitHealthy(2000);
+    assertThat(replicas.handedOver()).isTrue();
+    assertThat(rowsOn(leaving)).isZero();
+  }
+
+  @Test
+  void aReplicaThatHangsStopsNewWorkAndIsSwappedWithoutTheFailureDetector() {
+    Rig rig = Rig.founded(4, 1);
+    Machine hung = rig.machinesOf(0).get(1);
+
+    hung.disk().setSlowMs(3_600_000);
+    rig.loadForMs(700);
+    assertThat(rig.open(0)).isFalse();
+
+    rig.awaitHealthy(1000);
+    assertThat(rig.machinesOf(0)).doesNotContain(hung);
+  }
+
+  @Test
+  void footprintsStayBounded() {
+    Rig rig = Rig.founded(3, 1);
+    rig.loadForMs(6000);
+
+    for (Machine machine : rig.machinesOf(0)) {
+      assertThat(machine.disk().scan(new byte[] {0, 0, -1}, new byte[] {0, 1}))
+          .hasSizeBetween(256, 1400);
+    }
+  }
+
+  private static String force(Host host, boolean confirmed) {
+    List<String> answers = new ArrayList<>();
+    Reply<String> reply = Reply.of(answers::add, error -> answers.add(error.toString()));
+    host.run(() -> host.replicas().forceRecovery(0, confirmed, reply));
+    return answers.getFirst();
+  }
+
+  private static List<Machine> storesOf(Rig rig) {
+    return rig.world().machines().stream().filter(machine -> machine.disk().hasStore()).toList();
+  }
+
+  private static int rowsOn(Machine machine) {
+    return machine.disk().scan(new byte[0], new byte[] {-1}).size();
+  }
+}
