@@ -1,5 +1,7 @@
 package dev.allot.client;
 
+import dev.allot.api.ApiException;
+import java.util.regex.Pattern;
 import dev.allot.api.ApiError;
 import dev.allot.api.Submission;
 import dev.allot.api.TaskRequest;
@@ -18,14 +20,18 @@ final class Batch {
   /** Far below a peer's limit on a request, so that one batch never holds a peer up for long. */
   private static final int MAX_BYTES = 1 << 20;
 
+  private static final Pattern TASK_INDEX = Pattern.compile("^tasks\\[(\\d+)]");
+
   private record Request(List<TaskRequest> tasks) {}
 
   private record Reply(List<Submission> tasks) {}
 
+  private final int firstIndex;
   private final List<TaskRequest> tasks;
   private final List<Submission> outcomes = new ArrayList<>();
 
-  private Batch(List<TaskRequest> tasks) {
+  private Batch(int firstIndex, List<TaskRequest> tasks) {
+ this.firstIndex = firstIndex;
     this.tasks = tasks;
     var unsent = new ApiError(ApiError.Code.UNAVAILABLE, "not sent");
     tasks.forEach(task -> outcomes.add(withoutId(task, Submission.Status.REFUSED, unsent)));
@@ -36,11 +42,13 @@ final class Batch {
     var batches = new ArrayList<Batch>();
     var open = new ArrayList<TaskRequest>();
     int openBytes = 0;
+ int firstIndex = 0;
     for (TaskRequest task : tasks) {
       TaskRequest keyed = task.key() == null ? task.withKey(UUID.randomUUID().toString()) : task;
       int bytes = sizeOf(keyed);
       if (!open.isEmpty() && (open.size() == MAX_TASKS || openBytes + bytes > MAX_BYTES)) {
-        batches.add(new Batch(List.copyOf(open)));
+        batches.add(new Batch(firstIndex, List.copyOf(open)));
+ firstIndex += open.size();
         open.clear();
         openBytes = 0;
       }
@@ -48,7 +56,7 @@ final class Batch {
       openBytes += bytes;
     }
     if (!open.isEmpty()) {
-      batches.add(new Batch(open));
+      batches.add(new Batch(firstIndex, open));
     }
     return batches;
   }
@@ -70,7 +78,7 @@ final class Batch {
           record(open.get(i), replies.get(i));
         }
       } else if (response != null && !response.isTransient()) {
-        throw response.failure();
+        throw renumber(response.failure(), open);
       } else {
         // Only a status for each task says that a request which arrived stored nothing.
         var status = attempts.lastWasSent() ? Submission.Status.UNKNOWN : Submission.Status.REFUSED;
@@ -94,6 +102,15 @@ final class Batch {
         stillUnknown
             ? withoutId(tasks.get(index), Submission.Status.UNKNOWN, latest.error())
             : latest);
+  }
+
+  /** A peer counts tasks from the start of its request, and the caller from the start of its list. */
+  private ApiException renumber(ApiException failure, List<Integer> sent) {
+    String message =
+        TASK_INDEX
+            .matcher(failure.error().message())
+            .replaceFirst(match -> "tasks[" + (firstIndex + sent.get(Integer.parseInt(match.group(1)))) + "]");
+    return new ApiException(failure.error().code(), message);
   }
 
   private List<Integer> unsettled() {

@@ -1,5 +1,9 @@
 package dev.allot.cli.command;
 
+import dev.allot.cli.job.JobSender;
+import dev.allot.cli.job.JobWatcher;
+import java.util.Map;
+import java.util.Set;
 import static java.util.Objects.requireNonNull;
 
 import dev.allot.api.ApiException;
@@ -21,6 +25,7 @@ public final class SubmitCommand extends Subcommand {
   private static final int NO_EXIT_CODE = 125;
 
   @Mixin final TaskOptions task = new TaskOptions();
+  @Mixin final JobOptions job = new JobOptions();
 
   @Option(
       names = "--wait",
@@ -31,13 +36,45 @@ public final class SubmitCommand extends Subcommand {
 
   @Override
   public Integer call() throws IOException {
-    if (task.lane == null) {
+    checkOptions();
+    AllotClient client = connection.open(host());
+    TaskRequest template = task.template(host());
+    return job.given() == 0 ? submitOne(client, template) : submitJob(client, template);
+  }
+
+  private void checkOptions() {
+    if (job.given() > 1) {
+      throw usage("give only one of --array, --each-line and --json-lines");
+    }
+    if (job.given() == 1 && task.key != null) {
+      throw usage("a job's keys come from its name; give --job in place of --key");
+    }
+    if (task.lane == null && job.jsonLines == null) {
       throw usage("--lane is missing; `allot lanes` lists them");
     }
-    if (task.command.isEmpty() == (task.sleep == null)) {
+    boolean hasCommand = !task.command.isEmpty();
+    boolean linesGiveWork = job.eachLine != null || job.jsonLines != null;
+    if (hasCommand ? task.sleep != null : task.sleep == null && !linesGiveWork) {
       throw usage("give either a command after `--`, or --sleep");
     }
-    return submitOne(connection.open(host()), task.template(host()));
+  }
+
+  private int submitJob(AllotClient client, TaskRequest template) throws IOException {
+    JobSender.Sent sent = job.send(client, template, host(), err());
+    out().println(sent.job());
+    out().flush();
+    if (sent.known() == sent.tasks()) {
+      err().println("The pool has all of these tasks already. To run them anew, give a new --job name.");
+    } else {
+      String earlier = sent.known() == 0 ? "" : ", " + Text.count(sent.known()) + " of them earlier";
+      err().println(Text.count(sent.tasks(), "task") + " accepted" + earlier + ".");
+    }
+    if (!wait) {
+      return OK;
+    }
+    Map<Task.State, Long> ended = JobWatcher.await(client, sent, err());
+    ended.forEach((state, count) -> err().println(Text.count(count) + " " + Text.word(state)));
+    return ended.keySet().equals(Set.of(Task.State.SUCCEEDED)) ? OK : FAILED;
   }
 
   private int submitOne(AllotClient client, TaskRequest request) {

@@ -1,0 +1,63 @@
+package dev.allot.cli.job;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNullElse;
+import dev.allot.api.ApiException;
+import java.util.List;
+import java.util.stream.Stream;
+import dev.allot.api.TaskRequest;
+import dev.allot.node.http.StrictJson;
+
+/** The jobs whose tasks come from a file's lines. */
+public final class LineSources {
+  private LineSources() {}
+
+  /**
+   * The line replaces each placeholder, or else is the last argument. With no command, the line is
+   * itself a shell command.
+   */
+  public static JobSource eachLine(LineFile file, TaskRequest template) {
+    List<String> command = requireNonNullElse(template.command(), List.of("sh", "-c"));
+    command.forEach(LineSources::checkIsNoScript);
+    boolean hasPlaceholder = command.stream().anyMatch(argument -> argument.contains(JobSource.PLACEHOLDER));
+    List<String> pattern =
+        hasPlaceholder ? command : Stream.concat(command.stream(), Stream.of(JobSource.PLACEHOLDER)).toList();
+    boolean sleeps = template.sleepMs() != null;
+    return file.asTasks(line -> Templates.forItem(template, line, sleeps ? null : Templates.fill(pattern, line)));
+  }
+
+  /** Each line is a task as in {@code POST /v1/tasks}; the options give what it leaves out. */
+  public static JobSource jsonLines(LineFile file, TaskRequest defaults) {
+    return file.asTasks(
+        line -> {
+          TaskRequest own = parse(line);
+          if (own.job() != null && !own.job().equals(defaults.job())) {
+            throw ApiException.invalid("job: one command sends one job; name it with --job");
+          }
+          TaskRequest task = Templates.merge(own, defaults);
+          if (task.lane().isEmpty()) {
+            throw ApiException.invalid("lane: missing, and no --lane was given");
+          }
+          if ((task.command() == null) == (task.sleepMs() == null)) {
+            throw ApiException.invalid("a task needs either command or sleep_ms");
+          }
+          return task;
+        });
+  }
+
+  private static TaskRequest parse(String line) {
+    try {
+      return StrictJson.read(line.getBytes(UTF_8), TaskRequest.class);
+    } catch (ApiException e) {
+      throw ApiException.invalid(e.error().message().replace("the body", "it").replace("at line 1, ", "at "));
+    }
+  }
+
+  /** A line pasted into a script would run as code, so a file name could do anything. */
+  private static void checkIsNoScript(String argument) {
+    if (argument.contains(JobSource.PLACEHOLDER) && !argument.matches("[^\\s;|&<>()$`'\"]*")) {
+      throw ApiException.invalid(
+          "{} in '" + argument + "' would run each line as code; read the variable instead: \"$" + JobSource.ITEM_VARIABLE + "\"");
+    }
+  }
+}

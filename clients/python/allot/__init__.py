@@ -1,0 +1,6 @@
+"""A client for allot, the weighted fair-share scheduler. Start at `Client`."""
+
+from allot.client import Client
+from allot.model import AllotError, Result, ResultPage, Submission, Task, TaskRequest
+
+__all__ = ["AllotError", "Client", "Result", "ResultPage", "Submission", "Task", "TaskRequest"]

@@ -1,0 +1,86 @@
+"""Submitting: keys, requests of bounded size, and resending until each status is final."""
+
+import json
+import re
+import uuid
+from collections.abc import Iterable, Iterator
+
+from allot._transport import Attempts, Transport
+from allot.model import AllotError, Json, Status, Submission, TaskRequest
+
+_MAX_TASKS = 10_000
+# Far below a peer's limit on a request, so that one batch never holds a peer up for long.
+_MAX_BYTES = 1 << 20
+
+
+def submit(transport: Transport, tasks: Iterable[TaskRequest]) -> list[Submission]:
+    outcomes: list[Submission] = []
+    pool_serves = True
+    for bodies in _split(tasks):
+        batch = _Batch(len(outcomes), bodies)
+        pool_serves = pool_serves and batch.send(transport)
+        outcomes += batch.outcomes
+    return outcomes
+
+
+def _split(tasks: Iterable[TaskRequest]) -> Iterator[list[Json]]:
+    bodies: list[Json] = []
+    batch_bytes = 0
+    for task in tasks:
+        body = task.to_json()
+        if task.key is None:
+            body["key"] = uuid.uuid4().hex
+        task_bytes = len(json.dumps(body))
+        if bodies and (len(bodies) == _MAX_TASKS or batch_bytes + task_bytes > _MAX_BYTES):
+            yield bodies
+            bodies, batch_bytes = [], 0
+        bodies.append(body)
+        batch_bytes += task_bytes
+    if bodies:
+        yield bodies
+
+
+class _Batch:
+    def __init__(self, first_index: int, bodies: list[Json]) -> None:
+        self._first_index = first_index
+        self._bodies = bodies
+        unsent = AllotError("unavailable", "not sent")
+        self.outcomes = [Submission(body["key"], "refused", error=unsent) for body in bodies]
+
+    def send(self, transport: Transport) -> bool:
+        """Returns whether every task got a final status."""
+        unsettled = list(range(len(self._bodies)))
+        attempts = Attempts(transport)
+        for _ in attempts:
+            request = {"tasks": [self._bodies[index] for index in unsettled]}
+            reply = attempts.send("POST", "/v1/tasks", request)
+            if len(reply.body.get("tasks", [])) == len(unsettled):
+                for index, body in zip(unsettled, reply.body["tasks"], strict=True):
+                    self._record(index, Submission.from_json(body))
+            elif not reply.transient:
+                raise self._renumber(attempts.failure, unsettled)
+            else:
+                # Only a status for each task says that a request which arrived stored nothing.
+                status: Status = "unknown" if reply.was_sent else "refused"
+                for index in unsettled:
+                    key = self.outcomes[index].key
+                    self._record(index, Submission(key, status, error=attempts.failure))
+            unsettled = [i for i in unsettled if self.outcomes[i].status in ("refused", "unknown")]
+            if not unsettled:
+                return True
+        return False
+
+    def _record(self, index: int, latest: Submission) -> None:
+        # A refusal speaks for one request only: an earlier one may have stored the task.
+        if self.outcomes[index].status == "unknown" and latest.status == "refused":
+            latest = Submission(latest.key, "unknown", error=latest.error)
+        self.outcomes[index] = latest
+
+    def _renumber(self, error: AllotError, sent: list[int]) -> AllotError:
+        """A peer counts tasks from the start of its request, and the caller from its list's."""
+        message = re.sub(
+            r"^tasks\[(\d+)]",
+            lambda match: f"tasks[{self._first_index + sent[int(match[1])]}]",
+            error.message,
+        )
+        return AllotError(error.code, message)

@@ -1,0 +1,113 @@
+"""The calls of a pool."""
+
+import os
+from collections.abc import Iterable, Iterator, Sequence
+from urllib.parse import quote, urlencode
+
+from allot import _batch
+from allot._transport import Transport
+from allot.model import AllotError, Json, ResultPage, Submission, Task, TaskRequest
+
+# Short, as a peer that pauses while it holds a reply is noticed only after this.
+_LONG_POLL_S = 5.0
+
+
+class Client:
+    """A blocking client of one pool, safe to share between threads.
+
+    Each call moves on to another peer and tries again while the pool cannot serve it, for up to
+    `patience_s`. After that, and at once for a mistake in the call, it raises `AllotError`.
+    Arguments that are left out come from ALLOT_URL, ALLOT_TOKEN and ALLOT_CA.
+    """
+
+    def __init__(
+        self,
+        urls: str | Sequence[str] | None = None,
+        token: str | None = None,
+        *,
+        ca_file: str | None = None,
+        patience_s: float = 30,
+    ) -> None:
+        if urls is None:
+            urls = os.environ.get("ALLOT_URL", "")
+        if isinstance(urls, str):
+            urls = [url for url in urls.split(",") if url.strip()]
+        if token is None:
+            token = os.environ.get("ALLOT_TOKEN", "")
+        ca_file = ca_file or os.environ.get("ALLOT_CA") or None
+        self._transport = Transport(urls, token.strip(), ca_file, patience_s)
+
+    def submit(self, tasks: Iterable[TaskRequest]) -> list[Submission]:
+        """Submits any number of tasks, and returns their statuses in the same order.
+
+        A task with no key gets a random one, so no resend runs it twice. A task is left "refused"
+        or "unknown" only when patience ends; send it again with the key in its status. An invalid
+        task raises: its request stored nothing, but the earlier requests of a long list stand.
+        """
+        return _batch.submit(self._transport, tasks)
+
+    def run(self, task: TaskRequest) -> Task:
+        """Submits one task and waits for its result."""
+        [submission] = self.submit([task])
+        if submission.error is not None:
+            cause = f"{submission.status} (key {submission.key}): {submission.error.message}"
+            raise AllotError(submission.error.code, cause)
+        assert submission.id is not None
+        return self.wait(submission.id)
+
+    def task(self, task_id: str, wait_s: float = 0) -> Task:
+        """Returns as soon as the task has a result, or else as it stands after the wait."""
+        return Task.from_json(self._get(_task_path(task_id), wait_s))
+
+    def wait(self, task_id: str) -> Task:
+        """Waits for the task's result, however long that takes."""
+        while (task := self.task(task_id, _LONG_POLL_S)).result is None:
+            pass
+        return task
+
+    def cancel(self, task_id: str) -> Task:
+        """Returns the task with the result that stands, which is its own if it had one."""
+        return Task.from_json(self._transport.call("POST", _task_path(task_id) + "/cancel", {}))
+
+    def results(
+        self, lane: str | None = None, after: str | None = None, wait_s: float = 0
+    ) -> ResultPage:
+        """One page of the finished tasks of a lane and those under it, or of all lanes."""
+        page = self._get("/v1/results", wait_s, lane=lane, after=after)
+        return ResultPage([Task.from_json(task) for task in page["tasks"]], page["next"])
+
+    def follow(self, lane: str | None = None, after: str | None = None) -> Iterator[ResultPage]:
+        """The endless feed of pages, which together hold each finished task once.
+
+        A quiet lane gives an empty page every few seconds. Keep a page's `next` to carry on later.
+        """
+        while True:
+            page = self.results(lane, after, _LONG_POLL_S)
+            yield page
+            after = page.next
+
+    def lanes(self) -> Json:
+        return self._get("/v1/lanes")
+
+    def set_lanes(self, tree: Json) -> Json:
+        """Replaces the weight tree, whole or not at all. It has the shape that `lanes` returns."""
+        return self._transport.call("PUT", "/v1/lanes", tree)
+
+    def peers(self) -> Json:
+        return self._get("/v1/peers")
+
+    def ledger(self) -> Json:
+        return self._get("/v1/ledger")
+
+    def status(self) -> Json:
+        return self._get("/v1/status")
+
+    def _get(self, path: str, wait_s: float = 0, **parameters: str | None) -> Json:
+        if wait_s > 0:
+            parameters["wait"] = f"{round(wait_s * 1000)}ms"
+        query = urlencode({name: value for name, value in parameters.items() if value is not None})
+        return self._transport.call("GET", f"{path}?{query}" if query else path, hold_s=wait_s)
+
+
+def _task_path(task_id: str) -> str:
+    return "/v1/tasks/" + quote(task_id, safe="")

@@ -1,0 +1,120 @@
+"""The records of the HTTP interface, under their JSON names."""
+
+from collections.abc import Mapping, Sequence
+from dataclasses import KW_ONLY, dataclass, fields
+from typing import Any, Literal
+
+Json = dict[str, Any]
+State = Literal["waiting", "running", "succeeded", "failed", "cancelled", "lost"]
+Status = Literal["accepted", "duplicate", "conflict", "refused", "unknown"]
+
+
+class AllotError(Exception):
+    """A call failed. `code` is the interface's, such as "invalid" or "unavailable"."""
+
+    def __init__(self, code: str, message: str) -> None:
+        super().__init__(code, message)
+        self.code = code
+        self.message = message
+
+    def __str__(self) -> str:
+        return self.message
+
+
+@dataclass(frozen=True)
+class TaskRequest:
+    """A task to submit, with either a command or a sleep. None means the pool's default."""
+
+    lane: str
+    command: Sequence[str] | None = None
+    _: KW_ONLY
+    key: str | None = None
+    sleep_ms: int | None = None
+    env: Mapping[str, str] | None = None
+    cwd: str | None = None
+    stdin: str | None = None
+    time_limit_ms: int | None = None
+    priority: int | None = None
+    slots: int | None = None
+    needs: Sequence[str] | None = None
+    retries: int | None = None
+    at_most_once: bool | None = None
+    job: str | None = None
+
+    def to_json(self) -> Json:
+        body = {name: value for name, value in vars(self).items() if value is not None}
+        for name in body.keys() & {"command", "needs"}:
+            if isinstance(body[name], str):
+                raise TypeError(f"{name} must be a list of strings, not one string")
+            body[name] = list(body[name])
+        if self.env is not None:
+            body["env"] = dict(self.env)
+        return body
+
+
+@dataclass(frozen=True)
+class Submission:
+    """What became of one task. Only "unknown" leaves open whether it is stored."""
+
+    key: str
+    status: Status
+    id: str | None = None
+    error: AllotError | None = None
+
+    @property
+    def stored(self) -> bool:
+        return self.status in ("accepted", "duplicate")
+
+    @staticmethod
+    def from_json(body: Json) -> "Submission":
+        cause = body.get("error")
+        error = AllotError(cause["code"], cause["message"]) if cause else None
+        return Submission(body["key"], body["status"], body.get("id"), error)
+
+
+@dataclass(frozen=True)
+class Result:
+    """The one recorded result of a task. `exit_code` is None if it was cancelled or lost."""
+
+    output: str
+    attempt: int
+    finished_at_ms: int
+    charged_ms: int
+    exit_code: int | None = None
+    peer: str | None = None
+    started_at_ms: int | None = None
+    reason: str | None = None
+
+
+@dataclass(frozen=True)
+class Task:
+    """A task at one moment. It has a result exactly when its state is final."""
+
+    id: str
+    lane: str
+    state: State
+    accepted_at_ms: int
+    attempts: int
+    key: str | None = None
+    job: str | None = None
+    result: Result | None = None
+
+    @staticmethod
+    def from_json(body: Json) -> "Task":
+        known = _known_fields(Task, body)
+        if known.get("result") is not None:
+            known["result"] = Result(**_known_fields(Result, known["result"]))
+        return Task(**known)
+
+
+@dataclass(frozen=True)
+class ResultPage:
+    """Finished tasks, and the cursor from which to read on."""
+
+    tasks: list[Task]
+    next: str
+
+
+def _known_fields(record: type[Task] | type[Result], body: Json) -> Json:
+    """Drops the fields that a newer peer may add."""
+    return {field.name: body[field.name] for field in fields(record) if field.name in body}

@@ -1,0 +1,95 @@
+"""The client against real peer processes, started by the checkout's launcher."""
+
+import os
+import signal
+import subprocess
+import tempfile
+import unittest
+from pathlib import Path
+from typing import ClassVar
+
+from allot import AllotError, Client, Task, TaskRequest
+
+LAUNCHER = Path(__file__).parents[3] / "allot"
+LANES = "lanes: {batch: {weight: 1}, bulk: {weight: 1}, crash: {weight: 1}}"
+
+
+class RealPoolTest(unittest.TestCase):
+    folder: ClassVar[Path]
+    urls: ClassVar[list[str]]
+    token: ClassVar[str]
+
+    @classmethod
+    def setUpClass(cls) -> None:
+        folder = tempfile.TemporaryDirectory(prefix="allot-python")
+        cls.addClassCleanup(folder.cleanup)
+        cls.folder = Path(folder.name)
+        lanes = cls.folder / "lanes.yaml"
+        lanes.write_text(LANES)
+        cls.addClassCleanup(cls.allot, "down")
+        exports = cls.allot("up", "--peers", "4", "--slots", "16", "--lanes", str(lanes))
+        settings = dict(line.removeprefix("export ").split("=", 1) for line in exports.splitlines())
+        cls.urls = settings["ALLOT_URL"].split(",")
+        cls.token = settings["ALLOT_TOKEN"]
+
+    @classmethod
+    def allot(cls, *arguments: str) -> str:
+        environment = os.environ | {"XDG_STATE_HOME": str(cls.folder)}
+        return subprocess.check_output([LAUNCHER, *arguments], env=environment, text=True)
+
+    def setUp(self) -> None:
+        self.client = Client(self.urls, self.token)
+
+    def test_runs_a_command(self) -> None:
+        script = 'cat; echo "$WHO"; exit 3'
+        request = TaskRequest("batch", ["sh", "-c", script], env={"WHO": "wörld"}, stdin="hello ")
+        task = self.client.run(request)
+        assert task.result is not None
+        self.assertEqual(
+            (task.state, task.result.exit_code, task.result.output), ("failed", 3, "hello wörld\n")
+        )
+
+    def test_a_key_is_accepted_once(self) -> None:
+        task = TaskRequest("batch", key="once", sleep_ms=1)
+        [first] = self.client.submit([task])
+        again, other = self.client.submit([task, TaskRequest("batch", key="once", sleep_ms=2)])
+        self.assertEqual((again.status, again.id), ("duplicate", first.id))
+        self.assertEqual(other.status, "conflict")
+
+    def test_cancels(self) -> None:
+        [submission] = self.client.submit([TaskRequest("batch", sleep_ms=600_000)])
+        assert submission.id is not None
+        self.assertEqual(self.client.cancel(submission.id).state, "cancelled")
+
+    def test_submits_more_than_one_request_takes(self) -> None:
+        tasks = (TaskRequest("bulk", key=str(i), sleep_ms=1, needs=["none"]) for i in range(10_500))
+        outcomes = self.client.submit(tasks)
+        self.assertEqual([outcome.key for outcome in outcomes], [str(i) for i in range(10_500)])
+        self.assertTrue(all(outcome.stored for outcome in outcomes))
+
+    def test_mistakes_name_their_cause(self) -> None:
+        with self.assertRaisesRegex(AllotError, "nowhere") as invalid:
+            self.client.submit([TaskRequest("nowhere", sleep_ms=1)])
+        self.assertEqual(invalid.exception.code, "invalid")
+        with self.assertRaises(AllotError) as denied:
+            Client(self.urls, "wrong").peers()
+        self.assertEqual(denied.exception.code, "unauthorized")
+
+    def test_the_feed_gives_each_task_once_across_a_crash(self) -> None:
+        client = Client(self.urls[0], self.token)
+        before = client.submit(TaskRequest("crash", sleep_ms=20) for _ in range(100))
+        first_page = client.results("crash", wait_s=30)
+
+        self.addCleanup(self.allot, "up")
+        os.kill(int((self.folder / "allot/pool/peer-0/pid").read_text()), signal.SIGKILL)
+        after = self.client.submit(TaskRequest("crash", sleep_ms=20) for _ in range(100))
+        self.assertTrue(all(outcome.stored for outcome in before + after))
+
+        finished: list[Task] = list(first_page.tasks)
+        quiet_pages = 0
+        for page in self.client.follow("crash", first_page.next):
+            finished += page.tasks
+            quiet_pages += not page.tasks
+            if len(finished) >= 200 or quiet_pages > 30:
+                break
+        self.assertCountEqual([task.id for task in finished], [s.id for s in before + after])
