@@ -20,6 +20,7 @@
   <dependencySets>
     <dependencySet>
       <outputDirectory>lib</outputDirectory>
+      <useProjectArtifact>false</useProjectArtifact>
     </dependencySet>
     <!-- Unpacked once, so that peers share these libraries and write no copy at each start. -->
     <dependencySet>
@@ -39,4 +40,12 @@
       </unpackOptions>
     </dependencySet>
   </dependencySets>
+  <!-- Its manifest lists the other jars, so the class path is short and keeps its order. -->
+  <files>
+    <file>
+      <source>${project.build.directory}/${project.build.finalName}.jar</source>
+      <outputDirectory>lib</outputDirectory>
+      <destName>allot.jar</destName>
+    </file>
+  </files>
 </assembly>

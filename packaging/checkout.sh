@@ -1,0 +1,58 @@
+# shellcheck shell=bash
+# Sourced with $root set to a checkout. prepare_build sets $build to an up-to-date build of it.
+#
+# A build lives in out/builds/FINGERPRINT and never changes, so rebuilding cannot disturb a running
+# peer. The fingerprint covers contents, not times, so a copied tree keeps its build.
+
+source "${root:?}/packaging/jdk.sh"
+builds=$root/out/builds
+
+list_sources() {
+  find pom.xml allot-*/pom.xml allot-*/src/main conf packaging -type f -print0 2>/dev/null || true
+}
+
+fingerprint() (
+  cd "$1" || exit
+  list_sources | LC_ALL=C sort -z | xargs -0 cksum | cksum | tr ' ' -
+)
+
+remove_unused_builds() {
+  local old
+  find "$builds" -mindepth 1 -maxdepth 1 -type d -name '[0-9]*' -mmin +10 | while read -r old; do
+    grep -qsFf <(echo "$old/") /proc/[0-9]*/cmdline || rm -rf "$old"
+  done
+}
+
+# Builds a private copy of the sources, which leaves the checkout's target folders to Maven's user.
+build_sources() (
+  mkdir -p "$builds"
+  exec 9>"$builds/lock"
+  flock 9
+  [[ -d $builds/$(fingerprint "$root") ]] && exit
+  echo "allot: building, as the sources are new" >&2
+  work=$builds/work
+  rm -rf "$work"
+  mkdir "$work"
+  cd "$root" || exit
+  list_sources | xargs -0 cp --parents -t "$work" mvnw .mvn/wrapper/maven-wrapper.properties
+  cd "$work" || exit
+  if ! {
+    JAVA_HOME=$ALLOT_JAVA_HOME ./mvnw -B -q -T4 -Dquick -Dmaven.test.skip package &&
+      packaging/train-cache "$work/allot-cli/target/allot" "$ALLOT_JAVA_HOME/bin/java"
+  } >build.log 2>&1 </dev/null; then
+    cat build.log >&2
+    echo "allot: the build failed" >&2
+    exit 1
+  fi
+  remove_unused_builds
+  mv -T allot-cli/target/allot "$builds/$(fingerprint "$work")"
+  rm -rf "$work"
+)
+
+prepare_build() {
+  ALLOT_JAVA_HOME=$(require_jdk)
+  export ALLOT_JAVA_HOME
+  until build=$builds/$(fingerprint "$root") && [[ -d $build ]]; do
+    build_sources
+  done
+}
