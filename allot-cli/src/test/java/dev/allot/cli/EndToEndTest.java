@@ -1,0 +1,147 @@
+package dev.allot.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import java.io.IOException;
+import dev.allot.api.Json;
+import dev.allot.api.LedgerReport;
+import java.util.List;
+import dev.allot.bench.pool.LocalPeer;
+import dev.allot.bench.pool.LocalPool;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import java.nio.file.Path;
+import dev.allot.api.Peers;
+import dev.allot.api.Task;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.TestMethodOrder;
+import org.junit.jupiter.api.Timeout;
+
+/** The command line against three real peer processes. */
+@Timeout(180)
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
+class EndToEndTest {
+  private static final int AFTER_THE_REST = Order.DEFAULT + 1;
+  private static final String LANES = "lanes: {batch: {weight: 1}, web: {weight: %d}, jobs: {weight: 1}}";
+  private static final ObjectMapper JSON = Json.builder().build();
+
+  @TempDir static Path home;
+  private static Shell shell;
+  private static LocalPool pool;
+
+  @BeforeAll
+  static void up() throws IOException {
+    shell = new Shell(home);
+    shell.ok("up --peers 3 --slots 4 --lanes", shell.write("lanes.yaml", LANES.formatted(2)));
+    pool = LocalPool.open(home.resolve(".local/state/allot/pool"));
+  }
+
+  @AfterAll
+  static void down() {
+    shell.ok("down");
+    assertThat(pool.peers()).noneMatch(LocalPeer::isAlive);
+    assertThat(pool.dir()).doesNotExist();
+  }
+
+  @Test
+  void waitGivesTheOutputAndExitCodeOfTheCommand() {
+    Shell.Outcome outcome =
+        shell
+            .with("WHO", "wörld")
+            .typing("hello ")
+            .run("submit --lane batch --wait --env WHO --stdin - -- sh -c", "cat; echo $WHO $1; exit 7", "sh", "@file");
+
+    assertThat(outcome.out()).isEqualTo("hello wörld @file\n");
+    assertThat(outcome.exitCode()).isEqualTo(7);
+  }
+
+  @Test
+  void aKeyNamesOneTask() {
+    String id = shell.ok("submit --lane batch --key once --sleep 1ms");
+
+    assertThat(shell.ok("submit --lane batch --key once --sleep 1ms")).isEqualTo(id);
+    assertThat(shell.fails("submit --lane batch --key once --sleep 2ms")).contains("conflict");
+    assertThat(shell.ok("task --wait", id)).contains("succeeded");
+  }
+
+  @Test
+  void aCancelledTaskHasThatResult() throws IOException {
+    String id = shell.ok("submit --lane batch --sleep 10m");
+    shell.ok("cancel", id);
+
+    assertThat(JSON.readValue(shell.ok("task --json", id), Task.class).state()).isEqualTo(Task.State.CANCELLED);
+  }
+
+  @Test
+  void aJobThatIsSentAgainRunsOnlyWhatWasMissing() throws IOException {
+    shell.ok("submit --lane jobs --job squares --array 0-4 -- expr {} * {} + 1");
+    shell.ok("submit --lane jobs --job squares --array 0-9 --wait -- expr {} * {} + 1");
+
+    List<Task> tasks = JSON.readerFor(Task.class).<Task>readValues(shell.ok("results --lane jobs --json")).readAll();
+    assertThat(tasks)
+        .extracting(task -> task.result().output().strip())
+        .containsExactlyInAnyOrder("1", "2", "5", "10", "17", "26", "37", "50", "65", "82");
+  }
+
+  @Test
+  void aJobWithAFailedTaskFails() {
+    Shell.Outcome outcome = shell.typing("true\nexit 3\n").run("submit --lane batch --wait --each-line -");
+
+    assertThat(outcome.exitCode()).isEqualTo(1);
+    assertThat(outcome.err()).contains("1 succeeded", "1 failed");
+  }
+
+  @Test
+  void thePoolsRefusalOfAJobNamesTheLine() {
+    Shell typist = shell.typing("{\"lane\": \"batch\"}\n\n{\"lane\": \"nowhere\"}\n");
+
+    assertThat(typist.fails("submit --sleep 1ms --json-lines -")).contains("line 3", "nowhere", "0 of 2 tasks");
+  }
+
+  @Test
+  void aLaneFileIsPreviewedAndThenApplied() throws IOException {
+    String file = shell.write("next.yaml", LANES.formatted(6));
+
+    assertThat(shell.ok("lanes apply --dry-run", file)).containsPattern("web +50.0% +75.0%");
+    assertThat(shell.ok("lanes")).containsPattern("web +2 +50.0%");
+    shell.ok("lanes apply", file);
+    assertThat(shell.ok("lanes")).containsPattern("web +6 +75.0%");
+  }
+
+  @Test
+  void reportsDescribeThePool() throws IOException {
+    shell.ok("submit --lane batch --wait --sleep 20ms");
+    LedgerReport ledger = JSON.readValue(shell.ok("ledger --json"), LedgerReport.class);
+
+    assertThat(ledger.spentMs()).isGreaterThanOrEqualTo(20).isLessThanOrEqualTo(ledger.mintedMs() - ledger.heldMs());
+    assertThat(shell.ok("ledger")).contains("Conserved");
+    assertThat(shell.ok("status")).contains("3 peers");
+    assertThat(JSON.readValue(shell.ok("peers --json"), Peers.class).peers())
+        .extracting(Peers.Peer::address)
+        .containsExactlyInAnyOrderElementsOf(pool.peers().stream().map(LocalPeer::address).toList());
+  }
+
+  @Test
+  void onlyTheRightTokenOrThePoolKeyGetsIn() {
+    Shell stranger = shell.with("ALLOT_TOKEN", "wrong");
+
+    assertThat(stranger.fails("submit --lane batch --sleep 1ms")).contains("token");
+    assertThat(stranger.ok("status --key", pool.keyFile().toString())).contains("3 peers");
+  }
+
+  @Test
+  @Order(AFTER_THE_REST)
+  void twoPeersOfThreeAcceptNothingUntilTheThirdIsBack() {
+    String earlier = shell.ok("submit --lane batch --sleep 1ms");
+    pool.peer(0).kill();
+
+    assertThat(shell.fails("submit --lane batch --key later --sleep 1ms --patience 1s")).containsAnyOf("refused", "unknown");
+
+    shell.ok("up");
+    shell.ok("submit --lane batch --key later --sleep 1ms --wait");
+    assertThat(shell.ok("task --wait", earlier)).contains("succeeded");
+  }
+}

@@ -1,0 +1,61 @@
+package dev.allot.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import java.nio.file.Files;
+import java.util.HashMap;
+import java.io.IOException;
+import java.util.Map;
+import java.nio.file.Path;
+import java.io.PrintWriter;
+import java.util.stream.Stream;
+import java.io.ByteArrayInputStream;
+import java.io.StringWriter;
+
+/** Runs commands as a user whose home is a given folder. */
+record Shell(Path home, Map<String, String> variables, String input) {
+  record Outcome(int exitCode, String out, String err) {}
+
+  Shell(Path home) {
+    this(home, Map.of("HOME", home.toString()), "");
+  }
+
+  Shell with(String name, String value) {
+    var more = new HashMap<>(variables);
+    more.put(name, value);
+    return new Shell(home, more, input);
+  }
+
+  Shell typing(String text) {
+    return new Shell(home, variables, text);
+  }
+
+  /** Splits the words at spaces, and adds the rest as they are. */
+  Outcome run(String words, String... rest) {
+    var out = new StringWriter();
+    var err = new StringWriter();
+    String[] arguments = Stream.concat(Stream.of(words.split(" ", -1)), Stream.of(rest)).toArray(String[]::new);
+    int exitCode =
+        new Main(variables, new ByteArrayInputStream(input.getBytes(UTF_8))).run(new PrintWriter(out), new PrintWriter(err), arguments);
+    return new Outcome(exitCode, out.toString(), err.toString());
+  }
+
+  /** Returns the output of a command that must succeed. */
+  String ok(String words, String... rest) {
+    Outcome outcome = run(words, rest);
+    assertThat(outcome.exitCode()).as("%s", outcome).isZero();
+    return outcome.out().strip();
+  }
+
+  /** Returns the message of a command that must fail. */
+  String fails(String words, String... rest) {
+    Outcome outcome = run(words, rest);
+    assertThat(outcome.exitCode()).as("%s", outcome).isNotZero();
+    assertThat(outcome.err()).startsWith("allot: ").doesNotContain("\tat ");
+    return outcome.err();
+  }
+
+  String write(String name, String text) throws IOException {
+    return Files.writeString(home.resolve(name), text).toString();
+  }
+}

@@ -1,0 +1,85 @@
+package dev.allot.cli.input;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import dev.allot.api.ApiException;
+import java.nio.file.Files;
+import java.io.IOException;
+import dev.allot.api.Lanes;
+import java.util.Map;
+import java.nio.file.Path;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.Test;
+import java.nio.charset.StandardCharsets;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class LaneFileTest {
+  private static final String CLEAN =
+      """
+      lanes:
+        web:
+          weight: 3
+          lanes:
+            ads: {weight: 0.5, cap: 4, paused: true}
+      """;
+  private static final Lanes TREE =
+      new Lanes(Map.of("web", new Lanes.Node(3, null, null, null, Map.of("ads", new Lanes.Node(0.5, 4, true, null, null)))));
+
+  @TempDir Path dir;
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        CLEAN,
+        "\ufeff---\r\n# teams\r\nlanes:\r\n web:\r\n  weight: '3'\r\n  lanes: {ads: {weight: .5, cap: 4.0, paused: yes}}",
+        "{\"lanes\":{\"web\":{\"weight\":3,\"cap\":null,\"lanes\":{\"ads\":{\"weight\":5e-1,\"cap\":4,\"paused\":true}}}}}",
+        "{\n\t\"lanes\":\t{\n\t\t\"web\": {\"weight\": 3, \"lanes\": {\n\t\t\t\"ads\": {\"weight\": 0.5, \"cap\": 4, \"paused\": true}}}\n\t}\n}\n"
+      })
+  void readsTheSameTreeHoweverItIsSpelled(String text) throws IOException {
+    assertThat(read(text.getBytes(UTF_8))).isEqualTo(TREE);
+  }
+
+  @Test
+  void readsWhatWindowsSavesAsUnicode() throws IOException {
+    assertThat(read(("\ufeff" + CLEAN).getBytes(StandardCharsets.UTF_16LE))).isEqualTo(TREE);
+  }
+
+  @Test
+  void keepsNamesThatLookLikeOtherValues() throws IOException {
+    assertThat(read("lanes: {007: {weight: 1}, no: {weight: 1}, null: {weight: 1}}".getBytes(UTF_8)).lanes())
+        .containsOnlyKeys("007", "no", "null");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          lanes:; a: {weight: 1}; a: {weight: 2}            | 3 | appears twice; the first is on line 2
+          lanes:; a:;  wieght: 1                            | 3 | unknown key 'wieght'
+          lanes:; a:;  weight: 1,5                          | 3 | weight must be a number, not '1,5'
+          lanes:; a:;  weight: 1;  cap: 2.5                 | 4 | cap must be a whole number
+          lanes:; a: {weight: 1}; b:                        | 3 | b needs a weight
+          lanes:; a: 3                                      | 2 | a needs a weight
+          lanes:; a:;  weight: 1;  lanes:;   b: {weight: 0} | 5 | a/b: weight
+          lanes:; a: {weight: 1}; b c: {weight: 1}          | 3 | b c:
+          lanes:; - a                                       | 2 | pairs
+          lanes:; a: {weight: 1; b: {weight: 1}             | 3 | expected
+          lanes: &all; a: {weight: 1, lanes: *all}          | 1 | too deep
+          teams: {}                                         | 1 | unknown key 'teams'
+          lanes: {}                                         | 1 | at least one
+          """)
+  void anErrorNamesItsLineAndCause(String lines, int line, String cause) {
+    assertThatThrownBy(() -> read(lines.replace(';', '\n').getBytes(UTF_8)))
+        .isInstanceOf(ApiException.class)
+        .hasMessageContaining("lanes.yaml, line " + line + ": ")
+        .hasMessageContaining(cause);
+  }
+
+  private Lanes read(byte[] bytes) throws IOException {
+    return LaneFile.read(Files.write(dir.resolve("lanes.yaml"), bytes));
+  }
+}

@@ -1,0 +1,87 @@
+package dev.allot.cli.job;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import java.util.ArrayList;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import dev.allot.api.TaskRequest;
+import org.junit.jupiter.api.Test;
+import java.io.ByteArrayInputStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class JobSourcesTest {
+  @Test
+  void anArrayPutsEachIndexInTheCommandAndTheEnvironment() throws IOException {
+    List<JobSource.Item> items = itemsOf(new ArraySource("10-30:10,7", command("run", "out-{}")));
+
+    assertThat(items).extracting(JobSource.Item::number).containsExactly(7L, 10L, 20L, 30L);
+    assertThat(items.getFirst().task().command()).containsExactly("run", "out-7");
+    assertThat(items.getFirst().task().env()).isEqualTo(Map.of("ALLOT_ITEM", "7"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "9-1", "1-5,5-6", "1-5:0", "a", "0-999999999999"})
+  void aBadArrayIsRefused(String ranges) {
+    assertThatThrownBy(() -> new ArraySource(ranges, command("run"))).hasMessageStartingWith("--array: ");
+  }
+
+  @Test
+  void aLineIsOneArgumentHoweverTheFileWasSaved() throws IOException {
+    try (LineFile file = file("\ufeffa b; $(c)\r\n\r\n  \n{}\rlast")) {
+      JobSource source = LineSources.eachLine(file, command("gzip"));
+
+      assertThat(itemsOf(source))
+          .extracting(item -> item.task().command())
+          .containsExactly(List.of("gzip", "a b; $(c)"), List.of("gzip", "{}"), List.of("gzip", "last"));
+      assertThat(itemsOf(source).getLast().origin().get()).isEqualTo("input, line 5");
+    }
+  }
+
+  @Test
+  void aLineIsNeverPastedIntoAScript() throws IOException {
+    try (LineFile file = file("name")) {
+      assertThatThrownBy(() -> LineSources.eachLine(file, command("sh", "-c", "gzip {}"))).hasMessageContaining("$ALLOT_ITEM");
+    }
+  }
+
+  @Test
+  void jsonLinesTakeTheOptionsAsDefaultsAndKeepTheirOwnKeys() throws IOException {
+    try (LineFile file = file("{}\n{\"lane\": \"web\", \"key\": \"own\", \"sleep_ms\": 5}")) {
+      List<TaskRequest> tasks =
+          itemsOf(LineSources.jsonLines(file, command("run"))).stream()
+              .map(item -> Templates.inJob(item.task(), "nightly", item.number()))
+              .toList();
+
+      assertThat(tasks).extracting(TaskRequest::key).containsExactly("nightly:1", "own");
+      assertThat(tasks).extracting(TaskRequest::lane).containsExactly("batch", "web");
+      assertThat(tasks).extracting(TaskRequest::command).containsExactly(List.of("run"), null);
+      assertThat(tasks).extracting(TaskRequest::job).containsOnly("nightly");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"{\"sleep\": 1}", "{\"command\": \"ls\"}", "[]", "{} {}", "{\"job\": \"other\"}", "\0"})
+  void aBadJsonLineIsNamed(String line) throws IOException {
+    try (LineFile file = file("{}\n\n" + line)) {
+      assertThatThrownBy(() -> itemsOf(LineSources.jsonLines(file, command("run")))).hasMessageStartingWith("input, line 3: ");
+    }
+  }
+
+  private static TaskRequest command(String... command) {
+    return TaskRequest.command("batch", null, List.of(command));
+  }
+
+  private static LineFile file(String text) throws IOException {
+    return new LineFile("input", new ByteArrayInputStream(text.getBytes(UTF_8)));
+  }
+
+  private static List<JobSource.Item> itemsOf(JobSource source) throws IOException {
+    var items = new ArrayList<JobSource.Item>();
+    source.forEach(items::add);
+    return items;
+  }
+}

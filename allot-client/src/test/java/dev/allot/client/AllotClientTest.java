@@ -1,0 +1,118 @@
+package dev.allot.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import dev.allot.api.ApiError;
+import dev.allot.api.ApiException;
+import java.util.Collections;
+import java.time.Duration;
+import java.io.IOException;
+import java.util.stream.IntStream;
+import java.util.List;
+import java.util.stream.Stream;
+import dev.allot.api.Submission;
+import dev.allot.api.TaskRequest;
+import org.junit.jupiter.api.Test;
+import static dev.allot.api.Submission.Status.ACCEPTED;
+import static dev.allot.api.Submission.Status.DUPLICATE;
+import static dev.allot.api.Submission.Status.REFUSED;
+import static dev.allot.api.Submission.Status.UNKNOWN;
+import static dev.allot.client.ScriptedPeer.HANG_UP;
+import static dev.allot.client.ScriptedPeer.all;
+import static dev.allot.client.ScriptedPeer.each;
+import static dev.allot.client.ScriptedPeer.error;
+
+class AllotClientTest {
+  private static final TaskRequest UNKEYED = TaskRequest.sleep("batch", null, 1);
+
+  @Test
+  void resendsALostOutcomeWithTheSameKey() throws IOException {
+    try (var peer = new ScriptedPeer(HANG_UP, all(UNKNOWN), all(DUPLICATE))) {
+      Submission outcome = patient(peer).submit(UNKEYED);
+
+      assertThat(outcome.status()).isEqualTo(DUPLICATE);
+      assertThat(peer.keys()).hasSize(3).containsOnly(List.of(outcome.key()));
+    }
+  }
+
+  @Test
+  void resendsOnlyTheUnsettledTasksAndKeepsTheOrder() throws IOException {
+    try (var peer = new ScriptedPeer(each(task -> task.key().equals("1") ? REFUSED : ACCEPTED), all(ACCEPTED))) {
+      List<Submission> outcomes = patient(peer).submit(numbered(3));
+
+      assertThat(outcomes).extracting(Submission::id).containsExactly("id-0", "id-1", "id-2");
+      assertThat(peer.keys()).containsExactly(List.of("0", "1", "2"), List.of("1"));
+    }
+  }
+
+  @Test
+  void aRefusalAfterALostOutcomeStaysUnknown() throws IOException {
+    try (var peer = new ScriptedPeer(HANG_UP, all(REFUSED))) {
+      assertThat(impatient(peer).submit(UNKEYED).status()).isEqualTo(UNKNOWN);
+    }
+  }
+
+  @Test
+  void stopsSendingOncePatienceEnds() throws IOException {
+    try (var peer = new ScriptedPeer(all(REFUSED))) {
+      List<Submission> outcomes = impatient(peer).submit(numbered(10_001));
+
+      assertThat(outcomes).hasSize(10_001).extracting(Submission::status).containsOnly(REFUSED);
+      assertThat(peer.keys()).noneMatch(keys -> keys.contains("10000"));
+    }
+  }
+
+  @Test
+  void movesOnFromPeersThatAreDownOrCannotServe() throws IOException {
+    try (var stuck = new ScriptedPeer(error(ApiError.Code.UNAVAILABLE, "not ready"));
+        var healthy = new ScriptedPeer(all(ACCEPTED))) {
+      var down = new ScriptedPeer(HANG_UP);
+      down.close();
+      // A client starts at a random peer.
+      for (int i = 0; i < 10; i++) {
+        assertThat(patient(down, stuck, healthy).submit(UNKEYED).status()).isEqualTo(ACCEPTED);
+      }
+    }
+  }
+
+  @Test
+  void cutsLargeTasksIntoSmallRequests() throws IOException {
+    try (var peer = new ScriptedPeer(all(ACCEPTED))) {
+      var large = TaskRequest.command("batch", null, List.of("x".repeat(400_000)));
+
+      assertThat(patient(peer).submit(Collections.nCopies(5, large))).hasSize(5);
+      assertThat(peer.requests).extracting(List::size).containsExactly(2, 2, 1);
+    }
+  }
+
+  @Test
+  void anInvalidTaskIsNamedByItsPlaceInTheCallersListAndNotResent() throws IOException {
+    try (var peer = new ScriptedPeer(all(ACCEPTED), error(ApiError.Code.INVALID, "tasks[2].lane: unknown"))) {
+      assertThatThrownBy(() -> patient(peer).submit(numbered(10_005)))
+          .isInstanceOf(ApiException.class)
+          .hasMessage("tasks[10002].lane: unknown");
+      assertThat(peer.requests).hasSize(2);
+    }
+  }
+
+  @Test
+  void aWrongTokenFailsAtOnce() throws IOException {
+    try (var peer = new ScriptedPeer(error(ApiError.Code.UNAUTHORIZED, "the token is wrong"))) {
+      assertThatThrownBy(() -> patient(peer).submit(UNKEYED))
+          .isInstanceOfSatisfying(ApiException.class, e -> assertThat(e.error().code()).isEqualTo(ApiError.Code.UNAUTHORIZED));
+      assertThat(peer.requests).hasSize(1);
+    }
+  }
+
+  private static List<TaskRequest> numbered(int count) {
+    return IntStream.range(0, count).mapToObj(i -> UNKEYED.withKey(Integer.toString(i))).toList();
+  }
+
+  private static AllotClient patient(ScriptedPeer... peers) {
+    return new AllotClient(new ClientConfig(Stream.of(peers).map(ScriptedPeer::url).toList(), "token"));
+  }
+
+  private static AllotClient impatient(ScriptedPeer peer) {
+    return new AllotClient(new ClientConfig(List.of(peer.url()), "token", null, Duration.ofSeconds(1)));
+  }
+}

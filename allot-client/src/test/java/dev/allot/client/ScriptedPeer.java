@@ -1,0 +1,82 @@
+package dev.allot.client;
+
+import dev.allot.api.ApiError;
+import java.util.function.Function;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import dev.allot.api.Submission;
+import dev.allot.api.TaskRequest;
+import java.net.URI;
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.concurrent.CopyOnWriteArrayList;
+
+/** A server that gives the failures which a real pool cannot be made to give on cue. */
+final class ScriptedPeer implements AutoCloseable {
+  record Answer(int status, Object body) {}
+
+  /** One reply to a request's tasks; null hangs up. */
+  interface Step extends Function<List<TaskRequest>, Answer> {}
+
+  record Request(List<TaskRequest> tasks) {}
+
+  static final Step HANG_UP = _ -> null;
+
+  final List<List<TaskRequest>> requests = new CopyOnWriteArrayList<>();
+  private final List<Step> script;
+  private final HttpServer server;
+
+  /** The last step repeats. */
+  ScriptedPeer(Step... script) throws IOException {
+    this.script = List.of(script);
+    server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    server.createContext("/v1/tasks", this::answer);
+    server.start();
+  }
+
+  static Step all(Submission.Status status) {
+    return each(_ -> status);
+  }
+
+  static Step each(Function<TaskRequest, Submission.Status> statusOf) {
+    return tasks -> {
+      List<Submission> replies =
+          tasks.stream().map(task -> new Submission("id-" + task.key(), task.key(), statusOf.apply(task), null)).toList();
+      boolean allAccepted = replies.stream().allMatch(reply -> reply.status() == Submission.Status.ACCEPTED);
+      return new Answer(allAccepted ? 200 : 503, Map.of("tasks", replies));
+    };
+  }
+
+  static Step error(ApiError.Code code, String message) {
+    return _ -> new Answer(code.httpStatus(), Map.of("error", new ApiError(code, message)));
+  }
+
+  URI url() {
+    return URI.create("http://localhost:" + server.getAddress().getPort());
+  }
+
+  List<List<String>> keys() {
+    return requests.stream().map(tasks -> tasks.stream().map(TaskRequest::key).toList()).toList();
+  }
+
+  private void answer(HttpExchange exchange) throws IOException {
+    try (exchange) {
+      List<TaskRequest> tasks = Response.JSON.readValue(exchange.getRequestBody(), Request.class).tasks();
+      Step step = script.get(Math.min(requests.size(), script.size() - 1));
+      requests.add(tasks);
+      Answer answer = step.apply(tasks);
+      if (answer != null) {
+        exchange.sendResponseHeaders(answer.status(), 0);
+        Response.JSON.writeValue(exchange.getResponseBody(), answer.body());
+      }
+    }
+  }
+
+  @Override
+  public void close() {
+    server.stop(0);
+  }
+}
