@@ -1,16 +1,17 @@
 package dev.allot.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import java.io.IOException;
-import java.io.InputStream;
-import java.util.List;
-import java.util.Map;
-import java.io.PrintWriter;
+
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.PrintWriter;
 import java.io.Writer;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.Map;
 
 /**
  * The training run for the ahead-of-time cache that makes short commands start quickly. It runs the
@@ -33,7 +34,12 @@ final class Rehearsal {
   private static final Map<String, String> REPLIES =
       Map.of("/v1/tasks", SUBMITTED, "/v1/tasks/1", FINISHED, "/v1/status", STATUS);
   private static final List<String> COMMANDS =
-      List.of("submit --lane a --wait -- true", "submit --lane a --sleep 1s", "task 1", "task 1 --json", "status");
+      List.of(
+          "submit --lane a --wait -- true",
+          "submit --lane a --sleep 1s",
+          "task 1",
+          "task 1 --json",
+          "status");
 
   private Rehearsal() {}
 
@@ -41,7 +47,12 @@ final class Rehearsal {
     var server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
     server.createContext("/", Rehearsal::answer);
     server.start();
-    var environment = Map.of("ALLOT_URL", "http://localhost:" + server.getAddress().getPort(), "ALLOT_TOKEN", "none");
+    var environment =
+        Map.of(
+            "ALLOT_URL",
+            "http://localhost:" + server.getAddress().getPort(),
+            "ALLOT_TOKEN",
+            "none");
     var main = new Main(environment, InputStream.nullInputStream());
     var err = new PrintWriter(System.err, true, UTF_8);
     int failures = 0;

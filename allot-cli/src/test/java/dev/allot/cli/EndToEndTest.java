@@ -1,31 +1,33 @@
 package dev.allot.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import java.io.IOException;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.allot.api.Json;
 import dev.allot.api.LedgerReport;
-import java.util.List;
-import dev.allot.bench.pool.LocalPeer;
-import dev.allot.bench.pool.LocalPool;
-import com.fasterxml.jackson.databind.ObjectMapper;
-import java.nio.file.Path;
 import dev.allot.api.Peers;
 import dev.allot.api.Task;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
+import dev.allot.bench.pool.LocalPeer;
+import dev.allot.bench.pool.LocalPool;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.MethodOrderer;
 import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 
 /** The command line against three real peer processes. */
 @Timeout(180)
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class EndToEndTest {
   private static final int AFTER_THE_REST = Order.DEFAULT + 1;
-  private static final String LANES = "lanes: {batch: {weight: 1}, web: {weight: %d}, jobs: {weight: 1}}";
+  private static final String LANES =
+      "lanes: {batch: {weight: 1}, web: {weight: %d}, jobs: {weight: 1}}";
   private static final ObjectMapper JSON = Json.builder().build();
 
   @TempDir static Path home;
@@ -52,7 +54,11 @@ class EndToEndTest {
         shell
             .with("WHO", "wörld")
             .typing("hello ")
-            .run("submit --lane batch --wait --env WHO --stdin - -- sh -c", "cat; echo $WHO $1; exit 7", "sh", "@file");
+            .run(
+                "submit --lane batch --wait --env WHO --stdin - -- sh -c",
+                "cat; echo $WHO $1; exit 7",
+                "sh",
+                "@file");
 
     assertThat(outcome.out()).isEqualTo("hello wörld @file\n");
     assertThat(outcome.exitCode()).isEqualTo(7);
@@ -72,7 +78,8 @@ class EndToEndTest {
     String id = shell.ok("submit --lane batch --sleep 10m");
     shell.ok("cancel", id);
 
-    assertThat(JSON.readValue(shell.ok("task --json", id), Task.class).state()).isEqualTo(Task.State.CANCELLED);
+    assertThat(JSON.readValue(shell.ok("task --json", id), Task.class).state())
+        .isEqualTo(Task.State.CANCELLED);
   }
 
   @Test
@@ -80,7 +87,10 @@ class EndToEndTest {
     shell.ok("submit --lane jobs --job squares --array 0-4 -- expr {} * {} + 1");
     shell.ok("submit --lane jobs --job squares --array 0-9 --wait -- expr {} * {} + 1");
 
-    List<Task> tasks = JSON.readerFor(Task.class).<Task>readValues(shell.ok("results --lane jobs --json")).readAll();
+    List<Task> tasks =
+        JSON.readerFor(Task.class)
+            .<Task>readValues(shell.ok("results --lane jobs --json"))
+            .readAll();
     assertThat(tasks)
         .extracting(task -> task.result().output().strip())
         .containsExactlyInAnyOrder("1", "2", "5", "10", "17", "26", "37", "50", "65", "82");
@@ -88,7 +98,8 @@ class EndToEndTest {
 
   @Test
   void aJobWithAFailedTaskFails() {
-    Shell.Outcome outcome = shell.typing("true\nexit 3\n").run("submit --lane batch --wait --each-line -");
+    Shell.Outcome outcome =
+        shell.typing("true\nexit 3\n").run("submit --lane batch --wait --each-line -");
 
     assertThat(outcome.exitCode()).isEqualTo(1);
     assertThat(outcome.err()).contains("1 succeeded", "1 failed");
@@ -98,7 +109,8 @@ class EndToEndTest {
   void thePoolsRefusalOfAJobNamesTheLine() {
     Shell typist = shell.typing("{\"lane\": \"batch\"}\n\n{\"lane\": \"nowhere\"}\n");
 
-    assertThat(typist.fails("submit --sleep 1ms --json-lines -")).contains("line 3", "nowhere", "0 of 2 tasks");
+    assertThat(typist.fails("submit --sleep 1ms --json-lines -"))
+        .contains("line 3", "nowhere", "0 of 2 tasks");
   }
 
   @Test
@@ -116,12 +128,15 @@ class EndToEndTest {
     shell.ok("submit --lane batch --wait --sleep 20ms");
     LedgerReport ledger = JSON.readValue(shell.ok("ledger --json"), LedgerReport.class);
 
-    assertThat(ledger.spentMs()).isGreaterThanOrEqualTo(20).isLessThanOrEqualTo(ledger.mintedMs() - ledger.heldMs());
+    assertThat(ledger.spentMs())
+        .isGreaterThanOrEqualTo(20)
+        .isLessThanOrEqualTo(ledger.mintedMs() - ledger.heldMs());
     assertThat(shell.ok("ledger")).contains("Conserved");
     assertThat(shell.ok("status")).contains("3 peers");
     assertThat(JSON.readValue(shell.ok("peers --json"), Peers.class).peers())
         .extracting(Peers.Peer::address)
-        .containsExactlyInAnyOrderElementsOf(pool.peers().stream().map(LocalPeer::address).toList());
+        .containsExactlyInAnyOrderElementsOf(
+            pool.peers().stream().map(LocalPeer::address).toList());
   }
 
   @Test
@@ -138,7 +153,8 @@ class EndToEndTest {
     String earlier = shell.ok("submit --lane batch --sleep 1ms");
     pool.peer(0).kill();
 
-    assertThat(shell.fails("submit --lane batch --key later --sleep 1ms --patience 1s")).containsAnyOf("refused", "unknown");
+    assertThat(shell.fails("submit --lane batch --key later --sleep 1ms --patience 1s"))
+        .containsAnyOf("refused", "unknown");
 
     shell.ok("up");
     shell.ok("submit --lane batch --key later --sleep 1ms --wait");

@@ -2,15 +2,16 @@ package dev.allot.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import java.nio.file.Files;
-import java.util.HashMap;
-import java.io.IOException;
-import java.util.Map;
-import java.nio.file.Path;
-import java.io.PrintWriter;
-import java.util.stream.Stream;
+
 import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.stream.Stream;
 
 /** Runs commands as a user whose home is a given folder. */
 record Shell(Path home, Map<String, String> variables, String input) {
@@ -34,9 +35,11 @@ record Shell(Path home, Map<String, String> variables, String input) {
   Outcome run(String words, String... rest) {
     var out = new StringWriter();
     var err = new StringWriter();
-    String[] arguments = Stream.concat(Stream.of(words.split(" ", -1)), Stream.of(rest)).toArray(String[]::new);
+    String[] arguments =
+        Stream.concat(Stream.of(words.split(" ", -1)), Stream.of(rest)).toArray(String[]::new);
     int exitCode =
-        new Main(variables, new ByteArrayInputStream(input.getBytes(UTF_8))).run(new PrintWriter(out), new PrintWriter(err), arguments);
+        new Main(variables, new ByteArrayInputStream(input.getBytes(UTF_8)))
+            .run(new PrintWriter(out), new PrintWriter(err), arguments);
     return new Outcome(exitCode, out.toString(), err.toString());
   }
 

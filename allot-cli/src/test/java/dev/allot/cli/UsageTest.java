@@ -1,9 +1,10 @@
 package dev.allot.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import java.nio.file.Path;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -33,7 +34,8 @@ class UsageTest {
 
   @Test
   void completionKnowsEveryCommandsOptions() {
-    assertThat(new Shell(home).ok("completion")).contains("--each-line", "--dry-run", "--advertise");
+    assertThat(new Shell(home).ok("completion"))
+        .contains("--each-line", "--dry-run", "--advertise");
   }
 
   @Test

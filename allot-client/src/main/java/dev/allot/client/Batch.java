@@ -1,8 +1,7 @@
 package dev.allot.client;
 
-import dev.allot.api.ApiException;
-import java.util.regex.Pattern;
 import dev.allot.api.ApiError;
+import dev.allot.api.ApiException;
 import dev.allot.api.Submission;
 import dev.allot.api.TaskRequest;
 import java.io.IOException;
@@ -10,6 +9,7 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -31,7 +31,7 @@ final class Batch {
   private final List<Submission> outcomes = new ArrayList<>();
 
   private Batch(int firstIndex, List<TaskRequest> tasks) {
- this.firstIndex = firstIndex;
+    this.firstIndex = firstIndex;
     this.tasks = tasks;
     var unsent = new ApiError(ApiError.Code.UNAVAILABLE, "not sent");
     tasks.forEach(task -> outcomes.add(withoutId(task, Submission.Status.REFUSED, unsent)));
@@ -42,13 +42,13 @@ final class Batch {
     var batches = new ArrayList<Batch>();
     var open = new ArrayList<TaskRequest>();
     int openBytes = 0;
- int firstIndex = 0;
+    int firstIndex = 0;
     for (TaskRequest task : tasks) {
       TaskRequest keyed = task.key() == null ? task.withKey(UUID.randomUUID().toString()) : task;
       int bytes = sizeOf(keyed);
       if (!open.isEmpty() && (open.size() == MAX_TASKS || openBytes + bytes > MAX_BYTES)) {
         batches.add(new Batch(firstIndex, List.copyOf(open)));
- firstIndex += open.size();
+        firstIndex += open.size();
         open.clear();
         openBytes = 0;
       }
@@ -104,12 +104,16 @@ final class Batch {
             : latest);
   }
 
-  /** A peer counts tasks from the start of its request, and the caller from the start of its list. */
+  /**
+   * A peer counts tasks from the start of its request, and the caller from the start of its list.
+   */
   private ApiException renumber(ApiException failure, List<Integer> sent) {
     String message =
         TASK_INDEX
             .matcher(failure.error().message())
-            .replaceFirst(match -> "tasks[" + (firstIndex + sent.get(Integer.parseInt(match.group(1)))) + "]");
+            .replaceFirst(
+                match ->
+                    "tasks[" + (firstIndex + sent.get(Integer.parseInt(match.group(1)))) + "]");
     return new ApiException(failure.error().code(), message);
   }
 

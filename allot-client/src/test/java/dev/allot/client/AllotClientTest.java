@@ -1,18 +1,5 @@
 package dev.allot.client;
 
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import dev.allot.api.ApiError;
-import dev.allot.api.ApiException;
-import java.util.Collections;
-import java.time.Duration;
-import java.io.IOException;
-import java.util.stream.IntStream;
-import java.util.List;
-import java.util.stream.Stream;
-import dev.allot.api.Submission;
-import dev.allot.api.TaskRequest;
-import org.junit.jupiter.api.Test;
 import static dev.allot.api.Submission.Status.ACCEPTED;
 import static dev.allot.api.Submission.Status.DUPLICATE;
 import static dev.allot.api.Submission.Status.REFUSED;
@@ -21,6 +8,20 @@ import static dev.allot.client.ScriptedPeer.HANG_UP;
 import static dev.allot.client.ScriptedPeer.all;
 import static dev.allot.client.ScriptedPeer.each;
 import static dev.allot.client.ScriptedPeer.error;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.allot.api.ApiError;
+import dev.allot.api.ApiException;
+import dev.allot.api.Submission;
+import dev.allot.api.TaskRequest;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 
 class AllotClientTest {
   private static final TaskRequest UNKEYED = TaskRequest.sleep("batch", null, 1);
@@ -37,7 +38,9 @@ class AllotClientTest {
 
   @Test
   void resendsOnlyTheUnsettledTasksAndKeepsTheOrder() throws IOException {
-    try (var peer = new ScriptedPeer(each(task -> task.key().equals("1") ? REFUSED : ACCEPTED), all(ACCEPTED))) {
+    try (var peer =
+        new ScriptedPeer(
+            each(task -> task.key().equals("1") ? REFUSED : ACCEPTED), all(ACCEPTED))) {
       List<Submission> outcomes = patient(peer).submit(numbered(3));
 
       assertThat(outcomes).extracting(Submission::id).containsExactly("id-0", "id-1", "id-2");
@@ -87,7 +90,8 @@ class AllotClientTest {
 
   @Test
   void anInvalidTaskIsNamedByItsPlaceInTheCallersListAndNotResent() throws IOException {
-    try (var peer = new ScriptedPeer(all(ACCEPTED), error(ApiError.Code.INVALID, "tasks[2].lane: unknown"))) {
+    try (var peer =
+        new ScriptedPeer(all(ACCEPTED), error(ApiError.Code.INVALID, "tasks[2].lane: unknown"))) {
       assertThatThrownBy(() -> patient(peer).submit(numbered(10_005)))
           .isInstanceOf(ApiException.class)
           .hasMessage("tasks[10002].lane: unknown");
@@ -99,7 +103,9 @@ class AllotClientTest {
   void aWrongTokenFailsAtOnce() throws IOException {
     try (var peer = new ScriptedPeer(error(ApiError.Code.UNAUTHORIZED, "the token is wrong"))) {
       assertThatThrownBy(() -> patient(peer).submit(UNKEYED))
-          .isInstanceOfSatisfying(ApiException.class, e -> assertThat(e.error().code()).isEqualTo(ApiError.Code.UNAUTHORIZED));
+          .isInstanceOfSatisfying(
+              ApiException.class,
+              e -> assertThat(e.error().code()).isEqualTo(ApiError.Code.UNAUTHORIZED));
       assertThat(peer.requests).hasSize(1);
     }
   }
@@ -109,10 +115,12 @@ class AllotClientTest {
   }
 
   private static AllotClient patient(ScriptedPeer... peers) {
-    return new AllotClient(new ClientConfig(Stream.of(peers).map(ScriptedPeer::url).toList(), "token"));
+    return new AllotClient(
+        new ClientConfig(Stream.of(peers).map(ScriptedPeer::url).toList(), "token"));
   }
 
   private static AllotClient impatient(ScriptedPeer peer) {
-    return new AllotClient(new ClientConfig(List.of(peer.url()), "token", null, Duration.ofSeconds(1)));
+    return new AllotClient(
+        new ClientConfig(List.of(peer.url()), "token", null, Duration.ofSeconds(1)));
   }
 }

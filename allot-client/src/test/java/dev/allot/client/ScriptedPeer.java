@@ -1,18 +1,18 @@
 package dev.allot.client;
 
-import dev.allot.api.ApiError;
-import java.util.function.Function;
-import java.io.IOException;
-import java.util.List;
-import java.util.Map;
-import dev.allot.api.Submission;
-import dev.allot.api.TaskRequest;
-import java.net.URI;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
+import dev.allot.api.ApiError;
+import dev.allot.api.Submission;
+import dev.allot.api.TaskRequest;
+import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.URI;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Function;
 
 /** A server that gives the failures which a real pool cannot be made to give on cue. */
 final class ScriptedPeer implements AutoCloseable {
@@ -44,8 +44,13 @@ final class ScriptedPeer implements AutoCloseable {
   static Step each(Function<TaskRequest, Submission.Status> statusOf) {
     return tasks -> {
       List<Submission> replies =
-          tasks.stream().map(task -> new Submission("id-" + task.key(), task.key(), statusOf.apply(task), null)).toList();
-      boolean allAccepted = replies.stream().allMatch(reply -> reply.status() == Submission.Status.ACCEPTED);
+          tasks.stream()
+              .map(
+                  task ->
+                      new Submission("id-" + task.key(), task.key(), statusOf.apply(task), null))
+              .toList();
+      boolean allAccepted =
+          replies.stream().allMatch(reply -> reply.status() == Submission.Status.ACCEPTED);
       return new Answer(allAccepted ? 200 : 503, Map.of("tasks", replies));
     };
   }
@@ -64,7 +69,8 @@ final class ScriptedPeer implements AutoCloseable {
 
   private void answer(HttpExchange exchange) throws IOException {
     try (exchange) {
-      List<TaskRequest> tasks = Response.JSON.readValue(exchange.getRequestBody(), Request.class).tasks();
+      List<TaskRequest> tasks =
+          Response.JSON.readValue(exchange.getRequestBody(), Request.class).tasks();
       Step step = script.get(Math.min(requests.size(), script.size() - 1));
       requests.add(tasks);
       Answer answer = step.apply(tasks);

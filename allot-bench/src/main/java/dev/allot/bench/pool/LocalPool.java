@@ -9,6 +9,7 @@ import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.FileAttribute;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.List;
@@ -39,6 +40,7 @@ public final class LocalPool implements AutoCloseable {
   private final Ports ports = new Ports();
   private final List<LocalPeer> peers = new CopyOnWriteArrayList<>();
   private volatile String token = "";
+  private boolean destroyed;
 
   private LocalPool(Path dir, PoolOptions options) {
     this.dir = dir.toAbsolutePath();
@@ -48,7 +50,8 @@ public final class LocalPool implements AutoCloseable {
   /** A pool with no peers yet. Its folder must not hold another pool. */
   public static LocalPool create(Path dir, PoolOptions options) {
     try {
-      Files.createDirectories(dir);
+      Files.createDirectories(dir.toAbsolutePath().resolve("..").normalize());
+      Files.createDirectories(dir, permissions("rwx------"));
       if (existsIn(dir)
           || Files.exists(dir.resolve(KEY_FILE))
           || Files.exists(dir.resolve(LANES_FILE))) {
@@ -99,9 +102,7 @@ public final class LocalPool implements AutoCloseable {
       throw new LocalPoolException(
           "a pool needs at least " + FOUNDERS + " peers, as each task is stored on that many");
     }
-    save();
-    Path lanesFile = writePrivately(LANES_FILE, lanes);
-    Program.run(List.of("keygen", keyFile().toString()));
+    Path lanesFile = writeFoundingFiles(lanes);
 
     List<String> addresses = Stream.generate(this::freeAddress).limit(FOUNDERS).toList();
     for (int i = 0; i < FOUNDERS; i++) {
@@ -183,10 +184,17 @@ public final class LocalPool implements AutoCloseable {
 
   /** Kills every peer and deletes the pool's own files, then its folder if that leaves it empty. */
   public synchronized void destroy() {
+    destroyed = true;
     close();
     peers.forEach(LocalPeer::deleteFiles);
     Stream.of(KEY_FILE, LANES_FILE, MANIFEST_FILE).map(dir::resolve).forEach(Folders::delete);
     var _ = dir.toFile().delete();
+  }
+
+  private synchronized Path writeFoundingFiles(Lanes lanes) {
+    save();
+    Program.run(List.of("keygen", keyFile().toString()));
+    return writePrivately(LANES_FILE, lanes);
   }
 
   private synchronized LocalPeer launch(PeerSpec spec, String address, List<String> seeds) {
@@ -199,6 +207,7 @@ public final class LocalPool implements AutoCloseable {
     if (spec.zone() != null) {
       arguments.add("--zone=" + spec.zone());
     }
+    arguments.add("--hide=" + dir);
     arguments.addAll(options.peerArguments());
     arguments.addAll(spec.arguments());
 
@@ -218,16 +227,24 @@ public final class LocalPool implements AutoCloseable {
     return "127.0.0.1:" + ports.pick();
   }
 
+  /**
+   * Every start saves first, so a thread that is still founding starts nothing after a clean-up.
+   */
   private synchronized void save() {
+    if (destroyed) {
+      throw new LocalPoolException("the pool has been removed");
+    }
     List<LocalPeer.Plan> plans = peers.stream().map(LocalPeer::plan).toList();
     writePrivately(MANIFEST_FILE, new Manifest(FORMAT_VERSION, token, options, plans));
   }
 
+  private static FileAttribute<?> permissions(String modes) {
+    return PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString(modes));
+  }
+
   private Path writePrivately(String name, Object value) {
     try {
-      var ownerOnly =
-          PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------"));
-      Path draft = Files.createTempFile(dir, name, ".tmp", ownerOnly);
+      Path draft = Files.createTempFile(dir, name, ".tmp", permissions("rw-------"));
       JSON.writeValue(draft.toFile(), value);
       return Files.move(draft, dir.resolve(name), StandardCopyOption.ATOMIC_MOVE);
     } catch (IOException e) {

@@ -1,9 +1,5 @@
 package dev.allot.cli.command;
 
-import dev.allot.cli.job.JobSender;
-import dev.allot.cli.job.JobWatcher;
-import java.util.Map;
-import java.util.Set;
 import static java.util.Objects.requireNonNull;
 
 import dev.allot.api.ApiException;
@@ -11,10 +7,14 @@ import dev.allot.api.Result;
 import dev.allot.api.Submission;
 import dev.allot.api.Task;
 import dev.allot.api.TaskRequest;
+import dev.allot.cli.job.JobSender;
+import dev.allot.cli.job.JobWatcher;
 import dev.allot.cli.output.TaskText;
 import dev.allot.cli.output.Text;
 import dev.allot.client.AllotClient;
 import java.io.IOException;
+import java.util.Map;
+import java.util.Set;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -64,9 +64,12 @@ public final class SubmitCommand extends Subcommand {
     out().println(sent.job());
     out().flush();
     if (sent.known() == sent.tasks()) {
-      err().println("The pool has all of these tasks already. To run them anew, give a new --job name.");
+      err()
+          .println(
+              "The pool has all of these tasks already. To run them anew, give a new --job name.");
     } else {
-      String earlier = sent.known() == 0 ? "" : ", " + Text.count(sent.known()) + " of them earlier";
+      String earlier =
+          sent.known() == 0 ? "" : ", " + Text.count(sent.known()) + " of them earlier";
       err().println(Text.count(sent.tasks(), "task") + " accepted" + earlier + ".");
     }
     if (!wait) {

@@ -1,18 +1,19 @@
 package dev.allot.cli.job;
 
 import dev.allot.api.ApiException;
-import java.util.Arrays;
-import java.util.Comparator;
-import java.util.function.Consumer;
-import java.util.List;
-import java.util.regex.Pattern;
 import dev.allot.api.TaskRequest;
 import dev.allot.cli.output.Text;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Consumer;
 import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /** One task for each index of ranges such as {@code 0-999} or {@code 1,5,10-90:10}. */
 public final class ArraySource implements JobSource {
-  private static final Pattern RANGE = Pattern.compile("(\\d{1,15})(?:-(\\d{1,15})(?::([1-9]\\d{0,14}))?)?");
+  private static final Pattern RANGE =
+      Pattern.compile("(\\d{1,15})(?:-(\\d{1,15})(?::([1-9]\\d{0,14}))?)?");
   private static final long MAX_TASKS = 100_000_000;
 
   private record Range(long first, long last, long step) {
@@ -27,7 +28,10 @@ public final class ArraySource implements JobSource {
   public ArraySource(String indexes, TaskRequest template) {
     this.template = template;
     ranges =
-        Arrays.stream(indexes.split(",", -1)).map(ArraySource::parse).sorted(Comparator.comparingLong(Range::first)).toList();
+        Arrays.stream(indexes.split(",", -1))
+            .map(ArraySource::parse)
+            .sorted(Comparator.comparingLong(Range::first))
+            .toList();
     for (int i = 1; i < ranges.size(); i++) {
       if (ranges.get(i).first() <= ranges.get(i - 1).last()) {
         throw ApiException.invalid("--array: the ranges overlap at " + ranges.get(i).first());
@@ -43,8 +47,10 @@ public final class ArraySource implements JobSource {
     for (Range range : ranges) {
       for (long index = range.first(); index <= range.last(); index += range.step()) {
         String item = Long.toString(index);
-        List<String> command = template.command() == null ? null : Templates.fill(template.command(), item);
-        action.accept(new Item(index, () -> "index " + item, Templates.forItem(template, item, command)));
+        List<String> command =
+            template.command() == null ? null : Templates.fill(template.command(), item);
+        action.accept(
+            new Item(index, () -> "index " + item, Templates.forItem(template, item, command)));
       }
     }
   }
@@ -52,7 +58,8 @@ public final class ArraySource implements JobSource {
   private static Range parse(String text) {
     Matcher parts = RANGE.matcher(text.strip());
     if (!parts.matches()) {
-      throw ApiException.invalid("--array: '" + text + "' is not a range such as 7, 0-999 or 0-999:10");
+      throw ApiException.invalid(
+          "--array: '" + text + "' is not a range such as 7, 0-999 or 0-999:10");
     }
     long first = Long.parseLong(parts.group(1));
     long last = parts.group(2) == null ? first : Long.parseLong(parts.group(2));

@@ -1,25 +1,25 @@
 package dev.allot.cli.job;
 
-import dev.allot.client.AllotClient;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
 import dev.allot.api.ApiError;
 import dev.allot.api.ApiException;
-import java.util.ArrayList;
-import com.google.common.hash.Hashing;
-import java.io.IOException;
 import dev.allot.api.Json;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import com.fasterxml.jackson.databind.ObjectMapper;
-import java.util.regex.Pattern;
-import java.io.PrintWriter;
-import dev.allot.cli.output.Progress;
-import java.util.Set;
 import dev.allot.api.Submission;
+import dev.allot.cli.output.Progress;
 import dev.allot.cli.output.Text;
-import java.util.TreeSet;
+import dev.allot.client.AllotClient;
+import java.io.IOException;
+import java.io.PrintWriter;
 import java.io.UncheckedIOException;
-import com.google.common.hash.Hasher;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** Checks a whole job first, and then sends it in batches. */
 public final class JobSender {
@@ -51,8 +51,12 @@ public final class JobSender {
     this.source = source;
   }
 
-  /** A job with no name is named after its contents, so that the same command finds the same keys. */
-  public static Sent send(AllotClient client, JobSource source, @Nullable String name, PrintWriter err) throws IOException {
+  /**
+   * A job with no name is named after its contents, so that the same command finds the same keys.
+   */
+  public static Sent send(
+      AllotClient client, JobSource source, @Nullable String name, PrintWriter err)
+      throws IOException {
     return new JobSender(client, source).send(name, err);
   }
 
@@ -61,7 +65,8 @@ public final class JobSender {
     if (total == 0) {
       throw ApiException.invalid("the job has no tasks");
     }
-    String job = name != null ? name : "job-" + fingerprint.hash().toString().substring(0, NAME_DIGITS);
+    String job =
+        name != null ? name : "job-" + fingerprint.hash().toString().substring(0, NAME_DIGITS);
     int batchTasks = Math.clamp(BATCH_BYTES / largestBytes, 1, BATCH_TASKS);
     try (var progress = new Progress(err, "accepted", total)) {
       source.forEach(
@@ -92,12 +97,19 @@ public final class JobSender {
   private void flush(String job) {
     List<Submission> outcomes;
     try {
-      outcomes = client.submit(batch.stream().map(item -> Templates.inJob(item.task(), job, item.number())).toList());
+      outcomes =
+          client.submit(
+              batch.stream()
+                  .map(item -> Templates.inJob(item.task(), job, item.number()))
+                  .toList());
     } catch (ApiException e) {
       throw stopped(e.error().code(), withOrigin(e.error().message()), job);
     }
     stored += outcomes.stream().filter(outcome -> outcome.error() == null).count();
-    known += outcomes.stream().filter(outcome -> outcome.status() == Submission.Status.DUPLICATE).count();
+    known +=
+        outcomes.stream()
+            .filter(outcome -> outcome.status() == Submission.Status.DUPLICATE)
+            .count();
     for (int i = 0; i < outcomes.size(); i++) {
       ApiError error = outcomes.get(i).error();
       if (error != null) {
@@ -112,7 +124,9 @@ public final class JobSender {
     if (!index.find()) {
       return message;
     }
-    return batch.get(Integer.parseInt(index.group(1))).origin().get() + ": " + message.substring(index.end());
+    return batch.get(Integer.parseInt(index.group(1))).origin().get()
+        + ": "
+        + message.substring(index.end());
   }
 
   private ApiException stopped(ApiError.Code code, String cause, String job) {
@@ -120,9 +134,21 @@ public final class JobSender {
         switch (code) {
           case CONFLICT -> " The name is taken by other tasks; give another with --job.";
           case UNAVAILABLE, LANE_FULL -> " Run the same command again to send the rest.";
-          default -> stored == 0 ? "" : " Once it is mended, run it again with --job " + job + " to send the rest.";
+          default ->
+              stored == 0
+                  ? ""
+                  : " Once it is mended, run it again with --job " + job + " to send the rest.";
         };
     return new ApiException(
-        code, cause + "\n" + Text.count(stored) + " of " + Text.count(total, "task") + " of " + job + " are known to be accepted." + advice);
+        code,
+        cause
+            + "\n"
+            + Text.count(stored)
+            + " of "
+            + Text.count(total, "task")
+            + " of "
+            + job
+            + " are known to be accepted."
+            + advice);
   }
 }

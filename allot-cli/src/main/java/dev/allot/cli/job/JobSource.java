@@ -1,9 +1,10 @@
 package dev.allot.cli.job;
 
-import java.util.function.Consumer;
-import java.io.IOException;
-import java.util.function.Supplier;
 import dev.allot.api.TaskRequest;
+import java.io.IOException;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
 /** The tasks of a job. It can be read many times, and holds one task in memory at a time. */
 public interface JobSource {
   /** The variable in which a task finds its index or its line. */

@@ -1,19 +1,18 @@
 package dev.allot.cli.job;
 
 import dev.allot.api.ApiException;
+import dev.allot.api.TaskRequest;
 import java.io.BufferedReader;
-import java.util.function.Consumer;
-import java.nio.file.Files;
 import java.io.IOException;
 import java.io.InputStream;
-import org.jspecify.annotations.Nullable;
-import java.util.function.Supplier;
-import dev.allot.api.TaskRequest;
-import java.io.Reader;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.charset.CharacterCodingException;
+import java.nio.file.Files;
 import java.nio.file.StandardOpenOption;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.snakeyaml.engine.v2.api.YamlUnicodeReader;
 
 /** The lines of a file, kept in a temporary copy so that a pipe too can be read twice. */
@@ -33,7 +32,9 @@ public final class LineFile implements AutoCloseable {
     copy =
         FileChannel.open(
             Files.createTempFile("allot-job", null),
-            StandardOpenOption.READ, StandardOpenOption.WRITE, StandardOpenOption.DELETE_ON_CLOSE);
+            StandardOpenOption.READ,
+            StandardOpenOption.WRITE,
+            StandardOpenOption.DELETE_ON_CLOSE);
     try {
       in.transferTo(Channels.newOutputStream(copy));
     } catch (IOException e) {
@@ -60,7 +61,8 @@ public final class LineFile implements AutoCloseable {
 
   private void read(Parser parser, Consumer<JobSource.Item> action) throws IOException {
     // This reader follows a byte order mark. Closing it would close the copy.
-    var reader = new BufferedReader(new YamlUnicodeReader(Channels.newInputStream(copy.position(0))));
+    var reader =
+        new BufferedReader(new YamlUnicodeReader(Channels.newInputStream(copy.position(0))));
     long tasks = 0;
     for (long lineNumber = 1; ; lineNumber++) {
       long thisLine = lineNumber;
@@ -87,7 +89,8 @@ public final class LineFile implements AutoCloseable {
     int next;
     while ((next = reader.read()) >= 0 && next != '\n' && next != '\r') {
       if (next == 0 || line.length() == MAX_LINE_CHARS) {
-        throw ApiException.invalid(next == 0 ? "it holds a NUL character" : "it is over 1 MiB long");
+        throw ApiException.invalid(
+            next == 0 ? "it holds a NUL character" : "it is over 1 MiB long");
       }
       line.append((char) next);
     }

@@ -2,11 +2,12 @@ package dev.allot.cli.job;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
+
 import dev.allot.api.ApiException;
-import java.util.List;
-import java.util.stream.Stream;
 import dev.allot.api.TaskRequest;
 import dev.allot.node.http.StrictJson;
+import java.util.List;
+import java.util.stream.Stream;
 
 /** The jobs whose tasks come from a file's lines. */
 public final class LineSources {
@@ -19,11 +20,15 @@ public final class LineSources {
   public static JobSource eachLine(LineFile file, TaskRequest template) {
     List<String> command = requireNonNullElse(template.command(), List.of("sh", "-c"));
     command.forEach(LineSources::checkIsNoScript);
-    boolean hasPlaceholder = command.stream().anyMatch(argument -> argument.contains(JobSource.PLACEHOLDER));
+    boolean hasPlaceholder =
+        command.stream().anyMatch(argument -> argument.contains(JobSource.PLACEHOLDER));
     List<String> pattern =
-        hasPlaceholder ? command : Stream.concat(command.stream(), Stream.of(JobSource.PLACEHOLDER)).toList();
+        hasPlaceholder
+            ? command
+            : Stream.concat(command.stream(), Stream.of(JobSource.PLACEHOLDER)).toList();
     boolean sleeps = template.sleepMs() != null;
-    return file.asTasks(line -> Templates.forItem(template, line, sleeps ? null : Templates.fill(pattern, line)));
+    return file.asTasks(
+        line -> Templates.forItem(template, line, sleeps ? null : Templates.fill(pattern, line)));
   }
 
   /** Each line is a task as in {@code POST /v1/tasks}; the options give what it leaves out. */
@@ -49,7 +54,8 @@ public final class LineSources {
     try {
       return StrictJson.read(line.getBytes(UTF_8), TaskRequest.class);
     } catch (ApiException e) {
-      throw ApiException.invalid(e.error().message().replace("the body", "it").replace("at line 1, ", "at "));
+      throw ApiException.invalid(
+          e.error().message().replace("the body", "it").replace("at line 1, ", "at "));
     }
   }
 
@@ -57,7 +63,11 @@ public final class LineSources {
   private static void checkIsNoScript(String argument) {
     if (argument.contains(JobSource.PLACEHOLDER) && !argument.matches("[^\\s;|&<>()$`'\"]*")) {
       throw ApiException.invalid(
-          "{} in '" + argument + "' would run each line as code; read the variable instead: \"$" + JobSource.ITEM_VARIABLE + "\"");
+          "{} in '"
+              + argument
+              + "' would run each line as code; read the variable instead: \"$"
+              + JobSource.ITEM_VARIABLE
+              + "\"");
     }
   }
 }

@@ -1,11 +1,13 @@
 package dev.allot.cli.job;
 
 import static java.util.Objects.requireNonNullElse;
+
+import dev.allot.api.TaskRequest;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import dev.allot.api.TaskRequest;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
 /** Makes a job's tasks from the task that the options describe. */
 final class Templates {
   private Templates() {}
@@ -17,8 +19,20 @@ final class Templates {
     }
     var own =
         new TaskRequest(
-            template.lane(), null, command, null, Map.of(JobSource.ITEM_VARIABLE, item),
-            null, null, null, null, null, null, null, null, null);
+            template.lane(),
+            null,
+            command,
+            null,
+            Map.of(JobSource.ITEM_VARIABLE, item),
+            null,
+            null,
+            null,
+            null,
+            null,
+            null,
+            null,
+            null,
+            null);
     return merge(own, template);
   }
 
@@ -48,7 +62,22 @@ final class Templates {
   }
 
   static TaskRequest inJob(TaskRequest task, String job, long number) {
-    var naming = new TaskRequest(task.lane(), null, null, null, null, null, null, null, null, null, null, null, null, job);
+    var naming =
+        new TaskRequest(
+            task.lane(),
+            null,
+            null,
+            null,
+            null,
+            null,
+            null,
+            null,
+            null,
+            null,
+            null,
+            null,
+            null,
+            job);
     return merge(naming, task).withKey(requireNonNullElse(task.key(), job + ":" + number));
   }
 

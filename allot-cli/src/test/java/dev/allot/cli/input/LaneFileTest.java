@@ -3,15 +3,16 @@ package dev.allot.cli.input;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import dev.allot.api.ApiException;
-import java.nio.file.Files;
-import java.io.IOException;
 import dev.allot.api.Lanes;
-import java.util.Map;
-import java.nio.file.Path;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
+import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -26,7 +27,11 @@ class LaneFileTest {
             ads: {weight: 0.5, cap: 4, paused: true}
       """;
   private static final Lanes TREE =
-      new Lanes(Map.of("web", new Lanes.Node(3, null, null, null, Map.of("ads", new Lanes.Node(0.5, 4, true, null, null)))));
+      new Lanes(
+          Map.of(
+              "web",
+              new Lanes.Node(
+                  3, null, null, null, Map.of("ads", new Lanes.Node(0.5, 4, true, null, null)))));
 
   @TempDir Path dir;
 
@@ -49,7 +54,9 @@ class LaneFileTest {
 
   @Test
   void keepsNamesThatLookLikeOtherValues() throws IOException {
-    assertThat(read("lanes: {007: {weight: 1}, no: {weight: 1}, null: {weight: 1}}".getBytes(UTF_8)).lanes())
+    assertThat(
+            read("lanes: {007: {weight: 1}, no: {weight: 1}, null: {weight: 1}}".getBytes(UTF_8))
+                .lanes())
         .containsOnlyKeys("007", "no", "null");
   }
 

@@ -3,13 +3,14 @@ package dev.allot.cli.job;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import java.util.ArrayList;
+
+import dev.allot.api.TaskRequest;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import dev.allot.api.TaskRequest;
 import org.junit.jupiter.api.Test;
-import java.io.ByteArrayInputStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -26,7 +27,8 @@ class JobSourcesTest {
   @ParameterizedTest
   @ValueSource(strings = {"", "9-1", "1-5,5-6", "1-5:0", "a", "0-999999999999"})
   void aBadArrayIsRefused(String ranges) {
-    assertThatThrownBy(() -> new ArraySource(ranges, command("run"))).hasMessageStartingWith("--array: ");
+    assertThatThrownBy(() -> new ArraySource(ranges, command("run")))
+        .hasMessageStartingWith("--array: ");
   }
 
   @Test
@@ -36,7 +38,8 @@ class JobSourcesTest {
 
       assertThat(itemsOf(source))
           .extracting(item -> item.task().command())
-          .containsExactly(List.of("gzip", "a b; $(c)"), List.of("gzip", "{}"), List.of("gzip", "last"));
+          .containsExactly(
+              List.of("gzip", "a b; $(c)"), List.of("gzip", "{}"), List.of("gzip", "last"));
       assertThat(itemsOf(source).getLast().origin().get()).isEqualTo("input, line 5");
     }
   }
@@ -44,7 +47,8 @@ class JobSourcesTest {
   @Test
   void aLineIsNeverPastedIntoAScript() throws IOException {
     try (LineFile file = file("name")) {
-      assertThatThrownBy(() -> LineSources.eachLine(file, command("sh", "-c", "gzip {}"))).hasMessageContaining("$ALLOT_ITEM");
+      assertThatThrownBy(() -> LineSources.eachLine(file, command("sh", "-c", "gzip {}")))
+          .hasMessageContaining("$ALLOT_ITEM");
     }
   }
 
@@ -64,10 +68,19 @@ class JobSourcesTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"{\"sleep\": 1}", "{\"command\": \"ls\"}", "[]", "{} {}", "{\"job\": \"other\"}", "\0"})
+  @ValueSource(
+      strings = {
+        "{\"sleep\": 1}",
+        "{\"command\": \"ls\"}",
+        "[]",
+        "{} {}",
+        "{\"job\": \"other\"}",
+        "\0"
+      })
   void aBadJsonLineIsNamed(String line) throws IOException {
     try (LineFile file = file("{}\n\n" + line)) {
-      assertThatThrownBy(() -> itemsOf(LineSources.jsonLines(file, command("run")))).hasMessageStartingWith("input, line 3: ");
+      assertThatThrownBy(() -> itemsOf(LineSources.jsonLines(file, command("run"))))
+          .hasMessageStartingWith("input, line 3: ");
     }
   }
 
