@@ -2,7 +2,9 @@ package dev.allot.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.allot.cli.command.BenchCommand;
 import dev.allot.cli.command.BenchCommandsCommand;
+import dev.allot.cli.command.BenchJudgeCommand;
 import dev.allot.cli.command.CancelCommand;
 import dev.allot.cli.command.CertCommand;
 import dev.allot.cli.command.CompletionCommand;
@@ -62,6 +64,8 @@ public final class Main implements Host {
           InitCommand.class,
           DrainCommand.class,
           RecoverCommand.class,
+          BenchCommand.class,
+          BenchJudgeCommand.class,
           BenchCommandsCommand.class,
           CompletionCommand.class);
 

@@ -140,6 +140,17 @@ public final class LocalPeer {
     Folders.delete(dataDir());
   }
 
+  /** Copies the data folder to a new folder. Pause or kill the peer first. */
+  public void copyDataTo(Path copy) {
+    Folders.copy(dataDir(), copy);
+  }
+
+  /** Kills the peer, and moves a copy into the place of its data folder. */
+  public void replaceDataWith(Path copy) {
+    wipe();
+    Folders.move(copy, dataDir());
+  }
+
   /** Whether it is a member and has caught up. */
   public boolean isReady() {
     return answers("/readyz");
@@ -167,11 +178,15 @@ public final class LocalPeer {
   }
 
   private LocalPoolException failure(String what) {
+    return new LocalPoolException(withEndOfLog(what));
+  }
+
+  /** Says what the peer did, and what it last wrote. */
+  public String withEndOfLog(String what) {
     try {
       List<String> lines = Files.readAllLines(logFile());
       List<String> tail = lines.subList(Math.max(0, lines.size() - LOG_LINES_SHOWN), lines.size());
-      return new LocalPoolException(
-          this + " " + what + ". The end of " + logFile() + ":\n" + String.join("\n", tail));
+      return this + " " + what + ". The end of " + logFile() + ":\n" + String.join("\n", tail);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

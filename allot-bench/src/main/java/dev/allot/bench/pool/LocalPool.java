@@ -14,6 +14,7 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -23,6 +24,7 @@ import java.util.stream.Stream;
 public final class LocalPool implements AutoCloseable {
   public static final int FOUNDERS = 3;
   private static final int FORMAT_VERSION = 1;
+  private static final String LOOPBACK = "127.0.0.1";
   private static final String MANIFEST_FILE = "pool.json";
   private static final String KEY_FILE = "pool.key";
   private static final String LANES_FILE = "lanes.json";
@@ -104,9 +106,9 @@ public final class LocalPool implements AutoCloseable {
     }
     Path lanesFile = writeFoundingFiles(lanes);
 
-    List<String> addresses = Stream.generate(this::freeAddress).limit(FOUNDERS).toList();
+    List<String> addresses = IntStream.range(0, FOUNDERS).mapToObj(this::listenAddress).toList();
     for (int i = 0; i < FOUNDERS; i++) {
-      launch(specs.get(i), addresses.get(i), addresses);
+      enrol(specs.get(i), addresses.get(i), addresses).start();
     }
     peers.forEach(LocalPeer::awaitServing);
     token =
@@ -139,6 +141,13 @@ public final class LocalPool implements AutoCloseable {
 
   /** Starts one more peer, and does not wait for it. */
   public synchronized LocalPeer add(PeerSpec spec) {
+    LocalPeer peer = enrol(spec);
+    peer.start();
+    return peer;
+  }
+
+  /** Gives one more peer its addresses and folder, and leaves it to be started later. */
+  public synchronized LocalPeer enrol(PeerSpec spec) {
     // The founders may all be down by now, so a newcomer also learns of a few peers that run.
     Stream<LocalPeer> running = peers.stream().filter(LocalPeer::isAlive).limit(FOUNDERS);
     List<String> seeds =
@@ -146,7 +155,7 @@ public final class LocalPool implements AutoCloseable {
             .map(LocalPeer::address)
             .distinct()
             .toList();
-    return launch(spec, freeAddress(), seeds);
+    return enrol(spec, listenAddress(peers.size()), seeds);
   }
 
   /** Every peer ever added, running or not, by index. */
@@ -197,8 +206,8 @@ public final class LocalPool implements AutoCloseable {
     return writePrivately(LANES_FILE, lanes);
   }
 
-  private synchronized LocalPeer launch(PeerSpec spec, String address, List<String> seeds) {
-    String http = freeAddress();
+  private synchronized LocalPeer enrol(PeerSpec spec, String address, List<String> seeds) {
+    String http = freeAddress(LOOPBACK);
     var arguments = new ArrayList<String>();
     arguments.addAll(List.of("--key", keyFile().toString(), "--listen", address, "--http", http));
     arguments.addAll(
@@ -213,7 +222,6 @@ public final class LocalPool implements AutoCloseable {
 
     LocalPeer peer = enlist(new LocalPeer.Plan(peers.size(), address, http, spec, arguments));
     save();
-    peer.start();
     return peer;
   }
 
@@ -223,8 +231,13 @@ public final class LocalPool implements AutoCloseable {
     return peer;
   }
 
-  private synchronized String freeAddress() {
-    return "127.0.0.1:" + ports.pick();
+  private String listenAddress(int index) {
+    return freeAddress(
+        options.ownHosts() ? "127.1." + index / 250 + "." + (1 + index % 250) : LOOPBACK);
+  }
+
+  private synchronized String freeAddress(String host) {
+    return host + ":" + ports.pick(host);
   }
 
   /**

@@ -18,18 +18,18 @@ final class Ports {
 
   private final Set<Integer> picked = new HashSet<>();
 
-  int pick() {
+  int pick(String host) {
     for (int tries = 0; tries < MAX_TRIES; tries++) {
       int port = ThreadLocalRandom.current().nextInt(FIRST, END);
-      if (picked.add(port) && isFree(port)) {
+      if (picked.add(port) && isFree(host, port)) {
         return port;
       }
     }
     throw new LocalPoolException("found no free port from " + FIRST + " to " + END);
   }
 
-  private static boolean isFree(int port) {
-    try (var _ = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
+  private static boolean isFree(String host, int port) {
+    try (var _ = new ServerSocket(port, 1, InetAddress.getByName(host))) {
       return true;
     } catch (IOException taken) {
       return false;

@@ -50,7 +50,7 @@ final class Program {
     outputOf(List.of("sh", "-c", "kill -s " + signal + " " + pid));
   }
 
-  private static String outputOf(List<String> command) {
+  static String outputOf(List<String> command) {
     Process process = start(new ProcessBuilder(command));
     try {
       String output = process.inputReader().readAllAsString();

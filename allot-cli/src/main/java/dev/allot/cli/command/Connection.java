@@ -46,7 +46,7 @@ final class Connection {
     }
   }
 
-  private ClientConfig config(Host host, @Nullable Path keyFile) throws IOException {
+  ClientConfig config(Host host, @Nullable Path keyFile) throws IOException {
     var local = new LocalPools(host);
     List<URI> urls =
         Optional.ofNullable(url)

@@ -1,6 +1,7 @@
 package dev.allot.cli.command;
 
 import com.google.common.net.HostAndPort;
+import dev.allot.bench.fault.Tampering;
 import dev.allot.env.Address;
 import dev.allot.node.Node;
 import dev.allot.node.NodeConfig;
@@ -112,6 +113,10 @@ public final class PeerCommand extends Subcommand {
       description = "Append each run's start and end, for benchmarks.")
   @Nullable Path recordRuns;
 
+  /** How `allot bench` lags this peer's gossip and moves its clock. */
+  @Option(names = "--tampering", hidden = true)
+  @Nullable Path tampering;
+
   @Override
   public Integer call() throws IOException {
     int slotCount = slots == null ? Runtime.getRuntime().availableProcessors() : slots;
@@ -134,7 +139,8 @@ public final class PeerCommand extends Subcommand {
             !noIsolation,
             taskUser,
             recordRuns);
-    Node.run(config);
+    Path faults = tampering;
+    Node.run(config, real -> faults == null ? real : Tampering.wrap(real, faults));
     return 0;
   }
 

@@ -1,6 +1,7 @@
 package dev.allot.workload.history;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonProperty;
 import dev.allot.workload.format.Fault;
 import dev.allot.workload.format.Span;
 import dev.allot.workload.format.Workload;
@@ -41,7 +42,8 @@ public final class History {
   private @Nullable Long clockUncertaintyMicros;
 
   @JsonCreator
-  public History(Workload workload, String keyPrefix) {
+  public History(
+      @JsonProperty("workload") Workload workload, @JsonProperty("key_prefix") String keyPrefix) {
     this.workload = workload;
     this.keyPrefix = keyPrefix;
     this.tasks = new TaskLog(keyPrefix);

@@ -1,6 +1,7 @@
 package dev.allot.workload.history;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonProperty;
 import dev.allot.api.LedgerReport;
 import dev.allot.api.Peers;
 import java.util.Collection;
@@ -25,7 +26,10 @@ public final class Members {
     private long emptySince = TaskLog.NEVER;
 
     @JsonCreator
-    Life(String id, String address, long firstSeenAt) {
+    Life(
+        @JsonProperty("id") String id,
+        @JsonProperty("address") String address,
+        @JsonProperty("first_seen_at") long firstSeenAt) {
       this.id = id;
       this.address = address;
       this.firstSeenAt = firstSeenAt;

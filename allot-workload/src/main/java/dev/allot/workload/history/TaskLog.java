@@ -3,6 +3,7 @@ package dev.allot.workload.history;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonProperty;
 import com.google.common.primitives.Ints;
 import dev.allot.api.Result;
 import dev.allot.api.Task;
@@ -42,7 +43,7 @@ public final class TaskLog {
   private final LongArrayList chargedMs = new LongArrayList();
 
   @JsonCreator(mode = JsonCreator.Mode.PROPERTIES)
-  TaskLog(String keyPrefix) {
+  TaskLog(@JsonProperty("key_prefix") String keyPrefix) {
     this.keyPrefix = keyPrefix;
   }
 

@@ -1,0 +1,108 @@
+package dev.allot.bench.fault;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.allot.api.Json;
+import dev.allot.env.Address;
+import dev.allot.env.Envelope;
+import dev.allot.env.Environment;
+import dev.allot.env.Loop;
+import dev.allot.env.Message;
+import dev.allot.env.Network;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+
+/**
+ * The two faults that cannot be made from outside a process. The bench writes them to a file, and
+ * the peer, through a wrapped {@link Environment}, obeys it.
+ */
+public final class Tampering {
+  private static final long POLL_MS = 100;
+  private static final ObjectMapper JSON = Json.builder().build();
+
+  record Settings(long gossipLagMs, long clockOffsetMs) {
+    static final Settings NONE = new Settings(0, 0);
+
+    void writeTo(Path file) {
+      try {
+        Path draft = file.resolveSibling(file.getFileName() + ".new");
+        JSON.writeValue(draft.toFile(), this);
+        Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
+  }
+
+  private final Path file;
+  private final Environment real;
+  private Settings settings = Settings.NONE;
+
+  private Tampering(Path file, Environment real) {
+    this.file = file;
+    this.real = real;
+  }
+
+  /** The same world, with its wall clock and its gossip as the file says. */
+  public static Environment wrap(Environment real, Path file) {
+    Tampering tampering = new Tampering(file, real);
+    tampering.read();
+    real.loop().everyMs(POLL_MS, tampering::read);
+    return new Environment(
+        tampering.new SkewedLoop(),
+        tampering.new LaggingNetwork(),
+        real.store(),
+        real.stateFile(),
+        real.runner(),
+        real.random(),
+        real.trace());
+  }
+
+  private void read() {
+    try {
+      settings = JSON.readValue(file.toFile(), Settings.class);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private final class SkewedLoop implements Loop {
+    @Override
+    public long nowMicros() {
+      return real.loop().nowMicros();
+    }
+
+    @Override
+    public long wallMicros() {
+      return real.loop().wallMicros() + 1000 * settings.clockOffsetMs();
+    }
+
+    @Override
+    public Timer afterMicros(long delayMicros, Runnable action) {
+      return real.loop().afterMicros(delayMicros, action);
+    }
+
+    @Override
+    public void atEndOfTurn(Runnable action) {
+      real.loop().atEndOfTurn(action);
+    }
+  }
+
+  private final class LaggingNetwork implements Network {
+    @Override
+    public void send(Address to, Envelope envelope) {
+      if (settings.gossipLagMs() > 0 && envelope.body() instanceof Message.Gossip) {
+        real.loop().afterMs(settings.gossipLagMs(), () -> real.network().send(to, envelope));
+      } else {
+        real.network().send(to, envelope);
+      }
+    }
+
+    @Override
+    public void warm(Address to) {
+      real.network().warm(to);
+    }
+  }
+}

@@ -1,0 +1,71 @@
+package dev.allot.bench.http;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.base.Throwables;
+import dev.allot.workload.driver.Driver;
+import dev.allot.workload.driver.Machines;
+import dev.allot.workload.driver.PeerCalls;
+import dev.allot.workload.load.Run;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.Consumer;
+
+/** Drives real peers in real time. */
+public record HttpDriver(
+    LoadThread thread, List<HttpPeer> peers, List<String> addresses, Machines machines)
+    implements Driver {
+
+  private static final long TICK_MICROS = 250_000;
+
+  @Override
+  public long nowMicros() {
+    return thread.nowMicros();
+  }
+
+  @Override
+  public void afterMicros(long delayMicros, Runnable action) {
+    thread.afterMicros(delayMicros, action);
+  }
+
+  @Override
+  public PeerCalls peer(int peer) {
+    return peers.get(peer);
+  }
+
+  @Override
+  public String address(int peer) {
+    return addresses.get(peer);
+  }
+
+  /** Blocks until the run is finished, and throws whatever broke it. */
+  public void runToEnd(Run run, Consumer<String> progress) {
+    CompletableFuture<Void> finished = new CompletableFuture<>();
+    thread.execute(
+        () -> {
+          run.start();
+          watch(run, progress, finished);
+        });
+    await(finished);
+  }
+
+  /** Blocks until the load's thread has completed the future, or has failed. */
+  public void await(CompletableFuture<?> done) {
+    try {
+      CompletableFuture.anyOf(done, thread.failure()).join();
+    } catch (CompletionException e) {
+      Throwables.throwIfUnchecked(requireNonNull(e.getCause()));
+      throw e;
+    }
+  }
+
+  private void watch(Run run, Consumer<String> progress, CompletableFuture<Void> finished) {
+    if (run.finished()) {
+      finished.complete(null);
+    } else {
+      progress.accept(run.progress());
+      afterMicros(TICK_MICROS, () -> watch(run, progress, finished));
+    }
+  }
+}

@@ -1,0 +1,2 @@
+/** Runs a workload in real time: on peer processes of its own, or on a pool that others started. */
+package dev.allot.bench;
