@@ -2,20 +2,22 @@ package dev.allot.fair;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
-import java.util.Collections;
-import java.util.Comparator;
-import net.jqwik.api.ForAll;
+
+import dev.allot.api.Lanes;
 import dev.allot.lane.Lane;
 import dev.allot.lane.LaneTree;
-import dev.allot.api.Lanes;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
-import net.jqwik.api.Property;
-import java.util.random.RandomGenerator;
 import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
+
 /** Checks shares and the order of starts against a twin that hands out slots a drop at a time. */
 class FairOrderTest {
   private static final double DROP = 0.01;
@@ -27,11 +29,14 @@ class FairOrderTest {
     LaneTree tree = LaneTree.of(new Lanes(anyNodes(random, 3, true)), 8);
     double[] demand = new double[tree.size()];
     List<Lane> leaves = tree.leavesWithin("");
-    leaves.forEach(leaf -> demand[leaf.id()] = random.nextBoolean() ? random.nextInt(5) : random.nextInt(100));
+    leaves.forEach(
+        leaf -> demand[leaf.id()] = random.nextBoolean() ? random.nextInt(5) : random.nextInt(100));
     Shares shares = new Shares(tree, demand, SLOTS);
 
     double[] poured = pour(tree, demand);
-    tree.all().forEach(lane -> assertThat(shares.share(lane.id())).isCloseTo(poured[lane.id()], within(0.1)));
+    tree.all()
+        .forEach(
+            lane -> assertThat(shares.share(lane.id())).isCloseTo(poured[lane.id()], within(0.1)));
 
     int greedy = leaves.get(random.nextInt(leaves.size())).id();
     demand[greedy] = SLOTS;
@@ -46,11 +51,18 @@ class FairOrderTest {
     double[] demand = new double[tree.size()];
     tree.leavesWithin("").forEach(leaf -> demand[leaf.id()] = 1_000);
     Shares shares = new Shares(tree, demand, SLOTS);
-    List<Team> teams = tree.leavesWithin("").stream().map(leaf -> new Team(leaf.id(), shares.share(leaf.id()), random.nextBoolean() ? 4 : 400)).toList();
+    List<Team> teams =
+        tree.leavesWithin("").stream()
+            .map(
+                leaf ->
+                    new Team(leaf.id(), shares.share(leaf.id()), random.nextBoolean() ? 4 : 400))
+            .toList();
 
     int steps = 12_000;
     for (int step = 0; step < steps; step++) {
-      for (long free = SLOTS - teams.stream().mapToLong(team -> team.endsAt.size()).sum(); free > 0; free--) {
+      for (long free = SLOTS - teams.stream().mapToLong(team -> team.endsAt.size()).sum();
+          free > 0;
+          free--) {
         Team next = Collections.min(teams, Comparator.comparing(Team::standing));
         next.endsAt.add(step + 1 + random.nextInt(next.longestSteps));
       }
@@ -61,7 +73,8 @@ class FairOrderTest {
 
     double[] poured = pour(tree, demand);
     for (Team team : teams) {
-      assertThat((double) team.slotSteps / steps).isCloseTo(poured[team.lane], within(0.03 + 0.01 * poured[team.lane]));
+      assertThat((double) team.slotSteps / steps)
+          .isCloseTo(poured[team.lane], within(0.03 + 0.01 * poured[team.lane]));
     }
   }
 
@@ -77,14 +90,20 @@ class FairOrderTest {
     assertThat(indebted.ms()).isEqualTo(-4_000);
   }
 
-  /** Each drop goes down the tree to the child that has the least for its weight and can take it. */
+  /**
+   * Each drop goes down the tree to the child that has the least for its weight and can take it.
+   */
   private static double[] pour(LaneTree tree, double[] demand) {
     double[] got = new double[tree.size()];
     while (got[Lane.ROOT] < SLOTS - DROP / 2 && thirsty(tree, tree.get(Lane.ROOT), demand, got)) {
       Lane lane = tree.get(Lane.ROOT);
       got[lane.id()] += DROP;
       while (!lane.leaf()) {
-        lane = tree.children(lane.id()).stream().filter(child -> thirsty(tree, child, demand, got)).min(Comparator.comparingDouble(child -> got[child.id()] / child.weight())).orElseThrow();
+        lane =
+            tree.children(lane.id()).stream()
+                .filter(child -> thirsty(tree, child, demand, got))
+                .min(Comparator.comparingDouble(child -> got[child.id()] / child.weight()))
+                .orElseThrow();
         got[lane.id()] += DROP;
       }
     }
@@ -96,15 +115,19 @@ class FairOrderTest {
     if (lane.paused() || next > lane.cap()) {
       return false;
     }
-    return lane.leaf() ? next < demand[lane.id()] : tree.children(lane.id()).stream().anyMatch(child -> thirsty(tree, child, demand, got));
+    return lane.leaf()
+        ? next < demand[lane.id()]
+        : tree.children(lane.id()).stream().anyMatch(child -> thirsty(tree, child, demand, got));
   }
 
-  private static Map<String, Lanes.Node> anyNodes(RandomGenerator random, int depth, boolean limits) {
+  private static Map<String, Lanes.Node> anyNodes(
+      RandomGenerator random, int depth, boolean limits) {
     Map<String, Lanes.Node> nodes = new LinkedHashMap<>();
     for (int count = random.nextInt(2, 4); count > 0; count--) {
       Integer cap = limits && random.nextInt(5) == 0 ? random.nextInt(1, 20) : null;
       boolean paused = limits && random.nextInt(10) == 0;
-      Map<String, Lanes.Node> children = depth > 1 && random.nextBoolean() ? anyNodes(random, depth - 1, limits) : null;
+      Map<String, Lanes.Node> children =
+          depth > 1 && random.nextBoolean() ? anyNodes(random, depth - 1, limits) : null;
       nodes.put("n" + count, new Lanes.Node(random.nextInt(1, 6), cap, paused, null, children));
     }
     return nodes;

@@ -2,10 +2,12 @@ package dev.allot.lane;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import dev.allot.codec.Codec;
+
 import dev.allot.api.Lanes;
+import dev.allot.codec.Codec;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+
 class LaneTreeTest {
   private static Lanes.Node leaf(double weight) {
     return new Lanes.Node(weight, null, null, null, null);
@@ -39,7 +41,8 @@ class LaneTreeTest {
 
   @Test
   void aTreeReadsBackAsItWasWrittenAndStored() {
-    Lanes lanes = new Lanes(Map.of("a", group(Map.of("x", new Lanes.Node(0.5, 7, true, 9, null, 100L)))));
+    Lanes lanes =
+        new Lanes(Map.of("a", group(Map.of("x", new Lanes.Node(0.5, 7, true, 9, null, 100L)))));
     LaneTree tree = LaneTree.of(lanes, 64);
 
     assertThat(tree.toLanes()).isEqualTo(lanes);
@@ -50,7 +53,8 @@ class LaneTreeTest {
   void absurdWeightsAreRefusedByPath() {
     for (double weight : new double[] {0, -1, 1e9, Double.NaN}) {
       Lanes lanes = new Lanes(Map.of("a", group(Map.of("x", leaf(weight)))));
-      assertThatThrownBy(() -> LaneTree.validate(lanes)).hasMessageStartingWith("a/x: weight must be");
+      assertThatThrownBy(() -> LaneTree.validate(lanes))
+          .hasMessageStartingWith("a/x: weight must be");
     }
   }
 }

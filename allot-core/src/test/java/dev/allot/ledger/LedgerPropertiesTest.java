@@ -1,24 +1,37 @@
 package dev.allot.ledger;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static java.util.Objects.requireNonNull;
-import java.util.ArrayList;
-import net.jqwik.api.ForAll;
-import java.util.HashMap;
-import java.util.stream.IntStream;
-import dev.allot.lane.LaneTree;
+
 import dev.allot.api.Lanes;
+import dev.allot.lane.LaneTree;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import net.jqwik.api.Property;
-import java.util.random.RandomGenerator;
 import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
+
 /** The ledger's algebra, and that no history of faults makes a unit. */
 class LedgerPropertiesTest {
   private static final int SHARDS = 3;
-  private static final LaneTree TREE = LaneTree.of(new Lanes(Map.of("group", new Lanes.Node(1, null, null, null, Map.of("leaf", new Lanes.Node(1, null, null, null, null))))), SHARDS);
+  private static final LaneTree TREE =
+      LaneTree.of(
+          new Lanes(
+              Map.of(
+                  "group",
+                  new Lanes.Node(
+                      1,
+                      null,
+                      null,
+                      null,
+                      Map.of("leaf", new Lanes.Node(1, null, null, null, null))))),
+          SHARDS);
   private static final int LEAF = requireNonNull(TREE.open("group/leaf")).id();
 
   @Property(seed = "1")
@@ -38,7 +51,9 @@ class LedgerPropertiesTest {
     List<Counter> counters = anyCounters(new SplittableRandom(seed));
     Ledger ledger = ledgerOf(counters);
     Map<List<Account>, Long> highest = new HashMap<>();
-    counters.forEach(counter -> highest.merge(List.of(counter.from(), counter.to()), counter.total(), Math::max));
+    counters.forEach(
+        counter ->
+            highest.merge(List.of(counter.from(), counter.to()), counter.total(), Math::max));
 
     for (Account account : ledger.accounts()) {
       long expected = 0;
@@ -78,13 +93,17 @@ class LedgerPropertiesTest {
   void anAccountCannotPayMoreThanItHoldsNorPayItself() {
     Ledger ledger = ledgerOf(List.of(new Counter(Account.MINT, Account.root(0), 5)));
 
-    assertThatThrownBy(() -> ledger.move(Account.root(0), Account.root(1), 6)).isInstanceOf(IllegalStateException.class);
-    assertThatThrownBy(() -> ledger.move(Account.root(0), Account.root(0), 1)).isInstanceOf(IllegalArgumentException.class);
-    assertThatThrownBy(() -> ledger.move(Account.MINT, Account.root(0), 1)).isInstanceOf(IllegalStateException.class);
+    assertThatThrownBy(() -> ledger.move(Account.root(0), Account.root(1), 6))
+        .isInstanceOf(IllegalStateException.class);
+    assertThatThrownBy(() -> ledger.move(Account.root(0), Account.root(0), 1))
+        .isInstanceOf(IllegalArgumentException.class);
+    assertThatThrownBy(() -> ledger.move(Account.MINT, Account.root(0), 1))
+        .isInstanceOf(IllegalStateException.class);
   }
 
   /** Messages stay in flight, so each may arrive late, often or never. */
-  private static void deliverOne(List<Counter> inFlight, List<Holder> holders, RandomGenerator random) {
+  private static void deliverOne(
+      List<Counter> inFlight, List<Holder> holders, RandomGenerator random) {
     if (!inFlight.isEmpty()) {
       Counter counter = inFlight.get(random.nextInt(inFlight.size()));
       holders.get(counter.to().shard()).ledger.merge(counter);
@@ -110,7 +129,11 @@ class LedgerPropertiesTest {
     List<Counter> counters = new ArrayList<>();
     for (int count = random.nextInt(20); count > 0; count--) {
       int from = random.nextInt(4);
-      counters.add(new Counter(Account.root(from), Account.root((from + random.nextInt(1, 4)) % 4), random.nextLong(100)));
+      counters.add(
+          new Counter(
+              Account.root(from),
+              Account.root((from + random.nextInt(1, 4)) % 4),
+              random.nextLong(100)));
     }
     return counters;
   }
@@ -153,7 +176,11 @@ class LedgerPropertiesTest {
       List<Counter> changes = ledger.takeChanges();
       disk.addAll(changes);
       claimsOnDisk = claims;
-      return changes.stream().filter(counter -> counter.from().equals(Account.root(shard)) && counter.to().shard() != shard).toList();
+      return changes.stream()
+          .filter(
+              counter ->
+                  counter.from().equals(Account.root(shard)) && counter.to().shard() != shard)
+          .toList();
     }
 
     void grant() {
@@ -171,7 +198,10 @@ class LedgerPropertiesTest {
     }
 
     void transfer(int to, RandomGenerator random) {
-      ledger.move(Account.root(shard), Account.root(to), random.nextLong(ledger.balance(Account.root(shard)) + 1));
+      ledger.move(
+          Account.root(shard),
+          Account.root(to),
+          random.nextLong(ledger.balance(Account.root(shard)) + 1));
     }
   }
 }

@@ -1,40 +1,66 @@
 package dev.allot.peer;
 
-import static org.assertj.core.api.Assertions.assertThat;
-import java.util.List;
-import java.util.SplittableRandom;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 
 /** The protocol gets the world only through its environment, which is what lets a seed repeat. */
 class ArchitectureTest {
-  private static final JavaClasses PROTOCOL = new ClassFileImporter().withImportOption(new ImportOption.DoNotIncludeTests()).importPackages("dev.allot");
+  private static final JavaClasses PROTOCOL =
+      new ClassFileImporter()
+          .withImportOption(new ImportOption.DoNotIncludeTests())
+          .importPackages("dev.allot");
 
   @Test
   void theProtocolTouchesNoFileSocketOrThread() {
-    noClasses().should().dependOnClassesThat().resideInAnyPackage("java.net..", "java.nio.file..", "java.nio.channels..", "java.util.concurrent..", "javax..")
-        .orShould().dependOnClassesThat().haveNameMatching("java\\.io\\.(File|RandomAccess|Print).*|java\\.lang\\.(Thread|Process|Runtime$).*")
+    noClasses()
+        .should()
+        .dependOnClassesThat()
+        .resideInAnyPackage(
+            "java.net..",
+            "java.nio.file..",
+            "java.nio.channels..",
+            "java.util.concurrent..",
+            "javax..")
+        .orShould()
+        .dependOnClassesThat()
+        .haveNameMatching(
+            "java\\.io\\.(File|RandomAccess|Print).*|java\\.lang\\.(Thread|Process|Runtime$).*")
         .check(PROTOCOL);
   }
 
   @Test
   void theProtocolReadsNoClockAndDrawsNoRandomnessOfItsOwn() {
-    noClasses().should().callMethod(System.class, "nanoTime")
-        .orShould().callMethod(System.class, "currentTimeMillis")
-        .orShould().callMethod(Math.class, "random")
-        .orShould().callConstructor(SplittableRandom.class)
-        .orShould().dependOnClassesThat().haveNameMatching("java\\.time\\.(Clock|Instant)|java\\.util\\.(Random|UUID)|java\\.security\\.SecureRandom")
+    noClasses()
+        .should()
+        .callMethod(System.class, "nanoTime")
+        .orShould()
+        .callMethod(System.class, "currentTimeMillis")
+        .orShould()
+        .callMethod(Math.class, "random")
+        .orShould()
+        .callConstructor(SplittableRandom.class)
+        .orShould()
+        .dependOnClassesThat()
+        .haveNameMatching(
+            "java\\.time\\.(Clock|Instant)|java\\.util\\.(Random|UUID)|java\\.security\\.SecureRandom")
         .check(PROTOCOL);
   }
 
   @Test
   void messagesHaveDistinctNamesOnTheWire() {
-    List<String> names = Wire.FAMILIES.stream().flatMap(family -> Stream.of(family.getPermittedSubclasses())).map(Class::getSimpleName).toList();
+    List<String> names =
+        Wire.FAMILIES.stream()
+            .flatMap(family -> Stream.of(family.getPermittedSubclasses()))
+            .map(Class::getSimpleName)
+            .toList();
 
     assertThat(names).doesNotHaveDuplicates();
   }
