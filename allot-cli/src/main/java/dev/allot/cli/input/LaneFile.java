@@ -2,6 +2,7 @@ package dev.allot.cli.input;
 
 import dev.allot.api.ApiException;
 import dev.allot.api.Lanes;
+import dev.allot.lane.LaneTree;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -69,7 +70,7 @@ public final class LaneFile {
     }
     var lanes = new Lanes(children(top.getValueNode(), "", 0));
     try {
-      var _ = lanes.lanes(); // VALIDATE
+      LaneTree.validate(lanes);
     } catch (ApiException e) {
       String message = e.error().message();
       throw error(laneNamedBy(message).orElse(top.getKeyNode()), message);
