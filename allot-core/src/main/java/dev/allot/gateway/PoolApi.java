@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * ends in bounded time. A reply may come inside the call.
  */
 public interface PoolApi {
-  void found(Lanes lanes, String adminTokenHash, Reply<Peers> reply);
+  void found(Lanes lanes, String adminTokenHash, int shards, Reply<Peers> reply);
 
   /** Fails as a whole, storing nothing, if any task is invalid. */
   void submit(List<TaskRequest> tasks, Reply<List<Submission>> reply);

@@ -166,7 +166,7 @@ public final class TeamApi implements PoolApi {
   }
 
   @Override
-  public void found(Lanes lanes, String adminTokenHash, Reply<Peers> reply) {
+  public void found(Lanes lanes, String adminTokenHash, int shards, Reply<Peers> reply) {
     adminOnly(reply);
   }
 

@@ -29,8 +29,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The next view in the making. It holds the rules that every view keeps, whoever proposes it. */
 final class Draft {
-  private static final int SHARDS = 64;
-
   /** With fewer, no majority of three seats would be left. */
   private static final int MIN_TRUSTED = 2;
 
@@ -49,10 +47,10 @@ final class Draft {
     trusted = base.roster().trusted();
   }
 
-  static Decree founding(long id, List<Member> members, Lanes lanes, String adminTokenHash) {
+  static Decree founding(long id, List<Member> members, Lanes lanes, String adminTokenHash, int shards) {
     long epoch = 1;
     Roster roster = Roster.EMPTY.with(members, List.of());
-    ShardTable table = ShardPlanner.founding(SHARDS, roster.all(), epoch);
+    ShardTable table = ShardPlanner.founding(shards, roster.all(), epoch);
     return new Decree(
         id,
         0,
@@ -63,7 +61,7 @@ final class Draft {
         shardChanges(table, _ -> true),
         table.benched(),
         List.of(),
-        Charter.founding(lanes, adminTokenHash, SHARDS, roster.slots()));
+        Charter.founding(lanes, adminTokenHash, shards, roster.slots()));
   }
 
   /** The member as the next view will have it. */

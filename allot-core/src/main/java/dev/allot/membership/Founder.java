@@ -34,6 +34,7 @@ final class Founder implements Election.Question {
   private final ViewFeed feed;
   private final Lanes lanes;
   private final String adminTokenHash;
+  private final int shards;
   private final Reply<View> reply;
   private final Set<Address> named;
   private final Set<Address> electorate;
@@ -41,11 +42,12 @@ final class Founder implements Election.Question {
   private final Alarm timeout;
   private boolean done;
 
-  Founder(Self self, ViewFeed feed, Lanes lanes, String adminTokenHash, Reply<View> reply) {
+  Founder(Self self, ViewFeed feed, Lanes lanes, String adminTokenHash, int shards, Reply<View> reply) {
     this.self = self;
     this.feed = feed;
     this.lanes = lanes;
     this.adminTokenHash = adminTokenHash;
+    this.shards = shards;
     this.reply = reply;
     named = new LinkedHashSet<>(self.seeds());
     electorate = new LinkedHashSet<>(named);
@@ -102,7 +104,7 @@ final class Founder implements Election.Question {
       return null;
     }
     return Draft.founding(
-        self.random().nextLong(), List.copyOf(founders.values()), lanes, adminTokenHash);
+        self.random().nextLong(), List.copyOf(founders.values()), lanes, adminTokenHash, shards);
   }
 
   @Override

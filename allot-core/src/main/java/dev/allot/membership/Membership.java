@@ -25,7 +25,7 @@ public interface Membership {
   void heardOf(long epoch, PeerId member);
 
   /** Founds the pool from the waiting peers in the join list. */
-  void found(Lanes lanes, String adminTokenHash, Reply<View> reply);
+  void found(Lanes lanes, String adminTokenHash, int shards, Reply<View> reply);
 
   /** Best effort: the caller watches the views, and asks again if it must. */
   void propose(Amendment amendment);

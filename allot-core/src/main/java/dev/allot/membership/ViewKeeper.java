@@ -314,12 +314,12 @@ public final class ViewKeeper implements Membership {
   }
 
   @Override
-  public void found(Lanes lanes, String adminTokenHash, Reply<View> reply) {
+  public void found(Lanes lanes, String adminTokenHash, int shards, Reply<View> reply) {
     if (founder != null && !founder.done()) {
       reply.fail(new ApiError(ApiError.Code.CONFLICT, "the pool is being founded already"));
       return;
     }
-    founder = new Founder(self, feed, lanes, adminTokenHash, reply);
+    founder = new Founder(self, feed, lanes, adminTokenHash, shards, reply);
     founder.start();
   }
 

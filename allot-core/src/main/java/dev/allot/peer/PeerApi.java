@@ -42,7 +42,7 @@ final class PeerApi implements PoolApi {
   }
 
   @Override
-  public void found(Lanes lanes, String adminTokenHash, Reply<Peers> reply) {
+  public void found(Lanes lanes, String adminTokenHash, int shards, Reply<Peers> reply) {
     run(
         reply,
         once -> {
@@ -53,6 +53,7 @@ final class PeerApi implements PoolApi {
               .found(
                   lanes,
                   adminTokenHash,
+                  shards,
                   Reply.of(view -> once.ok(Gateway.peersOf(view)), once::fail));
         });
   }

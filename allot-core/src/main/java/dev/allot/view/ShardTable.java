@@ -9,6 +9,8 @@ import java.util.List;
  * @param benched members whose disks are full or slow, which hold shards only if no others can
  */
 public record ShardTable(List<ReplicaSet> sets, List<PeerId> benched) {
+  public static final int USUAL_COUNT = 64;
+
   public int count() {
     return sets.size();
   }

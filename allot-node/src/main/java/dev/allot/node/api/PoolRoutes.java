@@ -1,5 +1,6 @@
 package dev.allot.node.api;
 
+import dev.allot.view.ShardTable;
 import dev.allot.api.ApiException;
 import dev.allot.api.Lanes;
 import dev.allot.api.LedgerReport;
@@ -67,7 +68,7 @@ final class PoolRoutes {
   private CompletableFuture<Response> found(Request request) {
     Lanes lanes = lanesOf(request);
     String token = foundingToken();
-    return pool.<Peers>call((api, reply) -> api.found(lanes, Tokens.hash(token), reply))
+    return pool.<Peers>call((api, reply) -> api.found(lanes, Tokens.hash(token), ShardTable.USUAL_COUNT, reply))
         .thenApply(_ -> handOut(token));
   }
 

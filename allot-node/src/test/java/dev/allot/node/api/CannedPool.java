@@ -42,7 +42,7 @@ final class CannedPool implements PoolApi {
   volatile ApiError foundingFailure;
 
   @Override
-  public void found(Lanes lanes, String adminTokenHash, Reply<Peers> reply) {
+  public void found(Lanes lanes, String adminTokenHash, int shards, Reply<Peers> reply) {
     asked.add(adminTokenHash);
     if (foundingFailure == null) {
       reply.ok(PEERS);

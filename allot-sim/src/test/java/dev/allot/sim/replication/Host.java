@@ -138,7 +138,7 @@ final class Host implements Network.Listener, ShardLog.Listener, Membership {
   }
 
   @Override
-  public void found(Lanes lanes, String adminTokenHash, Reply<View> reply) {
+  public void found(Lanes lanes, String adminTokenHash, int shards, Reply<View> reply) {
     throw new UnsupportedOperationException();
   }
 
