@@ -20,9 +20,11 @@ import dev.allot.cli.command.PeerCommand;
 import dev.allot.cli.command.PeersCommand;
 import dev.allot.cli.command.RecoverCommand;
 import dev.allot.cli.command.ResultsCommand;
+import dev.allot.cli.command.SimCommand;
 import dev.allot.cli.command.StatusCommand;
 import dev.allot.cli.command.Subcommand;
 import dev.allot.cli.command.SubmitCommand;
+import dev.allot.cli.command.SwarmCommand;
 import dev.allot.cli.command.TaskCommand;
 import dev.allot.cli.command.UpCommand;
 import dev.allot.cli.input.Durations;
@@ -66,6 +68,8 @@ public final class Main implements Host {
           RecoverCommand.class,
           BenchCommand.class,
           BenchJudgeCommand.class,
+          SimCommand.class,
+          SwarmCommand.class,
           BenchCommandsCommand.class,
           CompletionCommand.class);
 

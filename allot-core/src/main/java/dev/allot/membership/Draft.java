@@ -47,7 +47,8 @@ final class Draft {
     trusted = base.roster().trusted();
   }
 
-  static Decree founding(long id, List<Member> members, Lanes lanes, String adminTokenHash, int shards) {
+  static Decree founding(
+      long id, List<Member> members, Lanes lanes, String adminTokenHash, int shards) {
     long epoch = 1;
     Roster roster = Roster.EMPTY.with(members, List.of());
     ShardTable table = ShardPlanner.founding(shards, roster.all(), epoch);

@@ -42,7 +42,8 @@ final class Founder implements Election.Question {
   private final Alarm timeout;
   private boolean done;
 
-  Founder(Self self, ViewFeed feed, Lanes lanes, String adminTokenHash, int shards, Reply<View> reply) {
+  Founder(
+      Self self, ViewFeed feed, Lanes lanes, String adminTokenHash, int shards, Reply<View> reply) {
     this.self = self;
     this.feed = feed;
     this.lanes = lanes;

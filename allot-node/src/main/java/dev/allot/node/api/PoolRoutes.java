@@ -1,6 +1,5 @@
 package dev.allot.node.api;
 
-import dev.allot.view.ShardTable;
 import dev.allot.api.ApiException;
 import dev.allot.api.Lanes;
 import dev.allot.api.LedgerReport;
@@ -12,6 +11,7 @@ import dev.allot.node.http.Request;
 import dev.allot.node.http.Response;
 import dev.allot.node.http.Route;
 import dev.allot.node.http.Tokens;
+import dev.allot.view.ShardTable;
 import java.security.SecureRandom;
 import java.util.HexFormat;
 import java.util.List;
@@ -68,7 +68,8 @@ final class PoolRoutes {
   private CompletableFuture<Response> found(Request request) {
     Lanes lanes = lanesOf(request);
     String token = foundingToken();
-    return pool.<Peers>call((api, reply) -> api.found(lanes, Tokens.hash(token), ShardTable.USUAL_COUNT, reply))
+    return pool.<Peers>call(
+            (api, reply) -> api.found(lanes, Tokens.hash(token), ShardTable.USUAL_COUNT, reply))
         .thenApply(_ -> handOut(token));
   }
 

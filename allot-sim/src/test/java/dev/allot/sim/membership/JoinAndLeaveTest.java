@@ -12,6 +12,7 @@ import dev.allot.sim.world.Machine;
 import dev.allot.sim.world.Observer;
 import dev.allot.view.Member;
 import dev.allot.view.ShardAmendment;
+import dev.allot.view.ShardTable;
 import dev.allot.view.View;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -38,7 +39,8 @@ class JoinAndLeaveTest {
 
   private static Answer<View> found(Pool pool, int machine, String tokenHash) {
     return pool.call(
-        pool.machine(machine), (keeper, reply) -> keeper.found(Pool.LANES, tokenHash, reply));
+        pool.machine(machine),
+        (keeper, reply) -> keeper.found(Pool.LANES, tokenHash, ShardTable.USUAL_COUNT, reply));
   }
 
   @Test
@@ -58,7 +60,9 @@ class JoinAndLeaveTest {
       Pool pool = new Pool(seed, 4);
       pool.startAllStopped();
       Answer<View> one =
-          pool.begin(pool.machine(0), (k, reply) -> k.found(Pool.LANES, "one", reply));
+          pool.begin(
+              pool.machine(0),
+              (k, reply) -> k.found(Pool.LANES, "one", ShardTable.USUAL_COUNT, reply));
       pool.world.runForMs(seed / 2);
       Answer<View> two = found(pool, 1 + seed % 3, "two");
       pool.settlesWithinMs(5000);

@@ -14,6 +14,7 @@ import dev.allot.sim.world.Machine;
 import dev.allot.sim.world.World;
 import dev.allot.view.AgreedView;
 import dev.allot.view.Member.State;
+import dev.allot.view.ShardTable;
 import dev.allot.view.View;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -64,7 +65,10 @@ final class Pool {
 
   Pool startAndFound() {
     machines().forEach(this::start);
-    Answer<View> founded = call(machine(0), (keeper, reply) -> keeper.found(LANES, "hash", reply));
+    Answer<View> founded =
+        call(
+            machine(0),
+            (keeper, reply) -> keeper.found(LANES, "hash", ShardTable.USUAL_COUNT, reply));
     assertThat(founded.error).isNull();
     settlesWithinMs(120_000);
     world.runForMs(5000);

@@ -1,0 +1,68 @@
+package dev.allot.sim;
+
+import dev.allot.api.TaskRequest;
+import dev.allot.env.PeerId;
+import dev.allot.sim.pool.SimulatedDriver;
+import dev.allot.sim.pool.SimulatedPool;
+import dev.allot.sim.world.Machine;
+import dev.allot.sim.world.Observer;
+import dev.allot.sim.world.World;
+import dev.allot.view.ShardTable;
+import dev.allot.workload.format.Workload;
+import dev.allot.workload.history.RunLog;
+import dev.allot.workload.judge.Judge;
+import dev.allot.workload.load.Run;
+import dev.allot.workload.report.Report;
+import java.util.function.LongConsumer;
+
+/** One workload on a simulated pool. The workload's seed decides everything. */
+public final class Simulation {
+  private static final long SECOND_MS = 1000;
+
+  private final Workload workload;
+  private final World world;
+
+  public Simulation(Workload workload) {
+    this.workload = workload;
+    this.world = new World(workload.seed());
+  }
+
+  public static Report run(Workload workload) {
+    return new Simulation(workload).run(_ -> {});
+  }
+
+  /** For watching the run, and for reading each machine's traffic afterwards. */
+  public World world() {
+    return world;
+  }
+
+  /** Runs once, and tells how many simulated seconds have passed since the pool formed. */
+  public Report run(LongConsumer progress) {
+    RunLog runs = new RunLog();
+    world.watch(new RunRecorder(world, runs));
+    SimulatedPool pool = new SimulatedPool(world);
+    workload.initialPeers().forEach(pool::add);
+
+    pool.form(workload.initialLanes(), ShardTable.USUAL_COUNT);
+    Run run = new Run(workload, new SimulatedDriver(pool, workload), Run.Options.DEFAULT);
+    run.start();
+    for (long second = 1; !world.runUntil(run::finished, SECOND_MS); second++) {
+      progress.accept(second);
+    }
+    return Judge.judge(run.history(), runs);
+  }
+
+  /** Stamps the workers' records with true time, which no clock fault moves. */
+  private record RunRecorder(World world, RunLog runs) implements Observer {
+    @Override
+    public void runStarted(
+        Machine machine, PeerId peer, String taskId, int attempt, TaskRequest request) {
+      runs.started(world.nowMicros(), peer.toString(), taskId, attempt, request.slotsOrDefault());
+    }
+
+    @Override
+    public void runEnded(Machine machine, PeerId peer, String taskId, int attempt, boolean killed) {
+      runs.ended(world.nowMicros(), peer.toString(), taskId, attempt, killed);
+    }
+  }
+}

@@ -1,0 +1,26 @@
+package dev.allot.sim.check;
+
+import com.google.errorprone.annotations.FormatMethod;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+
+/** What the pool promises, and the rules on which those promises rest. */
+public enum Promise {
+  CONSERVATION,
+  DURABILITY,
+  ONE_RESULT,
+  RECOVERY,
+  /** Each epoch has one view. */
+  AGREEMENT,
+  /** A task runs only on a peer that has its labels and its slots free. */
+  PLACEMENT,
+  /** Once the faults end, so does all the work. */
+  PROGRESS;
+
+  @FormatMethod
+  public void require(boolean holds, String evidence, @Nullable Object... arguments) {
+    if (!holds) {
+      throw new BrokenPromise(this, String.format(Locale.ROOT, evidence, arguments));
+    }
+  }
+}

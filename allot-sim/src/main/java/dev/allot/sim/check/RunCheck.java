@@ -1,0 +1,93 @@
+package dev.allot.sim.check;
+
+import static dev.allot.sim.check.Promise.ONE_RESULT;
+import static dev.allot.sim.check.Promise.PLACEMENT;
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
+import dev.allot.api.TaskRequest;
+import dev.allot.env.PeerId;
+import dev.allot.sim.pool.SimulatedPool;
+import dev.allot.sim.world.Machine;
+import dev.allot.sim.world.Observer;
+import dev.allot.workload.format.Workload;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** Judges each start of a task as it happens. */
+public final class RunCheck implements Observer {
+  private final SimulatedPool pool;
+  private final TaskCheck tasks;
+  private final ViewCheck views;
+  private final Map<Attempt, TaskStory.Run> running = new HashMap<>();
+  private final Map<PeerId, Integer> slotsInUse = new HashMap<>();
+  private final Map<Machine, Set<PeerId>> workersOfProcess = new HashMap<>();
+  private final Set<PeerId> crashed = new HashSet<>();
+  private int repeatedRuns;
+
+  private record Attempt(String taskId, int attempt) {}
+
+  public RunCheck(SimulatedPool pool, TaskCheck tasks, ViewCheck views) {
+    this.pool = pool;
+    this.tasks = tasks;
+    this.views = views;
+  }
+
+  @Override
+  public void runStarted(
+      Machine machine, PeerId peer, String taskId, int attempt, TaskRequest request) {
+    TaskStory story = tasks.exists(request.key(), taskId);
+    TaskStory.Run run =
+        new TaskStory.Run(peer, attempt, request.slotsOrDefault(), pool.world().nowMicros());
+    workersOfProcess.computeIfAbsent(machine, _ -> new HashSet<>()).add(peer);
+    checkPlacement(machine, story, run);
+    for (TaskStory.Run other : story.runs) {
+      ONE_RESULT.require(other.attempt != attempt, "%s starts again as %s", story, run);
+      ONE_RESULT.require(
+          mayBeRepeated(story.request(), other.attempt < attempt ? other : run),
+          "%s starts again as %s, with no crash or removal",
+          story,
+          run);
+    }
+    repeatedRuns += story.runs.isEmpty() ? 0 : 1;
+    story.runs.add(run);
+    running.put(new Attempt(taskId, attempt), run);
+  }
+
+  private void checkPlacement(Machine machine, TaskStory story, TaskStory.Run run) {
+    Workload.Group group = pool.host(machine.index()).group();
+    List<String> needs = requireNonNullElse(story.request().needs(), List.of());
+    PLACEMENT.require(group.labels().containsAll(needs), "%s lacks a label of %s", machine, story);
+    int inUse = slotsInUse.merge(run.peer, run.slots, Integer::sum);
+    PLACEMENT.require(inUse <= group.slots(), "%s uses %d slots with %s", machine, inUse, story);
+  }
+
+  private boolean mayBeRepeated(TaskRequest request, TaskStory.Run earlier) {
+    if (request.retries() != null && earlier.endMicros >= 0) {
+      return true;
+    }
+    return !Boolean.TRUE.equals(request.atMostOnce())
+        && (crashed.contains(earlier.peer) || views.removed(earlier.peer));
+  }
+
+  @Override
+  public void runEnded(Machine machine, PeerId peer, String taskId, int attempt, boolean killed) {
+    TaskStory.Run run = running.remove(new Attempt(taskId, attempt));
+    ONE_RESULT.require(run != null, "attempt %d of %s ended, but was not running", attempt, taskId);
+    requireNonNull(run).endMicros = pool.world().nowMicros();
+
+    slotsInUse.merge(peer, -run.slots, Integer::sum);
+  }
+
+  @Override
+  public void crashed(Machine machine) {
+    crashed.addAll(requireNonNullElse(workersOfProcess.remove(machine), Set.of()));
+  }
+
+  public int repeatedRuns() {
+    return repeatedRuns;
+  }
+}

@@ -1,0 +1,179 @@
+package dev.allot.sim.check;
+
+import static dev.allot.sim.check.Promise.CONSERVATION;
+import static dev.allot.sim.check.Promise.DURABILITY;
+import static dev.allot.sim.check.Promise.ONE_RESULT;
+import static dev.allot.sim.check.Promise.RECOVERY;
+import static java.util.Objects.requireNonNull;
+
+import dev.allot.api.ApiError;
+import dev.allot.api.Result;
+import dev.allot.api.Submission;
+import dev.allot.api.Task;
+import dev.allot.api.TaskRequest;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Holds every answer that a client gets to the answers before it, the runs and the disks. */
+public final class TaskCheck {
+  private static final int COPIES = 3;
+
+  private final Copies copies;
+  private final Map<String, TaskStory> byKey = new LinkedHashMap<>();
+
+  public TaskCheck(Copies copies) {
+    this.copies = copies;
+  }
+
+  /** Gives the task a key, and opens its story. */
+  public TaskStory create(TaskRequest request) {
+    TaskStory story = new TaskStory(request.withKey(Copies.key(byKey.size())));
+    byKey.put(story.key(), story);
+    return story;
+  }
+
+  public void sent(TaskStory story) {
+    story.sendsNotRefused++;
+  }
+
+  public void cancelAsked(TaskStory story) {
+    story.cancelAsked = true;
+  }
+
+  public void answered(TaskStory story, Submission answer) {
+    switch (answer.status()) {
+      case ACCEPTED -> {
+        ONE_RESULT.require(!story.toldAccepted, "%s was accepted twice", story);
+        story.toldAccepted = true;
+        acknowledged(story, requireNonNull(answer.id()));
+      }
+      case DUPLICATE -> acknowledged(story, requireNonNull(answer.id()));
+      case REFUSED -> {
+        story.sendsNotRefused--;
+        DURABILITY.require(
+            story.mayBeStored() || story.id == null, "%s was refused, but stored", story);
+      }
+      case CONFLICT -> ONE_RESULT.require(false, "%s conflicts with itself", story);
+      case UNKNOWN -> {}
+    }
+  }
+
+  private void acknowledged(TaskStory story, String id) {
+    exists(story, id);
+    story.acknowledged = true;
+  }
+
+  /** A peer has shown that the task exists, by an answer or by starting it. */
+  TaskStory exists(@Nullable String key, String id) {
+    TaskStory story = byKey.get(key);
+    ONE_RESULT.require(story != null, "%s has the key %s, which nobody sent", id, key);
+    exists(requireNonNull(story), id);
+    return story;
+  }
+
+  private void exists(TaskStory story, String id) {
+    DURABILITY.require(story.mayBeStored(), "%s was refused, but stored", story);
+    int disks = copies.count(story.key());
+    DURABILITY.require(disks >= COPIES, "%s is synced on only %d disks", story, disks);
+    ONE_RESULT.require(story.id == null || story.id.equals(id), "%s is also %s", story, id);
+    story.id = id;
+  }
+
+  /** A call about an acknowledged task failed. */
+  public void failed(TaskStory story, ApiError error) {
+    DURABILITY.require(
+        error.code() == ApiError.Code.UNAVAILABLE, "asking for %s gave %s", story, error);
+  }
+
+  /** What a read must return, if a client has already seen the task's result. */
+  public @Nullable Task outcome(TaskStory story) {
+    return story.outcome;
+  }
+
+  /** A read or a cancel has returned the task. */
+  public void seen(Task task, @Nullable Task outcomeWhenAsked) {
+    TaskStory story = exists(task.key(), task.id());
+    Result result = task.result();
+    if (result == null) {
+      ONE_RESULT.require(outcomeWhenAsked == null, "%s lost its result", story);
+    } else if (story.outcome == null) {
+      story.outcome = task;
+      checkResult(story, task.state(), result);
+    } else {
+      ONE_RESULT.require(story.outcome.equals(task), "%s, and then %s", story.outcome, task);
+    }
+  }
+
+  /** The result feed has yielded the task. */
+  public void fed(Task task) {
+    TaskStory story = exists(task.key(), task.id());
+    ONE_RESULT.require(task.result() != null, "the feed has %s unfinished", story);
+    ONE_RESULT.require(!story.inFeed, "the feed has %s twice", story);
+    story.inFeed = true;
+    seen(task, null);
+  }
+
+  private static void checkResult(TaskStory story, Task.State state, Result result) {
+    switch (state) {
+      case CANCELLED -> ONE_RESULT.require(story.cancelAsked, "nobody cancelled %s", story);
+      case LOST ->
+          ONE_RESULT.require(
+              Boolean.TRUE.equals(story.request().atMostOnce()), "%s was dropped as lost", story);
+      default ->
+          ONE_RESULT.require(
+              story.runs.stream().anyMatch(run -> gave(run, result)),
+              "no run of %s gave %s",
+              story,
+              result);
+    }
+    if (state == Task.State.SUCCEEDED || state == Task.State.FAILED) {
+      RECOVERY.require(
+          story.runs.stream().allMatch(run -> run.attempt <= result.attempt()),
+          "%s took its result from the superseded attempt %d",
+          story,
+          result.attempt());
+    }
+    checkCharge(story, state, result);
+  }
+
+  /** A task pays for its recorded run, and for its failed attempts, and for each only once. */
+  private static void checkCharge(TaskStory story, Task.State state, Result result) {
+    boolean mayRetry = story.request().retries() != null;
+    long mostMs =
+        story.runs.stream()
+            .filter(run -> run.endMicros >= 0 && (mayRetry || run.attempt == result.attempt()))
+            .mapToLong(TaskStory.Run::slotMs)
+            .sum();
+    Long sleepMs = story.request().sleepMs();
+    long leastMs =
+        state == Task.State.SUCCEEDED && sleepMs != null
+            ? sleepMs * story.request().slotsOrDefault()
+            : 0;
+    CONSERVATION.require(
+        leastMs <= result.chargedMs() && result.chargedMs() <= mostMs,
+        "%s was charged %d, not from %d to %d",
+        story,
+        result.chargedMs(),
+        leastMs,
+        mostMs);
+  }
+
+  private static boolean gave(TaskStory.Run run, Result result) {
+    return run.attempt == result.attempt()
+        && run.peer.toString().equals(result.peer())
+        && run.endMicros >= 0;
+  }
+
+  /** The tasks that may be stored, and that the feed has not yielded. */
+  public List<TaskStory> unfinished() {
+    return byKey.values().stream().filter(story -> story.mayBeStored() && !story.inFeed).toList();
+  }
+
+  /** Every result that a client has seen. */
+  public List<Task> outcomes() {
+    return byKey.values().stream().map(story -> story.outcome).filter(Objects::nonNull).toList();
+  }
+}

@@ -1,0 +1,75 @@
+package dev.allot.sim.check;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.allot.api.Task;
+import dev.allot.api.TaskRequest;
+import dev.allot.env.PeerId;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** All that the clients and the workers have seen of one task. */
+public final class TaskStory {
+  private final TaskRequest request;
+  final List<Run> runs = new ArrayList<>();
+  @Nullable String id;
+  @Nullable Task outcome;
+  int sendsNotRefused;
+  boolean toldAccepted;
+  boolean acknowledged;
+  boolean cancelAsked;
+  boolean inFeed;
+
+  TaskStory(TaskRequest request) {
+    this.request = request;
+  }
+
+  public TaskRequest request() {
+    return request;
+  }
+
+  public String key() {
+    return requireNonNull(request.key());
+  }
+
+  /** Null until it has been acknowledged. */
+  public @Nullable String id() {
+    return acknowledged ? id : null;
+  }
+
+  /** False if every send so far was refused. */
+  public boolean mayBeStored() {
+    return sendsNotRefused > 0;
+  }
+
+  @Override
+  public String toString() {
+    return key() + " (" + id + " in " + request.lane() + ", runs " + runs + ")";
+  }
+
+  /** One start, by the worker's own record. */
+  static final class Run {
+    final PeerId peer;
+    final int attempt;
+    final int slots;
+    final long startMicros;
+    long endMicros = -1;
+
+    Run(PeerId peer, int attempt, int slots, long startMicros) {
+      this.peer = peer;
+      this.attempt = attempt;
+      this.slots = slots;
+      this.startMicros = startMicros;
+    }
+
+    long slotMs() {
+      return Math.ceilDiv((endMicros - startMicros) * slots, 1000);
+    }
+
+    @Override
+    public String toString() {
+      return "#" + attempt + " on " + peer + " at " + startMicros / 1e6;
+    }
+  }
+}

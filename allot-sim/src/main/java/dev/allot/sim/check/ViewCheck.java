@@ -1,0 +1,93 @@
+package dev.allot.sim.check;
+
+import dev.allot.env.PeerId;
+import dev.allot.membership.MembershipFact;
+import dev.allot.sim.world.Machine;
+import dev.allot.sim.world.Observer;
+import dev.allot.view.AgreedView;
+import dev.allot.view.Decree;
+import dev.allot.view.Member;
+import dev.allot.view.View;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+
+/** Holds every view that any peer adopts to one history, and knows who has been removed in it. */
+public final class ViewCheck implements Observer {
+  private final Consumer<View> onNewView;
+  private final Map<Long, Long> chosenByEpoch = new HashMap<>();
+  private final TreeMap<Long, AgreedView> views = new TreeMap<>();
+  private final Map<PeerId, Long> lastEpochAsMember = new HashMap<>();
+
+  public ViewCheck(Consumer<View> onNewView) {
+    this.onNewView = onNewView;
+  }
+
+  @Override
+  public void fact(Machine machine, PeerId peer, Record fact) {
+    switch (fact) {
+      case MembershipFact.DecreeChosen(Decree decree) ->
+          chosen(machine, decree.epoch(), decree.id());
+      case MembershipFact.RecoveryForced(AgreedView view) ->
+          chosen(machine, view.epoch(), view.id());
+      case MembershipFact.ViewInstalled(AgreedView view) -> installed(machine, view);
+      default -> {}
+    }
+  }
+
+  private void chosen(Machine machine, long epoch, long viewId) {
+    Long earlier = chosenByEpoch.putIfAbsent(epoch, viewId);
+    Promise.AGREEMENT.require(
+        earlier == null || earlier == viewId,
+        "%s chose a second view for epoch %d",
+        machine,
+        epoch);
+  }
+
+  private void installed(Machine machine, AgreedView view) {
+    Promise.AGREEMENT.require(
+        Objects.equals(chosenByEpoch.get(view.epoch()), view.id()),
+        "%s adopted a view for epoch %d that was not chosen",
+        machine,
+        view.epoch());
+    AgreedView known = views.putIfAbsent(view.epoch(), view);
+    if (known == null) {
+      onNewView.accept(view);
+      noteMembers(view);
+    } else {
+      Promise.AGREEMENT.require(
+          known.members().equals(view.members())
+              && known.shards().equals(view.shards())
+              && known.charter().equals(view.charter()),
+          "%s derived a different view from the decree of epoch %d",
+          machine,
+          view.epoch());
+    }
+  }
+
+  private void noteMembers(View view) {
+    Long previousEpoch = views.lowerKey(view.epoch());
+    for (Member member : view.members()) {
+      Long last = lastEpochAsMember.get(member.id());
+      Promise.RECOVERY.require(
+          last == null || previousEpoch == null || last >= previousEpoch,
+          "%s was removed after epoch %d, but is back in epoch %d",
+          member.id(),
+          last,
+          view.epoch());
+      lastEpochAsMember.merge(member.id(), view.epoch(), Math::max);
+    }
+  }
+
+  /** The newest view that any peer has adopted. */
+  public View latest() {
+    return views.lastEntry().getValue();
+  }
+
+  /** Whether some peer has adopted a view that no longer has this member. */
+  public boolean removed(PeerId member) {
+    return lastEpochAsMember.containsKey(member) && latest().member(member) == null;
+  }
+}

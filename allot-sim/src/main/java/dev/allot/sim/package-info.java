@@ -1,0 +1,2 @@
+/** Runs a workload file on the shipped peer in simulated time. */
+package dev.allot.sim;

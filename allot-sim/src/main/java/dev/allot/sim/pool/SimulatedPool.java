@@ -1,0 +1,112 @@
+package dev.allot.sim.pool;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import dev.allot.api.Lanes;
+import dev.allot.api.Peers;
+import dev.allot.sim.world.Machine;
+import dev.allot.sim.world.Observer;
+import dev.allot.sim.world.World;
+import dev.allot.workload.driver.Answer;
+import dev.allot.workload.format.Workload;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.BooleanSupplier;
+
+/** One host for each machine of a world, in the same order. */
+public final class SimulatedPool {
+  private static final int FOUNDERS = 3;
+  private static final long START_SPREAD_MICROS = 1_000_000;
+  private static final long FORMING_LIMIT_MS = 300_000;
+  private static final String ADMIN_TOKEN_HASH = "0".repeat(64);
+
+  private final World world;
+  private final SplittableRandom random;
+  private final List<Host> hosts = new ArrayList<>();
+  private final List<Host> inService = new ArrayList<>();
+
+  public SimulatedPool(World world) {
+    this.world = world;
+    this.random = world.forkRandom();
+    world.watch(
+        new Observer() {
+          @Override
+          public void crashed(Machine machine) {
+            host(machine.index()).crashed();
+          }
+        });
+  }
+
+  public World world() {
+    return world;
+  }
+
+  public Host host(int index) {
+    return hosts.get(index);
+  }
+
+  /** The hosts that have not been retired, running or not. */
+  public List<Host> hosts() {
+    return Collections.unmodifiableList(inService);
+  }
+
+  /** Adds a host with an empty disk, and does not start it. */
+  public Host add(Workload.Group group) {
+    Host host = new Host(world, world.addMachine(), group);
+    hosts.add(host);
+    inService.add(host);
+    return host;
+  }
+
+  /** Powers a host off for good. */
+  public void retire(Host host) {
+    host.machine().powerOff();
+    inService.remove(host);
+  }
+
+  /** Starts a host's peer, with the first three hosts in service as its join list. */
+  public void start(Host host) {
+    host.start(inService.stream().limit(FOUNDERS).map(seed -> seed.machine().address()).toList());
+  }
+
+  /** Founds the pool on three hosts, then starts the others, and runs until all are members. */
+  public void form(Lanes lanes, int shards) {
+    startApart(hosts.subList(0, FOUNDERS));
+    List<Peers> founded = new ArrayList<>();
+    Answer<Peers> answer =
+        Answer.of(
+            founded::add,
+            error -> {
+              throw new IllegalStateException("founding failed: " + error.message());
+            });
+    host(0).call((api, reply) -> api.found(lanes, ADMIN_TOKEN_HASH, shards, reply), answer);
+    checkState(world.runUntil(() -> !founded.isEmpty(), FORMING_LIMIT_MS), "founding never ended");
+    startApart(hosts.subList(FOUNDERS, hosts.size()));
+    checkState(
+        await(() -> hosts.stream().allMatch(Host::ready), FORMING_LIMIT_MS),
+        "not every peer had joined after %s ms",
+        FORMING_LIMIT_MS);
+  }
+
+  /** Like {@link World#runUntil}, for a condition too costly to test after every event. */
+  public boolean await(BooleanSupplier condition, long withinMs) {
+    long deadlineMs = world.nowMs() + withinMs;
+    while (!condition.getAsBoolean()) {
+      if (world.nowMs() >= deadlineMs) {
+        return false;
+      }
+      world.runForMs(100);
+    }
+    return true;
+  }
+
+  /** Real peers never start in the same microsecond, so their timers are not in step. */
+  private void startApart(List<Host> starting) {
+    for (Host host : starting) {
+      world.afterMicros(random.nextLong(START_SPREAD_MICROS), () -> start(host));
+    }
+    world.runForMs(START_SPREAD_MICROS / 1000);
+  }
+}

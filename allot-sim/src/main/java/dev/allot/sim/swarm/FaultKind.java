@@ -1,0 +1,24 @@
+package dev.allot.sim.swarm;
+
+/** What can go wrong in a storm. */
+enum FaultKind {
+  CRASH,
+  SILENT_DEATH,
+  POWER_CUT,
+  PAUSE,
+  SPLIT,
+  ONE_WAY_SPLIT,
+  BAD_WEATHER,
+  SLOW_NETWORK,
+  GOSSIP_LAG,
+  CLOCK_JUMP,
+  SLOW_DISK,
+  FULL_DISK,
+  EMPTY_DISK,
+  OLD_DISK,
+  DAMAGED_DISK,
+  /** A machine dies for good, and a new one joins. */
+  REPLACEMENT,
+  LEAVE,
+  JOIN
+}

@@ -1,0 +1,245 @@
+package dev.allot.sim.swarm;
+
+import dev.allot.sim.pool.Host;
+import dev.allot.sim.pool.SimulatedPool;
+import dev.allot.sim.world.Disk;
+import dev.allot.sim.world.Fabric;
+import dev.allot.sim.world.Machine;
+import dev.allot.sim.world.Weather;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.LongConsumer;
+
+/**
+ * Does each kind of fault, and says how to undo it.
+ *
+ * <p>Faults that keep every disk intact have no limit. Those that destroy data stay within what the
+ * promises tolerate between two recoveries: two disks, of which one may be old, and only one in a
+ * pool of fewer than five.
+ */
+final class Faults {
+  static final int LONGEST_RESTART_MS = 1000;
+
+  private static final int MOST_HOSTS = 60;
+  private static final int MOST_SNAPSHOTS = 8;
+
+  private final SimulatedPool pool;
+  private final Fabric network;
+  private final Dice dice;
+  private final List<Backup> backups = new ArrayList<>();
+  private int disksLeftToLose;
+  private boolean diskLost;
+  private boolean oldDiskUsed;
+
+  private record Backup(Host host, Disk.Snapshot snapshot) {}
+
+  /** A fault that has been done. */
+  record Strike(String description, Runnable undo) {}
+
+  Faults(SimulatedPool pool, Dice dice) {
+    this.pool = pool;
+    this.network = pool.world().network();
+    this.dice = dice;
+  }
+
+  /** Every shard is whole on three disks again, so more may be lost. */
+  void recovered() {
+    disksLeftToLose = pool.hosts().size() < 5 ? 1 : 2;
+    diskLost = false;
+    oldDiskUsed = false;
+  }
+
+  /** Whether a disk has been destroyed since the last recovery. */
+  boolean diskLost() {
+    return diskLost;
+  }
+
+  /** Copies a disk, to be put back later. */
+  void backUp() {
+    Host host = dice.oneOf(pool.hosts());
+    if (backups.size() < MOST_SNAPSHOTS) {
+      backups.add(new Backup(host, host.machine().disk().snapshot()));
+    }
+  }
+
+  Strike strike(FaultKind kind, Host victim) {
+    Machine machine = victim.machine();
+    return switch (kind) {
+      case CRASH -> stop("crash", around(victim), Machine::crash);
+      case SILENT_DEATH -> stop("power off", around(victim), Machine::powerOff);
+      case POWER_CUT -> stop("power cut", List.copyOf(pool.hosts()), Machine::powerOff);
+      case PAUSE -> pause(machines(around(victim)));
+      case SPLIT -> split("split", around(victim), network::split);
+      case ONE_WAY_SPLIT -> splitOneWay(around(victim));
+      case BAD_WEATHER -> badWeather();
+      case SLOW_NETWORK ->
+          set("network delay in µs", network::setExtraDelayMicros, dice.logBetween(1000, 500_000));
+      case GOSSIP_LAG ->
+          set("gossip lag in ms", network::setGossipLagMs, dice.logBetween(50, 5000));
+      case CLOCK_JUMP -> jumpClock(machine);
+      case SLOW_DISK ->
+          set("sync ms of " + machine, machine.disk()::setSlowMs, dice.logBetween(5, 5000));
+      case FULL_DISK -> fillDisk(machine);
+      case EMPTY_DISK -> destroy("wipe", victim, Disk::wipe);
+      case OLD_DISK -> rollBack(victim);
+      case DAMAGED_DISK -> damage(victim);
+      case REPLACEMENT -> replace(victim);
+      case LEAVE -> leave(victim);
+      case JOIN -> join(victim);
+    };
+  }
+
+  /** The victim, and now and then some others. */
+  private List<Host> around(Host victim) {
+    Set<Host> hit = new LinkedHashSet<>(List.of(victim));
+    if (dice.chance(0.4)) {
+      hit.addAll(dice.someOf(pool.hosts(), dice.logBetween(1, pool.hosts().size() - 1)));
+    }
+    return List.copyOf(hit);
+  }
+
+  private static List<Machine> machines(List<Host> hosts) {
+    return hosts.stream().map(Host::machine).toList();
+  }
+
+  private Strike stop(String how, List<Host> hosts, Consumer<Machine> stop) {
+    machines(hosts).forEach(stop);
+    return new Strike(how + " " + hosts, () -> hosts.forEach(this::restartSoon));
+  }
+
+  private void restartSoon(Host host) {
+    pool.world().afterMs(dice.logBetween(1, LONGEST_RESTART_MS), () -> restart(host));
+  }
+
+  private void restart(Host host) {
+    if (!host.machine().running() && pool.hosts().contains(host)) {
+      pool.start(host);
+    }
+  }
+
+  private static Strike pause(List<Machine> machines) {
+    machines.forEach(Machine::pause);
+    return new Strike("pause " + machines, () -> machines.forEach(Machine::resume));
+  }
+
+  private Strike splitOneWay(List<Host> side) {
+    List<Host> others = pool.hosts().stream().filter(host -> !side.contains(host)).toList();
+    return split("mute", dice.chance(0.5) ? side : others, network::splitOneWay);
+  }
+
+  private static Strike split(
+      String how, List<Host> side, Function<List<Machine>, Fabric.Split> cut) {
+    Fabric.Split split = cut.apply(machines(side));
+    return new Strike(how + " " + side, split::heal);
+  }
+
+  private Strike badWeather() {
+    Weather weather = new Weather(drawRate(), drawRate(), drawRate(), dice.logBetween(5, 30_000));
+    network.setWeather(weather);
+    return new Strike(weather.toString(), () -> network.setWeather(Weather.CALM));
+  }
+
+  private double drawRate() {
+    return dice.chance(0.3) ? 0 : dice.logBetween(5, 400) / 1000.0;
+  }
+
+  private static Strike set(String what, LongConsumer setting, long value) {
+    setting.accept(value);
+    return new Strike(what + " = " + value, () -> setting.accept(0));
+  }
+
+  private Strike jumpClock(Machine machine) {
+    long jumpMs = dice.logBetween(10, 100_000_000) * (dice.chance(0.5) ? 1L : -1L);
+    machine.moveWallClockMs(jumpMs);
+    return new Strike(
+        "move the clock of " + machine + " by " + jumpMs + " ms",
+        () -> machine.moveWallClockMs(-jumpMs));
+  }
+
+  private static Strike fillDisk(Machine machine) {
+    machine.disk().setFull(true);
+    return new Strike("fill the disk of " + machine, () -> machine.disk().setFull(false));
+  }
+
+  private boolean mayLoseDisk() {
+    if (disksLeftToLose == 0) {
+      return false;
+    }
+    disksLeftToLose--;
+    diskLost = true;
+    return true;
+  }
+
+  private Strike justCrash(Host victim) {
+    return stop("crash", List.of(victim), Machine::crash);
+  }
+
+  private Strike destroy(String how, Host victim, Consumer<Disk> harm) {
+    Strike crash = justCrash(victim);
+    if (!mayLoseDisk()) {
+      return crash;
+    }
+    harm.accept(victim.machine().disk());
+    return new Strike(how + " " + victim, crash.undo());
+  }
+
+  private Strike rollBack(Host victim) {
+    if (oldDiskUsed || backups.isEmpty()) {
+      return justCrash(victim);
+    }
+    oldDiskUsed = true;
+    Backup backup = backups.remove(dice.between(0, backups.size() - 1));
+    return destroy("roll back", backup.host(), disk -> disk.restore(backup.snapshot()));
+  }
+
+  private Strike damage(Host victim) {
+    if (dice.chance(0.5)) {
+      return destroy("crash and damage", victim, this::damage);
+    }
+    if (!mayLoseDisk()) {
+      return justCrash(victim);
+    }
+    victim.machine().disk().damageStore();
+    return new Strike("damage the open store of " + victim, () -> {});
+  }
+
+  private void damage(Disk disk) {
+    int parts = dice.between(0, 2);
+    if (parts != 0) {
+      disk.damageStore();
+    }
+    if (parts != 1) {
+      disk.damageStateFiles();
+    }
+  }
+
+  private Strike replace(Host victim) {
+    if (!pool.hosts().contains(victim) || !mayLoseDisk()) {
+      return justCrash(victim);
+    }
+    pool.retire(victim);
+    Host successor = pool.add(victim.group());
+    return new Strike("replace " + victim + " by " + successor, () -> restart(successor));
+  }
+
+  /** A peer that has not left by the end is killed, as at the end of its grace period. */
+  private Strike leave(Host victim) {
+    if (victim.machine().running()) {
+      victim.leave(() -> {});
+    }
+    return new Strike("ask " + victim + " to leave", () -> justCrash(victim).undo().run());
+  }
+
+  private Strike join(Host model) {
+    if (pool.hosts().size() >= MOST_HOSTS) {
+      return justCrash(model);
+    }
+    Host joiner = pool.add(model.group());
+    pool.start(joiner);
+    return new Strike("join " + joiner, () -> {});
+  }
+}

@@ -1,0 +1,107 @@
+package dev.allot.sim.swarm;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.allot.api.LedgerReport;
+import dev.allot.api.PoolStatus;
+import dev.allot.env.Reply;
+import dev.allot.gateway.PoolApi;
+import dev.allot.sim.check.ViewCheck;
+import dev.allot.sim.pool.Host;
+import dev.allot.sim.pool.SimulatedPool;
+import dev.allot.view.Member;
+import dev.allot.view.View;
+import dev.allot.workload.driver.Answer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Watches a pool recover, and gives the operator's word when the pool asks for it. */
+final class Operator {
+  private static final long CALL_LIMIT_MS = 30_000;
+
+  private final SimulatedPool pool;
+  private final ViewCheck views;
+  private final Consumer<String> log;
+  private int words;
+
+  Operator(SimulatedPool pool, ViewCheck views, Consumer<String> log) {
+    this.pool = pool;
+    this.views = views;
+    this.log = log;
+  }
+
+  /** Whether the members are exactly the running peers, and every shard is whole on them. */
+  boolean poolIsWhole() {
+    View view = views.latest();
+    return view.members().size() == pool.hosts().size()
+        && pool.hosts().stream().allMatch(host -> isUp(host, view))
+        && view.shards().sets().stream()
+            .allMatch(
+                set ->
+                    set.whole() && set.replicas().stream().allMatch(id -> view.member(id) != null));
+  }
+
+  private static boolean isUp(Host host, View view) {
+    Member member = host.ready() ? view.member(requireNonNull(host.peer()).id()) : null;
+    return member != null && member.state() == Member.State.UP;
+  }
+
+  /** Forces whatever says that it waits for disks. */
+  void intervene() {
+    if (pool.hosts().stream().noneMatch(Host::ready)) {
+      force(pool.hosts().getFirst(), null);
+      return;
+    }
+    Host member = pool.hosts().stream().filter(Host::ready).findFirst().orElseThrow();
+    for (int shard = 0; shard < views.latest().shards().count(); shard++) {
+      if (views.latest().shards().set(shard).waiting() != null) {
+        force(member, shard);
+      }
+    }
+  }
+
+  private void force(Host host, @Nullable Integer shard) {
+    words++;
+    String subject = shard == null ? "membership" : "shard " + shard;
+    String answer =
+        this.<String>ask(host, (api, reply) -> api.forceRecovery(shard, true, reply)).orElse("no");
+    log.accept("operator: forced " + subject + " at " + host + ": " + answer);
+  }
+
+  /** What each peer says that it waits for. */
+  List<String> complaints() {
+    List<String> complaints = new ArrayList<>();
+    for (Host host : pool.hosts()) {
+      this.<PoolStatus>ask(host, PoolApi::status)
+          .filter(status -> !status.ready() || !status.waitingFor().isEmpty())
+          .ifPresent(status -> complaints.add(host + " " + status.waitingFor()));
+    }
+    return complaints;
+  }
+
+  Optional<LedgerReport> audit() {
+    return ask(pool.hosts().getLast(), PoolApi::ledger);
+  }
+
+  private <T> Optional<T> ask(Host host, BiConsumer<PoolApi, Reply<T>> call) {
+    List<Optional<T>> answers = new ArrayList<>();
+    host.call(
+        call,
+        Answer.<T>of(
+            value -> answers.add(Optional.of(value)),
+            error -> {
+              log.accept("operator: " + host + " answered " + error);
+              answers.add(Optional.empty());
+            }));
+    pool.world().runUntil(() -> !answers.isEmpty(), CALL_LIMIT_MS);
+    return answers.isEmpty() ? Optional.empty() : answers.getFirst();
+  }
+
+  int words() {
+    return words;
+  }
+}

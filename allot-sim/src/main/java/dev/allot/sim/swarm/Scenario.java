@@ -1,0 +1,79 @@
+package dev.allot.sim.swarm;
+
+import dev.allot.workload.format.Workload;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * What a seed draws before its trial starts. Most are small, as most bugs need few peers and small
+ * trials are cheap.
+ *
+ * @param lanes every node of the weight tree, by path
+ * @param faults the kinds of fault in play; leaving some out lets the others go deeper
+ * @param storms how many times faults rage and are healed
+ * @param encoded whether every message passes through the wire's codec
+ */
+record Scenario(
+    List<Workload.Group> peers,
+    int shards,
+    Map<String, Double> lanes,
+    int batchGapMs,
+    int longestTaskMs,
+    List<FaultKind> faults,
+    int faultGapMs,
+    int storms,
+    boolean encoded) {
+
+  static Scenario draw(Dice dice) {
+    int peerCount = dice.chance(0.03) ? dice.logBetween(10, 60) : dice.logBetween(3, 9);
+    int zones = dice.between(1, 4);
+    List<Workload.Group> peers = new ArrayList<>();
+    for (int i = 0; i < peerCount; i++) {
+      List<String> labels = dice.chance(0.3) ? List.of("gpu") : List.of();
+      String zone = zones == 1 ? "" : "zone" + dice.between(1, zones);
+      peers.add(new Workload.Group(1, dice.logBetween(1, 8), labels, zone));
+    }
+    Map<String, Double> lanes = new TreeMap<>();
+    drawLanes(dice, "", 1, lanes);
+    List<FaultKind> kinds = List.of(FaultKind.values());
+    return new Scenario(
+        peers,
+        dice.chance(0.01) ? 64 : dice.logBetween(1, 8),
+        lanes,
+        dice.logBetween(50, 1000),
+        dice.logBetween(100, 20_000),
+        dice.someOf(kinds, dice.between(1, kinds.size())),
+        dice.logBetween(300, 5000),
+        dice.logBetween(1, 3),
+        dice.chance(0.05));
+  }
+
+  private static void drawLanes(Dice dice, String prefix, int depth, Map<String, Double> lanes) {
+    for (int child = dice.between(1, 3); child > 0; child--) {
+      String path = prefix + "lane" + child;
+      lanes.put(path, drawWeight(dice));
+      if (depth < 3 && dice.chance(0.3)) {
+        drawLanes(dice, path + "/", depth + 1, lanes);
+      }
+    }
+  }
+
+  static double drawWeight(Dice dice) {
+    return dice.logBetween(1, dice.chance(0.1) ? 3600 : 10);
+  }
+
+  @Override
+  public String toString() {
+    return String.format(
+        Locale.ROOT,
+        "%d peers, %d shards, %d lanes, %d storms of %s",
+        peers.size(),
+        shards,
+        lanes.size(),
+        storms,
+        faults);
+  }
+}

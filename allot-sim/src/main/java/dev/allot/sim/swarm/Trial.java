@@ -1,0 +1,167 @@
+package dev.allot.sim.swarm;
+
+import static dev.allot.sim.check.Promise.PROGRESS;
+
+import dev.allot.api.LedgerReport;
+import dev.allot.peer.Wire;
+import dev.allot.sim.check.AuditCheck;
+import dev.allot.sim.check.Copies;
+import dev.allot.sim.check.RunCheck;
+import dev.allot.sim.check.TaskCheck;
+import dev.allot.sim.check.ViewCheck;
+import dev.allot.sim.pool.SimulatedPool;
+import dev.allot.sim.world.World;
+import dev.allot.workload.format.LanePaths;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One seed's run: found a pool, then let storms of faults rage while teams use it. The promises are
+ * checked at every event. After each storm everything is healed, and the pool must become whole and
+ * finish every task.
+ */
+public final class Trial {
+  private static final int LONGEST_STORM_MS = 40_000;
+
+  /** The time that promise 5 allows for holdings to return. */
+  private static final long RECOVERY_MS = 60_000;
+
+  /** Ample for the backlog that the teams build up, with each task's retries. */
+  private static final long DRAIN_MS = 240_000;
+
+  private final long seed;
+  private final World world;
+  private final Dice dice;
+  private final Scenario scenario;
+  private final SimulatedPool pool;
+  private final Fingerprint fingerprint;
+  private final ViewCheck views;
+  private final TaskCheck tasks;
+  private final RunCheck runs;
+  private final Faults faults;
+  private final Nemesis nemesis;
+  private final Operator operator;
+  private final Teams teams;
+
+  /** How much a trial tells of itself. */
+  public enum Detail {
+    NOTHING,
+    /** Faults, views, the peers' logs, and each run of a task. */
+    EVENTS,
+    /** Also every message and internal fact. */
+    MESSAGES
+  }
+
+  private Trial(long seed, Detail detail, Consumer<String> out) {
+    this.seed = seed;
+    world = new World(seed);
+    dice = new Dice(world.forkRandom());
+    scenario = Scenario.draw(dice);
+    pool = new SimulatedPool(world);
+    Narrator narrator = new Narrator(world, out, detail == Detail.MESSAGES);
+    boolean silent = detail == Detail.NOTHING;
+    Consumer<String> log = silent ? _ -> {} : narrator::say;
+    if (!silent) {
+      world.watch(narrator);
+    }
+    Copies copies = new Copies();
+    fingerprint = new Fingerprint(world);
+    views = new ViewCheck(silent ? _ -> {} : narrator::adopted);
+    tasks = new TaskCheck(copies);
+    runs = new RunCheck(pool, tasks, views);
+    faults = new Faults(pool, new Dice(world.forkRandom()));
+    nemesis = new Nemesis(pool, scenario, faults, log);
+    operator = new Operator(pool, views, log);
+    teams = new Teams(pool, scenario, tasks);
+    List.of(fingerprint, copies, views, runs, nemesis).forEach(world::watch);
+  }
+
+  public static Verdict run(long seed) {
+    return run(seed, Detail.NOTHING, _ -> {});
+  }
+
+  /** The detail changes nothing about the run. */
+  public static Verdict run(long seed, Detail detail, Consumer<String> out) {
+    Trial trial = new Trial(seed, detail, out);
+    try {
+      trial.play();
+      return trial.verdict(null);
+    } catch (RuntimeException | StackOverflowError e) {
+      return trial.verdict(e);
+    }
+  }
+
+  private void play() {
+    if (scenario.encoded()) {
+      world.network().encodeWith(Wire.CODEC);
+    }
+    scenario.peers().forEach(pool::add);
+    pool.form(LanePaths.toTree(scenario.lanes()), scenario.shards());
+    PROGRESS.require(pool.await(operator::poolIsWhole, RECOVERY_MS), "a new pool is not whole");
+    new FeedReader(pool, tasks).read();
+    for (int storm = 0; storm < scenario.storms(); storm++) {
+      faults.recovered();
+      teams.setWorking(true);
+      nemesis.begin();
+      world.runForMs(dice.logBetween(3000, LONGEST_STORM_MS));
+      nemesis.heal();
+      world.runForMs(Faults.LONGEST_RESTART_MS);
+      teams.setWorking(false);
+      demandRecovery();
+      demandEveryResult();
+    }
+  }
+
+  /** Only a pool that has lost a disk may ask for an operator. */
+  private void demandRecovery() {
+    boolean whole = pool.await(operator::poolIsWhole, RECOVERY_MS);
+    // Membership may need a word first, and then shards.
+    for (int round = 0; round < 2 && !whole && faults.diskLost(); round++) {
+      operator.intervene();
+      whole = pool.await(operator::poolIsWhole, RECOVERY_MS);
+    }
+    if (!whole) {
+      PROGRESS.require(false, "the healed pool is not whole: %s", operator.complaints());
+    }
+  }
+
+  private void demandEveryResult() {
+    teams.probeEveryLane();
+    BooleanSupplier finished = () -> teams.probesAccepted() && tasks.unfinished().isEmpty();
+    if (!pool.await(finished, RECOVERY_MS)) {
+      AuditCheck.checkReclaimed(audit(), views.latest());
+    }
+    if (!pool.await(finished, DRAIN_MS)) {
+      PROGRESS.require(false, "no result for %s; %s", tasks.unfinished(), operator.complaints());
+    }
+    AuditCheck.checkAtRest(audit(), tasks.outcomes());
+  }
+
+  /** Duties may still be moving to better places, so an audit may miss a shard for a moment. */
+  private LedgerReport audit() {
+    long deadlineMs = world.nowMs() + RECOVERY_MS;
+    while (true) {
+      Optional<LedgerReport> audit = operator.audit();
+      if (audit.isPresent() && audit.get().unreachableShards().isEmpty()) {
+        return audit.get();
+      }
+      PROGRESS.require(world.nowMs() < deadlineMs, "no complete audit: %s", audit);
+      world.runForMs(500);
+    }
+  }
+
+  private Verdict verdict(@Nullable Throwable failure) {
+    Verdict.Tally tally =
+        new Verdict.Tally(
+            world.nowMs(),
+            world.events(),
+            nemesis.strikes(),
+            tasks.outcomes().size(),
+            runs.repeatedRuns(),
+            operator.words());
+    return new Verdict(seed, scenario.toString(), failure, tally, fingerprint.value());
+  }
+}
