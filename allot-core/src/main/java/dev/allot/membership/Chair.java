@@ -133,7 +133,8 @@ final class Chair implements Election.Question {
       return;
     }
     election = new Election(self, this);
-    if (self.view().voters().getFirst().id().equals(self.id()) && !lowestBallotSpent) {
+    boolean first = self.view().voters().getFirst().id().equals(self.id());
+    if (first && !lowestBallotSpent && self.disk().vote().equals(Vote.NONE)) {
       lowestBallotSpent = true;
       election.startWithLowestBallot(decree);
     } else {

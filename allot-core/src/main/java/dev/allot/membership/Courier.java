@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.allot.env.Address;
 import dev.allot.env.PeerId;
+import dev.allot.membership.MembershipMessage.NewerView;
 import dev.allot.membership.MembershipMessage.PetitionReceipt;
 import dev.allot.membership.MembershipMessage.Petitions;
 import dev.allot.membership.Petition.Accusation;
@@ -73,7 +74,7 @@ final class Courier {
     boolean stale = batch.epoch() < self.epoch() && self.view().member(from) == null;
     if (stale) {
       self.send(
-          batch.replyTo(), from, new MembershipMessage.NewerView(self.epoch(), self.address()));
+          batch.replyTo(), from, new NewerView(self.epoch(), self.address()));
     }
     boolean taken = willing && !stale && self.seated() && !(chair.stuck() && isSelf(destination()));
     PetitionReceipt receipt = new PetitionReceipt(self.disk().id(), batch.sentAtMs(), taken);

@@ -108,7 +108,8 @@ final class Draft {
     if (base.member(newcomer.id()) != null
         || base.mayHaveRemoved(newcomer.id(), application.sinceEpoch())
         || !application.replaces().containsAll(incumbents)
-        || addressesTaken.contains(newcomer.address())
+        || size - incumbents.size() + 1 < MIN_TRUSTED
+ || addressesTaken.contains(newcomer.address())
         || disksTaken.contains(newcomer.disk())) {
       return;
     }

@@ -132,9 +132,9 @@ final class Rescue {
       draft.mark(peer.id(), State.UP);
       heard += draft.member(peer.id()) == null ? 0 : 1;
     }
-    return heard < 2
-        ? null
-        : draft.finish(self.random().nextLong(), base.epoch() + EPOCH_LEAP, List.of());
+    // Drawn at random, in case an earlier forced view was itself lost.
+    long epoch = base.epoch() + self.random().nextLong(EPOCH_LEAP, 2 * EPOCH_LEAP);
+    return heard < 2 ? null : draft.finish(self.random().nextLong(), epoch, List.of());
   }
 
   private String describeRisk(Map<Long, PeerId> answers) {

@@ -18,6 +18,11 @@ final class Standing {
   private static final long FORGIVE_AFTER_MS = 60_000;
   private static final long ASK_EVERY_MS = 500;
 
+  /** Each search may open a link, which a starved pool can ill afford, and its seeds least. */
+  private static final long SEARCH_EVERY_MS = 2500;
+
+  private static final int SEED_ONE_IN = 16;
+
   private final Self self;
   private final Watch watch;
   private final Pulse pulse;
@@ -30,6 +35,7 @@ final class Standing {
   private long unsteadyAtMs;
   private long suspectedAtMs = -FORGIVE_AFTER_MS;
   private long nextAskAtMs;
+  private long nextSearchAtMs;
 
   /** How long its links must hold before it asks to be restored. It grows if the peer flaps. */
   private long holdMs;
@@ -98,9 +104,10 @@ final class Standing {
     if (suspect || (draining && !self.is(wanted))) {
       courier.submit(new Plea(self.id(), self.epoch(), wanted, now - unsteadyAtMs >= holdMs));
     }
-    if (adrift()) {
+    if (adrift() && now >= nextSearchAtMs) {
+      nextSearchAtMs = now + SEARCH_EVERY_MS;
       // Its neighbours may all be gone, and with them the news that it was removed.
-      boolean askSeed = !self.seeds().isEmpty() && self.random().nextInt(16) == 0;
+      boolean askSeed = !self.seeds().isEmpty() && self.random().nextInt(SEED_ONE_IN) == 0;
       feed.fetchFrom(
           askSeed ? self.anyOf(self.seeds()) : self.anyOf(self.view().voters()).address());
     }

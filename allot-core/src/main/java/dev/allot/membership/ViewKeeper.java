@@ -234,8 +234,13 @@ public final class ViewKeeper implements Membership {
     }
     judge.viewChanged();
     chair.viewChanged();
-    if (!self.admitted() && (wasAdmitted || joiner.hopeless())) {
+    if (wasAdmitted && !self.admitted()) {
       end("epoch " + next.epoch() + " leaves this incarnation out");
+      return;
+    }
+    if (!self.admitted() && joiner.hopeless()) {
+      // The next incarnation starts from the disk, and must not find the same stale view there.
+      self.disk().whenDurable(() -> end("this incarnation's request to join has lapsed"));
       return;
     }
     acceptor.viewChanged();
@@ -270,6 +275,9 @@ public final class ViewKeeper implements Membership {
   }
 
   private void end(String why) {
+    if (self.ended()) {
+      return;
+    }
     self.log(why);
     self.end();
     refresher.failDueBy(Long.MAX_VALUE);

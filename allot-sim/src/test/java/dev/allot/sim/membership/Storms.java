@@ -6,6 +6,7 @@ import dev.allot.env.Address;
 import dev.allot.env.Envelope;
 import dev.allot.env.PeerId;
 import dev.allot.env.Reply;
+import dev.allot.membership.MembershipFact.DecreeChosen;
 import dev.allot.membership.MembershipMessage.Decided;
 import dev.allot.membership.MembershipMessage.Voted;
 import dev.allot.sim.world.Disk;
@@ -46,11 +47,13 @@ final class Storms {
           this::doubt,
           this::refresh,
           this::refresh,
-          this::crashOnNextVote);
+          this::crashOnNextVote,
+ this::hideNextDecision);
   private final Map<Machine, Disk.Snapshot> oldDisks = new HashMap<>();
   private boolean rolledBack;
   private boolean diskLost;
   private int votesUntilCrash = -1;
+ private boolean hideDecision;
 
   Storms(long seed) {
     random = new SplittableRandom(seed);
@@ -79,10 +82,32 @@ final class Storms {
       heal();
       demandProgress();
     }
+    breakAMinorityForGood();
+  }
+
+  /** Progress must not depend on everything being mended. */
+  private void breakAMinorityForGood() {
+    int voters = pool.latest().voters().size();
+    List<Machine> broken = pool.pick(1 + draw((voters - 1) / 2));
+    for (Machine machine : broken) {
+      switch (draw(6)) {
+        case 0 -> machine.crash();
+        case 1 -> machine.powerOff();
+        case 2 -> machine.pause();
+        case 3 -> pool.world.network().split(List.of(machine));
+        case 4 -> pool.world.network().splitOneWay(List.of(machine));
+        default -> pool.world.network().splitOneWay(pool.allBut(List.of(machine)));
+      }
+    }
+    List<Machine> rest = pool.allBut(broken);
+    List<PeerId> survivors = pool.ids(rest);
+    pool.withinMs(25_000, () -> pool.settled(rest));
+    assertThat(pool.ids(rest)).isEqualTo(survivors);
   }
 
   private void heal() {
     votesUntilCrash = -1;
+    hideDecision = false;
     healNetwork();
     for (Machine machine : pool.machines()) {
       machine.resume();
@@ -214,8 +239,23 @@ final class Storms {
     restart(anyMachine());
   }
 
+  private void hideNextDecision() {
+    hideDecision = true;
+    someMachines().forEach(machine -> oldDisks.put(machine, machine.disk().snapshot()));
+    restart(anyMachine());
+  }
+
   /** Strikes in the middle of an election, which faults at random times rarely do. */
   private final class CrashAtVote implements Observer {
+    @Override
+    public void fact(Machine machine, PeerId peer, Record fact) {
+      if (hideDecision && fact instanceof DecreeChosen) {
+        hideDecision = false;
+        pool.world.network().split(List.of(machine));
+        pool.world.afterMs(1, random.nextBoolean() ? Storms.this::refresh : Storms.this::rollBack);
+      }
+    }
+
     @Override
     public void sent(Machine from, Address to, Envelope envelope) {
       boolean electing = envelope.body() instanceof Voted || envelope.body() instanceof Decided;
