@@ -31,6 +31,8 @@ final class Courier {
   private static final long PETITION_LIFE_MS = 3000;
   private static final int MAX_WAITING = 8192;
 
+  private static final long SLOWNESS_MEMORY_MS = 5000;
+
   private record Trip(Member voter, long sentAtMs, List<Petition> petitions) {}
 
   private final Self self;
@@ -45,6 +47,7 @@ final class Courier {
   private boolean hailing;
   private int misses;
   private long slowestReceiptMs;
+  private long slowestReceiptAtMs;
 
   Courier(Self self, Chair chair, Strain strain) {
     this.self = self;
@@ -73,8 +76,7 @@ final class Courier {
     // A restarted disk that is behind may have lost its seat, and must then knock like any other.
     boolean stale = batch.epoch() < self.epoch() && self.view().member(from) == null;
     if (stale) {
-      self.send(
-          batch.replyTo(), from, new NewerView(self.epoch(), self.address()));
+      self.send(batch.replyTo(), from, new NewerView(self.epoch(), self.address()));
     }
     boolean taken = willing && !stale && self.seated() && !(chair.stuck() && isSelf(destination()));
     PetitionReceipt receipt = new PetitionReceipt(self.disk().id(), batch.sentAtMs(), taken);
@@ -86,11 +88,15 @@ final class Courier {
   }
 
   void receive(PetitionReceipt receipt) {
-    slowestReceiptMs = Math.max(slowestReceiptMs * 7 / 8, self.nowMs() - receipt.sentAtMs());
+    long tookMs = self.nowMs() - receipt.sentAtMs();
+    if (tookMs > slowReceiptMs() && tookMs < MAX_TIMEOUT_MS) {
+      slowestReceiptMs = tookMs;
+      slowestReceiptAtMs = self.nowMs();
+    }
     if (receipt.taken()) {
       misses = 0;
       shunnedDisks.remove(receipt.disk());
-      provenDisks.put(receipt.disk(), true, PROOF_LIFE_MS + slowestReceiptMs);
+      provenDisks.put(receipt.disk(), true, PROOF_LIFE_MS + slowReceiptMs());
     }
     if (trip == null
         || trip.voter().disk() != receipt.disk()
@@ -103,6 +109,13 @@ final class Courier {
     } else {
       giveUpOn(trip.voter(), SHUN_UNABLE_MS);
     }
+  }
+
+  /**
+   * How long a receipt has lately taken at worst. One old hiccup must not slow the next failover.
+   */
+  private long slowReceiptMs() {
+    return self.nowMs() - slowestReceiptAtMs < SLOWNESS_MEMORY_MS ? slowestReceiptMs : 0;
   }
 
   void refused(Address address) {
@@ -151,7 +164,7 @@ final class Courier {
       List<Petition> load = waiting.stream().filter(p -> proven || !restsOnSilence(p)).toList();
       trip = new Trip(voter, self.nowMs(), load);
       self.send(voter.address(), new Petitions(self.epoch(), self.address(), self.nowMs(), load));
-      long patienceMs = MIN_TIMEOUT_MS + 50L * misses + 2 * slowestReceiptMs + strain.allowanceMs();
+      long patienceMs = MIN_TIMEOUT_MS + 50L * misses + 2 * slowReceiptMs() + strain.allowanceMs();
       timeout.setInMs(Math.min(patienceMs, MAX_TIMEOUT_MS));
     }
   }

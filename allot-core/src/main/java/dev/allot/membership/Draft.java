@@ -109,7 +109,7 @@ final class Draft {
         || base.mayHaveRemoved(newcomer.id(), application.sinceEpoch())
         || !application.replaces().containsAll(incumbents)
         || size - incumbents.size() + 1 < MIN_TRUSTED
- || addressesTaken.contains(newcomer.address())
+        || addressesTaken.contains(newcomer.address())
         || disksTaken.contains(newcomer.disk())) {
       return;
     }

@@ -1,5 +1,6 @@
 package dev.allot.sim.membership;
 
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -11,11 +12,20 @@ class MembershipSwarmTest {
   void viewsStayAgreedAndThePoolSettles() {
     long from = Long.getLong("swarm.from", 0);
     for (long seed = from; seed < from + Long.getLong("swarm.seeds", 100); seed++) {
-      try {
-        new Storms(seed).run();
-      } catch (AssertionError | RuntimeException e) {
-        throw new AssertionError("replay with -Dswarm.from=" + seed + " -Dswarm.seeds=1", e);
-      }
+      run(seed);
+    }
+  }
+
+  @Test
+  void seedsThatOnceFailed() {
+    LongStream.of(847).forEach(MembershipSwarmTest::run);
+  }
+
+  private static void run(long seed) {
+    try {
+      new Storms(seed).run();
+    } catch (AssertionError | RuntimeException e) {
+      throw new AssertionError("replay with -Dswarm.from=" + seed + " -Dswarm.seeds=1", e);
     }
   }
 }

@@ -48,12 +48,12 @@ final class Storms {
           this::refresh,
           this::refresh,
           this::crashOnNextVote,
- this::hideNextDecision);
+          this::hideNextDecision);
   private final Map<Machine, Disk.Snapshot> oldDisks = new HashMap<>();
   private boolean rolledBack;
   private boolean diskLost;
   private int votesUntilCrash = -1;
- private boolean hideDecision;
+  private boolean hideDecision;
 
   Storms(long seed) {
     random = new SplittableRandom(seed);
