@@ -1,10 +1,12 @@
 package dev.allot.ledger;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.annotation.JsonValue;
 import dev.allot.lane.Lane;
 
 /** A place where units can be. Every account but the mint belongs to one shard. */
+@JsonFormat(shape = JsonFormat.Shape.SCALAR)
 public record Account(@JsonValue int code) {
   public static final Account MINT = of(Kind.MINT, 0, 0);
 

@@ -1,24 +1,25 @@
 package dev.allot.peer;
 
-import dev.allot.membership.MembershipMessage;
-import static org.assertj.core.api.Assertions.assertThat;
 import static java.util.Objects.requireNonNull;
-import dev.allot.env.Envelope;
-import dev.allot.lane.LaneTree;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.allot.api.Lanes;
-import java.util.List;
-import java.util.Map;
+import dev.allot.env.Envelope;
 import dev.allot.env.Message;
 import dev.allot.env.PeerId;
-import java.util.random.RandomGenerator;
-import java.util.Set;
-import java.util.SplittableRandom;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
+import dev.allot.lane.LaneTree;
+import dev.allot.membership.MembershipMessage;
 import dev.allot.task.WorkerMessage;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 
 /** Every message reads back as it was written. */
 class WireTest {
@@ -27,7 +28,8 @@ class WireTest {
   @Test
   void everyMessageSurvivesTheCodec() throws ReflectiveOperationException {
     // Membership's messages carry whole views, which the simulator's swarm sends through the codec.
-for (Class<?> family : Wire.FAMILIES.stream().filter(each -> !each.equals(MembershipMessage.class)).toList()) {
+    for (Class<?> family :
+        Wire.FAMILIES.stream().filter(each -> !each.equals(MembershipMessage.class)).toList()) {
       for (int i = 0; i < 300; i++) {
         Envelope sent = new Envelope(new PeerId(1), new PeerId(2), (Message) any(family));
 
@@ -44,7 +46,9 @@ for (Class<?> family : Wire.FAMILIES.stream().filter(each -> !each.equals(Member
       if (generic.getRawType().equals(Map.class)) {
         return parts[1].equals(Lanes.Node.class) ? Map.of() : Map.of(any(parts[0]), any(parts[1]));
       }
-      return generic.getRawType().equals(Set.class) ? Set.of(any(parts[0])) : List.of(any(parts[0]));
+      return generic.getRawType().equals(Set.class)
+          ? Set.of(any(parts[0]))
+          : List.of(any(parts[0]));
     }
     Class<?> raw = (Class<?>) type;
     if (raw.isSealed() && raw.isInterface()) {
@@ -59,7 +63,9 @@ for (Class<?> family : Wire.FAMILIES.stream().filter(each -> !each.equals(Member
     for (int i = 0; i < values.length; i++) {
       values[i] = any(components[i].getGenericType());
     }
-    var constructor = type.getDeclaredConstructor(Stream.of(components).map(RecordComponent::getType).toArray(Class<?>[]::new));
+    var constructor =
+        type.getDeclaredConstructor(
+            Stream.of(components).map(RecordComponent::getType).toArray(Class<?>[]::new));
     constructor.setAccessible(true);
     return constructor.newInstance(values);
   }
@@ -73,7 +79,8 @@ for (Class<?> family : Wire.FAMILIES.stream().filter(each -> !each.equals(Member
       case "String" -> "t\u00e9xt" + random.nextInt();
       case "byte[]" -> new byte[] {1, 2, (byte) random.nextInt()};
       case "Message" -> any(WorkerMessage.class);
-      case "LaneTree" -> LaneTree.of(new Lanes(Map.of("a", new Lanes.Node(1, 2, true, null, null))), 4);
+      case "LaneTree" ->
+          LaneTree.of(new Lanes(Map.of("a", new Lanes.Node(1, 2, true, null, null))), 4);
       default -> oneOf(requireNonNull(type.getEnumConstants(), type.getName()));
     };
   }
