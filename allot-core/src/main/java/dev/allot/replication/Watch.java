@@ -15,9 +15,9 @@ final class Watch {
   static final int UNWRITABLE_TICKS = 10;
 
   /** A swap costs a copy of all that the replica holds, so a hiccup must not cause one. */
-  private static final int SILENT_TICKS = Integer.getInteger("silent", 20);
+  private static final int SILENT_TICKS = UNWRITABLE_TICKS;
 
-  private static final int SLOW_TICKS = Integer.getInteger("slow", 40);
+  private static final int SLOW_TICKS = 20;
 
   private final Term term;
   private final List<Progress> replicas;
@@ -53,9 +53,14 @@ final class Watch {
           .filter(peer -> !peer.equals(term.self()))
           .forEach(term.site().membership()::doubt);
     }
-    if (ticks >= SILENT_TICKS && silent.stream().allMatch(term::present)) {
-      // When two are silent, the likelier cause is what they have in common.
-      bench(term, silent.size() == 1 ? silent.getFirst() : term.self());
+    if (ticks < SILENT_TICKS || !silent.stream().allMatch(term::present)) {
+      return;
+    }
+    if (silent.size() == 1) {
+      bench(term, silent.getFirst());
+    } else if (!silent.contains(term.self())) {
+      // What the two have in common is their link to this peer.
+      bench(term, term.self());
     }
   }
 

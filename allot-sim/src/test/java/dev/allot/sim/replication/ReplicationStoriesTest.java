@@ -18,6 +18,8 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Hard cases, one at a time. The rig checks every opened log against all that was committed. */
 class ReplicationStoriesTest {
@@ -227,13 +229,26 @@ class ReplicationStoriesTest {
   }
 
   @Test
-  void aReplicaThatHangsStopsNewWorkAndIsSwappedWithoutTheFailureDetector() {
+  void aReplicaThatHangsStopsNewWorkThoughItStillAnswers() {
+    Rig rig = Rig.founded(3, 1);
+
+    rig.machinesOf(0).get(1).disk().setSlowMs(3_600_000);
+    for (int round = 0; round < 70; round++) {
+      rig.onLogs(0, Writer::read);
+      rig.loadForMs(10);
+    }
+
+    assertThat(rig.open(0)).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {200, 3_600_000})
+  void aSlowOrHungDiskIsSwappedWithoutTheFailureDetector(long syncMs) {
     Rig rig = Rig.founded(4, 1);
     Machine hung = rig.machinesOf(0).get(1);
 
-    hung.disk().setSlowMs(3_600_000);
-    rig.loadForMs(700);
-    assertThat(rig.open(0)).isFalse();
+    hung.disk().setSlowMs(syncMs);
+    rig.loadForMs(3000);
 
     rig.awaitHealthy(1000);
     assertThat(rig.machinesOf(0)).doesNotContain(hung);
