@@ -95,7 +95,7 @@ public final class Node implements AutoCloseable {
                 loop, Wire.CODEC, key.identity(), config.listen(), peerConfig.listen(), log));
     RocksStore store = own(new RocksStore(data.store(), loop, log));
     StateFiles state = own(new StateFiles(data.state(), loop, log));
-    ProcessRunner runner = own(ProcessRunner.open(config.execConfig(), loop));
+    ProcessRunner runner = own(ProcessRunner.open(config.execConfig(), loop, log));
     ProcessTrace trace = own(new ProcessTrace(loop, log, config.recordRuns()));
     // The loop stops before what it uses is closed.
     own(loop);

@@ -18,6 +18,8 @@ import java.util.function.Consumer;
  */
 final class Cell {
   private static final int SET_UP_LIMIT_SECONDS = 30;
+  private static final String NEEDS =
+      " (it needs root or user namespaces; for trusted teams, start it with --no-isolation)";
 
   private final Process process;
   private final ProcessHandle init;
@@ -44,7 +46,9 @@ final class Cell {
       String reason = new String(process.getErrorStream().readAllBytes(), UTF_8).strip();
       process.onExit().join();
       throw new IOException(
-          reason.isEmpty() ? "a cell was killed or stuck while starting" : reason);
+          reason.isEmpty()
+              ? "a cell was killed or stuck while starting"
+              : reason + (isolated ? NEEDS : ""));
     }
     init =
         ProcessHandle.of(Long.parseLong(pid))

@@ -1,8 +1,8 @@
 package dev.allot.node.exec;
 
 import dev.allot.env.Runner;
+import dev.allot.node.log.Log;
 import java.io.IOException;
-import java.lang.System.Logger.Level;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -15,9 +15,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param inside where tasks see the folder
  */
-record CellFiles(Path onHost, Path inside, Account account, @Nullable MemoryGroup memory) {
+record CellFiles(Path onHost, Path inside, Account account, @Nullable MemoryGroup memory, Log log) {
   static final String MODE = "rwx--x--x";
-  private static final System.Logger LOG = System.getLogger(CellFiles.class.getName());
   private static final String SCRATCH = "scratch";
   private static final String STDIN = "stdin";
   private static final String SCRIPT = "task.sh";
@@ -58,7 +57,7 @@ record CellFiles(Path onHost, Path inside, Account account, @Nullable MemoryGrou
     } catch (NoSuchFileException _) {
       // The peer is stopping, and its janitor came first.
     } catch (IOException e) {
-      LOG.log(Level.WARNING, "Part of a task's cell stays until the peer stops: " + e);
+      log.sayRarely("cell", "part of a task's cell stays until the peer stops: " + e);
     }
   }
 }

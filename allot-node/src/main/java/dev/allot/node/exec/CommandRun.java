@@ -3,8 +3,8 @@ package dev.allot.node.exec;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.allot.env.Runner;
+import dev.allot.node.log.Log;
 import java.io.IOException;
-import java.lang.System.Logger.Level;
 import java.nio.ByteBuffer;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
@@ -14,11 +14,11 @@ import org.jspecify.annotations.Nullable;
  * that state, so the last wish stands whichever thread comes first.
  */
 final class CommandRun implements Runner.Run {
-  private static final System.Logger LOG = System.getLogger(CommandRun.class.getName());
 
   private final Runner.Launch launch;
   private final Executor background;
-  private final OutputLog log;
+  private final Log log;
+  private final OutputLog kept;
   private final OutputTail tail = new OutputTail();
 
   private volatile boolean killWanted;
@@ -30,7 +30,8 @@ final class CommandRun implements Runner.Run {
   private boolean frozen;
   private boolean signalled;
 
-  CommandRun(Runner.Launch launch, OutputLog log, Executor background) {
+  CommandRun(Runner.Launch launch, OutputLog kept, Executor background, Log log) {
+    this.kept = kept;
     this.launch = launch;
     this.log = log;
     this.background = background;
@@ -133,7 +134,7 @@ final class CommandRun implements Runner.Run {
         cell.freeze();
       }
     } catch (IOException e) {
-      LOG.log(Level.WARNING, "Could not signal task " + launch.taskId() + ": " + e);
+      log.sayRarely("signal", "could not signal task " + launch.taskId() + ": " + e);
     }
   }
 
@@ -143,7 +144,7 @@ final class CommandRun implements Runner.Run {
 
   private void keep(ByteBuffer output) {
     tail.append(output.duplicate());
-    log.append(output);
+    kept.append(output);
   }
 
   private Runner.Exit exit(int code) {

@@ -2,9 +2,9 @@ package dev.allot.node.exec;
 
 import dev.allot.codec.Codec;
 import dev.allot.env.Runner;
+import dev.allot.node.log.Log;
 import java.io.IOException;
 import java.io.RandomAccessFile;
-import java.lang.System.Logger.Level;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
@@ -19,14 +19,15 @@ final class OutputLog {
   static final int RING_BYTES = 7 << 20;
   private static final int HEADER_BYTES = 2 * Long.BYTES;
   private static final int MOST_READ_BYTES = 256 * 1024;
-  private static final System.Logger LOG = System.getLogger(OutputLog.class.getName());
 
   private final Path path;
+  private final Log log;
   private @Nullable RandomAccessFile file;
   private long totalBytes;
   private boolean closed;
 
-  OutputLog(Path path) {
+  OutputLog(Path path, Log log) {
+    this.log = log;
     this.path = path;
   }
 
@@ -57,7 +58,7 @@ final class OutputLog {
               .flip(),
           0);
     } catch (IOException e) {
-      LOG.log(Level.WARNING, "The rest of a task's output is not kept: " + e);
+      log.sayRarely("output", "the rest of a task's output is not kept: " + e);
       close();
     }
   }
@@ -70,7 +71,7 @@ final class OutputLog {
         file.close();
       }
     } catch (IOException e) {
-      LOG.log(Level.WARNING, "A task's output may be incomplete: " + e);
+      log.sayRarely("output", "a task's output may be incomplete: " + e);
     }
     return file == null ? 0 : HEADER_BYTES + Math.min(totalBytes, HEAD_BYTES + RING_BYTES);
   }

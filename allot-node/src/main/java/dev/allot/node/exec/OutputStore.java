@@ -3,6 +3,7 @@ package dev.allot.node.exec;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.allot.env.Runner;
+import dev.allot.node.log.Log;
 import java.io.IOException;
 import java.net.URLEncoder;
 import java.nio.file.Files;
@@ -32,12 +33,14 @@ final class OutputStore {
   private final Path folder;
   private final long budgetBytes;
   private final InstantSource clock;
+  private final Log log;
   private final Map<Path, OutputLog> running = new ConcurrentHashMap<>();
   private final Deque<Kept> oldestFirst = new ArrayDeque<>();
   private long keptBytes;
   private boolean loaded;
 
-  OutputStore(Path folder, long budgetBytes, InstantSource clock) {
+  OutputStore(Path folder, long budgetBytes, InstantSource clock, Log log) {
+    this.log = log;
     this.folder = folder;
     this.budgetBytes = budgetBytes;
     this.clock = clock;
@@ -64,24 +67,24 @@ final class OutputStore {
 
   /** Touches no disk. */
   OutputLog begin(String taskId, int attempt) {
-    OutputLog log = new OutputLog(path(taskId, attempt));
-    running.put(log.path(), log);
-    return log;
+    OutputLog output = new OutputLog(path(taskId, attempt), log);
+    running.put(output.path(), output);
+    return output;
   }
 
-  void end(OutputLog log) {
-    long bytes = log.close();
-    running.remove(log.path());
+  void end(OutputLog output) {
+    long bytes = output.close();
+    running.remove(output.path());
     if (bytes > 0) {
-      remember(kept(log.path(), bytes, clock.millis()));
+      remember(kept(output.path(), bytes, clock.millis()));
       expire();
     }
   }
 
   Runner.@Nullable Output read(String taskId, int attempt, long offset) {
     Path path = path(taskId, attempt);
-    OutputLog log = running.get(path);
-    return log == null ? OutputLog.read(path, offset, true) : log.readWhileRunning(offset);
+    OutputLog output = running.get(path);
+    return output == null ? OutputLog.read(path, offset, true) : output.readWhileRunning(offset);
   }
 
   synchronized void expire() {

@@ -1,8 +1,8 @@
 package dev.allot.node.exec;
 
 import dev.allot.env.Runner;
+import dev.allot.node.log.Log;
 import java.io.IOException;
-import java.lang.System.Logger.Level;
 import java.nio.file.Path;
 import java.time.InstantSource;
 import java.util.ArrayList;
@@ -23,12 +23,12 @@ import org.jspecify.annotations.Nullable;
  * loop. A peer that is never sent a command starts no thread or process for them.
  */
 public final class ProcessRunner implements Runner, AutoCloseable {
-  private static final System.Logger LOG = System.getLogger(ProcessRunner.class.getName());
   private static final int EXPIRY_PERIOD_SECONDS = 60;
   private static final int READER_THREADS = 2;
 
   private final ExecConfig config;
   private final Executor loop;
+  private final Log log;
   private final HiddenPaths hidden;
   private final OutputStore outputs;
   private final Set<CommandRun> runs = ConcurrentHashMap.newKeySet();
@@ -43,28 +43,30 @@ public final class ProcessRunner implements Runner, AutoCloseable {
   private @Nullable CellPool cells;
   private boolean expiring;
   private boolean closed;
-  private volatile String lastFault = "";
 
-  private ProcessRunner(ExecConfig config, Executor loop, HiddenPaths hidden) {
+  private ProcessRunner(ExecConfig config, Executor loop, Log log, HiddenPaths hidden) {
+    this.log = log;
     this.config = config;
     this.loop = loop;
     this.hidden = hidden;
     outputs =
         new OutputStore(
-            config.folder().resolve("output"), OutputStore.BUDGET_BYTES, InstantSource.system());
+            config.folder().resolve("output"),
+            OutputStore.BUDGET_BYTES,
+            InstantSource.system(),
+            log);
   }
 
   /** Never fails for want of isolation: such a peer still runs synthetic tasks. */
-  public static ProcessRunner open(ExecConfig config, Executor loop) {
+  public static ProcessRunner open(ExecConfig config, Executor loop, Log log) {
     List<Path> secrets = new ArrayList<>(config.hidden());
     secrets.add(config.folder());
-    ProcessRunner runner = new ProcessRunner(config, loop, new HiddenPaths(secrets));
+    ProcessRunner runner = new ProcessRunner(config, loop, log, new HiddenPaths(secrets));
     try {
       Folders.create(config.folder(), "rwx------");
       runner.hidden.publish();
     } catch (IOException e) {
-      LOG.log(
-          Level.WARNING, "Other peers on this host cannot learn what to hide of this one: " + e);
+      log.say("other peers on this host cannot learn what to hide of this one: " + e);
     }
     if (runner.outputs.exists()) {
       runner.startExpiry();
@@ -74,13 +76,13 @@ public final class ProcessRunner implements Runner, AutoCloseable {
 
   @Override
   public Run start(Launch launch, Consumer<Exit> onExit) {
-    OutputLog log = outputs.begin(launch.taskId(), launch.attempt());
-    CommandRun run = new CommandRun(launch, log, background);
+    OutputLog output = outputs.begin(launch.taskId(), launch.attempt());
+    CommandRun run = new CommandRun(launch, output, background, log);
     runs.add(run);
     background.execute(
         () -> {
           Exit exit = execute(run);
-          outputs.end(log);
+          outputs.end(output);
           runs.remove(run);
           answer(() -> onExit.accept(exit));
         });
@@ -105,10 +107,6 @@ public final class ProcessRunner implements Runner, AutoCloseable {
       String cause = e.getClass() == IOException.class ? e.getMessage() : e.toString();
       String fault =
           "this peer cannot run commands" + (config.isolate() ? " in isolation: " : ": ") + cause;
-      if (!fault.equals(lastFault)) {
-        lastFault = fault;
-        LOG.log(Level.WARNING, fault);
-      }
       return new Exit(TaskScript.CANNOT_RUN, "", fault);
     }
   }
@@ -119,7 +117,7 @@ public final class ProcessRunner implements Runner, AutoCloseable {
     }
     if (cells == null) {
       outputs.load();
-      cells = new CellPool(new Sandbox(config, hidden), config.slots(), background);
+      cells = new CellPool(new Sandbox(config, hidden, log), config.slots(), background);
       startExpiry();
     }
     return cells;
@@ -144,7 +142,7 @@ public final class ProcessRunner implements Runner, AutoCloseable {
       outputs.load();
       outputs.expire();
     } catch (IOException e) {
-      LOG.log(Level.WARNING, "Cannot expire old output: " + e);
+      log.say("cannot expire old output: " + e);
     }
   }
 
@@ -167,7 +165,7 @@ public final class ProcessRunner implements Runner, AutoCloseable {
         cells.close();
       }
     } catch (IOException e) {
-      LOG.log(Level.WARNING, "Cannot clean up after commands: " + e);
+      log.say("cannot clean up after commands: " + e);
     }
   }
 

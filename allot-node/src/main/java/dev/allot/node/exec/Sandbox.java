@@ -5,8 +5,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.io.Resources;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.sun.management.OperatingSystemMXBean;
+import dev.allot.node.log.Log;
 import java.io.IOException;
-import java.lang.System.Logger.Level;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -21,7 +21,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Makes cells with what this host offers. */
 final class Sandbox implements AutoCloseable {
-  private static final System.Logger LOG = System.getLogger(Sandbox.class.getName());
   private static final String CELLS_PREFIX = "allot-cells-";
   private static final int SPAWNER_THREADS = 8;
   private static final double TASKS_SHARE_OF_MEMORY = 0.9;
@@ -41,6 +40,7 @@ final class Sandbox implements AutoCloseable {
 
   private final ExecConfig config;
   private final HiddenPaths hidden;
+  private final Log log;
   private final Account account;
   private final Path cells;
   private final Path cellScript;
@@ -54,7 +54,8 @@ final class Sandbox implements AutoCloseable {
       Executors.newFixedThreadPool(
           SPAWNER_THREADS, Thread.ofPlatform().daemon().name("allot-spawner").factory());
 
-  Sandbox(ExecConfig config, HiddenPaths hidden) throws IOException {
+  Sandbox(ExecConfig config, HiddenPaths hidden, Log log) throws IOException {
+    this.log = log;
     this.config = config;
     this.hidden = hidden;
     account = Account.forTasks(config.taskUser());
@@ -75,7 +76,7 @@ final class Sandbox implements AutoCloseable {
             ? Files.createTempDirectory(folder, CELLS_PREFIX)
             : Files.createTempDirectory(CELLS_PREFIX);
     Folders.create(cells, CellFiles.MODE);
-    memory = createMemoryGroup();
+    memory = createMemoryGroup(log);
     slotBytes = memory == null ? 0 : slotBytes(config.slots());
     janitor = startJanitor(cells, memory);
   }
@@ -89,11 +90,11 @@ final class Sandbox implements AutoCloseable {
     }
   }
 
-  private static @Nullable MemoryGroup createMemoryGroup() {
+  private static @Nullable MemoryGroup createMemoryGroup(Log log) {
     try {
       return MemoryGroup.createRoot();
     } catch (IOException e) {
-      LOG.log(Level.WARNING, "Tasks get no memory limit, as the peer cannot make a cgroup: " + e);
+      log.say("tasks get no memory limit, as the peer cannot make a cgroup: " + e);
       return null;
     }
   }
@@ -128,7 +129,7 @@ final class Sandbox implements AutoCloseable {
     Path onHost = Folders.create(cells.resolve(name), CellFiles.MODE);
     Path inside = config.isolate() ? HiddenPaths.registry() : onHost;
     MemoryGroup group = memory == null ? null : memory.createChild(name);
-    CellFiles files = new CellFiles(onHost, inside, account, group);
+    CellFiles files = new CellFiles(onHost, inside, account, group, log);
     try {
       String mounts = config.isolate() ? files.writeMounts(plan, blank).toString() : "";
       List<String> words = new ArrayList<>(List.of(Shell.SETSID));

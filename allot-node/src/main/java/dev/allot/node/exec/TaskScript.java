@@ -48,8 +48,12 @@ final class TaskScript {
     lines.add("exec <" + quote(input.toString()));
     lines.add("cd " + quote(scratch.toString()));
     lines.add(
-        "cd -- %s 2>/dev/null || fail %s 'cannot enter the working folder' %s"
-            .formatted(folder, CANNOT_RUN, folder));
+        "cd -- %s 2>/dev/null || fail %s %s %s"
+            .formatted(
+                folder,
+                CANNOT_RUN,
+                quote("the account " + user + " cannot enter the working folder"),
+                folder));
     lines.add("unset OLDPWD");
 
     List<String> words = new ArrayList<>();

@@ -94,9 +94,9 @@ class CommandTest extends RunnerCase {
   void whatCannotRunIsTheTasksFailure() {
     assertThat(peer.run(request(List.of("no-such"), null, null, null)))
         .isEqualTo(new Runner.Exit(127, "allot: command not found: no-such\n", null));
-    assertThat(peer.run(request(List.of("true"), null, "/no/such", null)))
-        .isEqualTo(
-            new Runner.Exit(126, "allot: cannot enter the working folder: /no/such\n", null));
+    assertTaskFails(
+        request(List.of("true"), null, "/no/such", null),
+        "cannot enter the working folder: /no/such");
     assertTaskFails(request(List.of("/etc/passwd"), null, null, null), "Permission denied");
     assertTaskFails(request(List.of("echo", "a\0b"), null, null, null), "NUL");
     assertTaskFails(request(List.of("true"), Map.of("a=b", ""), null, null), "'a=b'");

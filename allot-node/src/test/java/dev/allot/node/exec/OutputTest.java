@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.allot.env.Runner;
+import dev.allot.node.log.Log;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -83,7 +84,8 @@ class OutputTest {
   }
 
   private OutputStore open(long budgetBytes) throws IOException {
-    OutputStore store = new OutputStore(folder, budgetBytes, () -> now);
+    OutputStore store =
+        new OutputStore(folder, budgetBytes, () -> now, new Log(System.err::println));
     store.load();
     return store;
   }

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.allot.api.TaskRequest;
 import dev.allot.env.Runner;
+import dev.allot.node.log.Log;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -35,7 +36,7 @@ final class TestRunner implements AutoCloseable {
     Folders.replace(data.resolve("store"), "SECRET", "rw-r--r--");
     ExecConfig config =
         new ExecConfig(data.resolve("tasks"), List.of(key, data), slots, isolate, taskUser);
-    runner = ProcessRunner.open(config, Runnable::run);
+    runner = ProcessRunner.open(config, Runnable::run, new Log(System.err::println));
   }
 
   static TaskRequest shell(String lane, String script, Object... arguments) {
