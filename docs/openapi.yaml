@@ -58,15 +58,75 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Task"}
         default: {$ref: "#/components/responses/Failure"}
+  /v1/tasks/{id}/why:
+    get:
+      operationId: why
+      summary: Why a task is in its state.
+      parameters:
+        - $ref: "#/components/parameters/id"
+      responses:
+        "200":
+          description: The reason.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Explanation"}
+        default: {$ref: "#/components/responses/Failure"}
+  /v1/tasks/{id}/output:
+    get:
+      operationId: output
+      summary: A piece of what an attempt printed. Ask again from its end until `ended`.
+      parameters:
+        - $ref: "#/components/parameters/id"
+        - name: attempt
+          in: query
+          description: The latest if left out.
+          schema: {type: integer}
+        - name: offset
+          in: query
+          description: The first byte wanted; 0 if left out.
+          schema: {type: integer}
+      responses:
+        "200":
+          description: The piece.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Output"}
+        default: {$ref: "#/components/responses/Failure"}
+  /v1/jobs:
+    get:
+      operationId: jobs
+      summary: How many of each job's tasks are in each state.
+      parameters:
+        - $ref: "#/components/parameters/lane"
+        - $ref: "#/components/parameters/job"
+      responses:
+        "200": {$ref: "#/components/responses/Jobs"}
+        default: {$ref: "#/components/responses/Failure"}
+  /v1/jobs/cancel:
+    post:
+      operationId: cancelJob
+      summary: Cancel what is unfinished of a job.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [lane, job]
+              properties:
+                lane: {type: string}
+                job: {type: string}
+      responses:
+        "200": {$ref: "#/components/responses/Jobs"}
+        default: {$ref: "#/components/responses/Failure"}
   /v1/results:
     get:
       operationId: results
       summary: Finished tasks. Following `next` yields each exactly once.
       parameters:
-        - name: lane
-          in: query
-          description: This lane and those under it. All lanes if left out.
-          schema: {type: string}
+        - $ref: "#/components/parameters/lane"
+        - $ref: "#/components/parameters/job"
         - name: after
           in: query
           description: An earlier page's `next`. 410 if it is older than the results kept.
@@ -126,10 +186,75 @@ paths:
             application/json:
               schema: {$ref: "#/components/schemas/PoolStatus"}
         default: {$ref: "#/components/responses/Failure"}
+  /v1/usage:
+    get:
+      operationId: usage
+      summary: Slot-time due and received, for each lane.
+      parameters:
+        - name: since
+          in: query
+          description: How far back, such as 10m; 1h if left out.
+          schema: {type: string}
+        - name: steps
+          in: query
+          description: Into how many equal parts to cut that time; 1 if left out.
+          schema: {type: integer}
+      responses:
+        "200":
+          description: The usage.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Usage"}
+        default: {$ref: "#/components/responses/Failure"}
+  /v1/tokens:
+    get:
+      operationId: tokens
+      summary: Teams' tokens, without their secrets.
+      responses:
+        "200": {$ref: "#/components/responses/Tokens"}
+        default: {$ref: "#/components/responses/Failure"}
+    post:
+      operationId: addToken
+      summary: Make a token for a lane and the lanes under it.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [name, lane]
+              properties:
+                name: {type: string}
+                lane: {type: string}
+      responses:
+        "200":
+          description: The token, with its secret, shown only this once.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Token"}
+        default: {$ref: "#/components/responses/Failure"}
+  /v1/tokens/{name}:
+    delete:
+      operationId: revokeToken
+      summary: Revoke a token. Answers with those that are left.
+      parameters:
+        - name: name
+          in: path
+          required: true
+          schema: {type: string}
+      responses:
+        "200": {$ref: "#/components/responses/Tokens"}
+        default: {$ref: "#/components/responses/Failure"}
   /v1/init:
     post:
       operationId: init
       summary: Found the pool, once. Needs the operator token, which derives from the pool key.
+      parameters:
+        - name: shards
+          in: query
+          description: Shards of the task store, fixed for good; 64 if left out.
+          schema: {type: integer, minimum: 1, maximum: 1024}
       requestBody: {$ref: "#/components/requestBodies/Lanes"}
       responses:
         "200":
@@ -201,6 +326,16 @@ components:
       in: path
       required: true
       schema: {type: string}
+    lane:
+      name: lane
+      in: query
+      description: This lane and those under it. All that the token may see if left out.
+      schema: {type: string}
+    job:
+      name: job
+      in: query
+      description: Only this job.
+      schema: {type: string}
     wait:
       name: wait
       in: query
@@ -228,6 +363,24 @@ components:
       content:
         application/json:
           schema: {$ref: "#/components/schemas/Lanes"}
+    Jobs:
+      description: The counts.
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [jobs]
+            properties:
+              jobs: {type: array, items: {$ref: "#/components/schemas/Job"}}
+    Tokens:
+      description: The tokens in force.
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [tokens]
+            properties:
+              tokens: {type: array, items: {$ref: "#/components/schemas/Token"}}
     Notice:
       description: What was or would be done.
       content:
@@ -305,6 +458,8 @@ components:
         accepted_at_ms: {type: integer}
         attempts: {type: integer}
         result: {$ref: "#/components/schemas/Result"}
+        peers: {type: array, items: {type: string}, description: The peer of each attempt.}
+        request: {$ref: "#/components/schemas/TaskRequest", description: Kept if it did not succeed.}
         job: {type: string}
     Result:
       type: object
@@ -338,6 +493,7 @@ components:
         weight: {type: number, description: Its share among its siblings.}
         cap: {type: integer, description: The most slots that it and all under it may use.}
         paused: {type: boolean}
+        max_waiting: {type: integer, description: The most tasks that may wait in it.}
         shards: {type: integer, description: How many shards a new lane is spread over.}
         lanes: {type: object, additionalProperties: {$ref: "#/components/schemas/Lanes.Node"}}
     Peers:
@@ -408,3 +564,53 @@ components:
         shard: {type: integer}
         replicas: {type: array, items: {type: string}, description: The owner is first.}
         serving: {type: boolean}
+    Explanation:
+      type: object
+      required: [cause, message]
+      properties:
+        cause:
+          enum: [finished, running, shard_unreachable, paused, no_eligible_peer, capped,
+                 no_allowance, over_share, behind_others, next_in_line]
+        message: {type: string}
+    Output:
+      type: object
+      required: [attempt, offset, bytes, ended]
+      properties:
+        attempt: {type: integer}
+        offset: {type: integer, description: Later than was asked for if output was cut.}
+        bytes: {type: string, contentEncoding: base64}
+        ended: {type: boolean, description: Nothing follows this piece.}
+    Job:
+      type: object
+      required: [lane, job, waiting, running, succeeded, failed, cancelled, lost]
+      properties:
+        lane: {type: string}
+        job: {type: string}
+        waiting: {type: integer}
+        running: {type: integer}
+        succeeded: {type: integer}
+        failed: {type: integer}
+        cancelled: {type: integer}
+        lost: {type: integer}
+    Token:
+      type: object
+      required: [name, lane]
+      properties:
+        name: {type: string}
+        lane: {type: string}
+        token: {type: string, description: The secret; only in the reply that makes it.}
+    Usage:
+      type: object
+      required: [from_ms, step_ms, lanes]
+      properties:
+        from_ms: {type: integer}
+        step_ms: {type: integer}
+        lanes: {type: array, items: {$ref: "#/components/schemas/Usage.Lane"}}
+        unreachable_shards: {type: array, items: {type: integer}}
+    Usage.Lane:
+      type: object
+      required: [lane, due_ms, received_ms]
+      properties:
+        lane: {type: string}
+        due_ms: {type: array, items: {type: integer}, description: Slot-milliseconds in each step.}
+        received_ms: {type: array, items: {type: integer}}

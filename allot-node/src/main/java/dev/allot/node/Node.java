@@ -4,13 +4,13 @@ import com.google.common.net.InetAddresses;
 import dev.allot.env.Environment;
 import dev.allot.env.PeerConfig;
 import dev.allot.node.api.Metrics;
-import dev.allot.node.api.PoolCalls;
 import dev.allot.node.api.Routes;
 import dev.allot.node.disk.DataFolder;
 import dev.allot.node.disk.RocksStore;
 import dev.allot.node.disk.StateFiles;
 import dev.allot.node.exec.ProcessRunner;
 import dev.allot.node.http.HttpServer;
+import dev.allot.node.http.PoolCalls;
 import dev.allot.node.http.Route;
 import dev.allot.node.http.Tokens;
 import dev.allot.node.log.Log;
@@ -113,9 +113,9 @@ public final class Node implements AutoCloseable {
     var leaving = new Departure(peer, loop, log);
 
     Metrics metrics = metricsOf(network);
-    List<Route> routes =
-        Routes.all(new PoolCalls(loop, peer::api), metrics, standing::ready, leaving::drain);
-    var tokens = new Tokens(key.operatorToken(), standing::adminTokenHash);
+    List<Route> routes = Routes.all(metrics, standing::ready, leaving::drain);
+    var pool = new PoolCalls(loop, peer.api());
+    var tokens = new Tokens(pool, key.operatorToken(), standing::adminTokenHash);
     HttpServer http = own(new HttpServer(routes, tokens, metrics, log));
     String url = http.listen(config.http(), key.identity(), peerConfig.listen().host());
     log.say("listening for peers on " + config.listen() + " and for clients on " + url);

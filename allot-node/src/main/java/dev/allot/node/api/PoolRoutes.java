@@ -1,10 +1,12 @@
 package dev.allot.node.api;
 
-import dev.allot.api.ApiException;
+import static java.util.Objects.requireNonNullElse;
+
 import dev.allot.api.Lanes;
 import dev.allot.api.LedgerReport;
 import dev.allot.api.Peers;
 import dev.allot.api.PoolStatus;
+import dev.allot.api.Usage;
 import dev.allot.gateway.PoolApi;
 import dev.allot.node.http.Access;
 import dev.allot.node.http.Request;
@@ -12,15 +14,15 @@ import dev.allot.node.http.Response;
 import dev.allot.node.http.Route;
 import dev.allot.node.http.Tokens;
 import dev.allot.view.ShardTable;
-import java.security.SecureRandom;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** Founding, inspecting and repairing the pool. */
 final class PoolRoutes {
-  private static final int TOKEN_BYTES = 24;
+  private static final int MAX_SHARDS = 1024;
+  private static final long DEFAULT_USAGE_MS = TimeUnit.HOURS.toMillis(1);
 
   private record Founded(String token) {}
 
@@ -28,56 +30,61 @@ final class PoolRoutes {
 
   private record Notice(String message) {}
 
-  private final PoolCalls pool;
   private final Runnable drain;
 
   /** Kept between tries: one that timed out may still found the pool, with this token. */
   private @Nullable String foundingToken;
 
-  PoolRoutes(PoolCalls pool, Runnable drain) {
-    this.pool = pool;
+  PoolRoutes(Runnable drain) {
     this.drain = drain;
   }
 
   List<Route> routes() {
     return List.of(
-        Route.get("/v1/lanes", Access.ADMIN, _ -> pool.<Lanes>json(PoolApi::lanes)),
-        Route.put("/v1/lanes", Access.ADMIN, this::setLanes),
-        Route.get("/v1/peers", Access.ADMIN, _ -> pool.json(PoolApi::peers, Peers::peers)),
+        Route.get("/v1/lanes", Access.TEAM, in -> in.pool().<Lanes>json(PoolApi::lanes)),
+        Route.put("/v1/lanes", Access.ADMIN, PoolRoutes::setLanes),
+        Route.get("/v1/peers", Access.TEAM, in -> in.pool().json(PoolApi::peers, Peers::peers)),
         Route.get(
-            "/v1/ledger", Access.ADMIN, _ -> pool.json(PoolApi::ledger, LedgerReport::holders)),
-        Route.get("/v1/status", Access.ADMIN, _ -> pool.json(PoolApi::status, PoolStatus::lanes)),
-        Route.post("/v1/init", Access.OPERATOR, this::found),
-        Route.post("/v1/recover", Access.ADMIN, this::recover),
+            "/v1/ledger",
+            Access.TEAM,
+            in -> in.pool().json(PoolApi::ledger, LedgerReport::holders)),
+        Route.get(
+            "/v1/status", Access.TEAM, in -> in.pool().json(PoolApi::status, PoolStatus::lanes)),
+        Route.get("/v1/usage", Access.TEAM, PoolRoutes::usage).withQuery("since", "steps"),
+        Route.post("/v1/init", Access.OPERATOR, this::found).withQuery("shards"),
+        Route.post("/v1/recover", Access.ADMIN, PoolRoutes::recover),
         Route.post("/v1/drain", Access.ADMIN, _ -> drain()));
   }
 
   private static Lanes lanesOf(Request request) {
-    Lanes lanes = request.json(Lanes.class);
-    if (lanes.lanes() == null) {
-      throw ApiException.invalid("lanes: missing");
-    }
-    return lanes;
+    return new Lanes(Request.required(request.json(Lanes.class).lanes(), "lanes"));
   }
 
-  private CompletableFuture<Response> setLanes(Request request) {
+  private static CompletableFuture<Response> setLanes(Request request) {
     Lanes lanes = lanesOf(request);
-    return pool.<Lanes>json((api, reply) -> api.setLanes(lanes, reply));
+    return request.pool().<Lanes>json((api, reply) -> api.setLanes(lanes, reply));
+  }
+
+  private static CompletableFuture<Response> usage(Request request) {
+    long sinceMs = request.durationMs("since", DEFAULT_USAGE_MS);
+    int steps = requireNonNullElse(request.number("steps", 1, Integer.MAX_VALUE), 1L).intValue();
+    return request.pool().json((api, reply) -> api.usage(sinceMs, steps, reply), Usage::lanes);
   }
 
   private CompletableFuture<Response> found(Request request) {
     Lanes lanes = lanesOf(request);
+    Long asked = request.number("shards", 1, MAX_SHARDS);
+    int shards = asked == null ? ShardTable.USUAL_COUNT : asked.intValue();
     String token = foundingToken();
-    return pool.<Peers>call(
-            (api, reply) -> api.found(lanes, Tokens.hash(token), ShardTable.USUAL_COUNT, reply))
+    return request
+        .pool()
+        .<Peers>call((api, reply) -> api.found(lanes, Tokens.hash(token), shards, reply))
         .thenApply(_ -> handOut(token));
   }
 
   private synchronized String foundingToken() {
     if (foundingToken == null) {
-      byte[] secret = new byte[TOKEN_BYTES];
-      new SecureRandom().nextBytes(secret);
-      foundingToken = "allot_" + HexFormat.of().formatHex(secret);
+      foundingToken = Tokens.newToken();
     }
     return foundingToken;
   }
@@ -87,9 +94,11 @@ final class PoolRoutes {
     return Response.json(new Founded(token));
   }
 
-  private CompletableFuture<Response> recover(Request request) {
+  private static CompletableFuture<Response> recover(Request request) {
     Recovery recovery = request.json(Recovery.class);
-    return pool.<String>call(
+    return request
+        .pool()
+        .<String>call(
             (api, reply) -> api.forceRecovery(recovery.shard(), recovery.confirm(), reply))
         .thenApply(message -> Response.json(new Notice(message)));
   }

@@ -20,15 +20,17 @@ public final class Routes {
   private Routes() {}
 
   /** {@code ready} and {@code drain} are called off the loop. */
-  public static List<Route> all(
-      PoolCalls pool, Metrics metrics, BooleanSupplier ready, Runnable drain) {
-    List<Route> routes = new ArrayList<>(new TaskRoutes(pool).routes());
-    routes.addAll(new PoolRoutes(pool, drain).routes());
+  public static List<Route> all(Metrics metrics, BooleanSupplier ready, Runnable drain) {
+    List<Route> routes = new ArrayList<>(TaskRoutes.routes());
+    routes.addAll(new PoolRoutes(drain).routes());
+    routes.addAll(TokenRoutes.routes());
     routes.add(Route.get("/healthz", Access.ANYONE, _ -> health()));
     routes.add(Route.get("/readyz", Access.ANYONE, _ -> readiness(ready)));
     routes.add(
         Route.get(
-            "/metrics", Access.ADMIN, _ -> pool.call(PoolApi::status).thenApply(metrics::page)));
+            "/metrics",
+            Access.ADMIN,
+            in -> in.pool().call(PoolApi::status).thenApply(metrics::page)));
     return routes;
   }
 

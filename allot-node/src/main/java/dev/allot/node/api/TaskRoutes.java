@@ -1,11 +1,18 @@
 package dev.allot.node.api;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.allot.api.ApiError;
 import dev.allot.api.ApiException;
+import dev.allot.api.Explanation;
+import dev.allot.api.Job;
+import dev.allot.api.Output;
 import dev.allot.api.ResultPage;
 import dev.allot.api.Submission;
 import dev.allot.api.Task;
 import dev.allot.api.TaskRequest;
+import dev.allot.env.Reply;
+import dev.allot.gateway.PoolApi;
 import dev.allot.node.http.Access;
 import dev.allot.node.http.Request;
 import dev.allot.node.http.Response;
@@ -14,6 +21,7 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Submitting tasks and reading what became of them. */
@@ -23,30 +31,33 @@ final class TaskRoutes {
   /** A longer wait is cut to this, so that calls whose clients have gone do not pile up. */
   private static final long MAX_WAIT_MS = TimeUnit.MINUTES.toMillis(5);
 
-  private record Batch(@Nullable List<TaskRequest> tasks) {}
+  private record Batch(List<TaskRequest> tasks) {}
 
   /** The error is that of the task which decides the HTTP status. */
   private record Outcomes(List<Submission> tasks, @Nullable ApiError error) {}
 
-  private final PoolCalls pool;
+  private record JobName(String lane, String job) {}
 
-  TaskRoutes(PoolCalls pool) {
-    this.pool = pool;
-  }
+  private record Jobs(List<Job> jobs) {}
 
-  List<Route> routes() {
+  private TaskRoutes() {}
+
+  static List<Route> routes() {
     return List.of(
-        Route.post("/v1/tasks", Access.ADMIN, this::submit),
-        Route.get("/v1/results", Access.ADMIN, this::results).withQuery("lane", "after", "wait"),
-        Route.get("/v1/tasks/{id}", Access.ADMIN, this::task).withQuery("wait"),
-        Route.post("/v1/tasks/{id}/cancel", Access.ADMIN, this::cancel));
+        Route.post("/v1/tasks", Access.TEAM, TaskRoutes::submit),
+        Route.get("/v1/results", Access.TEAM, TaskRoutes::results)
+            .withQuery("lane", "job", "after", "wait"),
+        Route.get("/v1/tasks/{id}", Access.TEAM, TaskRoutes::task).withQuery("wait"),
+        Route.post("/v1/tasks/{id}/cancel", Access.TEAM, TaskRoutes::cancel),
+        Route.get("/v1/tasks/{id}/why", Access.TEAM, TaskRoutes::why),
+        Route.get("/v1/tasks/{id}/output", Access.TEAM, TaskRoutes::output)
+            .withQuery("attempt", "offset"),
+        Route.get("/v1/jobs", Access.TEAM, TaskRoutes::jobs).withQuery("lane", "job"),
+        Route.post("/v1/jobs/cancel", Access.TEAM, TaskRoutes::cancelJob));
   }
 
-  private CompletableFuture<Response> submit(Request request) {
-    List<TaskRequest> tasks = request.json(Batch.class).tasks();
-    if (tasks == null) {
-      throw ApiException.invalid("tasks: missing");
-    }
+  private static CompletableFuture<Response> submit(Request request) {
+    List<TaskRequest> tasks = Request.required(request.json(Batch.class).tasks(), "tasks");
     if (tasks.size() > MAX_TASKS) {
       throw ApiException.invalid(
           "tasks: a request takes at most %d, not %d".formatted(MAX_TASKS, tasks.size()));
@@ -56,7 +67,9 @@ final class TaskRoutes {
         throw ApiException.invalid("tasks[" + i + "].lane: missing");
       }
     }
-    return pool.<List<Submission>>call((api, reply) -> api.submit(tasks, reply))
+    return request
+        .pool()
+        .<List<Submission>>call((api, reply) -> api.submit(tasks, reply))
         .thenApply(TaskRoutes::outcomes);
   }
 
@@ -74,23 +87,60 @@ final class TaskRoutes {
     return Response.json(status, new Outcomes(tasks, summary), tasks.size());
   }
 
-  private CompletableFuture<Response> task(Request request) {
+  private static CompletableFuture<Response> task(Request request) {
     long waitMs = waitMs(request);
-    return pool.<Task>json((api, reply) -> api.task(request.path("id"), waitMs, reply));
+    return request.pool().<Task>json((api, reply) -> api.task(request.path("id"), waitMs, reply));
   }
 
-  private CompletableFuture<Response> cancel(Request request) {
-    return pool.<Task>json((api, reply) -> api.cancel(request.path("id"), reply));
+  private static CompletableFuture<Response> cancel(Request request) {
+    return request.pool().<Task>json((api, reply) -> api.cancel(request.path("id"), reply));
   }
 
-  private CompletableFuture<Response> results(Request request) {
+  private static CompletableFuture<Response> why(Request request) {
+    return request.pool().<Explanation>json((api, reply) -> api.why(request.path("id"), reply));
+  }
+
+  private static CompletableFuture<Response> output(Request request) {
+    Long asked = request.number("attempt", 1, Integer.MAX_VALUE);
+    Integer attempt = asked == null ? null : Math.toIntExact(asked);
+    long offset = requireNonNullElse(request.number("offset", 0, Long.MAX_VALUE), 0L);
+    return request
+        .pool()
+        .<Output>json((api, reply) -> api.output(request.path("id"), attempt, offset, reply));
+  }
+
+  private static CompletableFuture<Response> results(Request request) {
+    String lane = request.query("lane");
+    String job = request.query("job");
+    String after = request.query("after");
     long waitMs = waitMs(request);
-    return pool.json(
-        (api, reply) -> api.results(request.query("lane"), request.query("after"), waitMs, reply),
-        ResultPage::tasks);
+    return request
+        .pool()
+        .json((api, reply) -> api.results(lane, job, after, waitMs, reply), ResultPage::tasks);
+  }
+
+  private static CompletableFuture<Response> jobs(Request request) {
+    return listJobs(
+        request, (api, reply) -> api.jobs(request.query("lane"), request.query("job"), reply));
+  }
+
+  private static CompletableFuture<Response> cancelJob(Request request) {
+    JobName name = request.json(JobName.class);
+    String lane = Request.required(name.lane(), "lane");
+    String job = Request.required(name.job(), "job");
+    return listJobs(request, (api, reply) -> api.cancelJob(lane, job, reply));
+  }
+
+  private static CompletableFuture<Response> listJobs(
+      Request request, BiConsumer<PoolApi, Reply<List<Job>>> call) {
+    int ok = HttpResponseStatus.OK.code();
+    return request
+        .pool()
+        .call(call)
+        .thenApply(jobs -> Response.json(ok, new Jobs(jobs), jobs.size()));
   }
 
   private static long waitMs(Request request) {
-    return Math.min(request.durationMs("wait"), MAX_WAIT_MS);
+    return Math.min(request.durationMs("wait", 0), MAX_WAIT_MS);
   }
 }

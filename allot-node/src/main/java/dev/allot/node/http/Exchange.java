@@ -15,7 +15,6 @@ import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
 import java.io.ByteArrayOutputStream;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
@@ -58,6 +57,10 @@ final class Exchange {
       refuse(refusal.response());
     } else if (HttpUtil.getContentLength(head, 0L) > MAX_BODY_BYTES) {
       refuseAsTooLarge();
+    } else if (routed instanceof Router.Match match) {
+      // A team's token may be found wrong only while the body is coming.
+      Executor judge = match.admitted().isDone() ? Runnable::run : thread;
+      var _ = match.admitted().whenCompleteAsync((_, failure) -> refuseIf(failure), judge);
     }
     return !decided;
   }
@@ -97,6 +100,12 @@ final class Exchange {
     return reply;
   }
 
+  private void refuseIf(@Nullable Throwable failure) {
+    if (failure != null && !decided) {
+      refuse(explain(failure));
+    }
+  }
+
   private void refuseAsTooLarge() {
     String message = "the body is over the limit of " + (MAX_BODY_BYTES >> 20) + " MiB";
     refuse(Response.error(new ApiError(ApiError.Code.TOO_LARGE, message)));
@@ -111,11 +120,14 @@ final class Exchange {
 
   private void serve(Router.Match match) {
     decided = true;
-    var request = new Request(match.parameters(), body.toByteArray());
-    Executor parser = body.size() > LONG_BODY_BYTES ? server.longWork() : Runnable::run;
+    Executor parser = body.size() > LONG_BODY_BYTES ? server.longWork() : thread;
+    Route.Handler handler = match.route().handler();
     var _ =
-        CompletableFuture.completedFuture(request)
-            .thenComposeAsync(match.route().handler()::handle, parser)
+        match
+            .admitted()
+            .thenComposeAsync(
+                pool -> handler.handle(new Request(pool, match.parameters(), body.toByteArray())),
+                parser)
             .exceptionally(this::explain)
             .thenAccept(this::encodeAndFinish);
   }

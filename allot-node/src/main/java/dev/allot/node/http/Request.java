@@ -3,6 +3,7 @@ package dev.allot.node.http;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import com.google.common.primitives.Longs;
 import dev.allot.api.ApiException;
 import java.math.BigDecimal;
 import java.util.Map;
@@ -11,16 +12,24 @@ import org.jspecify.annotations.Nullable;
 
 /** A request that has been routed and authorised. */
 public final class Request {
-  private static final Pattern DURATION = Pattern.compile("(\\d{1,9}(?:\\.\\d{1,9})?)(ms|s|m|h)?");
+  private static final Pattern DURATION =
+      Pattern.compile("(\\d{1,9}(?:\\.\\d{1,9})?)(ms|s|m|h|d)?");
   private static final Map<String, Long> UNIT_MS =
-      Map.of("ms", 1L, "s", 1000L, "m", 60_000L, "h", 3_600_000L);
+      Map.of("ms", 1L, "s", 1000L, "m", 60_000L, "h", 3_600_000L, "d", 86_400_000L);
 
+  private final PoolCalls pool;
   private final Map<String, String> parameters;
   private final byte[] body;
 
-  Request(Map<String, String> parameters, byte[] body) {
+  Request(PoolCalls pool, Map<String, String> parameters, byte[] body) {
+    this.pool = pool;
     this.parameters = parameters;
     this.body = body;
+  }
+
+  /** The pool, as far as the request's token may use it. */
+  public PoolCalls pool() {
+    return pool;
   }
 
   /** The segment of the path that matched {@code {name}}. */
@@ -33,11 +42,11 @@ public final class Request {
     return com.google.common.base.Strings.emptyToNull(parameters.get(name));
   }
 
-  /** A parameter such as {@code 30s}; a bare number is seconds. Zero if it is missing. */
-  public long durationMs(String name) {
+  /** A parameter such as {@code 30s}; a bare number is seconds. */
+  public long durationMs(String name, long ifMissing) {
     String text = query(name);
     if (text == null) {
-      return 0;
+      return ifMissing;
     }
     var parts = DURATION.matcher(text);
     if (!parts.matches()) {
@@ -45,6 +54,28 @@ public final class Request {
     }
     long unitMs = requireNonNull(UNIT_MS.get(requireNonNullElse(parts.group(2), "s")));
     return new BigDecimal(parts.group(1)).multiply(BigDecimal.valueOf(unitMs)).longValue();
+  }
+
+  /** Null if the parameter is missing. */
+  public @Nullable Long number(String name, long min, long max) {
+    String text = query(name);
+    if (text == null) {
+      return null;
+    }
+    Long value = Longs.tryParse(text);
+    if (value == null || value < min || value > max) {
+      throw ApiException.invalid(
+          "%s: must be a whole number from %d to %d, not %s".formatted(name, min, max, text));
+    }
+    return value;
+  }
+
+  /** JSON leaves a missing field null, whatever its record declares. */
+  public static <T> T required(@Nullable T value, String field) {
+    if (value == null) {
+      throw ApiException.invalid(field + ": missing");
+    }
+    return value;
   }
 
   public <T> T json(Class<T> type) {

@@ -30,6 +30,10 @@ public record Route(
     return new Route(HttpMethod.PUT, path, access, List.of(), handler);
   }
 
+  public static Route delete(String path, Access access, Handler handler) {
+    return new Route(HttpMethod.DELETE, path, access, List.of(), handler);
+  }
+
   public Route withQuery(String... names) {
     return new Route(method, path, access, List.of(names), handler);
   }

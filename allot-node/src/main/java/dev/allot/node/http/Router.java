@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,7 +28,8 @@ final class Router {
     String label();
   }
 
-  record Match(Route route, Map<String, String> parameters) implements Outcome {
+  record Match(Route route, Map<String, String> parameters, CompletableFuture<PoolCalls> admitted)
+      implements Outcome {
     @Override
     public String label() {
       return route.path();
@@ -109,9 +111,9 @@ final class Router {
   private Outcome admit(
       HttpRequest head, Route route, Map<String, String> parameters, QueryStringDecoder uri) {
     try {
-      tokens.require(route.access(), head.headers().get(HttpHeaderNames.AUTHORIZATION));
       uri.parameters().forEach((name, values) -> parameters.put(name, only(route, name, values)));
-      return new Match(route, parameters);
+      String token = head.headers().get(HttpHeaderNames.AUTHORIZATION);
+      return new Match(route, parameters, tokens.admit(route.access(), token));
     } catch (ApiException e) {
       return new Refusal(route.path(), Response.error(e.error()));
     }

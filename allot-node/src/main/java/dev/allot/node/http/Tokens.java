@@ -6,55 +6,80 @@ import com.google.common.hash.Hashing;
 import dev.allot.api.ApiError;
 import dev.allot.api.ApiException;
 import java.security.MessageDigest;
+import java.security.SecureRandom;
+import java.util.HexFormat;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Checks bearer tokens. Only their hashes are kept, and are compared in constant time. */
 public final class Tokens {
   private static final String BEARER = "Bearer ";
+  private static final int SECRET_BYTES = 24;
 
+  private final PoolCalls pool;
   private final String operatorHash;
   private final Supplier<@Nullable String> adminHash;
 
   /** The admin token's hash is null until this peer has first seen its pool. */
-  public Tokens(String operatorToken, Supplier<@Nullable String> adminHash) {
+  public Tokens(PoolCalls pool, String operatorToken, Supplier<@Nullable String> adminHash) {
+    this.pool = pool;
     this.operatorHash = hash(operatorToken);
     this.adminHash = adminHash;
+  }
+
+  public static String newToken() {
+    byte[] secret = new byte[SECRET_BYTES];
+    new SecureRandom().nextBytes(secret);
+    return "allot_" + HexFormat.of().formatHex(secret);
   }
 
   public static String hash(String token) {
     return Hashing.sha256().hashString(token, UTF_8).toString();
   }
 
-  /** Throws {@link ApiException} unless the Authorization header gives this access. */
-  void require(Access needed, @Nullable String header) {
+  /**
+   * The pool as the Authorization header may use it. Only a team's token is looked up on the loop;
+   * the others are decided at once. Fails with {@link ApiException}.
+   */
+  CompletableFuture<PoolCalls> admit(Access needed, @Nullable String header) {
     if (needed == Access.ANYONE) {
-      return;
+      return CompletableFuture.completedFuture(pool);
     }
     if (header == null || !header.regionMatches(true, 0, BEARER, 0, BEARER.length())) {
-      throw new ApiException(
+      return refuse(
           ApiError.Code.UNAUTHORIZED, "no token: send the header `Authorization: Bearer TOKEN`");
     }
     String given = hash(header.substring(BEARER.length()).strip());
     if (same(given, operatorHash)) {
-      return;
+      return CompletableFuture.completedFuture(pool);
     }
     if (needed == Access.OPERATOR) {
-      throw new ApiException(
+      return refuse(
           ApiError.Code.UNAUTHORIZED,
           "this call needs the pool key that the peer was started with");
     }
     String admin = adminHash.get();
     if (admin == null) {
       // Not 401: the token may well be right, and another peer may know it.
-      throw new ApiException(
+      return refuse(
           ApiError.Code.UNAVAILABLE,
           "this peer has not joined a pool yet, so it cannot check the token;"
               + " a new pool needs `allot init`");
     }
-    if (!same(given, admin)) {
-      throw new ApiException(ApiError.Code.UNAUTHORIZED, "the token is not one of this pool's");
+    if (same(given, admin)) {
+      return CompletableFuture.completedFuture(pool);
     }
+    return pool.forTeam(given)
+        .thenCompose(
+            team ->
+                needed == Access.TEAM
+                    ? CompletableFuture.completedFuture(team)
+                    : refuse(ApiError.Code.FORBIDDEN, "this call needs the admin token"));
+  }
+
+  private static CompletableFuture<PoolCalls> refuse(ApiError.Code code, String message) {
+    return CompletableFuture.failedFuture(new ApiException(code, message));
   }
 
   private static boolean same(String hash, String other) {

@@ -1,5 +1,5 @@
 /**
- * A small HTTP server on a thread of its own: routes, tokens, limits and strict JSON. It knows no
- * call of the API; {@link dev.allot.node.api} has those.
+ * A small HTTP server on a thread of its own: routing, tokens, limits and strict JSON. The calls
+ * that it serves are in {@link dev.allot.node.api}.
  */
 package dev.allot.node.http;

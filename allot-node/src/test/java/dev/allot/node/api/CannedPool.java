@@ -17,6 +17,7 @@ import dev.allot.api.Token;
 import dev.allot.api.Usage;
 import dev.allot.env.Reply;
 import dev.allot.gateway.PoolApi;
+import dev.allot.gateway.TeamApi;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.BlockingQueue;
@@ -40,6 +41,7 @@ final class CannedPool implements PoolApi {
   final BlockingQueue<Object> asked = new LinkedBlockingQueue<>();
   final BlockingQueue<Reply<Task>> held = new LinkedBlockingQueue<>();
   volatile ApiError foundingFailure;
+  private String teamHash;
 
   @Override
   public void found(Lanes lanes, String adminTokenHash, int shards, Reply<Peers> reply) {
@@ -128,46 +130,54 @@ final class CannedPool implements PoolApi {
 
   @Override
   public void why(String id, Reply<Explanation> reply) {
-    throw new UnsupportedOperationException();
+    reply.ok(new Explanation(Explanation.Cause.OVER_SHARE, "over its share"));
   }
 
   @Override
   public void output(String id, Integer attempt, long offset, Reply<Output> reply) {
-    throw new UnsupportedOperationException();
+    asked.add(attempt + " " + offset);
+    reply.ok(new Output(1, offset, new byte[] {-1, 0}, true));
   }
 
   @Override
   public void jobs(String lane, String job, Reply<List<Job>> reply) {
-    throw new UnsupportedOperationException();
+    reply.ok(List.of(new Job("a", "j", 1, 2, 3, 4, 5, 6)));
   }
 
   @Override
   public void cancelJob(String lane, String job, Reply<List<Job>> reply) {
-    throw new UnsupportedOperationException();
+    jobs(lane, job, reply);
   }
 
   @Override
   public void usage(long sinceMs, int steps, Reply<Usage> reply) {
-    throw new UnsupportedOperationException();
+    asked.add(sinceMs + " " + steps);
+    reply.ok(new Usage(0, 1, List.of(new Usage.Lane("a", List.of(2L), List.of(3L))), List.of()));
   }
 
   @Override
   public void tokens(Reply<List<Token>> reply) {
-    throw new UnsupportedOperationException();
+    reply.ok(List.of(new Token("ci", "a", null)));
   }
 
   @Override
   public void addToken(String name, String lane, String hash, Reply<Token> reply) {
-    throw new UnsupportedOperationException();
+    teamHash = hash;
+    reply.ok(new Token(name, lane, null));
   }
 
   @Override
   public void revokeToken(String name, Reply<List<Token>> reply) {
-    throw new UnsupportedOperationException();
+    teamHash = null;
+    reply.ok(List.of());
   }
 
   @Override
   public void forTeam(String tokenHash, Reply<PoolApi> reply) {
-    throw new UnsupportedOperationException();
+    if (tokenHash.equals(teamHash)) {
+      reply.ok(new TeamApi(this, "b"));
+    } else {
+      reply.fail(new ApiError(ApiError.Code.UNAUTHORIZED, "the token is wrong"));
+    }
   }
 }

@@ -11,6 +11,8 @@ import dev.allot.api.ApiError;
 import dev.allot.api.Task;
 import dev.allot.env.Reply;
 import dev.allot.node.TestLoop;
+import dev.allot.node.http.Access;
+import dev.allot.node.http.Route;
 import dev.allot.node.http.Tokens;
 import java.io.IOException;
 import java.net.Socket;
@@ -142,8 +144,12 @@ class HttpApiTest {
   void parametersAreDecodedAndChecked() {
     server.get("/v1/tasks/a%2Fb+c?wait=1.5s");
     server.get("/v1/results?lane=a%2Fb&after=&wait=9h");
-    assertThat(server.pool.asked).containsExactly("a/b+c 1500", "a/b null 300000");
+    server.get("/v1/tasks/t/output?attempt=2&offset=9");
+    server.get("/v1/usage?steps=6");
+    assertThat(server.pool.asked)
+        .containsExactly("a/b+c 1500", "a/b null 300000", "2 9", "3600000 6");
 
+    assertThat(server.get("/v1/tasks/t/output?offset=-1").body()).contains("offset: must be");
     assertThat(server.get("/v1/tasks/t?wait=soon").body()).contains("wait: must be a time");
     assertThat(server.get("/v1/results?lanes=a").body()).contains("lanes: unknown query parameter");
     assertThat(server.get("/v1/results?lane=a&lane=b").body()).contains("more than once");
@@ -161,6 +167,26 @@ class HttpApiTest {
 
     String token = json(server.send("POST", "/v1/init", OPERATOR, LANES)).get("token").asText();
     assertThat(server.pool.asked).containsExactly(Tokens.hash(token), Tokens.hash(token));
+  }
+
+  @Test
+  void aTeamsTokenReachesOnlyItsLanesUntilItIsRevoked() throws IOException {
+    String wanted = "{\"name\": \"ci\", \"lane\": \"b\"}";
+    String team = json(server.send("POST", "/v1/tokens", ADMIN, wanted)).get("token").asText();
+
+    assertThat(server.send("GET", "/v1/results?lane=b", team, "").statusCode()).isEqualTo(200);
+    assertThat(server.send("GET", "/v1/results?lane=a", team, "").statusCode()).isEqualTo(403);
+    for (Route route : server.routes) {
+      if (route.access() == Access.ADMIN) {
+        String path = route.path().replace("{name}", "ci");
+        assertThat(server.send(route.method().name(), path, team, "{}").statusCode())
+            .isEqualTo(403);
+      }
+    }
+    assertThat(server.draining).isFalse();
+
+    server.send("DELETE", "/v1/tokens/ci", ADMIN, "");
+    assertThat(server.send("POST", "/v1/tasks", team, "not even JSON").statusCode()).isEqualTo(401);
   }
 
   @Test

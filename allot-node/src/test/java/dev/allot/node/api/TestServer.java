@@ -3,6 +3,7 @@ package dev.allot.node.api;
 import dev.allot.env.Address;
 import dev.allot.node.TestLoop;
 import dev.allot.node.http.HttpServer;
+import dev.allot.node.http.PoolCalls;
 import dev.allot.node.http.Route;
 import dev.allot.node.http.Tokens;
 import dev.allot.node.tls.Certificates;
@@ -39,9 +40,9 @@ final class TestServer implements AutoCloseable {
   TestServer(String host) throws IOException {
     var metrics = new Metrics();
     metrics.addCounter("allot_things", "Things.", () -> 3);
-    var calls = new PoolCalls(test.loop, () -> pool);
-    routes = Routes.all(calls, metrics, ready::get, () -> draining.set(true));
-    server = new HttpServer(routes, new Tokens(OPERATOR, adminHash::get), metrics, test.log);
+    var calls = new PoolCalls(test.loop, pool);
+    routes = Routes.all(metrics, ready::get, () -> draining.set(true));
+    server = new HttpServer(routes, new Tokens(calls, OPERATOR, adminHash::get), metrics, test.log);
     url = URI.create(server.listen(new Address(host, 0), KEY, host));
   }
 

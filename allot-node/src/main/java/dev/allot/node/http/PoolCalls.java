@@ -1,29 +1,27 @@
-package dev.allot.node.api;
+package dev.allot.node.http;
 
 import dev.allot.api.ApiException;
 import dev.allot.env.Reply;
 import dev.allot.gateway.PoolApi;
-import dev.allot.node.http.Response;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.Collection;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
-import java.util.function.Supplier;
 
 /** Carries a call from an HTTP thread to the protocol loop, and its outcome back. */
 public final class PoolCalls {
   private final Executor loop;
-  private final Supplier<PoolApi> api;
+  private final PoolApi api;
 
-  public PoolCalls(Executor loop, Supplier<PoolApi> api) {
+  public PoolCalls(Executor loop, PoolApi api) {
     this.loop = loop;
     this.api = api;
   }
 
   /** The future ends on the loop, so what is chained to it must be quick. */
-  <T> CompletableFuture<T> call(BiConsumer<PoolApi, Reply<T>> call) {
+  public <T> CompletableFuture<T> call(BiConsumer<PoolApi, Reply<T>> call) {
     var outcome = new CompletableFuture<T>();
     Reply<T> reply =
         Reply.of(
@@ -31,7 +29,7 @@ public final class PoolCalls {
     loop.execute(
         () -> {
           try {
-            call.accept(api.get(), reply);
+            call.accept(api, reply);
           } catch (ApiException e) {
             outcome.completeExceptionally(e);
           }
@@ -39,14 +37,19 @@ public final class PoolCalls {
     return outcome;
   }
 
-  <T> CompletableFuture<Response> json(BiConsumer<PoolApi, Reply<T>> call) {
+  public <T> CompletableFuture<Response> json(BiConsumer<PoolApi, Reply<T>> call) {
     return call(call).thenApply(Response::json);
   }
 
   /** For a reply that may hold many records. */
-  <T> CompletableFuture<Response> json(
+  public <T> CompletableFuture<Response> json(
       BiConsumer<PoolApi, Reply<T>> call, Function<T, Collection<?>> records) {
     int ok = HttpResponseStatus.OK.code();
     return call(call).thenApply(value -> Response.json(ok, value, records.apply(value).size()));
+  }
+
+  CompletableFuture<PoolCalls> forTeam(String tokenHash) {
+    return this.<PoolApi>call((pool, reply) -> pool.forTeam(tokenHash, reply))
+        .thenApply(team -> new PoolCalls(loop, team));
   }
 }
