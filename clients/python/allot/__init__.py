@@ -1,6 +1,27 @@
 """A client for allot, the weighted fair-share scheduler. Start at `Client`."""
 
 from allot.client import Client
-from allot.model import AllotError, Result, ResultPage, Submission, Task, TaskRequest
+from allot.model import (
+    AllotError,
+    Explanation,
+    Job,
+    Output,
+    Result,
+    ResultPage,
+    Submission,
+    Task,
+    TaskRequest,
+)
 
-__all__ = ["AllotError", "Client", "Result", "ResultPage", "Submission", "Task", "TaskRequest"]
+__all__ = [
+    "AllotError",
+    "Client",
+    "Explanation",
+    "Job",
+    "Output",
+    "Result",
+    "ResultPage",
+    "Submission",
+    "Task",
+    "TaskRequest",
+]

@@ -1,15 +1,30 @@
 """The calls of a pool."""
 
+import base64
 import os
+import time
 from collections.abc import Iterable, Iterator, Sequence
 from urllib.parse import quote, urlencode
 
 from allot import _batch
 from allot._transport import Transport
-from allot.model import AllotError, Json, ResultPage, Submission, Task, TaskRequest
+from allot.model import (
+    AllotError,
+    Explanation,
+    Job,
+    Json,
+    Output,
+    ResultPage,
+    Submission,
+    Task,
+    TaskRequest,
+    known_fields,
+)
 
 # Short, as a peer that pauses while it holds a reply is noticed only after this.
 _LONG_POLL_S = 5.0
+_POLL_INTERVAL_S = 0.2
+_CANCEL_JOB_HOLD_S = 20.0
 
 
 class Client:
@@ -69,22 +84,89 @@ class Client:
         """Returns the task with the result that stands, which is its own if it had one."""
         return Task.from_json(self._transport.call("POST", _task_path(task_id) + "/cancel", {}))
 
+    def why(self, task_id: str) -> Explanation:
+        return Explanation(**known_fields(Explanation, self._get(_task_path(task_id) + "/why")))
+
+    def logs(
+        self, task_id: str, attempt: int | None = None, *, follow: bool = False
+    ) -> Iterator[Output]:
+        """What an attempt, by default the latest, has printed; if following, until it ends."""
+        offset = 0
+        while True:
+            body = self._get(_task_path(task_id) + "/output", attempt=attempt, offset=offset)
+            piece = Output(
+                body["attempt"], body["offset"], base64.b64decode(body["bytes"]), body["ended"]
+            )
+            attempt, offset = piece.attempt, piece.offset + len(piece.data)
+            if piece.data:
+                yield piece
+            if piece.ended or not (piece.data or follow):
+                return
+            if not piece.data:
+                time.sleep(_POLL_INTERVAL_S)
+
     def results(
-        self, lane: str | None = None, after: str | None = None, wait_s: float = 0
+        self,
+        lane: str | None = None,
+        after: str | None = None,
+        wait_s: float = 0,
+        *,
+        job: str | None = None,
     ) -> ResultPage:
         """One page of the finished tasks of a lane and those under it, or of all lanes."""
-        page = self._get("/v1/results", wait_s, lane=lane, after=after)
+        page = self._get("/v1/results", wait_s, lane=lane, job=job, after=after)
         return ResultPage([Task.from_json(task) for task in page["tasks"]], page["next"])
 
-    def follow(self, lane: str | None = None, after: str | None = None) -> Iterator[ResultPage]:
+    def follow(
+        self, lane: str | None = None, after: str | None = None, *, job: str | None = None
+    ) -> Iterator[ResultPage]:
         """The endless feed of pages, which together hold each finished task once.
 
         A quiet lane gives an empty page every few seconds. Keep a page's `next` to carry on later.
         """
         while True:
-            page = self.results(lane, after, _LONG_POLL_S)
+            page = self.results(lane, after, _LONG_POLL_S, job=job)
             yield page
             after = page.next
+
+    def finished(self, lane: str | None = None, *, job: str | None = None) -> Iterator[Task]:
+        """The tasks that have finished by now. It skips shards that are out of reach."""
+        after = None
+        while (page := self.results(lane, after, job=job)).tasks:
+            yield from page.tasks
+            after = page.next
+
+    def jobs(self, lane: str | None = None, job: str | None = None) -> list[Job]:
+        """The counts of one job or of all, in each lane under `lane`."""
+        return _jobs(self._get("/v1/jobs", lane=lane, job=job))
+
+    def wait_for_job(self, lane: str, job: str) -> list[Job]:
+        """Waits until none of the job's tasks waits or runs. Returns nothing if it has no tasks."""
+        while True:
+            parts = self.jobs(lane, job)
+            if not any(part.unfinished for part in parts):
+                return parts
+            time.sleep(_POLL_INTERVAL_S)
+
+    def cancel_job(self, lane: str, job: str) -> list[Job]:
+        body = {"lane": lane, "job": job}
+        return _jobs(self._transport.call("POST", "/v1/jobs/cancel", body, _CANCEL_JOB_HOLD_S))
+
+    def usage(self, since_s: float = 3600, steps: int = 1) -> Json:
+        return self._get("/v1/usage", since=f"{round(since_s * 1000)}ms", steps=steps)
+
+    def create_token(self, name: str, lane: str) -> str:
+        """Returns the secret of a new token for a lane and those under it."""
+        return str(
+            self._transport.call("POST", "/v1/tokens", {"name": name, "lane": lane})["token"]
+        )
+
+    def tokens(self) -> dict[str, str]:
+        """Each token's lane, by its name."""
+        return {token["name"]: token["lane"] for token in self._get("/v1/tokens")["tokens"]}
+
+    def revoke_token(self, name: str) -> None:
+        self._transport.call("DELETE", "/v1/tokens/" + quote(name, safe=""))
 
     def lanes(self) -> Json:
         return self._get("/v1/lanes")
@@ -102,11 +184,15 @@ class Client:
     def status(self) -> Json:
         return self._get("/v1/status")
 
-    def _get(self, path: str, wait_s: float = 0, **parameters: str | None) -> Json:
+    def _get(self, path: str, wait_s: float = 0, **parameters: str | int | None) -> Json:
         if wait_s > 0:
             parameters["wait"] = f"{round(wait_s * 1000)}ms"
         query = urlencode({name: value for name, value in parameters.items() if value is not None})
         return self._transport.call("GET", f"{path}?{query}" if query else path, hold_s=wait_s)
+
+
+def _jobs(body: Json) -> list[Job]:
+    return [Job(**known_fields(Job, job)) for job in body["jobs"]]
 
 
 def _task_path(task_id: str) -> str:

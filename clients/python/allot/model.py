@@ -88,7 +88,10 @@ class Result:
 
 @dataclass(frozen=True)
 class Task:
-    """A task at one moment. It has a result exactly when its state is final."""
+    """A task at one moment. It has a result exactly when its state is final.
+
+    `request` is kept for a task that did not succeed, so that it can be sent again.
+    """
 
     id: str
     lane: str
@@ -98,12 +101,16 @@ class Task:
     key: str | None = None
     job: str | None = None
     result: Result | None = None
+    peers: list[str] | None = None
+    request: TaskRequest | None = None
 
     @staticmethod
     def from_json(body: Json) -> "Task":
-        known = _known_fields(Task, body)
+        known = known_fields(Task, body)
         if known.get("result") is not None:
-            known["result"] = Result(**_known_fields(Result, known["result"]))
+            known["result"] = Result(**known_fields(Result, known["result"]))
+        if known.get("request") is not None:
+            known["request"] = TaskRequest(**known_fields(TaskRequest, known["request"]))
         return Task(**known)
 
 
@@ -115,6 +122,42 @@ class ResultPage:
     next: str
 
 
-def _known_fields(record: type[Task] | type[Result], body: Json) -> Json:
+@dataclass(frozen=True)
+class Job:
+    """How many of a job's tasks in one lane are in each state."""
+
+    lane: str
+    job: str
+    waiting: int
+    running: int
+    succeeded: int
+    failed: int
+    cancelled: int
+    lost: int
+
+    @property
+    def unfinished(self) -> int:
+        return self.waiting + self.running
+
+
+@dataclass(frozen=True)
+class Explanation:
+    """Why a task is in its state, as a word for programs and as a sentence."""
+
+    cause: str
+    message: str
+
+
+@dataclass(frozen=True)
+class Output:
+    """A piece of what one attempt printed. `offset` is later than asked for if output was cut."""
+
+    attempt: int
+    offset: int
+    data: bytes
+    ended: bool
+
+
+def known_fields(record: type[Any], body: Json) -> Json:
     """Drops the fields that a newer peer may add."""
     return {field.name: body[field.name] for field in fields(record) if field.name in body}

@@ -67,6 +67,35 @@ class RealPoolTest(unittest.TestCase):
         self.assertEqual([outcome.key for outcome in outcomes], [str(i) for i in range(10_500)])
         self.assertTrue(all(outcome.stored for outcome in outcomes))
 
+    def test_a_job_is_counted_and_its_failures_keep_their_requests(self) -> None:
+        self.client.submit(TaskRequest("batch", [word], job="mixed") for word in ("true", "false"))
+        [counts] = self.client.wait_for_job("batch", "mixed")
+        self.assertEqual((counts.succeeded, counts.failed), (1, 1))
+        requests = [task.request for task in self.client.finished(job="mixed") if task.request]
+        self.assertEqual([request.command for request in requests], [["false"]])
+
+    def test_a_job_that_no_peer_fits_says_so_and_is_cancelled(self) -> None:
+        [sent] = self.client.submit([TaskRequest("batch", sleep_ms=1, needs=["gpu"], job="stuck")])
+        assert sent.id is not None
+        self.assertEqual(self.client.why(sent.id).cause, "no_eligible_peer")
+        self.assertEqual(self.client.cancel_job("batch", "stuck")[0].cancelled, 1)
+
+    def test_logs_hold_all_the_bytes(self) -> None:
+        task = self.client.run(TaskRequest("batch", ["head", "-c", "600000", "/dev/zero"]))
+        self.assertEqual(
+            b"".join(piece.data for piece in self.client.logs(task.id)), bytes(600_000)
+        )
+
+    def test_a_team_token_is_good_for_its_lane(self) -> None:
+        team = Client(self.urls, self.client.create_token("team", "batch"))
+        self.assertEqual([lane["lane"] for lane in team.usage()["lanes"]], ["batch"])
+        with self.assertRaises(AllotError) as denied:
+            team.submit([TaskRequest("bulk", sleep_ms=1)])
+        self.assertEqual(denied.exception.code, "forbidden")
+        self.assertEqual(self.client.tokens(), {"team": "batch"})
+        self.client.revoke_token("team")
+        self.assertEqual(self.client.tokens(), {})
+
     def test_mistakes_name_their_cause(self) -> None:
         with self.assertRaisesRegex(AllotError, "nowhere") as invalid:
             self.client.submit([TaskRequest("nowhere", sleep_ms=1)])

@@ -11,6 +11,25 @@ public record Job(
     long cancelled,
     long lost) {
 
+  public long count(Task.State state) {
+    return switch (state) {
+      case WAITING -> waiting;
+      case RUNNING -> running;
+      case SUCCEEDED -> succeeded;
+      case FAILED -> failed;
+      case CANCELLED -> cancelled;
+      case LOST -> lost;
+    };
+  }
+
+  public long unfinished() {
+    return waiting + running;
+  }
+
+  public long total() {
+    return unfinished() + succeeded + failed + cancelled + lost;
+  }
+
   public Job plus(Job other) {
     return new Job(
         lane,

@@ -13,9 +13,11 @@ import dev.allot.cli.command.DownCommand;
 import dev.allot.cli.command.DrainCommand;
 import dev.allot.cli.command.Host;
 import dev.allot.cli.command.InitCommand;
+import dev.allot.cli.command.JobCommand;
 import dev.allot.cli.command.KeygenCommand;
 import dev.allot.cli.command.LanesCommand;
 import dev.allot.cli.command.LedgerCommand;
+import dev.allot.cli.command.LogsCommand;
 import dev.allot.cli.command.PeerCommand;
 import dev.allot.cli.command.PeersCommand;
 import dev.allot.cli.command.RecoverCommand;
@@ -26,11 +28,15 @@ import dev.allot.cli.command.Subcommand;
 import dev.allot.cli.command.SubmitCommand;
 import dev.allot.cli.command.SwarmCommand;
 import dev.allot.cli.command.TaskCommand;
+import dev.allot.cli.command.TokenCommand;
 import dev.allot.cli.command.UpCommand;
+import dev.allot.cli.command.UsageCommand;
+import dev.allot.cli.command.WhyCommand;
 import dev.allot.cli.input.Durations;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.List;
@@ -54,12 +60,17 @@ public final class Main implements Host {
           DownCommand.class,
           SubmitCommand.class,
           TaskCommand.class,
+          LogsCommand.class,
+          WhyCommand.class,
           CancelCommand.class,
+          JobCommand.class,
           ResultsCommand.class,
           StatusCommand.class,
           PeersCommand.class,
           LanesCommand.class,
+          UsageCommand.class,
           LedgerCommand.class,
+          TokenCommand.class,
           KeygenCommand.class,
           CertCommand.class,
           PeerCommand.class,
@@ -85,20 +96,23 @@ public final class Main implements Host {
 
   private final Map<String, String> environment;
   private final InputStream input;
+  private final OutputStream output;
 
-  Main(Map<String, String> environment, InputStream input) {
+  Main(Map<String, String> environment, InputStream input, OutputStream output) {
     this.environment = environment;
     this.input = input;
+    this.output = output;
   }
 
   public static void main(String[] arguments) {
-    // Unlike System.out, this writer shows when its reader has gone, as after `| head`.
-    var out = new PrintWriter(new FileOutputStream(FileDescriptor.out), false, UTF_8);
+    // Unlike System.out, this stream shows when its reader has gone, as after `| head`.
+    var output = new FileOutputStream(FileDescriptor.out);
     var err = new PrintWriter(System.err, true, UTF_8);
-    System.exit(new Main(System.getenv(), System.in).run(out, err, arguments));
+    System.exit(new Main(System.getenv(), System.in, output).run(err, arguments));
   }
 
-  int run(PrintWriter out, PrintWriter err, String... arguments) {
+  int run(PrintWriter err, String... arguments) {
+    var out = new PrintWriter(output, false, UTF_8);
     var commandLine = new CommandLine(this);
     commandsNeededFor(arguments).forEach(commandLine::addSubcommand);
     commandLine
@@ -128,6 +142,11 @@ public final class Main implements Host {
   @Override
   public InputStream input() {
     return input;
+  }
+
+  @Override
+  public OutputStream output() {
+    return output;
   }
 
   /** Modelling every command's options would take a good part of a short command's time. */

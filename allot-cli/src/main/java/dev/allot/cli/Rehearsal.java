@@ -6,8 +6,8 @@ import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.io.PrintWriter;
-import java.io.Writer;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.List;
@@ -53,11 +53,12 @@ final class Rehearsal {
             "http://localhost:" + server.getAddress().getPort(),
             "ALLOT_TOKEN",
             "none");
-    var main = new Main(environment, InputStream.nullInputStream());
+    var main =
+        new Main(environment, InputStream.nullInputStream(), OutputStream.nullOutputStream());
     var err = new PrintWriter(System.err, true, UTF_8);
     int failures = 0;
     for (String command : COMMANDS) {
-      failures += main.run(new PrintWriter(Writer.nullWriter()), err, command.split(" ", -1));
+      failures += main.run(err, command.split(" ", -1));
     }
     System.exit(failures);
   }

@@ -106,6 +106,55 @@ class EndToEndTest {
   }
 
   @Test
+  void rerunSendsOnlyTheFailuresAndOnlyOnce() {
+    shell.run("submit --lane batch --job odd --array 0-3 --wait -- expr {} % 2");
+
+    assertThat(shell.ok("job rerun odd")).isEqualTo("odd.rerun-1");
+    assertThat(shell.run("job rerun odd").err()).contains("already");
+    assertThat(shell.run("job wait odd.rerun-1").err()).isEqualTo("2 failed\n");
+    assertThat(shell.ok("results --job odd --state failed").lines()).hasSize(2);
+  }
+
+  @Test
+  void aJobThatNoPeerFitsSaysSoAndIsCancelled() {
+    String id = shell.ok("submit --lane batch --job stuck --needs gpu --sleep 1ms");
+    shell.ok("submit --lane web --job stuck --needs gpu --sleep 1ms");
+
+    assertThat(shell.ok("why", id)).contains("gpu");
+    assertThat(shell.fails("job cancel stuck")).contains("--lane");
+    shell.ok("job cancel stuck --lane batch");
+    assertThat(shell.ok("job list stuck"))
+        .containsPattern("batch +0 +0 +0 +0 +1")
+        .containsPattern("web +1 +0 +0 +0 +0");
+  }
+
+  @Test
+  void logsFollowATaskThroughItsAttempts() {
+    String id =
+        shell.ok("submit --lane batch --retries 1 -- sh -c", "echo try $ALLOT_ATTEMPT; exit 1");
+
+    assertThat(shell.ok("logs -f", id)).endsWith("try 2");
+    assertThat(shell.ok("logs --attempt 1", id)).isEqualTo("try 1");
+  }
+
+  @Test
+  void waitGivesMoreOutputThanAResultHolds() {
+    assertThat(shell.ok("submit --lane batch --wait -- seq 100000").lines()).hasSize(100_000);
+  }
+
+  @Test
+  void aTeamsTokenIsGoodForItsLaneUntilRevoked() {
+    Shell onePeer = shell.with("ALLOT_URL", pool.peer(1).url().toString());
+    Shell team = onePeer.with("ALLOT_TOKEN", onePeer.ok("token create team --lane web"));
+
+    team.ok("submit --lane web --sleep 1ms");
+    assertThat(team.fails("submit --lane batch --sleep 1ms")).contains("for lane web");
+    assertThat(team.ok("usage --csv").lines()).hasSize(2).last().asString().startsWith("web,");
+    onePeer.ok("token revoke team");
+    assertThat(team.fails("status")).contains("revoked");
+  }
+
+  @Test
   void thePoolsRefusalOfAJobNamesTheLine() {
     Shell typist = shell.typing("{\"lane\": \"batch\"}\n\n{\"lane\": \"nowhere\"}\n");
 

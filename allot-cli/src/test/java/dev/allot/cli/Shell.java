@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -33,14 +34,14 @@ record Shell(Path home, Map<String, String> variables, String input) {
 
   /** Splits the words at spaces, and adds the rest as they are. */
   Outcome run(String words, String... rest) {
-    var out = new StringWriter();
+    var out = new ByteArrayOutputStream();
     var err = new StringWriter();
     String[] arguments =
         Stream.concat(Stream.of(words.split(" ", -1)), Stream.of(rest)).toArray(String[]::new);
     int exitCode =
-        new Main(variables, new ByteArrayInputStream(input.getBytes(UTF_8)))
-            .run(new PrintWriter(out), new PrintWriter(err), arguments);
-    return new Outcome(exitCode, out.toString(), err.toString());
+        new Main(variables, new ByteArrayInputStream(input.getBytes(UTF_8)), out)
+            .run(new PrintWriter(err), arguments);
+    return new Outcome(exitCode, out.toString(UTF_8), err.toString());
   }
 
   /** Returns the output of a command that must succeed. */

@@ -1,13 +1,17 @@
 package dev.allot.client;
 
+import dev.allot.api.Explanation;
+import dev.allot.api.Job;
 import dev.allot.api.Lanes;
 import dev.allot.api.LedgerReport;
+import dev.allot.api.Output;
 import dev.allot.api.Peers;
 import dev.allot.api.PoolStatus;
 import dev.allot.api.ResultPage;
 import dev.allot.api.Submission;
 import dev.allot.api.Task;
 import dev.allot.api.TaskRequest;
+import dev.allot.api.Usage;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -25,6 +29,10 @@ import org.jspecify.annotations.Nullable;
 public final class AllotClient {
   /** Short, as a peer that pauses while it holds a reply is noticed only after this. */
   private static final Duration LONG_POLL = Duration.ofSeconds(5);
+
+  private static final Duration CANCEL_JOB_HOLD = Duration.ofSeconds(20);
+
+  private record Jobs(List<Job> jobs) {}
 
   private final Failover failover;
 
@@ -77,15 +85,32 @@ public final class AllotClient {
     return failover.send(Call.post(taskPath(id) + "/cancel", Map.of())).as(Task.class);
   }
 
+  public Explanation why(String id) {
+    return failover.send(Call.get(taskPath(id) + "/why")).as(Explanation.class);
+  }
+
+  /** A piece of what an attempt printed; of the latest if {@code attempt} is null. */
+  public Output output(String id, @Nullable Integer attempt, long offset) {
+    return failover
+        .send(Call.get(taskPath(id) + "/output").with("attempt", attempt).with("offset", offset))
+        .as(Output.class);
+  }
+
   /**
    * One page of finished tasks.
    *
    * @param lane a lane or group; null for all
+   * @param job null for the tasks of any job or none
    * @param after the last page's {@code next}; null for the oldest result kept
    */
+  public ResultPage results(
+      @Nullable String lane, @Nullable String job, @Nullable String after, Duration wait) {
+    Call call = Call.get("/v1/results").with("lane", lane).with("job", job).with("after", after);
+    return failover.send(call.holding(wait)).as(ResultPage.class);
+  }
+
   public ResultPage results(@Nullable String lane, @Nullable String after, Duration wait) {
-    Call call = Call.get("/v1/results").with("lane", lane).with("after", after).holding(wait);
-    return failover.send(call).as(ResultPage.class);
+    return results(lane, null, after, wait);
   }
 
   /**
@@ -95,6 +120,36 @@ public final class AllotClient {
   public Stream<ResultPage> follow(@Nullable String lane, @Nullable String after) {
     return Stream.iterate(
         results(lane, after, Duration.ZERO), page -> results(lane, page.next(), LONG_POLL));
+  }
+
+  /**
+   * The tasks that have finished by now, read a page at a time. It skips shards that are out of
+   * reach.
+   */
+  public Stream<Task> finished(@Nullable String lane, @Nullable String job) {
+    return Stream.iterate(
+            results(lane, job, null, Duration.ZERO),
+            page -> !page.tasks().isEmpty(),
+            page -> results(lane, job, page.next(), Duration.ZERO))
+        .flatMap(page -> page.tasks().stream());
+  }
+
+  /** The counts of one job or of all, in each lane under {@code lane}. */
+  public List<Job> jobs(@Nullable String lane, @Nullable String job) {
+    return failover
+        .send(Call.get("/v1/jobs").with("lane", lane).with("job", job))
+        .as(Jobs.class)
+        .jobs();
+  }
+
+  /**
+   * Cancels what is unfinished of a job in one lane. Returns its counts, or none if it has no
+   * tasks.
+   */
+  public List<Job> cancelJob(String lane, String job) {
+    var call =
+        new Call("POST", "/v1/jobs/cancel", Map.of("lane", lane, "job", job), CANCEL_JOB_HOLD);
+    return failover.send(call).as(Jobs.class).jobs();
   }
 
   public Lanes lanes() {
@@ -118,30 +173,15 @@ public final class AllotClient {
     return failover.send(Call.get("/v1/status")).as(PoolStatus.class);
   }
 
-  /** Founds the pool and returns its admin token. The client's token must be the operator's. */
-  public String found(Lanes lanes) {
-    return failover.send(Call.post("/v1/init", lanes)).body().path("token").asText();
+  /** Slot-time due and received over the last {@code since}, in that many equal steps. */
+  public Usage usage(Duration since, int steps) {
+    return failover
+        .send(Call.get("/v1/usage").with("since", since.toMillis() + "ms").with("steps", steps))
+        .as(Usage.class);
   }
 
-  /**
-   * Gives the operator's word for a shard or, if that is null, for membership. Returns what could
-   * be lost, and acts only if confirmed.
-   */
-  public String recover(@Nullable Integer shard, boolean confirm) {
-    Map<String, Object> body =
-        shard == null ? Map.of("confirm", confirm) : Map.of("shard", shard, "confirm", confirm);
-    return failover.send(Call.post("/v1/recover", body)).body().path("message").asText();
-  }
-
-  /**
-   * Asks a peer to leave. The client must have that peer's URL alone, so that no other is asked.
-   */
-  public void drain() {
-    if (!failover.hasOnePeer()) {
-      throw new IllegalArgumentException(
-          "drain needs the URL of one peer, the one that is to leave");
-    }
-    failover.send(Call.post("/v1/drain", Map.of()));
+  public PoolAdmin admin() {
+    return new PoolAdmin(failover);
   }
 
   private static String taskPath(String id) {

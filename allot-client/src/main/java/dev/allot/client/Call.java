@@ -25,6 +25,10 @@ record Call(String method, String target, @Nullable Object body, Duration hold) 
     return new Call("PUT", path, body, Duration.ZERO);
   }
 
+  static Call delete(String path) {
+    return new Call("DELETE", path, null, Duration.ZERO);
+  }
+
   /** Adds a query parameter, unless its value is null. */
   Call with(String name, @Nullable Object value) {
     if (value == null) {

@@ -16,7 +16,7 @@ public final class DrainCommand extends Subcommand {
     if (connection.url == null || connection.url.contains(",")) {
       throw usage("drain needs --url with the URL of one peer, the one that is to leave");
     }
-    connection.open(host(), key.file).drain();
+    connection.open(host(), key.file).admin().drain();
     err().println(connection.url + " is draining. Its process ends once it has left.");
     return OK;
   }

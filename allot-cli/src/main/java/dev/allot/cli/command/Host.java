@@ -2,6 +2,7 @@ package dev.allot.cli.command;
 
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
@@ -12,6 +13,9 @@ public interface Host {
   Map<String, String> environment();
 
   InputStream input();
+
+  /** Standard output, for bytes that need not be text. */
+  OutputStream output();
 
   /** Opens a file that the user named, where {@code -} is standard input. */
   default InputStream open(Path file) throws IOException {

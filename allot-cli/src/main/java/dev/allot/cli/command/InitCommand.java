@@ -27,7 +27,7 @@ public final class InitCommand extends Subcommand {
   @Override
   public Integer call() throws IOException {
     Lanes lanes = LaneFile.read(lanesFile);
-    out().println(connection.open(host(), key).found(lanes));
+    out().println(connection.open(host(), key).admin().found(lanes));
     return OK;
   }
 }

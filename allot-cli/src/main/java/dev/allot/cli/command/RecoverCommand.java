@@ -27,14 +27,14 @@ public final class RecoverCommand extends Subcommand {
   @Override
   public Integer call() throws IOException {
     AllotClient client = connection.open(host(), key.file);
-    String risk = client.recover(shard, false);
+    String risk = client.admin().recover(shard, false);
     out().println(Text.printableLines(risk));
     out().flush();
     if (!confirmed) {
       err().println("Nothing was changed. To accept this, run the same command with --yes.");
       return FAILED;
     }
-    String outcome = client.recover(shard, true);
+    String outcome = client.admin().recover(shard, true);
     out()
         .println(
             outcome.equals(risk)

@@ -1,11 +1,14 @@
 package dev.allot.cli.command;
 
+import dev.allot.api.PoolStatus;
 import dev.allot.api.ResultPage;
 import dev.allot.api.Task;
 import dev.allot.cli.output.TaskText;
 import dev.allot.client.AllotClient;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -17,6 +20,16 @@ public final class ResultsCommand extends Subcommand {
 
   @Option(names = "--lane", paramLabel = "LANE", description = "Only this lane and those under it.")
   @Nullable String lane;
+
+  @Option(names = "--job", paramLabel = "NAME", description = "Only this job.")
+  @Nullable String job;
+
+  @Option(
+      names = "--state",
+      paramLabel = "STATE",
+      split = ",",
+      description = "Only these, such as failed,lost.")
+  List<Task.State> states = new ArrayList<>();
 
   @Option(
       names = "--after",
@@ -40,20 +53,31 @@ public final class ResultsCommand extends Subcommand {
     String cursor = after;
     ResultPage page;
     do {
-      page = client.results(lane, cursor, follow ? FOLLOW_POLL : Duration.ZERO);
-      for (Task task : page.tasks()) {
-        if (json) {
-          printJson(task);
-        } else {
-          out().println(TaskText.line(task));
-        }
-      }
+      page = client.results(lane, job, cursor, follow ? FOLLOW_POLL : Duration.ZERO);
+      print(page.tasks());
       cursor = page.next();
       if (out().checkError()) {
         return FAILED;
       }
     } while (follow || !page.tasks().isEmpty());
-    err().println("To carry on from here: --after " + cursor);
+    err().println("To carry on from here: --after=" + cursor);
+    // The feed passes over a shard that is out of reach, so a listing could look whole and not be.
+    if (!client.status().shards().stream().allMatch(PoolStatus.Shard::serving)) {
+      err().println("Some shards are out of reach, so results may be missing; see `allot status`.");
+    }
     return OK;
+  }
+
+  private void print(List<Task> tasks) throws IOException {
+    for (Task task : tasks) {
+      if (!states.isEmpty() && !states.contains(task.state())) {
+        continue;
+      }
+      if (json) {
+        printJson(task);
+      } else {
+        out().println(TaskText.line(task));
+      }
+    }
   }
 }

@@ -7,14 +7,10 @@ import dev.allot.api.Result;
 import dev.allot.api.Submission;
 import dev.allot.api.Task;
 import dev.allot.api.TaskRequest;
-import dev.allot.cli.job.JobSender;
-import dev.allot.cli.job.JobWatcher;
 import dev.allot.cli.output.TaskText;
 import dev.allot.cli.output.Text;
 import dev.allot.client.AllotClient;
 import java.io.IOException;
-import java.util.Map;
-import java.util.Set;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -23,6 +19,9 @@ import picocli.CommandLine.Option;
 public final class SubmitCommand extends Subcommand {
   /** For a task that did not succeed and has no failing exit code of its own. */
   private static final int NO_EXIT_CODE = 125;
+
+  private static final int SURELY_WHOLE_CHARS = 1_000;
+  private static final char REPLACEMENT_CHARACTER = '\ufffd';
 
   @Mixin final TaskOptions task = new TaskOptions();
   @Mixin final JobOptions job = new JobOptions();
@@ -60,27 +59,12 @@ public final class SubmitCommand extends Subcommand {
   }
 
   private int submitJob(AllotClient client, TaskRequest template) throws IOException {
-    JobSender.Sent sent = job.send(client, template, host(), err());
-    out().println(sent.job());
-    out().flush();
-    if (sent.known() == sent.tasks()) {
-      err()
-          .println(
-              "The pool has all of these tasks already. To run them anew, give a new --job name.");
-    } else {
-      String earlier =
-          sent.known() == 0 ? "" : ", " + Text.count(sent.known()) + " of them earlier";
-      err().println(Text.count(sent.tasks(), "task") + " accepted" + earlier + ".");
-    }
-    if (!wait) {
-      return OK;
-    }
-    Map<Task.State, Long> ended = JobWatcher.await(client, sent, err());
-    ended.forEach((state, count) -> err().println(Text.count(count) + " " + Text.word(state)));
-    return ended.keySet().equals(Set.of(Task.State.SUCCEEDED)) ? OK : FAILED;
+    return job.send(client, template, host(), err()).report(client, wait, out(), err())
+        ? OK
+        : FAILED;
   }
 
-  private int submitOne(AllotClient client, TaskRequest request) {
+  private int submitOne(AllotClient client, TaskRequest request) throws IOException {
     String id = idOf(client.submit(request));
     if (!wait) {
       out().println(id);
@@ -88,8 +72,7 @@ public final class SubmitCommand extends Subcommand {
     }
     Task finished = await(client, id);
     Result result = requireNonNull(finished.result());
-    out().print(result.output());
-    out().flush();
+    printOutput(client, id, result);
     if (finished.state() == Task.State.SUCCEEDED) {
       return OK;
     }
@@ -98,6 +81,21 @@ public final class SubmitCommand extends Subcommand {
       err().println("allot: task " + id + " " + Text.printable(TaskText.outcome(finished)));
     }
     return hasFailingCode ? requireNonNull(result.exitCode()) : NO_EXIT_CODE;
+  }
+
+  /** A result holds only the output's tail, as text. The rest is on the peer that ran the task. */
+  private void printOutput(AllotClient client, String id, Result result) throws IOException {
+    String tail = result.output();
+    if (tail.length() >= SURELY_WHOLE_CHARS || tail.indexOf(REPLACEMENT_CHARACTER) >= 0) {
+      try {
+        new OutputCopier(client, host().output(), err()).copy(id, result.attempt(), true);
+        return;
+      } catch (ApiException e) {
+        err().println("allot: only the end of the output follows, as " + e.getMessage());
+      }
+    }
+    out().print(tail);
+    out().flush();
   }
 
   /** The task outlives this command, so whoever stops waiting is told its id. */

@@ -20,7 +20,7 @@ import picocli.CommandLine.Parameters;
 
 /** The options that describe a task. */
 final class TaskOptions {
-  private static final int MAX_STDIN_BYTES = 16 << 20;
+  private static final int MAX_STDIN_BYTES = 1 << 20;
 
   @Option(
       names = "--lane",

@@ -39,7 +39,7 @@ public final class LaneFile {
 
   private static final int MAX_DEPTH = 64;
   private static final List<String> LANE_KEYS =
-      List.of("weight", "cap", "paused", "shards", "lanes");
+      List.of("weight", "cap", "paused", "shards", "max_waiting", "lanes");
 
   private final Path file;
   private final Map<String, Node> nameByPath = new HashMap<>();
@@ -138,7 +138,13 @@ public final class LaneFile {
         scalar(fields, path, "shards", "a whole number", LaneFile::wholeNumber),
         lanes == null || isNull(lanes.getValueNode())
             ? null
-            : children(lanes.getValueNode(), path + "/", depth + 1));
+            : children(lanes.getValueNode(), path + "/", depth + 1),
+        scalar(
+            fields,
+            path,
+            "max_waiting",
+            "a whole number",
+            text -> new BigDecimal(text).longValueExact()));
   }
 
   private <T> @Nullable T scalar(

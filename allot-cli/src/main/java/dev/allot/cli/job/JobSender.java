@@ -5,6 +5,7 @@ import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import dev.allot.api.ApiError;
 import dev.allot.api.ApiException;
+import dev.allot.api.Job;
 import dev.allot.api.Json;
 import dev.allot.api.Submission;
 import dev.allot.cli.output.Progress;
@@ -34,7 +35,33 @@ public final class JobSender {
    *
    * @param known tasks that it held already
    */
-  public record Sent(String job, Set<String> lanes, long tasks, long known) {}
+  public record Sent(String job, Set<String> lanes, long tasks, long known) {
+
+    /**
+     * Prints the job's name and waits for its end if asked to. Returns false if a task then did not
+     * succeed.
+     */
+    public boolean report(AllotClient client, boolean wait, PrintWriter out, PrintWriter err) {
+      out.println(job);
+      out.flush();
+      if (known == tasks) {
+        err.println(
+            "The pool has all of these tasks already. To run them anew, give the job a new name.");
+      } else {
+        String earlier = known == 0 ? "" : ", " + Text.count(known) + " of them earlier";
+        err.println(Text.count(tasks, "task") + " accepted" + earlier + ".");
+      }
+      return !wait || JobWatcher.await(() -> counts(client), err);
+    }
+
+    private Job counts(AllotClient client) {
+      String onlyLane = lanes.size() == 1 ? lanes.iterator().next() : null;
+      return JobWatcher.sum(
+          JobWatcher.find(client, onlyLane, job).stream()
+              .filter(part -> lanes.contains(part.lane()))
+              .toList());
+    }
+  }
 
   private final AllotClient client;
   private final JobSource source;
@@ -79,7 +106,7 @@ public final class JobSender {
           });
       flush(job);
     }
-    return new Sent(job, lanes, total, known);
+    return new Sent(job, lanes, stored, known);
   }
 
   private void survey(JobSource.Item item) {

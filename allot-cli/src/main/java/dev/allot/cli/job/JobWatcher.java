@@ -1,36 +1,61 @@
 package dev.allot.cli.job;
 
-import dev.allot.api.ResultPage;
-import dev.allot.api.Task;
+import dev.allot.api.ApiError;
+import dev.allot.api.ApiException;
+import dev.allot.api.Job;
+import dev.allot.cli.output.JobText;
 import dev.allot.cli.output.Progress;
 import dev.allot.client.AllotClient;
 import java.io.PrintWriter;
-import java.util.EnumMap;
-import java.util.Iterator;
-import java.util.Map;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
-/** Waits for a job to end. */
+/** Follows a job's counts to its end. */
 public final class JobWatcher {
+  private static final long FIRST_PAUSE_MS = 20;
+  private static final long LONGEST_PAUSE_MS = 1_000;
+
   private JobWatcher() {}
 
-  /** Returns how many of its tasks ended in each state. */
-  public static Map<Task.State, Long> await(
-      AllotClient client, JobSender.Sent job, PrintWriter err) {
-    var ended = new EnumMap<Task.State, Long>(Task.State.class);
-    long count = 0;
-    String lane = job.lanes().size() == 1 ? job.lanes().iterator().next() : null;
-    try (var progress = new Progress(err, "finished", job.tasks())) {
-      Iterator<ResultPage> feed = client.follow(lane, null).iterator();
-      while (count < job.tasks()) {
-        for (Task task : feed.next().tasks()) {
-          if (job.job().equals(task.job())) {
-            ended.merge(task.state(), 1L, Long::sum);
-            count++;
-          }
-        }
-        progress.show(count);
-      }
+  /** The job's counts in each lane that has some of it. */
+  public static List<Job> find(AllotClient client, @Nullable String lane, String name) {
+    List<Job> parts = client.jobs(lane, name);
+    if (parts.isEmpty()) {
+      String where = lane == null ? "" : " in lane " + lane;
+      throw new ApiException(
+          ApiError.Code.NOT_FOUND,
+          "there is no job '" + name + "'" + where + "; `allot job list` shows them");
     }
-    return ended;
+    return parts;
+  }
+
+  public static Job sum(List<Job> parts) {
+    return parts.stream().reduce(Job::plus).orElseThrow();
+  }
+
+  /** Reads the counts until nothing waits or runs, and returns the last. */
+  public static Job watch(Supplier<Job> counts, Consumer<Job> observer) {
+    for (long pauseMs = FIRST_PAUSE_MS; ; pauseMs = Math.min(pauseMs * 3 / 2, LONGEST_PAUSE_MS)) {
+      Job job = counts.get();
+      observer.accept(job);
+      if (job.unfinished() == 0) {
+        return job;
+      }
+      LockSupport.parkNanos(Duration.ofMillis(pauseMs).toNanos());
+    }
+  }
+
+  /** Shows progress, then the counts, and returns whether every task succeeded. */
+  public static boolean await(Supplier<Job> counts, PrintWriter err) {
+    Job ended;
+    try (var progress = new Progress(err, "finished", counts.get().total())) {
+      ended = watch(counts, job -> progress.show(job.total() - job.unfinished()));
+    }
+    err.println(JobText.summary(ended));
+    return ended.succeeded() == ended.total();
   }
 }

@@ -17,11 +17,12 @@ public final class LaneShares {
       return node.lanes() == null || node.lanes().isEmpty();
     }
 
-    /** Its weight, cap and pause in a few words. */
+    /** Its weight, limits and pause in a few words. */
     String settings() {
       return "weight "
           + Text.weight(node.weight())
           + (node.cap() == null ? "" : ", cap " + node.cap())
+          + (node.maxWaiting() == null ? "" : ", max_waiting " + node.maxWaiting())
           + (isPaused() ? ", paused" : "");
     }
 
@@ -48,7 +49,7 @@ public final class LaneShares {
     List<String> changed =
         paths.stream().filter(path -> !cells(old.get(path)).equals(cells(next.get(path)))).toList();
     if (changed.isEmpty()) {
-      out.println("No weight, cap or pause changes.");
+      out.println("No weight, limit or pause changes.");
       return;
     }
     var table = new Table("LANE", ">SHARE NOW", ">SHARE AFTER", "NOW", "AFTER");

@@ -20,6 +20,9 @@ public final class TaskText {
     table.addUnlessNull("job", task.job());
     table.add("state", outcome(task));
     table.add("attempts", task.attempts());
+    table.addUnlessNull(
+        "ran on",
+        task.peers() == null || task.peers().isEmpty() ? null : String.join(", ", task.peers()));
     table.add("accepted", Text.time(task.acceptedAtMs()));
     Result result = task.result();
     if (result != null) {

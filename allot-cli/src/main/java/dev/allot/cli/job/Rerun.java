@@ -1,0 +1,47 @@
+package dev.allot.cli.job;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.allot.api.Task;
+import dev.allot.api.TaskRequest;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+
+/** The tasks of a job that ended in certain states, as a job of their own. */
+public final class Rerun implements JobSource {
+  private static final Pattern RERUN_NAME = Pattern.compile("(.*)\\.rerun-(\\d{1,9})");
+
+  private final Supplier<Stream<Task>> finished;
+  private final Set<Task.State> states;
+  private final String name;
+
+  public Rerun(Supplier<Stream<Task>> finished, Set<Task.State> states, String name) {
+    this.finished = finished;
+    this.states = states;
+    this.name = name;
+  }
+
+  /** The same job always gives the same name, so that a rerun too is safe to repeat. */
+  public static String nameAfter(String job) {
+    Matcher earlier = RERUN_NAME.matcher(job);
+    return earlier.matches()
+        ? earlier.group(1) + ".rerun-" + (Integer.parseInt(earlier.group(2)) + 1)
+        : job + ".rerun-1";
+  }
+
+  @Override
+  public void forEach(Consumer<Item> action) {
+    finished
+        .get()
+        .filter(task -> states.contains(task.state()))
+        .forEach(
+            task -> {
+              TaskRequest again = requireNonNull(task.request()).withKey(name + ":" + task.id());
+              action.accept(new Item(0, () -> "task " + task.id(), again));
+            });
+  }
+}

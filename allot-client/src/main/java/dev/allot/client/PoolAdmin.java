@@ -1,0 +1,59 @@
+package dev.allot.client;
+
+import dev.allot.api.Lanes;
+import dev.allot.api.Token;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** An operator's calls: founding, tokens and repairs. They fail over as the others do. */
+public final class PoolAdmin {
+  private record Tokens(List<Token> tokens) {}
+
+  private final Failover failover;
+
+  PoolAdmin(Failover failover) {
+    this.failover = failover;
+  }
+
+  /** Founds the pool and returns its admin token. The client's token must be the operator's. */
+  public String found(Lanes lanes) {
+    return failover.send(Call.post("/v1/init", lanes)).body().path("token").asText();
+  }
+
+  public List<Token> tokens() {
+    return failover.send(Call.get("/v1/tokens")).as(Tokens.class).tokens();
+  }
+
+  /**
+   * Makes a token for a lane and those under it. If the reply is lost, the resend meets a conflict;
+   * revoke the name and make it again.
+   */
+  public Token createToken(String name, String lane) {
+    return failover.send(Call.post("/v1/tokens", new Token(name, lane, null))).as(Token.class);
+  }
+
+  public void revokeToken(String name) {
+    failover.send(Call.delete("/v1/tokens/" + Call.escape(name)));
+  }
+
+  /**
+   * Gives the operator's word for a shard or, if that is null, for membership. Returns what could
+   * be lost, and acts only if confirmed.
+   */
+  public String recover(@Nullable Integer shard, boolean confirm) {
+    Map<String, Object> body =
+        shard == null ? Map.of("confirm", confirm) : Map.of("shard", shard, "confirm", confirm);
+    return failover.send(Call.post("/v1/recover", body)).body().path("message").asText();
+  }
+
+  /**
+   * Asks a peer to leave. The client must have that peer's URL alone, so that no other is asked.
+   */
+  public void drain() {
+    if (!failover.hasOnePeer()) {
+      throw new IllegalStateException("drain needs the URL of one peer, the one that is to leave");
+    }
+    failover.send(Call.post("/v1/drain", Map.of()));
+  }
+}
