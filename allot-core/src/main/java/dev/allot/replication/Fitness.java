@@ -28,6 +28,7 @@ final class Fitness {
   private long benchedMs = MIN_BENCHED_MS / 2;
   private long benchedUntilMs;
   private boolean benched;
+  private boolean roomMade;
 
   Fitness(Context context) {
     this.context = context;
@@ -49,11 +50,17 @@ final class Fitness {
     damage = cause.getMessage();
     erasedEpoch = epoch;
     context.trace().log("the store is damaged (" + damage + "); erasing it to copy it afresh");
-    try {
-      context.store().erase();
-    } catch (DiskException e) {
-      noteFailure(e);
+    erase();
+  }
+
+  /** A full store cannot even write deletions, so the only way to make room is to erase it. */
+  boolean makeRoom() {
+    if (failure == null || roomMade) {
+      return false;
     }
+    roomMade = true;
+    erase();
+    return true;
   }
 
   /** Tries a failing disk now and then. Reopening it also lets other peers read from it. */
@@ -113,8 +120,17 @@ final class Fitness {
     return complaints;
   }
 
+  private void erase() {
+    try {
+      context.store().erase();
+    } catch (DiskException e) {
+      noteFailure(e);
+    }
+  }
+
   private void noteFailure(DiskException cause) {
     if (failure == null) {
+      roomMade = false;
       context.trace().log("the disk cannot be written (" + cause.getMessage() + ")");
       nextProbeMs = context.loop().nowMs() + PROBE_PERIOD_MS;
     }

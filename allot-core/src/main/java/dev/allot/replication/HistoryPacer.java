@@ -59,6 +59,7 @@ final class HistoryPacer {
 
   private void passOver() {
     if (asked != null && waiting.remove(asked)) {
+      asked.doubtSource();
       waiting.addLast(asked);
     }
     askNext();

@@ -83,8 +83,12 @@ final class Repair {
   void tick() {
     if (request != null && ++silentTicks % TICKS_BEFORE_RETRY == 0) {
       term.send(source, request.message());
-      term.site().membership().doubt(source);
+      doubtSource();
     }
+  }
+
+  void doubtSource() {
+    term.site().membership().doubt(source);
   }
 
   void handle(ShardMessage.Patch patch) {

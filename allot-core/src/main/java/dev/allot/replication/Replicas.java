@@ -162,6 +162,14 @@ public final class Replicas implements Replication {
     }
   }
 
+  private void makeRoom() {
+    View current = requireNonNull(view);
+    Member self = requireNonNull(current.member(context.self()));
+    if (fitness.failing() && new Standing(current).unneeded(self) && fitness.makeRoom()) {
+      holdings.forEach(Holding::diskLost);
+    }
+  }
+
   /** A peer that holds nothing has no timer. */
   private void keepTicking() {
     if (!ticking
@@ -181,6 +189,7 @@ public final class Replicas implements Replication {
         });
     if (ticks % PROPOSAL_TICKS == 0) {
       proposeAboutOwnDisk();
+      makeRoom();
     }
     if (ticks % WARM_TICKS == 1) {
       // So that a failover does not begin with a handshake.

@@ -31,10 +31,17 @@ record Standing(View view) {
     long successors =
         view.members().stream()
             .filter(member -> member.state() == Member.State.UP && !member.id().equals(peer))
+            .filter(member -> !view.shards().benched().contains(member.id()))
             .limit(ReplicaSet.COPIES)
             .count();
     return holding.isEmpty()
         || (successors < ReplicaSet.COPIES && holding.stream().allMatch(ReplicaSet::whole));
+  }
+
+  /** Whether every shard is whole without the peer's disk. */
+  boolean unneeded(Member peer) {
+    return sets()
+        .allMatch(set -> set.whole() && set.seats().stream().noneMatch(s -> s.answeredBy(peer)));
   }
 
   /** Whether every set that the peer sits in is whole. */

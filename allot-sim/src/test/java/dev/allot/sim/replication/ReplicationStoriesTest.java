@@ -203,6 +203,7 @@ class ReplicationStoriesTest {
     rig.awaitHealthy(1000);
     assertThat(IntStream.range(0, 4)).noneMatch(shard -> rig.set(shard).seated(id));
     assertThat(rig.host(full).replicas().waitingFor().getFirst()).contains("no space left");
+    assertThat(rowsOn(full)).isZero();
 
     full.disk().setFull(false);
     rig.world().runForMs(3000);
