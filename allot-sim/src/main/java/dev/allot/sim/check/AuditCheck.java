@@ -1,5 +1,6 @@
 package dev.allot.sim.check;
 
+import dev.allot.workload.format.LanePaths;
 import static dev.allot.sim.check.Promise.CONSERVATION;
 import static dev.allot.sim.check.Promise.RECOVERY;
 import static java.util.Objects.requireNonNull;
@@ -44,7 +45,7 @@ public final class AuditCheck {
     check(audit);
     Map<String, Long> chargedByLane = new TreeMap<>();
     for (Task task : outcomes) {
-      chargedByLane.merge(task.lane(), requireNonNull(task.result()).chargedMs(), Long::sum);
+      for (String lane = task.lane(); !lane.isEmpty(); lane = LanePaths.parent(lane)) { chargedByLane.merge(lane, requireNonNull(task.result()).chargedMs(), Long::sum); }
     }
     chargedByLane.forEach(
         (lane, chargedMs) -> {
@@ -56,7 +57,7 @@ public final class AuditCheck {
               spentMs,
               chargedMs);
         });
-    long chargedMs = chargedByLane.values().stream().mapToLong(Long::longValue).sum();
+    long chargedMs = outcomes.stream().mapToLong(task -> requireNonNull(task.result()).chargedMs()).sum();
     CONSERVATION.require(
         audit.spentMs() == chargedMs,
         "%d spent on results that cost %d",

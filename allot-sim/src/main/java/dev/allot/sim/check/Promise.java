@@ -12,7 +12,7 @@ public enum Promise {
   RECOVERY,
   /** Each epoch has one view. */
   AGREEMENT,
-  /** A task runs only on a peer that has its labels and its slots free. */
+  /** A task runs only on a peer that has its labels and its slots free, and within its caps. */
   PLACEMENT,
   /** Once the faults end, so does all the work. */
   PROGRESS;
@@ -20,7 +20,8 @@ public enum Promise {
   @FormatMethod
   public void require(boolean holds, String evidence, @Nullable Object... arguments) {
     if (!holds) {
-      throw new BrokenPromise(this, String.format(Locale.ROOT, evidence, arguments));
-    }
-  }
+      throw broken(evidence, arguments); } }
+
+@FormatMethod
+public BrokenPromise broken(String evidence, @Nullable Object... arguments) { return new BrokenPromise(this, String.format(Locale.ROOT, evidence, arguments)); }
 }

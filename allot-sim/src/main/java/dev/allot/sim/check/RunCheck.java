@@ -1,5 +1,6 @@
 package dev.allot.sim.check;
 
+import dev.allot.lane.Lane;
 import static dev.allot.sim.check.Promise.ONE_RESULT;
 import static dev.allot.sim.check.Promise.PLACEMENT;
 import static java.util.Objects.requireNonNull;
@@ -21,7 +22,7 @@ import java.util.Set;
 public final class RunCheck implements Observer {
   private final SimulatedPool pool;
   private final TaskCheck tasks;
-  private final ViewCheck views;
+  private final ViewCheck views; private final Map<String, Integer> caps;
   private final Map<Attempt, TaskStory.Run> running = new HashMap<>();
   private final Map<PeerId, Integer> slotsInUse = new HashMap<>();
   private final Map<Machine, Set<PeerId>> workersOfProcess = new HashMap<>();
@@ -30,7 +31,8 @@ public final class RunCheck implements Observer {
 
   private record Attempt(String taskId, int attempt) {}
 
-  public RunCheck(SimulatedPool pool, TaskCheck tasks, ViewCheck views) {
+  /** The caps, by the paths of their lanes, must never change. */
+public RunCheck(SimulatedPool pool, TaskCheck tasks, ViewCheck views, Map<String, Integer> caps) { this.caps = caps;
     this.pool = pool;
     this.tasks = tasks;
     this.views = views;
@@ -41,7 +43,7 @@ public final class RunCheck implements Observer {
       Machine machine, PeerId peer, String taskId, int attempt, TaskRequest request) {
     TaskStory story = tasks.exists(request.key(), taskId);
     TaskStory.Run run =
-        new TaskStory.Run(peer, attempt, request.slotsOrDefault(), pool.world().nowMicros());
+        new TaskStory.Run(peer, attempt, request, pool.world().nowMicros());
     workersOfProcess.computeIfAbsent(machine, _ -> new HashSet<>()).add(peer);
     checkPlacement(machine, story, run);
     for (TaskStory.Run other : story.runs) {
@@ -55,7 +57,16 @@ public final class RunCheck implements Observer {
     repeatedRuns += story.runs.isEmpty() ? 0 : 1;
     story.runs.add(run);
     running.put(new Attempt(taskId, attempt), run);
-  }
+caps.forEach((lane, cap) -> checkCap(lane, cap, run)); }
+
+/** What a removed peer still runs is beyond the pool's reach, and does not count. */
+private void checkCap(String lane, int cap, TaskStory.Run started) {
+if (Lane.within(started.lane, lane)) {
+int slots = running.values().stream().filter(run -> Lane.within(run.lane, lane) && !gone(run.peer)).mapToInt(run -> run.slots).sum();
+PLACEMENT.require(slots <= cap, "%s runs %d slots under a cap of %d", lane, slots, cap);
+} }
+
+private boolean gone(PeerId peer) { return crashed.contains(peer) || views.removed(peer); }
 
   private void checkPlacement(Machine machine, TaskStory story, TaskStory.Run run) {
     Workload.Group group = pool.host(machine.index()).group();
@@ -70,7 +81,7 @@ public final class RunCheck implements Observer {
       return true;
     }
     return !Boolean.TRUE.equals(request.atMostOnce())
-        && (crashed.contains(earlier.peer) || views.removed(earlier.peer));
+        && gone(earlier.peer);
   }
 
   @Override

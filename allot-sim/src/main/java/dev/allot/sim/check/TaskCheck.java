@@ -1,5 +1,7 @@
 package dev.allot.sim.check;
 
+import java.util.HashSet;
+import java.util.Set;
 import static dev.allot.sim.check.Promise.CONSERVATION;
 import static dev.allot.sim.check.Promise.DURABILITY;
 import static dev.allot.sim.check.Promise.ONE_RESULT;
@@ -24,7 +26,11 @@ public final class TaskCheck {
   private final Copies copies;
   private final Map<String, TaskStory> byKey = new LinkedHashMap<>();
 
-  public TaskCheck(Copies copies) {
+  private final Set<JobName> cancelledJobs = new HashSet<>();
+
+private record JobName(String lane, @Nullable String job) {}
+
+public TaskCheck(Copies copies) {
     this.copies = copies;
   }
 
@@ -43,7 +49,10 @@ public final class TaskCheck {
     story.cancelAsked = true;
   }
 
-  public void answered(TaskStory story, Submission answer) {
+  /** The request may arrive late, and so also cancel tasks that are sent after it. */
+public void cancelAsked(String lane, String job) { cancelledJobs.add(new JobName(lane, job)); }
+
+public void answered(TaskStory story, Submission answer) {
     switch (answer.status()) {
       case ACCEPTED -> {
         ONE_RESULT.require(!story.toldAccepted, "%s was accepted twice", story);
@@ -51,17 +60,15 @@ public final class TaskCheck {
         acknowledged(story, requireNonNull(answer.id()));
       }
       case DUPLICATE -> acknowledged(story, requireNonNull(answer.id()));
-      case REFUSED -> {
-        story.sendsNotRefused--;
-        DURABILITY.require(
-            story.mayBeStored() || story.id == null, "%s was refused, but stored", story);
-      }
-      case CONFLICT -> ONE_RESULT.require(false, "%s conflicts with itself", story);
+      case REFUSED -> refused(story);
+      case CONFLICT -> throw ONE_RESULT.broken( "%s conflicts with itself", story);
       case UNKNOWN -> {}
     }
   }
 
-  private void acknowledged(TaskStory story, String id) {
+  public void refused(TaskStory story) { story.sendsNotRefused--; DURABILITY.require( story.mayBeStored() || story.id == null, "%s was refused, but stored", story); }
+
+private void acknowledged(TaskStory story, String id) {
     exists(story, id);
     story.acknowledged = true;
   }
@@ -88,10 +95,7 @@ public final class TaskCheck {
         error.code() == ApiError.Code.UNAVAILABLE, "asking for %s gave %s", story, error);
   }
 
-  /** What a read must return, if a client has already seen the task's result. */
-  public @Nullable Task outcome(TaskStory story) {
-    return story.outcome;
-  }
+  
 
   /** A read or a cancel has returned the task. */
   public void seen(Task task, @Nullable Task outcomeWhenAsked) {
@@ -116,9 +120,9 @@ public final class TaskCheck {
     seen(task, null);
   }
 
-  private static void checkResult(TaskStory story, Task.State state, Result result) {
+  private void checkResult(TaskStory story, Task.State state, Result result) {
     switch (state) {
-      case CANCELLED -> ONE_RESULT.require(story.cancelAsked, "nobody cancelled %s", story);
+      case CANCELLED -> ONE_RESULT.require(story.cancelAsked || cancelledJobs.contains(new JobName(story.request().lane(), story.request().job())), "nobody cancelled %s", story);
       case LOST ->
           ONE_RESULT.require(
               Boolean.TRUE.equals(story.request().atMostOnce()), "%s was dropped as lost", story);
@@ -136,10 +140,10 @@ public final class TaskCheck {
           story,
           result.attempt());
     }
-    checkCharge(story, state, result);
+    if (state != Task.State.CANCELLED) { checkCharge(story, state, result); }
   }
 
-  /** A task pays for its recorded run, and for its failed attempts, and for each only once. */
+  /** A task pays for its recorded run, and for its failed attempts, and for each only once. A cancelled one is metered by its shard's owner, so its runs give no bound. */
   private static void checkCharge(TaskStory story, Task.State state, Result result) {
     boolean mayRetry = story.request().retries() != null;
     long mostMs =

@@ -38,7 +38,10 @@ public final class TaskStory {
     return acknowledged ? id : null;
   }
 
-  /** False if every send so far was refused. */
+  /** Null until a client has seen its result. */
+public @Nullable Task outcome() { return outcome; }
+
+/** False if every send so far was refused. */
   public boolean mayBeStored() {
     return sendsNotRefused > 0;
   }
@@ -52,14 +55,14 @@ public final class TaskStory {
   static final class Run {
     final PeerId peer;
     final int attempt;
-    final int slots;
+    final String lane; final int slots;
     final long startMicros;
     long endMicros = -1;
 
-    Run(PeerId peer, int attempt, int slots, long startMicros) {
+    Run(PeerId peer, int attempt, TaskRequest request, long startMicros) {
       this.peer = peer;
       this.attempt = attempt;
-      this.slots = slots;
+      this.lane = request.lane(); this.slots = request.slotsOrDefault();
       this.startMicros = startMicros;
     }
 

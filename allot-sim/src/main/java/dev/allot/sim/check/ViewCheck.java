@@ -88,6 +88,7 @@ public final class ViewCheck implements Observer {
 
   /** Whether some peer has adopted a view that no longer has this member. */
   public boolean removed(PeerId member) {
-    return lastEpochAsMember.containsKey(member) && latest().member(member) == null;
-  }
+    return removedBy(member, views.lastKey()); }
+
+boolean removedBy(PeerId member, long epoch) { return lastEpochAsMember.getOrDefault(member, epoch) < epoch; }
 }

@@ -11,7 +11,7 @@ import java.util.TreeMap;
  * What a seed draws before its trial starts. Most are small, as most bugs need few peers and small
  * trials are cheap.
  *
- * @param lanes every node of the weight tree, by path
+ * @param widestTask the most slots that one task takes
  * @param faults the kinds of fault in play; leaving some out lets the others go deeper
  * @param storms how many times faults rage and are healed
  * @param encoded whether every message passes through the wire's codec
@@ -19,7 +19,7 @@ import java.util.TreeMap;
 record Scenario(
     List<Workload.Group> peers,
     int shards,
-    Map<String, Double> lanes,
+    int widestTask, LanePlan lanes,
     int batchGapMs,
     int longestTaskMs,
     List<FaultKind> faults,
@@ -36,33 +36,17 @@ record Scenario(
       String zone = zones == 1 ? "" : "zone" + dice.between(1, zones);
       peers.add(new Workload.Group(1, dice.logBetween(1, 8), labels, zone));
     }
-    Map<String, Double> lanes = new TreeMap<>();
-    drawLanes(dice, "", 1, lanes);
+    int widestTask = dice.logBetween(1, 8);
     List<FaultKind> kinds = List.of(FaultKind.values());
     return new Scenario(
         peers,
-        dice.chance(0.01) ? 64 : dice.logBetween(1, 8),
-        lanes,
+        dice.chance(0.01) ? 64 : dice.logBetween(1, 8), widestTask, LanePlan.draw(dice, widestTask),
         dice.logBetween(50, 1000),
         dice.logBetween(100, 20_000),
         dice.someOf(kinds, dice.between(1, kinds.size())),
         dice.logBetween(300, 5000),
         dice.logBetween(1, 3),
         dice.chance(0.05));
-  }
-
-  private static void drawLanes(Dice dice, String prefix, int depth, Map<String, Double> lanes) {
-    for (int child = dice.between(1, 3); child > 0; child--) {
-      String path = prefix + "lane" + child;
-      lanes.put(path, drawWeight(dice));
-      if (depth < 3 && dice.chance(0.3)) {
-        drawLanes(dice, path + "/", depth + 1, lanes);
-      }
-    }
-  }
-
-  static double drawWeight(Dice dice) {
-    return dice.logBetween(1, dice.chance(0.1) ? 3600 : 10);
   }
 
   @Override
@@ -72,7 +56,7 @@ record Scenario(
         "%d peers, %d shards, %d lanes, %d storms of %s",
         peers.size(),
         shards,
-        lanes.size(),
+        lanes.nodes().size(),
         storms,
         faults);
   }

@@ -1,59 +1,49 @@
 package dev.allot.sim.swarm;
 
 import dev.allot.api.ApiError;
-import dev.allot.api.Lanes;
-import dev.allot.api.LedgerReport;
+import java.util.ArrayList;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import dev.allot.api.Explanation;
+import java.util.stream.IntStream;
+import dev.allot.api.Job;
+import java.util.List;
+import dev.allot.gateway.PoolApi;
+import dev.allot.env.Reply;
 import dev.allot.api.Submission;
 import dev.allot.api.Task;
 import dev.allot.api.TaskRequest;
-import dev.allot.gateway.PoolApi;
 import dev.allot.sim.check.AuditCheck;
 import dev.allot.sim.check.Promise;
 import dev.allot.sim.check.TaskCheck;
 import dev.allot.sim.check.TaskStory;
-import dev.allot.sim.pool.Host;
 import dev.allot.sim.pool.SimulatedPool;
 import dev.allot.sim.world.World;
 import dev.allot.workload.driver.Answer;
-import dev.allot.workload.format.LanePaths;
-import dev.allot.workload.format.Workload;
-import java.util.ArrayList;
-import java.util.LinkedHashMap;
-import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
 
-/** Clients that submit, resend, read, cancel, reweight and audit, each time through any peer. */
+/** Clients that submit, resend, read, cancel and audit, each time through any peer. */
 final class Teams {
-  private static final int RESEND_MS = 2000;
-
-  /** The backlog that the pool could clear in this long is the most that the teams build up. */
-  private static final long BACKLOG_MS = 5000;
+  private static final int RESEND_MS = 3000;
 
   private final SimulatedPool pool;
   private final World world;
   private final Scenario scenario;
   private final TaskCheck check;
+  private final Admin admin;
   private final Dice dice;
-  private final Map<String, Double> weights;
-  private final List<String> leaves;
+  private final TaskMaker maker;
   private final List<TaskStory> stories = new ArrayList<>();
-  private final Map<TaskStory, Long> slotMsOfUnfinished = new LinkedHashMap<>();
-  private final long poolSlots;
   private List<TaskStory> probes = List.of();
   private boolean working;
 
-  Teams(SimulatedPool pool, Scenario scenario, TaskCheck check) {
+  Teams(SimulatedPool pool, Scenario scenario, TaskCheck check, Admin admin) {
     this.pool = pool;
     this.world = pool.world();
     this.scenario = scenario;
     this.check = check;
+    this.admin = admin;
     this.dice = new Dice(world.forkRandom());
-    weights = new TreeMap<>(scenario.lanes());
-    leaves = new ArrayList<>(weights.keySet());
-    weights.keySet().forEach(path -> leaves.remove(LanePaths.parent(path)));
-    poolSlots = scenario.peers().stream().mapToLong(Workload.Group::slots).sum();
-    tick();
+    this.maker = new TaskMaker(scenario, check, dice);
   }
 
   /** While they rest, the teams only resend what they are unsure of. */
@@ -61,9 +51,9 @@ final class Teams {
     this.working = working;
   }
 
-  /** Sends each lane one task, and insists on it. */
+  /** Sends each founding lane one task, and insists on it. */
   void probeEveryLane() {
-    probes = leaves.stream().map(lane -> create(TaskRequest.sleep(lane, null, 20))).toList();
+    probes = scenario.lanes().leaves().stream().map(lane -> check.create(TaskRequest.sleep(lane, null, 20))).toList();
     send(probes, true);
   }
 
@@ -71,136 +61,104 @@ final class Teams {
     return probes.stream().allMatch(probe -> probe.id() != null);
   }
 
-  private void tick() {
-    world.afterMs(dice.between(1, 2 * scenario.batchGapMs()), this::tick);
+  /** Acts now, and from then on at random times. */
+  void act() {
+    world.afterMs(dice.between(1, 2 * scenario.batchGapMs()), this::act);
     if (!working) {
+      admin.resumeEveryLane();
       return;
     }
-    submitBatch();
+    List<TaskStory> batch = maker.drawBatch(admin.leaves());
+    stories.addAll(batch);
+    send(batch, false);
     if (!stories.isEmpty()) {
-      TaskStory story = stories.get(stories.size() - dice.logBetween(1, stories.size()));
-      switch (dice.between(1, 10)) {
-        case 1, 2 -> send(List.of(story), false);
-        case 3, 4, 5 -> read(story, false);
-        case 6 -> read(story, true);
-        default -> {}
-      }
+      followUp(stories.get(stories.size() - dice.logBetween(1, stories.size())));
     }
     if (dice.chance(0.05)) {
-      anyHost().call(PoolApi::ledger, Answer.<LedgerReport>of(AuditCheck::check, _ -> {}));
+      call(PoolApi::ledger, AuditCheck::check, Teams::expectUnavailable);
     }
-    if (dice.chance(0.02)) {
-      reweight();
+    if (dice.chance(0.03)) {
+      admin.edit();
     }
   }
 
-  private void submitBatch() {
-    slotMsOfUnfinished
-        .keySet()
-        .removeIf(story -> check.outcome(story) != null || !story.mayBeStored());
-    long backlogSlotMs = slotMsOfUnfinished.values().stream().mapToLong(Long::longValue).sum();
-    List<TaskStory> batch = new ArrayList<>();
-    for (int left = dice.logBetween(1, 8); left > 0; left--) {
-      if (backlogSlotMs < BACKLOG_MS * poolSlots) {
-        long durationMs = dice.logBetween(5, scenario.longestTaskMs());
-        TaskStory story = create(drawTask(durationMs));
-        // A special task may have only one peer that fits it, and so weighs as the whole pool.
-        boolean special = story.request().slots() != null;
-        slotMsOfUnfinished.put(story, (durationMs + 100) * (special ? poolSlots : 1));
-        batch.add(story);
+  private void followUp(TaskStory story) {
+    String id = story.id();
+    if (id == null || dice.chance(0.2)) {
+      send(List.of(story), false);
+      return;
+    }
+    Task outcome = story.outcome();
+    Consumer<Task> onSeen = task -> check.seen(task, outcome);
+    Consumer<ApiError> onError = error -> check.failed(story, error);
+    switch (dice.between(1, 10)) {
+      case 1, 2 -> call((api, reply) -> api.task(id, 0, reply), onSeen, onError);
+      case 3 -> call((api, reply) -> api.task(id, 2000, reply), onSeen, onError);
+      case 4 -> this.<Explanation>call((api, reply) -> api.why(id, reply), _ -> {}, onError);
+      case 5 -> {
+        check.cancelAsked(story);
+        call((api, reply) -> api.cancel(id, reply), onSeen, onError);
       }
-    }
-    if (!batch.isEmpty()) {
-      send(batch, false);
+      case 6 -> cancelJobOf(story.request());
+      default -> {}
     }
   }
 
-  private TaskStory create(TaskRequest request) {
-    TaskStory story = check.create(request);
-    stories.add(story);
-    return story;
-  }
-
-  private TaskRequest drawTask(long durationMs) {
-    Workload.Group fits = dice.chance(0.1) ? dice.oneOf(scenario.peers()) : null;
-    List<String> command = null;
-    if (dice.chance(0.1)) {
-      command = dice.chance(0.5) ? List.of("false") : List.of("sleep", "" + durationMs / 1e3);
+  private void cancelJobOf(TaskRequest task) {
+    String job = task.job();
+    if (job != null && !Admin.isGuest(task.lane())) {
+      check.cancelAsked(task.lane(), job);
+      this.<List<Job>>call((api, reply) -> api.cancelJob(task.lane(), job, reply), _ -> {}, Teams::expectUnavailable);
     }
-    return new TaskRequest(
-        dice.oneOf(leaves),
-        /* key= */ null,
-        command,
-        command == null ? durationMs : null,
-        /* env= */ null,
-        /* cwd= */ null,
-        /* stdin= */ null,
-        /* timeLimitMs= */ dice.chance(0.05) ? Long.valueOf(dice.logBetween(10, 5000)) : null,
-        /* priority= */ dice.chance(0.1) ? dice.between(0, 5) : null,
-        fits == null ? null : dice.between(1, fits.slots()),
-        fits == null || fits.labels().isEmpty() ? null : fits.labels(),
-        /* retries= */ command != null && dice.chance(0.5) ? dice.between(1, 2) : null,
-        /* atMostOnce= */ dice.chance(0.05) ? true : null,
-        /* job= */ null);
   }
 
   /** Sends tasks until each is acknowledged. Unless it insists, it gives up on refused ones. */
   private void send(List<TaskStory> batch, boolean insist) {
-    batch.forEach(check::sent);
-    List<TaskRequest> requests = batch.stream().map(TaskStory::request).toList();
-    Answer<List<Submission>> answer =
-        Answer.of(
-            answers -> {
-              for (int i = 0; i < batch.size(); i++) {
-                check.answered(batch.get(i), answers.get(i));
-              }
-            },
-            this::expectUnavailable);
-    anyHost().call((api, reply) -> api.submit(requests, reply), answer);
-    world.afterMs(
-        dice.between(1, RESEND_MS),
-        () -> {
-          List<TaskStory> unsure =
-              batch.stream()
-                  .filter(story -> story.id() == null && (insist || story.mayBeStored()))
-                  .toList();
-          if (!unsure.isEmpty()) {
-            send(unsure, insist);
-          }
-        });
-  }
-
-  private void expectUnavailable(ApiError error) {
-    Promise.PROGRESS.require(
-        error.code() == ApiError.Code.UNAVAILABLE, "a valid request got %s", error);
-  }
-
-  private void read(TaskStory story, boolean cancel) {
-    String id = story.id();
-    if (id == null) {
+    if (batch.isEmpty()) {
       return;
     }
-    Task outcome = check.outcome(story);
-    Answer<Task> answer =
-        Answer.of(task -> check.seen(task, outcome), error -> check.failed(story, error));
-    if (cancel) {
-      check.cancelAsked(story);
-      anyHost().call((api, reply) -> api.cancel(id, reply), answer);
-    } else {
-      long waitMs = dice.chance(0.3) ? 2000 : 0;
-      anyHost().call((api, reply) -> api.task(id, waitMs, reply), answer);
+    batch.forEach(check::sent);
+    List<TaskRequest> requests = batch.stream().map(TaskStory::request).toList();
+    this.<List<Submission>>call(
+        (api, reply) -> api.submit(requests, reply),
+        answers -> IntStream.range(0, batch.size()).forEach(i -> check.answered(batch.get(i), answers.get(i))),
+        error -> failed(batch, error));
+    world.afterMs(dice.between(1, RESEND_MS), () -> resend(batch, insist));
+  }
+
+  /** A guest lane may be gone, which fails a whole request, so its tasks are resent alone. */
+  private void resend(List<TaskStory> batch, boolean insist) {
+    List<TaskStory> together = new ArrayList<>();
+    for (TaskStory story : batch) {
+      if (story.id() != null || !(insist || story.mayBeStored())) {
+        continue;
+      }
+      if (Admin.isGuest(story.request().lane())) {
+        send(List.of(story), insist);
+      } else {
+        together.add(story);
+      }
+    }
+    send(together, insist);
+  }
+
+  private void failed(List<TaskStory> batch, ApiError error) {
+    if (error.code() != ApiError.Code.INVALID || !error.message().contains("guest")) {
+      expectUnavailable(error);
+      return;
+    }
+    batch.forEach(check::refused);
+    TaskStory first = batch.getFirst();
+    if (!working && first.mayBeStored() && Admin.isGuest(first.request().lane())) {
+      admin.reopen(first.request().lane());
     }
   }
 
-  private void reweight() {
-    boolean addsLane = dice.chance(0.3);
-    String lane = addsLane ? "added" + weights.size() : dice.oneOf(List.copyOf(weights.keySet()));
-    weights.put(lane, Scenario.drawWeight(dice));
-    Lanes tree = LanePaths.toTree(weights);
-    anyHost().call((api, reply) -> api.setLanes(tree, reply), Answer.<Lanes>of(_ -> {}, _ -> {}));
+  static void expectUnavailable(ApiError error) {
+    Promise.PROGRESS.require(error.code() == ApiError.Code.UNAVAILABLE, "a valid request got %s", error);
   }
 
-  private Host anyHost() {
-    return dice.oneOf(pool.hosts());
+  private <T> void call(BiConsumer<PoolApi, Reply<T>> call, Consumer<T> onValue, Consumer<ApiError> onError) {
+    dice.oneOf(pool.hosts()).call(call, Answer.of(onValue, onError));
   }
 }

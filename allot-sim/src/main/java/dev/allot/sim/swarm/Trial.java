@@ -1,5 +1,7 @@
 package dev.allot.sim.swarm;
 
+import dev.allot.sim.check.CommitCheck;
+import dev.allot.sim.check.CommitCheck;
 import static dev.allot.sim.check.Promise.PROGRESS;
 
 import dev.allot.api.LedgerReport;
@@ -71,12 +73,12 @@ public final class Trial {
     fingerprint = new Fingerprint(world);
     views = new ViewCheck(silent ? _ -> {} : narrator::adopted);
     tasks = new TaskCheck(copies);
-    runs = new RunCheck(pool, tasks, views);
+    runs = new RunCheck(pool, tasks, views, scenario.lanes().caps());
     faults = new Faults(pool, new Dice(world.forkRandom()));
     nemesis = new Nemesis(pool, scenario, faults, log);
     operator = new Operator(pool, views, log);
-    teams = new Teams(pool, scenario, tasks);
-    List.of(fingerprint, copies, views, runs, nemesis).forEach(world::watch);
+    teams = new Teams(pool, scenario, tasks, new Admin(pool, views, scenario));
+    List.of(fingerprint, copies, views, new CommitCheck(views), runs, nemesis).forEach(world::watch);
   }
 
   public static Verdict run(long seed) {
@@ -99,9 +101,9 @@ public final class Trial {
       world.network().encodeWith(Wire.CODEC);
     }
     scenario.peers().forEach(pool::add);
-    pool.form(LanePaths.toTree(scenario.lanes()), scenario.shards());
+    pool.form(scenario.lanes().toTree(), scenario.shards());
     PROGRESS.require(pool.await(operator::poolIsWhole, RECOVERY_MS), "a new pool is not whole");
-    new FeedReader(pool, tasks).read();
+    new FeedReader(pool, tasks).read(); teams.act();
     for (int storm = 0; storm < scenario.storms(); storm++) {
       faults.recovered();
       teams.setWorking(true);
@@ -124,7 +126,7 @@ public final class Trial {
       whole = pool.await(operator::poolIsWhole, RECOVERY_MS);
     }
     if (!whole) {
-      PROGRESS.require(false, "the healed pool is not whole: %s", operator.complaints());
+      throw PROGRESS.broken( "the healed pool is not whole: %s", operator.complaints());
     }
   }
 
@@ -135,7 +137,7 @@ public final class Trial {
       AuditCheck.checkReclaimed(audit(), views.latest());
     }
     if (!pool.await(finished, DRAIN_MS)) {
-      PROGRESS.require(false, "no result for %s; %s", tasks.unfinished(), operator.complaints());
+      throw PROGRESS.broken( "no result for %s; %s", tasks.unfinished(), operator.complaints());
     }
     AuditCheck.checkAtRest(audit(), tasks.outcomes());
   }

@@ -1,0 +1,103 @@
+package dev.allot.sim.check;
+
+import static java.util.Objects.requireNonNull;
+import dev.allot.ledger.Account;
+import dev.allot.shard.Claim;
+import dev.allot.ledger.Counter;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.HexFormat;
+import java.util.Map;
+import dev.allot.env.PeerId;
+import java.util.Set;
+import dev.allot.shard.ShardFacts;
+import dev.allot.shard.ShardRecord;
+import dev.allot.api.Task;
+import dev.allot.task.TaskId;
+import dev.allot.api.TaskRequest;
+import static dev.allot.sim.check.Promise.CONSERVATION;
+import static dev.allot.sim.check.Promise.ONE_RESULT;
+import static dev.allot.sim.check.Promise.RECOVERY;
+
+import dev.allot.sim.world.Machine;
+import dev.allot.sim.world.Observer;
+
+/**
+ * Judges each batch as a shard commits it. No balance is negative, and no shard takes in more than
+ * the mint or another shard has given it, so the units spent and held never exceed those minted.
+ */
+public final class CommitCheck implements Observer {
+  private final ViewCheck views;
+  private final Map<Integer, ShardModel> shards = new HashMap<>();
+  private final Map<Term, Long> fencedEpochs = new HashMap<>();
+  private final Set<Grant> grants = new HashSet<>();
+  private final Set<String> recorded = new HashSet<>();
+
+  private record Term(int shard, long number) {}
+
+  private record Grant(String taskId, int attempt, PeerId worker) {}
+
+  public CommitCheck(ViewCheck views) {
+    this.views = views;
+  }
+
+  @Override
+  public void fact(Machine machine, PeerId peer, Record fact) {
+    if (fact instanceof ShardFacts.Opened opened) {
+      model(opened.shard()).opened(opened.term(), opened.state());
+      check(new Term(opened.shard(), opened.term()), opened.state());
+    } else if (fact instanceof ShardFacts.Committed batch) {
+      Term term = new Term(batch.shard(), batch.term());
+      batch.results().forEach(task -> checkResult(term, task));
+      model(batch.shard()).committed(batch.term(), batch.changes(), batch.results());
+      check(term, batch.changes());
+    }
+  }
+
+  @Override
+  public void runStarted(Machine machine, PeerId peer, String taskId, int attempt, TaskRequest request) {
+    CONSERVATION.require(
+        grants.contains(new Grant(taskId, attempt, peer)),
+        "%s starts attempt %d of %s without a committed claim and deposit",
+        machine,
+        attempt,
+        taskId);
+  }
+
+  private void check(Term term, ShardRecord changes) {
+    fencedEpochs.put(term, changes.fencedEpoch());
+    for (Claim claim : changes.claims()) {
+      PeerId worker = claim.worker();
+      if (worker != null) {
+        RECOVERY.require(!views.removedBy(worker, changes.fencedEpoch()), "%s is fenced, but has %s", worker, claim);
+        grants.add(new Grant(new TaskId(term.shard(), claim.task()).toString(), claim.attempts().size(), worker));
+      }
+    }
+    for (Counter counter : ShardModel.slotTimeCounters(changes)) {
+      long given =
+          counter.from().equals(Account.MINT)
+              ? views.latest().charter().mint().mintedMs().get(term.shard())
+              : model(counter.from().shard()).total(counter.from(), counter.to());
+      CONSERVATION.require(counter.total() <= given, "%s, but only %d was given", counter, given);
+    }
+  }
+
+  private void checkResult(Term term, Task task) {
+    ONE_RESULT.require(recorded.add(task.id()), "a second result: %s", task);
+    String worker = requireNonNull(task.result()).peer();
+    if (worker == null || task.state() == Task.State.CANCELLED) {
+      return;
+    }
+    PeerId peer = new PeerId(HexFormat.fromHexDigitsToLong(worker));
+    if (task.state() == Task.State.LOST) {
+      ONE_RESULT.require(views.removed(peer), "lost, though its peer is a member: %s", task);
+    } else {
+      long fencedEpoch = requireNonNull(fencedEpochs.get(term));
+      RECOVERY.require(!views.removedBy(peer, fencedEpoch), "a fenced peer spent on %s", task);
+    }
+  }
+
+  private ShardModel model(int shard) {
+    return shards.computeIfAbsent(shard, ShardModel::new);
+  }
+}

@@ -1,0 +1,130 @@
+package dev.allot.sim.check;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+import dev.allot.ledger.Account;
+import dev.allot.shard.Claim;
+import dev.allot.ledger.Counter;
+import dev.allot.ledger.Currency;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import dev.allot.shard.QueueRow;
+import dev.allot.shard.ShardRecord;
+import dev.allot.api.Task;
+import dev.allot.task.TaskRef;
+import java.util.TreeMap;
+import static dev.allot.sim.check.Promise.CONSERVATION;
+import static dev.allot.sim.check.Promise.DURABILITY;
+
+/** What one shard's owners have said is committed, kept apart from the shipped ledger's code. */
+final class ShardModel {
+  private final int shard;
+  private final Map<Flow, Long> totals = new HashMap<>();
+  private final Map<TaskRef, Long> chargedByOpenTask = new HashMap<>();
+  private final Map<Integer, Long> tailByQueue = new HashMap<>();
+  private final Map<Account, Long> balances = new HashMap<>();
+
+  /** The state that each term began with. */
+  private final TreeMap<Long, ShardRecord> openings = new TreeMap<>();
+
+  private long nextBlock;
+  private long spentMs;
+
+  private record Flow(Account from, Account to) {}
+
+  ShardModel(int shard) {
+    this.shard = shard;
+  }
+
+  long total(Account from, Account to) {
+    return totals.getOrDefault(new Flow(from, to), 0L);
+  }
+
+  /** A new owner may know more than was acknowledged, but never less. */
+  void opened(long term, ShardRecord state) {
+    DURABILITY.require(openings.put(term, state) == null, "shard %d opened term %d twice", shard, term);
+    if (term < openings.lastKey()) {
+      return;
+    }
+    Map<Flow, Long> kept = slotTimeIn(state);
+    totals.forEach((flow, total) -> requireKept(term, flow, total, kept.getOrDefault(flow, 0L)));
+    requireKept(term, "result blocks", nextBlock, state.nextBlock());
+    for (QueueRow queue : state.queues()) {
+      requireKept(term, queue.key(), tailByQueue.getOrDefault(queue.id(), 0L), queue.tail());
+    }
+    chargedByOpenTask.clear();
+    apply(state);
+  }
+
+  void committed(long term, ShardRecord changes, List<Task> results) {
+    Map.Entry<Long, ShardRecord> successor = openings.higherEntry(term);
+    if (successor != null) {
+      // The acknowledgements came late. The successor must have had the batch from the start.
+      Map<Flow, Long> kept = slotTimeIn(successor.getValue());
+      slotTimeIn(changes).forEach((flow, total) -> requireKept(successor.getKey(), flow, total, kept.getOrDefault(flow, 0L)));
+      requireKept(successor.getKey(), "result blocks", changes.nextBlock(), successor.getValue().nextBlock());
+      return;
+    }
+    long spentBeforeMs = spentMs;
+    long chargesMs = apply(changes);
+    chargesMs += results.stream().mapToLong(task -> requireNonNull(task.result()).chargedMs()).sum();
+    CONSERVATION.require(
+        spentMs - spentBeforeMs == chargesMs,
+        "shard %d spent %d on charges of %d",
+        shard,
+        spentMs - spentBeforeMs,
+        chargesMs);
+  }
+
+  private void requireKept(long term, Object what, long committed, long kept) {
+    if (kept < committed) {
+      throw DURABILITY.broken("shard %d committed %s up to %d, but term %d began at %d", shard, what, committed, term, kept);
+    }
+  }
+
+  /** Returns by how much the charges of unfinished tasks, for their failed attempts, have risen. */
+  private long apply(ShardRecord changes) {
+    nextBlock = changes.nextBlock();
+    changes.queues().forEach(queue -> tailByQueue.put(queue.id(), queue.tail()));
+    slotTimeIn(changes).forEach(this::raise);
+    balances.forEach(
+        (account, balance) -> {
+          if (balance < 0 && account.shard() == shard && account.kind() != Account.Kind.MINT) {
+            throw CONSERVATION.broken("%s holds %d", account, balance);
+          }
+        });
+    long riseMs = 0;
+    for (TaskRef task : changes.closedClaims()) {
+      riseMs -= requireNonNullElse(chargedByOpenTask.remove(task), 0L);
+    }
+    for (Claim claim : changes.claims()) {
+      long chargedMs = claim.stopping() ? 0 : claim.chargedMs();
+      riseMs += chargedMs - requireNonNullElse(chargedByOpenTask.put(claim.task(), chargedMs), 0L);
+    }
+    return riseMs;
+  }
+
+  private void raise(Flow flow, long total) {
+    long units = total - requireNonNullElse(totals.put(flow, total), 0L);
+    CONSERVATION.require(units >= 0, "the counter of %s fell", flow);
+    balances.merge(flow.from(), -units, Long::sum);
+    balances.merge(flow.to(), units, Long::sum);
+    spentMs += flow.to().kind() == Account.Kind.SPENT ? units : 0;
+  }
+
+  private static Map<Flow, Long> slotTimeIn(ShardRecord state) {
+    Map<Flow, Long> found = new HashMap<>();
+    slotTimeCounters(state).forEach(counter -> found.put(new Flow(counter.from(), counter.to()), counter.total()));
+    return found;
+  }
+
+  static List<Counter> slotTimeCounters(ShardRecord state) {
+    for (ShardRecord.Book book : state.books()) {
+      if (book.currency().equals(Currency.SLOT_TIME)) {
+        return book.counters();
+      }
+    }
+    return List.of();
+  }
+}

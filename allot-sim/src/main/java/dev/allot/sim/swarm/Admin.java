@@ -1,0 +1,85 @@
+package dev.allot.sim.swarm;
+
+import static java.util.Objects.requireNonNull;
+import dev.allot.lane.Lane;
+import dev.allot.api.Lanes;
+import java.util.List;
+import java.util.TreeMap;
+import dev.allot.sim.check.ViewCheck;
+import dev.allot.sim.pool.SimulatedPool;
+import dev.allot.workload.driver.Answer;
+
+/**
+ * Edits the lanes while they are in use. The founding lanes are reweighted and paused, and keep
+ * their caps. A few guest lanes also come and go, change their caps, and are given children.
+ */
+final class Admin {
+  private static final List<String> GUESTS = List.of("guest1", "guest2");
+
+  private final SimulatedPool pool;
+  private final ViewCheck views;
+  private final Scenario scenario;
+  private final Dice dice;
+  private final LanePlan plan;
+
+  Admin(SimulatedPool pool, ViewCheck views, Scenario scenario) {
+    this.pool = pool;
+    this.views = views;
+    this.scenario = scenario;
+    this.dice = new Dice(pool.world().forkRandom());
+    this.plan = scenario.lanes().copy();
+  }
+
+  static boolean isGuest(String lane) {
+    return GUESTS.stream().anyMatch(guest -> Lane.within(lane, guest));
+  }
+
+  /** The leaves as last asked for, which the pool may not have yet. */
+  List<String> leaves() {
+    return plan.leaves();
+  }
+
+  void edit() {
+    String guest = dice.oneOf(GUESTS);
+    switch (dice.between(1, 6)) {
+      case 1 -> plan.nodes().keySet().removeIf(path -> Lane.within(path, guest));
+      case 2 -> addLeaf(guest);
+      case 3 -> addLeaf(guest + "/child");
+      default -> change(dice.oneOf(List.copyOf(plan.nodes().keySet())), LanePlan.drawWeight(dice), dice.chance(0.3));
+    }
+    apply();
+  }
+
+  /** Brings back a guest lane, so that a team can learn what became of a task that it sent there. */
+  void reopen(String leaf) {
+    addLeaf(leaf);
+    apply();
+  }
+
+  /** An earlier edit may still be decided late, so this is called until the work is done. */
+  void resumeEveryLane() {
+    if (views.latest().charter().lanes().all().stream().anyMatch(Lane::paused)) {
+      new TreeMap<>(plan.nodes()).forEach((path, node) -> change(path, node.weight(), false));
+      apply();
+    }
+  }
+
+  private void addLeaf(String leaf) {
+    plan.nodes().keySet().removeIf(path -> Lane.within(path, leaf));
+    for (String path : List.of(leaf.replaceFirst("/.*", ""), leaf)) {
+      Integer cap = dice.chance(0.3) ? scenario.widestTask() + dice.between(0, 4) : null;
+      plan.nodes().put(path, new Lanes.Node(LanePlan.drawWeight(dice), cap, null, null, null, null));
+    }
+  }
+
+  private void change(String path, double weight, boolean paused) {
+    Lanes.Node node = requireNonNull(plan.nodes().get(path));
+    plan.nodes().put(path, new Lanes.Node(weight, node.cap(), paused, null, null, node.maxWaiting()));
+  }
+
+  private void apply() {
+    Lanes tree = plan.toTree();
+    Answer<Lanes> answer = Answer.of(_ -> {}, Teams::expectUnavailable);
+    dice.oneOf(pool.hosts()).call((api, reply) -> api.setLanes(tree, reply), answer);
+  }
+}

@@ -1,0 +1,78 @@
+package dev.allot.sim.swarm;
+
+import java.util.ArrayList;
+import dev.allot.api.Lanes;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import dev.allot.workload.format.LanePaths;
+
+/**
+ * A weight tree that can be edited.
+ *
+ * @param nodes every node by its path, without its children
+ */
+record LanePlan(SortedMap<String, Lanes.Node> nodes) {
+  private static final int DEEPEST = 3;
+
+  /** No cap is below {@code widestTask}, so that every task can run. */
+  static LanePlan draw(Dice dice, int widestTask) {
+    LanePlan plan = new LanePlan(new TreeMap<>());
+    plan.grow(dice, "", 1, dice.chance(0.3) ? widestTask : 0);
+    return plan;
+  }
+
+  private void grow(Dice dice, String prefix, int depth, int leastCap) {
+    for (int child = dice.between(1, 3); child > 0; child--) {
+      String path = prefix + "lane" + child;
+      Integer cap = leastCap > 0 && dice.chance(0.3) ? leastCap + dice.between(0, 4) : null;
+      Long maxWaiting = dice.chance(0.05) ? Long.valueOf(dice.between(1, 20)) : null;
+      if (depth < DEEPEST && dice.chance(0.25)) {
+        nodes.put(path, new Lanes.Node(drawWeight(dice), cap, null, null, null, null));
+        grow(dice, path + "/", depth + 1, leastCap);
+      } else {
+        nodes.put(path, new Lanes.Node(drawWeight(dice), cap, null, null, null, maxWaiting));
+      }
+    }
+  }
+
+  static double drawWeight(Dice dice) {
+    return dice.logBetween(1, dice.chance(0.1) ? 3600 : 10);
+  }
+
+  LanePlan copy() {
+    return new LanePlan(new TreeMap<>(nodes));
+  }
+
+  List<String> leaves() {
+    List<String> leaves = new ArrayList<>(nodes.keySet());
+    nodes.keySet().forEach(path -> leaves.remove(LanePaths.parent(path)));
+    return leaves;
+  }
+
+  Map<String, Integer> caps() {
+    Map<String, Integer> caps = new TreeMap<>();
+    nodes.forEach((path, node) -> Optional.ofNullable(node.cap()).ifPresent(cap -> caps.put(path, cap)));
+    return caps;
+  }
+
+  Lanes toTree() {
+    return new Lanes(childrenOf(""));
+  }
+
+  private Map<String, Lanes.Node> childrenOf(String parent) {
+    Map<String, Lanes.Node> children = new TreeMap<>();
+    nodes.forEach(
+        (path, node) -> {
+          if (LanePaths.parent(path).equals(parent)) {
+            Map<String, Lanes.Node> below = childrenOf(path);
+            children.put(
+                path.substring(path.lastIndexOf('/') + 1),
+                new Lanes.Node(node.weight(), node.cap(), node.paused(), null, below.isEmpty() ? null : below, node.maxWaiting()));
+          }
+        });
+    return children;
+  }
+}

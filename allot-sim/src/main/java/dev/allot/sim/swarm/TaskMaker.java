@@ -1,0 +1,77 @@
+package dev.allot.sim.swarm;
+
+import java.util.ArrayList;
+import dev.allot.lane.Lane;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import dev.allot.api.TaskRequest;
+import dev.allot.sim.check.TaskCheck;
+import dev.allot.sim.check.TaskStory;
+import dev.allot.workload.format.Workload;
+
+/** Draws tasks of every kind, as long as the pool could clear its backlog in a few seconds. */
+final class TaskMaker {
+  static final List<String> JOBS = List.of("job1", "job2");
+
+  private static final double LONGEST_BACKLOG_MS = 4000;
+
+  private final Scenario scenario;
+  private final TaskCheck check;
+  private final Dice dice;
+  private final Set<String> capped;
+  private final double poolSlots;
+  private final Map<TaskStory, Double> poolMsOfUnfinished = new LinkedHashMap<>();
+
+  TaskMaker(Scenario scenario, TaskCheck check, Dice dice) {
+    this.scenario = scenario;
+    this.check = check;
+    this.dice = dice;
+    capped = scenario.lanes().caps().keySet();
+    poolSlots = scenario.peers().stream().mapToInt(Workload.Group::slots).sum();
+  }
+
+  List<TaskStory> drawBatch(List<String> lanes) {
+    poolMsOfUnfinished.keySet().removeIf(story -> story.outcome() != null || !story.mayBeStored());
+    double backlogMs = poolMsOfUnfinished.values().stream().mapToDouble(ms -> ms).sum();
+    List<TaskStory> batch = new ArrayList<>();
+    for (int left = dice.logBetween(1, 8); left > 0 && backlogMs < LONGEST_BACKLOG_MS; left--) {
+      long durationMs = dice.logBetween(5, scenario.longestTaskMs());
+      TaskStory story = check.create(drawTask(dice.oneOf(lanes), durationMs));
+      poolMsOfUnfinished.put(story, (durationMs + 100) / slotsOpenTo(story.request()));
+      batch.add(story);
+    }
+    return batch;
+  }
+
+  /** About how many such tasks can run at once. */
+  private double slotsOpenTo(TaskRequest task) {
+    boolean confined = task.slots() != null || capped.stream().anyMatch(path -> Lane.within(task.lane(), path));
+    return confined ? 3 : poolSlots;
+  }
+
+  private TaskRequest drawTask(String lane, long durationMs) {
+    Workload.Group fits = dice.chance(0.1) ? dice.oneOf(scenario.peers()) : null;
+    List<String> command = null;
+    if (dice.chance(0.1)) {
+      command = dice.chance(0.5) ? List.of("false") : List.of("sleep", "" + durationMs / 1e3);
+    }
+    boolean atMostOnce = dice.chance(0.05);
+    return new TaskRequest(
+        lane,
+        /* key= */ null,
+        command,
+        command == null ? durationMs : null,
+        /* env= */ null,
+        /* cwd= */ null,
+        /* stdin= */ null,
+        /* timeLimitMs= */ dice.chance(0.05) ? Long.valueOf(dice.logBetween(10, 5000)) : null,
+        /* priority= */ dice.chance(0.1) ? dice.between(0, 5) : null,
+        fits == null ? null : dice.between(1, Math.min(fits.slots(), scenario.widestTask())),
+        fits == null || fits.labels().isEmpty() ? null : fits.labels(),
+        /* retries= */ !atMostOnce && dice.chance(0.2) ? dice.between(1, 2) : null,
+        atMostOnce ? true : null,
+        /* job= */ dice.chance(0.2) ? dice.oneOf(JOBS) : null);
+  }
+}
