@@ -16,7 +16,10 @@ import java.util.function.Consumer;
 
 /** Holds every view that any peer adopts to one history, and knows who has been removed in it. */
 public final class ViewCheck implements Observer {
-  private final Consumer<View> onNewView;
+  /** Far more than any trial needs. */
+private static final int MOST_VIEWS = 5000;
+
+private final Consumer<View> onNewView;
   private final Map<Long, Long> chosenByEpoch = new HashMap<>();
   private final TreeMap<Long, AgreedView> views = new TreeMap<>();
   private final Map<PeerId, Long> lastEpochAsMember = new HashMap<>();
@@ -54,7 +57,7 @@ public final class ViewCheck implements Observer {
         view.epoch());
     AgreedView known = views.putIfAbsent(view.epoch(), view);
     if (known == null) {
-      onNewView.accept(view);
+      onNewView.accept(view); Promise.PROGRESS.require(views.size() <= MOST_VIEWS, "views change without end");
       noteMembers(view);
     } else {
       Promise.AGREEMENT.require(
