@@ -1,5 +1,6 @@
 package dev.allot.api;
 
+import com.fasterxml.jackson.annotation.JsonFormat;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -15,6 +16,8 @@ public record Lanes(Map<String, Node> lanes) {
    * @param shards how many shards a new lane is spread over
    * @param maxWaiting the most tasks that may wait in a lane
    */
+  @JsonFormat(
+      shape = JsonFormat.Shape.OBJECT) // Jackson cannot read a recursive record as an array.
   public record Node(
       double weight,
       @Nullable Integer cap,

@@ -1,6 +1,5 @@
 package dev.allot.sim.check;
 
-import dev.allot.workload.format.LanePaths;
 import static dev.allot.sim.check.Promise.CONSERVATION;
 import static dev.allot.sim.check.Promise.RECOVERY;
 import static java.util.Objects.requireNonNull;
@@ -8,6 +7,7 @@ import static java.util.Objects.requireNonNull;
 import dev.allot.api.LedgerReport;
 import dev.allot.api.Task;
 import dev.allot.view.View;
+import dev.allot.workload.format.LanePaths;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -45,7 +45,9 @@ public final class AuditCheck {
     check(audit);
     Map<String, Long> chargedByLane = new TreeMap<>();
     for (Task task : outcomes) {
-      for (String lane = task.lane(); !lane.isEmpty(); lane = LanePaths.parent(lane)) { chargedByLane.merge(lane, requireNonNull(task.result()).chargedMs(), Long::sum); }
+      for (String lane = task.lane(); !lane.isEmpty(); lane = LanePaths.parent(lane)) {
+        chargedByLane.merge(lane, requireNonNull(task.result()).chargedMs(), Long::sum);
+      }
     }
     chargedByLane.forEach(
         (lane, chargedMs) -> {
@@ -57,7 +59,8 @@ public final class AuditCheck {
               spentMs,
               chargedMs);
         });
-    long chargedMs = outcomes.stream().mapToLong(task -> requireNonNull(task.result()).chargedMs()).sum();
+    long chargedMs =
+        outcomes.stream().mapToLong(task -> requireNonNull(task.result()).chargedMs()).sum();
     CONSERVATION.require(
         audit.spentMs() == chargedMs,
         "%d spent on results that cost %d",

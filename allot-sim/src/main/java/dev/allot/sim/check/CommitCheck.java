@@ -1,26 +1,26 @@
 package dev.allot.sim.check;
 
+import static dev.allot.sim.check.Promise.CONSERVATION;
+import static dev.allot.sim.check.Promise.ONE_RESULT;
+import static dev.allot.sim.check.Promise.RECOVERY;
 import static java.util.Objects.requireNonNull;
+
+import dev.allot.api.Task;
+import dev.allot.api.TaskRequest;
+import dev.allot.env.PeerId;
 import dev.allot.ledger.Account;
-import dev.allot.shard.Claim;
 import dev.allot.ledger.Counter;
+import dev.allot.shard.Claim;
+import dev.allot.shard.ShardFacts;
+import dev.allot.shard.ShardRecord;
+import dev.allot.sim.world.Machine;
+import dev.allot.sim.world.Observer;
+import dev.allot.task.TaskId;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.Map;
-import dev.allot.env.PeerId;
 import java.util.Set;
-import dev.allot.shard.ShardFacts;
-import dev.allot.shard.ShardRecord;
-import dev.allot.api.Task;
-import dev.allot.task.TaskId;
-import dev.allot.api.TaskRequest;
-import static dev.allot.sim.check.Promise.CONSERVATION;
-import static dev.allot.sim.check.Promise.ONE_RESULT;
-import static dev.allot.sim.check.Promise.RECOVERY;
-
-import dev.allot.sim.world.Machine;
-import dev.allot.sim.world.Observer;
 
 /**
  * Judges each batch as a shard commits it. No balance is negative, and no shard takes in more than
@@ -55,7 +55,8 @@ public final class CommitCheck implements Observer {
   }
 
   @Override
-  public void runStarted(Machine machine, PeerId peer, String taskId, int attempt, TaskRequest request) {
+  public void runStarted(
+      Machine machine, PeerId peer, String taskId, int attempt, TaskRequest request) {
     CONSERVATION.require(
         grants.contains(new Grant(taskId, attempt, peer)),
         "%s starts attempt %d of %s without a committed claim and deposit",
@@ -69,8 +70,16 @@ public final class CommitCheck implements Observer {
     for (Claim claim : changes.claims()) {
       PeerId worker = claim.worker();
       if (worker != null) {
-        RECOVERY.require(!views.removedBy(worker, changes.fencedEpoch()), "%s is fenced, but has %s", worker, claim);
-        grants.add(new Grant(new TaskId(term.shard(), claim.task()).toString(), claim.attempts().size(), worker));
+        RECOVERY.require(
+            !views.removedBy(worker, changes.fencedEpoch()),
+            "%s is fenced, but has %s",
+            worker,
+            claim);
+        grants.add(
+            new Grant(
+                new TaskId(term.shard(), claim.task()).toString(),
+                claim.attempts().size(),
+                worker));
       }
     }
     for (Counter counter : ShardModel.slotTimeCounters(changes)) {

@@ -20,8 +20,12 @@ public enum Promise {
   @FormatMethod
   public void require(boolean holds, String evidence, @Nullable Object... arguments) {
     if (!holds) {
-      throw broken(evidence, arguments); } }
+      throw broken(evidence, arguments);
+    }
+  }
 
-@FormatMethod
-public BrokenPromise broken(String evidence, @Nullable Object... arguments) { return new BrokenPromise(this, String.format(Locale.ROOT, evidence, arguments)); }
+  @FormatMethod
+  public BrokenPromise broken(String evidence, @Nullable Object... arguments) {
+    return new BrokenPromise(this, String.format(Locale.ROOT, evidence, arguments));
+  }
 }

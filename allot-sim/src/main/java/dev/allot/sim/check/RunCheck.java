@@ -1,6 +1,5 @@
 package dev.allot.sim.check;
 
-import dev.allot.lane.Lane;
 import static dev.allot.sim.check.Promise.ONE_RESULT;
 import static dev.allot.sim.check.Promise.PLACEMENT;
 import static java.util.Objects.requireNonNull;
@@ -8,6 +7,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import dev.allot.api.TaskRequest;
 import dev.allot.env.PeerId;
+import dev.allot.lane.Lane;
 import dev.allot.sim.pool.SimulatedPool;
 import dev.allot.sim.world.Machine;
 import dev.allot.sim.world.Observer;
@@ -22,7 +22,8 @@ import java.util.Set;
 public final class RunCheck implements Observer {
   private final SimulatedPool pool;
   private final TaskCheck tasks;
-  private final ViewCheck views; private final Map<String, Integer> caps;
+  private final ViewCheck views;
+  private final Map<String, Integer> caps;
   private final Map<Attempt, TaskStory.Run> running = new HashMap<>();
   private final Map<PeerId, Integer> slotsInUse = new HashMap<>();
   private final Map<Machine, Set<PeerId>> workersOfProcess = new HashMap<>();
@@ -32,7 +33,8 @@ public final class RunCheck implements Observer {
   private record Attempt(String taskId, int attempt) {}
 
   /** The caps, by the paths of their lanes, must never change. */
-public RunCheck(SimulatedPool pool, TaskCheck tasks, ViewCheck views, Map<String, Integer> caps) { this.caps = caps;
+  public RunCheck(SimulatedPool pool, TaskCheck tasks, ViewCheck views, Map<String, Integer> caps) {
+    this.caps = caps;
     this.pool = pool;
     this.tasks = tasks;
     this.views = views;
@@ -42,8 +44,7 @@ public RunCheck(SimulatedPool pool, TaskCheck tasks, ViewCheck views, Map<String
   public void runStarted(
       Machine machine, PeerId peer, String taskId, int attempt, TaskRequest request) {
     TaskStory story = tasks.exists(request.key(), taskId);
-    TaskStory.Run run =
-        new TaskStory.Run(peer, attempt, request, pool.world().nowMicros());
+    TaskStory.Run run = new TaskStory.Run(peer, attempt, request, pool.world().nowMicros());
     workersOfProcess.computeIfAbsent(machine, _ -> new HashSet<>()).add(peer);
     checkPlacement(machine, story, run);
     for (TaskStory.Run other : story.runs) {
@@ -57,16 +58,24 @@ public RunCheck(SimulatedPool pool, TaskCheck tasks, ViewCheck views, Map<String
     repeatedRuns += story.runs.isEmpty() ? 0 : 1;
     story.runs.add(run);
     running.put(new Attempt(taskId, attempt), run);
-caps.forEach((lane, cap) -> checkCap(lane, cap, run)); }
+    caps.forEach((lane, cap) -> checkCap(lane, cap, run));
+  }
 
-/** What a removed peer still runs is beyond the pool's reach, and does not count. */
-private void checkCap(String lane, int cap, TaskStory.Run started) {
-if (Lane.within(started.lane, lane)) {
-int slots = running.values().stream().filter(run -> Lane.within(run.lane, lane) && !gone(run.peer)).mapToInt(run -> run.slots).sum();
-PLACEMENT.require(slots <= cap, "%s runs %d slots under a cap of %d", lane, slots, cap);
-} }
+  /** What a removed peer still runs is beyond the pool's reach, and does not count. */
+  private void checkCap(String lane, int cap, TaskStory.Run started) {
+    if (Lane.within(started.lane, lane)) {
+      int slots =
+          running.values().stream()
+              .filter(run -> Lane.within(run.lane, lane) && !gone(run.peer))
+              .mapToInt(run -> run.slots)
+              .sum();
+      PLACEMENT.require(slots <= cap, "%s runs %d slots under a cap of %d", lane, slots, cap);
+    }
+  }
 
-private boolean gone(PeerId peer) { return crashed.contains(peer) || views.removed(peer); }
+  private boolean gone(PeerId peer) {
+    return crashed.contains(peer) || views.removed(peer);
+  }
 
   private void checkPlacement(Machine machine, TaskStory story, TaskStory.Run run) {
     Workload.Group group = pool.host(machine.index()).group();
@@ -80,8 +89,7 @@ private boolean gone(PeerId peer) { return crashed.contains(peer) || views.remov
     if (request.retries() != null && earlier.endMicros >= 0) {
       return true;
     }
-    return !Boolean.TRUE.equals(request.atMostOnce())
-        && gone(earlier.peer);
+    return !Boolean.TRUE.equals(request.atMostOnce()) && gone(earlier.peer);
   }
 
   @Override

@@ -1,21 +1,22 @@
 package dev.allot.sim.check;
 
+import static dev.allot.sim.check.Promise.CONSERVATION;
+import static dev.allot.sim.check.Promise.DURABILITY;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
+
+import dev.allot.api.Task;
 import dev.allot.ledger.Account;
-import dev.allot.shard.Claim;
 import dev.allot.ledger.Counter;
 import dev.allot.ledger.Currency;
+import dev.allot.shard.Claim;
+import dev.allot.shard.QueueRow;
+import dev.allot.shard.ShardRecord;
+import dev.allot.task.TaskRef;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import dev.allot.shard.QueueRow;
-import dev.allot.shard.ShardRecord;
-import dev.allot.api.Task;
-import dev.allot.task.TaskRef;
 import java.util.TreeMap;
-import static dev.allot.sim.check.Promise.CONSERVATION;
-import static dev.allot.sim.check.Promise.DURABILITY;
 
 /** What one shard's owners have said is committed, kept apart from the shipped ledger's code. */
 final class ShardModel {
@@ -43,7 +44,8 @@ final class ShardModel {
 
   /** A new owner may know more than was acknowledged, but never less. */
   void opened(long term, ShardRecord state) {
-    DURABILITY.require(openings.put(term, state) == null, "shard %d opened term %d twice", shard, term);
+    DURABILITY.require(
+        openings.put(term, state) == null, "shard %d opened term %d twice", shard, term);
     if (term < openings.lastKey()) {
       return;
     }
@@ -62,13 +64,21 @@ final class ShardModel {
     if (successor != null) {
       // The acknowledgements came late. The successor must have had the batch from the start.
       Map<Flow, Long> kept = slotTimeIn(successor.getValue());
-      slotTimeIn(changes).forEach((flow, total) -> requireKept(successor.getKey(), flow, total, kept.getOrDefault(flow, 0L)));
-      requireKept(successor.getKey(), "result blocks", changes.nextBlock(), successor.getValue().nextBlock());
+      slotTimeIn(changes)
+          .forEach(
+              (flow, total) ->
+                  requireKept(successor.getKey(), flow, total, kept.getOrDefault(flow, 0L)));
+      requireKept(
+          successor.getKey(),
+          "result blocks",
+          changes.nextBlock(),
+          successor.getValue().nextBlock());
       return;
     }
     long spentBeforeMs = spentMs;
     long chargesMs = apply(changes);
-    chargesMs += results.stream().mapToLong(task -> requireNonNull(task.result()).chargedMs()).sum();
+    chargesMs +=
+        results.stream().mapToLong(task -> requireNonNull(task.result()).chargedMs()).sum();
     CONSERVATION.require(
         spentMs - spentBeforeMs == chargesMs,
         "shard %d spent %d on charges of %d",
@@ -79,7 +89,9 @@ final class ShardModel {
 
   private void requireKept(long term, Object what, long committed, long kept) {
     if (kept < committed) {
-      throw DURABILITY.broken("shard %d committed %s up to %d, but term %d began at %d", shard, what, committed, term, kept);
+      throw DURABILITY.broken(
+          "shard %d committed %s up to %d, but term %d began at %d",
+          shard, what, committed, term, kept);
     }
   }
 
@@ -115,7 +127,8 @@ final class ShardModel {
 
   private static Map<Flow, Long> slotTimeIn(ShardRecord state) {
     Map<Flow, Long> found = new HashMap<>();
-    slotTimeCounters(state).forEach(counter -> found.put(new Flow(counter.from(), counter.to()), counter.total()));
+    slotTimeCounters(state)
+        .forEach(counter -> found.put(new Flow(counter.from(), counter.to()), counter.total()));
     return found;
   }
 

@@ -1,7 +1,5 @@
 package dev.allot.sim.check;
 
-import java.util.HashSet;
-import java.util.Set;
 import static dev.allot.sim.check.Promise.CONSERVATION;
 import static dev.allot.sim.check.Promise.DURABILITY;
 import static dev.allot.sim.check.Promise.ONE_RESULT;
@@ -13,10 +11,12 @@ import dev.allot.api.Result;
 import dev.allot.api.Submission;
 import dev.allot.api.Task;
 import dev.allot.api.TaskRequest;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Holds every answer that a client gets to the answers before it, the runs and the disks. */
@@ -28,9 +28,9 @@ public final class TaskCheck {
 
   private final Set<JobName> cancelledJobs = new HashSet<>();
 
-private record JobName(String lane, @Nullable String job) {}
+  private record JobName(String lane, @Nullable String job) {}
 
-public TaskCheck(Copies copies) {
+  public TaskCheck(Copies copies) {
     this.copies = copies;
   }
 
@@ -50,9 +50,11 @@ public TaskCheck(Copies copies) {
   }
 
   /** The request may arrive late, and so also cancel tasks that are sent after it. */
-public void cancelAsked(String lane, String job) { cancelledJobs.add(new JobName(lane, job)); }
+  public void cancelAsked(String lane, String job) {
+    cancelledJobs.add(new JobName(lane, job));
+  }
 
-public void answered(TaskStory story, Submission answer) {
+  public void answered(TaskStory story, Submission answer) {
     switch (answer.status()) {
       case ACCEPTED -> {
         ONE_RESULT.require(!story.toldAccepted, "%s was accepted twice", story);
@@ -61,14 +63,18 @@ public void answered(TaskStory story, Submission answer) {
       }
       case DUPLICATE -> acknowledged(story, requireNonNull(answer.id()));
       case REFUSED -> refused(story);
-      case CONFLICT -> throw ONE_RESULT.broken( "%s conflicts with itself", story);
+      case CONFLICT -> throw ONE_RESULT.broken("%s conflicts with itself", story);
       case UNKNOWN -> {}
     }
   }
 
-  public void refused(TaskStory story) { story.sendsNotRefused--; DURABILITY.require( story.mayBeStored() || story.id == null, "%s was refused, but stored", story); }
+  public void refused(TaskStory story) {
+    story.sendsNotRefused--;
+    DURABILITY.require(
+        story.mayBeStored() || story.id == null, "%s was refused, but stored", story);
+  }
 
-private void acknowledged(TaskStory story, String id) {
+  private void acknowledged(TaskStory story, String id) {
     exists(story, id);
     story.acknowledged = true;
   }
@@ -95,8 +101,6 @@ private void acknowledged(TaskStory story, String id) {
         error.code() == ApiError.Code.UNAVAILABLE, "asking for %s gave %s", story, error);
   }
 
-  
-
   /** A read or a cancel has returned the task. */
   public void seen(Task task, @Nullable Task outcomeWhenAsked) {
     TaskStory story = exists(task.key(), task.id());
@@ -122,7 +126,13 @@ private void acknowledged(TaskStory story, String id) {
 
   private void checkResult(TaskStory story, Task.State state, Result result) {
     switch (state) {
-      case CANCELLED -> ONE_RESULT.require(story.cancelAsked || cancelledJobs.contains(new JobName(story.request().lane(), story.request().job())), "nobody cancelled %s", story);
+      case CANCELLED ->
+          ONE_RESULT.require(
+              story.cancelAsked
+                  || cancelledJobs.contains(
+                      new JobName(story.request().lane(), story.request().job())),
+              "nobody cancelled %s",
+              story);
       case LOST ->
           ONE_RESULT.require(
               Boolean.TRUE.equals(story.request().atMostOnce()), "%s was dropped as lost", story);
@@ -140,10 +150,15 @@ private void acknowledged(TaskStory story, String id) {
           story,
           result.attempt());
     }
-    if (state != Task.State.CANCELLED) { checkCharge(story, state, result); }
+    if (state != Task.State.CANCELLED) {
+      checkCharge(story, state, result);
+    }
   }
 
-  /** A task pays for its recorded run, and for its failed attempts, and for each only once. A cancelled one is metered by its shard's owner, so its runs give no bound. */
+  /**
+   * A task pays for its recorded run, and for its failed attempts, and for each only once. A
+   * cancelled one is metered by its shard's owner, so its runs give no bound.
+   */
   private static void checkCharge(TaskStory story, Task.State state, Result result) {
     boolean mayRetry = story.request().retries() != null;
     long mostMs =

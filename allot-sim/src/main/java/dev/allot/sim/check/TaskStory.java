@@ -39,9 +39,11 @@ public final class TaskStory {
   }
 
   /** Null until a client has seen its result. */
-public @Nullable Task outcome() { return outcome; }
+  public @Nullable Task outcome() {
+    return outcome;
+  }
 
-/** False if every send so far was refused. */
+  /** False if every send so far was refused. */
   public boolean mayBeStored() {
     return sendsNotRefused > 0;
   }
@@ -55,14 +57,16 @@ public @Nullable Task outcome() { return outcome; }
   static final class Run {
     final PeerId peer;
     final int attempt;
-    final String lane; final int slots;
+    final String lane;
+    final int slots;
     final long startMicros;
     long endMicros = -1;
 
     Run(PeerId peer, int attempt, TaskRequest request, long startMicros) {
       this.peer = peer;
       this.attempt = attempt;
-      this.lane = request.lane(); this.slots = request.slotsOrDefault();
+      this.lane = request.lane();
+      this.slots = request.slotsOrDefault();
       this.startMicros = startMicros;
     }
 

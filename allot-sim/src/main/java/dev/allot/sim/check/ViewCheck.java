@@ -17,9 +17,9 @@ import java.util.function.Consumer;
 /** Holds every view that any peer adopts to one history, and knows who has been removed in it. */
 public final class ViewCheck implements Observer {
   /** Far more than any trial needs. */
-private static final int MOST_VIEWS = 5000;
+  private static final int MOST_VIEWS = 5000;
 
-private final Consumer<View> onNewView;
+  private final Consumer<View> onNewView;
   private final Map<Long, Long> chosenByEpoch = new HashMap<>();
   private final TreeMap<Long, AgreedView> views = new TreeMap<>();
   private final Map<PeerId, Long> lastEpochAsMember = new HashMap<>();
@@ -57,7 +57,8 @@ private final Consumer<View> onNewView;
         view.epoch());
     AgreedView known = views.putIfAbsent(view.epoch(), view);
     if (known == null) {
-      onNewView.accept(view); Promise.PROGRESS.require(views.size() <= MOST_VIEWS, "views change without end");
+      onNewView.accept(view);
+      Promise.PROGRESS.require(views.size() <= MOST_VIEWS, "views change without end");
       noteMembers(view);
     } else {
       Promise.AGREEMENT.require(
@@ -91,7 +92,10 @@ private final Consumer<View> onNewView;
 
   /** Whether some peer has adopted a view that no longer has this member. */
   public boolean removed(PeerId member) {
-    return removedBy(member, views.lastKey()); }
+    return removedBy(member, views.lastKey());
+  }
 
-boolean removedBy(PeerId member, long epoch) { return lastEpochAsMember.getOrDefault(member, epoch) < epoch; }
+  boolean removedBy(PeerId member, long epoch) {
+    return lastEpochAsMember.getOrDefault(member, epoch) < epoch;
+  }
 }

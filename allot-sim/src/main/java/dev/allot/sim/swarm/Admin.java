@@ -1,13 +1,14 @@
 package dev.allot.sim.swarm;
 
 import static java.util.Objects.requireNonNull;
-import dev.allot.lane.Lane;
+
 import dev.allot.api.Lanes;
-import java.util.List;
-import java.util.TreeMap;
+import dev.allot.lane.Lane;
 import dev.allot.sim.check.ViewCheck;
 import dev.allot.sim.pool.SimulatedPool;
 import dev.allot.workload.driver.Answer;
+import java.util.List;
+import java.util.TreeMap;
 
 /**
  * Edits the lanes while they are in use. The founding lanes are reweighted and paused, and keep
@@ -45,12 +46,18 @@ final class Admin {
       case 1 -> plan.nodes().keySet().removeIf(path -> Lane.within(path, guest));
       case 2 -> addLeaf(guest);
       case 3 -> addLeaf(guest + "/child");
-      default -> change(dice.oneOf(List.copyOf(plan.nodes().keySet())), LanePlan.drawWeight(dice), dice.chance(0.3));
+      default ->
+          change(
+              dice.oneOf(List.copyOf(plan.nodes().keySet())),
+              LanePlan.drawWeight(dice),
+              dice.chance(0.3));
     }
     apply();
   }
 
-  /** Brings back a guest lane, so that a team can learn what became of a task that it sent there. */
+  /**
+   * Brings back a guest lane, so that a team can learn what became of a task that it sent there.
+   */
   void reopen(String leaf) {
     addLeaf(leaf);
     apply();
@@ -68,13 +75,15 @@ final class Admin {
     plan.nodes().keySet().removeIf(path -> Lane.within(path, leaf));
     for (String path : List.of(leaf.replaceFirst("/.*", ""), leaf)) {
       Integer cap = dice.chance(0.3) ? scenario.widestTask() + dice.between(0, 4) : null;
-      plan.nodes().put(path, new Lanes.Node(LanePlan.drawWeight(dice), cap, null, null, null, null));
+      plan.nodes()
+          .put(path, new Lanes.Node(LanePlan.drawWeight(dice), cap, null, null, null, null));
     }
   }
 
   private void change(String path, double weight, boolean paused) {
     Lanes.Node node = requireNonNull(plan.nodes().get(path));
-    plan.nodes().put(path, new Lanes.Node(weight, node.cap(), paused, null, null, node.maxWaiting()));
+    plan.nodes()
+        .put(path, new Lanes.Node(weight, node.cap(), paused, null, null, node.maxWaiting()));
   }
 
   private void apply() {

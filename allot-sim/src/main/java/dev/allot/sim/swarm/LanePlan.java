@@ -1,13 +1,13 @@
 package dev.allot.sim.swarm;
 
-import java.util.ArrayList;
 import dev.allot.api.Lanes;
+import dev.allot.workload.format.LanePaths;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import dev.allot.workload.format.LanePaths;
 
 /**
  * A weight tree that can be edited.
@@ -54,7 +54,8 @@ record LanePlan(SortedMap<String, Lanes.Node> nodes) {
 
   Map<String, Integer> caps() {
     Map<String, Integer> caps = new TreeMap<>();
-    nodes.forEach((path, node) -> Optional.ofNullable(node.cap()).ifPresent(cap -> caps.put(path, cap)));
+    nodes.forEach(
+        (path, node) -> Optional.ofNullable(node.cap()).ifPresent(cap -> caps.put(path, cap)));
     return caps;
   }
 
@@ -70,7 +71,13 @@ record LanePlan(SortedMap<String, Lanes.Node> nodes) {
             Map<String, Lanes.Node> below = childrenOf(path);
             children.put(
                 path.substring(path.lastIndexOf('/') + 1),
-                new Lanes.Node(node.weight(), node.cap(), node.paused(), null, below.isEmpty() ? null : below, node.maxWaiting()));
+                new Lanes.Node(
+                    node.weight(),
+                    node.cap(),
+                    node.paused(),
+                    null,
+                    below.isEmpty() ? null : below,
+                    node.maxWaiting()));
           }
         });
     return children;

@@ -4,8 +4,6 @@ import dev.allot.workload.format.Workload;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
-import java.util.TreeMap;
 
 /**
  * What a seed draws before its trial starts. Most are small, as most bugs need few peers and small
@@ -19,7 +17,8 @@ import java.util.TreeMap;
 record Scenario(
     List<Workload.Group> peers,
     int shards,
-    int widestTask, LanePlan lanes,
+    int widestTask,
+    LanePlan lanes,
     int batchGapMs,
     int longestTaskMs,
     List<FaultKind> faults,
@@ -40,7 +39,9 @@ record Scenario(
     List<FaultKind> kinds = List.of(FaultKind.values());
     return new Scenario(
         peers,
-        dice.chance(0.01) ? 64 : dice.logBetween(1, 8), widestTask, LanePlan.draw(dice, widestTask),
+        dice.chance(0.01) ? 64 : dice.logBetween(1, 8),
+        widestTask,
+        LanePlan.draw(dice, widestTask),
         dice.logBetween(50, 1000),
         dice.logBetween(100, 20_000),
         dice.someOf(kinds, dice.between(1, kinds.size())),

@@ -1,15 +1,15 @@
 package dev.allot.sim.swarm;
 
-import java.util.ArrayList;
+import dev.allot.api.TaskRequest;
 import dev.allot.lane.Lane;
+import dev.allot.sim.check.TaskCheck;
+import dev.allot.sim.check.TaskStory;
+import dev.allot.workload.format.Workload;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import dev.allot.api.TaskRequest;
-import dev.allot.sim.check.TaskCheck;
-import dev.allot.sim.check.TaskStory;
-import dev.allot.workload.format.Workload;
 
 /** Draws tasks of every kind, as long as the pool could clear its backlog in a few seconds. */
 final class TaskMaker {
@@ -47,7 +47,8 @@ final class TaskMaker {
 
   /** About how many such tasks can run at once. */
   private double slotsOpenTo(TaskRequest task) {
-    boolean confined = task.slots() != null || capped.stream().anyMatch(path -> Lane.within(task.lane(), path));
+    boolean confined =
+        task.slots() != null || capped.stream().anyMatch(path -> Lane.within(task.lane(), path));
     return confined ? 3 : poolSlots;
   }
 

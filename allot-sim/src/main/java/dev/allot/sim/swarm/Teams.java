@@ -1,18 +1,13 @@
 package dev.allot.sim.swarm;
 
 import dev.allot.api.ApiError;
-import java.util.ArrayList;
-import java.util.function.BiConsumer;
-import java.util.function.Consumer;
 import dev.allot.api.Explanation;
-import java.util.stream.IntStream;
 import dev.allot.api.Job;
-import java.util.List;
-import dev.allot.gateway.PoolApi;
-import dev.allot.env.Reply;
 import dev.allot.api.Submission;
 import dev.allot.api.Task;
 import dev.allot.api.TaskRequest;
+import dev.allot.env.Reply;
+import dev.allot.gateway.PoolApi;
 import dev.allot.sim.check.AuditCheck;
 import dev.allot.sim.check.Promise;
 import dev.allot.sim.check.TaskCheck;
@@ -20,6 +15,11 @@ import dev.allot.sim.check.TaskStory;
 import dev.allot.sim.pool.SimulatedPool;
 import dev.allot.sim.world.World;
 import dev.allot.workload.driver.Answer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
 
 /** Clients that submit, resend, read, cancel and audit, each time through any peer. */
 final class Teams {
@@ -53,7 +53,10 @@ final class Teams {
 
   /** Sends each founding lane one task, and insists on it. */
   void probeEveryLane() {
-    probes = scenario.lanes().leaves().stream().map(lane -> check.create(TaskRequest.sleep(lane, null, 20))).toList();
+    probes =
+        scenario.lanes().leaves().stream()
+            .map(lane -> check.create(TaskRequest.sleep(lane, null, 20)))
+            .toList();
     send(probes, true);
   }
 
@@ -108,7 +111,10 @@ final class Teams {
     String job = task.job();
     if (job != null && !Admin.isGuest(task.lane())) {
       check.cancelAsked(task.lane(), job);
-      this.<List<Job>>call((api, reply) -> api.cancelJob(task.lane(), job, reply), _ -> {}, Teams::expectUnavailable);
+      this.<List<Job>>call(
+          (api, reply) -> api.cancelJob(task.lane(), job, reply),
+          _ -> {},
+          Teams::expectUnavailable);
     }
   }
 
@@ -121,7 +127,9 @@ final class Teams {
     List<TaskRequest> requests = batch.stream().map(TaskStory::request).toList();
     this.<List<Submission>>call(
         (api, reply) -> api.submit(requests, reply),
-        answers -> IntStream.range(0, batch.size()).forEach(i -> check.answered(batch.get(i), answers.get(i))),
+        answers ->
+            IntStream.range(0, batch.size())
+                .forEach(i -> check.answered(batch.get(i), answers.get(i))),
         error -> failed(batch, error));
     world.afterMs(dice.between(1, RESEND_MS), () -> resend(batch, insist));
   }
@@ -155,10 +163,12 @@ final class Teams {
   }
 
   static void expectUnavailable(ApiError error) {
-    Promise.PROGRESS.require(error.code() == ApiError.Code.UNAVAILABLE, "a valid request got %s", error);
+    Promise.PROGRESS.require(
+        error.code() == ApiError.Code.UNAVAILABLE, "a valid request got %s", error);
   }
 
-  private <T> void call(BiConsumer<PoolApi, Reply<T>> call, Consumer<T> onValue, Consumer<ApiError> onError) {
+  private <T> void call(
+      BiConsumer<PoolApi, Reply<T>> call, Consumer<T> onValue, Consumer<ApiError> onError) {
     dice.oneOf(pool.hosts()).call(call, Answer.of(onValue, onError));
   }
 }

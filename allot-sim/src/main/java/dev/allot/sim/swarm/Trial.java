@@ -1,19 +1,17 @@
 package dev.allot.sim.swarm;
 
-import dev.allot.sim.check.CommitCheck;
-import dev.allot.sim.check.CommitCheck;
 import static dev.allot.sim.check.Promise.PROGRESS;
 
 import dev.allot.api.LedgerReport;
 import dev.allot.peer.Wire;
 import dev.allot.sim.check.AuditCheck;
+import dev.allot.sim.check.CommitCheck;
 import dev.allot.sim.check.Copies;
 import dev.allot.sim.check.RunCheck;
 import dev.allot.sim.check.TaskCheck;
 import dev.allot.sim.check.ViewCheck;
 import dev.allot.sim.pool.SimulatedPool;
 import dev.allot.sim.world.World;
-import dev.allot.workload.format.LanePaths;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
@@ -78,7 +76,8 @@ public final class Trial {
     nemesis = new Nemesis(pool, scenario, faults, log);
     operator = new Operator(pool, views, log);
     teams = new Teams(pool, scenario, tasks, new Admin(pool, views, scenario));
-    List.of(fingerprint, copies, views, new CommitCheck(views), runs, nemesis).forEach(world::watch);
+    List.of(fingerprint, copies, views, new CommitCheck(views), runs, nemesis)
+        .forEach(world::watch);
   }
 
   public static Verdict run(long seed) {
@@ -103,7 +102,8 @@ public final class Trial {
     scenario.peers().forEach(pool::add);
     pool.form(scenario.lanes().toTree(), scenario.shards());
     PROGRESS.require(pool.await(operator::poolIsWhole, RECOVERY_MS), "a new pool is not whole");
-    new FeedReader(pool, tasks).read(); teams.act();
+    new FeedReader(pool, tasks).read();
+    teams.act();
     for (int storm = 0; storm < scenario.storms(); storm++) {
       faults.recovered();
       teams.setWorking(true);
@@ -126,7 +126,7 @@ public final class Trial {
       whole = pool.await(operator::poolIsWhole, RECOVERY_MS);
     }
     if (!whole) {
-      throw PROGRESS.broken( "the healed pool is not whole: %s", operator.complaints());
+      throw PROGRESS.broken("the healed pool is not whole: %s", operator.complaints());
     }
   }
 
@@ -137,7 +137,7 @@ public final class Trial {
       AuditCheck.checkReclaimed(audit(), views.latest());
     }
     if (!pool.await(finished, DRAIN_MS)) {
-      throw PROGRESS.broken( "no result for %s; %s", tasks.unfinished(), operator.complaints());
+      throw PROGRESS.broken("no result for %s; %s", tasks.unfinished(), operator.complaints());
     }
     AuditCheck.checkAtRest(audit(), tasks.outcomes());
   }
