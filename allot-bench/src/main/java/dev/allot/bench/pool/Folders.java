@@ -1,6 +1,5 @@
 package dev.allot.bench.pool;
 
-import com.google.common.io.MoreFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -27,12 +26,7 @@ final class Folders {
 
   /** Deletes a file or a whole folder, if it exists, and follows no link. */
   static void delete(Path path) {
-    try {
-      if (Files.exists(path)) {
-        MoreFiles.deleteRecursively(path);
-      }
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+    // A killed peer's scratch folders are being removed at the same time, which rm tolerates.
+    Program.outputOf(List.of("rm", "-rf", "--", path.toString()));
   }
 }
