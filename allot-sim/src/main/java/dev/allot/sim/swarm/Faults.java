@@ -6,6 +6,7 @@ import dev.allot.sim.world.Disk;
 import dev.allot.sim.world.Fabric;
 import dev.allot.sim.world.Machine;
 import dev.allot.sim.world.Weather;
+import dev.allot.view.ReplicaSet;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -32,7 +33,8 @@ final class Faults {
   private final Dice dice;
   private final List<Backup> backups = new ArrayList<>();
   private int disksLeftToLose;
-  private boolean diskLost;
+  private int disksEmptied;
+  private boolean machineLost;
   private boolean oldDiskUsed;
 
   private record Backup(Host host, Disk.Snapshot snapshot) {}
@@ -49,19 +51,20 @@ final class Faults {
   /** Every shard is whole on three disks again, so more may be lost. */
   void recovered() {
     disksLeftToLose = pool.hosts().size() < 5 ? 1 : 2;
-    diskLost = false;
+    disksEmptied = 0;
+    machineLost = false;
     oldDiskUsed = false;
   }
 
-  /** Whether a disk has been destroyed since the last recovery. */
-  boolean diskLost() {
-    return diskLost;
+  /** One old disk and one empty one must heal unaided, unless the pool needs every voter. */
+  boolean mayNeedOperator(int members) {
+    return machineLost || disksEmptied > (members > ReplicaSet.COPIES ? 1 : 0);
   }
 
   /** Copies a disk, to be put back later. */
   void backUp() {
     Host host = dice.oneOf(pool.hosts());
-    if (backups.size() < MOST_SNAPSHOTS) {
+    if (backups.size() < MOST_SNAPSHOTS && host.ready()) {
       backups.add(new Backup(host, host.machine().disk().snapshot()));
     }
   }
@@ -84,7 +87,7 @@ final class Faults {
       case SLOW_DISK ->
           set("sync ms of " + machine, machine.disk()::setSlowMs, dice.logBetween(5, 5000));
       case FULL_DISK -> fillDisk(machine);
-      case EMPTY_DISK -> destroy("wipe", victim, Disk::wipe);
+      case EMPTY_DISK -> destroy("wipe", victim, disk -> empty(victim, disk::wipe));
       case OLD_DISK -> rollBack(victim);
       case DAMAGED_DISK -> damage(victim);
       case REPLACEMENT -> replace(victim);
@@ -170,7 +173,7 @@ final class Faults {
       return false;
     }
     disksLeftToLose--;
-    diskLost = true;
+
     return true;
   }
 
@@ -187,6 +190,13 @@ final class Faults {
     return new Strike(how + " " + victim, crash.undo());
   }
 
+  /** A copy from before would be a disk that the pool has forgotten, not an old one. */
+  private void empty(Host victim, Runnable harm) {
+    harm.run();
+    disksEmptied++;
+    backups.removeIf(backup -> backup.host().equals(victim));
+  }
+
   private Strike rollBack(Host victim) {
     if (oldDiskUsed || backups.isEmpty()) {
       return justCrash(victim);
@@ -198,12 +208,12 @@ final class Faults {
 
   private Strike damage(Host victim) {
     if (dice.chance(0.5)) {
-      return destroy("crash and damage", victim, this::damage);
+      return destroy("crash and damage", victim, disk -> empty(victim, () -> damage(disk)));
     }
     if (!mayLoseDisk()) {
       return justCrash(victim);
     }
-    victim.machine().disk().damageStore();
+    empty(victim, victim.machine().disk()::damageStore);
     return new Strike("damage the open store of " + victim, () -> {});
   }
 
@@ -222,6 +232,7 @@ final class Faults {
       return justCrash(victim);
     }
     pool.retire(victim);
+    machineLost = true;
     Host successor = pool.add(victim.group());
     return new Strike("replace " + victim + " by " + successor, () -> restart(successor));
   }

@@ -26,7 +26,7 @@ final class Operator {
   private final SimulatedPool pool;
   private final ViewCheck views;
   private final Consumer<String> log;
-  private int words;
+  private boolean acted;
 
   Operator(SimulatedPool pool, ViewCheck views, Consumer<String> log) {
     this.pool = pool;
@@ -65,7 +65,7 @@ final class Operator {
   }
 
   private void force(Host host, @Nullable Integer shard) {
-    words++;
+    acted = true;
     String subject = shard == null ? "membership" : "shard " + shard;
     String answer =
         this.<String>ask(host, (api, reply) -> api.forceRecovery(shard, true, reply)).orElse("no");
@@ -101,7 +101,7 @@ final class Operator {
     return answers.isEmpty() ? Optional.empty() : answers.getFirst();
   }
 
-  int words() {
-    return words;
+  boolean acted() {
+    return acted;
   }
 }

@@ -16,6 +16,7 @@ final class TaskMaker {
   static final List<String> JOBS = List.of("job1", "job2");
 
   private static final double LONGEST_BACKLOG_MS = 4000;
+  private static final int MOST_UNANSWERED = 20;
 
   private final Scenario scenario;
   private final TaskCheck check;
@@ -36,6 +37,10 @@ final class TaskMaker {
     poolMsOfUnfinished.keySet().removeIf(story -> story.outcome() != null || !story.mayBeStored());
     double backlogMs = poolMsOfUnfinished.values().stream().mapToDouble(ms -> ms).sum();
     List<TaskStory> batch = new ArrayList<>();
+    if (poolMsOfUnfinished.keySet().stream().filter(story -> story.id() == null).count()
+        > MOST_UNANSWERED) {
+      return batch;
+    }
     for (int left = dice.logBetween(1, 8); left > 0 && backlogMs < LONGEST_BACKLOG_MS; left--) {
       long durationMs = dice.logBetween(5, scenario.longestTaskMs());
       TaskStory story = check.create(drawTask(dice.oneOf(lanes), durationMs));

@@ -23,7 +23,7 @@ import java.util.stream.IntStream;
 
 /** Clients that submit, resend, read, cancel and audit, each time through any peer. */
 final class Teams {
-  private static final int RESEND_MS = 3000;
+  private static final int RESEND_MS = 6000;
 
   private final SimulatedPool pool;
   private final World world;

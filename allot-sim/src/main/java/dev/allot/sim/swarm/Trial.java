@@ -29,6 +29,8 @@ public final class Trial {
   /** The time that promise 5 allows for holdings to return. */
   private static final long RECOVERY_MS = 60_000;
 
+  private static final long OPERATOR_PATIENCE_MS = 20_000;
+
   /** Ample for the backlog that the teams build up, with each task's retries. */
   private static final long DRAIN_MS = 240_000;
 
@@ -117,16 +119,17 @@ public final class Trial {
     }
   }
 
-  /** Only a pool that has lost a disk may ask for an operator. */
   private void demandRecovery() {
-    boolean whole = pool.await(operator::poolIsWhole, RECOVERY_MS);
-    // Membership may need a word first, and then shards.
-    for (int round = 0; round < 2 && !whole && faults.diskLost(); round++) {
-      operator.intervene();
-      whole = pool.await(operator::poolIsWhole, RECOVERY_MS);
-    }
-    if (!whole) {
-      throw PROGRESS.broken("the healed pool is not whole: %s", operator.complaints());
+    for (long waitedMs = 0; !pool.await(operator::poolIsWhole, OPERATOR_PATIENCE_MS); ) {
+      waitedMs += OPERATOR_PATIENCE_MS;
+      boolean mayAsk = faults.mayNeedOperator(views.latest().members().size());
+      // Membership may need a word first, and then shards.
+      if (waitedMs >= RECOVERY_MS + (mayAsk ? 2 * OPERATOR_PATIENCE_MS : 0)) {
+        throw PROGRESS.broken("the healed pool is not whole: %s", operator.complaints());
+      }
+      if (mayAsk) {
+        operator.intervene();
+      }
     }
   }
 
@@ -163,7 +166,7 @@ public final class Trial {
             nemesis.strikes(),
             tasks.outcomes().size(),
             runs.repeatedRuns(),
-            operator.words());
+            operator.acted() ? 1 : 0);
     return new Verdict(seed, scenario.toString(), failure, tally, fingerprint.value());
   }
 }

@@ -21,7 +21,7 @@ public record Verdict(
       long faults,
       long results,
       long repeatedRuns,
-      long operatorWords) {
+      long trialsWithOperator) {
     public static final Tally NONE = new Tally(0, 0, 0, 0, 0, 0);
 
     public Tally plus(Tally other) {
@@ -31,20 +31,20 @@ public record Verdict(
           faults + other.faults,
           results + other.results,
           repeatedRuns + other.repeatedRuns,
-          operatorWords + other.operatorWords);
+          trialsWithOperator + other.trialsWithOperator);
     }
 
     @Override
     public String toString() {
       return String.format(
           Locale.ROOT,
-          "%,d simulated s, %,d events, %,d faults, %,d results, %,d repeated runs, %,d forced recoveries",
+          "%,d simulated s, %,d events, %,d faults, %,d results, %,d repeated runs, %,d needed an operator",
           simulatedMs / 1000,
           events,
           faults,
           results,
           repeatedRuns,
-          operatorWords);
+          trialsWithOperator);
     }
   }
 
