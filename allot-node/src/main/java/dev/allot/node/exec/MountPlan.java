@@ -13,6 +13,7 @@ import java.nio.file.attribute.FileTime;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Stream;
 
 /**
@@ -118,9 +119,13 @@ record MountPlan(List<Path> pinned, List<Path> readOnly, List<Cover> covers) {
               .splitToStream(System.getProperty("java.class.path"))
               .map(entry -> HiddenPaths.resolve(Path.of(entry)))
               .map(entry -> Files.isDirectory(entry) ? entry : requireNonNull(entry.getParent()));
-      Stream<Path> runtime = Stream.of(Path.of(System.getProperty("java.home")));
+      Stream<Path> homes =
+          Stream.of("java.home", "allot.home")
+              .map(System::getProperty)
+              .filter(Objects::nonNull)
+              .map(home -> HiddenPaths.resolve(Path.of(home)));
       return HiddenPaths.outermost(
-          Stream.concat(classFolders, runtime).filter(Files::isWritable).toList());
+          Stream.concat(classFolders, homes).filter(Files::isWritable).toList());
     }
   }
 }
