@@ -5,15 +5,20 @@ import org.rocksdb.BloomFilter;
 import org.rocksdb.CompressionType;
 import org.rocksdb.LRUCache;
 import org.rocksdb.Options;
+import org.rocksdb.DBOptions;
+import org.rocksdb.ColumnFamilyOptions;
+import java.util.Properties;
+import static java.util.Objects.requireNonNull;
 import org.rocksdb.WALRecoveryMode;
 
 /** How RocksDB is set up. Memory is taken as it is used, so a quiet store stays small. */
 final class RocksSettings implements AutoCloseable {
   private static final long MIB = 1 << 20;
+  private static final int HINT_BYTES = 7;
 
   private final LRUCache cache = new LRUCache(32 * MIB, 2);
   private final BloomFilter filter = new BloomFilter(10);
-  private final Options options = new Options();
+  private final Options options = withInsertHints();
 
   RocksSettings() {
     options.setCreateIfMissing(true);
@@ -39,6 +44,19 @@ final class RocksSettings implements AutoCloseable {
 
     // After a range deletion, the next read sorts all those of its memtable again.
     options.setMemtableMaxRangeDeletions(2000);
+  }
+
+  /**
+   * A key starts with its shard, its kind of row and its queue, and most rows come in order within
+   * those. Remembering the last place for each such prefix spares the search from the top.
+   */
+  private static Options withInsertHints() {
+    var hints = new Properties();
+    hints.setProperty("memtable_insert_with_hint_prefix_extractor", "capped:" + HINT_BYTES);
+    try (var shared = new DBOptions();
+        var rows = requireNonNull(ColumnFamilyOptions.getColumnFamilyOptionsFromProps(hints))) {
+      return new Options(shared, rows).setAllowConcurrentMemtableWrite(false);
+    }
   }
 
   Options options() {
