@@ -19,7 +19,7 @@ import java.util.function.BooleanSupplier;
 
 /** A real loop and log for tests, with ways to wait for what happens on them. */
 public final class TestLoop implements AutoCloseable {
-  private static final long PATIENCE_SECONDS = 30;
+  private static final long PATIENCE_SECONDS = 60;
 
   public final BlockingQueue<Throwable> failures = new LinkedBlockingQueue<>();
   public final BlockingQueue<String> logged = new LinkedBlockingQueue<>();

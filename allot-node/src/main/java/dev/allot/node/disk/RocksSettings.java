@@ -1,14 +1,15 @@
 package dev.allot.node.disk;
 
+import static java.util.Objects.requireNonNull;
+
+import java.util.Properties;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
+import org.rocksdb.ColumnFamilyOptions;
 import org.rocksdb.CompressionType;
+import org.rocksdb.DBOptions;
 import org.rocksdb.LRUCache;
 import org.rocksdb.Options;
-import org.rocksdb.DBOptions;
-import org.rocksdb.ColumnFamilyOptions;
-import java.util.Properties;
-import static java.util.Objects.requireNonNull;
 import org.rocksdb.WALRecoveryMode;
 
 /** How RocksDB is set up. Memory is taken as it is used, so a quiet store stays small. */

@@ -41,15 +41,14 @@ public final class RocksStore implements Store, AutoCloseable {
   }
 
   /**
-   * Does the slow part of opening before the loop has duties: loads the library and, if there is a
-   * store, replays its log. A failure is kept for the first use.
+   * Opens a store that is already there before the loop has duties, as replaying its log can take
+   * seconds. Damage is kept for the first use. A peer with no store does not load RocksDB at all.
    */
   public void prepare() {
     try {
       deleteErased();
-      Database.loadLibrary(requireNonNull(folder.getParent()));
       if (exists()) {
-        session = new Session(new Database(folder));
+        session();
       }
     } catch (DiskException e) {
       openFailure = e;

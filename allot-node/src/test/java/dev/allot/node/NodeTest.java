@@ -1,0 +1,156 @@
+package dev.allot.node;
+
+import static dev.allot.node.TestLoop.eventually;
+import static dev.allot.node.TestLoop.freeAddress;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.allot.env.Address;
+import dev.allot.node.exec.ExecConfig;
+import dev.allot.node.log.Log;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.UnaryOperator;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Whole peers in this JVM, over real sockets and disks. */
+class NodeTest {
+  @TempDir Path folder;
+  private final Queue<Throwable> crashes = new ConcurrentLinkedQueue<>();
+  private final List<Node> nodes = new ArrayList<>();
+  private final HttpClient client =
+      HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+  private PoolKey key;
+
+  @BeforeEach
+  void makeKey() throws IOException {
+    key = PoolKey.generate(folder.resolve("key"));
+  }
+
+  @AfterEach
+  void stop() {
+    client.shutdownNow();
+    nodes.forEach(Node::close);
+    assertThat(crashes).isEmpty();
+  }
+
+  private NodeConfig config(Address listen, Address http, List<Address> join) {
+    return new NodeConfig(
+        folder.resolve("key"),
+        folder.resolve("data-" + listen.port()),
+        listen,
+        null,
+        http,
+        join,
+        2,
+        List.of(),
+        "",
+        Duration.ofSeconds(1),
+        List.of(),
+        false,
+        ExecConfig.DEFAULT_TASK_USER,
+        null);
+  }
+
+  private Node start(NodeConfig config) throws IOException {
+    nodes.add(new Node(config, UnaryOperator.identity(), new Log(_ -> {}), crashes::add));
+    return nodes.getLast();
+  }
+
+  private HttpResponse<String> send(NodeConfig peer, String path, String token, String body) {
+    var request =
+        HttpRequest.newBuilder(URI.create("http://" + peer.http() + path))
+            .timeout(Duration.ofMinutes(1))
+            .header("Authorization", "Bearer " + token)
+            .method(body.isEmpty() ? "GET" : "POST", HttpRequest.BodyPublishers.ofString(body));
+    return client.sendAsync(request.build(), HttpResponse.BodyHandlers.ofString()).join();
+  }
+
+  private JsonNode untilServed(NodeConfig peer, String path, String token, String body)
+      throws Exception {
+    var last = new AtomicReference<HttpResponse<String>>();
+    eventually(() -> last.updateAndGet(_ -> send(peer, path, token, body)).statusCode() != 503);
+    assertThat(last.get().statusCode()).as(last.get().body()).isEqualTo(200);
+    return new ObjectMapper().readTree(last.get().body());
+  }
+
+  @Test
+  void aPoolKeepsItsResultAndItsAdminThroughARestartOfEveryPeer() throws Exception {
+    List<Address> join = List.of(freeAddress(), freeAddress(), freeAddress());
+    List<NodeConfig> peers = new ArrayList<>();
+    for (Address listen : join) {
+      peers.add(config(listen, freeAddress(), join));
+      start(peers.getLast());
+    }
+    NodeConfig first = peers.getFirst();
+    String lanes = "{\"lanes\": {\"a\": {\"weight\": 1}}}";
+    String admin =
+        untilServed(first, "/v1/init?shards=4", key.operatorToken(), lanes).get("token").asText();
+    String task = "{\"tasks\": [{\"lane\": \"a\", \"key\": \"k\", \"sleep_ms\": 1}]}";
+    String id = untilServed(peers.get(1), "/v1/tasks", admin, task).at("/tasks/0/id").asText();
+    JsonNode finished = untilServed(first, "/v1/tasks/" + id + "?wait=30s", admin, "");
+    assertThat(finished.get("state").asText()).isEqualTo("succeeded");
+
+    nodes.forEach(Node::close);
+    start(first);
+    JsonNode alone = untilServed(first, "/v1/status", admin, "");
+    assertThat(alone.get("ready").asBoolean()).isFalse();
+    assertThat(alone.get("waiting_for")).isNotEmpty();
+
+    start(peers.get(1));
+    start(peers.get(2));
+    assertThat(untilServed(peers.get(2), "/v1/tasks/" + id, admin, "")).isEqualTo(finished);
+  }
+
+  @Test
+  void aTakenPortIsNamedAndLeavesNothingOpen() throws IOException {
+    Address listen = freeAddress();
+    NodeConfig config;
+    try (var taken = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      var http = new Address("127.0.0.1", taken.getLocalPort());
+      NodeConfig blocked = config(listen, http, List.of(listen));
+      assertThatThrownBy(() -> start(blocked))
+          .hasMessageContainingAll("cannot listen on " + http, "in use");
+      config = blocked;
+    }
+
+    start(config);
+    assertThat(send(config, "/healthz", "none", "").statusCode()).isEqualTo(200);
+  }
+
+  @Test
+  void anAddressThatNoPeerCanDialIsRefused() throws IOException {
+    NodeConfig config = config(new Address("0.0.0.0", 1), freeAddress(), List.of());
+
+    assertThatThrownBy(() -> start(config)).hasMessageContaining("--advertise");
+  }
+
+  @Test
+  void aDrainEndsAPeerThatHasNoPool() throws Exception {
+    Address listen = freeAddress();
+    NodeConfig config = config(listen, freeAddress(), List.of(listen));
+    Node node = start(config);
+
+    assertThat(send(config, "/v1/drain", key.operatorToken(), "{}").statusCode()).isEqualTo(200);
+    CompletableFuture.runAsync(node.departure()::await).get(1, TimeUnit.MINUTES);
+  }
+}
