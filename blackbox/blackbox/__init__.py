@@ -1,0 +1,1 @@
+"""Checks the promises of allot with nothing but its commands and its HTTP interface."""

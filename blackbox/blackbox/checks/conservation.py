@@ -1,0 +1,78 @@
+"""Spent plus held never exceeds minted, and no task is charged twice."""
+
+from collections.abc import Iterator
+
+from blackbox.checks.order import regressions
+from blackbox.history import History, span
+from blackbox.load import AUDITOR
+from blackbox.record import Call, Json
+from blackbox.tasks import leaf_shares
+
+BASELINE = "first-audit"
+
+
+def complete_audits(history: History) -> list[Call]:
+    return [c for c in history.replies("/v1/ledger") if not c.reply.get("unreachable_shards")]
+
+
+def never_more_than_minted(history: History) -> Iterator[str]:
+    for call in history.replies("/v1/ledger"):
+        audit = call.reply
+        if (excess := audit["spent_ms"] + audit["held_ms"] - audit["minted_ms"]) > 0:
+            yield f"{history.cite(call)}: spent plus held exceeds minted by {excess} ms"
+        for holder in audit["holders"]:
+            if holder["held_ms"] < 0:
+                yield f"{history.cite(call)}: a negative balance, {holder}"
+
+
+def spent_only_grows(history: History) -> Iterator[str]:
+    forced = max((mark.at for mark in history.marks("forced")), default=0.0)
+    audits = [call for call in complete_audits(history) if call.sent > forced]
+    for earlier, later in regressions(audits, lambda c: c, lambda c: c.reply["spent_ms"]):
+        yield (
+            f"{history.cite(earlier)} had spent {earlier.reply['spent_ms']}, "
+            f"then {history.cite(later)} only {later.reply['spent_ms']}"
+        )
+
+
+def final_audit_balances(history: History) -> Iterator[str]:
+    audits = [call for call in complete_audits(history) if call.actor == AUDITOR]
+    if not audits:
+        yield "no peer gave an audit of all shards after healing"
+    for call in audits:
+        audit = call.reply
+        gap = audit["minted_ms"] - audit["spent_ms"] - audit["held_ms"]
+        if gap and not history.marks("forced"):
+            yield f"{history.cite(call)}: minted less spent less held is {gap} ms"
+        if sum(holder["held_ms"] for holder in audit["holders"]) != audit["held_ms"]:
+            yield f"{history.cite(call)}: the holders do not add up to held_ms"
+
+
+def each_result_charged_once(history: History) -> Iterator[str]:
+    """At the end, each lane has spent exactly what its results say that they were charged."""
+    audits = complete_audits(history)
+    final = [call.reply["lanes"] for call in audits if call.actor == AUDITOR]
+    before: Json = next((call.reply["lanes"] for call in audits if call.actor == BASELINE), {})
+    for lane in sorted({task["lane"] for task in history.finished.values()} | _leaves(history)):
+        tasks = [task for task in history.finished.values() if task["lane"] == lane]
+        charged = sum(task["result"]["charged_ms"] for task in tasks)
+        earlier = before.get(lane, {}).get("spent_ms", 0)
+        for spent in {lanes.get(lane, {}).get("spent_ms", 0) - earlier for lanes in final}:
+            if spent != charged and not history.may_forget(lane):
+                yield f"{lane} spent {spent} ms, but its {len(tasks)} results cost {charged} ms"
+
+
+def _leaves(history: History) -> set[str]:
+    return set(leaf_shares(history.tree)) if history.own_pool else set()
+
+
+def charge_is_time_run(history: History) -> Iterator[str]:
+    for task in history.runs:
+        request = history.first_try(task["key"]).request
+        started, ended = span(task)
+        slots = request.get("slots", 1)
+        ran_ms = (ended - started) * 1000 * slots
+        charged_ms = task["result"]["charged_ms"]
+        too_much = charged_ms > ran_ms * 1.02 + 20 and not request.get("retries")
+        if too_much or charged_ms < request.get("sleep_ms", 0) * slots * 0.98 - 2:
+            yield f"task {task['id']} ran {ran_ms:.0f} slot-ms and was charged {charged_ms}"

@@ -1,0 +1,54 @@
+"""What is accepted is kept, what is refused never runs, and fewer than three refuse."""
+
+from collections.abc import Iterator
+
+from blackbox.history import History
+
+# Until a peer has noticed that it is cut off, it may answer `unknown` in place of `refused`.
+NOTICE_S = 5.0
+
+
+def accepted_gets_result(history: History) -> Iterator[str]:
+    for id, submission in history.stored.items():
+        if id not in history.finished:
+            seen = [sighting.task["state"] for sighting in history.sightings.get(id, [])]
+            last = seen[-1] if seen else "never seen"
+            yield f"task {id}, stored by {history.cite(submission.call)}, has no result: {last}"
+
+
+def refused_never_runs(history: History) -> Iterator[str]:
+    known = {sighting.task["key"] for sighting in history.all_sightings} | set(history.starts)
+    for key in sorted(known):
+        tries = history.submissions.get(key, [])
+        if all(t.status in ("refused", "rejected") for t in tries):
+            sent = [f"{t.status} by {history.cite(t.call)}" for t in tries]
+            yield f"key {key} exists, though it was {', '.join(sent) or 'never sent'}"
+
+
+def minority_refuses(history: History) -> Iterator[str]:
+    """In a `minority` window, the peers at its URLs can reach fewer than three disks."""
+    for window in history.marks("minority"):
+        begin, urls = window.data["since"], window.data["urls"]
+        tries = [
+            first
+            for first, *_ in history.submissions.values()
+            if first.call.url in urls and begin < first.call.sent
+            if first.call.answered < window.at
+        ]
+        for submission in tries:
+            late = submission.call.sent > begin + NOTICE_S
+            if submission.status == "accepted" or (late and submission.status == "unknown"):
+                yield (
+                    f"{history.cite(submission.call)}, {submission.call.sent - begin:.1f} s into "
+                    f"a minority, was {submission.status} (HTTP {submission.call.status})"
+                )
+        if not any(submission.status == "refused" for submission in tries):
+            yield f"nothing was refused in the minority from {history.when(begin)}"
+
+
+def no_false_not_found(history: History) -> Iterator[str]:
+    for call in history.calls:
+        if call.status == 404 and call.path.startswith("/v1/tasks/"):
+            stored = history.stored.get(call.path.split("/")[3])
+            if stored and stored.call.answered < call.sent:
+                yield f"{history.cite(call)} gave 404, after {history.cite(stored.call)} stored it"

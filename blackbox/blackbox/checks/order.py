@@ -1,0 +1,41 @@
+"""Reasoning about time that several checks share."""
+
+from collections.abc import Callable, Iterable, Iterator
+from typing import TypeVar
+
+from blackbox.history import History, span
+from blackbox.record import Call, Json
+
+T = TypeVar("T")
+
+
+def regressions(
+    items: Iterable[T], call: Callable[[T], Call], rank: Callable[[T], float]
+) -> Iterator[tuple[T, T]]:
+    """Pairs whose second was asked after the first was answered, and yet ranks lower."""
+    asked = sorted(items, key=lambda item: call(item).sent)
+    unanswered = sorted(asked, key=lambda item: -call(item).answered)
+    highest: T | None = None
+    for item in asked:
+        while unanswered and call(unanswered[-1]).answered < call(item).sent:
+            answered = unanswered.pop()
+            if highest is None or rank(answered) > rank(highest):
+                highest = answered
+        if highest is not None and rank(item) < rank(highest):
+            yield highest, item
+
+
+def peak_slots(history: History, runs: Iterable[Json]) -> tuple[int, float]:
+    """The most slots that the runs used at once, and when."""
+    # Times are whole milliseconds, so neighbours on one slot may seem to overlap slightly.
+    rounding_s = 0.002
+    changes = []
+    for task in runs:
+        started, ended = span(task)
+        slots = history.first_try(task["key"]).request.get("slots", 1)
+        changes += [(started, slots), (max(started, ended - rounding_s), -slots)]
+    in_use, peak = 0, (0, 0.0)
+    for at, change in sorted(changes):
+        in_use += change
+        peak = max(peak, (in_use, at))
+    return peak

@@ -1,0 +1,83 @@
+"""A removed peer is fenced, its holdings return, and its work is taken over quickly."""
+
+import math
+from collections.abc import Iterator
+
+from blackbox.checks.conservation import complete_audits
+from blackbox.history import POLLING_LAG_S, History, member_ids, span
+from blackbox.load import AUDITOR
+from blackbox.record import Mark
+
+RETURN_S = 60.0
+FAILOVER_S = 3.0
+
+
+def views_agree(history: History) -> Iterator[str]:
+    """An epoch has one set of members, and an incarnation that left never comes back."""
+    members: dict[int, set[str]] = {}
+    reported = set()
+    for view in history.replies("/v1/peers"):
+        epoch, ids = view.reply["epoch"], member_ids(view)
+        if members.setdefault(epoch, ids) != ids and epoch not in reported:
+            reported.add(epoch)
+            yield f"epoch {epoch} is {sorted(members[epoch])}, but {history.cite(view)} has {ids}"
+    present: set[str] = set()
+    gone: set[str] = set()
+    for epoch, ids in sorted(members.items()):
+        if back := ids & gone:
+            yield f"epoch {epoch} has the removed {sorted(back)} again"
+        gone = (gone | present) - ids
+        present = ids
+
+
+def removed_is_fenced(history: History) -> Iterator[str]:
+    removed = {loss.incarnation: loss.at for loss in history.removals}
+    for task in history.runs:
+        removed_at = removed.get(task["result"]["peer"], math.inf)
+        # Without a common clock, all that is known is that it ended after it was sent.
+        ended = span(task)[1] if history.own_pool else history.first_try(task["key"]).call.sent
+        if ended > removed_at + POLLING_LAG_S:
+            yield f"its peer was removed by {history.when(removed_at)}, and yet recorded {task}"
+
+
+def holdings_return(history: History) -> Iterator[str]:
+    audits = complete_audits(history)
+    for removal in history.removals:
+        for call in audits:
+            due = call.sent > removal.at + RETURN_S or call.actor == AUDITOR
+            held = sum(
+                h["held_ms"] for h in call.reply["holders"] if h["peer"] == removal.incarnation
+            )
+            if due and held:
+                yield (
+                    f"{removal.incarnation} was removed by {history.when(removal.at)}, "
+                    f"and still holds {held} ms in {history.cite(call)}"
+                )
+                break
+
+
+def failover_times(history: History, death: Mark) -> dict[str, float]:
+    """For each probed lane, how long until a task sent after the death was stored and started."""
+    times = dict.fromkeys(death.data["lanes"], math.inf)
+    for task in history.runs:
+        stored = history.stored.get(task["id"])
+        if stored and task["lane"] in times and history.first_try(task["key"]).call.sent > death.at:
+            took = max(stored.call.answered, span(task)[0]) - death.at
+            times[task["lane"]] = min(times[task["lane"]], took)
+    return times
+
+
+def failover_is_quick(history: History) -> Iterator[str]:
+    for death in history.marks("failover"):
+        for lane, took in failover_times(history, death).items():
+            if took > FAILOVER_S:
+                yield f"{lane} took {took:.2f} s to serve after {history.when(death.at)}"
+
+
+def peers_stay_up(history: History) -> Iterator[str]:
+    for mark in history.marks("exit"):
+        if not mark.data["allowed"]:
+            yield (
+                f"{mark.data['host']} exited with {mark.data['code']} at {history.when(mark.at)}: "
+                f"{mark.data['log']}"
+            )

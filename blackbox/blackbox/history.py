@@ -1,0 +1,178 @@
+"""A record, arranged for the checks: by key, by task, by feed and by incarnation."""
+
+import math
+from collections import defaultdict
+from collections.abc import Iterable
+from dataclasses import dataclass
+from functools import cached_property
+
+from blackbox.client import outcomes
+from blackbox.record import Call, Effect, Event, Json, Mark
+
+# Views are polled, so a removal is seen up to this long after it happened.
+POLLING_LAG_S = 3.0
+
+
+@dataclass(frozen=True)
+class Submission:
+    call: Call
+    request: Json
+    status: str
+    id: str | None
+
+
+@dataclass(frozen=True)
+class Sighting:
+    """A task as one reply showed it."""
+
+    call: Call
+    task: Json
+
+
+@dataclass(frozen=True)
+class Loss:
+    """A crash, or the first sight of a view without some incarnation."""
+
+    at: float
+    host: str
+    incarnation: str | None = None
+
+
+class History:
+    def __init__(self, events: Iterable[Event]) -> None:
+        events = list(events)
+        self.calls = sorted((e for e in events if isinstance(e, Call)), key=lambda c: c.sent)
+        self.effects = [e for e in events if isinstance(e, Effect)]
+        self._marks = [e for e in events if isinstance(e, Mark)]
+        (start,) = self.marks("start")
+        self.began = start.at
+        self.prefix: str = start.data["prefix"]
+        self.tree: Json = start.data["tree"]
+        self.hosts: dict[str, str] = start.data["hosts"]
+        # With its own peers, a run shares their clock, sees side effects and knows each fault.
+        self.own_pool = bool(self.hosts)
+
+    def marks(self, *kinds: str) -> list[Mark]:
+        return [mark for mark in self._marks if mark.kind in kinds]
+
+    def when(self, at: float) -> str:
+        return f"{at - self.began:.2f} s"
+
+    def cite(self, call: Call) -> str:
+        return f"{call.method} {call.url}{call.path} at {self.when(call.sent)}"
+
+    def replies(self, path: str) -> list[Call]:
+        return [c for c in self.calls if c.path == path and c.method == "GET" and c.status == 200]
+
+    def may_forget(self, lane: str) -> bool:
+        """Whether the lane had tasks when an operator agreed to lose data."""
+        return any(lane in mark.data["lanes"] for mark in self.marks("forced"))
+
+    @cached_property
+    def submissions(self) -> dict[str, list[Submission]]:
+        """By key, in the order sent."""
+        by_key = defaultdict(list)
+        for call in self.calls:
+            if call.path == "/v1/tasks":
+                for request, outcome in zip(call.body["tasks"], outcomes(call), strict=True):
+                    submission = Submission(call, request, outcome["status"], outcome.get("id"))
+                    by_key[request["key"]].append(submission)
+        return dict(by_key)
+
+    @cached_property
+    def stored(self) -> dict[str, Submission]:
+        """The first acknowledgement of each task that must be kept, by id."""
+        acknowledged = [
+            (s.id, s)
+            for tries in self.submissions.values()
+            for s in tries
+            if s.id and s.status in ("accepted", "duplicate")
+            if not self.may_forget(s.request["lane"])
+        ]
+        return dict(sorted(acknowledged, key=lambda pair: -pair[1].call.answered))
+
+    def first_try(self, key: str) -> Submission:
+        return self.submissions[key][0]
+
+    @cached_property
+    def all_sightings(self) -> list[Sighting]:
+        found = []
+        for call in self.calls:
+            if call.status == 200 and call.path == "/v1/results":
+                found += [Sighting(call, task) for task in call.reply["tasks"]]
+            elif call.status == 200 and call.path.startswith("/v1/tasks/"):
+                found.append(Sighting(call, call.reply))
+        return [s for s in found if s.task.get("key", "").startswith(self.prefix)]
+
+    @cached_property
+    def sightings(self) -> dict[str, list[Sighting]]:
+        """By id, in the order asked."""
+        by_id = defaultdict(list)
+        for sighting in self.all_sightings:
+            task = sighting.task
+            if task["key"] in self.submissions and not self.may_forget(task["lane"]):
+                by_id[task["id"]].append(sighting)
+        return dict(by_id)
+
+    @cached_property
+    def finished(self) -> dict[str, Json]:
+        """Each task with its result, by id."""
+        return {
+            id: sighting.task
+            for id, sightings in self.sightings.items()
+            for sighting in sightings
+            if "result" in sighting.task
+        }
+
+    @cached_property
+    def runs(self) -> list[Json]:
+        """The finished tasks whose command or timer ran to its end."""
+        return [t for t in self.finished.values() if t["state"] in ("succeeded", "failed")]
+
+    @cached_property
+    def starts(self) -> dict[str, list[Effect]]:
+        """The starts that commands reported, by key, in the order of attempts."""
+        by_key = defaultdict(list)
+        for effect in sorted(self.effects, key=lambda e: e.attempt):
+            if effect.phase == "start":
+                by_key[effect.key].append(effect)
+        return dict(by_key)
+
+    @cached_property
+    def removals(self) -> list[Loss]:
+        views = self.replies("/v1/peers")
+        first_epochs: dict[str, int] = {}
+        addresses: dict[str, str] = {}
+        for view in sorted(views, key=lambda v: -v.reply["epoch"]):
+            for peer in view.reply["peers"]:
+                first_epochs[peer["id"]] = view.reply["epoch"]
+                addresses[peer["id"]] = peer["address"]
+        removals = []
+        for id, epoch in first_epochs.items():
+            without = (
+                view.answered
+                for view in views
+                if view.reply["epoch"] > epoch and id not in member_ids(view)
+            )
+            if (at := min(without, default=math.inf)) < math.inf:
+                removals.append(Loss(at, self.hosts.get(addresses[id], addresses[id]), id))
+        return removals
+
+    @cached_property
+    def losses(self) -> list[Loss]:
+        crashes = [Loss(mark.at, mark.data["host"]) for mark in self.marks("kill", "exit")]
+        return crashes + self.removals
+
+    def losses_between(self, begin: float, end: float) -> list[Loss]:
+        # A pool that others run may be unreachable, and so hide a removal, for any time.
+        lag_s = POLLING_LAG_S if self.own_pool else math.inf
+        return [loss for loss in self.losses if begin <= loss.at <= end + lag_s]
+
+
+def member_ids(view: Call) -> set[str]:
+    return {peer["id"] for peer in view.reply["peers"]}
+
+
+def span(task: Json) -> tuple[float, float]:
+    """When its recorded run started and ended, in seconds."""
+    return task["result"]["started_at_ms"] / 1000, task["result"]["finished_at_ms"] / 1000

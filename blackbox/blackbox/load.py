@@ -1,0 +1,226 @@
+"""The clients of a run, one thread each. They judge nothing: they only leave a record."""
+
+import random
+import threading
+import time
+import traceback
+from collections import deque
+from collections.abc import Callable
+from dataclasses import replace
+
+from blackbox.client import Client, outcomes
+from blackbox.record import Call, Json, now
+from blackbox.tasks import Tasks, is_under
+
+MOST_UNFINISHED = 1500
+AUDITOR = "final-audit"
+
+
+def wait_until(condition: Callable[[], object], limit_s: float) -> bool:
+    deadline = now() + limit_s
+    while not condition():
+        if now() > deadline:
+            return False
+        time.sleep(0.2)
+    return True
+
+
+class Crew:
+    """Threads that repeat a step until they are stopped together."""
+
+    def __init__(self, client: Client, seed: int) -> None:
+        self._client = client
+        self._seed = seed
+        self._stopping = threading.Event()
+        self._threads: list[threading.Thread] = []
+
+    def add(self, name: str, pause_s: float, step: Callable[[Client, random.Random], None]) -> None:
+        def repeat() -> None:
+            client, rng = self._client.named(name), random.Random(f"{self._seed} {name}")
+            try:
+                while not self._stopping.wait(pause_s * rng.uniform(0.5, 1.5)):
+                    step(client, rng)
+            except Exception:
+                client.recorder.expect("checker", False, traceback.format_exc())
+
+        self._threads.append(threading.Thread(target=repeat, daemon=True))
+        self._threads[-1].start()
+
+    def stop(self) -> None:
+        self._stopping.set()
+        for thread in self._threads:
+            thread.join()
+
+
+class Follower:
+    """Follows the result feed with one cursor, through a random peer each time."""
+
+    def __init__(self, urls: list[str], lane: str = "") -> None:
+        self._urls = urls
+        self._query = {"wait": "200ms"} | ({"lane": lane} if lane else {})
+        self.lane = lane
+        self.seen: set[str] = set()
+
+    def step(self, client: Client, rng: random.Random) -> None:
+        call = client.get(rng.choice(self._urls), "/v1/results", **self._query)
+        if call.status == 200:
+            self.seen.update(task["id"] for task in call.reply["tasks"])
+            self._query["after"] = call.reply["next"]
+
+
+class Load:
+    def __init__(self, client: Client, urls: list[str], tasks: Tasks, seed: int) -> None:
+        self.client = client
+        self.urls = urls
+        self.tasks = tasks
+        self.senders = Crew(client, seed)
+        self.watchers = Crew(client, seed)
+        self._seed = seed
+        self._lock = threading.Lock()
+        self._stored: dict[str, Json] = {}
+        self._recent: deque[str] = deque(maxlen=100)
+        self._in_doubt: dict[str, Json] = {}
+        self._followers: list[Follower] = []
+
+    def watch(self, lanes: list[str]) -> None:
+        """Starts the clients that only observe, and the one that settles unknown outcomes."""
+        self.follow("feed", "")
+        self.follow("feed-of-lane", lanes[-1].split("/")[0])
+        self.watchers.add("resender", 0.05, self._resend)
+        self.watchers.add("auditor", 0.7, self._audit)
+        for index, url in enumerate(self.urls):
+            self._watch_peer(index, url)
+
+    def mix(self, lanes: list[str], cancel: bool = True) -> None:
+        """Starts a submitter at each peer, and clients that repeat, clash and cancel."""
+        for index, url in enumerate(self.urls):
+            self._submit_at(index, url, lanes)
+        self.senders.add("repeater", 0.2, self._repeat)
+        if cancel:
+            self.senders.add("canceller", 0.15, self._cancel)
+
+    def keep_backlog(
+        self, lane: str, count: int, lengths_ms: tuple[int, int], urls: list[str]
+    ) -> None:
+        """Keeps `count` synthetic tasks unfinished in the lane."""
+
+        def top_up(client: Client, rng: random.Random) -> None:
+            missing = 0 if self._in_doubt else count - len(self.unfinished(lane))
+            tasks = [self.tasks.synthetic(lane, rng.randint(*lengths_ms)) for _ in range(missing)]
+            if tasks:
+                self.send(client, rng.choice(urls), tasks)
+
+        self.senders.add(f"backlog-{lane}", 0.15, top_up)
+
+    def forget(self, lanes: list[str]) -> None:
+        """Stops waiting for tasks that an operator gave up."""
+        with self._lock:
+            self._stored = {id: r for id, r in self._stored.items() if r["lane"] not in lanes}
+            self._recent.clear()
+
+    def follow(self, name: str, lane: str) -> None:
+        self._followers.append(Follower(self.urls, lane))
+        self.watchers.add(name, 0.05, self._followers[-1].step)
+
+    def send(self, client: Client, url: str, requests: list[Json]) -> Call:
+        """Submits once. What is refused is dropped; what is unknown is sent again until stored."""
+        call = client.submit(url, requests)
+        with self._lock:
+            for request, outcome in zip(requests, outcomes(call), strict=True):
+                if outcome["status"] in ("accepted", "duplicate"):
+                    self._stored[outcome["id"]] = request
+                    self._recent.append(outcome["id"])
+                    self._in_doubt.pop(request["key"], None)
+                elif outcome["status"] == "unknown":
+                    self._in_doubt[request["key"]] = request
+        return call
+
+    def stored(self) -> dict[str, Json]:
+        with self._lock:
+            return dict(self._stored)
+
+    def unfinished(self, lane: str = "") -> set[str]:
+        ids = {id for id, request in self.stored().items() if is_under(request["lane"], lane)}
+        return ids - self._followers[0].seen
+
+    def is_settled(self) -> bool:
+        return not self._in_doubt and not any(
+            id not in follower.seen and is_under(request["lane"], follower.lane)
+            for id, request in self.stored().items()
+            for follower in self._followers
+        )
+
+    def finish(self, limit_s: float) -> None:
+        """Stops sending, waits for every result, and takes the closing reads and audits."""
+        self.senders.stop()
+        self.follow("feed-replay", "")
+        self.client.recorder.expect(
+            "recovery", wait_until(self.is_settled, limit_s), f"all work ends within {limit_s} s"
+        )
+        rng = random.Random(self._seed)
+        ids = sorted(self.stored())
+        for id in sorted(self.unfinished())[:5] + rng.sample(ids, min(len(ids), 100)):
+            self.client.get(rng.choice(self.urls), f"/v1/tasks/{id}")
+        self.watchers.stop()
+        for url in self.urls:
+            self.client.named(AUDITOR).get(url, "/v1/ledger")
+            self.client.get(url, "/v1/status")
+        for effect in self.tasks.effects():
+            self.client.recorder.add(effect)
+        self.client.recorder.mark("finished")
+
+    def _submit_at(self, index: int, url: str, lanes: list[str]) -> None:
+        def submit(client: Client, rng: random.Random) -> None:
+            if len(self._stored) - len(self._followers[0].seen) < MOST_UNFINISHED:
+                count = rng.randint(1, 4)
+                requests = [self.tasks.any(rng.choice(lanes), rng) for _ in range(count)]
+                self.send(client, url, requests)
+                if rng.random() < 0.05:
+                    self._race(client, rng, self.tasks.any(rng.choice(lanes), rng))
+
+        self.senders.add(f"submitter-{index}", 0.75 / len(self.urls), submit)
+
+    def _race(self, client: Client, rng: random.Random, request: Json) -> None:
+        """Sends one new key through two peers at once."""
+        rival = threading.Thread(target=self.send, args=(client, rng.choice(self.urls), [request]))
+        rival.start()
+        self.send(client, rng.choice(self.urls), [request])
+        rival.join()
+
+    def _watch_peer(self, index: int, url: str) -> None:
+        def members(client: Client, _: random.Random) -> None:
+            client.get(url, "/v1/peers")
+
+        def read(client: Client, rng: random.Random) -> None:
+            if id := self._recent_id(rng):
+                client.get(url, f"/v1/tasks/{id}")
+
+        self.watchers.add(f"members-{index}", 0.3, members)
+        self.watchers.add(f"reader-{index}", 0.06, read)
+
+    def _recent_id(self, rng: random.Random) -> str | None:
+        with self._lock:
+            newest = list(self._recent)[-rng.choice([3, 20, 100]) :]
+        return rng.choice(newest) if newest else None
+
+    def _resend(self, client: Client, rng: random.Random) -> None:
+        with self._lock:
+            requests = list(self._in_doubt.values())
+        if requests:
+            self.send(client, rng.choice(self.urls), rng.sample(requests, min(len(requests), 200)))
+
+    def _audit(self, client: Client, rng: random.Random) -> None:
+        client.get(rng.choice(self.urls), "/v1/ledger")
+
+    def _repeat(self, client: Client, rng: random.Random) -> None:
+        stored = list(self.stored().values())
+        if stored:
+            request = rng.choice(stored)
+            clash = {"lane": request["lane"], "key": request["key"], "sleep_ms": 7}
+            client.submit(rng.choice(self.urls), [rng.choice([request, clash])])
+
+    def _cancel(self, client: Client, rng: random.Random) -> None:
+        if id := self._recent_id(rng):
+            replace(client, timeout_s=2).call(
+                rng.choice(self.urls), "POST", f"/v1/tasks/{id}/cancel"
+            )

@@ -1,0 +1,94 @@
+"""The record of a run: one JSON object a line. Every verdict is computed from it alone."""
+
+import json
+import threading
+import time
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+Json = Any
+
+FORMAT = 1
+NO_REPLY = 0
+NOT_CONNECTED = -1
+
+_WALL_OFFSET = time.time() - time.monotonic()
+
+
+def now() -> float:
+    """Seconds of wall time that never go back."""
+    return time.monotonic() + _WALL_OFFSET
+
+
+@dataclass(frozen=True)
+class Call:
+    """One HTTP request and its reply. `status` may be NO_REPLY or NOT_CONNECTED."""
+
+    actor: str
+    url: str
+    method: str
+    path: str
+    query: dict[str, str]
+    body: Json
+    sent: float
+    answered: float
+    status: int
+    reply: Json
+
+
+@dataclass(frozen=True)
+class Mark:
+    """Something that the scenario did, saw or demands: a fault, an exit, a window."""
+
+    kind: str
+    at: float
+    data: dict[str, Json]
+
+
+@dataclass(frozen=True)
+class Effect:
+    """A line that a real command wrote as it started or ended."""
+
+    phase: str
+    id: str
+    key: str
+    attempt: int
+    host: str
+    at: float
+
+
+Event = Call | Mark | Effect
+_TYPES: dict[str, type[Event]] = {"Call": Call, "Mark": Mark, "Effect": Effect}
+
+
+class Recorder:
+    """Appends events from any thread."""
+
+    def __init__(self, path: Path) -> None:
+        self._file = path.open("w", encoding="utf-8", buffering=1)
+        self._lock = threading.Lock()
+        self._file.write(json.dumps({"format": FORMAT}) + "\n")
+
+    def add(self, event: Event) -> None:
+        line = json.dumps({"type": type(event).__name__, **vars(event)})
+        with self._lock:
+            self._file.write(line + "\n")
+
+    def mark(self, kind: str, **data: Json) -> None:
+        self.add(Mark(kind, now(), data))
+
+    def expect(self, promise: str, held: bool, what: str) -> bool:
+        """Records a demand that only the scenario can judge, such as the text of a log."""
+        self.mark("expectation", promise=promise, held=held, what=what)
+        return held
+
+    def close(self) -> None:
+        self._file.close()
+
+
+def read(path: Path) -> list[Event]:
+    with path.open(encoding="utf-8") as lines:
+        if json.loads(lines.readline() or "null") != {"format": FORMAT}:
+            raise ValueError(f"{path} is not a record of format {FORMAT}")
+        return [_TYPES[fields.pop("type")](**fields) for fields in map(json.loads, lines)]

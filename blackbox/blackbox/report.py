@@ -1,0 +1,52 @@
+"""A record's verdict, for people."""
+
+from collections import Counter, defaultdict
+from pathlib import Path
+
+from blackbox import record
+from blackbox.checks import judge
+from blackbox.checks.fairness import share_errors
+from blackbox.checks.recovery import failover_times
+from blackbox.history import History
+
+EXAMPLES = 3
+LONGEST_DETAIL = 700
+
+
+def verdict(file: Path, title: str) -> tuple[bool, str]:
+    """Whether every promise held, and a few lines that say what was seen."""
+    history = History(record.read(file))
+    details = defaultdict(list)
+    for violation in judge(history):
+        details[violation.check].append(violation.detail)
+    lines = [f"{'FAIL' if details else 'ok  '} {title}: {', '.join(_figures(history))}"]
+    for check, found in details.items():
+        lines.append(f"     {check} ({len(found)})")
+        lines += [f"       {_shorten(detail)}" for detail in found[:EXAMPLES]]
+    if details:
+        lines.append(f"     record: {file}")
+    return not details, "\n".join(lines)
+
+
+def _shorten(detail: str) -> str:
+    half = LONGEST_DETAIL // 2
+    return detail if len(detail) <= LONGEST_DETAIL else f"{detail[:half]} … {detail[-half:]}"
+
+
+def _figures(history: History) -> list[str]:
+    statuses = Counter(s.status for tries in history.submissions.values() for s in tries)
+    last = max((call.answered for call in history.calls), default=history.began)
+    figures = [
+        f"{last - history.began:.0f} s",
+        f"{len(history.finished)} results",
+        f"{sum(task['attempts'] > 1 for task in history.finished.values())} rerun",
+        f"{statuses['refused']} refused",
+        f"{statuses['unknown']} unknown",
+        f"{len(history.removals)} removals",
+    ]
+    for window in history.marks("backlogged"):
+        worst = max(map(abs, share_errors(history, window).values()))
+        figures.append(f"shares within {worst:.1%}")
+    for death in history.marks("failover"):
+        figures.append(f"failover in {max(failover_times(history, death).values()):.2f} s")
+    return figures

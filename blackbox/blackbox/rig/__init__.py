@@ -1,0 +1,1 @@
+"""Real peers on this machine, and the faults that can be done to them."""

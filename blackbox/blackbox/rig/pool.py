@@ -1,0 +1,130 @@
+"""A pool of real peers, founded and operated as the manual says."""
+
+import itertools
+import json
+import os
+import subprocess
+from collections.abc import Iterable
+from dataclasses import replace
+from pathlib import Path
+
+from blackbox.client import Client
+from blackbox.load import wait_until
+from blackbox.record import Json, Recorder
+from blackbox.rig.peer import SLOTS, Peer
+from blackbox.rig.sandbox import Network, system
+
+HEAL_S = 60
+
+
+class StuckError(Exception):
+    """The pool did not reach a state that the rest of the scenario needs."""
+
+
+class Pool:
+    def __init__(self, allot: Path, folder: Path, recorder: Recorder, size: int) -> None:
+        self._network = Network()
+        self._allot = str(allot)
+        self._folder = folder
+        self._recorder = recorder
+        self.key = str(folder / "disks" / "pool.key")
+        self.client = Client(recorder, token="")
+        self.peers = [Peer(number + 1, folder, recorder) for number in range(size)]
+        self.urls = [peer.url for peer in self.peers]
+        # Peers list their secrets here, and this pool's are no business of the machine's others.
+        system("mount", "-t", "tmpfs", "tmpfs", "/var/tmp")
+        for peer in self.peers:
+            peer.command = [
+                *(self._allot, "peer", "--key", self.key, "--data", str(peer.data)),
+                *("--listen", peer.address, "--http", peer.url.removeprefix("http://")),
+                *("--join", ",".join(p.address for p in self.peers), "--slots", str(SLOTS)),
+            ]
+
+    def found(self, tree: Json) -> None:
+        lanes = self._folder / "lanes.json"
+        lanes.write_text(json.dumps(tree))
+        self.allot("keygen", self.key)
+        self.start(*self.peers)
+        wait_until(lambda: all(self.client.get(u, "/healthz").status == 200 for u in self.urls), 60)
+        init = self.allot("init", "--url", self.urls[0], "--key", self.key, "--lanes", str(lanes))
+        if init.returncode:
+            raise StuckError(f"allot init: {init.stderr}")
+        self.client = replace(self.client, token=init.stdout.strip())
+        self.await_health()
+
+    def allot(self, *arguments: str) -> subprocess.CompletedProcess[str]:
+        done = subprocess.run(
+            [self._allot, *arguments],
+            env=os.environ | {"ALLOT_URL": ",".join(self.urls), "ALLOT_TOKEN": self.client.token},
+            stdin=subprocess.DEVNULL,
+            capture_output=True,
+            text=True,
+            timeout=120,
+        )
+        said = done.stderr if arguments[0] == "init" else done.stdout + done.stderr
+        self._recorder.mark("command", arguments=arguments, code=done.returncode, said=said)
+        return done
+
+    def start(self, *peers: Peer) -> None:
+        for peer in peers:
+            peer.start()
+
+    def kill(self, *peers: Peer) -> None:
+        for peer in peers:
+            peer.kill()
+        for peer in peers:
+            peer.wait()
+
+    def others(self, *peers: Peer) -> list[Peer]:
+        return [peer for peer in self.peers if peer not in peers]
+
+    def cut(self, links: Iterable[tuple[Peer, Peer]]) -> None:
+        """Loses what the first of each pair sends to the second."""
+        links = list(links)
+        self._recorder.mark("cut", links=[(a.host, b.host) for a, b in links])
+        self._network.drop((a.ip, b.ip) for a, b in links)
+
+    def split(self, *side: Peer) -> None:
+        rest = self.others(*side)
+        self.cut([*itertools.product(side, rest), *itertools.product(rest, side)])
+
+    def heal(self) -> None:
+        """Ends splits and pauses, starts the peers that are down, and waits for health."""
+        self._recorder.mark("heal")
+        self._network.drop([])
+        for peer in self.peers:
+            if not peer.is_running():
+                peer.start()
+            elif peer.paused:
+                peer.resume()
+        self.await_health()
+
+    def status(self, peer: Peer) -> Json:
+        call = self.client.get(peer.url, "/v1/status")
+        return call.reply if call.status == 200 else None
+
+    def await_health(self, peers: list[Peer] | None = None) -> None:
+        """Waits until `peers` are the only members, all ready, and nothing is stuck."""
+        members = peers or self.peers
+        if not wait_until(lambda: not self._ailment(members), HEAL_S):
+            raise StuckError(f"not healthy within {HEAL_S} s: {self._ailment(members)}")
+        self._recorder.mark("healthy")
+
+    def _ailment(self, members: list[Peer]) -> str | None:
+        for peer in members:
+            ready = self.client.get(peer.url, "/readyz")
+            if ready.status != 200:
+                return f"{peer.host} is not ready: {ready.reply}"
+        epochs = set()
+        for peer in members:
+            status = self.status(peer)
+            if status is None:
+                return f"{peer.host} gives no status"
+            epochs.add(status["epoch"])
+            down = [shard["shard"] for shard in status["shards"] if not shard["serving"]]
+            if down or status["waiting_for"] or status["peers"] != len(members):
+                return (
+                    f"{peer.host} has {status['peers']} members in epoch {status['epoch']}, "
+                    f"shards {down} down, and waits for {status['waiting_for'][:3]}"
+                )
+        return f"the peers are in epochs {epochs}" if len(epochs) > 1 else None

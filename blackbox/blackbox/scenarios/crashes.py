@@ -1,0 +1,130 @@
+"""Peers that are killed or paused."""
+
+import threading
+import time
+
+from blackbox.load import wait_until
+from blackbox.rig import disk
+from blackbox.rig.peer import Peer
+from blackbox.rig.pool import HEAL_S
+from blackbox.scenarios.stage import Stage, scenario
+
+PROBED = [f"probe{number}" for number in range(24)]
+PROBED_TREE = {
+    "lanes": {"bulk": {"weight": 24}} | {lane: {"weight": 4, "shards": 1} for lane in PROBED}
+}
+
+
+@scenario()
+def calm(stage: Stage) -> None:
+    """No fault."""
+    stage.begin()
+    stage.wait(5)
+
+
+@scenario()
+def two_of_five(stage: Stage) -> None:
+    """Two peers die with their disks just after an acknowledgement. Three finish the work."""
+    stage.begin()
+    victims = stage.pick(2)
+    stage.send([stage.tasks.command(lane, 300) for lane in stage.lanes * 15], victims[0])
+    stage.pool.kill(*victims)
+    acknowledged = set(stage.load.stored())
+    for victim in victims:
+        disk.wipe(victim)
+    done = wait_until(lambda: not acknowledged & stage.load.unfinished(), HEAL_S)
+    stage.require("durability", done, "three survivors finish all that was acknowledged")
+
+
+@scenario(peers=3)
+def two_of_three(stage: Stage) -> None:
+    """One of three peers is down, and then two. The rest must refuse."""
+    stage.begin()
+    victims = stage.pick(2)
+    for count in (1, 2):
+        stage.pool.kill(*victims[:count])
+        stage.hold_minority(stage.pool.others(*victims[:count]), 7)
+    stage.pool.heal()
+    stage.wait(2)
+
+
+@scenario()
+def quick_restarts(stage: Stage) -> None:
+    """Peers are killed and started at once, with no wait for the pool to mend."""
+    stage.begin()
+    for _ in range(5):
+        victims = stage.pick(stage.rng.choice([1, 1, 2]))
+        stage.pool.kill(*victims)
+        stage.pool.start(*victims)
+        stage.wait(stage.rng.uniform(1, 4))
+
+
+@scenario()
+def pauses(stage: Stage) -> None:
+    """Short pauses, and then pauses of one and of two peers that last past their removal."""
+    stage.begin()
+    for seconds in (0.2, 0.5, 1, 1.5):
+        (victim,) = stage.pick(1)
+        victim.pause()
+        stage.wait(seconds)
+        victim.resume()
+        stage.wait(1)
+    for count in (1, 2):
+        stage.pool.await_health()
+        victims = stage.pick(count)
+        for victim in victims:
+            victim.pause()
+        stage.pool.await_health(stage.pool.others(*victims))
+        stage.wait(4)
+        stage.pool.heal()
+
+
+@scenario()
+def whole_pool(stage: Stage) -> None:
+    """All peers are killed at once and started again, twice."""
+    stage.begin()
+    for _ in range(2):
+        stage.pool.kill(*stage.pool.peers)
+        stage.pool.heal()
+        stage.wait(2)
+
+
+@scenario(tree=PROBED_TREE)
+def owner_killed(stage: Stage) -> None:
+    """An owner of shards is killed while the pool is full. Its lanes must serve within 3 s."""
+    _fail_over(stage, silently=False)
+
+
+@scenario(tree=PROBED_TREE)
+def owner_vanishes(stage: Stage) -> None:
+    """The same, but as when a machine loses power: no connection is closed."""
+    _fail_over(stage, silently=True)
+
+
+def _fail_over(stage: Stage, silently: bool) -> None:
+    stage.found()
+    (victim,) = stage.pick(1)
+    survivors = stage.pool.others(victim)
+    stage.load.keep_backlog("bulk", 1000, (20, 80), [peer.url for peer in survivors])
+    _probe(stage, survivors, 6, every_s=0.5)
+    if silently:
+        victim.pause()
+    else:
+        victim.kill()
+    stage.recorder.mark("failover", lanes=PROBED)
+    _probe(stage, survivors, 5, every_s=0.1)
+    stage.pool.kill(victim)
+
+
+def _probe(stage: Stage, peers: list[Peer], seconds: float, every_s: float) -> None:
+    """Sends to every probed lane on a schedule, so that a reply that hangs delays no other."""
+    threads = []
+    for _ in range(round(seconds / every_s)):
+        requests = [stage.tasks.synthetic(lane, 10) for lane in PROBED]
+        threads.append(
+            threading.Thread(target=stage.send, args=(requests, stage.rng.choice(peers)))
+        )
+        threads[-1].start()
+        time.sleep(every_s)
+    for thread in threads:
+        thread.join()

@@ -1,0 +1,162 @@
+"""Disks that are lost, old, full or damaged."""
+
+import re
+from collections.abc import Callable
+from pathlib import Path
+
+from blackbox.load import wait_until
+from blackbox.rig import disk
+from blackbox.rig.peer import Peer
+from blackbox.rig.pool import HEAL_S, StuckError
+from blackbox.scenarios.stage import TREE, Stage, scenario
+
+
+def _back_up(stage: Stage, peer: Peer) -> None:
+    stage.pool.kill(peer)
+    disk.back_up(peer)
+    stage.pool.heal()
+    stage.wait(3)
+
+
+def _lean_on(stage: Stage, healed: Peer) -> None:
+    """Destroys two other peers, so that what the healed one holds is needed."""
+    victims = stage.rng.sample(stage.pool.others(healed), 2)
+    stage.pool.kill(*victims)
+    for victim in victims:
+        disk.wipe(victim)
+    stage.pool.await_health(stage.pool.others(*victims))
+
+
+@scenario()
+def wiped_in_turn(stage: Stage) -> None:
+    """Every disk is wiped in turn, each as soon as the pool says that it is healthy."""
+    stage.begin()
+    for victim in stage.pick(5):
+        stage.pool.kill(victim)
+        disk.wipe(victim)
+        stage.pool.heal()
+
+
+@scenario()
+def rolled_back(stage: Stage) -> None:
+    """A peer comes back from an old backup, and then two others are destroyed."""
+    stage.begin()
+    (victim,) = stage.pick(1)
+    _back_up(stage, victim)
+    stage.pool.kill(victim)
+    disk.roll_back(victim)
+    stage.pool.heal()
+    _lean_on(stage, victim)
+
+
+@scenario()
+def whole_pool_bad_disks(stage: Stage) -> None:
+    """All peers are killed. One disk comes back old, and another empty."""
+    stage.begin()
+    old, empty = stage.pick(2)
+    _back_up(stage, old)
+    stage.pool.kill(*stage.pool.peers)
+    disk.roll_back(old)
+    disk.wipe(empty)
+    stage.pool.heal()
+    stage.wait(2)
+
+
+@scenario()
+def full_disk(stage: Stage) -> None:
+    """One disk fills up. The peer must say so, and the others go on."""
+    (victim,) = stage.pick(1)
+    disk.make_small(victim)
+    stage.begin()
+    victim.may_exit = True
+    stage.recorder.mark("fill", host=victim.host)
+    for _ in range(20):
+        disk.fill(victim)
+        stage.wait(0.25)
+    named = re.search("no space|full", victim.said(), re.IGNORECASE)
+    stage.require("damage", bool(named), f"{victim.host} logs that its disk is full")
+    before = set(stage.load.stored())
+    goes_on = wait_until(lambda: set(stage.load.stored()) - before - stage.load.unfinished(), 20)
+    stage.require("recovery", goes_on, "new tasks are finished while one disk is full")
+    disk.free(victim)
+
+
+def _damage(stage: Stage, pattern: str, harms: list[Callable[[Path], None]]) -> None:
+    stage.begin()
+    victims = stage.pick(len(harms))
+    for victim, harm in zip(victims, harms, strict=True):
+        stage.pool.kill(victim)
+        if not any((victim.data / "store").glob(pattern)):
+            # A restart turns the log into a table.
+            stage.pool.heal()
+            stage.pool.kill(victim)
+        file = disk.largest(victim, pattern)
+        stage.recorder.mark("damage", host=victim.host, file=file.name, harm=harm.__name__)
+        harm(file)
+        log_size = victim.log.stat().st_size
+        stage.pool.heal()
+        stage.wait(1)
+        named = re.search("damage|corrupt", victim.said(log_size), re.IGNORECASE)
+        stage.require("damage", bool(named), f"{victim.host} names {harm.__name__} of {file.name}")
+    stage.pool.await_health()
+    _lean_on(stage, victims[-1])
+
+
+@scenario()
+def damaged_log(stage: Stage) -> None:
+    """Logs are cut off or zeroed. Each peer must name the damage and heal."""
+    _damage(stage, "*.log", [disk.cut_in_half, disk.zero_middle, disk.zero_all])
+
+
+@scenario()
+def damaged_table(stage: Stage) -> None:
+    """Table files are cut off or zeroed. Each peer must name the damage and heal."""
+    _damage(stage, "*.sst", [disk.cut_in_half, disk.zero_middle])
+
+
+@scenario(tree={"lanes": TREE["lanes"] | {"afterwards": {"weight": 1}}})
+def operator_recovers(stage: Stage) -> None:
+    """Three of five disks are lost for good. The pool waits, says why, and is forced on."""
+    stage.found()
+    old_lanes = [lane for lane in stage.lanes if lane != "afterwards"]
+    stage.send([stage.tasks.any(lane, stage.rng) for lane in old_lanes * 50])
+    wait_until(stage.load.is_settled, HEAL_S)
+    victims = stage.pick(3)
+    survivor = stage.pool.others(*victims)[0]
+    stage.pool.kill(*victims)
+    for victim in victims:
+        disk.wipe(victim)
+    stage.pool.start(*victims)
+
+    def waits_for() -> list[str]:
+        return list((stage.pool.status(survivor) or {}).get("waiting_for", []))
+
+    stage.require("operator", wait_until(waits_for, 20), "the status says what it waits for")
+    stage.wait(5)
+    status = stage.pool.allot("status", "--url", survivor.url)
+    stage.require("operator", "recover" in status.stdout, "allot status points to allot recover")
+    _force(stage, survivor)
+    wait_until(lambda: (stage.pool.status(survivor) or {}).get("ready"), 20)
+    stage.wait(5)
+    for shard in (stage.pool.status(survivor) or {}).get("shards", []):
+        if not shard["serving"]:
+            body = {"shard": shard["shard"], "confirm": True}
+            stage.pool.client.call(survivor.url, "POST", "/v1/recover", body)
+    stage.recorder.mark("forced", lanes=old_lanes)
+    stage.pool.await_health()
+    stage.load.forget(old_lanes)
+    stage.load.mix(["afterwards"])
+    stage.wait(4)
+
+
+def _force(stage: Stage, survivor: Peer) -> None:
+    recover = ("recover", "--url", survivor.url, "--key", stage.pool.key)
+    epoch = stage.pool.status(survivor)["epoch"]
+    warning = stage.pool.allot(*recover)
+    named = re.search("los[est]", warning.stdout + warning.stderr)
+    stage.require("operator", bool(named), "allot recover says what could be lost")
+    unchanged = stage.pool.status(survivor)["epoch"] == epoch
+    stage.require("operator", unchanged, "allot recover changes nothing without --yes")
+    forced = stage.pool.allot(*recover, "--yes")
+    if forced.returncode:
+        raise StuckError(f"allot recover --yes: {forced.stderr}")

@@ -1,0 +1,77 @@
+"""Networks that lose packets between peers, while clients still reach every peer."""
+
+import itertools
+
+from blackbox.scenarios.stage import Stage, scenario
+
+
+@scenario()
+def split(stage: Stage) -> None:
+    """Two peers are cut off from three, which go on."""
+    stage.begin()
+    minority = stage.pick(2)
+    stage.pool.split(*minority)
+    stage.hold_minority(minority, 8)
+    stage.pool.await_health(stage.pool.others(*minority))
+    stage.pool.heal()
+    stage.wait(2)
+
+
+@scenario(peers=7)
+def split_three_four(stage: Stage) -> None:
+    """Three of seven are cut off, which is enough to hold all copies of some shards."""
+    stage.begin()
+    stage.pool.split(*stage.pick(3))
+    stage.wait(10)
+    stage.pool.heal()
+    stage.wait(2)
+
+
+@scenario()
+def one_way(stage: Stage) -> None:
+    """A peer can hear and not speak; then one can speak and not hear; then one link fails."""
+    stage.begin()
+    mute, deaf, third = stage.pick(3)
+    for links in (
+        [(mute, other) for other in stage.pool.others(mute)],
+        [(other, deaf) for other in stage.pool.others(deaf)],
+        [(third, mute)],
+    ):
+        stage.pool.cut(links)
+        stage.wait(5)
+        stage.pool.heal()
+
+
+@scenario()
+def no_majority(stage: Stage) -> None:
+    """Sides of two, two and one. Then two sides that both reach the fifth peer."""
+    stage.begin()
+    peers = stage.pick(5)
+    sides = [peers[:2], peers[2:4], peers[4:]]
+    pairs = list(itertools.permutations(peers, 2))
+    stage.pool.cut((a, b) for a, b in pairs if not any(a in s and b in s for s in sides))
+    stage.hold_minority(peers, 7)
+    stage.pool.cut([*itertools.product(sides[0], sides[1]), *itertools.product(sides[1], sides[0])])
+    stage.wait(6)
+
+
+@scenario()
+def storm(stage: Stage) -> None:
+    """Random kills, pauses and cuts that overlap. No disk is harmed."""
+    stage.begin()
+    pairs = list(itertools.permutations(stage.pool.peers, 2))
+    for _ in range(14):
+        (peer,) = stage.pick(1)
+        fault = stage.rng.choice(["kill", "pause", "split", "links", "mend"])
+        if fault == "kill":
+            stage.pool.kill(peer)
+            peer.start()
+        elif fault == "pause":
+            peer.pause()
+            stage.wait(stage.rng.uniform(0.1, 3))
+            peer.resume()
+        elif fault == "split":
+            stage.pool.split(*stage.pick(stage.rng.choice([1, 2])))
+        else:
+            stage.pool.cut(stage.rng.sample(pairs, 4 if fault == "links" else 0))
+        stage.wait(stage.rng.uniform(0.2, 2.5))

@@ -1,0 +1,78 @@
+"""The tasks that clients send. A command reports itself twice: in its output, and in a file."""
+
+import itertools
+import random
+from pathlib import Path
+
+from blackbox.record import Effect, Json
+
+_SCRIPT = """read -r host </proc/sys/kernel/hostname
+me="$ALLOT_TASK_ID $ALLOT_TASK_KEY $ALLOT_ATTEMPT"
+echo "start $me $host $(date +%s.%N)" >>"$EFFECTS"
+sleep "$SLEEP_S"
+echo "end $me $host $(date +%s.%N)" >>"$EFFECTS"
+echo "$me"
+exit "$EXIT_CODE"
+"""
+
+
+class Tasks:
+    """Makes requests, each with a key of its own that starts with `prefix`."""
+
+    def __init__(self, prefix: str, effects_file: Path | None) -> None:
+        self.prefix = prefix
+        self._effects_file = effects_file
+        self._numbers = itertools.count()
+
+    def synthetic(self, lane: str, sleep_ms: int, **options: Json) -> Json:
+        return {"lane": lane, "key": self._key(), "sleep_ms": sleep_ms, **options}
+
+    def command(self, lane: str, sleep_ms: int, exit_code: int = 0, **options: Json) -> Json:
+        env = {
+            "EFFECTS": str(self._effects_file or "/dev/null"),
+            "SLEEP_S": str(sleep_ms / 1000),
+            "EXIT_CODE": str(exit_code),
+        }
+        command = ["sh", "-c", _SCRIPT]
+        return {"lane": lane, "key": self._key(), "command": command, "env": env, **options}
+
+    def any(self, lane: str, rng: random.Random) -> Json:
+        """Mostly short tasks, with enough long ones that every fault hits some as they run."""
+        sleep_ms = rng.randint(1000, 2500) if rng.random() < 0.08 else rng.randint(10, 200)
+        options: dict[str, Json] = {}
+        if rng.random() < 0.15:
+            options["at_most_once"] = True
+        if rng.random() < 0.1:
+            options["job"] = f"{self.prefix}job{rng.randrange(3)}"
+        if rng.random() < (0.7 if sleep_ms >= 1000 else 0.15):
+            return self.command(lane, sleep_ms, rng.choice([0, 0, 0, 3]), **options)
+        return self.synthetic(lane, sleep_ms, **options)
+
+    def effects(self) -> list[Effect]:
+        if self._effects_file is None:
+            return []
+        lines = [line.split() for line in self._effects_file.read_text().splitlines()]
+        # A command that is killed while it asks for the time leaves a line with none.
+        return [
+            Effect(phase, task_id, key, int(attempt), host, float(at))
+            for phase, task_id, key, attempt, host, at in (f for f in lines if len(f) == 6)
+        ]
+
+    def _key(self) -> str:
+        return f"{self.prefix}{next(self._numbers)}"
+
+
+def is_under(lane: str, ancestor: str) -> bool:
+    return not ancestor or lane == ancestor or lane.startswith(ancestor + "/")
+
+
+def leaf_shares(tree: Json, path: str = "", share: float = 1.0) -> dict[str, float]:
+    """Each leaf's part of the pool when all are busy."""
+    children = tree.get("lanes")
+    if not children:
+        return {path: share}
+    total = sum(child["weight"] for child in children.values())
+    shares: dict[str, float] = {}
+    for name, child in children.items():
+        shares |= leaf_shares(child, f"{path}/{name}".lstrip("/"), share * child["weight"] / total)
+    return shares

@@ -1,0 +1,110 @@
+"""A small record in which every promise holds, and the means to plant violations in it."""
+
+from blackbox.history import History
+from blackbox.load import AUDITOR
+from blackbox.record import Call, Effect, Event, Json, Mark
+
+TREE = {"lanes": {"a": {"weight": 1}, "b": {"weight": 1, "cap": 1}}}
+HOSTS = {"10.0.0.1:7400": "peer1", "10.0.0.2:7400": "peer2"}
+URL = "http://10.0.0.1:7401"
+
+
+class Sample:
+    """Task 1 runs on p1 from 2 s to 3 s. p2 is removed at 50 s. `history` closes the record."""
+
+    def __init__(self) -> None:
+        self.events: list[Event] = []
+        self.feed: list[Json] = []
+        self.audit_changes: dict[str, Json] = {}
+        self.mark("start", 0, prefix="k", tree=TREE, hosts=HOSTS)
+        self.view(0, 1, "p1", "p2")
+        self.view(50, 2, "p1")
+        self.task = self.run(1, "a", 2, 3)
+        self.mark("finished", 200)
+
+    def mark(self, kind: str, at: float, **data: Json) -> None:
+        self.events.append(Mark(kind, at, data))
+
+    def call(
+        self,
+        at: float,
+        request: str,
+        reply: Json,
+        body: Json = None,
+        status: int = 200,
+        actor: str = "client",
+    ) -> None:
+        method, path = request.split()
+        self.events.append(Call(actor, URL, method, path, {}, body, at, at + 0.1, status, reply))
+
+    def view(self, at: float, epoch: int, *ids: str) -> None:
+        peers = [{"id": id, "address": f"10.0.0.{id[1]}:7400", "slots": 2} for id in ids]
+        self.call(at, "GET /v1/peers", {"epoch": epoch, "peers": peers})
+
+    def submit(self, at: float, request: Json, status: str, id: str | None = None) -> None:
+        outcome = {"status": status} | ({"id": id} if id else {})
+        self.call(at, "POST /v1/tasks", {"tasks": [outcome]}, {"tasks": [request]})
+
+    def effect(self, phase: str, number: int, attempt: int, host: str, at: float) -> None:
+        self.events.append(Effect(phase, f"t{number}", f"k{number}", attempt, host, at))
+
+    def run(
+        self,
+        number: int,
+        lane: str,
+        start: float,
+        end: float,
+        sent: float = 1,
+        attempt: int = 1,
+        peer: str = "p1",
+        exit_code: int = 0,
+        **options: Json,
+    ) -> Json:
+        """Adds a command's whole life, and returns the task as the feed will show it."""
+        id, key = f"t{number}", f"k{number}"
+        self.submit(sent, request(number, lane, exit_code) | options, "accepted", id)
+        self.effect("start", number, attempt, f"peer{peer[1]}", start)
+        self.effect("end", number, attempt, f"peer{peer[1]}", end)
+        result = {
+            "exit_code": exit_code,
+            "output": f"{id} {key} {attempt}\n",
+            "peer": peer,
+            "attempt": attempt,
+            "started_at_ms": start * 1000,
+            "finished_at_ms": end * 1000,
+            "charged_ms": round((end - start) * 1000),
+        }
+        state = "failed" if exit_code else "succeeded"
+        task = {"id": id, "key": key, "lane": lane, "state": state, "attempts": attempt}
+        self.feed.append(task | {"accepted_at_ms": sent * 1000, "result": result})
+        self.call(end, f"GET /v1/tasks/{id}", self.feed[-1])
+        return self.feed[-1]
+
+    def audit(self, at: float, actor: str = "auditor", **changes: Json) -> None:
+        lanes = {"a": {"spent_ms": 0}, "b": {"spent_ms": 0}}
+        for task in self.feed:
+            lanes[task["lane"]]["spent_ms"] += task["result"]["charged_ms"]
+        spent = sum(lane["spent_ms"] for lane in lanes.values())
+        audit = {
+            "minted_ms": spent + 500,
+            "spent_ms": spent,
+            "held_ms": 500,
+            "lanes": lanes,
+            "holders": [{"peer": "p1", "held_ms": 500}],
+        }
+        self.call(at, "GET /v1/ledger", audit | changes, actor=actor)
+
+    def history(self) -> History:
+        self.call(190, "GET /v1/results", {"tasks": self.feed, "next": "end"}, actor="feed")
+        self.audit(195, AUDITOR, **self.audit_changes)
+        return History(self.events)
+
+
+def request(number: int, lane: str = "a", exit_code: int = 0) -> Json:
+    env = {"EXIT_CODE": str(exit_code)}
+    return {"lane": lane, "key": f"k{number}", "command": ["sh"], "env": env}
+
+
+def unfinished(task: Json, state: str, attempts: int) -> Json:
+    fields = {name: value for name, value in task.items() if name != "result"}
+    return fields | {"state": state, "attempts": attempts}
