@@ -4,98 +4,108 @@ import java.util.Arrays;
 import java.util.Map;
 
 /**
- * The ideal scheduler's choice of lane: at each level of the tree, the child with the least service
- * for its weight, counting a deposit for each running task, as nobody knows how long it will take.
+ * The ideal scheduler's choice of lane. The tree decides each leaf's due, and a free slot goes to
+ * the leaf that is furthest behind its due, counting a deposit for each running task, as nobody
+ * knows how long that will take.
+ *
+ * <p>Leaves compete directly. Choosing level by level would let a waking lane take only the slots
+ * that its own siblings free, which is too few if their tasks are long.
  */
 final class IdealOrder {
   private static final double DEPOSIT_MICROS = 10e6;
 
   private final WeightTree tree;
-  private final long[] waiting;
-  private final long[] running;
+  private final int[] leaves;
+  private final double totalSlots;
+  private final double[] waiting;
+  private final double[] running;
 
-  /** Service over weight, up to {@code meteredAt}. */
-  private final double[] virtualTime;
+  /** Service less due, in slot-microseconds, up to {@code meteredAt}. */
+  private final double[] lead;
 
   private final long[] meteredAt;
+  private double[] due;
+  private double[] shareIfAllAreBusy;
+  private long duesAt;
+  private long waitingSlots;
 
-  IdealOrder(WeightTree tree) {
+  IdealOrder(WeightTree tree, int[] leaves, long totalSlots) {
     this.tree = tree;
-    waiting = new long[tree.size()];
-    running = new long[tree.size()];
-    virtualTime = new double[tree.size()];
+    this.leaves = Arrays.stream(leaves).distinct().toArray();
+    this.totalSlots = (double) totalSlots;
+    waiting = new double[tree.size()];
+    running = new double[tree.size()];
+    lead = new double[tree.size()];
     meteredAt = new long[tree.size()];
+    due = new double[tree.size()];
+    shareIfAllAreBusy = sharesIfAllAreBusy();
   }
 
   boolean anyWaiting() {
-    return waiting[WeightTree.ROOT] > 0;
+    return waitingSlots > 0;
   }
 
-  /** The slots of the leaf's unfinished tasks. */
-  long demand(int leaf) {
-    return waiting[leaf] + running[leaf];
+  boolean asksForNoMoreThanItsShare(int leaf) {
+    return waiting[leaf] + running[leaf] <= shareIfAllAreBusy[leaf];
   }
 
   /** Moves slots into or out of the leaf's waiting and running tasks. */
-  void change(int leaf, long waitingSlots, long runningSlots, long now) {
-    for (int node = leaf; node != WeightTree.ROOT; node = tree.parent(node)) {
-      meter(node, now);
-      if (waiting[node] == 0 && waitingSlots > 0) {
-        wake(node, now);
-      }
-      waiting[node] += waitingSlots;
-      running[node] += runningSlots;
-    }
-    waiting[WeightTree.ROOT] += waitingSlots;
+  void change(int leaf, long moreWaiting, long moreRunning, long now) {
+    meter(leaf, now);
+    waiting[leaf] += (double) moreWaiting;
+    running[leaf] += (double) moreRunning;
+    waitingSlots += moreWaiting;
   }
 
-  void reweight(Map<String, Double> weights, long now) {
-    for (int node = 1; node < tree.size(); node++) {
-      meter(node, now);
-    }
+  void reweight(Map<String, Double> weights) {
     tree.reweight(weights);
+    shareIfAllAreBusy = sharesIfAllAreBusy();
+  }
+
+  /** Call it before anything changes at this time, so that dues follow the demand as it stood. */
+  void advanceTo(long now) {
+    long step = now - now % StepSeries.STEP_MICROS;
+    if (step > duesAt) {
+      long first = duesAt + StepSeries.STEP_MICROS;
+      double[] demand = new double[tree.size()];
+      for (int leaf : leaves) {
+        meter(leaf, first);
+        demand[leaf] = waiting[leaf] + running[leaf];
+      }
+      due = tree.dues(demand, totalSlots);
+      duesAt = step;
+    }
   }
 
   int nextLeaf(long now) {
-    int node = WeightTree.ROOT;
-    while (tree.children(node).length > 0) {
-      double earliest = Double.POSITIVE_INFINITY;
-      for (int child : tree.children(node)) {
-        if (waiting[child] > 0) {
-          meter(child, now);
-          double deposits = DEPOSIT_MICROS * ((double) running[child] + 0.5);
-          double deadline = virtualTime[child] + deposits / tree.weight(child);
-          if (deadline < earliest) {
-            earliest = deadline;
-            node = child;
-          }
+    int next = WeightTree.ROOT;
+    double earliest = Double.POSITIVE_INFINITY;
+    for (int leaf : leaves) {
+      if (waiting[leaf] > 0) {
+        double deposits = DEPOSIT_MICROS * (running[leaf] + 0.5);
+        double deadline =
+            (leadAt(leaf, now) + deposits) / Math.max(due[leaf], shareIfAllAreBusy[leaf]);
+        if (deadline < earliest) {
+          earliest = deadline;
+          next = leaf;
         }
       }
     }
-    return node;
+    return next;
   }
 
-  /** Idleness banks no credit, and what was taken while nobody else waited is no debt. */
-  private void wake(int node, long now) {
-    int[] siblings = tree.children(tree.parent(node));
-    double weightedSum = 0;
-    double weights = 0;
-    for (int sibling : siblings) {
-      meter(sibling, now);
-      if (waiting[sibling] > 0) {
-        weightedSum += virtualTime[sibling] * tree.weight(sibling);
-        weights += tree.weight(sibling);
-      }
-    }
-    if (weights > 0) {
-      virtualTime[node] = Math.max(virtualTime[node], weightedSum / weights);
-    } else {
-      Arrays.stream(siblings).forEach(sibling -> virtualTime[sibling] = 0);
-    }
+  private double leadAt(int leaf, long now) {
+    return lead[leaf] + (running[leaf] - due[leaf]) * (double) (now - meteredAt[leaf]);
   }
 
-  private void meter(int node, long now) {
-    virtualTime[node] += (double) (running[node] * (now - meteredAt[node])) / tree.weight(node);
-    meteredAt[node] = now;
+  private void meter(int leaf, long now) {
+    lead[leaf] = leadAt(leaf, now);
+    meteredAt[leaf] = now;
+  }
+
+  private double[] sharesIfAllAreBusy() {
+    double[] demand = new double[tree.size()];
+    Arrays.stream(leaves).forEach(leaf -> demand[leaf] = totalSlots);
+    return tree.dues(demand, totalSlots);
   }
 }

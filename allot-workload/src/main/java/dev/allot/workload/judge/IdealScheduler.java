@@ -6,7 +6,6 @@ import dev.allot.workload.history.History;
 import dev.allot.workload.report.Figures;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.LinkedHashSet;
@@ -38,7 +37,6 @@ final class IdealScheduler {
   private record Event(long atMicros, int stream, boolean isEnd) {}
 
   private final Workload workload;
-  private final WeightTree tree;
   private final IdealOrder order;
   private final Meter meter;
   private final List<Arrivals> arrivals;
@@ -48,21 +46,19 @@ final class IdealScheduler {
   private final Set<Integer> underShare = new LinkedHashSet<>();
   private final PriorityQueue<Event> events =
       new PriorityQueue<>(Comparator.comparingLong(Event::atMicros));
-  private double[] shareSlots;
   private long freeSlots;
   private long now;
 
   private IdealScheduler(Workload workload) {
     this.workload = workload;
-    tree = new WeightTree(workload);
-    order = new IdealOrder(tree);
+    WeightTree tree = new WeightTree(workload);
     meter = new Meter(workload);
     arrivals = Arrivals.of(workload);
     leafOf = workload.streams().stream().mapToInt(s -> tree.numberOf(s.lane())).toArray();
     unfinished = new int[leafOf.length];
     IntStream.range(0, tree.size()).forEach(_ -> queues.add(new ArrayDeque<>()));
     freeSlots = workload.initialSlots();
-    shareSlots = sharesIfAllAreBusy();
+    order = new IdealOrder(tree, leafOf, freeSlots);
   }
 
   static Figures figures(Workload workload, List<History.Weights> reweights) {
@@ -76,9 +72,9 @@ final class IdealScheduler {
     long end = workload.window().toMicros();
     while (!events.isEmpty() && events.element().atMicros() < end) {
       now = events.element().atMicros();
+      order.advanceTo(now);
       while (!reweights.isEmpty() && reweights.getFirst().atMicros() <= now) {
-        order.reweight(reweights.removeFirst().lanes(), now);
-        shareSlots = sharesIfAllAreBusy();
+        order.reweight(reweights.removeFirst().lanes());
       }
       while (!events.isEmpty() && events.element().atMicros() == now) {
         take(events.remove());
@@ -122,7 +118,7 @@ final class IdealScheduler {
     queues.get(leaf).add(new Waiting(stream, now, count));
     order.change(leaf, slots, 0, now);
     meter.changeDemand(stream, now, slots);
-    if ((double) order.demand(leaf) <= shareSlots[leaf]) {
+    if (order.asksForNoMoreThanItsShare(leaf)) {
       underShare.add(leaf);
     } else {
       underShare.remove(leaf);
@@ -151,13 +147,6 @@ final class IdealScheduler {
       meter.served(first.stream, now, endsAt, slots);
       events.add(new Event(endsAt, first.stream, true));
     }
-  }
-
-  private double[] sharesIfAllAreBusy() {
-    double total = (double) workload.initialSlots();
-    double[] demand = new double[tree.size()];
-    Arrays.stream(leafOf).forEach(leaf -> demand[leaf] = total);
-    return tree.dues(demand, total);
   }
 
   private int slotsOf(int stream) {

@@ -109,7 +109,7 @@ final class Settling {
                 client.history().audits().open(audit);
                 onSettled.accept(shards);
               } else {
-                waitFor("the ledger of shards " + audit.unreachableShards());
+                waitFor("the ledger of " + audit.unreachableShards().size() + " shards");
               }
             },
             this::failed);

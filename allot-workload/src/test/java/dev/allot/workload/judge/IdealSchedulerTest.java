@@ -24,6 +24,13 @@ class IdealSchedulerTest {
   }
 
   @Test
+  void repaysLanesThatWakeAmongSiblingsWithLongTasks() {
+    Workload workload = WorkloadFile.read(Path.of("../workloads/stale-demand.json"));
+
+    assertThat(IdealScheduler.figures(workload, List.of()).worstShareError()).isLessThan(0.02);
+  }
+
+  @Test
   void idleShareGoesToSiblingsBeforeItGoesUpTheTree() {
     WeightTree tree =
         new WeightTree(
