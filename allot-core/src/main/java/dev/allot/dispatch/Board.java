@@ -78,15 +78,17 @@ final class Board {
     }
   }
 
-  void forgetStale() {
+  void viewChanged() {
+ notices.keySet().removeIf(owner -> !router.answers(owner) || !router.owners().contains(owner));
+ }
+
+ void forgetStale() {
     long oldest = loop.nowMs() - FRESH_MS;
     notices
         .values()
         .removeIf(
             notice ->
-                notice.heardAtMs < oldest
-                    || !router.answers(notice.owner)
-                    || !router.owners().contains(notice.owner));
+                notice.heardAtMs < oldest);
     for (int shard = 0; shard < shards.length; shard++) {
       Posted posted = shards[shard];
       if (posted != null && posted.heardAtMs < oldest) {

@@ -130,7 +130,7 @@ final class Herald {
     for (TaskQueue queue : contender.holder.queues()) {
       tasks +=
           queue.startable()
-                  && queue.key().shape().equals(Shape.PLAIN)
+                  && queue.key().shape().plain()
                   && contender.shard.canFund(queue)
               ? queue.waiting()
               : 0;
@@ -234,7 +234,7 @@ final class Herald {
     if (all.size() > MAX_WANTS) {
       // Each shape gets its turn in some report, even among many that no peer fits.
       Collections.shuffle(all, context.random());
-      all.sort(Comparator.comparing(want -> !want.shape().equals(Shape.PLAIN)));
+      all.sort(Comparator.comparing(want -> !want.shape().plain()));
     }
     return List.copyOf(all.subList(0, Math.min(all.size(), MAX_WANTS)));
   }

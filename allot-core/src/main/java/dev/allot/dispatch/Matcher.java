@@ -110,7 +110,10 @@ final class Matcher {
    * draws two by size and takes the earlier deadline; all taking the earliest would swamp it.
    */
   private @Nullable Remote remoteAheadOf(@Nullable Urgency local) {
-    List<Remote> best = new ArrayList<>();
+    if (local == Urgency.PROMPT || sourceFor(Shape.PLAIN, false, true) == null) {
+ return null;
+ }
+ List<Remote> best = new ArrayList<>();
     Urgency bar = local;
     for (Board.Notice notice : board.notices()) {
       for (int i = 0; i < notice.unmet.length && !notice.owner.equals(context.self()); i++) {

@@ -7,7 +7,11 @@ import java.util.List;
 public record Shape(int slots, List<String> labels) {
   public static final Shape PLAIN = new Shape(1, List.of());
 
-  public boolean fits(Member peer) {
+  public boolean plain() {
+ return slots == 1 && labels.isEmpty();
+ }
+
+ public boolean fits(Member peer) {
     return peer.slots() >= slots && (labels.isEmpty() || peer.labels().containsAll(labels));
   }
 }
