@@ -79,16 +79,12 @@ final class Board {
   }
 
   void viewChanged() {
- notices.keySet().removeIf(owner -> !router.answers(owner) || !router.owners().contains(owner));
- }
+    notices.keySet().removeIf(owner -> !router.answers(owner) || !router.owners().contains(owner));
+  }
 
- void forgetStale() {
+  void forgetStale() {
     long oldest = loop.nowMs() - FRESH_MS;
-    notices
-        .values()
-        .removeIf(
-            notice ->
-                notice.heardAtMs < oldest);
+    notices.values().removeIf(notice -> notice.heardAtMs < oldest);
     for (int shard = 0; shard < shards.length; shard++) {
       Posted posted = shards[shard];
       if (posted != null && posted.heardAtMs < oldest) {

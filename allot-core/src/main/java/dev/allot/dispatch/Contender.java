@@ -21,6 +21,10 @@ final class Contender {
    */
   private static final long REPORTED_AFTER_MS = 3_000;
 
+  // Spare slots are for steady trickles. The start and the tail of a burst would use them all up.
+  private static final long MAX_PROMPT_SLOTS = 16;
+  private static final long PROMPT_AFTER_MS = 3_000;
+
   final Shard shard;
   final Holder holder;
   final LaneClock clock;
@@ -37,6 +41,7 @@ final class Contender {
   private long reportedDemand;
   private long reportedServiceMs;
   private long busyAtMs;
+  private long overShareAtMs;
 
   Contender(Shard shard, Holder holder, LaneClock clock, LaneTree tree, long nowMs) {
     this.shard = shard;
@@ -44,6 +49,7 @@ final class Contender {
     this.clock = clock;
     othersDemand = clock.demand();
     busyAtMs = nowMs;
+    overShareAtMs = nowMs - PROMPT_AFTER_MS;
     follow(tree);
   }
 
@@ -54,17 +60,17 @@ final class Contender {
   }
 
   /** Call it once the lane's clock has advanced on a board that has this holder's latest report. */
-  void tick(long elapsedMs) {
+  void tick(long nowMs, long elapsedMs) {
     othersDemand = Math.max(0, clock.demand() - reportedDemand);
     if (reportedDemand > 0) {
       holder.accrueDue(
           clock.share() * elapsedMs * reportedDemand / (reportedDemand + othersDemand));
     }
-    refresh();
+    refresh(nowMs);
   }
 
   /** Brings the lane's balance in line with its target, and finds where its next task stands. */
-  void refresh() {
+  void refresh(long nowMs) {
     waitingSlots = paused ? 0 : holder.waitingSlots();
     if (waitingSlots == 0) {
       holder.purse().holdDeposits(0);
@@ -74,14 +80,16 @@ final class Contender {
     long laneDemand = running + waitingSlots + othersDemand;
     double part = (double) (running + waitingSlots) / laneDemand;
     target = clock.target() * part;
-    holder.purse().holdDeposits(Math.clamp((long) Math.ceil(target) - running, 0, waitingSlots));
+    boolean underShare = laneDemand <= clock.rate();
+    overShareAtMs = underShare ? overShareAtMs : nowMs;
+    boolean prompt = waitingSlots <= MAX_PROMPT_SLOTS && nowMs - overShareAtMs >= PROMPT_AFTER_MS;
+    double whole =
+        underShare || clock.roundsUp(shard.id(), running, running + waitingSlots)
+            ? Math.ceil(target)
+            : Math.floor(target);
+    holder.purse().holdDeposits(Math.clamp((long) whole - running, 0, waitingSlots));
     standing =
-        Standing.of(
-            running,
-            target,
-            clock.rate() * part,
-            holder.purse().deposits() > 0,
-            laneDemand <= clock.rate());
+        Standing.of(running, target, clock.rate() * part, holder.purse().deposits() > 0, prompt);
   }
 
   /** How many of its waiting slots have its present urgency. */

@@ -115,7 +115,7 @@ public final class Dispatcher {
     }
     shards.values().forEach(shard -> shard.viewChanged(view));
     stock.viewChanged();
- board.viewChanged();
+    board.viewChanged();
     scheduleRound();
   }
 

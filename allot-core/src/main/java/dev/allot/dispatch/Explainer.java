@@ -68,7 +68,7 @@ final class Explainer {
           "Shard %d has spent its allowance, and waits for the pool to mint more.",
           contender.shard.id());
     }
-    contender.refresh();
+
     long running = load.running(lane.id());
     double due = contender.clock.rate();
     if (contender.standing.urgency() == Urgency.BORROW && running > due) {

@@ -70,7 +70,7 @@ final class FairOrder {
       boolean writable = shard.writable();
       for (Contender contender : of(shard)) {
         if (writable && contender.holder.waitingTasks() > 0 && !contender.paused) {
-          contender.refresh();
+          contender.refresh(loop.nowMs());
           waiting.add(contender);
         }
       }
@@ -90,6 +90,8 @@ final class FairOrder {
         .forEach(list -> list.forEach(contender -> held.set(contender.holder.lane())));
     clocks.keySet().removeIf(lane -> !held.get(lane));
     clocks.values().forEach(clock -> clock.advance(load, board, nowMs, elapsedMs));
-    contenders.values().forEach(list -> list.forEach(contender -> contender.tick(elapsedMs)));
+    contenders
+        .values()
+        .forEach(list -> list.forEach(contender -> contender.tick(nowMs, elapsedMs)));
   }
 }

@@ -38,9 +38,9 @@ final class FreeSlots {
   }
 
   boolean anyFits(Shape shape) {
- if (shape.plain()) {
- return count > 0;
- }
+    if (shape.plain()) {
+      return count > 0;
+    }
     for (Lender lender : ring.values()) {
       if (shape.fits(lender.peer())) {
         return true;

@@ -129,9 +129,7 @@ final class Herald {
     long tasks = 0;
     for (TaskQueue queue : contender.holder.queues()) {
       tasks +=
-          queue.startable()
-                  && queue.key().shape().plain()
-                  && contender.shard.canFund(queue)
+          queue.startable() && queue.key().shape().plain() && contender.shard.canFund(queue)
               ? queue.waiting()
               : 0;
     }

@@ -1,12 +1,9 @@
 package dev.allot.dispatch;
 
-import static java.util.Objects.requireNonNullElse;
-
 import dev.allot.fair.Lag;
 import dev.allot.fair.Standing;
-import java.util.HashMap;
+import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** One lane's virtual time at this owner: its rate, and its lag over all of its holders. */
@@ -16,7 +13,9 @@ final class LaneClock {
 
   private final int lane;
   private final Lag lag;
-  private final Map<Integer, Double> serviceByShard = new HashMap<>();
+  private final List<Integer> shards;
+  private final ShardLoad.@Nullable LaneLoad[] holders;
+  private final double[] serviceSeenMs;
   private PoolLoad load;
   private double rate = Double.NaN;
 
@@ -24,6 +23,10 @@ final class LaneClock {
     this.lane = lane;
     this.load = load;
     lag = new Lag(load.lagMs(lane, 0));
+    shards = load.tree().get(lane).shards();
+    holders = new ShardLoad.LaneLoad[shards.size()];
+    serviceSeenMs = new double[shards.size()];
+    Arrays.fill(serviceSeenMs, Double.NaN);
   }
 
   void advance(PoolLoad next, Board board, long nowMs, long elapsedMs) {
@@ -51,6 +54,37 @@ final class LaneClock {
     return Standing.target(rate(), lag.ms() - rate() * load.driftMs(lane));
   }
 
+  /**
+   * Whether a holder may round its part of the target up: the lane must be short as a whole, and
+   * this holder among those furthest below their parts. If all rounded up, a small lane would now
+   * and then start several long tasks too many, and no preemption could undo that.
+   */
+  boolean roundsUp(int shard, long running, long demand) {
+    long laneRunning = running;
+    long laneDemand = demand;
+    for (int i = 0; i < holders.length; i++) {
+      ShardLoad.LaneLoad other = holders[i];
+      if (other != null && shards.get(i) != shard) {
+        laneRunning += other.running();
+        laneDemand += other.running() + other.waiting();
+      }
+    }
+    double perTask = target() / laneDemand;
+    double ownShortfall = perTask * demand - running;
+    int ahead = 0;
+    for (int i = 0; i < holders.length; i++) {
+      ShardLoad.LaneLoad other = holders[i];
+      if (other != null && shards.get(i) != shard && other.waiting() > 0) {
+        double shortfall = perTask * (other.running() + other.waiting()) - other.running();
+        ahead +=
+            shortfall > ownShortfall || (shortfall == ownShortfall && shards.get(i) < shard)
+                ? 1
+                : 0;
+      }
+    }
+    return laneRunning + ahead < target();
+  }
+
   long demand() {
     return load.running(lane) + load.waiting(lane);
   }
@@ -70,13 +104,15 @@ final class LaneClock {
   /** Each holder's counter is carried forward to now; its next report corrects the guess. */
   private double newService(Board board, long nowMs) {
     double added = 0;
-    for (int shard : load.tree().get(lane).shards()) {
-      Board.Posted posted = board.shard(shard);
+    for (int i = 0; i < holders.length; i++) {
+      Board.Posted posted = board.shard(shards.get(i));
       ShardLoad.LaneLoad holder = posted == null ? null : find(posted.load.lanes());
+      holders[i] = holder;
       if (posted != null && holder != null) {
         double serviceMs =
             (double) (holder.serviceMs() + holder.running() * (nowMs - posted.heardAtMs));
-        added += serviceMs - requireNonNullElse(serviceByShard.put(shard, serviceMs), serviceMs);
+        added += Double.isNaN(serviceSeenMs[i]) ? 0 : serviceMs - serviceSeenMs[i];
+        serviceSeenMs[i] = serviceMs;
       }
     }
     return added;

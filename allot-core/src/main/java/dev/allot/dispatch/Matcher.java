@@ -111,9 +111,9 @@ final class Matcher {
    */
   private @Nullable Remote remoteAheadOf(@Nullable Urgency local) {
     if (local == Urgency.PROMPT || sourceFor(Shape.PLAIN, false, true) == null) {
- return null;
- }
- List<Remote> best = new ArrayList<>();
+      return null;
+    }
+    List<Remote> best = new ArrayList<>();
     Urgency bar = local;
     for (Board.Notice notice : board.notices()) {
       for (int i = 0; i < notice.unmet.length && !notice.owner.equals(context.self()); i++) {
@@ -182,6 +182,6 @@ final class Matcher {
       spares.promptTaskStarted();
     }
     contender.shard.grant(local.queue(), slots);
-    contender.refresh();
+    contender.refresh(context.loop().nowMs());
   }
 }

@@ -6,11 +6,11 @@ package dev.allot.fair;
  * <p>Service comes from cumulative counters, so late news of it delays a correction and loses none.
  */
 public final class Lag {
-  /** A lane that could not be served may catch up on this much of its share. */
-  private static final double MAX_CREDIT_MS = 30_000;
-
-  /** Tasks are never preempted, so a lane may stay over its share for as long as they run. */
-  private static final double MAX_DEBT_MS = 120_000;
+  /**
+   * Credit and debt are each at most this much of a lane's share. Settling more, long after it
+   * arose, would itself take a later ten minutes more than 2.5% off.
+   */
+  private static final double MAX_LAG_MS = 15_000;
 
   /** Bounds are at least those of a lane this large, as each holder starts only whole tasks. */
   private static final double MIN_SLOTS = 4;
@@ -39,9 +39,9 @@ public final class Lag {
     double scale = Math.max(rate, MIN_SLOTS);
     double ceiling =
         backlogged
-            ? MAX_CREDIT_MS * scale
+            ? MAX_LAG_MS * scale
             : Math.max(0, ms) * Math.exp(-elapsedMs / IDLE_CREDIT_FADES_MS);
-    ms = Math.clamp(ms + dueMs - serviceMs, -MAX_DEBT_MS * scale, ceiling);
+    ms = Math.clamp(ms + dueMs - serviceMs, -MAX_LAG_MS * scale, ceiling);
   }
 
   /** Moves toward the other holders' reckoning, so that rounding never drives them apart. */
@@ -51,6 +51,6 @@ public final class Lag {
 
   /** Whether the lane has long been unable to use its rate: it may need a scarce label, say. */
   public boolean starved(double rate) {
-    return ms >= 0.9 * MAX_CREDIT_MS * Math.max(rate, MIN_SLOTS);
+    return ms >= 0.9 * MAX_LAG_MS * Math.max(rate, MIN_SLOTS);
   }
 }
