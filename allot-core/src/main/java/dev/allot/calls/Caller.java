@@ -175,13 +175,13 @@ public final class Caller {
         reason = refusal.reason();
         retryAfter(pauseMs);
         pauseMs = Math.min(MAX_PAUSE_MS, pauseMs + 1 + pauseMs / 4);
-      } else if (unanswered.stream().noneMatch(other -> other > id)
-          || !(request instanceof Request.Submit)) {
-        // A later attempt to submit could still store a task that this one refused.
-        end();
-        onAnswer.accept(response);
-      }
-    }
+      } else if (!unanswered.isEmpty() && refusesAny(response)) {
+// Another attempt could still store a task that this one refused.
+fail("a lane is at its limit, but another attempt may have got in");
+} else { end(); onAnswer.accept(response); } }
+
+private static boolean refusesAny(Response response) {
+return response instanceof Response.Admissions admissions && admissions.tasks().stream().anyMatch(admitted -> admitted.task() == null); }
 
     private void retryAfter(long delayMs) {
       if (timer != null) {
