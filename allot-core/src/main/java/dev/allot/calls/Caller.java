@@ -176,12 +176,18 @@ public final class Caller {
         retryAfter(pauseMs);
         pauseMs = Math.min(MAX_PAUSE_MS, pauseMs + 1 + pauseMs / 4);
       } else if (!unanswered.isEmpty() && refusesAny(response)) {
-// Another attempt could still store a task that this one refused.
-fail("a lane is at its limit, but another attempt may have got in");
-} else { end(); onAnswer.accept(response); } }
+        // Another attempt could still store a task that this one refused.
+        fail("a lane is at its limit, but another attempt may have got in");
+      } else {
+        end();
+        onAnswer.accept(response);
+      }
+    }
 
-private static boolean refusesAny(Response response) {
-return response instanceof Response.Admissions admissions && admissions.tasks().stream().anyMatch(admitted -> admitted.task() == null); }
+    private static boolean refusesAny(Response response) {
+      return response instanceof Response.Admissions admissions
+          && admissions.tasks().stream().anyMatch(admitted -> admitted.task() == null);
+    }
 
     private void retryAfter(long delayMs) {
       if (timer != null) {

@@ -90,6 +90,13 @@ public final class ViewCheck implements Observer {
     return views.lastEntry().getValue();
   }
 
+  public int fewestMembersSince(long epoch) {
+    return views.tailMap(epoch).values().stream()
+        .mapToInt(view -> view.members().size())
+        .min()
+        .orElseThrow();
+  }
+
   /** Whether some peer has adopted a view that no longer has this member. */
   public boolean removed(PeerId member) {
     return removedBy(member, views.lastKey());

@@ -57,8 +57,8 @@ final class Faults {
   }
 
   /** One old disk and one empty one must heal unaided, unless the pool needs every voter. */
-  boolean mayNeedOperator(int members) {
-    return machineLost || disksEmptied > (members > ReplicaSet.COPIES ? 1 : 0);
+  boolean mayNeedOperator(int fewestMembers) {
+    return machineLost || disksEmptied > (fewestMembers > ReplicaSet.COPIES ? 1 : 0);
   }
 
   /** Copies a disk, to be put back later. */

@@ -107,6 +107,7 @@ public final class Trial {
     new FeedReader(pool, tasks).read();
     teams.act();
     for (int storm = 0; storm < scenario.storms(); storm++) {
+      long calmEpoch = views.latest().epoch();
       faults.recovered();
       teams.setWorking(true);
       nemesis.begin();
@@ -114,15 +115,15 @@ public final class Trial {
       nemesis.heal();
       world.runForMs(Faults.LONGEST_RESTART_MS);
       teams.setWorking(false);
-      demandRecovery();
+      demandRecovery(calmEpoch);
       demandEveryResult();
     }
   }
 
-  private void demandRecovery() {
+  private void demandRecovery(long calmEpoch) {
     for (long waitedMs = 0; !pool.await(operator::poolIsWhole, OPERATOR_PATIENCE_MS); ) {
       waitedMs += OPERATOR_PATIENCE_MS;
-      boolean mayAsk = faults.mayNeedOperator(views.latest().members().size());
+      boolean mayAsk = faults.mayNeedOperator(views.fewestMembersSince(calmEpoch));
       // Membership may need a word first, and then shards.
       if (waitedMs >= RECOVERY_MS + (mayAsk ? 2 * OPERATOR_PATIENCE_MS : 0)) {
         throw PROGRESS.broken("the healed pool is not whole: %s", operator.complaints());

@@ -15,6 +15,7 @@ final class EventQueue {
   private final @Nullable Event[] wheel = new Event[BUCKETS];
   private final PriorityQueue<Event> beyondWheel = new PriorityQueue<>();
   private long currentBucket;
+  private long firstBucketBeyond = Long.MAX_VALUE;
   private long nextSequence;
 
   void add(long atMicros, Event event) {
@@ -29,20 +30,24 @@ final class EventQueue {
       wheel[slot] = event;
     } else {
       beyondWheel.add(event);
+      firstBucketBeyond = Math.min(firstBucketBeyond, bucket);
     }
   }
 
   /** Removes the earliest event, or returns null if none is due by the limit. */
   @Nullable Event poll(long limitMicros) {
     while (current.isEmpty() && currentBucket < limitMicros >> BUCKET_SHIFT) {
-      turnWheel();
+      currentBucket++;
+      if (wheel[(int) currentBucket & (BUCKETS - 1)] != null
+          || currentBucket >= firstBucketBeyond) {
+        turnWheel();
+      }
     }
     Event first = current.peek();
     return first == null || first.atMicros > limitMicros ? null : current.poll();
   }
 
   private void turnWheel() {
-    currentBucket++;
     int slot = (int) currentBucket & (BUCKETS - 1);
     Event event = wheel[slot];
     wheel[slot] = null;
@@ -57,5 +62,7 @@ final class EventQueue {
     while (!beyondWheel.isEmpty() && beyondWheel.peek().atMicros >> BUCKET_SHIFT <= currentBucket) {
       current.add(beyondWheel.remove());
     }
+    firstBucketBeyond =
+        beyondWheel.isEmpty() ? Long.MAX_VALUE : beyondWheel.peek().atMicros >> BUCKET_SHIFT;
   }
 }
