@@ -41,11 +41,18 @@ public final class LocalBench implements AutoCloseable {
   /** A leave is to be clean, so it waits for the longest task. */
   private static final List<String> PEER_ARGUMENTS = List.of("--grace", "24h");
 
+  /** With several peers a core, optimising compilers would take the memory and most of the CPU. */
+  private static final List<String> CROWDED_JVM_FLAGS =
+      List.of("-XX:TieredStopAtLevel=1", "-XX:ActiveProcessorCount=1", "-Xms16m");
+
+  private static final int CROWDED_PEERS_A_CORE = 3;
+
   private static final long SAMPLE_MS = 500;
 
   private final Workload workload;
   private final Path dir;
   private final boolean keepFiles;
+  private final List<String> jvmFlags = new ArrayList<>();
   private final LocalPool pool;
 
   /**
@@ -62,7 +69,12 @@ public final class LocalBench implements AutoCloseable {
     this.workload = workload;
     this.keepFiles = keptDir != null;
     this.dir = keptDir == null ? Files.createTempDirectory("allot-bench") : emptyFolder(keptDir);
-    this.pool = LocalPool.create(dir, new PoolOptions(jvmFlags, PEER_ARGUMENTS, false, true));
+    int cores = Runtime.getRuntime().availableProcessors();
+    if (workload.initialPeers().size() >= CROWDED_PEERS_A_CORE * cores) {
+      this.jvmFlags.addAll(CROWDED_JVM_FLAGS);
+    }
+    this.jvmFlags.addAll(jvmFlags);
+    this.pool = LocalPool.create(dir, new PoolOptions(this.jvmFlags, PEER_ARGUMENTS, false, true));
   }
 
   /** If so, run the bench through {@link Firewall#runInOwnNamespace}. */
@@ -73,13 +85,15 @@ public final class LocalBench implements AutoCloseable {
   /** {@code progress} gets a line a few times a second, on any thread. */
   public Report run(Consumer<String> progress) throws IOException {
     int initial = workload.initialPeers().size();
-    progress.accept("starting " + initial + " peers");
     Files.createDirectories(runsDir());
-    pool.found(workload.initialLanes(), IntStream.range(0, initial).mapToObj(this::spec).toList());
+    start(IntStream.range(0, initial).mapToObj(this::spec).toList(), progress);
     IntStream.range(initial, initial + joiners()).forEach(peer -> pool.enrol(spec(peer)));
 
     History history = load(progress);
     pool.close();
+    if (!jvmFlags.isEmpty()) {
+      history.notes().add("the peers ran with " + String.join(" ", jvmFlags));
+    }
     progress.accept("judging");
     RunLog runs = RunFiles.read(List.of(runsDir()), RunFiles.Correction.NONE, history.notes()::add);
     return Judge.judge(history, runs);
@@ -95,6 +109,16 @@ public final class LocalBench implements AutoCloseable {
       }
     } catch (IOException e) {
       throw new UncheckedIOException(e);
+    }
+  }
+
+  private void start(List<PeerSpec> specs, Consumer<String> progress) {
+    Runnable show =
+        () ->
+            progress.accept("starting: " + pool.peers().size() + " of " + specs.size() + " peers");
+    try (ScheduledExecutorService ticker = Executors.newSingleThreadScheduledExecutor()) {
+      var _ = ticker.scheduleWithFixedDelay(show, 0, SAMPLE_MS, TimeUnit.MILLISECONDS);
+      pool.found(workload.initialLanes(), specs);
     }
   }
 
