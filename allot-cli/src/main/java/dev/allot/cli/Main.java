@@ -1,5 +1,6 @@
 package dev.allot.cli;
 
+import dev.allot.client.AllotClient;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.allot.cli.command.BenchCommand;
@@ -105,6 +106,13 @@ public final class Main implements Host {
   }
 
   public static void main(String[] arguments) {
+    if (arguments.length > 0 && arguments[0].equals("submit")) {
+      AllotClient.warmUp();
+    }
+    // Each of these would load classes that no option needs.
+    System.setProperty("picocli.converters.excludes", "java.sql.*,java.time.*");
+    System.setProperty("picocli.disable.closures", "true");
+
     // Unlike System.out, this stream shows when its reader has gone, as after `| head`.
     var output = new FileOutputStream(FileDescriptor.out);
     var err = new PrintWriter(System.err, true, UTF_8);

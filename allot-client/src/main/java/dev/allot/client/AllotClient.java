@@ -41,6 +41,14 @@ public final class AllotClient {
   }
 
   /**
+   * Prepares the JSON of submitting on another thread. That is a third of the life of a program
+   * which submits once and ends, so such a program calls this first.
+   */
+  public static void warmUp() {
+    Thread.ofPlatform().name("warm-up").daemon().start(Batch::prepareJson);
+  }
+
+  /**
    * Submits any number of tasks, and returns their statuses in the same order. A task with no key
    * gets a random one, so no resend runs it twice. A task is left {@code REFUSED} or {@code
    * UNKNOWN} only when patience ends; send it again with the key in its status.

@@ -1,5 +1,8 @@
 package dev.allot.client;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.stream.Stream;
+import dev.allot.api.Task;
 import dev.allot.api.ApiError;
 import dev.allot.api.ApiException;
 import dev.allot.api.Submission;
@@ -59,6 +62,11 @@ final class Batch {
       batches.add(new Batch(firstIndex, open));
     }
     return batches;
+  }
+
+  static void prepareJson() {
+    Stream.of(TaskRequest.class, Request.class).forEach(type -> Response.JSON.writerFor(type));
+    Stream.of(JsonNode.class, Reply.class, Task.class).forEach(type -> Response.JSON.readerFor(type));
   }
 
   List<Submission> outcomes() {
