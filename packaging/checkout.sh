@@ -36,14 +36,14 @@ build_sources() (
   cd "$root" || exit
   list_sources | xargs -0 cp --parents -t "$work" mvnw .mvn/wrapper/maven-wrapper.properties
   cd "$work" || exit
-  if ! {
-    JAVA_HOME=$ALLOT_JAVA_HOME ./mvnw -B -q -T4 -Dquick -Dmaven.test.skip package &&
-      packaging/train-cache "$work/allot-cli/target/allot" "$ALLOT_JAVA_HOME/bin/java"
-  } >build.log 2>&1 </dev/null; then
+  if ! JAVA_HOME=$ALLOT_JAVA_HOME ./mvnw -B -q -T4 -Dquick -Dmaven.test.skip package \
+    >build.log 2>&1 </dev/null; then
     cat build.log >&2
     echo "allot: the build failed" >&2
     exit 1
   fi
+  # Some JDKs cannot archive classes, and then commands only start more slowly.
+  packaging/train-cache "$work/allot-cli/target/allot" "$ALLOT_JAVA_HOME/bin/java" >/dev/null 2>&1 || true
   remove_unused_builds
   mv -T allot-cli/target/allot "$builds/$(fingerprint "$work")"
   rm -rf "$work"

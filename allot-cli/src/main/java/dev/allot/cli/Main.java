@@ -1,6 +1,5 @@
 package dev.allot.cli;
 
-import dev.allot.client.AllotClient;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.allot.cli.command.BenchCommand;
@@ -34,6 +33,7 @@ import dev.allot.cli.command.UpCommand;
 import dev.allot.cli.command.UsageCommand;
 import dev.allot.cli.command.WhyCommand;
 import dev.allot.cli.input.Durations;
+import dev.allot.client.AllotClient;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.InputStream;

@@ -14,8 +14,8 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * The training run for the ahead-of-time cache that makes short commands start quickly. It runs the
- * commonest ones against canned replies, so that their classes are loaded and linked.
+ * The training run for the class archive that makes short commands start quickly. It runs the
+ * commonest ones against canned replies, so that their classes are loaded.
  */
 final class Rehearsal {
   private static final String SUBMITTED =

@@ -1,11 +1,10 @@
 package dev.allot.client;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import java.util.stream.Stream;
-import dev.allot.api.Task;
 import dev.allot.api.ApiError;
 import dev.allot.api.ApiException;
 import dev.allot.api.Submission;
+import dev.allot.api.Task;
 import dev.allot.api.TaskRequest;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -14,6 +13,7 @@ import java.util.List;
 import java.util.UUID;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Tasks that go out in one request, and again until each has a final status or patience ends. */
@@ -66,7 +66,8 @@ final class Batch {
 
   static void prepareJson() {
     Stream.of(TaskRequest.class, Request.class).forEach(type -> Response.JSON.writerFor(type));
-    Stream.of(JsonNode.class, Reply.class, Task.class).forEach(type -> Response.JSON.readerFor(type));
+    Stream.of(JsonNode.class, Reply.class, Task.class)
+        .forEach(type -> Response.JSON.readerFor(type));
   }
 
   List<Submission> outcomes() {

@@ -19,6 +19,7 @@ import java.util.Optional;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.snakeyaml.engine.v2.api.LoadSettings;
+import org.snakeyaml.engine.v2.api.YamlUnicodeReader;
 import org.snakeyaml.engine.v2.api.lowlevel.Compose;
 import org.snakeyaml.engine.v2.exceptions.Mark;
 import org.snakeyaml.engine.v2.exceptions.MarkedYamlEngineException;
@@ -85,14 +86,17 @@ public final class LaneFile {
             .setMaxAliasesForCollections(MAX_NODES)
             .build();
     try {
+      String text = new YamlUnicodeReader(new ByteArrayInputStream(bytes)).readAllAsString();
+      // Text copied from a web page has no-break spaces, which no name or value may hold.
       return new Compose(settings)
-          .composeInputStream(new ByteArrayInputStream(bytes))
+          .composeString(text.replace('\u00a0', ' '))
           .orElseThrow(() -> error(Optional.empty(), "the file is empty; it needs a `lanes` key"));
     } catch (MarkedYamlEngineException e) {
       String context =
           e.getContext() == null || e.getContext().isEmpty() ? "" : e.getContext() + ": ";
-      throw error(e.getProblemMark(), context + e.getProblem());
-    } catch (YamlEngineException e) {
+      String snippet = e.getProblemMark().map(mark -> "\n" + mark.createSnippet()).orElse("");
+      throw error(e.getProblemMark(), context + e.getProblem() + snippet);
+    } catch (YamlEngineException | IOException e) {
       throw ApiException.invalid(file + " is not YAML or JSON text in UTF-8: " + e.getMessage());
     } catch (StackOverflowError e) {
       throw ApiException.invalid(file + " nests too deeply");
@@ -203,8 +207,11 @@ public final class LaneFile {
     return entries;
   }
 
+  /** A key with nothing after it is not null here: it is more likely a value that was forgotten. */
   private static boolean isNull(Node node) {
-    return node.getTag().equals(Tag.NULL);
+    return node.getTag().equals(Tag.NULL)
+        && node instanceof ScalarNode value
+        && !value.getValue().isEmpty();
   }
 
   private static int wholeNumber(String text) {

@@ -39,7 +39,7 @@ class LaneFileTest {
   @ValueSource(
       strings = {
         CLEAN,
-        "\ufeff---\r\n# teams\r\nlanes:\r\n web:\r\n  weight: '3'\r\n  lanes: {ads: {weight: .5, cap: 4.0, paused: yes}}",
+        "\ufeff---\r\n# teams\r\nlanes:\r\n web:\r\n  weight:\u00a0'3'\r\n  lanes: {ads: {weight: .5, cap: 4.0, paused: yes}}",
         "{\"lanes\":{\"web\":{\"weight\":3,\"cap\":null,\"lanes\":{\"ads\":{\"weight\":5e-1,\"cap\":4,\"paused\":true}}}}}",
         "{\n\t\"lanes\":\t{\n\t\t\"web\": {\"weight\": 3, \"lanes\": {\n\t\t\t\"ads\": {\"weight\": 0.5, \"cap\": 4, \"paused\": true}}}\n\t}\n}\n"
       })
@@ -69,6 +69,7 @@ class LaneFileTest {
           lanes:; a:;  wieght: 1                            | 3 | unknown key 'wieght'
           lanes:; a:;  weight: 1,5                          | 3 | weight must be a number, not '1,5'
           lanes:; a:;  weight: 1;  cap: 2.5                 | 4 | cap must be a whole number
+          lanes:; a:;  weight: 1;  cap:                     | 4 | cap must be a whole number
           lanes:; a: {weight: 1}; b:                        | 3 | b needs a weight
           lanes:; a: 3                                      | 2 | a needs a weight
           lanes:; a:;  weight: 1;  lanes:;   b: {weight: 0} | 5 | a/b: weight
