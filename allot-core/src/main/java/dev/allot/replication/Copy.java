@@ -1,5 +1,6 @@
 package dev.allot.replication;
 
+import com.google.common.collect.Comparators;
 import dev.allot.codec.Codec;
 import dev.allot.env.DiskException;
 import dev.allot.env.Mutation;
@@ -32,12 +33,13 @@ final class Copy {
   private long last;
   private long committed;
   private Position horizon = Position.ZERO;
+  private Position vouched = Position.ZERO;
   private byte @Nullable [] cursor;
   private boolean stored;
 
   /** Stored only when it changes. The last index is that of the newest footprint. */
   @SuppressWarnings("ArrayRecordComponent") // Never compared.
-  record Header(List<Position> starts, Position horizon, byte @Nullable [] cursor) {}
+  record Header(List<Position> starts, Position horizon, Position vouched, byte @Nullable [] cursor) {}
 
   Copy(GroupCommit disk, Keys keys) {
     this.disk = disk;
@@ -52,6 +54,7 @@ final class Copy {
     stored = true;
     starts = header.starts();
     horizon = header.horizon();
+    vouched = header.vouched();
     cursor = header.cursor();
     last = starts.getFirst().index();
     for (Store.Row newest : disk.scan(keys.footprint(Long.MAX_VALUE), keys.end(), 1, 1)) {
@@ -89,7 +92,8 @@ final class Copy {
     Position position = position();
     return new CopyState(
         new Lineage(starts, last),
-        horizon.after(position) ? horizon : position,
+        Comparators.max(horizon, position),
+        Comparators.max(vouched, position),
         Math.clamp(committed, starts.getFirst().index(), last),
         whole());
   }
@@ -133,7 +137,9 @@ final class Copy {
 
   /** Discards everything, to follow a source from this state on and fetch its history later. */
   void restartAt(Position floor) {
+    Position before = state().vouched();
     drop();
+    vouched = before;
     starts = List.of(floor);
     last = floor.index();
     cursor = floor.index() == 0 ? null : keys.start();
@@ -141,6 +147,7 @@ final class Copy {
 
   /** Goes back to the state at {@code fork}, and from there along the source's lineage. */
   void patch(long fork, CopyState source, ShardMessage.Patch patch) {
+    vouched = state().vouched();
     if (fork < last) {
       disk.add(Mutation.deleteRange(keys.footprint(last), keys.footprint(fork)));
     }
@@ -152,6 +159,9 @@ final class Copy {
     starts = new Lineage(starts, last).joining(source.lineage(), fork, index).starts();
     last = index;
     horizon = source.position();
+    if (horizon.equals(position())) {
+      vouched = horizon;
+    }
     storeHeader();
   }
 
@@ -177,6 +187,7 @@ final class Copy {
     stored = false;
     starts = List.of(Position.ZERO);
     horizon = Position.ZERO;
+    vouched = Position.ZERO;
     last = 0;
     committed = 0;
     cursor = null;
@@ -194,7 +205,7 @@ final class Copy {
 
   private void storeHeader() {
     stored = true;
-    disk.add(Mutation.put(keys.header(), Codec.PLAIN.encode(new Header(starts, horizon, cursor))));
+    disk.add(Mutation.put(keys.header(), Codec.PLAIN.encode(new Header(starts, horizon, vouched, cursor))));
   }
 
   private static <T> T decode(byte[] bytes, Class<T> type) {

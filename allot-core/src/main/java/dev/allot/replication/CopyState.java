@@ -7,10 +7,12 @@ import org.jspecify.annotations.Nullable;
  *
  * @param horizon the newest state that any of its rows comes from; ahead of its position only in
  *     the middle of a patch
+ * @param vouched the newest state that it has been in, which covers all that it acknowledged; ahead
+ *     of its position only while a patch has taken it back
  * @param committed an index that was synced on all replicas of some term
  * @param whole false while it has only the rows written since its lineage began, and some older
  */
-public record CopyState(Lineage lineage, Position horizon, long committed, boolean whole) {
+public record CopyState(Lineage lineage, Position horizon, Position vouched, long committed, boolean whole) {
   Position position() {
     return lineage.head();
   }

@@ -22,6 +22,7 @@ final class Duty {
   private @Nullable Recovery recovery;
   private @Nullable OwnedLog log;
   private @Nullable Follower follower;
+  private boolean volunteering;
 
   Duty(Term term, Copy copy) {
     this.term = term;
@@ -36,6 +37,12 @@ final class Duty {
     } else {
       follower = new Follower(term, copy);
     }
+  }
+
+  /** Offers the owner a copy that it would not think to ask for. */
+  void volunteer() {
+    volunteering = true;
+    answerSeal(term.set().owner());
   }
 
   void viewChanged(View view) {
@@ -83,13 +90,15 @@ final class Duty {
       recovery.tick();
     } else if (log != null) {
       log.tick();
+    } else if (volunteering) {
+      answerSeal(term.set().owner());
     }
   }
 
   private void answerSeal(PeerId owner) {
-    long erasedEpoch = term.site().fitness().erasedEpoch();
+    Lapses lapses = term.site().fitness().lapses();
     term.send(
-        owner, new ShardMessage.Sealed(term.shard(), term.number(), copy.state(), erasedEpoch));
+        owner, new ShardMessage.Sealed(term.shard(), term.number(), copy.state(), lapses));
   }
 
   private void catchUp(ShardMessage.CatchUp order) {

@@ -23,7 +23,7 @@ final class Fitness {
   private final Context context;
   private @Nullable String failure;
   private @Nullable String damage;
-  private long erasedEpoch;
+  private Lapses lapses = new Lapses(0, 0);
   private long nextProbeMs;
   private long benchedMs = MIN_BENCHED_MS / 2;
   private long benchedUntilMs;
@@ -34,8 +34,8 @@ final class Fitness {
     this.context = context;
   }
 
-  long erasedEpoch() {
-    return erasedEpoch;
+  Lapses lapses() {
+    return lapses;
   }
 
   boolean failing() {
@@ -48,7 +48,7 @@ final class Fitness {
       return;
     }
     damage = cause.getMessage();
-    erasedEpoch = epoch;
+    lapses = new Lapses(epoch, lapses.reopenedEpoch());
     context.trace().log("the store is damaged (" + damage + "); erasing it to copy it afresh");
     erase();
   }
@@ -64,12 +64,13 @@ final class Fitness {
   }
 
   /** Tries a failing disk now and then. Reopening it also lets other peers read from it. */
-  void probe(GroupCommit disk, Runnable onReopened, Runnable onRecovered) {
+  void probe(GroupCommit disk, long epoch, Runnable onReopened, Runnable onRecovered) {
     if (failure == null || context.loop().nowMs() < nextProbeMs) {
       return;
     }
     nextProbeMs = context.loop().nowMs() + PROBE_PERIOD_MS;
     if (context.store().reopen()) {
+      lapses = new Lapses(lapses.erasedEpoch(), epoch);
       onReopened.run();
     }
     disk.add(Mutation.put(PROBE_KEY, new byte[PROBE_BYTES]));

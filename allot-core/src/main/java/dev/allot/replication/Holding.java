@@ -59,8 +59,8 @@ final class Holding {
       duty.viewChanged(current);
     } else if (seated && !vacant) {
       duty().takeSeat();
-    } else if (set.whole() && set.seats().stream().noneMatch(seat -> seat.answeredBy(self))) {
-      dropCopy();
+    } else if (!set.lists(self)) {
+      disposeOfCopy(set);
     }
     Early waiting = early;
     if (waiting != null && waiting.seal().term() <= term) {
@@ -139,9 +139,16 @@ final class Holding {
     return copy;
   }
 
-  /** A copy that is ahead of the view is kept: the view may have been rolled back. */
-  private void dropCopy() {
-    if (!site.fitness().failing() && copy().term() <= term && copy().drop()) {
+  /** A copy can be newer than the view knows, if an operator forced an old view back into use. */
+  private void disposeOfCopy(ReplicaSet set) {
+    if (site.fitness().failing()) {
+      return;
+    }
+    if (copy().term() > set.wholeTerm()) {
+      if (!set.whole()) {
+        duty().volunteer();
+      }
+    } else if (set.whole() && copy().drop()) {
       site.context().trace().observe(site.context().self(), new ShardFact.CopyDropped(shard, term));
     }
   }

@@ -31,7 +31,9 @@ final class Mender {
   /** An order may come late, so it never takes the copy, or its goal, backwards. */
   void handle(ShardMessage.CatchUp order) {
     Position goal = order.target().position();
-    if (goal.after(copy.position()) && (repair == null || !repair.goal().after(goal))) {
+    CopyState own = copy.state();
+    boolean forwards = goal.after(own.position()) && !own.vouched().after(goal);
+    if (forwards && (repair == null || !repair.goal().after(goal))) {
       follow(order.source(), order.target());
     }
   }

@@ -60,8 +60,9 @@ final class Recovery {
           term.present(seat.id())
               ? List.of(requireNonNull(term.view().member(seat.id())))
               : term.view().members();
-      candidates.stream().filter(seat::answeredBy).forEach(found -> holders.put(found.id(), found));
+      candidates.stream().filter(seat::answeredBy).forEach(this::addHolder);
     }
+    known.stream().map(term.view()::member).filter(Objects::nonNull).forEach(this::addHolder);
     holders.remove(term.self());
     answers.keySet().retainAll(holders.keySet());
     holders.keySet().stream().filter(peer -> !known.contains(peer)).forEach(this::ask);
@@ -69,9 +70,10 @@ final class Recovery {
   }
 
   void handle(PeerId from, ShardMessage.Sealed sealed) {
-    Member member = holders.get(from);
+    Member member = term.view().member(from);
     if (member != null) {
-      Survey.Report report = new Survey.Report(member, sealed.copy(), sealed.erasedEpoch());
+      addHolder(member);
+      Survey.Report report = new Survey.Report(member, sealed.copy(), sealed.lapses());
       answers.put(from, new Answer(report, ticks));
       decide();
     }
@@ -165,7 +167,7 @@ final class Recovery {
   private Survey survey() {
     Member self = requireNonNull(term.view().member(term.self()));
     List<Survey.Report> reports = new ArrayList<>();
-    reports.add(new Survey.Report(self, copy.state(), term.site().fitness().erasedEpoch()));
+    reports.add(new Survey.Report(self, copy.state(), term.site().fitness().lapses()));
     answers.values().forEach(answer -> reports.add(answer.report()));
     return new Survey(term.set(), reports);
   }
@@ -182,6 +184,10 @@ final class Recovery {
         && holders.keySet().stream()
             .filter(peer -> term.present(peer) && (term.set().forced() || !benched.contains(peer)))
             .anyMatch(peer -> !answers.containsKey(peer));
+  }
+
+  private void addHolder(Member member) {
+    holders.put(member.id(), member);
   }
 
   private void ask(PeerId holder) {

@@ -185,7 +185,8 @@ public final class Replicas implements Replication {
     disk.guard(
         () -> {
           holdings.forEach(Holding::tick);
-          fitness.probe(disk, () -> holdings.forEach(Holding::diskLost), this::advance);
+          long epoch = requireNonNull(view).epoch();
+          fitness.probe(disk, epoch, () -> holdings.forEach(Holding::diskLost), this::advance);
         });
     if (ticks % PROPOSAL_TICKS == 0) {
       proposeAboutOwnDisk();

@@ -19,10 +19,8 @@ public sealed interface ShardMessage {
 
   /**
    * The answer. Its sender has seen this term, and so takes nothing more from earlier ones.
-   *
-   * @param erasedEpoch when this incarnation last erased a damaged store, or 0
    */
-  record Sealed(int shard, long term, CopyState copy, long erasedEpoch) implements ShardMessage {}
+  record Sealed(int shard, long term, CopyState copy, Lapses lapses) implements ShardMessage {}
 
   /** The owner tells a disk to bring its copy to the source's state. */
   record CatchUp(int shard, long term, PeerId source, CopyState target) implements ShardMessage {}

@@ -26,7 +26,7 @@ record Standing(View view) {
     Member self = requireNonNull(view.member(peer));
     List<ReplicaSet> holding =
         sets()
-            .filter(set -> set.everySeat().stream().anyMatch(seat -> seat.answeredBy(self)))
+            .filter(set -> set.lists(self))
             .toList();
     long successors =
         view.members().stream()
@@ -41,7 +41,7 @@ record Standing(View view) {
   /** Whether every shard is whole without the peer's disk. */
   boolean unneeded(Member peer) {
     return sets()
-        .allMatch(set -> set.whole() && set.seats().stream().noneMatch(s -> s.answeredBy(peer)));
+        .allMatch(set -> set.whole() && !set.lists(peer));
   }
 
   /** Whether every set that the peer sits in is whole. */

@@ -17,7 +17,13 @@ import java.util.stream.Stream;
  */
 record Survey(ReplicaSet set, List<Report> reports) {
   /** One disk's answer. */
-  record Report(Member member, CopyState copy, long erasedEpoch) {}
+  record Report(Member member, CopyState copy, Lapses lapses) {
+    /** A folder whose other files were damaged has a new id, but its store shows what it is. */
+    boolean hasDiskOf(Seat seat, long term) {
+      return member.disk() == seat.disk()
+          || (seat.answeredBy(member) && copy.vouched().term() >= term);
+    }
+  }
 
   /** A whole copy that a partial one can bring forward. */
   record Merge(Report history, Report news) {}
@@ -25,7 +31,7 @@ record Survey(ReplicaSet set, List<Report> reports) {
   /** The state that holds every committed batch, once no set is left unsealed. */
   Position highest() {
     return reports.stream()
-        .map(report -> report.copy().horizon())
+        .map(report -> report.copy().vouched())
         .max(Comparator.naturalOrder())
         .orElse(Position.ZERO);
   }
@@ -66,7 +72,7 @@ record Survey(ReplicaSet set, List<Report> reports) {
   private static boolean possible(CopyState history, CopyState news, boolean keepStrays) {
     Position fork = history.patchableFrom(news);
     return history.whole()
-        && news.position().after(history.position())
+        && news.position().after(history.vouched())
         && fork != null
         && (keepStrays || fork.equals(history.position()));
   }
@@ -80,11 +86,11 @@ record Survey(ReplicaSet set, List<Report> reports) {
     boolean someDiskIntact = false;
     for (Seat seat : old.seats()) {
       for (Report report : reports) {
-        boolean intact = report.erasedEpoch() < old.term();
-        if (intact && report.member().id().equals(seat.id())) {
+        Lapses lapses = report.lapses();
+        if (lapses.unbrokenSince(old.term()) && report.member().id().equals(seat.id())) {
           return true;
         }
-        someDiskIntact |= intact && report.member().disk() == seat.disk();
+        someDiskIntact |= lapses.sameDiskSince(old.term()) && report.hasDiskOf(seat, old.term());
       }
     }
     return someDiskIntact && old.seats().stream().allMatch(this::heard);

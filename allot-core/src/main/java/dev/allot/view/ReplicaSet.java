@@ -56,6 +56,11 @@ public record ReplicaSet(
     return all;
   }
 
+  /** Whether the shard may need what is on the member's disk. */
+  public boolean lists(Member member) {
+    return everySeat().stream().anyMatch(seat -> seat.answeredBy(member));
+  }
+
   public ReplicaSet succeededBy(long newTerm, List<Seat> newSeats, boolean byForce) {
     List<Earlier> sets = new ArrayList<>(earlier);
     sets.add(new Earlier(term, seats));

@@ -13,6 +13,7 @@ import dev.allot.sim.world.Disk;
 import dev.allot.sim.world.Machine;
 import dev.allot.sim.world.Observer;
 import dev.allot.view.Member;
+import dev.allot.view.ShardTable;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -173,6 +174,33 @@ class ReplicationStoriesTest {
 
     rig.history(0).forgive();
     assertThat(force(rig.host(rig.machinesOf(0).get(1)), true)).contains("starts it empty");
+    rig.awaitHealthy(5000);
+  }
+
+  @Test
+  void disksThatAnOldViewDoesNotListOfferTheirNewerCopies() {
+    Rig rig = Rig.founded(6, 1);
+    ShardTable old = rig.views().current().shards();
+    rig.machinesOf(0).forEach(first -> rig.views().mark(rig.host(first).id(), Member.State.DRAINING));
+    rig.awaitHealthy(1000);
+    rig.loadForMs(50);
+    rig.world().machines().forEach(Machine::powerOff);
+
+    rig.views().rollBackTo(old);
+    rig.world().machines().forEach(rig::start);
+
+    rig.awaitHealthy(5000);
+  }
+
+  @Test
+  void aStoreIsKnownByItsContentWhenItsFolderHasLostItsId() {
+    Rig rig = Rig.founded(3, 1);
+    rig.loadForMs(50);
+    rig.world().machines().forEach(Machine::powerOff);
+
+    rig.world().machines().forEach(rig::loseDiskId);
+    rig.world().machines().forEach(rig::start);
+
     rig.awaitHealthy(5000);
   }
 

@@ -7,6 +7,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs {@link Storm}s. {@code -Dreplication.seeds=100000} runs more of them. */
 class ReplicationSwarmTest {
@@ -15,6 +16,12 @@ class ReplicationSwarmTest {
   @Test
   void noCommittedBatchIsLostOrForkedAndEveryShardReopens() {
     LongStream.range(0, SEEDS).parallel().forEach(ReplicationSwarmTest::weather);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {2763})
+  void aSeedThatOnceFailedPasses(long seed) {
+    weather(seed);
   }
 
   @Test

@@ -123,6 +123,10 @@ final class Rig implements Observer {
 
   void wipe(Machine machine) {
     machine.disk().wipe();
+    loseDiskId(machine);
+  }
+
+  void loseDiskId(Machine machine) {
     disks.remove(machine);
   }
 

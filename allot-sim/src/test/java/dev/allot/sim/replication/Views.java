@@ -49,6 +49,11 @@ final class Views {
     publish(1, ShardPlanner.founding(shards, members.values(), 1));
   }
 
+  /** As a forced recovery of membership may: an old table, in a new epoch. */
+  void rollBackTo(ShardTable old) {
+    view = new FixedView(current().epoch(), current().byId(), old);
+  }
+
   /** Admits an incarnation in place of any other at its address. */
   void admit(Host host) {
     members.values().removeIf(member -> member.address().equals(host.member().address()));
