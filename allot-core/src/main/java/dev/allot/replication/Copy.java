@@ -39,7 +39,8 @@ final class Copy {
 
   /** Stored only when it changes. The last index is that of the newest footprint. */
   @SuppressWarnings("ArrayRecordComponent") // Never compared.
-  record Header(List<Position> starts, Position horizon, Position vouched, byte @Nullable [] cursor) {}
+  record Header(
+      List<Position> starts, Position horizon, Position vouched, byte @Nullable [] cursor) {}
 
   Copy(GroupCommit disk, Keys keys) {
     this.disk = disk;
@@ -205,7 +206,9 @@ final class Copy {
 
   private void storeHeader() {
     stored = true;
-    disk.add(Mutation.put(keys.header(), Codec.PLAIN.encode(new Header(starts, horizon, vouched, cursor))));
+    disk.add(
+        Mutation.put(
+            keys.header(), Codec.PLAIN.encode(new Header(starts, horizon, vouched, cursor))));
   }
 
   private static <T> T decode(byte[] bytes, Class<T> type) {

@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
  * @param committed an index that was synced on all replicas of some term
  * @param whole false while it has only the rows written since its lineage began, and some older
  */
-public record CopyState(Lineage lineage, Position horizon, Position vouched, long committed, boolean whole) {
+public record CopyState(
+    Lineage lineage, Position horizon, Position vouched, long committed, boolean whole) {
   Position position() {
     return lineage.head();
   }

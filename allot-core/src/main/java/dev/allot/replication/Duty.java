@@ -97,8 +97,7 @@ final class Duty {
 
   private void answerSeal(PeerId owner) {
     Lapses lapses = term.site().fitness().lapses();
-    term.send(
-        owner, new ShardMessage.Sealed(term.shard(), term.number(), copy.state(), lapses));
+    term.send(owner, new ShardMessage.Sealed(term.shard(), term.number(), copy.state(), lapses));
   }
 
   private void catchUp(ShardMessage.CatchUp order) {

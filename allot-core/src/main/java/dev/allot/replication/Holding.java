@@ -149,7 +149,8 @@ final class Holding {
         duty().volunteer();
       }
     } else if (set.whole() && copy().drop()) {
-      site.context().trace().observe(site.context().self(), new ShardFact.CopyDropped(shard, term));
+      ShardFact.CopyDropped fact = new ShardFact.CopyDropped(shard, term);
+      site.disk().afterSync(() -> site.context().trace().observe(site.context().self(), fact));
     }
   }
 }

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class OwnedLog implements ShardLog {
   /** New work is refused past this much that is not yet committed. */
-  private static final long WINDOW_BYTES = 16 << 20;
+  static final long WINDOW_BYTES = 16 << 20;
 
   private static final int RESENT_BYTES = 2 << 20;
 

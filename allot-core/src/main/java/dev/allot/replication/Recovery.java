@@ -101,6 +101,10 @@ final class Recovery {
     if (!unheardReplicas().isEmpty() || worthWaiting(forced ? FORCED_GRACE_TICKS : GRACE_TICKS)) {
       return;
     }
+    if (ticks < GRACE_TICKS && survey.onlyRestarted()) {
+      // After a power cut the view itself may be old, so unlisted disks get time to speak up.
+      return;
+    }
     if (survey.highest().term() >= term.number()) {
       // Only a view that an operator has rolled back can be behind the disks.
       term.propose(new ShardAmendment.Lacks(term.shard(), term.number(), PeerId.ANY));

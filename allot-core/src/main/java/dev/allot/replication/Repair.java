@@ -20,17 +20,29 @@ import org.jspecify.annotations.Nullable;
 final class Repair {
   private static final int TICKS_BEFORE_RETRY = 4;
 
+  /**
+   * A half-patched copy is no use if its source dies, so pages are held back and written as one.
+   * The limit is beyond what an owner has in flight: only a copy that is out of date anyway passes
+   * it.
+   */
+  private static final long ATOMIC_BYTES = 2 * OwnedLog.WINDOW_BYTES;
+
   private final Term term;
   private final Copy copy;
   private final PeerId source;
   private final CopyState target;
   private final Runnable onProgress;
-  private @Nullable Request request;
+  private final List<ShardMessage.Patch> held = new ArrayList<>();
+
+  /** The range deletions of abandoned batches, whose rows must be fetched again. */
+  private final List<Mutation> undone = new ArrayList<>();
+
+  private ShardMessage.@Nullable FetchPatch request;
+  private long heldFrom;
+  private long heldBytes;
+  private boolean restart;
   private int silentTicks;
   private boolean cancelled;
-
-  /** The patch that is on its way, and what to do to the copy in the same write. */
-  private record Request(ShardMessage.FetchPatch message, boolean restart, List<Mutation> undone) {}
 
   Repair(Term term, Copy copy, PeerId source, CopyState target, Runnable onProgress) {
     this.term = term;
@@ -48,7 +60,9 @@ final class Repair {
     }
     Position fork = own.patchableFrom(target);
     if (fork == null && target.whole()) {
-      ask(target.committed(), true, List.of(), List.of());
+      restart = true;
+      heldFrom = target.committed();
+      ask(heldFrom, List.of());
     } else if (fork != null
         && (target.whole() || fork.equals(own.position()) || term.set().forced())) {
       askFrom(fork.index());
@@ -82,7 +96,7 @@ final class Repair {
 
   void tick() {
     if (request != null && ++silentTicks % TICKS_BEFORE_RETRY == 0) {
-      term.send(source, request.message());
+      term.send(source, request);
       doubtSource();
     }
   }
@@ -91,24 +105,40 @@ final class Repair {
     term.site().membership().doubt(source);
   }
 
-  void handle(ShardMessage.Patch patch) {
-    Request answered = request;
-    if (answered == null || answered.message().request() != patch.request()) {
+  void handle(ShardMessage.Patch page) {
+    ShardMessage.FetchPatch answered = request;
+    if (answered == null || answered.request() != page.request()) {
       return;
     }
     request = null;
-    long from = answered.message().from();
-    if (answered.restart()) {
-      term.observe(new ShardFact.CopyStarted(term.shard(), term.number(), copy.position()));
-      copy.restartAt(target.lineage().at(from));
+    held.add(page);
+    heldBytes += Outbox.bytesOf(page.rows());
+    long reached = answered.from() + page.footprints().size();
+    boolean complete = reached == goal().index();
+    if (complete || heldBytes > ATOMIC_BYTES) {
+      writeHeld();
     }
-    answered.undone().forEach(range -> copy.lacksFrom(range.key()));
-    copy.patch(from, target, patch);
-    if (copy.position().equals(target.position())) {
+    if (complete) {
       patched();
     } else {
-      ask(copy.last(), false, List.of(), List.of());
+      ask(reached, List.of());
     }
+  }
+
+  private void writeHeld() {
+    if (restart) {
+      term.observe(new ShardFact.CopyStarted(term.shard(), term.number(), copy.position()));
+      copy.restartAt(target.lineage().at(heldFrom));
+      restart = false;
+    }
+    undone.forEach(range -> copy.lacksFrom(range.key()));
+    undone.clear();
+    for (ShardMessage.Patch page : held) {
+      copy.patch(heldFrom, target, page);
+      heldFrom = copy.last();
+    }
+    held.clear();
+    heldBytes = 0;
   }
 
   void fetchHistory() {
@@ -133,22 +163,20 @@ final class Repair {
   /** Only a whole source can say what the keys of abandoned batches should hold. */
   private void askFrom(long fork) {
     List<byte[]> strays = new ArrayList<>();
-    List<Mutation> undone = new ArrayList<>();
     for (long index = fork + 1; index <= copy.last() && target.whole(); index++) {
       Footprint abandoned = copy.footprint(index);
       strays.addAll(abandoned.keys());
       undone.addAll(abandoned.ranges());
     }
-    ask(fork, false, strays, undone);
+    heldFrom = fork;
+    ask(fork, strays);
   }
 
-  private void ask(long from, boolean restart, List<byte[]> strays, List<Mutation> undone) {
+  private void ask(long from, List<byte[]> strays) {
     long id = term.site().context().random().nextLong();
-    ShardMessage.FetchPatch message =
-        new ShardMessage.FetchPatch(term.shard(), term.number(), id, from, goal(), strays);
-    request = new Request(message, restart, undone);
+    request = new ShardMessage.FetchPatch(term.shard(), term.number(), id, from, goal(), strays);
     silentTicks = 0;
-    term.send(source, message);
+    term.send(source, request);
   }
 
   private void patched() {

@@ -17,9 +17,7 @@ public sealed interface ShardMessage {
   /** The new owner asks what a disk holds. */
   record Seal(int shard, long term) implements ShardMessage {}
 
-  /**
-   * The answer. Its sender has seen this term, and so takes nothing more from earlier ones.
-   */
+  /** The answer. Its sender has seen this term, and so takes nothing more from earlier ones. */
   record Sealed(int shard, long term, CopyState copy, Lapses lapses) implements ShardMessage {}
 
   /** The owner tells a disk to bring its copy to the source's state. */

@@ -11,8 +11,7 @@ import java.util.Set;
 
 /** Answers other disks' requests from this one's copy. It keeps no state between them. */
 final class Source {
-  /** More than an owner normally has in flight, so that a failover's patch is one atomic write. */
-  private static final int PATCH_BYTES = 2 << 20;
+  private static final int PATCH_BYTES = 1 << 20;
 
   /** Small enough that reading or writing one piece delays live batches by well under 1 ms. */
   private static final int HISTORY_BYTES = 128 << 10;

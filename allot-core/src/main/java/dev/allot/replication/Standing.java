@@ -24,10 +24,7 @@ record Standing(View view) {
    */
   boolean handedOver(PeerId peer) {
     Member self = requireNonNull(view.member(peer));
-    List<ReplicaSet> holding =
-        sets()
-            .filter(set -> set.lists(self))
-            .toList();
+    List<ReplicaSet> holding = sets().filter(set -> set.lists(self)).toList();
     long successors =
         view.members().stream()
             .filter(member -> member.state() == Member.State.UP && !member.id().equals(peer))
@@ -40,8 +37,7 @@ record Standing(View view) {
 
   /** Whether every shard is whole without the peer's disk. */
   boolean unneeded(Member peer) {
-    return sets()
-        .allMatch(set -> set.whole() && !set.lists(peer));
+    return sets().allMatch(set -> set.whole() && !set.lists(peer));
   }
 
   /** Whether every set that the peer sits in is whole. */

@@ -1,11 +1,14 @@
 package dev.allot.replication;
 
+import dev.allot.env.PeerId;
 import dev.allot.view.Member;
 import dev.allot.view.ReplicaSet;
 import dev.allot.view.Seat;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -45,6 +48,16 @@ record Survey(ReplicaSet set, List<Report> reports) {
   /** Whether the disks are all older than a term that is known to have written. */
   boolean outdated() {
     return highest().term() < set.wholeTerm();
+  }
+
+  /** Whether no incarnation of any earlier set has answered. */
+  boolean onlyRestarted() {
+    Set<PeerId> answered =
+        reports.stream().map(report -> report.member().id()).collect(Collectors.toSet());
+    return !set.earlier().isEmpty()
+        && set.earlier().stream()
+            .flatMap(old -> old.seats().stream())
+            .noneMatch(seat -> answered.contains(seat.id()));
   }
 
   boolean heard(Seat seat) {

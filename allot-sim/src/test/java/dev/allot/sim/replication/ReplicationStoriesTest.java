@@ -8,15 +8,20 @@ import dev.allot.env.Mutation;
 import dev.allot.env.PeerId;
 import dev.allot.env.Reply;
 import dev.allot.replication.Replicas;
+import dev.allot.replication.ReplicationMessage;
 import dev.allot.replication.ShardFact;
+import dev.allot.replication.ShardMessage;
 import dev.allot.sim.world.Disk;
+import dev.allot.sim.world.Fabric;
 import dev.allot.sim.world.Machine;
 import dev.allot.sim.world.Observer;
 import dev.allot.view.Member;
 import dev.allot.view.ShardTable;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -108,6 +113,50 @@ class ReplicationStoriesTest {
   }
 
   @Test
+  void theLastWholeCopyStaysUsableIfItsSourceDiesInTheMiddleOfAPatch() {
+    Rig rig = Rig.founded(5, 1);
+    rig.loadForMs(50);
+    List<Machine> first = rig.machinesOf(0);
+    Fabric.Split split = rig.world().network().split(first.subList(0, 1));
+    rig.loadForMs(1);
+    IntStream.range(0, 100)
+        .forEach(_ -> rig.onLogs(0, writer -> writer.writeAtRandom(20_000, () -> {})));
+    rig.kill(first.get(2));
+    rig.world().runForMs(10);
+    split.heal();
+
+    rig.world().watch(killOnSecondPage(rig, first.get(1), first.get(0)));
+    rig.world().runUntil(() -> !first.getFirst().running(), 1000);
+
+    assertThat(first.getFirst().running()).isFalse();
+    rig.awaitHealthy(5000);
+  }
+
+  @Test
+  void aPatchTooLargeToHoldIsWrittenInParts() {
+    Rig rig = Rig.founded(3, 1);
+    rig.loadForMs(50);
+    Machine behind = rig.machinesOf(0).get(1);
+    Disk.Snapshot old = behind.disk().snapshot();
+    rig.addBacklog(0, 200_000);
+    int copies = rig.facts(ShardFact.CopyStarted.class).size();
+    List<Machine> others = List.of(rig.machinesOf(0).get(0), rig.machinesOf(0).get(2));
+
+    behind.crash();
+    behind.disk().restore(old);
+    rig.start(behind);
+    rig.awaitHealthy(5000);
+    assertThat(rig.facts(ShardFact.CopyStarted.class)).hasSize(copies);
+
+    for (Machine other : others) {
+      other.crash();
+      rig.wipe(other);
+      rig.start(other);
+    }
+    rig.awaitHealthy(10_000);
+  }
+
+  @Test
   void aRestartedPeerIsPatchedAndNotCopiedAgain() {
     Rig rig = Rig.founded(3, 3);
     rig.loadForMs(100);
@@ -181,7 +230,8 @@ class ReplicationStoriesTest {
   void disksThatAnOldViewDoesNotListOfferTheirNewerCopies() {
     Rig rig = Rig.founded(6, 1);
     ShardTable old = rig.views().current().shards();
-    rig.machinesOf(0).forEach(first -> rig.views().mark(rig.host(first).id(), Member.State.DRAINING));
+    rig.machinesOf(0)
+        .forEach(first -> rig.views().mark(rig.host(first).id(), Member.State.DRAINING));
     rig.awaitHealthy(1000);
     rig.loadForMs(50);
     rig.world().machines().forEach(Machine::powerOff);
@@ -292,6 +342,23 @@ class ReplicationStoriesTest {
       assertThat(machine.disk().scan(new byte[] {0, 0, -1}, new byte[] {0, 1}))
           .hasSizeBetween(256, 1400);
     }
+  }
+
+  private static Observer killOnSecondPage(Rig rig, Machine asker, Machine source) {
+    Set<Long> pages = new HashSet<>();
+    return new Observer() {
+      @Override
+      public void sent(Machine from, Address to, Envelope envelope) {
+        for (ShardMessage message : ((ReplicationMessage.Parcel) envelope.body()).messages()) {
+          if (from.equals(asker) && message instanceof ShardMessage.FetchPatch fetch) {
+            pages.add(fetch.from());
+          }
+        }
+        if (pages.size() == 2 && source.running()) {
+          rig.kill(source);
+        }
+      }
+    };
   }
 
   private static String force(Host host, boolean confirmed) {
