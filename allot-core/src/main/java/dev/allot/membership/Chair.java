@@ -1,5 +1,6 @@
 package dev.allot.membership;
 
+import dev.allot.view.AgreedView;
 import dev.allot.env.Address;
 import dev.allot.env.PeerId;
 import dev.allot.membership.MembershipMessage.Present;
@@ -207,7 +208,9 @@ final class Chair implements Election.Question {
     Set<Address> electorate = new LinkedHashSet<>(unanswered(Map.of()));
     election = null;
     if (chosen != null) {
+      AgreedView before = self.view();
       feed.announce(chosen, electorate);
+      DecreeText.describe(chosen, before).ifPresent(self::log);
     }
   }
 
