@@ -1,6 +1,5 @@
 package dev.allot.membership;
 
-import dev.allot.view.AgreedView;
 import dev.allot.env.Address;
 import dev.allot.env.PeerId;
 import dev.allot.membership.MembershipMessage.Present;
@@ -11,10 +10,12 @@ import dev.allot.membership.Petition.Evidence;
 import dev.allot.membership.Petition.Inquiry;
 import dev.allot.membership.Petition.Plea;
 import dev.allot.membership.Petition.Resignation;
+import dev.allot.view.AgreedView;
 import dev.allot.view.Amendment;
 import dev.allot.view.Decree;
 import dev.allot.view.Member;
 import dev.allot.view.Member.State;
+import dev.allot.view.ShardAmendment;
 import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -34,6 +35,9 @@ final class Chair implements Election.Question {
 
   /** Lets the observers of one failure, or of one rack's, be heard in the same decree. */
   private static final long GATHER_MS = 30;
+
+  /** After a failure dozens of shards finish copying one by one, and nothing waits on that news. */
+  private static final long GATHER_COPIES_MS = 100;
 
   /** Every peer handles every decree, so a larger pool takes routine changes in larger batches. */
   private static final int MEMBERS_PER_SPACING_MS = 16;
@@ -76,25 +80,30 @@ final class Chair implements Election.Question {
 
   /** Takes petitions. Even none makes it look for suspects whose time is up. */
   void take(List<Petition> petitions) {
-    sitting.setWithinMs(Math.max(GATHER_MS, spacingLeftMs()));
+    if (petitions.isEmpty()) {
+      sitting.setWithinMs(Math.max(GATHER_MS, spacingLeftMs()));
+    }
     for (Petition petition : petitions) {
       switch (petition) {
-        case Accusation accusation -> {
-          judge.hear(accusation);
-          sitting.setWithinMs(
-              accusation.evidence() == Evidence.REFUSED
-                  ? 0
-                  : Math.max(GATHER_MS, spacingLeftMs() / 2));
-        }
+        case Accusation accusation -> judge.hear(accusation);
         case Application application ->
             applications.put(application.member().id(), application, PETITION_LIFE_MS);
         case Inquiry inquiry -> census.take(inquiry);
-        case Plea _, Resignation _, Amend _ -> {
-          requests.put(petition, petition, PETITION_LIFE_MS);
-          sitting.setWithinMs(spacingLeftMs());
-        }
+        case Plea _, Resignation _, Amend _ -> requests.put(petition, petition, PETITION_LIFE_MS);
       }
+      sitting.setWithinMs(mayWaitMs(petition));
     }
+  }
+
+  /** How long a petition may wait for others to share its decree. */
+  private long mayWaitMs(Petition petition) {
+    return switch (petition) {
+      case Accusation accusation when accusation.evidence() == Evidence.REFUSED -> 0;
+      case Accusation _ -> Math.max(GATHER_MS, spacingLeftMs() / 2);
+      case Application _, Inquiry _ -> Math.max(GATHER_MS, spacingLeftMs());
+      case Amend(ShardAmendment.Whole _) -> Math.max(GATHER_COPIES_MS, spacingLeftMs());
+      case Plea _, Resignation _, Amend _ -> spacingLeftMs();
+    };
   }
 
   private long spacingLeftMs() {
@@ -123,9 +132,9 @@ final class Chair implements Election.Question {
     census.viewChanged();
     if (judge.hasRefusals()) {
       sitting.setWithinMs(0);
-    } else if (!requests.values().isEmpty() || !applications.values().isEmpty()) {
-      sitting.setWithinMs(spacingLeftMs());
     }
+    Stream.concat(requests.values().stream(), applications.values().stream())
+        .forEach(waiting -> sitting.setWithinMs(mayWaitMs(waiting)));
   }
 
   private void sit() {

@@ -1,16 +1,18 @@
 package dev.allot.membership;
 
 import static java.util.Objects.requireNonNull;
+
 import dev.allot.env.Address;
+import dev.allot.env.PeerId;
 import dev.allot.view.AgreedView;
-import java.util.ArrayList;
 import dev.allot.view.Decree;
+import dev.allot.view.Member;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import dev.allot.view.Member;
 import java.util.Optional;
-import dev.allot.env.PeerId;
+
 /** A decree in words, for the log of the peer that proposed it. */
 final class DecreeText {
   private static final int MAX_NAMED = 8;

@@ -246,6 +246,7 @@ public final class ViewKeeper implements Membership {
     acceptor.viewChanged();
     if (self.admitted()) {
       if (!wasAdmitted) {
+        watch.admitted();
         self.log("admitted as " + self.id() + " by epoch " + next.epoch());
       }
       if (!sameMembers) {

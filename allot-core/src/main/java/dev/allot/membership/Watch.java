@@ -30,6 +30,8 @@ final class Watch {
   /** A new neighbour may still be opening the link, or fetching its first view. */
   private static final long NEW_LINK_GRACE_MS = 3000;
 
+  private static final long WARM_UP_MS = 3000;
+
   private static final long DOUBT_GRACE_MS = 500;
   private static final long DOUBT_LIFE_MS = 10_000;
   private static final int MAX_DOUBTS = 256;
@@ -50,6 +52,7 @@ final class Watch {
   private final Expiring<PeerId, Doubt> doubts;
   private Map<PeerId, Link> neighbours = new LinkedHashMap<>();
   private long ticks;
+  private long warmAtMs;
 
   Watch(Self self, Strain strain, Pulse pulse, Consumer<Petition> submit, Runnable hail) {
     this.self = self;
@@ -62,6 +65,11 @@ final class Watch {
 
   List<Member> neighbours() {
     return neighbours.values().stream().map(Link::member).toList();
+  }
+
+  /** A new member's first work loads classes and opens its store, before any strain has shown. */
+  void admitted() {
+    warmAtMs = self.nowMs() + WARM_UP_MS;
   }
 
   void membersChanged() {
@@ -134,7 +142,8 @@ final class Watch {
   }
 
   private Beat newBeat(long echoMs, long heldMs, boolean wantAnswer) {
-    long nextInMs = periodTicks() * TICK_MS + strain.allowanceMs();
+    long nextInMs =
+        Math.max(periodTicks() * TICK_MS + strain.allowanceMs(), warmAtMs - self.nowMs());
     Address replyTo = wantAnswer ? self.address() : null;
     return new Beat(self.epoch(), self.nowMs(), nextInMs, echoMs, heldMs, pulse.ages(), replyTo);
   }
