@@ -97,8 +97,8 @@ public final class Node implements AutoCloseable {
     StateFiles state = own(new StateFiles(data.state(), loop, log));
     ProcessRunner runner = own(ProcessRunner.open(config.execConfig(), loop, log));
     ProcessTrace trace = own(new ProcessTrace(loop, log, config.recordRuns()));
-    // The loop stops before what it uses is closed.
-    own(loop);
+    // The protocol stops before anything that it uses is closed.
+    own(loop::stopActions);
     store.prepare();
 
     var random = new SplittableRandom(new java.security.SecureRandom().nextLong());

@@ -119,6 +119,12 @@ public final class NettyLoop implements Loop, Executor, AutoCloseable {
     }
   }
 
+  /** Lets the action at hand finish, and runs no other. Sockets stay open until {@link #close}. */
+  public void stopActions() {
+    stopped = true;
+    thread.submit(() -> {}).awaitUninterruptibly();
+  }
+
   @Override
   public void close() {
     stopped = true;
