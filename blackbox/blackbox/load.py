@@ -143,8 +143,11 @@ class Load:
         ids = {id for id, request in self.stored().items() if is_under(request["lane"], lane)}
         return ids - self._followers[0].seen
 
+    def is_sure(self) -> bool:
+        return not self._in_doubt
+
     def is_settled(self) -> bool:
-        return not self._in_doubt and not any(
+        return self.is_sure() and not any(
             id not in follower.seen and is_under(request["lane"], follower.lane)
             for id, request in self.stored().items()
             for follower in self._followers
@@ -165,6 +168,7 @@ class Load:
         for url in self.urls:
             self.client.named(AUDITOR).get(url, "/v1/ledger")
             self.client.get(url, "/v1/status")
+        self.client.named(AUDITOR).get(rng.choice(self.urls), "/v1/jobs")
         for effect in self.tasks.effects():
             self.client.recorder.add(effect)
         self.client.recorder.mark("finished")

@@ -43,6 +43,7 @@ def _figures(history: History) -> list[str]:
         f"{statuses['refused']} refused",
         f"{statuses['unknown']} unknown",
         f"{len(history.removals)} removals",
+        f"{max((v.reply['epoch'] for v in history.replies('/v1/peers')), default=0)} epochs",
     ]
     for window in history.marks("backlogged"):
         worst = max(map(abs, share_errors(history, window).values()))

@@ -7,6 +7,7 @@ from pathlib import Path
 
 from blackbox import record
 from blackbox.checks import CHECKS, judge
+from blackbox.load import AUDITOR
 from tests.sample import TREE, URL, Sample, request, unfinished
 
 Story = Callable[[Sample], None]
@@ -166,7 +167,7 @@ def fed_twice(s: Sample) -> None:
 
 @breaks("feed_exactly_once")
 def never_fed(s: Sample) -> None:
-    s.call(191, "GET /v1/results", {"tasks": []}, actor="another-feed")
+    s.call(191, "GET /v1/results", {"tasks": []}, actor="feed-2")
 
 
 @breaks("cancel_gives_result")
@@ -177,6 +178,12 @@ def cancel_does_nothing(s: Sample) -> None:
 @breaks("cancel_gives_result")
 def cancelled_unasked(s: Sample) -> None:
     s.task["state"] = "cancelled"
+
+
+@breaks("jobs_add_up")
+def job_forgets_a_task(s: Sample) -> None:
+    s.run(2, "a", 5, 6, job="kj")["job"] = "kj"
+    s.call(195, "GET /v1/jobs", {"jobs": []}, actor=AUDITOR)
 
 
 @breaks("result_is_true")

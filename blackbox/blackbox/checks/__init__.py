@@ -51,6 +51,7 @@ CHECKS: list[Check] = [
     results.reads_never_go_back,
     results.feed_exactly_once,
     results.cancel_gives_result,
+    results.jobs_add_up,
     runs.result_is_true,
     runs.attempt_starts_once,
     runs.second_start_needs_loss,

@@ -6,6 +6,7 @@ from collections.abc import Iterator
 
 from blackbox.checks.order import regressions
 from blackbox.history import History, Sighting
+from blackbox.load import AUDITOR
 from blackbox.record import Call
 from blackbox.tasks import is_under
 
@@ -75,7 +76,7 @@ def reads_never_go_back(history: History) -> Iterator[str]:
 def feed_exactly_once(history: History) -> Iterator[str]:
     followers: dict[str, list[Call]] = defaultdict(list)
     for call in history.calls:
-        if call.path == "/v1/results":
+        if call.path == "/v1/results" and call.actor.startswith("feed"):
             followers[call.actor].append(call)
     for name, calls in followers.items():
         lane = calls[0].query.get("lane", "")
@@ -100,7 +101,29 @@ def cancel_gives_result(history: History) -> Iterator[str]:
     for call in cancels:
         if call.status == 200 and call.path.startswith("/v1/tasks/") and "result" not in call.reply:
             yield f"{history.cite(call)} left the task {call.reply['state']}"
-    asked = {call.path.split("/")[3] for call in cancels}
+    ids = {call.path.split("/")[3] for call in cancels}
+    jobs = [call.body for call in cancels if call.path == "/v1/jobs/cancel"]
     for id, task in history.finished.items():
-        if task["state"] == "cancelled" and id not in asked and task.get("job") not in asked:
+        asked = id in ids or {"lane": task["lane"], "job": task.get("job")} in jobs
+        if task["state"] == "cancelled" and not asked:
             yield f"task {id} was cancelled, and nobody asked"
+
+
+def jobs_add_up(history: History) -> Iterator[str]:
+    """At the end, each job's counts are those of its tasks' results."""
+    states = ("waiting", "running", "succeeded", "failed", "cancelled", "lost")
+    results = Counter(
+        (task["lane"], task["job"], task["state"])
+        for task in history.finished.values()
+        if "job" in task
+    )
+    for call in history.replies("/v1/jobs"):
+        counts = {
+            (job["lane"], job["job"], state): job[state]
+            for job in call.reply["jobs"]
+            for state in states
+            if job["job"].startswith(history.prefix) and not history.may_forget(job["lane"])
+        }
+        for entry in sorted({*counts, *results}):
+            if call.actor == AUDITOR and counts.get(entry, 0) != results[entry]:
+                yield f"{entry}: the job counts {counts.get(entry, 0)}, the feed {results[entry]}"

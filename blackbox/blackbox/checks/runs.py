@@ -62,7 +62,9 @@ def second_start_needs_loss(history: History) -> Iterator[str]:
     for task in history.finished.values():
         request = history.first_try(task["key"]).request
         extra = task["attempts"] - 1 - _retries(request)
-        if extra > 0 and extra > (losses := _losses_in_life(history, task)):
+        # A peer with a full disk hands commands back unstarted. Their side effects tell, below.
+        handed_back = "command" in request and history.marks("fill")
+        if extra > 0 and not handed_back and extra > (losses := _losses_in_life(history, task)):
             yield f"{task['attempts']} attempts, with {losses} crashes or removals: {task}"
         if not _retries(request):
             for start, again in itertools.pairwise(history.starts.get(task["key"], [])):

@@ -4,6 +4,7 @@ import errno
 import itertools
 import os
 import shutil
+import tempfile
 from pathlib import Path
 
 from blackbox.rig.peer import Peer
@@ -11,11 +12,15 @@ from blackbox.rig.sandbox import system
 
 
 def wipe(peer: Peer) -> None:
-    shutil.rmtree(peer.data)
+    # The dead peer's helpers may still be tidying up in it, so it is moved away first.
+    grave = Path(tempfile.mkdtemp(dir=peer.data.parent))
+    peer.data.rename(grave / "data")
+    shutil.rmtree(grave, ignore_errors=True)
 
 
 def back_up(peer: Peer) -> None:
-    system("cp", "-a", str(peer.data), str(peer.data.with_name("backup")))
+    scratch = shutil.ignore_patterns("allot-cells-*")
+    shutil.copytree(peer.data, peer.data.with_name("backup"), ignore=scratch)
 
 
 def roll_back(peer: Peer) -> None:

@@ -89,7 +89,11 @@ class Pool:
         self.cut([*itertools.product(side, rest), *itertools.product(rest, side)])
 
     def heal(self) -> None:
-        """Ends splits and pauses, starts the peers that are down, and waits for health."""
+        self.end_faults()
+        self.await_health()
+
+    def end_faults(self) -> None:
+        """Ends splits and pauses, and starts the peers that are down."""
         self._recorder.mark("heal")
         self._network.drop([])
         for peer in self.peers:
@@ -97,7 +101,6 @@ class Pool:
                 peer.start()
             elif peer.paused:
                 peer.resume()
-        self.await_health()
 
     def status(self, peer: Peer) -> Json:
         call = self.client.get(peer.url, "/v1/status")

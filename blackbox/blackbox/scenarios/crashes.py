@@ -1,11 +1,8 @@
 """Peers that are killed or paused."""
 
-import threading
-import time
 
 from blackbox.load import wait_until
 from blackbox.rig import disk
-from blackbox.rig.peer import Peer
 from blackbox.rig.pool import HEAL_S
 from blackbox.scenarios.stage import Stage, scenario
 
@@ -106,25 +103,11 @@ def _fail_over(stage: Stage, silently: bool) -> None:
     (victim,) = stage.pick(1)
     survivors = stage.pool.others(victim)
     stage.load.keep_backlog("bulk", 1000, (20, 80), [peer.url for peer in survivors])
-    _probe(stage, survivors, 6, every_s=0.5)
+    stage.probe(survivors, PROBED, 6, every_s=0.5)
     if silently:
         victim.pause()
     else:
         victim.kill()
     stage.recorder.mark("failover", lanes=PROBED)
-    _probe(stage, survivors, 5, every_s=0.1)
+    stage.probe(survivors, PROBED, 5, every_s=0.1)
     stage.pool.kill(victim)
-
-
-def _probe(stage: Stage, peers: list[Peer], seconds: float, every_s: float) -> None:
-    """Sends to every probed lane on a schedule, so that a reply that hangs delays no other."""
-    threads = []
-    for _ in range(round(seconds / every_s)):
-        requests = [stage.tasks.synthetic(lane, 10) for lane in PROBED]
-        threads.append(
-            threading.Thread(target=stage.send, args=(requests, stage.rng.choice(peers)))
-        )
-        threads[-1].start()
-        time.sleep(every_s)
-    for thread in threads:
-        thread.join()

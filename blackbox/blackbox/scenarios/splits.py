@@ -2,6 +2,8 @@
 
 import itertools
 
+from blackbox.load import wait_until
+from blackbox.rig.pool import HEAL_S
 from blackbox.scenarios.stage import Stage, scenario
 
 
@@ -22,7 +24,7 @@ def split_three_four(stage: Stage) -> None:
     """Three of seven are cut off, which is enough to hold all copies of some shards."""
     stage.begin()
     stage.pool.split(*stage.pick(3))
-    stage.wait(10)
+    stage.wait(15)
     stage.pool.heal()
     stage.wait(2)
 
@@ -32,14 +34,18 @@ def one_way(stage: Stage) -> None:
     """A peer can hear and not speak; then one can speak and not hear; then one link fails."""
     stage.begin()
     mute, deaf, third = stage.pick(3)
-    for links in (
-        [(mute, other) for other in stage.pool.others(mute)],
-        [(other, deaf) for other in stage.pool.others(deaf)],
-        [(third, mute)],
+    for victim, links in (
+        (mute, [(mute, other) for other in stage.pool.others(mute)]),
+        (deaf, [(other, deaf) for other in stage.pool.others(deaf)]),
     ):
         stage.pool.cut(links)
-        stage.wait(5)
+        stage.pool.await_health(stage.pool.others(victim))
         stage.pool.heal()
+    stage.pool.cut([(third, mute)])
+    stage.wait(3)
+    earlier = set(stage.load.stored())
+    done = wait_until(lambda: not earlier & stage.load.unfinished(), HEAL_S)
+    stage.require("recovery", done, "work is finished while one link is down")
 
 
 @scenario()

@@ -2,6 +2,7 @@
 
 import random
 import shutil
+import threading
 import time
 import traceback
 from collections.abc import Callable
@@ -43,6 +44,7 @@ class Stage:
         self._scenario = scenario
         self._seed = seed
         self._folder = folder
+        self._probes: list[threading.Thread] = []
         self.rng = random.Random(seed)
         self.lanes = list(leaf_shares(scenario.tree))
         self.recorder = Recorder(folder / "record.jsonl")
@@ -62,16 +64,17 @@ class Stage:
             tree=self._scenario.tree,
             hosts={peer.address: peer.host for peer in self.pool.peers},
         )
-        limit_s = 5
         try:
             self._scenario.story(self)
             self.pool.heal()
-            limit_s = HEAL_S
         except StuckError as error:
             self.recorder.expect("recovery", False, f"the pool goes on by itself: {error}")
         except Exception:
             self.recorder.expect("checker", False, traceback.format_exc())
-        self.load.finish(limit_s)
+        self.pool.end_faults()
+        for probe in self._probes:
+            probe.join()
+        self.load.finish(HEAL_S)
         self.pool.kill(*self.pool.peers)
         # A killed peer's helpers need a moment to remove its cgroups.
         time.sleep(1)
@@ -102,8 +105,17 @@ class Stage:
     def hold_minority(self, peers: list[Peer], seconds: float) -> None:
         """Waits while `peers` can reach fewer than three disks."""
         since = now()
-        self.wait(seconds)
+        self.probe(peers, self.lanes, seconds, every_s=0.25)
         self.recorder.mark("minority", since=since, urls=[peer.url for peer in peers])
+
+    def probe(self, peers: list[Peer], lanes: list[str], seconds: float, every_s: float) -> None:
+        """Sends to every lane on a schedule, so that a reply that hangs delays no other."""
+        for _ in range(round(seconds / every_s)):
+            requests = [self.tasks.synthetic(lane, 10) for lane in lanes]
+            peer = self.rng.choice(peers)
+            self._probes.append(threading.Thread(target=self.send, args=(requests, peer)))
+            self._probes[-1].start()
+            time.sleep(every_s)
 
     def require(self, promise: str, held: bool, what: str) -> None:
         self.recorder.expect(promise, held, what)
