@@ -1,6 +1,5 @@
 """Peers that are killed or paused."""
 
-
 from blackbox.load import wait_until
 from blackbox.rig import disk
 from blackbox.rig.pool import HEAL_S

@@ -91,7 +91,8 @@ def lane_changes(stage: Stage) -> None:
 
 
 def _apply(stage: Stage, tree: Json) -> None:
-    call = stage.pool.client.call(stage.pick(1)[0].url, "PUT", "/v1/lanes", tree)
+    patient = replace(stage.pool.client, timeout_s=HEAL_S)
+    call = patient.call(stage.pick(1)[0].url, "PUT", "/v1/lanes", tree)
     if call.status != 200:
         raise StuckError(f"a healthy pool did not take a new tree: {call.reply}")
 
