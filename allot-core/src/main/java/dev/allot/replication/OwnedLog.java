@@ -190,7 +190,7 @@ final class OwnedLog implements ShardLog {
   }
 
   void tick() {
-    if (watch.tick(copy.last(), round)) {
+    if (watch.tick(copy.last(), round, open)) {
       confirm(() -> {});
     }
     for (Progress follower : followers) {

@@ -21,7 +21,12 @@ final class Progress {
   /** For how many ticks it has owed something and not advanced. */
   int stalledTicks;
 
-  /** Rises on ticks when its disk alone is behind, and falls on other busy ticks. */
+  int stalledAtLastTick;
+
+  /**
+   * Rises on ticks when its disk alone is behind, falls on other busy ticks, and ends when another
+   * lags.
+   */
   int slowTicks;
 
   Progress(PeerId peer) {

@@ -32,6 +32,7 @@ public final class Replicas implements Replication {
   private @Nullable View view;
   private boolean ticking;
   private long ticks;
+  private long tickDueMs;
 
   public Replicas(Context context, Membership membership, ShardLog.Listener listener) {
     this.context = context;
@@ -40,7 +41,8 @@ public final class Replicas implements Replication {
     this.disk = new GroupCommit(context, this::diskFaulted);
     Outbox outbox = new Outbox(context);
     HistoryPacer pacer = new HistoryPacer(context.loop());
-    this.site = new Site(context, membership, listener, disk, outbox, pacer, fitness);
+    this.site =
+        new Site(context, membership, listener, disk, outbox, pacer, fitness, new Patience());
   }
 
   @Override
@@ -175,6 +177,7 @@ public final class Replicas implements Replication {
     if (!ticking
         && (fitness.failing() || fitness.benched() || holdings.stream().anyMatch(Holding::busy))) {
       ticking = true;
+      tickDueMs = context.loop().nowMs() + Term.TICK_MS;
       context.loop().afterMs(Term.TICK_MS, this::tick);
     }
   }
@@ -182,6 +185,7 @@ public final class Replicas implements Replication {
   private void tick() {
     ticking = false;
     ticks++;
+    site.patience().tick(context.loop().nowMs() - tickDueMs);
     disk.guard(
         () -> {
           holdings.forEach(Holding::tick);

@@ -11,4 +11,5 @@ record Site(
     GroupCommit disk,
     Outbox outbox,
     HistoryPacer pacer,
-    Fitness fitness) {}
+    Fitness fitness,
+    Patience patience) {}

@@ -14,9 +14,6 @@ final class Watch {
   /** From here on the log refuses new work. */
   static final int UNWRITABLE_TICKS = 10;
 
-  /** A swap costs a copy of all that the replica holds, so a hiccup must not cause one. */
-  private static final int SILENT_TICKS = UNWRITABLE_TICKS;
-
   private static final int SLOW_TICKS = 20;
 
   private final Term term;
@@ -29,22 +26,27 @@ final class Watch {
   }
 
   /** Returns whether the owner should start a round, which tells a slow disk from a busy peer. */
-  boolean tick(long last, long round) {
+  boolean tick(long last, long round, boolean open) {
     int longest = 0;
     for (Progress replica : replicas) {
       boolean owes = replica.synced < last || replica.round < round;
       replica.stalledTicks = owes ? replica.stalledTicks + 1 : 0;
+      if (replica.stalledTicks < replica.stalledAtLastTick) {
+        term.site().patience().noteHiccup(replica.stalledAtLastTick);
+      }
+      replica.stalledAtLastTick = replica.stalledTicks;
       longest = Math.max(longest, replica.stalledTicks);
     }
     if (longest > 1) {
-      judgeSilence(term, stalledFor(longest / 2), longest);
+      judgeSilence(term, stalledFor(longest / 2), longest, open);
     }
-    boolean someoneLags = judgeDisks(last, round);
+    boolean someoneLags = open && judgeDisks(last, round);
     lastAtLastTick = last;
     return someoneLags;
   }
 
-  static void judgeSilence(Term term, List<PeerId> silent, int ticks) {
+  /** A term that has not opened may be waiting for handshakes, or for a store to be created. */
+  static void judgeSilence(Term term, List<PeerId> silent, int ticks, boolean open) {
     if (silent.isEmpty()) {
       return;
     }
@@ -53,7 +55,8 @@ final class Watch {
           .filter(peer -> !peer.equals(term.self()))
           .forEach(term.site().membership()::doubt);
     }
-    if (ticks < SILENT_TICKS || !silent.stream().allMatch(term::present)) {
+    int limit = open ? term.site().patience().ticks() : Patience.MOST_TICKS;
+    if (ticks < limit || !silent.stream().allMatch(term::present)) {
       return;
     }
     if (silent.size() == 1) {
@@ -78,6 +81,8 @@ final class Watch {
     for (Progress replica : replicas) {
       if (lagging.equals(List.of(replica)) && replica.round == round) {
         replica.slowTicks++;
+      } else if (lagging.stream().anyMatch(other -> !other.equals(replica))) {
+        replica.slowTicks = 0;
       } else if (last > lastAtLastTick && replica.slowTicks > 0) {
         replica.slowTicks--;
       }

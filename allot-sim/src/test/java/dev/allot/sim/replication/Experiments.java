@@ -55,6 +55,7 @@ final class Experiments {
   private static void waits(String name, BiConsumer<Rig, Machine> trouble) {
     Rig rig = Rig.founded(8, SHARDS);
     World world = rig.world();
+    world.runForMs(Rig.WARM_UP_MS);
     List<Double> waitsMs = new ArrayList<>();
     IntStream.range(0, SHARDS).forEach(shard -> offer(rig, shard, new ArrayDeque<>(), waitsMs));
     int copiesBefore = rig.facts(ShardFact.CopyStarted.class).size();

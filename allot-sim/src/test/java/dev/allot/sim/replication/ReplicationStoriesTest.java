@@ -326,11 +326,29 @@ class ReplicationStoriesTest {
     Rig rig = Rig.founded(4, 1);
     Machine hung = rig.machinesOf(0).get(1);
 
+    rig.world().runForMs(Rig.WARM_UP_MS);
     hung.disk().setSlowMs(syncMs);
     rig.loadForMs(3000);
 
     rig.awaitHealthy(1000);
     assertThat(rig.machinesOf(0)).doesNotContain(hung);
+  }
+
+  @Test
+  void nobodyIsSwappedWhenEveryPeerHiccups() {
+    Rig rig = Rig.founded(5, 8);
+    long epoch = rig.views().current().epoch();
+    rig.load(20_000, 8, () -> true);
+
+    for (int hiccup = 0; hiccup < 60; hiccup++) {
+      Machine machine = rig.world().machines().get(rig.random().nextInt(5));
+      machine.pause();
+      rig.world().runForMs(rig.random().nextInt(1200));
+      machine.resume();
+      rig.world().runForMs(100);
+    }
+
+    assertThat(rig.views().current().epoch()).isEqualTo(epoch);
   }
 
   @Test

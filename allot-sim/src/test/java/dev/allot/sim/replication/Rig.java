@@ -24,6 +24,9 @@ import java.util.stream.IntStream;
 
 /** A pool that runs only replication, under the eye of one {@link History} for each shard. */
 final class Rig implements Observer {
+  /** A new process is slow to swap a replica until about this long has passed. */
+  static final long WARM_UP_MS = 20_000;
+
   private final World world;
   private final Views views;
   private final SplittableRandom random;
