@@ -58,3 +58,16 @@ alone, 32 slots, 16 cores, lanes drawn at random:
 - The development machine has cgroup v1 only, so the v2 code was run under QEMU on Linux 6.1, as
   root and with a delegated group. The limits held, but each new runner in one process moved it one
   group deeper.
+- A process that outlives the peer removes its cells. `allot down` deleted the same folder at the
+  same time, and failed on files that vanished under it.
+
+## Through the whole peer
+
+The runner alone does about 4,900 tasks a second, but four peers and their client on the same 16
+cores did 1,900 to 2,350, on a machine saturated by other work (docs/tasks.md has the runs). In a
+profile of one peer during a burst on a new pool, the JIT compiler took 44% of the JVM's CPU, and
+creating each task's script and scratch folder 12%. Reusing those two files is the next thing to try.
+
+A peer's first command costs about 100 ms, spread over the account look-up, class loading, reading
+the machine's memory and the first cell. It sets the p99 of a new pool. Setting up at start would
+hide it, at a cost to every peer that never runs a command, and was not built.
