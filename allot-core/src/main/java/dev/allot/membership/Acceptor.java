@@ -1,9 +1,12 @@
 package dev.allot.membership;
 
+import dev.allot.env.PeerId;
 import dev.allot.membership.MembershipMessage.NewerView;
 import dev.allot.membership.MembershipMessage.Outbid;
+import dev.allot.membership.MembershipMessage.Present;
 import dev.allot.membership.MembershipMessage.Promised;
 import dev.allot.membership.MembershipMessage.Proposal;
+import dev.allot.membership.MembershipMessage.RollCall;
 import dev.allot.membership.MembershipMessage.Voted;
 import dev.allot.membership.Petition.Application;
 import org.jspecify.annotations.Nullable;
@@ -68,5 +71,19 @@ final class Acceptor {
 
   private void reply(Proposal proposal, MembershipMessage answer) {
     self.send(proposal.replyTo(), proposal.ballot().proposer(), answer);
+  }
+
+  void receive(PeerId from, RollCall call) {
+    Present present =
+        new Present(
+            call.nonce(),
+            self.pool(),
+            self.epoch(),
+            self.viewId(),
+            self.description(),
+            self.admitted(),
+            self.disk().vote());
+    self.send(call.replyTo(), from, present);
+    feed.heardOf(call.epoch(), call.replyTo());
   }
 }

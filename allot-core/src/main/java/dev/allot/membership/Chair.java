@@ -46,6 +46,9 @@ final class Chair implements Election.Question {
   private static final int MAX_REQUESTS = 8192;
   private static final long PETITION_LIFE_MS = 2000;
 
+  /** This many voters keep links to all the others, so that no election waits for a handshake. */
+  private static final int WARM_CHAIRS = 2;
+
   private final Self self;
   private final Judge judge;
   private final ViewFeed feed;
@@ -232,8 +235,8 @@ final class Chair implements Election.Question {
     List<Member> voters = self.view().voters();
     return Optional.of(
         ("The view after epoch %d needs %d of its %d voters still running, or %d of their disks; %d"
-                + " answered. Start the peers at %s on their data folders. If those are lost, force"
-                + " recovery.")
+                + " answered. Start the peers at %s on their data folders. If those are lost, run"
+                + " `allot recover`.")
             .formatted(
                 self.epoch(),
                 Seats.majority(voters.size()),
@@ -241,5 +244,15 @@ final class Chair implements Election.Question {
                 Seats.recoveryQuorum(voters.size()),
                 answers.size(),
                 unanswered(answers)));
+  }
+
+  /** Returns whether this voter is one of those that do. */
+  boolean keepLinksWarm() {
+    List<Member> voters = self.view().voters();
+    boolean chairs = voters.stream().limit(WARM_CHAIRS).anyMatch(v -> v.id().equals(self.id()));
+    if (chairs) {
+      voters.forEach(voter -> self.warm(voter.address()));
+    }
+    return chairs;
   }
 }

@@ -32,6 +32,8 @@ final class Joiner {
   private static final long RECOVER_AFTER_MS = 500;
   private static final long SIGHTING_LIFE_MS = 10_000;
 
+  private static final int CONTACTS = 8;
+
   private final Self self;
   private final Alarm nextKnock;
   private final Expiring<Long, Member> restarted;
@@ -207,5 +209,14 @@ final class Joiner {
             ? "No member answers at " + self.seeds() + "."
             : lastReason;
     return "This peer is not a member yet. " + why;
+  }
+
+  /** Lets a restart find the pool even if its seeds are gone. Rewritten once half have left. */
+  void rememberContacts() {
+    List<Address> voters = self.view().voters().stream().map(Member::address).toList();
+    long current = self.disk().contacts().stream().filter(voters::contains).count();
+    if (2 * current <= Math.min(CONTACTS, voters.size())) {
+      self.disk().setPool(self.pool(), voters.stream().limit(CONTACTS).toList());
+    }
   }
 }

@@ -1,5 +1,7 @@
 package dev.allot.membership;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.allot.env.Address;
 import dev.allot.env.PeerId;
 import dev.allot.membership.MembershipMessage.Decided;
@@ -30,10 +32,15 @@ final class ViewFeed {
   private static final long FETCH_WAIT_MS = 250;
   private static final long FIRST_FETCH_WAIT_MS = 2000;
 
+  /** The flood normally brings a view within this time of any other sign of it. */
+  private static final long FLOOD_WAIT_MS = 10;
+
   private final Self self;
   private final Supplier<List<Member>> neighbours;
   private final BiConsumer<AgreedView, List<Decree>> install;
   private final Deque<Decree> history = new ArrayDeque<>();
+  private final Alarm catchUp;
+  private @Nullable NewerView rumour;
   private long nextFetchAtMs;
 
   /** The latest news that came while a fetch was out. */
@@ -44,6 +51,7 @@ final class ViewFeed {
     this.self = self;
     this.neighbours = neighbours;
     this.install = install;
+    catchUp = new Alarm(self, this::followRumour);
   }
 
   /** Tells the voters of a decree that this peer got chosen. They start the flood. */
@@ -145,5 +153,19 @@ final class ViewFeed {
         fetch.replyTo(),
         from,
         whole ? new WholeView(self.view()) : new Decided(steps, self.address()));
+  }
+
+  /** Fetches from that member, unless the flood comes first and saves a new link. */
+  void heardOfSoon(long epoch, PeerId member) {
+    Member holder = epoch > self.epoch() && self.hasView() ? self.view().member(member) : null;
+    if (holder != null) {
+      rumour = new NewerView(epoch, holder.address());
+      catchUp.setWithinMs(FLOOD_WAIT_MS);
+    }
+  }
+
+  private void followRumour() {
+    NewerView news = requireNonNull(rumour);
+    heardOf(news.epoch(), news.holder());
   }
 }

@@ -1,7 +1,5 @@
 package dev.allot.membership;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.allot.api.ApiError;
 import dev.allot.api.Lanes;
 import dev.allot.env.Address;
@@ -33,7 +31,6 @@ import dev.allot.membership.Petition.Amend;
 import dev.allot.view.AgreedView;
 import dev.allot.view.Amendment;
 import dev.allot.view.Decree;
-import dev.allot.view.Member;
 import dev.allot.view.View;
 import java.util.ArrayList;
 import java.util.List;
@@ -41,14 +38,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One incarnation's membership: it routes input to the parts, and installs each view. */
 public final class ViewKeeper implements Membership {
-  /** This many voters keep links to all the others, so that no election waits for a handshake. */
-  private static final int WARM_CHAIRS = 2;
-
   private static final int CHORE_TICKS = 20;
-  private static final int CONTACTS = 8;
-
-  /** The flood normally brings a view within this time of any other sign of it. */
-  private static final long FLOOD_WAIT_MS = 10;
 
   private final Listener listener;
   private final Self self;
@@ -64,8 +54,6 @@ public final class ViewKeeper implements Membership {
   private final Doorman doorman;
   private final Standing standing;
   private final Refresher refresher;
-  private final Alarm catchUp;
-  private @Nullable NewerView rumour;
   private @Nullable Founder founder;
   private @Nullable Rescue rescue;
   private long tickedAtMs;
@@ -85,7 +73,6 @@ public final class ViewKeeper implements Membership {
     doorman = new Doorman(self, joiner, this::submit, chair::waitingFor);
     standing = new Standing(self, watch, pulse, courier, feed);
     refresher = new Refresher(self, courier);
-    catchUp = new Alarm(self, this::followRumour);
   }
 
   private void submit(Petition petition) {
@@ -130,18 +117,9 @@ public final class ViewKeeper implements Membership {
     if (judge.anyOverdue()) {
       courier.hail();
     }
-    if (++ticks % CHORE_TICKS == 0 && warmLinksIfChair()) {
+    if (++ticks % CHORE_TICKS == 0 && chair.keepLinksWarm()) {
       doorman.beckonMissingSeeds();
     }
-  }
-
-  private boolean warmLinksIfChair() {
-    List<Member> voters = self.view().voters();
-    boolean chairs = voters.stream().limit(WARM_CHAIRS).anyMatch(v -> v.id().equals(self.id()));
-    if (chairs) {
-      voters.forEach(voter -> self.warm(voter.address()));
-    }
-    return chairs;
   }
 
   @Override
@@ -165,7 +143,7 @@ public final class ViewKeeper implements Membership {
       }
       case Proposal proposal -> acceptor.receive(proposal);
       case Promised _, Voted _, Outbid _ -> chair.receive(from, message);
-      case RollCall call -> answer(from, call);
+      case RollCall call -> acceptor.receive(from, call);
       case Present present -> present(from, present);
       case Decided decided -> feed.receive(decided);
       case WholeView whole -> feed.receive(whole);
@@ -195,20 +173,6 @@ public final class ViewKeeper implements Membership {
     if (self.hasView() && knock.pool() == self.pool()) {
       feed.heardOf(knock.epoch(), knock.peer().address());
     }
-  }
-
-  private void answer(PeerId from, RollCall call) {
-    Present present =
-        new Present(
-            call.nonce(),
-            self.pool(),
-            self.epoch(),
-            self.viewId(),
-            self.description(),
-            self.admitted(),
-            self.disk().vote());
-    self.send(call.replyTo(), from, present);
-    feed.heardOf(call.epoch(), call.replyTo());
   }
 
   private void present(PeerId from, Present present) {
@@ -262,17 +226,8 @@ public final class ViewKeeper implements Membership {
     pulse.viewChanged();
     watch.membersChanged();
     doorman.viewChanged();
-    warmLinksIfChair();
-    rememberContacts();
-  }
-
-  /** Lets a restart find the pool even if its seeds are gone. Rewritten once half have left. */
-  private void rememberContacts() {
-    List<Address> voters = self.view().voters().stream().map(Member::address).toList();
-    long current = self.disk().contacts().stream().filter(voters::contains).count();
-    if (2 * current <= Math.min(CONTACTS, voters.size())) {
-      self.disk().setPool(self.pool(), voters.stream().limit(CONTACTS).toList());
-    }
+    chair.keepLinksWarm();
+    joiner.rememberContacts();
   }
 
   private void end(String why) {
@@ -310,16 +265,7 @@ public final class ViewKeeper implements Membership {
 
   @Override
   public void heardOf(long epoch, PeerId member) {
-    Member holder = epoch > self.epoch() && self.hasView() ? self.view().member(member) : null;
-    if (holder != null) {
-      rumour = new NewerView(epoch, holder.address());
-      catchUp.setWithinMs(FLOOD_WAIT_MS);
-    }
-  }
-
-  private void followRumour() {
-    NewerView news = requireNonNull(rumour);
-    feed.heardOf(news.epoch(), news.holder());
+    feed.heardOfSoon(epoch, member);
   }
 
   @Override

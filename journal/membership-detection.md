@@ -1,0 +1,54 @@
+# Suspecting a peer quickly, cheaply and rarely by mistake
+
+## The problem
+
+Every shard needs all three replicas, so a dead one stalls its lanes until a view replaces it. Three wishes pull apart: notice silence in about 2 s,
+spend almost nothing when idle, and leave a starved but healthy peer alone. Figures are simulated unless they say otherwise.
+
+## Beats
+
+Each of 8 links carries one beat a second. 100 peers, 50 silent failures, time until all see the suspect:
+
+| Schedule | Least | Median | Most |
+| --- | --- | --- | --- |
+| All 8 beats together | 1.9 s | 2.4 s | 2.8 s |
+| **Two beats every 250 ms** | 1.9 s | 2.1 s | 2.3 s |
+
+The traffic and the shortest pause that is noticed are the same. The loser is a one-line change in `Watch.tick`, and was not committed.
+
+## Self-doubt
+
+100 peers that each run 40 ms at a time, with random waits of 400 ms on average and 2.5 s at most:
+
+| | Outcome |
+| --- | --- |
+| Fixed timeouts | The pool never settled: 176 epochs in two minutes, with removals. The run ended at its first seed. |
+| **A late timer lengthens the peer's own patience, and what it asks of others** | No suspicion in 10 runs of a minute |
+
+Real processes were harsher than that model. 48 cold JVMs on 4 cores, of a machine with a load average over 100, removed nobody but wrote 6 views with new suspects, all around start-up.
+My guess is that a peer's worst stall comes just after admission, when it opens its store, before any lateness has warned its neighbours. A new member now asks for 3 s.
+
+## Who is told
+
+Reasoned, not built: in Rapid every observer broadcasts its alert, which makes each peer's cost grow with the size of a failure. Reporting straight to one proposer would cost it
+2,600 TLS handshakes when a third of 4,000 peers is cut off. So a report goes to a voter picked by the reporter's id, and that voter passes it on over a link that is already open.
+
+The proposer may be what failed. An observer therefore looks for one that answers after 0.75 s of silence, a second before its accusation is due.
+
+## Knowing that one is on the smaller side
+
+A minority's peers still hear each other, so silent links prove nothing. A periodic roll call by the proposer would have made every peer's right to work hang on one process.
+Instead each beat carries a byte for each voter: how long ago it was heard, by any path.
+
+## What went wrong
+
+- **Removed peers behind a partial cut came back every 22 s**, were suspected, and were removed again. I had foreseen that, and made a returning peer reach its future neighbours first.
+  But these peers had been voters, and their stale views let them in by the path meant for power cuts. A voter now turns away a non-member that is behind.
+- **An adaptive timeout never forgot** (swarm seed 847). One receipt that had waited out a pause set the timeout to its 4 s ceiling, and it only fell with further receipts, of which an idle pool has none.
+  Later, passing two dead voters took 8 s. The measurement now lapses after 5 s.
+- **A peer that fails with nearly all its neighbours has no second accuser.** The proposer probes it itself, or the rings close and give it new neighbours. Either takes about 3 s more,
+  which shows when a third of 4,000 peers is cut off. Shortening a new link's grace would help, at the risk that one false suspicion on a starved pool sets off the next. It is left as it is.
+
+## Not done: removing a killed peer early
+
+A refused connection makes a suspect at once, but removal still takes 13 s. A firewall refuses connections too, and the peer behind it needs up to 10 s to freeze its tasks.
