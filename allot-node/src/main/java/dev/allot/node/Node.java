@@ -20,6 +20,7 @@ import dev.allot.node.net.TlsNetwork;
 import dev.allot.peer.Peer;
 import dev.allot.peer.Wire;
 import java.io.IOException;
+import java.security.SecureRandom;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -101,7 +102,7 @@ public final class Node implements AutoCloseable {
     own(loop::stopActions);
     store.prepare();
 
-    var random = new SplittableRandom(new java.security.SecureRandom().nextLong());
+    var random = new SplittableRandom(new SecureRandom().nextLong());
     var world = new Environment(loop, network, store, state, runner, random, trace);
     network.listen();
     Peer peer =
@@ -117,7 +118,8 @@ public final class Node implements AutoCloseable {
     var pool = new PoolCalls(loop, peer.api());
     var tokens = new Tokens(pool, key.operatorToken(), standing::adminTokenHash);
     HttpServer http = own(new HttpServer(routes, tokens, metrics, log));
-    String url = http.listen(config.http(), key.identity(), peerConfig.listen().host());
+    var tls = HttpServer.tlsFor(config.http(), key.identity(), peerConfig.listen().host());
+    String url = http.listen(config.http(), tls);
     log.say("listening for peers on " + config.listen() + " and for clients on " + url);
     return leaving;
   }

@@ -1,5 +1,6 @@
 package dev.allot.node.http;
 
+import com.google.common.base.Throwables;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
@@ -12,6 +13,7 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.handler.ssl.NotSslRecordException;
 import io.netty.handler.timeout.IdleStateEvent;
 import java.io.IOException;
 import java.util.ArrayDeque;
@@ -101,8 +103,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   /** A client's reset or failed handshake is its own affair. */
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-    Throwable root = com.google.common.base.Throwables.getRootCause(cause);
-    if (root instanceof io.netty.handler.ssl.NotSslRecordException) {
+    Throwable root = Throwables.getRootCause(cause);
+    if (root instanceof NotSslRecordException) {
       server.log().sayRarely("https", "a client spoke plain HTTP; this address needs https://");
     } else if (!(root instanceof IOException)) {
       server.log().sayRarely("http", "closed a client's connection: " + root);

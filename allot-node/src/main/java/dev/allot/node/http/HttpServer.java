@@ -8,9 +8,11 @@ import dev.allot.node.tls.Identity;
 import dev.allot.node.tls.Tls;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoopGroup;
+import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.timeout.IdleStateHandler;
+import io.netty.util.NetUtil;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -51,11 +53,15 @@ public final class HttpServer implements AutoCloseable {
     this.log = log;
   }
 
-  /** Opens the port and returns its URL. A certificate is also valid for {@code otherHost}. */
-  public String listen(Address address, Identity pool, String otherHost) throws IOException {
+  /** Null for a loopback address. The certificate is also valid for {@code otherHost}. */
+  public static @Nullable SslContext tlsFor(Address address, Identity pool, String otherHost)
+      throws IOException {
     InetAddress host = Sockets.resolve(address).getAddress();
-    SslContext tls =
-        host.isLoopbackAddress() ? null : Tls.httpServer(pool, names(host, address, otherHost));
+    return host.isLoopbackAddress() ? null : Tls.httpServer(pool, names(host, address, otherHost));
+  }
+
+  /** Opens the port and returns its URL. */
+  public String listen(Address address, @Nullable SslContext tls) throws IOException {
     Channel port = Sockets.listen(thread.next(), address, channel -> accept(channel, tls));
     var bound = new Address(address.host(), ((InetSocketAddress) port.localAddress()).getPort());
     return (tls == null ? "http://" : "https://") + bound;
@@ -71,7 +77,7 @@ public final class HttpServer implements AutoCloseable {
       addresses =
           NetworkInterface.networkInterfaces().flatMap(NetworkInterface::inetAddresses).toList();
     }
-    addresses.forEach(each -> names.add(io.netty.util.NetUtil.toAddressString(each)));
+    addresses.forEach(each -> names.add(NetUtil.toAddressString(each)));
     return names;
   }
 
@@ -91,7 +97,7 @@ public final class HttpServer implements AutoCloseable {
         .addLast(
             new IdleStateHandler(0, 0, IDLE_SECONDS),
             new HttpServerCodec(
-                new io.netty.handler.codec.http.HttpDecoderConfig()
+                new HttpDecoderConfig()
                     .setMaxInitialLineLength(16 << 10)
                     .setMaxChunkSize(64 << 10)),
             new HttpConnection(this));

@@ -3,6 +3,7 @@ package dev.allot.node.http;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import com.google.common.base.Strings;
 import com.google.common.primitives.Longs;
 import dev.allot.api.ApiException;
 import java.math.BigDecimal;
@@ -39,7 +40,7 @@ public final class Request {
 
   /** Null if the parameter is missing or empty. */
   public @Nullable String query(String name) {
-    return com.google.common.base.Strings.emptyToNull(parameters.get(name));
+    return Strings.emptyToNull(parameters.get(name));
   }
 
   /** A parameter such as {@code 30s}; a bare number is seconds. */

@@ -1,5 +1,6 @@
 package dev.allot.node.log;
 
+import com.google.common.base.Throwables;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.HashMap;
@@ -39,6 +40,6 @@ public final class Log {
   /** Reports a defect, with its stack. */
   public void bug(String event, Throwable failure) {
     say(event + ": " + failure);
-    out.accept(com.google.common.base.Throwables.getStackTraceAsString(failure).stripTrailing());
+    out.accept(Throwables.getStackTraceAsString(failure).stripTrailing());
   }
 }

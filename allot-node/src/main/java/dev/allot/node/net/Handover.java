@@ -5,6 +5,8 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
+import io.netty.util.ReferenceCountUtil;
+import java.nio.channels.ClosedChannelException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -65,13 +67,13 @@ final class Handover extends ChannelInboundHandlerAdapter {
                 early.forEach(context::fireChannelRead);
                 context.pipeline().remove(this);
               } else {
-                fail(context, new java.nio.channels.ClosedChannelException());
+                fail(context, new ClosedChannelException());
               }
             });
   }
 
   private void fail(ChannelHandlerContext context, Throwable cause) {
-    early.forEach(io.netty.util.ReferenceCountUtil::release);
+    early.forEach(ReferenceCountUtil::release);
     var _ = context.close();
     destination.execute(() -> onFailure.accept(cause));
   }

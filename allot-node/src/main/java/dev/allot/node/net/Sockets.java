@@ -1,5 +1,6 @@
 package dev.allot.node.net;
 
+import com.google.common.base.Throwables;
 import com.google.common.net.InetAddresses;
 import dev.allot.env.Address;
 import dev.allot.node.log.Failures;
@@ -18,12 +19,14 @@ import io.netty.channel.EventLoopGroup;
 import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.unix.Errors;
 import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
 import java.net.ConnectException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
+import java.security.cert.CertificateException;
 import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -90,11 +93,13 @@ public final class Sockets {
   /** Calls exactly one of the two functions, on the protocol loop. */
   void dial(
       Address to, Function<Channel, Connection> newConnection, Consumer<Throwable> onFailure) {
-    Executor lookUp = InetAddresses.isInetAddress(to.host()) ? handshakes : resolvers;
+    Executor lookUp = InetAddresses.isInetAddress(to.host()) ? Runnable::run : resolvers;
     lookUp.execute(
         () -> {
           try {
-            connect(resolve(to), newConnection, onFailure);
+            InetSocketAddress remote = resolve(to);
+            // On the socket's own thread, so that it cannot close before TLS is there to notice.
+            handshakes.execute(() -> connect(remote, newConnection, onFailure));
           } catch (UnknownHostException | RuntimeException e) {
             loop.execute(() -> onFailure.accept(e));
           }
@@ -111,18 +116,19 @@ public final class Sockets {
     Threads.stop(handshakes);
   }
 
-  /** True only for a refusal; Netty reports a timeout as a subclass of the same exception. */
+  /** Netty gives the error number only in the message, whose words depend on the locale. */
   static boolean isRefusal(Throwable failure) {
     return failure instanceof ConnectException
-        && String.valueOf(failure.getMessage()).contains("refused");
+        && String.valueOf(failure.getMessage())
+            .contains("(" + Errors.ERROR_ECONNREFUSED_NEGATIVE + ")");
   }
 
   /** True if the other end speaks TLS but one side did not accept the other's certificate. */
   static boolean isWrongKey(Throwable failure) {
-    return com.google.common.base.Throwables.getCausalChain(failure).stream()
+    return Throwables.getCausalChain(failure).stream()
         .anyMatch(
             cause ->
-                cause instanceof java.security.cert.CertificateException
+                cause instanceof CertificateException
                     || (cause instanceof SSLException
                         && String.valueOf(cause.getMessage()).contains("CERTIFICATE")));
   }

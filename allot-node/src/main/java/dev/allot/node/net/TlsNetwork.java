@@ -3,6 +3,7 @@ package dev.allot.node.net;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import com.fasterxml.jackson.core.JacksonException;
 import com.google.common.base.Throwables;
 import dev.allot.codec.Codec;
 import dev.allot.env.Address;
@@ -12,6 +13,7 @@ import dev.allot.node.log.Failures;
 import dev.allot.node.log.Log;
 import dev.allot.node.loop.NettyLoop;
 import dev.allot.node.tls.Identity;
+import io.netty.handler.ssl.NotSslRecordException;
 import java.io.IOException;
 import java.net.ProtocolException;
 import java.net.UnknownHostException;
@@ -191,10 +193,10 @@ public final class TlsNetwork implements Network, AutoCloseable {
     String turnedAway = "turned away " + remote + ": ";
     if (Sockets.isWrongKey(failure)) {
       log.sayRarely("key", turnedAway + "it has a different pool key; give both the same --key");
-    } else if (cause instanceof io.netty.handler.ssl.NotSslRecordException) {
+    } else if (cause instanceof NotSslRecordException) {
       log.sayRarely("tls", turnedAway + "it is no allot peer; are --listen and --http mixed up?");
     } else if (cause instanceof ProtocolException
-        || cause instanceof com.fasterxml.jackson.core.JacksonException
+        || cause instanceof JacksonException
         || !(cause instanceof IOException)) {
       log.sayRarely("protocol", turnedAway + Failures.reason(cause));
     }

@@ -37,13 +37,15 @@ final class TestServer implements AutoCloseable {
   private final HttpClient client =
       HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
 
+  /** It always listens on loopback, with the TLS that this host would get. */
   TestServer(String host) throws IOException {
     var metrics = new Metrics();
     metrics.addCounter("allot_things", "Things.", () -> 3);
     var calls = new PoolCalls(test.loop, pool);
     routes = Routes.all(metrics, ready::get, () -> draining.set(true));
     server = new HttpServer(routes, new Tokens(calls, OPERATOR, adminHash::get), metrics, test.log);
-    url = URI.create(server.listen(new Address(host, 0), KEY, host));
+    var tls = HttpServer.tlsFor(new Address(host, 0), KEY, host);
+    url = URI.create(server.listen(new Address("127.0.0.1", 0), tls));
   }
 
   HttpResponse<String> send(String method, String path, String token, String body) {

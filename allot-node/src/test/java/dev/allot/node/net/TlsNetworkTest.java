@@ -15,11 +15,13 @@ import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.handler.codec.DecoderException;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
+import java.net.SocketException;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
@@ -193,7 +195,7 @@ class TlsNetworkTest {
           socket.getOutputStream().write(ByteBufUtil.getBytes(out));
         }
       }
-    } catch (io.netty.handler.codec.DecoderException | java.net.SocketException _) {
+    } catch (DecoderException | SocketException _) {
       // An alert or a reset is one way of hanging up.
     }
     return client.inboundMessages().stream().mapToInt(m -> ((ByteBuf) m).readableBytes()).sum();
