@@ -68,9 +68,9 @@ public final class Shard {
     tickedAtMs = loop.nowMs();
     sampledAtAgeMs = state.ageMs;
     savedAtAgeMs = state.ageMs;
-    context
-        .trace()
-        .observe(context.self(), new ShardFacts.Opened(id, log.term(), state.snapshot(0)));
+    // If the disk failed under the reading, this state is not the shard's, and it closes first.
+ShardFacts.Opened opened = new ShardFacts.Opened(id, log.term(), state.snapshot(0));
+loop.atEndOfTurn(() -> context.trace().observe(context.self(), opened));
     viewChanged(router.view());
     claims.checkAll();
   }
