@@ -66,9 +66,8 @@ public final class AuditCheck {
         "%d spent on results that cost %d",
         audit.spentMs(),
         chargedMs);
-    for (LedgerReport.Holder holder : audit.holders()) {
-      RECOVERY.require(
-          holder.shard() != null || holder.heldMs() == 0, "an idle worker still holds %s", holder);
-    }
-  }
+RECOVERY.require(workersHoldNothing(audit), "an idle worker holds allowance: %s", audit.holders());
 }
+
+public static boolean workersHoldNothing(LedgerReport audit) {
+return audit.holders().stream().allMatch(holder -> holder.shard() != null || holder.heldMs() == 0); } }

@@ -26,11 +26,11 @@ final class Faults {
   static final int LONGEST_RESTART_MS = 1000;
 
   private static final int MOST_HOSTS = 60;
-  private static final int MOST_SNAPSHOTS = 8;
+  private static final int MOST_SNAPSHOTS = 4;
 
   private final SimulatedPool pool;
   private final Fabric network;
-  private final Dice dice;
+  private final Targets targets; private final Dice dice;
   private final List<Backup> backups = new ArrayList<>();
   private int disksLeftToLose;
   private int disksEmptied;
@@ -42,7 +42,7 @@ final class Faults {
   /** A fault that has been done. */
   record Strike(String description, Runnable undo) {}
 
-  Faults(SimulatedPool pool, Dice dice) {
+  Faults(SimulatedPool pool, Targets targets, Dice dice) { this.targets = targets;
     this.pool = pool;
     this.network = pool.world().network();
     this.dice = dice;
@@ -63,21 +63,20 @@ final class Faults {
 
   /** Copies a disk, to be put back later. */
   void backUp() {
-    Host host = dice.oneOf(pool.hosts());
-    if (backups.size() < MOST_SNAPSHOTS && host.ready()) {
-      backups.add(new Backup(host, host.machine().disk().snapshot()));
-    }
+    Host host = dice.oneOf(dice.chance(0.7) ? targets.replicas() : pool.hosts());
+if (host.ready()) { backups.add(new Backup(host, host.machine().disk().snapshot())); }
+if (backups.size() > MOST_SNAPSHOTS) { backups.remove(dice.between(0, MOST_SNAPSHOTS)); }
   }
 
   Strike strike(FaultKind kind, Host victim) {
     Machine machine = victim.machine();
     return switch (kind) {
-      case CRASH -> stop("crash", around(victim), Machine::crash);
-      case SILENT_DEATH -> stop("power off", around(victim), Machine::powerOff);
+      case CRASH -> stop("crash", targets.around(victim), Machine::crash);
+      case SILENT_DEATH -> stop("power off", targets.around(victim), Machine::powerOff);
       case POWER_CUT -> stop("power cut", List.copyOf(pool.hosts()), Machine::powerOff);
-      case PAUSE -> pause(machines(around(victim)));
-      case SPLIT -> split("split", around(victim), network::split);
-      case ONE_WAY_SPLIT -> splitOneWay(around(victim));
+      case PAUSE -> pause(machines(targets.around(victim)));
+      case SPLIT -> split("split", targets.around(victim), network::split);
+      case ONE_WAY_SPLIT -> splitOneWay(targets.around(victim));
       case BAD_WEATHER -> badWeather();
       case SLOW_NETWORK ->
           set("network delay in µs", network::setExtraDelayMicros, dice.logBetween(1000, 500_000));
@@ -94,15 +93,6 @@ final class Faults {
       case LEAVE -> leave(victim);
       case JOIN -> join(victim);
     };
-  }
-
-  /** The victim, and now and then some others. */
-  private List<Host> around(Host victim) {
-    Set<Host> hit = new LinkedHashSet<>(List.of(victim));
-    if (dice.chance(0.4)) {
-      hit.addAll(dice.someOf(pool.hosts(), dice.logBetween(1, pool.hosts().size() - 1)));
-    }
-    return List.copyOf(hit);
   }
 
   private static List<Machine> machines(List<Host> hosts) {
@@ -203,7 +193,11 @@ final class Faults {
     }
     oldDiskUsed = true;
     Backup backup = backups.remove(dice.between(0, backups.size() - 1));
-    return destroy("roll back", backup.host(), disk -> disk.restore(backup.snapshot()));
+    Strike rollback = destroy("roll back", backup.host(), disk -> disk.restore(backup.snapshot()));
+if (dice.chance(0.5)) { return rollback; }
+// An old disk does most harm when it is the only one that can be heard.
+rollback.undo().run();
+return split(rollback.description() + " and split", targets.setMatesOf(backup.host()), network::split);
   }
 
   private Strike damage(Host victim) {

@@ -1,5 +1,6 @@
 package dev.allot.sim.swarm;
 
+import java.util.function.Predicate;
 import static dev.allot.sim.check.Promise.PROGRESS;
 
 import dev.allot.api.LedgerReport;
@@ -74,7 +75,7 @@ public final class Trial {
     views = new ViewCheck(silent ? _ -> {} : narrator::adopted);
     tasks = new TaskCheck(copies);
     runs = new RunCheck(pool, tasks, views, scenario.lanes().caps());
-    faults = new Faults(pool, new Dice(world.forkRandom()));
+    Dice faultDice = new Dice(world.forkRandom()); faults = new Faults(pool, new Targets(pool, views, faultDice), faultDice);
     nemesis = new Nemesis(pool, scenario, faults, log);
     operator = new Operator(pool, views, log);
     teams = new Teams(pool, scenario, tasks, new Admin(pool, views, scenario));
@@ -138,23 +139,23 @@ public final class Trial {
     teams.probeEveryLane();
     BooleanSupplier finished = () -> teams.probesAccepted() && tasks.unfinished().isEmpty();
     if (!pool.await(finished, RECOVERY_MS)) {
-      AuditCheck.checkReclaimed(audit(), views.latest());
+      AuditCheck.checkReclaimed(audit(_ -> true), views.latest());
     }
     if (!pool.await(finished, DRAIN_MS)) {
       throw PROGRESS.broken("no result for %s; %s", tasks.unfinished(), operator.complaints());
     }
-    AuditCheck.checkAtRest(audit(), tasks.outcomes());
+    // A cancelled task keeps its deposit until its worker says that it has stopped.
+AuditCheck.checkAtRest(audit(AuditCheck::workersHoldNothing), tasks.outcomes());
   }
 
-  /** Duties may still be moving to better places, so an audit may miss a shard for a moment. */
-  private LedgerReport audit() {
+  /** The first complete audit that is settled, or else the one at the deadline. */
+  private LedgerReport audit(Predicate<LedgerReport> settled) {
     long deadlineMs = world.nowMs() + RECOVERY_MS;
     while (true) {
-      Optional<LedgerReport> audit = operator.audit();
-      if (audit.isPresent() && audit.get().unreachableShards().isEmpty()) {
-        return audit.get();
+      Optional<LedgerReport> audit = operator.audit().filter(report -> report.unreachableShards().isEmpty());
+      if (world.nowMs() >= deadlineMs || audit.filter(settled).isPresent()) {
+        return audit.orElseThrow(() -> PROGRESS.broken("no audit reaches every shard"));
       }
-      PROGRESS.require(world.nowMs() < deadlineMs, "no complete audit: %s", audit);
       world.runForMs(500);
     }
   }

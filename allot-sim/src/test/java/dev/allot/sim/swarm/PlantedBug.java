@@ -1,0 +1,57 @@
+package dev.allot.sim.swarm;
+
+import dev.allot.sim.check.Promise;
+
+/**
+ * Mistakes that the swarm must notice. Each is an edit to one source file of the peer. If that code
+ * changes so that an edit no longer applies, plant the same mistake in the new code.
+ */
+enum PlantedBug {
+  ACKNOWLEDGE_ON_TWO_DISKS(
+      "replication/OwnedLog",
+      "synced = Math.min(synced, replicas.get(i).synced);",
+      "synced = i < 2 ? Math.min(synced, replicas.get(i).synced) : synced;",
+      Promise.DURABILITY),
+  SKIP_A_SYNC("replication/Follower", "term.afterSync(", "((java.util.function.Consumer<Runnable>) Runnable::run).accept(", Promise.DURABILITY),
+  SKIP_THE_SEAL(
+      "replication/Recovery",
+      "(!survey.unsealed().isEmpty() || survey.outdated())",
+      "false",
+      Promise.DURABILITY),
+  TRUST_AN_OLD_DISK(
+      "replication/Survey",
+      "intact && report.member().id().equals(seat.id())",
+      "intact && report.member().disk() == seat.disk()",
+      Promise.DURABILITY),
+  RECLAIM_FROM_A_SUSPECT(
+      "shard/Claims",
+      "view.member(claim.worker()) == null",
+      "(view.member(claim.worker()) == null || view.member(claim.worker()).state() == dev.allot.view.Member.State.SUSPECT)",
+      Promise.ONE_RESULT),
+  NEVER_RECLAIM("shard/Claims", "orphans.forEach(this::reclaim);", "", Promise.RECOVERY),
+  START_A_REPEATED_ASSIGNMENT("worker/ShardLink", "claim > highestClaim", "true", Promise.ONE_RESULT),
+  CHARGE_TWICE(
+      "ledger/Purse",
+      "ledger.move(escrow, spent, charge);",
+      "ledger.move(escrow, spent, charge); ledger.move(root, spent, charge);",
+      Promise.CONSERVATION),
+  ADD_COUNTERS_IN_A_MERGE(
+      "ledger/Ledger",
+      "flow.raise(counter.total() - flow.total);",
+      "flow.raise(counter.total());",
+      Promise.CONSERVATION),
+  DECIDE_ON_HALF_THE_VOTES(
+      "membership/Seats", "survivors >= majority(voters.size())", "survivors >= voters.size() / 2", Promise.AGREEMENT);
+
+  final String file;
+  final String right;
+  final String wrong;
+  final Promise breaks;
+
+  PlantedBug(String file, String right, String wrong, Promise breaks) {
+    this.file = file;
+    this.right = right;
+    this.wrong = wrong;
+    this.breaks = breaks;
+  }
+}

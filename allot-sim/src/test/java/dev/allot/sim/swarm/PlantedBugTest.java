@@ -1,0 +1,28 @@
+package dev.allot.sim.swarm;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import java.io.IOException;
+import java.util.stream.LongStream;
+import java.util.OptionalLong;
+import java.nio.file.Path;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+class PlantedBugTest {
+  private static final int MOST_SEEDS = 2000;
+
+  @ParameterizedTest
+  @EnumSource
+  void theSwarmCatches(PlantedBug bug, @TempDir Path folder) throws IOException {
+    try (PatchedPeer peer = new PatchedPeer(bug, folder)) {
+      OptionalLong caughtBy =
+          LongStream.rangeClosed(1, MOST_SEEDS)
+              .filter(seed -> peer.verdictOf(seed).contains("BrokenPromise: " + bug.breaks))
+              .findFirst();
+      assertThat(caughtBy).as("a seed that catches %s", bug).isPresent();
+      assertThat(Trial.run(caughtBy.getAsLong()).failure()).as("the same seed unpatched").isNull();
+      System.out.println(bug + ": " + peer.verdictOf(caughtBy.getAsLong()));
+    }
+  }
+}
