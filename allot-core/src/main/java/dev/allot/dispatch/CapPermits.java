@@ -90,15 +90,18 @@ final class CapPermits {
     Currency currency = Currency.permitsOf(cap);
     Contender local = firstInLine(shard, cap);
     Standing bar = local == null ? null : local.standing;
-    boolean blocked = local != null && !canStartAny(local); Board.Posted best = null;
+    boolean blocked = local != null && !canStartAny(local);
+    Board.Posted best = null;
     int bestIndex = 0;
     for (Board.Posted posted : board.shards()) {
       for (int i = 0; i < posted.permitsUnmet.length && posted.load.shard() != shard.id(); i++) {
         ShardLoad.PermitWant want = posted.load.permitWants().get(i);
         int rank = bar == null ? -1 : want.standing().compareTo(bar);
-// Equals that each hold too few for a wide task would wait for each other for good.
-boolean yields = best == null && blocked && posted.load.shard() < shard.id();
-if (posted.permitsUnmet[i] > 0 && want.currency().equals(currency) && (rank < 0 || (rank == 0 && yields))) {
+        // Equals that each hold too few for a wide task would wait for each other for good.
+        boolean yields = best == null && blocked && posted.load.shard() < shard.id();
+        if (posted.permitsUnmet[i] > 0
+            && want.currency().equals(currency)
+            && (rank < 0 || (rank == 0 && yields))) {
           bar = want.standing();
           best = posted;
           bestIndex = i;
@@ -115,9 +118,11 @@ if (posted.permitsUnmet[i] > 0 && want.currency().equals(currency) && (rank < 0 
   }
 
   private boolean canStartAny(Contender contender) {
-return contender.holder.queues().stream().anyMatch(queue -> queue.startable() && allow(contender, queue.key().shape().slots())); }
+    return contender.holder.queues().stream()
+        .anyMatch(queue -> queue.startable() && allow(contender, queue.key().shape().slots()));
+  }
 
-private static long needed(Contender contender, Lane cap) {
+  private static long needed(Contender contender, Lane cap) {
     long widest =
         contender.holder.queues().stream()
             .filter(TaskQueue::startable)

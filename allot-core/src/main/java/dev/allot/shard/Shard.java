@@ -69,8 +69,8 @@ public final class Shard {
     sampledAtAgeMs = state.ageMs;
     savedAtAgeMs = state.ageMs;
     // If the disk failed under the reading, this state is not the shard's, and it closes first.
-ShardFacts.Opened opened = new ShardFacts.Opened(id, log.term(), state.snapshot(0));
-loop.atEndOfTurn(() -> context.trace().observe(context.self(), opened));
+    ShardFacts.Opened opened = new ShardFacts.Opened(id, log.term(), state.snapshot(0));
+    loop.atEndOfTurn(() -> context.trace().observe(context.self(), opened));
     viewChanged(router.view());
     claims.checkAll();
   }

@@ -2,6 +2,7 @@ package dev.allot.sim;
 
 import dev.allot.api.TaskRequest;
 import dev.allot.env.PeerId;
+import dev.allot.peer.Wire;
 import dev.allot.sim.pool.SimulatedDriver;
 import dev.allot.sim.pool.SimulatedPool;
 import dev.allot.sim.world.Machine;
@@ -13,6 +14,7 @@ import dev.allot.workload.history.RunLog;
 import dev.allot.workload.judge.Judge;
 import dev.allot.workload.load.Run;
 import dev.allot.workload.report.Report;
+import java.util.List;
 import java.util.function.LongConsumer;
 
 /** One workload on a simulated pool. The workload's seed decides everything. */
@@ -21,6 +23,7 @@ public final class Simulation {
 
   private final Workload workload;
   private final World world;
+  private List<TrafficMeter.Group> traffic = List.of();
 
   public Simulation(Workload workload) {
     this.workload = workload;
@@ -31,9 +34,25 @@ public final class Simulation {
     return new Simulation(workload).run(_ -> {});
   }
 
-  /** For watching the run, and for reading each machine's traffic afterwards. */
+  /** For watching the run. */
   public World world() {
     return world;
+  }
+
+  /** Passes every message through the wire's codec, which is slower and changes no figure. */
+  public void countBytes() {
+    world.network().encodeWith(Wire.CODEC);
+  }
+
+  /** What peers sent from the end of the warm-up to the end of the load. */
+  public List<TrafficMeter.Group> traffic() {
+    return traffic;
+  }
+
+  private void meterTraffic() {
+    TrafficMeter meter = new TrafficMeter(world);
+    world.afterMicros(
+        Workload.micros(workload.runS() - workload.warmupS()), () -> traffic = meter.read());
   }
 
   /** Runs once, and tells how many simulated seconds have passed since the pool formed. */
@@ -46,6 +65,7 @@ public final class Simulation {
     pool.form(workload.initialLanes(), ShardTable.USUAL_COUNT);
     Run run = new Run(workload, new SimulatedDriver(pool, workload), Run.Options.DEFAULT);
     run.start();
+    world.afterMicros(Workload.micros(workload.warmupS()), this::meterTraffic);
     for (long second = 1; !world.runUntil(run::finished, SECOND_MS); second++) {
       progress.accept(second);
     }

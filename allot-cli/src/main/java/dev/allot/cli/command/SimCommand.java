@@ -24,16 +24,25 @@ public final class SimCommand extends Subcommand {
   @Option(names = "--json", description = "Print the report as JSON.")
   boolean json;
 
+  @Option(names = "--traffic", description = "Also count each peer's messages, bytes and links.")
+  boolean traffic;
+
   @Override
   public Integer call() throws IOException {
     Workload workload = WorkloadFile.read(file);
     Simulation simulation = new Simulation(seed == null ? workload : workload.withSeed(seed));
+    if (traffic) {
+      simulation.countBytes();
+    }
     Report report;
     try (Progress progress =
         new Progress(err(), "seconds of load simulated", (long) workload.runS())) {
       report = simulation.run(progress::show);
     }
     out().println(json ? report.toJson() : ReportText.render(report));
+    if (traffic) {
+      simulation.traffic().forEach(err()::println);
+    }
     return report.violations().isEmpty() ? OK : FAILED;
   }
 }

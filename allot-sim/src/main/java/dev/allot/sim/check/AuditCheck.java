@@ -66,8 +66,12 @@ public final class AuditCheck {
         "%d spent on results that cost %d",
         audit.spentMs(),
         chargedMs);
-RECOVERY.require(workersHoldNothing(audit), "an idle worker holds allowance: %s", audit.holders());
-}
+    RECOVERY.require(
+        workersHoldNothing(audit), "an idle worker holds allowance: %s", audit.holders());
+  }
 
-public static boolean workersHoldNothing(LedgerReport audit) {
-return audit.holders().stream().allMatch(holder -> holder.shard() != null || holder.heldMs() == 0); } }
+  public static boolean workersHoldNothing(LedgerReport audit) {
+    return audit.holders().stream()
+        .allMatch(holder -> holder.shard() != null || holder.heldMs() == 0);
+  }
+}

@@ -8,9 +8,7 @@ import dev.allot.sim.world.Machine;
 import dev.allot.sim.world.Weather;
 import dev.allot.view.ReplicaSet;
 import java.util.ArrayList;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
@@ -30,7 +28,8 @@ final class Faults {
 
   private final SimulatedPool pool;
   private final Fabric network;
-  private final Targets targets; private final Dice dice;
+  private final Targets targets;
+  private final Dice dice;
   private final List<Backup> backups = new ArrayList<>();
   private int disksLeftToLose;
   private int disksEmptied;
@@ -42,7 +41,8 @@ final class Faults {
   /** A fault that has been done. */
   record Strike(String description, Runnable undo) {}
 
-  Faults(SimulatedPool pool, Targets targets, Dice dice) { this.targets = targets;
+  Faults(SimulatedPool pool, Targets targets, Dice dice) {
+    this.targets = targets;
     this.pool = pool;
     this.network = pool.world().network();
     this.dice = dice;
@@ -64,8 +64,12 @@ final class Faults {
   /** Copies a disk, to be put back later. */
   void backUp() {
     Host host = dice.oneOf(dice.chance(0.7) ? targets.replicas() : pool.hosts());
-if (host.ready()) { backups.add(new Backup(host, host.machine().disk().snapshot())); }
-if (backups.size() > MOST_SNAPSHOTS) { backups.remove(dice.between(0, MOST_SNAPSHOTS)); }
+    if (host.ready()) {
+      backups.add(new Backup(host, host.machine().disk().snapshot()));
+    }
+    if (backups.size() > MOST_SNAPSHOTS) {
+      backups.remove(dice.between(0, MOST_SNAPSHOTS));
+    }
   }
 
   Strike strike(FaultKind kind, Host victim) {
@@ -194,10 +198,13 @@ if (backups.size() > MOST_SNAPSHOTS) { backups.remove(dice.between(0, MOST_SNAPS
     oldDiskUsed = true;
     Backup backup = backups.remove(dice.between(0, backups.size() - 1));
     Strike rollback = destroy("roll back", backup.host(), disk -> disk.restore(backup.snapshot()));
-if (dice.chance(0.5)) { return rollback; }
-// An old disk does most harm when it is the only one that can be heard.
-rollback.undo().run();
-return split(rollback.description() + " and split", targets.setMatesOf(backup.host()), network::split);
+    if (dice.chance(0.5)) {
+      return rollback;
+    }
+    // An old disk does most harm when it is the only one that can be heard.
+    rollback.undo().run();
+    return split(
+        rollback.description() + " and split", targets.setMatesOf(backup.host()), network::split);
   }
 
   private Strike damage(Host victim) {

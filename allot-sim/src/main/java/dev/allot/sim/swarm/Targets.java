@@ -1,13 +1,14 @@
 package dev.allot.sim.swarm;
 
 import static java.util.Objects.requireNonNull;
-import java.util.LinkedHashSet;
-import java.util.List;
-import dev.allot.view.ReplicaSet;
-import java.util.Set;
+
 import dev.allot.sim.check.ViewCheck;
 import dev.allot.sim.pool.Host;
 import dev.allot.sim.pool.SimulatedPool;
+import dev.allot.view.ReplicaSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
 
 /** Picks whom a fault hits. Chance alone would seldom hit several replicas of one shard. */
 record Targets(SimulatedPool pool, ViewCheck views, Dice dice) {

@@ -1,6 +1,5 @@
 package dev.allot.sim.swarm;
 
-import java.util.function.Predicate;
 import static dev.allot.sim.check.Promise.PROGRESS;
 
 import dev.allot.api.LedgerReport;
@@ -17,6 +16,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -75,7 +75,8 @@ public final class Trial {
     views = new ViewCheck(silent ? _ -> {} : narrator::adopted);
     tasks = new TaskCheck(copies);
     runs = new RunCheck(pool, tasks, views, scenario.lanes().caps());
-    Dice faultDice = new Dice(world.forkRandom()); faults = new Faults(pool, new Targets(pool, views, faultDice), faultDice);
+    Dice faultDice = new Dice(world.forkRandom());
+    faults = new Faults(pool, new Targets(pool, views, faultDice), faultDice);
     nemesis = new Nemesis(pool, scenario, faults, log);
     operator = new Operator(pool, views, log);
     teams = new Teams(pool, scenario, tasks, new Admin(pool, views, scenario));
@@ -145,14 +146,15 @@ public final class Trial {
       throw PROGRESS.broken("no result for %s; %s", tasks.unfinished(), operator.complaints());
     }
     // A cancelled task keeps its deposit until its worker says that it has stopped.
-AuditCheck.checkAtRest(audit(AuditCheck::workersHoldNothing), tasks.outcomes());
+    AuditCheck.checkAtRest(audit(AuditCheck::workersHoldNothing), tasks.outcomes());
   }
 
   /** The first complete audit that is settled, or else the one at the deadline. */
   private LedgerReport audit(Predicate<LedgerReport> settled) {
     long deadlineMs = world.nowMs() + RECOVERY_MS;
     while (true) {
-      Optional<LedgerReport> audit = operator.audit().filter(report -> report.unreachableShards().isEmpty());
+      Optional<LedgerReport> audit =
+          operator.audit().filter(report -> report.unreachableShards().isEmpty());
       if (world.nowMs() >= deadlineMs || audit.filter(settled).isPresent()) {
         return audit.orElseThrow(() -> PROGRESS.broken("no audit reaches every shard"));
       }

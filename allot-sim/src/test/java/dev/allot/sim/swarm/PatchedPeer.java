@@ -1,13 +1,14 @@
 package dev.allot.sim.swarm;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.base.Splitter;
+import java.io.File;
 import java.io.IOException;
 import java.net.URL;
 import java.net.URLClassLoader;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import com.google.common.base.Splitter;
-import java.io.File;
 import javax.tools.ToolProvider;
 
 /** A second copy of all the project's classes, in which one was compiled with a planted bug. */
@@ -27,17 +28,24 @@ final class PatchedPeer extends URLClassLoader {
   private static void compile(PlantedBug bug, Path folder) throws IOException {
     Path original = SOURCES.resolve(bug.file + ".java");
     String source = Files.readString(original);
-    assertThat(source).as("the place for %s in %s", bug, original).containsOnlyOnce(bug.right);
+    assertThat(Splitter.on(bug.right).splitToList(source).size() - 1)
+        .as("places for %s in %s", bug, original)
+        .isOne();
     Path patched = folder.resolve(original.getFileName());
     Files.writeString(patched, source.replace(bug.right, bug.wrong));
-    String[] arguments = {"-proc:none", "-parameters", "-cp", CLASS_PATH, "-d", folder.toString(), patched.toString()};
+    String[] arguments = {
+      "-proc:none", "-parameters", "-cp", CLASS_PATH, "-d", folder.toString(), patched.toString()
+    };
     assertThat(ToolProvider.getSystemJavaCompiler().run(null, null, null, arguments)).isZero();
   }
 
   /** The verdict of a seed's trial on the patched peer, as it is printed. */
   String verdictOf(long seed) {
     try {
-      return loadClass(Trial.class.getName()).getMethod("run", long.class).invoke(null, seed).toString();
+      return loadClass(Trial.class.getName())
+          .getMethod("run", long.class)
+          .invoke(null, seed)
+          .toString();
     } catch (ReflectiveOperationException e) {
       throw new LinkageError("the patched peer does not load", e);
     }

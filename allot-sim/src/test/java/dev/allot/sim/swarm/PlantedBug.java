@@ -12,7 +12,11 @@ enum PlantedBug {
       "synced = Math.min(synced, replicas.get(i).synced);",
       "synced = i < 2 ? Math.min(synced, replicas.get(i).synced) : synced;",
       Promise.DURABILITY),
-  SKIP_A_SYNC("replication/Follower", "term.afterSync(", "((java.util.function.Consumer<Runnable>) Runnable::run).accept(", Promise.DURABILITY),
+  SKIP_A_SYNC(
+      "replication/Follower",
+      "term.afterSync(",
+      "((java.util.function.Consumer<Runnable>) Runnable::run).accept(",
+      Promise.DURABILITY),
   SKIP_THE_SEAL(
       "replication/Recovery",
       "(!survey.unsealed().isEmpty() || survey.outdated())",
@@ -20,8 +24,8 @@ enum PlantedBug {
       Promise.DURABILITY),
   TRUST_AN_OLD_DISK(
       "replication/Survey",
-      "intact && report.member().id().equals(seat.id())",
-      "intact && report.member().disk() == seat.disk()",
+      "report.member().id().equals(seat.id())",
+      "report.member().disk() == seat.disk()",
       Promise.DURABILITY),
   RECLAIM_FROM_A_SUSPECT(
       "shard/Claims",
@@ -29,7 +33,8 @@ enum PlantedBug {
       "(view.member(claim.worker()) == null || view.member(claim.worker()).state() == dev.allot.view.Member.State.SUSPECT)",
       Promise.ONE_RESULT),
   NEVER_RECLAIM("shard/Claims", "orphans.forEach(this::reclaim);", "", Promise.RECOVERY),
-  START_A_REPEATED_ASSIGNMENT("worker/ShardLink", "claim > highestClaim", "true", Promise.ONE_RESULT),
+  START_A_REPEATED_ASSIGNMENT(
+      "worker/ShardLink", "claim > highestClaim", "true", Promise.ONE_RESULT),
   CHARGE_TWICE(
       "ledger/Purse",
       "ledger.move(escrow, spent, charge);",
@@ -41,7 +46,10 @@ enum PlantedBug {
       "flow.raise(counter.total());",
       Promise.CONSERVATION),
   DECIDE_ON_HALF_THE_VOTES(
-      "membership/Seats", "survivors >= majority(voters.size())", "survivors >= voters.size() / 2", Promise.AGREEMENT);
+      "membership/Seats",
+      "survivors >= majority(voters.size())",
+      "survivors >= voters.size() / 2",
+      Promise.AGREEMENT);
 
   final String file;
   final String right;
