@@ -53,7 +53,7 @@ import picocli.CommandLine.Option;
     description = "Shares a pool of machines among teams by weight.",
     versionProvider = Main.Version.class,
     footer = {"", "Start with `allot demo`, or `allot up` for a pool of your own."})
-public final class Main implements Host {
+public final class Main implements Host, Runnable {
   private static final List<Class<? extends Subcommand>> COMMANDS =
       List.of(
           DemoCommand.class,
@@ -94,6 +94,8 @@ public final class Main implements Host {
 
   @Option(names = "--version", versionHelp = true, description = "Show the version.")
   boolean version;
+
+  @CommandLine.Spec CommandLine.Model.CommandSpec spec;
 
   private final Map<String, String> environment;
   private final InputStream input;
@@ -140,6 +142,12 @@ public final class Main implements Host {
       out.flush();
       err.flush();
     }
+  }
+
+  /** With no command, there is only the help to give. */
+  @Override
+  public void run() {
+    spec.commandLine().usage(spec.commandLine().getOut());
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.allot.client;
 
+import dev.allot.api.ApiException;
 import dev.allot.api.Explanation;
 import dev.allot.api.Job;
 import dev.allot.api.Lanes;
@@ -193,6 +194,9 @@ public final class AllotClient {
   }
 
   private static String taskPath(String id) {
+    if (id.isEmpty()) {
+      throw ApiException.invalid("id: it is empty");
+    }
     return "/v1/tasks/" + Call.escape(id);
   }
 }

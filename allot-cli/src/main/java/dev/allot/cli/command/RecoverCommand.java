@@ -31,7 +31,7 @@ public final class RecoverCommand extends Subcommand {
     out().println(Text.printableLines(risk));
     out().flush();
     if (!confirmed) {
-      err().println("Nothing was changed. To accept this, run the same command with --yes.");
+      err().println("Nothing was changed, as --yes was not given.");
       return FAILED;
     }
     String outcome = client.admin().recover(shard, true);
