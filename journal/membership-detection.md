@@ -27,6 +27,10 @@ The traffic and the shortest pause that is noticed are the same. The loser is a 
 
 Real processes were harsher than that model. 48 cold JVMs on 4 cores, of a machine with a load average over 100, removed nobody but wrote 6 views with new suspects, all around start-up.
 My guess is that a peer's worst stall comes just after admission, when it opens its store, before any lateness has warned its neighbours. A new member now asks for 3 s.
+That is unproven: afterwards 16 cold JVMs on 4 cores, at a load average of 120 to 320, still wrote 2 such views, and 5 on 2 cores wrote none.
+
+In that pool of 5, polled over HTTP, a stopped peer showed as suspect after 2.1 to 2.5 s (4 tries) and a killed one after 92 to 355 ms (8 tries). The aim for the second is 30 ms,
+and it has yet to be measured on a machine with CPU to spare.
 
 ## Who is told
 
