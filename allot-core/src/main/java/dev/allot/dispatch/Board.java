@@ -25,8 +25,10 @@ final class Board {
   static final class Notice {
     final PeerId owner;
     final DispatchMessage.LoadReport report;
-    final long heardAtMs;
-    final long[] unmet;
+ final long heardAtMs;
+ long wantsSequence;
+ List<Want> wants = List.of();
+ long[] unmet = {};
     int idleSlots;
     int spareSlots;
 
@@ -34,11 +36,19 @@ final class Board {
       this.owner = owner;
       this.report = report;
       this.heardAtMs = heardAtMs;
-      unmet = new long[report.wants().size()];
-      Arrays.setAll(unmet, i -> report.wants().get(i).count());
       idleSlots = report.idleSlots();
-      spareSlots = report.spareSlots();
-    }
+ spareSlots = report.spareSlots();
+ want(report.sequence(), report.wants());
+ }
+
+ void want(long sequence, List<Want> latest) {
+ if (sequence > wantsSequence) {
+ wantsSequence = sequence;
+ wants = latest;
+ unmet = new long[latest.size()];
+ Arrays.setAll(unmet, i -> latest.get(i).count());
+ }
+ }
   }
 
   /** One shard's report. It outlives a change of owner, until the next owner reports. */
@@ -70,7 +80,11 @@ final class Board {
       return;
     }
     long nowMs = loop.nowMs();
-    notices.put(owner, new Notice(owner, report, nowMs));
+    Notice notice = new Notice(owner, report, nowMs);
+ if (previous != null) {
+ notice.want(previous.wantsSequence, previous.wants);
+ }
+ notices.put(owner, notice);
     for (ShardLoad load : report.shards()) {
       if (router.ownerOf(load.shard()).equals(owner)) {
         shards[load.shard()] = new Posted(load, nowMs);
@@ -78,7 +92,14 @@ final class Board {
     }
   }
 
-  void viewChanged() {
+  void post(PeerId owner, DispatchMessage.RequestLoans request) {
+ Notice notice = notices.get(owner);
+ if (notice != null) {
+ notice.want(request.sequence(), request.wants());
+ }
+ }
+
+ void viewChanged() {
     notices.keySet().removeIf(owner -> !router.answers(owner) || !router.owners().contains(owner));
   }
 

@@ -37,6 +37,7 @@ final class Contender {
   long waitingSlots;
 
   private double target;
+ private double rate;
   private long othersDemand;
   private long reportedDemand;
   private long reportedServiceMs;
@@ -80,6 +81,7 @@ final class Contender {
     long laneDemand = running + waitingSlots + othersDemand;
     double part = (double) (running + waitingSlots) / laneDemand;
     target = clock.target() * part;
+ rate = clock.rate() * part;
     boolean underShare = laneDemand <= clock.rate();
     overShareAtMs = underShare ? overShareAtMs : nowMs;
     boolean prompt = waitingSlots <= MAX_PROMPT_SLOTS && nowMs - overShareAtMs >= PROMPT_AFTER_MS;
@@ -89,7 +91,7 @@ final class Contender {
             : Math.floor(target);
     holder.purse().holdDeposits(Math.clamp((long) whole - running, 0, waitingSlots));
     standing =
-        Standing.of(running, target, clock.rate() * part, holder.purse().deposits() > 0, prompt);
+        Standing.of(running, target, rate, holder.purse().deposits() > 0, prompt);
   }
 
   /** How many of its waiting slots have its present urgency. */
@@ -97,7 +99,8 @@ final class Contender {
     return switch (standing.urgency()) {
       case OWED -> Math.clamp((long) target - holder.runningSlots(), 1, waitingSlots);
       case ELIGIBLE -> 1;
-      case PROMPT, SPARE, BORROW -> waitingSlots;
+ case BORROW -> Math.clamp((long) (Standing.MARGIN * rate), 1, waitingSlots);
+ case PROMPT, SPARE -> waitingSlots;
     };
   }
 
@@ -119,7 +122,11 @@ final class Contender {
     return holder.runningSlots() + more;
   }
 
-  ShardLoad.@Nullable LaneLoad report(long nowMs) {
+  private boolean waitsForParticularPeers() {
+ return holder.queues().stream().anyMatch(queue -> queue.startable() && !queue.key().shape().plain());
+ }
+
+ ShardLoad.@Nullable LaneLoad report(long nowMs) {
     long waiting = holder.waitingSlots();
     reportedDemand = holder.runningSlots() + waiting;
     if (reportedDemand > 0 || holder.serviceMs() != reportedServiceMs) {
@@ -134,7 +141,6 @@ final class Contender {
         holder.runningSlots(),
         waiting,
         reportedServiceMs,
-        clock.lagMs(),
-        clock.starved());
+        clock.lagMs(), clock.starved() && waitsForParticularPeers());
   }
 }

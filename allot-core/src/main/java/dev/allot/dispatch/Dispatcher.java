@@ -142,7 +142,13 @@ public final class Dispatcher {
           scheduleRound();
         }
       }
-      case DispatchMessage.AskForSlots request -> {
+      case DispatchMessage.RequestLoans request -> {
+ board.post(from, request);
+ if (stock.firm.count() > spares.keep()) {
+ scheduleRound();
+ }
+ }
+ case DispatchMessage.AskForSlots request -> {
         matcher.give(from, request.count(), request.prompt());
         scheduleRound();
       }

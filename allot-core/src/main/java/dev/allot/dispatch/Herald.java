@@ -38,17 +38,20 @@ final class Herald {
   private final Collection<Shard> shards;
   private long sequence;
   private long sentAtMs;
+ private long requestedAtMs;
   private long askedAtMicros;
   private boolean urgentPending;
   private Need presentNeed = Need.NONE;
   private Need toldNeed = Need.NONE;
 
-  /** The coarse state whose changes the others should hear of at once. */
-  private enum Need {
-    NONE,
-    SOME,
-    URGENT
-  }
+  /** What the others should hear of at once, if it changes sharply. */
+ private record Need(boolean any, boolean urgent, long owed) {
+ static final Need NONE = new Need(false, false, 0);
+
+ boolean farFrom(Need other) {
+ return any != other.any || urgent != other.urgent || Math.max(owed, other.owed) >= 3 * Math.min(owed, other.owed) + 4;
+ }
+ }
 
   private record Kind(Shape shape, Urgency urgency) {}
 
@@ -76,7 +79,8 @@ final class Herald {
     DispatchMessage.LoadReport report = post();
     boolean busy = report.shards().stream().anyMatch(shard -> !shard.lanes().isEmpty());
     if (context.loop().nowMs() - sentAtMs >= (busy ? BUSY_PERIOD_MS : IDLE_PERIOD_MS)) {
-      broadcast(report);
+ sentAtMs = context.loop().nowMs();
+ broadcast(report);
     }
   }
 
@@ -84,13 +88,17 @@ final class Herald {
   void afterRound(List<Contender> waiting) {
     long prompt = 0;
     long others = spares.shortfall(stock.firm.count());
-    Need need = others > 0 ? Need.URGENT : Need.NONE;
+    boolean urgent = others > 0;
+ boolean any = urgent;
+ long owed = 0;
     for (Contender contender : waiting) {
       if (contender.waitingSlots == 0) {
         continue;
       }
       boolean isPrompt = contender.standing.urgency() == Urgency.PROMPT;
-      need = isPrompt || need == Need.URGENT ? Need.URGENT : Need.SOME;
+      any = true;
+ urgent |= isPrompt;
+ owed += contender.standing.urgency() == Urgency.OWED ? contender.wanted() : 0;
       long plain = Math.clamp(permits.headroom(contender), 0, plainWaiting(contender));
       prompt += isPrompt ? plain : 0;
       others += isPrompt ? 0 : plain;
@@ -98,10 +106,10 @@ final class Herald {
     if (prompt + others > 0) {
       askForSlots(prompt, others);
     }
-    if (need != toldNeed) {
-      announceSoon();
-    }
-    presentNeed = need;
+    presentNeed = new Need(any, urgent, owed);
+ if (presentNeed.farFrom(toldNeed)) {
+ announceSoon();
+ }
   }
 
   /** A moment later, so that the gossip does not hold up the write that caused it. */
@@ -111,12 +119,14 @@ final class Herald {
       context
           .loop()
           .afterMs(
-              Math.max(2, sentAtMs + URGENT_GAP_MS - context.loop().nowMs()),
+              Math.max(2, requestedAtMs + URGENT_GAP_MS - context.loop().nowMs()),
               () -> {
                 urgentPending = false;
-                if (presentNeed != toldNeed) {
-                  broadcast(post());
-                }
+                if (presentNeed.farFrom(toldNeed)) {
+ requestedAtMs = context.loop().nowMs();
+ toldNeed = presentNeed;
+ broadcast(new DispatchMessage.RequestLoans(++sequence, wants()));
+ }
               });
     }
   }
@@ -178,12 +188,10 @@ final class Herald {
     return report;
   }
 
-  private void broadcast(DispatchMessage.LoadReport report) {
-    sentAtMs = context.loop().nowMs();
-    toldNeed = presentNeed;
+  private void broadcast(DispatchMessage message) {
     for (PeerId owner : router.owners()) {
       if (!owner.equals(context.self()) && router.answers(owner)) {
-        router.send(owner, report);
+        router.send(owner, message);
       }
     }
   }

@@ -1,5 +1,6 @@
 package dev.allot.dispatch;
 
+import dev.allot.fair.Standing;
 import static java.util.Objects.requireNonNull;
 
 import dev.allot.env.Context;
@@ -20,7 +21,7 @@ final class Matcher {
   /**
    * Stale wants can send a slot in circles. After this many owners, whoever waits here takes it.
    */
-  static final int MAX_HOPS = 6;
+  static final int MAX_HOPS = 12;
 
   private final Context context;
   private final Board board;
@@ -32,7 +33,7 @@ final class Matcher {
 
   private record Remote(Board.Notice notice, int index, FreeSlots source) {
     Want want() {
-      return notice.report.wants().get(index);
+      return notice.wants.get(index);
     }
   }
 
@@ -47,7 +48,7 @@ final class Matcher {
   void match(List<Contender> waiting) {
     while (stock.any()) {
       Local local = bestLocal(waiting);
-      Remote remote = remoteAheadOf(local == null ? null : local.contender().standing.urgency());
+      Remote remote = remoteAheadOf(local == null ? null : local.contender().standing);
       if (remote != null && pass(remote, local != null)) {
         continue;
       }
@@ -109,18 +110,18 @@ final class Matcher {
    * A want that is more urgent than the best one here. Every owner sees the same wants, so each
    * draws two by size and takes the earlier deadline; all taking the earliest would swamp it.
    */
-  private @Nullable Remote remoteAheadOf(@Nullable Urgency local) {
-    if (local == Urgency.PROMPT || sourceFor(Shape.PLAIN, false, true) == null) {
+  private @Nullable Remote remoteAheadOf(@Nullable Standing local) {
+ if ((local != null && local.urgency() == Urgency.PROMPT) || sourceFor(Shape.PLAIN, false, true) == null) {
       return null;
     }
     List<Remote> best = new ArrayList<>();
-    Urgency bar = local;
+    Urgency bar = Urgency.BORROW;
     for (Board.Notice notice : board.notices()) {
       for (int i = 0; i < notice.unmet.length && !notice.owner.equals(context.self()); i++) {
-        Want want = notice.report.wants().get(i);
+        Want want = notice.wants.get(i);
         Urgency urgency = want.standing().urgency();
-        int order = bar == null ? -1 : urgency.compareTo(bar);
-        if (notice.unmet[i] <= 0 || order > 0 || (order == 0 && best.isEmpty())) {
+        int order = urgency.compareTo(bar);
+ if (notice.unmet[i] <= 0 || order > 0 || (local != null && !want.standing().clearlyBefore(local))) {
           continue;
         }
         FreeSlots source = sourceFor(want.shape(), false, urgency != Urgency.SPARE);
