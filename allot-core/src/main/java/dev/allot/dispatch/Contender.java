@@ -36,8 +36,11 @@ final class Contender {
   Standing standing = new Standing(Urgency.BORROW, 0);
   long waitingSlots;
 
+/** Its part of the lane's share. */
+ double rate;
+
   private double target;
- private double rate;
+ 
   private long othersDemand;
   private long reportedDemand;
   private long reportedServiceMs;

@@ -126,7 +126,7 @@ public final class Dispatcher {
         if (shard != null) {
           shard.receive(from, report);
         }
-        stock.add(report.freed(), 0);
+        stock.add(report.freed());
       }
       case OwnerMessage.OfferSlots offer -> stock.add(offer);
       case OwnerMessage.VoidSlots lapsed -> stock.drop(from, lapsed.serials());

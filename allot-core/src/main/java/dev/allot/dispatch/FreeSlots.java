@@ -16,11 +16,15 @@ final class FreeSlots {
   private final NavigableMap<Long, Lender> ring = new TreeMap<>();
   private int count;
 
-  /** A slot, how often owners have passed it on, and when it came. */
-  record Loan(Slot slot, int hops, long sinceMs) {}
+  /** A slot, and when it came. */
+ record Loan(Slot slot, long sinceMs) {}
 
   /** A worker with at least one slot here. */
-  record Lender(Member peer, Deque<Loan> loans) {}
+  record Lender(Member peer, Deque<Loan> loans) {
+ Slot first() {
+ return loans.getFirst().slot();
+ }
+}
 
   int count() {
     return count;
@@ -37,7 +41,12 @@ final class FreeSlots {
     count++;
   }
 
-  boolean anyFits(Shape shape) {
+  /** How far the slots here have come, judged by one of them. There must be one. */
+ int hops() {
+ return ring.firstEntry().getValue().first().hops();
+ }
+
+ boolean anyFits(Shape shape) {
     if (shape.plain()) {
       return count > 0;
     }
@@ -69,13 +78,13 @@ final class FreeSlots {
     return best;
   }
 
-  Loan take(Lender lender) {
+  Slot take(Lender lender) {
     Loan loan = lender.loans().removeFirst();
     count--;
     if (lender.loans().isEmpty()) {
       ring.remove(lender.peer().id().bits());
     }
-    return loan;
+    return loan.slot();
   }
 
   void removeIf(Predicate<Slot> gone) {

@@ -217,7 +217,7 @@ final class Herald {
     if (shortfall > 0) {
       wants.put(
           new Kind(Shape.PLAIN, Urgency.SPARE),
-          new Want(Shape.PLAIN, new Standing(Urgency.SPARE, 0), shortfall));
+          new Want(Shape.PLAIN, new Standing(Urgency.SPARE, 0), shortfall, 0));
     }
     for (Contender contender : order.waiting()) {
       for (TaskQueue queue : contender.holder.queues()) {
@@ -231,7 +231,7 @@ final class Herald {
                   Math.min(queue.waiting() * shape.slots(), permits.headroom(contender)));
           wants.merge(
               new Kind(shape, contender.standing.urgency()),
-              new Want(shape, contender.standing, count),
+              new Want(shape, contender.standing, count, contender.rate),
               Herald::combine);
         }
       }
@@ -248,6 +248,6 @@ final class Herald {
   private static Want combine(Want one, Want other) {
     Standing earlier =
         one.standing().compareTo(other.standing()) <= 0 ? one.standing() : other.standing();
-    return new Want(one.shape(), earlier, one.count() + other.count());
+    return new Want(one.shape(), earlier, one.count() + other.count(), one.rate() + other.rate());
   }
 }

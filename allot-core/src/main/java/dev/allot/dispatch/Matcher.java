@@ -18,28 +18,20 @@ import org.jspecify.annotations.Nullable;
  * Among equals it stays here, which needs no message.
  */
 final class Matcher {
-  /**
-   * Stale wants can send a slot in circles. After this many owners, whoever waits here takes it.
-   */
-  static final int MAX_HOPS = 12;
 
   private final Context context;
-  private final Board board;
+  private final Takers takers;
   private final SlotStock stock;
   private final Spares spares;
   private final CapPermits permits;
 
   private record Local(Contender contender, TaskQueue queue, FreeSlots source) {}
 
-  private record Remote(Board.Notice notice, int index, FreeSlots source) {
-    Want want() {
-      return notice.wants.get(index);
-    }
-  }
+  
 
   Matcher(Context context, Board board, SlotStock stock, Spares spares, CapPermits permits) {
     this.context = context;
-    this.board = board;
+    takers = new Takers(context, board);
     this.stock = stock;
     this.spares = spares;
     this.permits = permits;
@@ -48,14 +40,14 @@ final class Matcher {
   void match(List<Contender> waiting) {
     while (stock.any()) {
       Local local = bestLocal(waiting);
-      Remote remote = remoteAheadOf(local == null ? null : local.contender().standing);
-      if (remote != null && pass(remote, local != null)) {
-        continue;
-      }
-      if (local == null) {
-        break;
-      }
-      start(local);
+      Takers.Taker taker = takerAheadOf(local == null ? null : local.contender().standing);
+      if (taker != null) {
+ pass(taker);
+ } else if (local != null) {
+ start(local);
+ } else {
+ break;
+ }
     }
     stock.ahead.clear();
     stock.sendPassed();
@@ -106,69 +98,26 @@ final class Matcher {
     return mayBeAhead && stock.ahead.count() > 0 && stock.ahead.anyFits(shape) ? stock.ahead : null;
   }
 
-  /**
-   * A want that is more urgent than the best one here. Every owner sees the same wants, so each
-   * draws two by size and takes the earlier deadline; all taking the earliest would swamp it.
-   */
-  private @Nullable Remote remoteAheadOf(@Nullable Standing local) {
- if ((local != null && local.urgency() == Urgency.PROMPT) || sourceFor(Shape.PLAIN, false, true) == null) {
-      return null;
-    }
-    List<Remote> best = new ArrayList<>();
-    Urgency bar = Urgency.BORROW;
-    for (Board.Notice notice : board.notices()) {
-      for (int i = 0; i < notice.unmet.length && !notice.owner.equals(context.self()); i++) {
-        Want want = notice.wants.get(i);
-        Urgency urgency = want.standing().urgency();
-        int order = urgency.compareTo(bar);
- if (notice.unmet[i] <= 0 || order > 0 || (local != null && !want.standing().clearlyBefore(local))) {
-          continue;
-        }
-        FreeSlots source = sourceFor(want.shape(), false, urgency != Urgency.SPARE);
-        if (source != null) {
-          if (order < 0) {
-            best.clear();
-            bar = urgency;
-          }
-          best.add(new Remote(notice, i, source));
-        }
-      }
-    }
-    if (best.isEmpty()) {
-      return null;
-    }
-    Remote first = draw(best);
-    Remote second = draw(best);
-    return first.want().standing().compareTo(second.want().standing()) <= 0 ? first : second;
-  }
-
-  private Remote draw(List<Remote> remotes) {
-    long ticket =
-        context
-            .random()
-            .nextLong(
-                remotes.stream().mapToLong(remote -> remote.notice().unmet[remote.index()]).sum());
-    for (Remote remote : remotes) {
-      ticket -= remote.notice().unmet[remote.index()];
-      if (ticket < 0) {
-        return remote;
-      }
-    }
-    throw new IllegalStateException("the ticket is within the sum");
-  }
-
-  private boolean pass(Remote remote, boolean wantedHere) {
-    Shape shape = remote.want().shape();
-    FreeSlots.Lender lender =
-        requireNonNull(remote.source().find(shape, remote.notice().owner.bits()));
-    if (wantedHere && lender.loans().getFirst().hops() >= MAX_HOPS) {
-      return false;
-    }
+  private void pass(Takers.Taker taker) {
+    Shape shape = taker.want().shape();
+    FreeSlots source = requireNonNull(sourceFor(taker.want()));
+    FreeSlots.Lender lender = requireNonNull(source.find(shape, taker.owner().bits()));
     for (int i = 0; i < shape.slots() && !lender.loans().isEmpty(); i++) {
-      stock.pass(remote.source().take(lender), remote.notice().owner);
-      remote.notice().unmet[remote.index()]--;
+      stock.pass(source.take(lender), taker.owner());
+      taker.served();
     }
-    return true;
+  }
+
+  private @Nullable FreeSlots sourceFor(Want want) {
+    return sourceFor(want.shape(), false, want.standing().urgency() != Urgency.SPARE);
+  }
+
+  private Takers.@Nullable Taker takerAheadOf(@Nullable Standing local) {
+    FreeSlots source = sourceFor(Shape.PLAIN, false, true);
+    if (source == null || (local != null && local.urgency() == Urgency.PROMPT)) {
+      return null;
+    }
+    return takers.aheadOf(local, source.hops(), want -> sourceFor(want) != null);
   }
 
   private void start(Local local) {
@@ -177,7 +126,7 @@ final class Matcher {
     FreeSlots.Lender lender = requireNonNull(local.source().find(shape, local.queue().ringPoint()));
     List<Slot> slots = new ArrayList<>(1);
     while (slots.size() < shape.slots() && !lender.loans().isEmpty()) {
-      slots.add(local.source().take(lender).slot());
+      slots.add(local.source().take(lender));
     }
     if (contender.standing.urgency() == Urgency.PROMPT) {
       spares.promptTaskStarted();

@@ -19,6 +19,7 @@ final class SlotStock {
   private static final long RENEW_AFTER_MS = 500;
   private static final long SEND_HOME_AFTER_MS = 3_000;
   private static final int MAX_EARLY_OFFERS = 4_096;
+ private static final int MAX_HOPS_HOME = 16;
 
   /** Slots that are free now. */
   final FreeSlots firm = new FreeSlots();
@@ -28,7 +29,7 @@ final class SlotStock {
 
   private final Context context;
   private final Router router;
-  private final Map<PeerId, List<FreeSlots.Loan>> outgoing = new LinkedHashMap<>();
+  private final Map<PeerId, List<Slot>> outgoing = new LinkedHashMap<>();
   private List<OwnerMessage.OfferSlots> early = new ArrayList<>();
 
   SlotStock(Context context, Router router) {
@@ -41,18 +42,18 @@ final class SlotStock {
     boolean known =
         offer.slots().stream().allMatch(slot -> router.view().member(slot.worker()) != null);
     if (known || offer.epoch() <= router.view().epoch()) {
-      add(offer.slots(), offer.hops());
+      add(offer.slots());
     } else if (early.size() < MAX_EARLY_OFFERS) {
       early.add(offer);
     }
   }
 
-  void add(List<Slot> slots, int hops) {
+  void add(List<Slot> slots) {
     long nowMs = context.loop().nowMs();
     for (Slot slot : slots) {
       Member worker = router.view().member(slot.worker());
       if (worker != null && worker.state() == Member.State.UP) {
-        (slot.ahead() ? ahead : firm).add(worker, new FreeSlots.Loan(slot, hops, nowMs));
+        (slot.ahead() ? ahead : firm).add(worker, new FreeSlots.Loan(slot, nowMs));
       }
     }
   }
@@ -73,19 +74,13 @@ final class SlotStock {
     return firm.count() + ahead.count() > 0;
   }
 
-  void pass(FreeSlots.Loan loan, PeerId owner) {
-    outgoing.computeIfAbsent(owner, _ -> new ArrayList<>()).add(loan);
+  void pass(Slot slot, PeerId owner) {
+    outgoing.computeIfAbsent(owner, _ -> new ArrayList<>()).add(slot.passedOn());
   }
 
   void sendPassed() {
     outgoing.forEach(
-        (owner, loans) -> {
-          int hops = 1 + loans.stream().mapToInt(FreeSlots.Loan::hops).max().orElse(0);
-          router.send(
-              owner,
-              new OwnerMessage.OfferSlots(
-                  router.view().epoch(), hops, loans.stream().map(FreeSlots.Loan::slot).toList()));
-        });
+        (owner, slots) -> router.send(owner, new OwnerMessage.OfferSlots(router.view().epoch(), slots)));
     outgoing.clear();
   }
 
@@ -93,10 +88,10 @@ final class SlotStock {
   void sendAllHome() {
     for (FreeSlots.Lender lender : List.copyOf(firm.lenders())) {
       while (!lender.loans().isEmpty()) {
-        FreeSlots.Loan loan = firm.take(lender);
+        Slot slot = firm.take(lender);
         // Peers with different views could each take the other for the home; the loan then lapses.
-        if (loan.hops() < Matcher.MAX_HOPS) {
-          pass(loan, router.homeOf(lender.peer().id()));
+        if (slot.hops() < MAX_HOPS_HOME) {
+          pass(slot, router.homeOf(lender.peer().id()));
         }
       }
     }
@@ -114,11 +109,11 @@ final class SlotStock {
           && firm.count() > keep
           && !lender.loans().isEmpty()
           && nowMs - lender.loans().getFirst().sinceMs() > SEND_HOME_AFTER_MS) {
-        pass(new FreeSlots.Loan(firm.take(lender).slot(), 0, nowMs), home);
+        pass(firm.take(lender).rested(), home);
       }
       List<Long> serials =
           lender.loans().stream()
-              .filter(loan -> loan.hops() > 0 || nowMs - loan.sinceMs() >= RENEW_AFTER_MS)
+              .filter(loan -> loan.slot().hops() > 0 || nowMs - loan.sinceMs() >= RENEW_AFTER_MS)
               .map(loan -> loan.slot().serial())
               .toList();
       if (!serials.isEmpty()) {

@@ -15,7 +15,7 @@ public sealed interface OwnerMessage extends Message {
       implements OwnerMessage {}
 
   /** Free slots, from their worker or passed on by an owner whose view has this epoch. */
-  record OfferSlots(long epoch, int hops, List<Slot> slots) implements OwnerMessage {}
+  record OfferSlots(long epoch, List<Slot> slots) implements OwnerMessage {}
 
   /** These loans have lapsed. */
   record VoidSlots(List<Long> serials) implements OwnerMessage {}

@@ -43,7 +43,7 @@ final class Loans {
 
   Slot lend(PeerId to, boolean early) {
     (early ? ahead : firm).put(nextSerial, new Loan(to, loop.nowMicros(), false));
-    return new Slot(self, nextSerial++, early);
+    return new Slot(self, nextSerial++, early, 0);
   }
 
   /** Ends a loan that a task has come for. */

@@ -215,7 +215,7 @@ public final class Worker {
     while (unlentSlots() > 0) {
       offered.add(loans.lend(home, false));
     }
-    router.send(home, new OwnerMessage.OfferSlots(router.view().epoch(), 0, offered));
+    router.send(home, new OwnerMessage.OfferSlots(router.view().epoch(), offered));
   }
 
   /** A peer that cannot launch commands would otherwise swallow the whole backlog. */
