@@ -61,14 +61,17 @@ public final class Desk {
 
   public void receive(PeerId from, CallMessage.ReadFeed read) {
     List<FeedPart> parts = new ArrayList<>();
+ List<Integer> notOwned = new ArrayList<>();
     for (CallMessage.FeedPosition position : read.positions()) {
       Shard shard = dispatcher.shard(position.shard());
       FeedPart part = shard == null ? null : shard.readFeed(position.block(), read.maxBytesEach());
-      if (part != null && (part.expired() || part.nextBlock() != position.block())) {
+      if (part == null) {
+ notOwned.add(position.shard());
+ } else if (part.expired() || part.nextBlock() != position.block()) {
         parts.add(part);
       }
     }
-    router.send(from, new CallMessage.Answer(read.id(), new Response.Feed(parts)));
+    router.send(from, new CallMessage.Answer(read.id(), new Response.Feed(parts, notOwned)));
   }
 
   public void receive(PeerId from, CallMessage.ReadOutput read) {

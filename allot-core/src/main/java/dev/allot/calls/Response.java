@@ -1,5 +1,6 @@
 package dev.allot.calls;
 
+import dev.allot.api.Output;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.allot.api.Explanation;
 import dev.allot.api.Job;
@@ -37,8 +38,8 @@ public sealed interface Response {
   /** A sample for each time asked for, and a last one for now. */
   record Sampled(List<UsageSample> samples) implements Response {}
 
-  /** Leaves out shards that have nothing new or that the peer does not own. */
-  record Feed(List<FeedPart> parts) implements Response {}
+  /** Shards that are in neither list have nothing new. */
+ record Feed(List<FeedPart> parts, List<Integer> notOwned) implements Response {}
 
   /** Each leaf's load, and the shards that some owner serves. */
   record Loads(List<PoolStatus.Lane> lanes, List<Integer> serving) implements Response {}

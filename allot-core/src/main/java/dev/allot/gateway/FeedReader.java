@@ -1,5 +1,6 @@
 package dev.allot.gateway;
 
+import java.util.BitSet;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.primitives.Longs;
@@ -87,7 +88,8 @@ final class FeedReader {
     private final long waitMs;
     private final List<Task> tasks = new ArrayList<>();
     private final Set<PeerId> asked = new HashSet<>();
-    private boolean moved;
+    private final BitSet heard = new BitSet();
+ private boolean moved;
     private boolean answered;
 
     Page(String lane, @Nullable String job, long[] blocks, long waitMs, Reply<ResultPage> reply) {
@@ -121,7 +123,8 @@ final class FeedReader {
                 response -> {
                   asked.remove(owner);
                   if (response instanceof Response.Feed feed) {
-                    feed.parts().forEach(part -> take(part, positions));
+                    positions.forEach(position -> heard.set(position.shard(), !feed.notOwned().contains(position.shard())));
+ feed.parts().forEach(part -> take(part, positions));
                   }
                   round.owners.done();
                 });
@@ -173,7 +176,7 @@ final class FeedReader {
       long elapsedMs = loop.nowMs() - startedAtMs;
       // An empty page says that the reader has caught up, so others' results and slow owners don't
       // end it.
-      boolean caughtUp = !moved && asked.isEmpty();
+      boolean caughtUp = !moved && unheard().isEmpty();
       if (answered) {
         return;
       } else if (!tasks.isEmpty()) {
@@ -192,11 +195,16 @@ final class FeedReader {
       }
     }
 
-    private void answer() {
+    private List<Integer> unheard() {
+ return IntStream.of(shards()).filter(shard -> !heard.get(shard)).sorted().boxed().toList();
+ }
+
+ private void answer() {
+ List<Integer> unheard = unheard();
       reply.ok(
           new ResultPage(
               tasks,
-              Base64.getUrlEncoder().withoutPadding().encodeToString(Codec.PLAIN.encode(blocks))));
+              Base64.getUrlEncoder().withoutPadding().encodeToString(Codec.PLAIN.encode(blocks)), unheard.isEmpty() ? null : unheard));
     }
 
     /** One question to every owner. It ends when all have answered, or when the rest are late. */
