@@ -9,26 +9,33 @@ import dev.allot.view.ReplicaSet;
 import dev.allot.view.View;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Makes calls, and repeats those to a shard across changes of its owner until a deadline. */
 public final class Caller {
   /** Longer than a failover takes. */
-  private static final long DEADLINE_MS = 5_000;
+  private static final long DEADLINE_MS = 3_500;
 
   private static final long ATTEMPT_MS = 1_500;
-  private static final long MAX_PAUSE_MS = 64;
+  private static final long MAX_PAUSE_MS = 200;
   private static final int COPIES = 3;
 
   private final Loop loop;
   private final Router router;
   private final Map<Long, Consumer<Response>> awaited = new HashMap<>();
   private final Set<ShardCall> open = new LinkedHashSet<>();
+  private final BooleanSupplier inTouch;
+
+  /** Owners that let a call time out and have not answered one since. */
+  private final Set<PeerId> silent = new HashSet<>();
+
   private long nextId;
   private boolean tooFewPeers;
 
@@ -43,7 +50,8 @@ public final class Caller {
     }
   }
 
-  public Caller(Loop loop, Router router) {
+  public Caller(Loop loop, Router router, BooleanSupplier inTouch) {
+    this.inTouch = inTouch;
     this.loop = loop;
     this.router = router;
     countPeers(router.view());
@@ -85,7 +93,8 @@ public final class Caller {
     router.send(peer, message.apply(id));
   }
 
-  public void receive(CallMessage.Answer answer) {
+  public void receive(PeerId from, CallMessage.Answer answer) {
+    silent.remove(from);
     Consumer<Response> waiting = awaited.remove(answer.id());
     if (waiting != null) {
       waiting.accept(answer.response());
@@ -94,6 +103,7 @@ public final class Caller {
 
   public void viewChanged(View view) {
     countPeers(view);
+    silent.retainAll(router.owners());
     List.copyOf(open).forEach(ShardCall::viewChanged);
   }
 
@@ -143,17 +153,28 @@ public final class Caller {
       via = router.nextHop(set.owner());
       if (tooFewPeers) {
         fail("fewer than 3 replicas are reachable");
+      } else if (!inTouch.getAsBoolean()) {
+        fail("this peer is cut off from most of the pool");
       } else if (loop.nowMs() >= deadlineMs) {
         fail(reason);
       } else if (!router.answers(set.owner())) {
         reason = "shard " + shard + " is out of reach";
-        retryAfter(ATTEMPT_MS);
+        retryAfter(ATTEMPT_MS, this::attempt);
+      } else if (request instanceof Request.Submit && silent.contains(set.owner())) {
+        // Tasks are held back until it answers something, so that the failure is a plain refusal.
+        ask(set.owner(), CallMessage.ReadLoad::new, ATTEMPT_MS, _ -> {});
+        retryAfter(MAX_PAUSE_MS, this::attempt);
       } else {
         long id = nextId++;
         unanswered.add(id);
         awaited.put(id, response -> answered(id, response));
         router.send(set.owner(), new CallMessage.Call(id, router.view().epoch(), shard, request));
-        retryAfter(holdMs + ATTEMPT_MS);
+        retryAfter(
+            holdMs + ATTEMPT_MS,
+            () -> {
+              silent.add(set.owner());
+              attempt();
+            });
       }
     }
 
@@ -173,7 +194,7 @@ public final class Caller {
       unanswered.remove(Long.valueOf(id));
       if (response instanceof Response.NotServed refusal) {
         reason = refusal.reason();
-        retryAfter(pauseMs);
+        retryAfter(pauseMs, this::attempt);
         pauseMs = Math.min(MAX_PAUSE_MS, pauseMs + 1 + pauseMs / 4);
       } else if (!unanswered.isEmpty() && refusesAny(response)) {
         // Another attempt could still store a task that this one refused.
@@ -189,13 +210,12 @@ public final class Caller {
           && admissions.tasks().stream().anyMatch(admitted -> admitted.task() == null);
     }
 
-    private void retryAfter(long delayMs) {
+    private void retryAfter(long delayMs, Runnable retry) {
       if (timer != null) {
         timer.cancel();
       }
       timer =
-          loop.afterMs(
-              Math.min(delayMs, Math.max(MAX_PAUSE_MS, deadlineMs - loop.nowMs())), this::attempt);
+          loop.afterMs(Math.min(delayMs, Math.max(MAX_PAUSE_MS, deadlineMs - loop.nowMs())), retry);
     }
 
     private void fail(String cause) {

@@ -61,13 +61,13 @@ public final class Desk {
 
   public void receive(PeerId from, CallMessage.ReadFeed read) {
     List<FeedPart> parts = new ArrayList<>();
- List<Integer> notOwned = new ArrayList<>();
+    List<Integer> notOwned = new ArrayList<>();
     for (CallMessage.FeedPosition position : read.positions()) {
       Shard shard = dispatcher.shard(position.shard());
       FeedPart part = shard == null ? null : shard.readFeed(position.block(), read.maxBytesEach());
       if (part == null) {
- notOwned.add(position.shard());
- } else if (part.expired() || part.nextBlock() != position.block()) {
+        notOwned.add(position.shard());
+      } else if (part.expired() || part.nextBlock() != position.block()) {
         parts.add(part);
       }
     }

@@ -1,6 +1,5 @@
 package dev.allot.calls;
 
-import dev.allot.api.Output;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.allot.api.Explanation;
 import dev.allot.api.Job;
@@ -39,7 +38,7 @@ public sealed interface Response {
   record Sampled(List<UsageSample> samples) implements Response {}
 
   /** Shards that are in neither list have nothing new. */
- record Feed(List<FeedPart> parts, List<Integer> notOwned) implements Response {}
+  record Feed(List<FeedPart> parts, List<Integer> notOwned) implements Response {}
 
   /** Each leaf's load, and the shards that some owner serves. */
   record Loads(List<PoolStatus.Lane> lanes, List<Integer> serving) implements Response {}

@@ -25,10 +25,10 @@ final class Board {
   static final class Notice {
     final PeerId owner;
     final DispatchMessage.LoadReport report;
- final long heardAtMs;
- long wantsSequence;
- List<Want> wants = List.of();
- long[] unmet = {};
+    final long heardAtMs;
+    long wantsSequence;
+    List<Want> wants = List.of();
+    long[] unmet = {};
     int idleSlots;
     int spareSlots;
 
@@ -37,18 +37,18 @@ final class Board {
       this.report = report;
       this.heardAtMs = heardAtMs;
       idleSlots = report.idleSlots();
- spareSlots = report.spareSlots();
- want(report.sequence(), report.wants());
- }
+      spareSlots = report.spareSlots();
+      want(report.sequence(), report.wants());
+    }
 
- void want(long sequence, List<Want> latest) {
- if (sequence > wantsSequence) {
- wantsSequence = sequence;
- wants = latest;
- unmet = new long[latest.size()];
- Arrays.setAll(unmet, i -> latest.get(i).count());
- }
- }
+    void want(long sequence, List<Want> latest) {
+      if (sequence > wantsSequence) {
+        wantsSequence = sequence;
+        wants = latest;
+        unmet = new long[latest.size()];
+        Arrays.setAll(unmet, i -> latest.get(i).count());
+      }
+    }
   }
 
   /** One shard's report. It outlives a change of owner, until the next owner reports. */
@@ -81,10 +81,10 @@ final class Board {
     }
     long nowMs = loop.nowMs();
     Notice notice = new Notice(owner, report, nowMs);
- if (previous != null) {
- notice.want(previous.wantsSequence, previous.wants);
- }
- notices.put(owner, notice);
+    if (previous != null) {
+      notice.want(previous.wantsSequence, previous.wants);
+    }
+    notices.put(owner, notice);
     for (ShardLoad load : report.shards()) {
       if (router.ownerOf(load.shard()).equals(owner)) {
         shards[load.shard()] = new Posted(load, nowMs);
@@ -93,13 +93,13 @@ final class Board {
   }
 
   void post(PeerId owner, DispatchMessage.RequestLoans request) {
- Notice notice = notices.get(owner);
- if (notice != null) {
- notice.want(request.sequence(), request.wants());
- }
- }
+    Notice notice = notices.get(owner);
+    if (notice != null) {
+      notice.want(request.sequence(), request.wants());
+    }
+  }
 
- void viewChanged() {
+  void viewChanged() {
     notices.keySet().removeIf(owner -> !router.answers(owner) || !router.owners().contains(owner));
   }
 

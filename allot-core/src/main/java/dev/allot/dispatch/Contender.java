@@ -36,11 +36,11 @@ final class Contender {
   Standing standing = new Standing(Urgency.BORROW, 0);
   long waitingSlots;
 
-/** Its part of the lane's share. */
- double rate;
+  /** Its part of the lane's share. */
+  double rate;
 
   private double target;
- 
+
   private long othersDemand;
   private long reportedDemand;
   private long reportedServiceMs;
@@ -84,7 +84,7 @@ final class Contender {
     long laneDemand = running + waitingSlots + othersDemand;
     double part = (double) (running + waitingSlots) / laneDemand;
     target = clock.target() * part;
- rate = clock.rate() * part;
+    rate = clock.rate() * part;
     boolean underShare = laneDemand <= clock.rate();
     overShareAtMs = underShare ? overShareAtMs : nowMs;
     boolean prompt = waitingSlots <= MAX_PROMPT_SLOTS && nowMs - overShareAtMs >= PROMPT_AFTER_MS;
@@ -93,8 +93,7 @@ final class Contender {
             ? Math.ceil(target)
             : Math.floor(target);
     holder.purse().holdDeposits(Math.clamp((long) whole - running, 0, waitingSlots));
-    standing =
-        Standing.of(running, target, rate, holder.purse().deposits() > 0, prompt);
+    standing = Standing.of(running, target, rate, holder.purse().deposits() > 0, prompt);
   }
 
   /** How many of its waiting slots have its present urgency. */
@@ -102,8 +101,8 @@ final class Contender {
     return switch (standing.urgency()) {
       case OWED -> Math.clamp((long) target - holder.runningSlots(), 1, waitingSlots);
       case ELIGIBLE -> 1;
- case BORROW -> Math.clamp((long) (Standing.MARGIN * rate), 1, waitingSlots);
- case PROMPT, SPARE -> waitingSlots;
+      case BORROW -> Math.clamp((long) (Standing.MARGIN * rate), 1, waitingSlots);
+      case PROMPT, SPARE -> waitingSlots;
     };
   }
 
@@ -126,10 +125,11 @@ final class Contender {
   }
 
   private boolean waitsForParticularPeers() {
- return holder.queues().stream().anyMatch(queue -> queue.startable() && !queue.key().shape().plain());
- }
+    return holder.queues().stream()
+        .anyMatch(queue -> queue.startable() && !queue.key().shape().plain());
+  }
 
- ShardLoad.@Nullable LaneLoad report(long nowMs) {
+  ShardLoad.@Nullable LaneLoad report(long nowMs) {
     long waiting = holder.waitingSlots();
     reportedDemand = holder.runningSlots() + waiting;
     if (reportedDemand > 0 || holder.serviceMs() != reportedServiceMs) {
@@ -144,6 +144,7 @@ final class Contender {
         holder.runningSlots(),
         waiting,
         reportedServiceMs,
-        clock.lagMs(), clock.starved() && waitsForParticularPeers());
+        clock.lagMs(),
+        clock.starved() && waitsForParticularPeers());
   }
 }

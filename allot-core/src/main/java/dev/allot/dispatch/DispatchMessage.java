@@ -19,13 +19,15 @@ public sealed interface DispatchMessage extends Message {
       int idleSlots,
       int spareSlots,
       boolean keepsSpares,
-      List<Want> wants, List<ShardLoad> shards) implements DispatchMessage, Message.Gossip {}
+      List<Want> wants,
+      List<ShardLoad> shards)
+      implements DispatchMessage, Message.Gossip {}
 
- /**
- * Asks for the loan of slots as they come free, in place of the wants of any earlier message. Sent
- * when a need arises, grows or ends sharply.
- */
- record RequestLoans(long sequence, List<Want> wants) implements DispatchMessage {}
+  /**
+   * Asks for the loan of slots as they come free, in place of the wants of any earlier message.
+   * Sent when a need arises, grows or ends sharply.
+   */
+  record RequestLoans(long sequence, List<Want> wants) implements DispatchMessage {}
 
   /** Asks an owner that reported free slots for some of them now. */
   record AskForSlots(int count, boolean prompt) implements DispatchMessage {}

@@ -143,12 +143,12 @@ public final class Dispatcher {
         }
       }
       case DispatchMessage.RequestLoans request -> {
- board.post(from, request);
- if (stock.firm.count() > spares.keep()) {
- scheduleRound();
- }
- }
- case DispatchMessage.AskForSlots request -> {
+        board.post(from, request);
+        if (stock.firm.count() > spares.keep()) {
+          scheduleRound();
+        }
+      }
+      case DispatchMessage.AskForSlots request -> {
         matcher.give(from, request.count(), request.prompt());
         scheduleRound();
       }

@@ -17,14 +17,14 @@ final class FreeSlots {
   private int count;
 
   /** A slot, and when it came. */
- record Loan(Slot slot, long sinceMs) {}
+  record Loan(Slot slot, long sinceMs) {}
 
   /** A worker with at least one slot here. */
   record Lender(Member peer, Deque<Loan> loans) {
- Slot first() {
- return loans.getFirst().slot();
- }
-}
+    Slot first() {
+      return loans.getFirst().slot();
+    }
+  }
 
   int count() {
     return count;
@@ -42,11 +42,11 @@ final class FreeSlots {
   }
 
   /** How far the slots here have come, judged by one of them. There must be one. */
- int hops() {
- return ring.firstEntry().getValue().first().hops();
- }
+  int hops() {
+    return ring.firstEntry().getValue().first().hops();
+  }
 
- boolean anyFits(Shape shape) {
+  boolean anyFits(Shape shape) {
     if (shape.plain()) {
       return count > 0;
     }

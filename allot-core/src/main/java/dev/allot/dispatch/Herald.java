@@ -38,20 +38,22 @@ final class Herald {
   private final Collection<Shard> shards;
   private long sequence;
   private long sentAtMs;
- private long requestedAtMs;
+  private long requestedAtMs;
   private long askedAtMicros;
   private boolean urgentPending;
   private Need presentNeed = Need.NONE;
   private Need toldNeed = Need.NONE;
 
   /** What the others should hear of at once, if it changes sharply. */
- private record Need(boolean any, boolean urgent, long owed) {
- static final Need NONE = new Need(false, false, 0);
+  private record Need(boolean any, boolean urgent, long owed) {
+    static final Need NONE = new Need(false, false, 0);
 
- boolean farFrom(Need other) {
- return any != other.any || urgent != other.urgent || Math.max(owed, other.owed) >= 3 * Math.min(owed, other.owed) + 4;
- }
- }
+    boolean farFrom(Need other) {
+      return any != other.any
+          || urgent != other.urgent
+          || Math.max(owed, other.owed) >= 3 * Math.min(owed, other.owed) + 4;
+    }
+  }
 
   private record Kind(Shape shape, Urgency urgency) {}
 
@@ -79,8 +81,8 @@ final class Herald {
     DispatchMessage.LoadReport report = post();
     boolean busy = report.shards().stream().anyMatch(shard -> !shard.lanes().isEmpty());
     if (context.loop().nowMs() - sentAtMs >= (busy ? BUSY_PERIOD_MS : IDLE_PERIOD_MS)) {
- sentAtMs = context.loop().nowMs();
- broadcast(report);
+      sentAtMs = context.loop().nowMs();
+      broadcast(report);
     }
   }
 
@@ -89,16 +91,16 @@ final class Herald {
     long prompt = 0;
     long others = spares.shortfall(stock.firm.count());
     boolean urgent = others > 0;
- boolean any = urgent;
- long owed = 0;
+    boolean any = urgent;
+    long owed = 0;
     for (Contender contender : waiting) {
       if (contender.waitingSlots == 0) {
         continue;
       }
       boolean isPrompt = contender.standing.urgency() == Urgency.PROMPT;
       any = true;
- urgent |= isPrompt;
- owed += contender.standing.urgency() == Urgency.OWED ? contender.wanted() : 0;
+      urgent |= isPrompt;
+      owed += contender.standing.urgency() == Urgency.OWED ? contender.wanted() : 0;
       long plain = Math.clamp(permits.headroom(contender), 0, plainWaiting(contender));
       prompt += isPrompt ? plain : 0;
       others += isPrompt ? 0 : plain;
@@ -107,9 +109,9 @@ final class Herald {
       askForSlots(prompt, others);
     }
     presentNeed = new Need(any, urgent, owed);
- if (presentNeed.farFrom(toldNeed)) {
- announceSoon();
- }
+    if (presentNeed.farFrom(toldNeed)) {
+      announceSoon();
+    }
   }
 
   /** A moment later, so that the gossip does not hold up the write that caused it. */
@@ -123,10 +125,10 @@ final class Herald {
               () -> {
                 urgentPending = false;
                 if (presentNeed.farFrom(toldNeed)) {
- requestedAtMs = context.loop().nowMs();
- toldNeed = presentNeed;
- broadcast(new DispatchMessage.RequestLoans(++sequence, wants()));
- }
+                  requestedAtMs = context.loop().nowMs();
+                  toldNeed = presentNeed;
+                  broadcast(new DispatchMessage.RequestLoans(++sequence, wants()));
+                }
               });
     }
   }

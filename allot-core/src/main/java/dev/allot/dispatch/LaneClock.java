@@ -19,10 +19,14 @@ final class LaneClock {
   private PoolLoad load;
   private double rate = Double.NaN;
 
+  /** The lane still runs more than its rate on slots that it took when nobody else wanted them. */
+  private boolean onIdleCapacity;
+
   LaneClock(int lane, PoolLoad load) {
     this.lane = lane;
     this.load = load;
     lag = new Lag(load.lagMs(lane, 0));
+    onIdleCapacity = !load.full();
     shards = load.tree().get(lane).shards();
     holders = new ShardLoad.LaneLoad[shards.size()];
     serviceSeenMs = new double[shards.size()];
@@ -34,11 +38,16 @@ final class LaneClock {
     rate = Double.NaN;
     double serviceMs = newService(board, nowMs);
     if (demand() == 0 && Math.abs(lag.ms()) < 1) {
+      onIdleCapacity = !load.full();
       return;
     }
     double dueMs = rate() * elapsedMs * (1 - load.driftMs(lane) / DRIFT_FADES_MS);
     lag.approach(load.lagMs(lane, lag.ms()), elapsedMs);
     lag.advance(elapsedMs, dueMs, serviceMs, rate(), demand() > rate());
+    onIdleCapacity = !load.full() || (onIdleCapacity && load.running(lane) > rate());
+    if (onIdleCapacity) {
+      lag.forgiveDebt();
+    }
   }
 
   /** The slots that the lane is due, or would be if it asked for them. */

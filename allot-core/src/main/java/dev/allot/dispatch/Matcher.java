@@ -1,10 +1,10 @@
 package dev.allot.dispatch;
 
-import dev.allot.fair.Standing;
 import static java.util.Objects.requireNonNull;
 
 import dev.allot.env.Context;
 import dev.allot.env.PeerId;
+import dev.allot.fair.Standing;
 import dev.allot.fair.Urgency;
 import dev.allot.shard.TaskQueue;
 import dev.allot.task.Shape;
@@ -27,8 +27,6 @@ final class Matcher {
 
   private record Local(Contender contender, TaskQueue queue, FreeSlots source) {}
 
-  
-
   Matcher(Context context, Board board, SlotStock stock, Spares spares, CapPermits permits) {
     this.context = context;
     takers = new Takers(context, board);
@@ -42,12 +40,12 @@ final class Matcher {
       Local local = bestLocal(waiting);
       Takers.Taker taker = takerAheadOf(local == null ? null : local.contender().standing);
       if (taker != null) {
- pass(taker);
- } else if (local != null) {
- start(local);
- } else {
- break;
- }
+        pass(taker);
+      } else if (local != null) {
+        start(local);
+      } else {
+        break;
+      }
     }
     stock.ahead.clear();
     stock.sendPassed();

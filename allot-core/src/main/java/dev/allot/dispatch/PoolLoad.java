@@ -50,6 +50,11 @@ public final class PoolLoad {
     return lane < tree.size() ? shares.share(lane) : 0;
   }
 
+  /** Whether lanes ask for more slots than there are. */
+  boolean full() {
+    return shares.shortOfDemand(Lane.ROOT);
+  }
+
   boolean idle() {
     return shares.share(Lane.ROOT) == 0;
   }

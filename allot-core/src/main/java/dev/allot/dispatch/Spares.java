@@ -45,7 +45,7 @@ final class Spares {
   }
 
   void tick(long elapsedMs, Board board, int poolSlots) {
-    recentStarts *= Math.exp(-elapsedMs / RATE_WINDOW_MS);
+    recentStarts *= StrictMath.exp(-elapsedMs / RATE_WINDOW_MS);
     int keepers = 1;
     int rank = 0;
     for (Board.Notice notice : board.notices()) {

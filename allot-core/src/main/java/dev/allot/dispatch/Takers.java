@@ -1,16 +1,17 @@
 package dev.allot.dispatch;
 
+import dev.allot.env.Context;
+import dev.allot.env.PeerId;
+import dev.allot.fair.Standing;
+import dev.allot.fair.Urgency;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
-import dev.allot.env.Context;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
-import dev.allot.env.PeerId;
 import java.util.function.Predicate;
-import dev.allot.fair.Standing;
 import java.util.function.ToDoubleFunction;
-import dev.allot.fair.Urgency;
+import org.jspecify.annotations.Nullable;
+
 /** Picks the other owner that a free slot should go to, from wants that may be out of date. */
 final class Takers {
   /** A slot that this many owners have passed on is chasing wants that have ended. */
@@ -54,8 +55,13 @@ final class Takers {
     if (urgent != null) {
       return urgent;
     }
-    boolean tooFarAhead = local != null && local.urgency() == Urgency.BORROW && local.deadline() > Standing.MARGIN + hops * PATIENCE_PER_HOP;
-    return tooFarAhead || (local == null && hops < MAX_HOPS_UNWANTED) ? anyBefore(local, canServe) : null;
+    boolean tooFarAhead =
+        local != null
+            && local.urgency() == Urgency.BORROW
+            && local.deadline() > Standing.MARGIN + hops * PATIENCE_PER_HOP;
+    return tooFarAhead || (local == null && hops < MAX_HOPS_UNWANTED)
+        ? anyBefore(local, canServe)
+        : null;
   }
 
   /**
@@ -67,27 +73,37 @@ final class Takers {
     if (takers.isEmpty()) {
       return null;
     }
-    Urgency best = Collections.min(takers, Comparator.comparing(taker -> taker.want().standing())).want().standing().urgency();
+    Urgency best =
+        Collections.min(takers, Comparator.comparing(taker -> taker.want().standing()))
+            .want()
+            .standing()
+            .urgency();
     takers.removeIf(taker -> taker.want().standing().urgency() != best);
     Taker first = draw(takers, Taker::unmet);
     Taker second = draw(takers, Taker::unmet);
     return first.want().standing().compareTo(second.want().standing()) <= 0 ? first : second;
   }
 
-  /** Spreads slots that nobody is owed over the lanes by their shares, not on whoever is nearest. */
+  /**
+   * Spreads slots that nobody is owed over the lanes by their shares, not on whoever is nearest.
+   */
   private @Nullable Taker anyBefore(@Nullable Standing local, Predicate<Want> canServe) {
     List<Taker> takers = before(local, canServe, false);
     takers.removeIf(taker -> taker.want().standing().urgency().compareTo(Urgency.OWED) < 0);
     return takers.isEmpty() ? null : draw(takers, taker -> taker.want().rate());
   }
 
-  private List<Taker> before(@Nullable Standing local, Predicate<Want> canServe, boolean unmetOnly) {
+  private List<Taker> before(
+      @Nullable Standing local, Predicate<Want> canServe, boolean unmetOnly) {
     List<Taker> takers = new ArrayList<>();
     for (Board.Notice notice : board.notices()) {
       for (int i = 0; i < notice.unmet.length; i++) {
         Want want = notice.wants.get(i);
         boolean earlier = local == null || want.standing().clearlyBefore(local);
-        if (earlier && (notice.unmet[i] > 0 || !unmetOnly) && !notice.owner.equals(context.self()) && canServe.test(want)) {
+        if (earlier
+            && (notice.unmet[i] > 0 || !unmetOnly)
+            && !notice.owner.equals(context.self())
+            && canServe.test(want)) {
           takers.add(new Taker(notice, i));
         }
       }

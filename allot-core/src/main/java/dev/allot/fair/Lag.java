@@ -40,8 +40,12 @@ public final class Lag {
     double ceiling =
         backlogged
             ? MAX_LAG_MS * scale
-            : Math.max(0, ms) * Math.exp(-elapsedMs / IDLE_CREDIT_FADES_MS);
+            : Math.max(0, ms) * StrictMath.exp(-elapsedMs / IDLE_CREDIT_FADES_MS);
     ms = Math.clamp(ms + dueMs - serviceMs, -MAX_LAG_MS * scale, ceiling);
+  }
+
+  public void forgiveDebt() {
+    ms = Math.max(0, ms);
   }
 
   /** Moves toward the other holders' reckoning, so that rounding never drives them apart. */

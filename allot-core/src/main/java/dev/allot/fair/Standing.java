@@ -8,9 +8,8 @@ import dev.allot.ledger.Purse;
  * @param deadline its virtual deadline, from now, in deposits
  */
 public record Standing(Urgency urgency, double deadline) implements Comparable<Standing> {
- /** Deadlines closer than this count as equal between owners, whose news of each other is old. */
- public static final double MARGIN = 0.2;
-
+  /** Deadlines closer than this count as equal between owners, whose news of each other is old. */
+  public static final double MARGIN = 0.2;
 
   /**
    * Each running task counts as a request of one deposit that has been served already.
@@ -39,12 +38,14 @@ public record Standing(Urgency urgency, double deadline) implements Comparable<S
   }
 
   /** Whether a slot is worth sending elsewhere, to this taker, when {@code local} could have it. */
- public boolean clearlyBefore(Standing local) {
- return urgency == local.urgency ? urgency != Urgency.PROMPT && deadline + MARGIN < local.deadline : urgency.compareTo(local.urgency) < 0;
- }
+  public boolean clearlyBefore(Standing local) {
+    return urgency == local.urgency
+        ? urgency != Urgency.PROMPT && deadline + MARGIN < local.deadline
+        : urgency.compareTo(local.urgency) < 0;
+  }
 
- @Override
- public int compareTo(Standing other) {
+  @Override
+  public int compareTo(Standing other) {
     int byUrgency = urgency.compareTo(other.urgency);
     return byUrgency != 0 ? byUrgency : Double.compare(deadline, other.deadline);
   }

@@ -1,6 +1,5 @@
 package dev.allot.gateway;
 
-import java.util.BitSet;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.primitives.Longs;
@@ -22,6 +21,7 @@ import dev.allot.shard.ResultBlock;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Base64;
+import java.util.BitSet;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -89,7 +89,7 @@ final class FeedReader {
     private final List<Task> tasks = new ArrayList<>();
     private final Set<PeerId> asked = new HashSet<>();
     private final BitSet heard = new BitSet();
- private boolean moved;
+    private boolean moved;
     private boolean answered;
 
     Page(String lane, @Nullable String job, long[] blocks, long waitMs, Reply<ResultPage> reply) {
@@ -123,8 +123,11 @@ final class FeedReader {
                 response -> {
                   asked.remove(owner);
                   if (response instanceof Response.Feed feed) {
-                    positions.forEach(position -> heard.set(position.shard(), !feed.notOwned().contains(position.shard())));
- feed.parts().forEach(part -> take(part, positions));
+                    positions.forEach(
+                        position ->
+                            heard.set(
+                                position.shard(), !feed.notOwned().contains(position.shard())));
+                    feed.parts().forEach(part -> take(part, positions));
                   }
                   round.owners.done();
                 });
@@ -196,15 +199,16 @@ final class FeedReader {
     }
 
     private List<Integer> unheard() {
- return IntStream.of(shards()).filter(shard -> !heard.get(shard)).sorted().boxed().toList();
- }
+      return IntStream.of(shards()).filter(shard -> !heard.get(shard)).sorted().boxed().toList();
+    }
 
- private void answer() {
- List<Integer> unheard = unheard();
+    private void answer() {
+      List<Integer> unheard = unheard();
       reply.ok(
           new ResultPage(
               tasks,
-              Base64.getUrlEncoder().withoutPadding().encodeToString(Codec.PLAIN.encode(blocks)), unheard.isEmpty() ? null : unheard));
+              Base64.getUrlEncoder().withoutPadding().encodeToString(Codec.PLAIN.encode(blocks)),
+              unheard.isEmpty() ? null : unheard));
     }
 
     /** One question to every owner. It ends when all have answered, or when the rest are late. */

@@ -37,6 +37,15 @@ public record Lane(
     return shards.get(Math.floorMod(hash, shards.size()));
   }
 
+  /**
+   * A shard's part of the lane's limit. Every shard takes one task at least, or some keys never
+   * could.
+   */
+  public long maxWaitingOn(int shard) {
+    long extra = shards.indexOf(shard) < maxWaiting % shards.size() ? 1 : 0;
+    return Math.max(1, maxWaiting / shards.size() + extra);
+  }
+
   /** Whether {@code path} is {@code subtree} or lies under it. The empty path is the root. */
   public static boolean within(String path, String subtree) {
     if (subtree.isEmpty() || path.equals(subtree)) {

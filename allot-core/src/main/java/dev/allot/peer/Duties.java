@@ -36,7 +36,7 @@ final class Duties {
     worker = new Worker(context, runner, router, membership::inTouch, slots);
     dispatcher = new Dispatcher(context, router, membership::propose);
     desk = new Desk(router, dispatcher, runner);
-    caller = new Caller(context.loop(), router);
+    caller = new Caller(context.loop(), router, membership::inTouch);
     gateway = new Gateway(context, router, caller, membership);
   }
 
@@ -56,7 +56,7 @@ final class Duties {
       case DispatchMessage news -> dispatcher.receive(from, news);
       case WorkerMessage.Orders orders -> worker.receive(orders);
       case WorkerMessage.KeepSlots keep -> worker.receive(from, keep);
-      case CallMessage.Answer answer -> caller.receive(answer);
+      case CallMessage.Answer answer -> caller.receive(from, answer);
       case CallMessage.ReadFeed read -> desk.receive(from, read);
       case CallMessage.ReadOutput read -> desk.receive(from, read);
       case CallMessage.ReadLoad read -> desk.receive(from, read);

@@ -94,7 +94,7 @@ final class Backlog {
   private @Nullable String refusal(QueueKey key) {
     Lane lane = state.lanes.get(key.lane());
     Holder holder = state.holder(key.lane());
-    if (holder.waitingTasks() >= Math.ceilDiv(lane.maxWaiting(), lane.shards().size())) {
+    if (holder.waitingTasks() >= lane.maxWaitingOn(state.shard)) {
       return "lane " + lane.path() + " is at its limit of " + lane.maxWaiting() + " waiting tasks";
     }
     if (holder.queues.size() >= MAX_QUEUES_PER_LANE && !state.queuesByKey.containsKey(key)) {

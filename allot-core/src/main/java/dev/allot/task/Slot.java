@@ -8,14 +8,14 @@ import dev.allot.env.PeerId;
  *
  * @param ahead the slot is still busy, but the worker's tasks are so short that it will hold the
  *     next
-  * @param hops how often owners have passed it on
+ * @param hops how often owners have passed it on
  */
 public record Slot(PeerId worker, long serial, boolean ahead, int hops) {
- public Slot rested() {
- return new Slot(worker, serial, ahead, 0);
- }
+  public Slot rested() {
+    return new Slot(worker, serial, ahead, 0);
+  }
 
- public Slot passedOn() {
- return new Slot(worker, serial, ahead, hops + 1);
- }
+  public Slot passedOn() {
+    return new Slot(worker, serial, ahead, hops + 1);
+  }
 }

@@ -78,7 +78,7 @@ final class Loans {
 
   void runEnded() {
     long now = loop.nowMicros();
-    recentEnds = recentEnds * Math.exp((lastEndMicros - now) / RATE_WINDOW_MICROS) + 1;
+    recentEnds = recentEnds * StrictMath.exp((lastEndMicros - now) / RATE_WINDOW_MICROS) + 1;
     lastEndMicros = now;
   }
 
