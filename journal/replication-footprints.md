@@ -1,0 +1,44 @@
+# Reconciling copies without a log
+
+## Problem
+
+After a change of term the three copies differ by their last few batches. The usual cure is a log on each replica, applied to the
+store after commit. That writes everything twice, and the budget is 0.1 ms of CPU for a whole task, on three disks.
+Two more needs pull the same way. A restarted peer should not be copied from scratch. And a newcomer that has only recent writes must be
+able to complete an older disk's copy, or two crashes during a copy would lose acknowledged batches.
+
+## Options
+
+Only the last was built. The others were reasoned about, not measured.
+
+| option | why not |
+| --- | --- |
+| A log, then apply | Every value twice, and the owner needs an overlay to read its own uncommitted writes. |
+| Write in place, keep the tail in memory | A power cut loses the tails. The highest disk then exposes batches that it alone has, and the other two need full copies. |
+| Write in place, with undo records | A read before every write, and the old values written again. |
+| Compare hashes of key ranges | Reads the whole shard, so a restart grows with the backlog. |
+| **Write in place, and record each batch's keys** | Chosen. One extra row a batch. |
+
+The keys of the batches between two positions, with the source's present values, take a copy forward. The keys of a copy's own abandoned
+batches take it back. One mechanism then serves failover, restart, a power cut and the joining of two partial survivors.
+
+In the simulator a shard opened 5.3 to 6.7 ms after the view with 0, 100,000, 1 million and 10 million rows, of which 2 to 5 ms is a handshake.
+
+## What it costs
+
+Abandoned batches can be undone only by a whole source. If the one whole copy left is a former owner's with such batches, an operator must
+accept their reappearance. That came up in 9 of 20,000 seeds of a swarm that aims two disk losses at copies in progress. Undo records would close
+the gap; it did not seem worth a read for every write.
+
+## What went wrong
+
+- **A half-patched copy claimed the state that it was heading for.** That looked like the safe side, and it blocked 2 seeds of 20,000 (2763 and 15396) whose
+  committed batches were all at hand. A copy now vouches only for the newest state that it has really been in.
+- **Patches were written page by page**, on the guess that a failover's patch fits one page. Thinking through those seeds showed that with one replica dead,
+  the source's death between pages ruins the last whole copy: two crashes. A story reproduced it. Pages are now held, up to 32 MiB, and written as one.
+- **The first swarm was too gentle.** It passed 5,000 seeds, and also passed 300 with "trust an old disk" planted. Power cuts with losses, and losses aimed
+  at a copy in progress, were added; the planted bug then showed in 3 seeds of 300.
+- **A disk was known only by its id**, which lives outside the store. In the whole peer's swarm, unreadable membership files gave intact stores new ids, and
+  their shards waited for an operator. A store that has written in a term now counts as that term's disk.
+- **The first SPIN model of sealing did not finish** in 200 s. It counted restarts and remembered each disk's previous log. Without those, and with the last
+  term only choosing its log, it has 9.9 million states and allows any number of restarts.
