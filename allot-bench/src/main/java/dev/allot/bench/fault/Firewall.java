@@ -52,6 +52,8 @@ public final class Firewall {
     command.addAll(List.of("sh", "-c", loopbackUp + "exec \"$@\"", "sh"));
     command.add(javaCommand.getFirst());
     command.add("-D" + OUTER_NAMESPACE + "=" + namespace());
+    // Netty would warn that it finds no hardware address to take this from.
+    command.add("-Dio.netty.machineId=00:00:00:00:00:01");
     command.addAll(javaCommand.subList(1, javaCommand.size()));
     return new ProcessBuilder(command).inheritIO().start().onExit().join().exitValue();
   }

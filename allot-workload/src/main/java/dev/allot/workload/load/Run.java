@@ -94,7 +94,7 @@ public final class Run {
     }
     return String.format(
         Locale.ROOT,
-        "%s: %d of %.0f s, %,d accepted, %,d finished",
+        "%s: at %d s (load ends at %.0f), %,d accepted, %,d finished",
         phase.name().toLowerCase(Locale.ROOT),
         client.clock().now() / 1_000_000,
         client.workload().runS(),
