@@ -1,7 +1,10 @@
 """Peers that are killed or paused."""
 
+from collections import Counter
+
 from blackbox.load import wait_until
 from blackbox.rig import disk
+from blackbox.rig.peer import Peer
 from blackbox.rig.pool import HEAL_S
 from blackbox.scenarios.stage import Stage, scenario
 
@@ -97,16 +100,25 @@ def owner_vanishes(stage: Stage) -> None:
     _fail_over(stage, silently=True)
 
 
+def _busiest_owner(stage: Stage) -> Peer:
+    """Asked at the last moment, since a peer may have given its shards away."""
+    asked = stage.pool.peers[0]
+    owners = Counter(shard["replicas"][0] for shard in stage.pool.status(asked)["shards"])
+    members = stage.pool.client.get(asked.url, "/v1/peers").reply["peers"]
+    address = max(members, key=lambda member: owners[member["id"]])["address"]
+    return next(peer for peer in stage.pool.peers if peer.address == address)
+
+
 def _fail_over(stage: Stage, silently: bool) -> None:
     stage.found()
-    (victim,) = stage.pick(1)
-    survivors = stage.pool.others(victim)
-    stage.load.keep_backlog("bulk", 1000, (20, 80), [peer.url for peer in survivors])
-    stage.probe(survivors, PROBED, 6, every_s=0.5)
+    # Enough to keep the pool full for 5 s even if no more can be submitted.
+    stage.load.keep_backlog("bulk", 4000, (20, 80), stage.pool.urls)
+    stage.probe(stage.pool.peers, PROBED, 6, every_s=0.5)
+    victim = _busiest_owner(stage)
     if silently:
         victim.pause()
     else:
         victim.kill()
     stage.recorder.mark("failover", lanes=PROBED)
-    stage.probe(survivors, PROBED, 5, every_s=0.1)
+    stage.probe(stage.pool.others(victim), PROBED, 5, every_s=0.1)
     stage.pool.kill(victim)
