@@ -280,6 +280,12 @@ def removed_peer_records_a_result(s: Sample) -> None:
     s.run(2, "a", 48, 60, peer="p2")
 
 
+@breaks("cut_off_peer_freezes")
+def cut_off_peer_runs_on(s: Sample) -> None:
+    s.run(2, "a", 9, 22)
+    s.mark("cut-off", 25, since=10, hosts=["peer1"])
+
+
 @breaks("holdings_return")
 def removed_peer_holds_on(s: Sample) -> None:
     s.audit(111, holders=[{"peer": "p2", "held_ms": 500}])

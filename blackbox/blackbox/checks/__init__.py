@@ -62,6 +62,7 @@ CHECKS: list[Check] = [
     fairness.shares_follow_weights,
     recovery.views_agree,
     recovery.removed_is_fenced,
+    recovery.cut_off_peer_freezes,
     recovery.holdings_return,
     recovery.failover_is_quick,
     recovery.peers_stay_up,

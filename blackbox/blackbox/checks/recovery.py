@@ -10,6 +10,8 @@ from blackbox.record import Mark
 
 RETURN_S = 60.0
 FAILOVER_S = 3.0
+FREEZE_S = 10.0
+SIGNAL_S = 1.0
 
 
 def views_agree(history: History) -> Iterator[str]:
@@ -38,6 +40,15 @@ def removed_is_fenced(history: History) -> Iterator[str]:
         ended = span(task)[1] if history.own_pool else history.first_try(task["key"]).call.sent
         if ended > removed_at + POLLING_LAG_S:
             yield f"its peer was removed by {history.when(removed_at)}, and yet recorded {task}"
+
+
+def cut_off_peer_freezes(history: History) -> Iterator[str]:
+    for window in history.marks("cut-off"):
+        for effect in history.effects:
+            after_s = effect.at - window.data["since"]
+            late = after_s > FREEZE_S + SIGNAL_S and effect.at < window.at
+            if late and effect.host in window.data["hosts"]:
+                yield f"task {effect.id} still ran on {effect.host}, {after_s:.1f} s into a split"
 
 
 def holdings_return(history: History) -> Iterator[str]:

@@ -3,6 +3,7 @@
 import itertools
 
 from blackbox.load import wait_until
+from blackbox.record import now
 from blackbox.rig.pool import HEAL_S
 from blackbox.scenarios.stage import Stage, scenario
 
@@ -12,9 +13,14 @@ def split(stage: Stage) -> None:
     """Two peers are cut off from three, which go on."""
     stage.begin()
     minority = stage.pick(2)
+    # These would end after the minority should have frozen them.
+    stage.send([stage.tasks.command("web/search", 13_000) for _ in range(10)])
+    stage.wait(0.5)
     stage.pool.split(*minority)
+    since = now()
     stage.hold_minority(minority, 8)
     stage.pool.await_health(stage.pool.others(*minority))
+    stage.recorder.mark("cut-off", since=since, hosts=[peer.host for peer in minority])
     stage.pool.heal()
     stage.wait(2)
 
@@ -24,7 +30,7 @@ def split_three_four(stage: Stage) -> None:
     """Three of seven are cut off, which is enough to hold all copies of some shards."""
     stage.begin()
     stage.pool.split(*stage.pick(3))
-    stage.wait(15)
+    stage.wait(17)
     stage.pool.heal()
     stage.wait(2)
 
