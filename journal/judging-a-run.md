@@ -30,7 +30,8 @@ a 32-core machine that other work kept at a load average of about 175, with ZGC 
 | the streams of `short-tasks.json` | 236,000 | 8.9 ms / 300 ms |
 
 The second run had 8.3 million tasks. Judging it took 11 s, ideal included, and the process peaked at
-3.6 GB. The delays include the stub's, and the wait for a core on that crowded machine.
+3.6 GB. The delays include the stub's, and the wait for a core on that crowded machine. At a
+load average of about 50 the first run gave 0.44 ms and 3.9 ms. The tail on a quiet machine is not yet known.
 
 ## Splits: packet drops, not a relay
 
