@@ -25,6 +25,8 @@ final class Contender {
   private static final long MAX_PROMPT_SLOTS = 16;
   private static final long PROMPT_AFTER_MS = 3_000;
 
+  private static final double MAX_SKEW = 1.6;
+
   final Shard shard;
   final Holder holder;
   final LaneClock clock;
@@ -82,10 +84,10 @@ final class Contender {
     }
     long running = holder.runningSlots();
     long laneDemand = running + waitingSlots + othersDemand;
-    double part = (double) (running + waitingSlots) / laneDemand;
+    boolean underShare = laneDemand <= clock.rate();
+    double part = partOf(running + waitingSlots, underShare);
     target = clock.target() * part;
     rate = clock.rate() * part;
-    boolean underShare = laneDemand <= clock.rate();
     overShareAtMs = underShare ? overShareAtMs : nowMs;
     boolean prompt = waitingSlots <= MAX_PROMPT_SLOTS && nowMs - overShareAtMs >= PROMPT_AFTER_MS;
     double whole =
@@ -94,6 +96,16 @@ final class Contender {
             : Math.floor(target);
     holder.purse().holdDeposits(Math.clamp((long) whole - running, 0, waitingSlots));
     standing = Standing.of(running, target, rate, holder.purse().deposits() > 0, prompt);
+  }
+
+  /**
+   * Keys spread a lane's tasks evenly, so a part far from even mostly means that the lane has just
+   * woken or drained, and the news of its other holders is old.
+   */
+  private double partOf(long demand, boolean underShare) {
+    double part = (double) demand / (demand + othersDemand);
+    double even = 1.0 / clock.holderCount();
+    return underShare ? part : Math.clamp(part, even / MAX_SKEW, even * MAX_SKEW);
   }
 
   /** How many of its waiting slots have its present urgency. */

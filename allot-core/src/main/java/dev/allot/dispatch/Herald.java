@@ -25,6 +25,8 @@ final class Herald {
   /** News that cannot wait for the next report is sent at most this often. */
   private static final long URGENT_GAP_MS = 20;
 
+  private static final long OWED_GAP_MS = 200;
+
   private static final long ASK_GAP_MICROS = 2_000;
   private static final int MAX_WANTS = 32;
 
@@ -109,7 +111,9 @@ final class Herald {
       askForSlots(prompt, others);
     }
     presentNeed = new Need(any, urgent, owed);
-    if (presentNeed.farFrom(toldNeed)) {
+    long gapMs = urgent != toldNeed.urgent() || !toldNeed.any() ? URGENT_GAP_MS : OWED_GAP_MS;
+    if (presentNeed.farFrom(toldNeed)
+        && context.loop().nowMs() - requestedAtMs >= gapMs - URGENT_GAP_MS) {
       announceSoon();
     }
   }

@@ -11,6 +11,9 @@ final class LaneClock {
   /** Slower than gossip may be late, or the correction would swing. */
   private static final double DRIFT_FADES_MS = 5_000;
 
+  /** Taking slots that nobody wanted costs a lane nothing, unless it keeps them for this long. */
+  private static final long GRACE_MS = 60_000;
+
   private final int lane;
   private final Lag lag;
   private final List<Integer> shards;
@@ -19,14 +22,14 @@ final class LaneClock {
   private PoolLoad load;
   private double rate = Double.NaN;
 
-  /** The lane still runs more than its rate on slots that it took when nobody else wanted them. */
-  private boolean onIdleCapacity;
+  /** For how much longer the lane may run over its rate, with no debt, on slots that were idle. */
+  private long graceMs;
 
   LaneClock(int lane, PoolLoad load) {
     this.lane = lane;
     this.load = load;
     lag = new Lag(load.lagMs(lane, 0));
-    onIdleCapacity = !load.full();
+    graceMs = load.full() ? 0 : GRACE_MS;
     shards = load.tree().get(lane).shards();
     holders = new ShardLoad.LaneLoad[shards.size()];
     serviceSeenMs = new double[shards.size()];
@@ -38,14 +41,18 @@ final class LaneClock {
     rate = Double.NaN;
     double serviceMs = newService(board, nowMs);
     if (demand() == 0 && Math.abs(lag.ms()) < 1) {
-      onIdleCapacity = !load.full();
+      graceMs = load.full() ? 0 : GRACE_MS;
       return;
     }
     double dueMs = rate() * elapsedMs * (1 - load.driftMs(lane) / DRIFT_FADES_MS);
     lag.approach(load.lagMs(lane, lag.ms()), elapsedMs);
     lag.advance(elapsedMs, dueMs, serviceMs, rate(), demand() > rate());
-    onIdleCapacity = !load.full() || (onIdleCapacity && load.running(lane) > rate());
-    if (onIdleCapacity) {
+    if (!load.full()) {
+      graceMs = GRACE_MS;
+    } else {
+      graceMs = load.running(lane) > rate() ? graceMs - elapsedMs : 0;
+    }
+    if (graceMs > 0) {
       lag.forgiveDebt();
     }
   }
@@ -92,6 +99,10 @@ final class LaneClock {
       }
     }
     return laneRunning + ahead < target();
+  }
+
+  int holderCount() {
+    return holders.length;
   }
 
   long demand() {

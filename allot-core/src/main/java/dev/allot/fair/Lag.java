@@ -13,7 +13,7 @@ public final class Lag {
   private static final double MAX_LAG_MS = 15_000;
 
   /** Bounds are at least those of a lane this large, as each holder starts only whole tasks. */
-  private static final double MIN_SLOTS = 4;
+  private static final double MIN_SLOTS = 6;
 
   private static final double IDLE_CREDIT_FADES_MS = 120_000;
   private static final double HOLDERS_AGREE_MS = 5_000;

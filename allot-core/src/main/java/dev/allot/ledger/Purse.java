@@ -13,7 +13,7 @@ import java.util.List;
  */
 public final class Purse {
   /** What each slot of a claimed task holds beyond its metered time. It is EEVDF's request. */
-  public static final long DEPOSIT_MS = 10_000;
+  public static final long DEPOSIT_MS = 5_000;
 
   private final Ledger ledger;
   private final Account root;
