@@ -115,7 +115,8 @@ class Client:
     ) -> ResultPage:
         """One page of the finished tasks of a lane and those under it, or of all lanes."""
         page = self._get("/v1/results", wait_s, lane=lane, job=job, after=after)
-        return ResultPage([Task.from_json(task) for task in page["tasks"]], page["next"])
+        tasks = [Task.from_json(task) for task in page["tasks"]]
+        return ResultPage(tasks, page["next"], page.get("unreachable_shards", ()))
 
     def follow(
         self, lane: str | None = None, after: str | None = None, *, job: str | None = None
@@ -130,11 +131,13 @@ class Client:
             after = page.next
 
     def finished(self, lane: str | None = None, *, job: str | None = None) -> Iterator[Task]:
-        """The tasks that have finished by now. It skips shards that are out of reach."""
+        """The tasks that have finished by now. If a shard is out of reach, it raises at the end."""
         after = None
         while (page := self.results(lane, after, job=job)).tasks:
             yield from page.tasks
             after = page.next
+        if page.unreachable_shards:
+            raise AllotError("unavailable", f"shards {page.unreachable_shards} did not answer")
 
     def jobs(self, lane: str | None = None, job: str | None = None) -> list[Job]:
         """The counts of one job or of all, in each lane under `lane`."""

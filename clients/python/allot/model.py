@@ -120,6 +120,7 @@ class ResultPage:
 
     tasks: list[Task]
     next: str
+    unreachable_shards: Sequence[int] = ()
 
 
 @dataclass(frozen=True)

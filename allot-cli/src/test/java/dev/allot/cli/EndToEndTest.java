@@ -181,6 +181,7 @@ class EndToEndTest {
         .isGreaterThanOrEqualTo(20)
         .isLessThanOrEqualTo(ledger.mintedMs() - ledger.heldMs());
     assertThat(shell.ok("ledger")).contains("Conserved");
+    assertThat(shell.ok("recover --all-shards --yes")).contains("No shard waits");
     assertThat(shell.ok("status")).contains("3 peers");
     assertThat(JSON.readValue(shell.ok("peers --json"), Peers.class).peers())
         .extracting(Peers.Peer::address)

@@ -1,5 +1,6 @@
 package dev.allot.client;
 
+import dev.allot.api.ApiError;
 import dev.allot.api.ApiException;
 import dev.allot.api.Explanation;
 import dev.allot.api.Job;
@@ -132,13 +133,13 @@ public final class AllotClient {
   }
 
   /**
-   * The tasks that have finished by now, read a page at a time. It skips shards that are out of
-   * reach.
+   * The tasks that have finished by now, read a page at a time. If a shard is out of reach, the
+   * stream throws in place of ending.
    */
   public Stream<Task> finished(@Nullable String lane, @Nullable String job) {
     return Stream.iterate(
             results(lane, job, null, Duration.ZERO),
-            page -> !page.tasks().isEmpty(),
+            page -> !hasCaughtUp(page),
             page -> results(lane, job, page.next(), Duration.ZERO))
         .flatMap(page -> page.tasks().stream());
   }
@@ -191,6 +192,14 @@ public final class AllotClient {
 
   public PoolAdmin admin() {
     return new PoolAdmin(failover);
+  }
+
+  private static boolean hasCaughtUp(ResultPage page) {
+    if (page.tasks().isEmpty() && page.unreachableShards() != null) {
+      throw new ApiException(
+          ApiError.Code.UNAVAILABLE, "shards " + page.unreachableShards() + " did not answer");
+    }
+    return page.tasks().isEmpty();
   }
 
   private static String taskPath(String id) {

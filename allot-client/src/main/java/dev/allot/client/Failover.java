@@ -3,6 +3,7 @@ package dev.allot.client;
 import dev.allot.api.ApiError;
 import dev.allot.api.ApiException;
 import java.io.IOException;
+import java.net.ConnectException;
 import java.net.URI;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -30,7 +31,15 @@ final class Failover {
 
   /** Sends a call that is safe to repeat until it succeeds, fails for good, or patience ends. */
   Response send(Call call) {
-    var attempts = new Attempts();
+    return send(call, new Attempts(false));
+  }
+
+  /** As {@link #send(Call)}, but also waits for a peer that does not listen yet. */
+  Response sendOnceListening(Call call) {
+    return send(call, new Attempts(true));
+  }
+
+  private Response send(Call call, Attempts attempts) {
     do {
       Response response = attempts.send(call);
       if (response != null && response.isOk()) {
@@ -48,7 +57,7 @@ final class Failover {
   }
 
   Attempts begin() {
-    return new Attempts();
+    return new Attempts(false);
   }
 
   /** The tries of one call. */
@@ -61,6 +70,12 @@ final class Failover {
     private boolean lastWasSent;
     private @Nullable ApiException peersAnswer;
     private String connectionFailure = "";
+    private final boolean peerMayBeStarting;
+    private boolean awaitsListener;
+
+    private Attempts(boolean peerMayBeStarting) {
+      this.peerMayBeStarting = peerMayBeStarting;
+    }
 
     /** Returns null if no reply came. */
     @Nullable Response send(Call call) {
@@ -77,6 +92,7 @@ final class Failover {
       } catch (IOException e) {
         lastWasSent = !(e instanceof Http.NotSentException);
         everConnected |= lastWasSent;
+        awaitsListener = peerMayBeStarting && e.getCause() instanceof ConnectException;
         connectionFailure = describe(peer, e);
         return null;
       }
@@ -101,7 +117,7 @@ final class Failover {
         return true;
       }
       // URLs that have never led anywhere are more likely a mistake than an outage.
-      if (!everConnected || leftMs <= 0) {
+      if (!(everConnected || awaitsListener) || leftMs <= 0) {
         return false;
       }
       if (count % Math.min(peers, PEERS_BETWEEN_PAUSES) == 0) {

@@ -18,7 +18,7 @@ public final class PoolAdmin {
 
   /** Founds the pool and returns its admin token. The client's token must be the operator's. */
   public String found(Lanes lanes) {
-    return failover.send(Call.post("/v1/init", lanes)).body().path("token").asText();
+    return failover.sendOnceListening(Call.post("/v1/init", lanes)).body().path("token").asText();
   }
 
   public List<Token> tokens() {

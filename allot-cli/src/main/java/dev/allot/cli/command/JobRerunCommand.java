@@ -52,22 +52,13 @@ final class JobRerunCommand extends Subcommand {
     }
     AllotClient client = connection.open(host());
     Job counts = JobWatcher.sum(job.partsToChange(client));
-    long wanted = states.stream().mapToLong(counts::count).sum();
-    if (wanted == 0) {
+    if (states.stream().allMatch(state -> counts.count(state) == 0)) {
       err().println("Nothing to run again: " + JobText.summary(counts) + ".");
       return OK;
     }
     String name = requireNonNullElse(newName, Rerun.nameAfter(job.name));
     var source = new Rerun(() -> client.finished(job.lane, job.name), states, name);
     JobSender.Sent sent = JobSender.send(client, source, name, err());
-    if (sent.tasks() < wanted) {
-      throw new CommandException(
-          "only "
-              + sent.tasks()
-              + " of "
-              + wanted
-              + " results could be read; run the same command again");
-    }
     return sent.report(client, wait, out(), err()) ? OK : FAILED;
   }
 }

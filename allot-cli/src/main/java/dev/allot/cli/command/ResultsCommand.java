@@ -1,6 +1,5 @@
 package dev.allot.cli.command;
 
-import dev.allot.api.PoolStatus;
 import dev.allot.api.ResultPage;
 import dev.allot.api.Task;
 import dev.allot.cli.output.TaskText;
@@ -61,9 +60,9 @@ public final class ResultsCommand extends Subcommand {
       }
     } while (follow || !page.tasks().isEmpty());
     err().println("To carry on from here: --after=" + cursor);
-    // The feed passes over a shard that is out of reach, so a listing could look whole and not be.
-    if (!client.status().shards().stream().allMatch(PoolStatus.Shard::serving)) {
-      err().println("Some shards are out of reach, so results may be missing; see `allot status`.");
+    if (page.unreachableShards() != null) {
+      throw new CommandException(
+          "the listing is not whole, as shards " + page.unreachableShards() + " did not answer");
     }
     return OK;
   }

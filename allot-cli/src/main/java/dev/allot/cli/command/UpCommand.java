@@ -27,6 +27,7 @@ import picocli.CommandLine.Parameters;
 @Command(name = "up", description = "Start a pool on this machine, one process a peer.")
 public final class UpCommand extends Subcommand {
   private static final int MAX_PEERS = 1_000;
+  private static final String NO_ISOLATION = "--no-isolation";
 
   /** The tree of the examples in the docs. */
   private static final Lanes DEFAULT_LANES =
@@ -97,6 +98,15 @@ public final class UpCommand extends Subcommand {
       throw usage("--slots must not be negative");
     }
     Lanes lanes = lanesFile == null ? DEFAULT_LANES : LaneFile.read(lanesFile);
+    // Only this user can reach a local pool, so there is no other team to keep apart.
+    if (!peerArguments.contains(NO_ISOLATION) && IsolationProbe.onlyWorksWithoutIsolation()) {
+      err()
+          .println(
+              "This host cannot isolate tasks, so the peers get "
+                  + NO_ISOLATION
+                  + ". Give no one else a token.");
+      peerArguments.add(NO_ISOLATION);
+    }
     LocalPool pool = LocalPool.create(folder, new PoolOptions(List.of(), peerArguments, true));
     try (var _ = new ExitGuard(pool::destroy)) {
       pool.found(lanes, Collections.nCopies(peers, PeerSpec.withSlots(slots)));
