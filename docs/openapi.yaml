@@ -206,6 +206,17 @@ paths:
             application/json:
               schema: {$ref: "#/components/schemas/Usage"}
         default: {$ref: "#/components/responses/Failure"}
+  /v1/waits:
+    get:
+      operationId: waits
+      summary: Waits from acceptance to first claim in the last 5 to 10 minutes, for each lane and group.
+      responses:
+        "200":
+          description: The waits.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Waits"}
+        default: {$ref: "#/components/responses/Failure"}
   /v1/tokens:
     get:
       operationId: tokens
@@ -599,6 +610,20 @@ components:
         name: {type: string}
         lane: {type: string}
         token: {type: string, description: The secret; only in the reply that makes it.}
+    Waits:
+      type: object
+      required: [lanes]
+      properties:
+        lanes: {type: array, items: {$ref: "#/components/schemas/Waits.Lane"}}
+        unreachable_shards: {type: array, items: {type: integer}}
+    Waits.Lane:
+      type: object
+      required: [lane, starts, p50_ms, p99_ms]
+      properties:
+        lane: {type: string}
+        starts: {type: integer}
+        p50_ms: {type: integer, description: Rounded up to a power of two.}
+        p99_ms: {type: integer, description: Rounded up to a power of two.}
     Usage:
       type: object
       required: [from_ms, step_ms, lanes]

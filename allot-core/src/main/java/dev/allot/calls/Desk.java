@@ -146,6 +146,7 @@ public final class Desk {
       case Request.Audit _ -> shard.audit(audit -> reply.accept(new Response.Audited(audit)));
       case Request.UsageAt usage ->
           reply.accept(new Response.Sampled(shard.usageAt(usage.wallMs())));
+      case Request.RecentWaits _ -> reply.accept(new Response.Waited(shard.dials().recentWaits()));
       case Request.Why why -> {
         Response response = new Response.Explained(dispatcher.explain(shard, why.task()));
         tasks.read(why.task(), 0, _ -> reply.accept(response));

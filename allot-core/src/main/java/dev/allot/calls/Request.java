@@ -32,4 +32,7 @@ public sealed interface Request {
 
   /** Answered with {@link Response.Sampled}. */
   record UsageAt(List<Long> wallMs) implements Request {}
+
+  /** Answered with {@link Response.Waited}. */
+  record RecentWaits() implements Request {}
 }

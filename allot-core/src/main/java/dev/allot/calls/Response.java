@@ -8,6 +8,7 @@ import dev.allot.api.Task;
 import dev.allot.env.Runner;
 import dev.allot.shard.Admitted;
 import dev.allot.shard.FeedPart;
+import dev.allot.shard.LaneWaits;
 import dev.allot.shard.ShardAudit;
 import dev.allot.shard.UsageSample;
 import java.util.List;
@@ -36,6 +37,9 @@ public sealed interface Response {
 
   /** A sample for each time asked for, and a last one for now. */
   record Sampled(List<UsageSample> samples) implements Response {}
+
+  /** Leaves out lanes in which nothing has lately started. */
+  record Waited(List<LaneWaits> lanes) implements Response {}
 
   /** Shards that are in neither list have nothing new. */
   record Feed(List<FeedPart> parts, List<Integer> notOwned) implements Response {}

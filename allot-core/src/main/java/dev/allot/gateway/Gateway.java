@@ -15,6 +15,7 @@ import dev.allot.api.Task;
 import dev.allot.api.TaskRequest;
 import dev.allot.api.Token;
 import dev.allot.api.Usage;
+import dev.allot.api.Waits;
 import dev.allot.calls.CallMessage;
 import dev.allot.calls.Caller;
 import dev.allot.calls.Response;
@@ -124,6 +125,10 @@ public final class Gateway {
 
   public void usage(long sinceMs, int steps, Reply<Usage> reply) {
     UsageReader.read(router, caller, context.loop().wallMs(), sinceMs, steps, reply);
+  }
+
+  public void waits(Reply<Waits> reply) {
+    WaitsReader.read(router, caller, reply);
   }
 
   public void lanes(Reply<Lanes> reply) {

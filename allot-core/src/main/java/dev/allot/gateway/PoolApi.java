@@ -13,6 +13,7 @@ import dev.allot.api.Task;
 import dev.allot.api.TaskRequest;
 import dev.allot.api.Token;
 import dev.allot.api.Usage;
+import dev.allot.api.Waits;
 import dev.allot.env.Reply;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -57,6 +58,11 @@ public interface PoolApi {
   void cancelJob(String lane, String job, Reply<List<Job>> reply);
 
   void usage(long sinceMs, int steps, Reply<Usage> reply);
+
+  void waits(Reply<Waits> reply);
+
+  /** Sends no message, so that every peer of a large pool can be asked often. */
+  void readings(Reply<PeerReadings> reply);
 
   void tokens(Reply<List<Token>> reply);
 

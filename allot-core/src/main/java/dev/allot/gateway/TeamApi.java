@@ -16,6 +16,7 @@ import dev.allot.api.Task;
 import dev.allot.api.TaskRequest;
 import dev.allot.api.Token;
 import dev.allot.api.Usage;
+import dev.allot.api.Waits;
 import dev.allot.env.Reply;
 import dev.allot.lane.Lane;
 import java.util.List;
@@ -111,6 +112,23 @@ public final class TeamApi implements PoolApi {
               reply.ok(new Usage(usage.fromMs(), usage.stepMs(), own, usage.unreachableShards()));
             },
             reply::fail));
+  }
+
+  @Override
+  public void waits(Reply<Waits> reply) {
+    pool.waits(
+        Reply.of(
+            waits -> {
+              List<Waits.Lane> own =
+                  waits.lanes().stream().filter(lane -> Lane.within(lane.lane(), subtree)).toList();
+              reply.ok(new Waits(own, waits.unreachableShards()));
+            },
+            reply::fail));
+  }
+
+  @Override
+  public void readings(Reply<PeerReadings> reply) {
+    adminOnly(reply);
   }
 
   @Override

@@ -10,13 +10,18 @@ import dev.allot.env.Message;
 import dev.allot.env.PeerId;
 import dev.allot.env.Runner;
 import dev.allot.gateway.Gateway;
+import dev.allot.gateway.PeerReadings;
 import dev.allot.membership.Membership;
 import dev.allot.routing.Router;
 import dev.allot.routing.RoutingMessage;
+import dev.allot.shard.ShardReadings;
 import dev.allot.task.OwnerMessage;
 import dev.allot.task.WorkerMessage;
 import dev.allot.view.View;
 import dev.allot.worker.Worker;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.IntStream;
 
 /** What an incarnation does once a view has admitted it: work, own shards, and answer calls. */
 final class Duties {
@@ -47,6 +52,17 @@ final class Duties {
     worker.review();
     caller.viewChanged(view);
     gateway.viewChanged(view);
+  }
+
+  PeerReadings readings(int waitingFor) {
+    View view = router.view();
+    List<ShardReadings> owned =
+        IntStream.range(0, view.shards().count())
+            .mapToObj(dispatcher::shard)
+            .filter(Objects::nonNull)
+            .map(shard -> shard.dials().read(view))
+            .toList();
+    return new PeerReadings(membership.inTouch(), waitingFor, PeerReadings.Pool.of(view), owned);
   }
 
   void receive(PeerId from, Message message) {

@@ -16,8 +16,10 @@ import dev.allot.api.Task;
 import dev.allot.api.TaskRequest;
 import dev.allot.api.Token;
 import dev.allot.api.Usage;
+import dev.allot.api.Waits;
 import dev.allot.env.Reply;
 import dev.allot.gateway.Gateway;
+import dev.allot.gateway.PeerReadings;
 import dev.allot.gateway.PoolApi;
 import dev.allot.gateway.TeamApi;
 import dev.allot.lane.LaneTree;
@@ -139,6 +141,22 @@ final class PeerApi implements PoolApi {
   @Override
   public void usage(long sinceMs, int steps, Reply<Usage> reply) {
     serve(reply, (gateway, once) -> gateway.usage(sinceMs, steps, once));
+  }
+
+  @Override
+  public void waits(Reply<Waits> reply) {
+    serve(reply, Gateway::waits);
+  }
+
+  @Override
+  public void readings(Reply<PeerReadings> reply) {
+    Incarnation life = present.get();
+    Duties duties = life.duties();
+    int waitingFor = life.membership.waitingFor().size() + life.replication.waitingFor().size();
+    reply.ok(
+        duties == null
+            ? new PeerReadings(false, waitingFor, PeerReadings.Pool.UNKNOWN, List.of())
+            : duties.readings(waitingFor));
   }
 
   @Override

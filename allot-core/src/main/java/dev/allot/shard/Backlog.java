@@ -48,6 +48,7 @@ final class Backlog {
     TaskRef ref = queue.append(request, nowMs, batch);
     batch.put(keyRow, new KeyRow(ref, digest, task.origin()));
     state.changed(queue);
+    state.acceptedInTerm++;
     return new Admitted(Submission.Status.ACCEPTED, ref, null);
   }
 

@@ -62,6 +62,9 @@ final class Claims {
     PeerId worker = slots.getFirst().worker();
     Claim waiting = requireNonNullElse(state.claims.get(task.ref()), Claim.first(task.ref()));
     Claim claim = waiting.granted(state.nextClaim++, worker, queue.holder.meterMs, loop.wallMs());
+    if (!state.claims.containsKey(task.ref())) {
+      queue.holder.waits.record(claim.grantedAtMs() - task.acceptedAtMs());
+    }
     long deposit = escrowOf(claim);
     queue.holder.purse().deposit(deposit);
     state.setClaim(task.ref(), claim);
@@ -213,6 +216,7 @@ final class Claims {
   }
 
   private void reclaim(Claim claim) {
+    state.reclaimedInTerm++;
     OpenTask task = claim.stopping() ? null : taskOf(claim);
     boolean again = task != null && !atMostOnce(task);
     end(claim, 0, again ? claim.workerLost() : null);

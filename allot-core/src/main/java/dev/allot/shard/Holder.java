@@ -9,6 +9,7 @@ public final class Holder {
   private final int lane;
   private final Purse purse;
   final List<TaskQueue> queues = new ArrayList<>();
+  final StartWaits waits = new StartWaits();
 
   /** Slots of claims that are with workers. */
   long runningSlots;

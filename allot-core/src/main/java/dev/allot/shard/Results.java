@@ -64,6 +64,7 @@ final class Results {
     state.changed(queue);
     open.add(new ResultBlock.Entry(queue.key().lane(), finished));
     unreported.add(finished);
+    state.resultsInTerm++;
     openChars +=
         result.output().length()
             + (finished.request() == null ? 0 : TaskRules.size(task.request()));

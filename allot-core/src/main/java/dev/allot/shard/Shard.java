@@ -43,6 +43,7 @@ public final class Shard {
   private final Claims claims;
   private final Tasks tasks;
   private final History history;
+  private final Dials dials;
   private long tickedAtMs;
   private long sampledAtAgeMs;
   private long savedAtAgeMs;
@@ -65,6 +66,7 @@ public final class Shard {
     claims = new Claims(state, backlog, results, outbox, loop);
     tasks = new Tasks(state, batch, backlog, claims, results, loop);
     history = new History(state, batch);
+    dials = new Dials(state, claims, this::writable, loop);
     tickedAtMs = loop.nowMs();
     sampledAtAgeMs = state.ageMs;
     savedAtAgeMs = state.ageMs;
@@ -81,6 +83,10 @@ public final class Shard {
 
   public Tasks tasks() {
     return tasks;
+  }
+
+  public Dials dials() {
+    return dials;
   }
 
   public Books books() {

@@ -37,6 +37,11 @@ final class ShardState {
   long firstBlock = 1;
   long nextBlock = 1;
 
+  // Only for monitoring, and never stored.
+  long acceptedInTerm;
+  long resultsInTerm;
+  long reclaimedInTerm;
+
   private final Set<TaskQueue> changedQueues = new LinkedHashSet<>();
   private final Set<TaskRef> changedClaims = new LinkedHashSet<>();
   private final Set<Holder> changedHolders = new LinkedHashSet<>();

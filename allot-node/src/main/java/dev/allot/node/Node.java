@@ -17,11 +17,13 @@ import dev.allot.node.log.Log;
 import dev.allot.node.log.ProcessTrace;
 import dev.allot.node.loop.NettyLoop;
 import dev.allot.node.net.TlsNetwork;
+import dev.allot.node.page.Page;
 import dev.allot.peer.Peer;
 import dev.allot.peer.Wire;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -114,7 +116,8 @@ public final class Node implements AutoCloseable {
     var leaving = new Departure(peer, loop, log);
 
     Metrics metrics = metricsOf(network);
-    List<Route> routes = Routes.all(metrics, standing::ready, leaving::drain);
+    List<Route> routes = new ArrayList<>(Routes.all(metrics, standing::ready, leaving::drain));
+    routes.addAll(Page.routes());
     var pool = new PoolCalls(loop, peer.api());
     var tokens = new Tokens(pool, key.operatorToken(), standing::adminTokenHash);
     HttpServer http = own(new HttpServer(routes, tokens, metrics, log));

@@ -1,6 +1,6 @@
 package dev.allot.node.api;
 
-import dev.allot.api.PoolStatus;
+import dev.allot.gateway.PeerReadings;
 import dev.allot.node.http.HttpServer;
 import dev.allot.node.http.Response;
 import io.netty.handler.codec.http.HttpResponseStatus;
@@ -11,7 +11,6 @@ import io.prometheus.metrics.model.snapshots.CounterSnapshot;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot.CounterDataPointSnapshot;
 import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
 import io.prometheus.metrics.model.snapshots.GaugeSnapshot.GaugeDataPointSnapshot;
-import io.prometheus.metrics.model.snapshots.Labels;
 import io.prometheus.metrics.model.snapshots.MetricSnapshot;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import java.io.ByteArrayOutputStream;
@@ -22,10 +21,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
-import java.util.function.ToDoubleFunction;
 
-/** The Prometheus page: the pool as this peer sees it, and this process's own counts. */
+/** The Prometheus page: what this peer knows of the pool, and this process's own counts. */
 public final class Metrics implements HttpServer.Observer {
+  private static final int SERIES_PER_LANE = 20;
+
   private final List<Supplier<MetricSnapshot>> readings = new ArrayList<>();
   private final Counter requests =
       Counter.builder()
@@ -64,17 +64,17 @@ public final class Metrics implements HttpServer.Observer {
     latency.labelValues(route).observe(nanos / 1e9);
   }
 
-  Response page(PoolStatus status) {
+  Response page(PeerReadings peer) {
     return new Response(
         HttpResponseStatus.OK.code(),
         PrometheusTextFormatWriter.CONTENT_TYPE,
-        () -> render(status),
-        3 * status.lanes().size(),
+        () -> render(peer),
+        SERIES_PER_LANE * peer.shards().stream().mapToInt(shard -> shard.lanes().size()).sum(),
         Map.of());
   }
 
-  private byte[] render(PoolStatus status) {
-    List<MetricSnapshot> all = new ArrayList<>(describe(status));
+  private byte[] render(PeerReadings peer) {
+    List<MetricSnapshot> all = new ArrayList<>(PoolMetrics.of(peer));
     all.add(requests.collect());
     all.add(latency.collect());
     readings.forEach(reading -> all.add(reading.get()));
@@ -87,37 +87,8 @@ public final class Metrics implements HttpServer.Observer {
     return text.toByteArray();
   }
 
-  private static List<MetricSnapshot> describe(PoolStatus status) {
-    long serving = status.shards().stream().filter(PoolStatus.Shard::serving).count();
-    return List.of(
-        gauge("allot_ready", "1 if this peer is a caught-up member.", status.ready() ? 1 : 0),
-        gauge("allot_epoch", "The epoch of this peer's view.", (double) status.epoch()),
-        gauge("allot_peers", "Members of the pool.", status.peers()),
-        gauge("allot_slots", "Slots of all members.", status.slots()),
-        gauge("allot_shards", "Shards of the task store.", status.shards().size()),
-        gauge("allot_shards_serving", "Shards that accept and start tasks.", (double) serving),
-        gauge(
-            "allot_waiting_for", "Things that status lists as stuck.", status.waitingFor().size()),
-        byLane("allot_lane_running_slots", "Slots in use.", status, l -> (double) l.running()),
-        byLane("allot_lane_waiting_tasks", "Tasks not started.", status, l -> (double) l.waiting()),
-        byLane("allot_lane_due_slots", "Slots that the tree gives.", status, PoolStatus.Lane::due));
-  }
-
   private static MetricSnapshot gauge(String name, String help, double value) {
     var point = GaugeDataPointSnapshot.builder().value(value).build();
     return GaugeSnapshot.builder().name(name).help(help).dataPoint(point).build();
-  }
-
-  private static MetricSnapshot byLane(
-      String name, String help, PoolStatus status, ToDoubleFunction<PoolStatus.Lane> value) {
-    GaugeSnapshot.Builder gauge = GaugeSnapshot.builder().name(name).help(help);
-    for (PoolStatus.Lane lane : status.lanes()) {
-      gauge.dataPoint(
-          GaugeDataPointSnapshot.builder()
-              .labels(Labels.of("lane", lane.lane()))
-              .value(value.applyAsDouble(lane))
-              .build());
-    }
-    return gauge.build();
   }
 }

@@ -7,6 +7,7 @@ import dev.allot.api.LedgerReport;
 import dev.allot.api.Peers;
 import dev.allot.api.PoolStatus;
 import dev.allot.api.Usage;
+import dev.allot.api.Waits;
 import dev.allot.gateway.PoolApi;
 import dev.allot.node.http.Access;
 import dev.allot.node.http.Request;
@@ -51,6 +52,7 @@ final class PoolRoutes {
         Route.get(
             "/v1/status", Access.TEAM, in -> in.pool().json(PoolApi::status, PoolStatus::lanes)),
         Route.get("/v1/usage", Access.TEAM, PoolRoutes::usage).withQuery("since", "steps"),
+        Route.get("/v1/waits", Access.TEAM, in -> in.pool().json(PoolApi::waits, Waits::lanes)),
         Route.post("/v1/init", Access.OPERATOR, this::found).withQuery("shards"),
         Route.post("/v1/recover", Access.ADMIN, PoolRoutes::recover),
         Route.post("/v1/drain", Access.ADMIN, _ -> drain()));

@@ -30,7 +30,7 @@ public final class Routes {
         Route.get(
             "/metrics",
             Access.ADMIN,
-            in -> in.pool().call(PoolApi::status).thenApply(metrics::page)));
+            in -> in.pool().call(PoolApi::readings).thenApply(metrics::page)));
     return routes;
   }
 

@@ -15,9 +15,14 @@ import dev.allot.api.Task;
 import dev.allot.api.TaskRequest;
 import dev.allot.api.Token;
 import dev.allot.api.Usage;
+import dev.allot.api.Waits;
 import dev.allot.env.Reply;
+import dev.allot.gateway.PeerReadings;
 import dev.allot.gateway.PoolApi;
 import dev.allot.gateway.TeamApi;
+import dev.allot.shard.ShardReadings;
+import dev.allot.shard.WaitCounts;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.BlockingQueue;
@@ -153,6 +158,21 @@ final class CannedPool implements PoolApi {
   public void usage(long sinceMs, int steps, Reply<Usage> reply) {
     asked.add(sinceMs + " " + steps);
     reply.ok(new Usage(0, 1, List.of(new Usage.Lane("a", List.of(2L), List.of(3L))), List.of()));
+  }
+
+  @Override
+  public void waits(Reply<Waits> reply) {
+    reply.ok(new Waits(List.of(new Waits.Lane("a", 5, 2, 64)), List.of()));
+  }
+
+  @Override
+  public void readings(Reply<PeerReadings> reply) {
+    var waits = new WaitCounts(Collections.nCopies(WaitCounts.BUCKETS, 1L), 1_500);
+    var lane = new ShardReadings.LanePart("a/b", 4, 5, 2_500, 2_000, 1_000, waits);
+    var tasks = new ShardReadings.TaskCounts(1, 9, 1, 9, 0);
+    var shard = new ShardReadings(0, true, true, 7, 6_000, 0, tasks, List.of(lane));
+    reply.ok(
+        new PeerReadings(true, 0, new PeerReadings.Pool(7, 1, 0, 8, 1, 7_000), List.of(shard)));
   }
 
   @Override

@@ -207,8 +207,8 @@ class HttpApiTest {
     assertThat(server.get("/metrics").body().lines())
         .contains(
             "allot_epoch 7.0",
-            "allot_shards_serving 1.0",
-            "allot_lane_due_slots{lane=\"a/b\"} 2.5",
+            "allot_shard_serving{shard=\"0\"} 1.0",
+            "allot_lane_due_slot_seconds{lane=\"a/b\",shard=\"0\"} 2.5",
             "allot_things_total 3.0",
             "allot_http_requests_total{route=\"/v1/tasks\",status=\"200\"} 1.0",
             "allot_http_request_seconds_count{route=\"/v1/tasks\"} 1");

@@ -1,0 +1,31 @@
+package dev.allot.gateway;
+
+import dev.allot.shard.ShardReadings;
+import dev.allot.view.Member;
+import dev.allot.view.View;
+import java.util.List;
+
+/**
+ * What one peer can tell without asking any other: its view, and the shards that it owns.
+ *
+ * @param waitingFor how many things its status lists as stuck
+ */
+public record PeerReadings(boolean ready, int waitingFor, Pool pool, List<ShardReadings> shards) {
+  /** The pool in this peer's view. */
+  public record Pool(long epoch, int peers, int suspects, int slots, int shards, long mintedMs) {
+    /** For a peer that has no view. */
+    public static final Pool UNKNOWN = new Pool(0, 0, 0, 0, 0, 0);
+
+    public static Pool of(View view) {
+      long suspects =
+          view.members().stream().filter(peer -> peer.state() == Member.State.SUSPECT).count();
+      return new Pool(
+          view.epoch(),
+          view.members().size(),
+          (int) suspects,
+          view.slots(),
+          view.shards().count(),
+          view.charter().mint().mintedMs().stream().mapToLong(Long::longValue).sum());
+    }
+  }
+}

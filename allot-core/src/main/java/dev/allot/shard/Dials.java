@@ -1,0 +1,91 @@
+package dev.allot.shard;
+
+import dev.allot.env.Loop;
+import dev.allot.ledger.Account;
+import dev.allot.ledger.Currency;
+import dev.allot.ledger.Ledger;
+import dev.allot.view.View;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+
+/** Reads a shard's state for monitoring. It changes nothing that the protocol depends on. */
+public final class Dials {
+  private final ShardState state;
+  private final Claims claims;
+  private final BooleanSupplier serving;
+  private final long inheritedTasks;
+
+  Dials(ShardState state, Claims claims, BooleanSupplier serving, Loop loop) {
+    this.state = state;
+    this.claims = claims;
+    this.serving = serving;
+    inheritedTasks = unfinishedTasks();
+    loop.everyMs(
+        StartWaits.PERIOD_MS,
+        () -> state.holders.values().forEach(holder -> holder.waits.beginPeriod()));
+  }
+
+  /** Leaves out lanes in which nothing started. */
+  public List<LaneWaits> recentWaits() {
+    return state.holders.values().stream()
+        .map(holder -> new LaneWaits(holder.lane(), holder.waits.recent()))
+        .filter(lane -> lane.waits().count() > 0)
+        .toList();
+  }
+
+  public ShardReadings read(View view) {
+    long heldMs = undelegatedAndLaneMs();
+    long heldByRemovedMs = 0;
+    for (Claim claim : state.claims.values()) {
+      if (claim.worker() != null) {
+        long escrowMs = claims.escrowOf(claim);
+        heldMs += escrowMs;
+        heldByRemovedMs += view.member(claim.worker()) == null ? escrowMs : 0;
+      }
+    }
+    return new ShardReadings(
+        state.shard,
+        serving.getAsBoolean(),
+        view.shards().set(state.shard).whole(),
+        state.fencedEpoch,
+        heldMs,
+        heldByRemovedMs,
+        new ShardReadings.TaskCounts(
+            inheritedTasks,
+            state.acceptedInTerm,
+            state.resultsInTerm,
+            unfinishedTasks(),
+            state.reclaimedInTerm),
+        state.holders.values().stream().map(this::read).toList());
+  }
+
+  private ShardReadings.LanePart read(Holder holder) {
+    return new ShardReadings.LanePart(
+        state.lanes.get(holder.lane()).path(),
+        holder.runningSlots(),
+        holder.waitingTasks(),
+        (long) holder.dueMs,
+        holder.serviceMs(),
+        holder.purse().spentMs(),
+        holder.waits.total());
+  }
+
+  private long undelegatedAndLaneMs() {
+    Ledger ledger = state.books.ledger(Currency.SLOT_TIME);
+    return ledger.accounts().stream()
+        .filter(account -> account.shard() == state.shard)
+        .filter(
+            account -> account.kind() == Account.Kind.LANE || account.kind() == Account.Kind.LOAN)
+        .mapToLong(ledger::balance)
+        .sum();
+  }
+
+  private long unfinishedTasks() {
+    long waiting = state.holders.values().stream().mapToLong(Holder::waitingTasks).sum();
+    long running =
+        state.claims.values().stream()
+            .filter(claim -> claim.worker() != null && !claim.stopping())
+            .count();
+    return waiting + running;
+  }
+}

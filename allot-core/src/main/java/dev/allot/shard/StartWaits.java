@@ -1,0 +1,40 @@
+package dev.allot.shard;
+
+import java.util.Arrays;
+import java.util.Collections;
+
+/**
+ * Counts one holder's waits from acceptance to first claim. It is only for people to read, so it is
+ * never stored and begins again under each owner. Recording allocates nothing.
+ */
+final class StartWaits {
+  /** {@link #recent} covers between one and two of these. */
+  static final long PERIOD_MS = 300_000;
+
+  private static final WaitCounts NONE =
+      new WaitCounts(Collections.nCopies(WaitCounts.BUCKETS, 0L), 0);
+
+  private final long[] buckets = new long[WaitCounts.BUCKETS];
+  private long sumMs;
+  private WaitCounts beforeLastPeriod = NONE;
+  private WaitCounts beforeThisPeriod = NONE;
+
+  /** A wait can seem negative, as clocks jump and the task may be from an earlier owner. */
+  void record(long waitMs) {
+    buckets[WaitCounts.bucketOf(waitMs)]++;
+    sumMs += Math.max(0, waitMs);
+  }
+
+  void beginPeriod() {
+    beforeLastPeriod = beforeThisPeriod;
+    beforeThisPeriod = total();
+  }
+
+  WaitCounts total() {
+    return new WaitCounts(Arrays.stream(buckets).boxed().toList(), sumMs);
+  }
+
+  WaitCounts recent() {
+    return total().minus(beforeLastPeriod);
+  }
+}

@@ -1,0 +1,55 @@
+package dev.allot.shard;
+
+import com.google.common.math.LongMath;
+import java.math.RoundingMode;
+import java.util.List;
+import java.util.function.LongBinaryOperator;
+import java.util.stream.IntStream;
+
+/**
+ * A histogram of start waits.
+ *
+ * @param buckets each counts the waits up to its {@link #boundMs}, and above the bound before
+ */
+public record WaitCounts(List<Long> buckets, long sumMs) {
+  /** The last bound is 25 days, and its bucket takes anything longer too. */
+  public static final int BUCKETS = 32;
+
+  public static long boundMs(int bucket) {
+    return 1L << bucket;
+  }
+
+  static int bucketOf(long waitMs) {
+    return waitMs <= 1 ? 0 : Math.min(BUCKETS - 1, LongMath.log2(waitMs, RoundingMode.CEILING));
+  }
+
+  public long count() {
+    return buckets.stream().mapToLong(Long::longValue).sum();
+  }
+
+  /** The lowest bound that this percentage of the waits kept to. */
+  public long percentileMs(int percent) {
+    long rank = Math.ceilDiv(count() * percent, 100);
+    int bucket = 0;
+    for (long seen = buckets.getFirst(); seen < rank; seen += buckets.get(bucket)) {
+      bucket++;
+    }
+    return boundMs(bucket);
+  }
+
+  public WaitCounts plus(WaitCounts other) {
+    return combine(other, Long::sum);
+  }
+
+  WaitCounts minus(WaitCounts other) {
+    return combine(other, (mine, theirs) -> mine - theirs);
+  }
+
+  private WaitCounts combine(WaitCounts other, LongBinaryOperator operator) {
+    return new WaitCounts(
+        IntStream.range(0, BUCKETS)
+            .mapToObj(i -> operator.applyAsLong(buckets.get(i), other.buckets.get(i)))
+            .toList(),
+        operator.applyAsLong(sumMs, other.sumMs));
+  }
+}

@@ -1,0 +1,175 @@
+package dev.allot.node.api;
+
+import com.google.common.collect.Maps;
+import dev.allot.gateway.PeerReadings;
+import dev.allot.shard.ShardReadings;
+import dev.allot.shard.WaitCounts;
+import io.prometheus.metrics.model.snapshots.ClassicHistogramBuckets;
+import io.prometheus.metrics.model.snapshots.CounterSnapshot;
+import io.prometheus.metrics.model.snapshots.CounterSnapshot.CounterDataPointSnapshot;
+import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
+import io.prometheus.metrics.model.snapshots.GaugeSnapshot.GaugeDataPointSnapshot;
+import io.prometheus.metrics.model.snapshots.HistogramSnapshot;
+import io.prometheus.metrics.model.snapshots.HistogramSnapshot.HistogramDataPointSnapshot;
+import io.prometheus.metrics.model.snapshots.Labels;
+import io.prometheus.metrics.model.snapshots.MetricSnapshot;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.ToDoubleFunction;
+import java.util.function.ToLongFunction;
+
+/**
+ * Names the protocol's figures for Prometheus. A peer exports only the shards that it owns, so the
+ * series of lanes and shards do not multiply with the peers.
+ */
+final class PoolMetrics {
+  /** Every second bound up to 70 minutes: 1 ms, 4 ms, 16 ms and so on. */
+  private static final int WAIT_BOUNDS = 12;
+
+  private final Map<Labels, ShardReadings> shards = new LinkedHashMap<>();
+  private final Map<Labels, ShardReadings.LanePart> lanes = new LinkedHashMap<>();
+  private final List<MetricSnapshot> metrics = new ArrayList<>();
+
+  private PoolMetrics(PeerReadings peer) {
+    for (ShardReadings shard : peer.shards()) {
+      Labels labels = Labels.of("shard", Integer.toString(shard.shard()));
+      shards.put(labels, shard);
+      shard.lanes().forEach(lane -> lanes.put(labels.add("lane", lane.lane()), lane));
+    }
+    addView(Map.of(Labels.EMPTY, peer));
+    addShards();
+    addTasks();
+    addLanes();
+    addWaits();
+  }
+
+  static List<MetricSnapshot> of(PeerReadings peer) {
+    return new PoolMetrics(peer).metrics;
+  }
+
+  private void addView(Map<Labels, PeerReadings> peer) {
+    gauge("allot_ready", "1 if this peer is a caught-up member.", peer, p -> flag(p.ready()));
+    gauge("allot_waiting_for", "Things that status lists as stuck.", peer, p -> p.waitingFor());
+    gauge("allot_epoch", "The epoch of this peer's view.", peer, p -> (double) p.pool().epoch());
+    gauge("allot_peers", "Members of the pool.", peer, p -> p.pool().peers());
+    gauge("allot_suspect_peers", "Members that are silent.", peer, p -> p.pool().suspects());
+    gauge("allot_slots", "Slots of all members.", peer, p -> p.pool().slots());
+    gauge("allot_shards", "Shards of the task store.", peer, p -> p.pool().shards());
+    gauge("allot_minted_slot_seconds", "All minted.", peer, p -> seconds(p.pool().mintedMs()));
+  }
+
+  private void addShards() {
+    gauge("allot_shard_serving", "1 if it can store tasks.", shards, s -> flag(s.serving()));
+    gauge("allot_shard_whole", "1 if 3 replicas have all of it.", shards, s -> flag(s.whole()));
+    gauge(
+        "allot_shard_fenced_epoch",
+        "The last view whose removals it has acted on.",
+        shards,
+        s -> (double) s.fencedEpoch());
+    gauge(
+        "allot_shard_held_slot_seconds",
+        "Allowance with its owner and its workers.",
+        shards,
+        s -> seconds(s.heldMs()));
+    gauge(
+        "allot_shard_held_by_removed_slot_seconds",
+        "Allowance still with removed peers.",
+        shards,
+        s -> seconds(s.heldByRemovedMs()));
+  }
+
+  private void addTasks() {
+    Map<Labels, ShardReadings.TaskCounts> tasks =
+        Maps.transformValues(shards, ShardReadings::tasks);
+    gauge(
+        "allot_shard_inherited_tasks",
+        "Tasks without a result when this owner took over.",
+        tasks,
+        t -> (double) t.inherited());
+    gauge(
+        "allot_shard_unfinished_tasks",
+        "Tasks without a result.",
+        tasks,
+        t -> (double) t.unfinished());
+    counter("allot_shard_accepted_tasks", "Tasks taken in.", tasks, t -> t.accepted());
+    counter("allot_shard_results", "Results recorded.", tasks, t -> t.results());
+    counter("allot_shard_reclaimed_runs", "Runs on removed peers.", tasks, t -> t.reclaimed());
+  }
+
+  /** Slot-time totals are gauges: they step back when a run or an uncommitted write is lost. */
+  private void addLanes() {
+    gauge("allot_lane_running_slots", "Slots in use.", lanes, l -> (double) l.runningSlots());
+    gauge("allot_lane_waiting_tasks", "Tasks not started.", lanes, l -> (double) l.waitingTasks());
+    gauge("allot_lane_due_slot_seconds", "Its share so far.", lanes, l -> seconds(l.dueMs()));
+    gauge(
+        "allot_lane_received_slot_seconds",
+        "Charged so far, plus what running tasks have used.",
+        lanes,
+        l -> seconds(l.receivedMs()));
+    gauge("allot_lane_spent_slot_seconds", "Charged so far.", lanes, l -> seconds(l.spentMs()));
+  }
+
+  private void addWaits() {
+    HistogramSnapshot.Builder histogram =
+        HistogramSnapshot.builder()
+            .name("allot_lane_start_wait_seconds")
+            .help("From a task's acceptance to its first claim.");
+    lanes.forEach(
+        (labels, lane) ->
+            histogram.dataPoint(
+                HistogramDataPointSnapshot.builder()
+                    .labels(labels)
+                    .classicHistogramBuckets(coarsen(lane.waits()))
+                    .sum(seconds(lane.waits().sumMs()))
+                    .build()));
+    metrics.add(histogram.build());
+  }
+
+  private static ClassicHistogramBuckets coarsen(WaitCounts waits) {
+    double[] bounds = new double[WAIT_BOUNDS + 1];
+    Arrays.setAll(bounds, i -> seconds(WaitCounts.boundMs(2 * i)));
+    bounds[WAIT_BOUNDS] = Double.POSITIVE_INFINITY;
+    long[] counts = new long[bounds.length];
+    for (int bucket = 0; bucket < WaitCounts.BUCKETS; bucket++) {
+      counts[Math.min(Math.ceilDiv(bucket, 2), WAIT_BOUNDS)] += waits.buckets().get(bucket);
+    }
+    return ClassicHistogramBuckets.of(bounds, counts);
+  }
+
+  private <T> void gauge(
+      String name, String help, Map<Labels, T> sources, ToDoubleFunction<T> value) {
+    GaugeSnapshot.Builder gauge = GaugeSnapshot.builder().name(name).help(help);
+    sources.forEach(
+        (labels, source) ->
+            gauge.dataPoint(
+                GaugeDataPointSnapshot.builder()
+                    .labels(labels)
+                    .value(value.applyAsDouble(source))
+                    .build()));
+    metrics.add(gauge.build());
+  }
+
+  private <T> void counter(
+      String name, String help, Map<Labels, T> sources, ToLongFunction<T> value) {
+    CounterSnapshot.Builder counter = CounterSnapshot.builder().name(name).help(help);
+    sources.forEach(
+        (labels, source) ->
+            counter.dataPoint(
+                CounterDataPointSnapshot.builder()
+                    .labels(labels)
+                    .value((double) value.applyAsLong(source))
+                    .build()));
+    metrics.add(counter.build());
+  }
+
+  private static double seconds(long ms) {
+    return ms / 1000.0;
+  }
+
+  private static double flag(boolean set) {
+    return set ? 1 : 0;
+  }
+}
