@@ -1,5 +1,7 @@
 package dev.allot.sim.swarm;
 
+import dev.allot.sim.check.FloodCheck;
+import dev.allot.sim.check.FloodCheck;
 import static dev.allot.sim.check.Promise.PROGRESS;
 
 import dev.allot.api.LedgerReport;
@@ -80,7 +82,7 @@ public final class Trial {
     nemesis = new Nemesis(pool, scenario, faults, log);
     operator = new Operator(pool, views, log);
     teams = new Teams(pool, scenario, tasks, new Admin(pool, views, scenario));
-    List.of(fingerprint, copies, views, new CommitCheck(views), runs, nemesis)
+    List.of(fingerprint, copies, views, new CommitCheck(views), runs, new FloodCheck(world), nemesis)
         .forEach(world::watch);
   }
 
