@@ -22,8 +22,10 @@ final class Takers {
 
   private static final int MAX_HOPS_UNWANTED = 8;
 
-/** Owners that each look earlier to the other would pass a slot to and fro until the next report. */
-private static final int MAX_HOPS_BORROWED = 16;
+  /**
+   * Owners that each look earlier to the other would pass a slot to and fro until the next report.
+   */
+  private static final int MAX_HOPS_BORROWED = 16;
 
   private final Context context;
   private final Board board;
@@ -60,7 +62,8 @@ private static final int MAX_HOPS_BORROWED = 16;
     }
     boolean tooFarAhead =
         local != null
-            && hops < MAX_HOPS_BORROWED && local.urgency() == Urgency.BORROW
+            && hops < MAX_HOPS_BORROWED
+            && local.urgency() == Urgency.BORROW
             && local.deadline() > Standing.MARGIN + hops * PATIENCE_PER_HOP;
     return tooFarAhead || (local == null && hops < MAX_HOPS_UNWANTED)
         ? anyBefore(local, canServe)

@@ -6,7 +6,9 @@ import dev.allot.sim.world.Machine;
 import dev.allot.sim.world.Observer;
 import dev.allot.sim.world.World;
 
-/** Simulated processors are infinitely fast, so messages that breed would otherwise go unnoticed. */
+/**
+ * Simulated processors are infinitely fast, so messages that breed would otherwise go unnoticed.
+ */
 public final class FloodCheck implements Observer {
   /** About what one core could handle, and far more than a trial's few tasks call for. */
   private static final int MOST_MESSAGES_PER_S = 200_000;

@@ -26,6 +26,9 @@ final class Faults {
   private static final int MOST_HOSTS = 60;
   private static final int MOST_SNAPSHOTS = 4;
 
+  /** Copies that arrive after all that the original began has ended, which chance seldom draws. */
+  private static final Weather ECHOES = new Weather(0, 0.8, 0.3, 20_000);
+
   private final SimulatedPool pool;
   private final Fabric network;
   private final Targets targets;
@@ -135,7 +138,10 @@ final class Faults {
   }
 
   private Strike badWeather() {
-    Weather weather = new Weather(drawRate(), drawRate(), drawRate(), dice.logBetween(5, 30_000));
+    Weather weather =
+        dice.chance(0.3)
+            ? ECHOES
+            : new Weather(drawRate(), drawRate(), drawRate(), dice.logBetween(5, 30_000));
     network.setWeather(weather);
     return new Strike(weather.toString(), () -> network.setWeather(Weather.CALM));
   }

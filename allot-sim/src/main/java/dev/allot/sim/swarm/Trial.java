@@ -1,7 +1,5 @@
 package dev.allot.sim.swarm;
 
-import dev.allot.sim.check.FloodCheck;
-import dev.allot.sim.check.FloodCheck;
 import static dev.allot.sim.check.Promise.PROGRESS;
 
 import dev.allot.api.LedgerReport;
@@ -9,6 +7,7 @@ import dev.allot.peer.Wire;
 import dev.allot.sim.check.AuditCheck;
 import dev.allot.sim.check.CommitCheck;
 import dev.allot.sim.check.Copies;
+import dev.allot.sim.check.FloodCheck;
 import dev.allot.sim.check.RunCheck;
 import dev.allot.sim.check.TaskCheck;
 import dev.allot.sim.check.ViewCheck;
@@ -82,7 +81,14 @@ public final class Trial {
     nemesis = new Nemesis(pool, scenario, faults, log);
     operator = new Operator(pool, views, log);
     teams = new Teams(pool, scenario, tasks, new Admin(pool, views, scenario));
-    List.of(fingerprint, copies, views, new CommitCheck(views), runs, new FloodCheck(world), nemesis)
+    List.of(
+            fingerprint,
+            copies,
+            views,
+            new CommitCheck(views),
+            runs,
+            new FloodCheck(world),
+            nemesis)
         .forEach(world::watch);
   }
 

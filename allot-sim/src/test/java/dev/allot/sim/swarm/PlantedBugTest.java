@@ -23,7 +23,6 @@ class PlantedBugTest {
               .findFirst();
       assertThat(caughtBy).as("a seed that catches %s", bug).isPresent();
       assertThat(Trial.run(caughtBy.getAsLong()).failure()).as("the same seed unpatched").isNull();
-      System.out.println(bug + ": " + peer.verdictOf(caughtBy.getAsLong()));
     }
   }
 }
