@@ -490,6 +490,10 @@ components:
       properties:
         tasks: {type: array, items: {$ref: "#/components/schemas/Task"}}
         next: {type: string}
+        unreachable_shards:
+          type: array
+          items: {type: integer}
+          description: Shards that did not answer. An empty page without it means caught up.
     Lanes:
       type: object
       additionalProperties: false
