@@ -113,6 +113,7 @@ public final class Node implements AutoCloseable {
             .join();
     var standing = new Standing(peer, state, log);
     loop.execute(() -> loop.closeEveryTurnWith(standing::refresh));
+    loop.execute(() -> new HeapKeeper().start(loop));
     var leaving = new Departure(peer, loop, log);
 
     Metrics metrics = metricsOf(network);
