@@ -36,6 +36,8 @@ the gap; it did not seem worth a read for every write.
   committed batches were all at hand. A copy now vouches only for the newest state that it has really been in.
 - **Patches were written page by page**, on the guess that a failover's patch fits one page. Thinking through those seeds showed that with one replica dead,
   the source's death between pages ruins the last whole copy: two crashes. A story reproduced it. Pages are now held, up to 32 MiB, and written as one.
+- **Old but whole copies were discarded** when the best copy's footprints did not reach back to them, although another disk's did. In seed 8311 two disks failed
+  again and again, and the history was lost. Such a replica is now brought forward in steps before the term starts. One that no disk can reach is still overwritten in place.
 - **The first swarm was too gentle.** It passed 5,000 seeds, and also passed 300 with "trust an old disk" planted. Power cuts with losses, and losses aimed
   at a copy in progress, were added; the planted bug then showed in 3 seeds of 300.
 - **A disk was known only by its id**, which lives outside the store. In the whole peer's swarm, unreadable membership files gave intact stores new ids, and

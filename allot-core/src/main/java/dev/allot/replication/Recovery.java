@@ -121,7 +121,7 @@ final class Recovery {
   private void gather(Survey survey, boolean forced) {
     Optional<Survey.Report> whole = survey.bestWhole();
     if (whole.isPresent() && whole.get().copy().position().equals(survey.highest())) {
-      adopt(whole.get());
+      survey.rescue(whole.get()).ifPresentOrElse(this::order, () -> adopt(whole.get()));
       return;
     }
     Optional<Survey.Merge> merge = survey.merge(false).or(() -> survey.merge(forced));

@@ -28,7 +28,7 @@ record Survey(ReplicaSet set, List<Report> reports) {
     }
   }
 
-  /** A whole copy that a partial one can bring forward. */
+  /** A whole copy that another can bring forward. */
   record Merge(Report history, Report news) {}
 
   /** The state that holds every committed batch, once no set is left unsealed. */
@@ -79,6 +79,20 @@ record Survey(ReplicaSet set, List<Report> reports) {
         .filter(news -> news.copy().exact() && !news.copy().whole())
         .flatMap(news -> furthestFirst().map(history -> new Merge(history, news)))
         .filter(merge -> possible(merge.history().copy(), merge.news().copy(), keepStrays))
+        .findFirst();
+  }
+
+  /**
+   * A step that brings a replica's old but whole copy nearer to the best one. Without it that copy
+   * would be discarded, and the history would for a while lie on one disk fewer.
+   */
+  Optional<Merge> rescue(Report best) {
+    return reports.stream()
+        .filter(history -> set.seated(history.member().id()))
+        .filter(history -> history.copy().patchableFrom(best.copy()) == null)
+        .flatMap(history -> furthestFirst().map(news -> new Merge(history, news)))
+        .filter(merge -> merge.news().copy().exact())
+        .filter(merge -> possible(merge.history().copy(), merge.news().copy(), false))
         .findFirst();
   }
 

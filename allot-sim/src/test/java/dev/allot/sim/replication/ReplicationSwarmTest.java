@@ -19,7 +19,7 @@ class ReplicationSwarmTest {
   }
 
   @ParameterizedTest
-  @ValueSource(longs = {2763, 15396})
+  @ValueSource(longs = {2763, 8311, 15396})
   void aSeedThatOnceFailedPasses(long seed) {
     weather(seed);
   }
