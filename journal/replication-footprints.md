@@ -28,7 +28,8 @@ In the simulator a shard opened 5.3 to 6.7 ms after the view with 0, 100,000, 1 
 
 Abandoned batches can be undone only by a whole source. If the one whole copy left is a former owner's with such batches, an operator must
 accept their reappearance. That came up in 9 of 20,000 seeds of a swarm that aims two disk losses at copies in progress. Undo records would close
-the gap; it did not seem worth a read for every write.
+the gap; it did not seem worth a read for every write. That judgement assumed that it takes two lost disks. The whole peer's swarm then showed that one is enough,
+if the other two replicas are cut off while they hold a batch that the third lacks. It is still open.
 
 ## What went wrong
 
