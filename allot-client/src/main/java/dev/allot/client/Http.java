@@ -18,6 +18,8 @@ import java.security.cert.Certificate;
 import java.security.cert.CertificateFactory;
 import java.time.Duration;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -33,6 +35,8 @@ import org.jspecify.annotations.Nullable;
 final class Http {
   private static final Duration CONNECT_LIMIT = Duration.ofSeconds(3);
   private static final Duration REPLY_LIMIT = Duration.ofSeconds(15);
+  private static final Executor THREADS =
+      Executors.newCachedThreadPool(Thread.ofPlatform().name("allot-client").daemon().factory());
 
   /** No connection was made, so the peer surely did not act. */
   static final class NotSentException extends IOException {
@@ -50,13 +54,16 @@ final class Http {
   }
 
   /**
-   * A write to a paused peer can block for good, and has no timeout. So the exchange runs on a
-   * virtual thread, where an interrupt closes the socket.
+   * A write to a paused peer can block for good, and has no timeout, so the exchange has a thread
+   * of its own. A virtual one would start the JDK's pollers, which delay the JVM's exit by 300 ms.
    */
   Response send(URI peer, Call call) throws IOException {
     Duration limit = REPLY_LIMIT.plus(call.hold());
-    var exchange = new FutureTask<>(() -> exchange(peer, call));
-    Thread.startVirtualThread(exchange);
+    var connection =
+        (HttpURLConnection) peer.resolve(call.target()).toURL().openConnection(Proxy.NO_PROXY);
+    connection.setReadTimeout(Math.clamp(limit.toMillis(), 1, Integer.MAX_VALUE));
+    var exchange = new FutureTask<>(() -> exchange(connection, peer, call));
+    THREADS.execute(exchange);
     try {
       return exchange.get(limit.toMillis(), TimeUnit.MILLISECONDS);
     } catch (TimeoutException e) {
@@ -70,13 +77,14 @@ final class Http {
       }
       throw new IllegalStateException(e);
     } finally {
-      exchange.cancel(true);
+      if (!exchange.isDone()) {
+        // Closing a TLS socket can block as well.
+        THREADS.execute(connection::disconnect);
+      }
     }
   }
 
-  private Response exchange(URI peer, Call call) throws IOException {
-    var connection =
-        (HttpURLConnection) peer.resolve(call.target()).toURL().openConnection(Proxy.NO_PROXY);
+  private Response exchange(HttpURLConnection connection, URI peer, Call call) throws IOException {
     if (tls != null && connection instanceof HttpsURLConnection secure) {
       secure.setSSLSocketFactory(tls);
     }
