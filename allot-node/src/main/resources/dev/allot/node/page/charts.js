@@ -29,13 +29,14 @@ function points(values, top) {
 }
 
 /**
- * A bar for what a lane has, with a mark at what it is due.
+ * A bar for what a lane has, with a mark at what it is due. Each has its own scale, as one lane may be due a
+ * thousand times as much as another.
  *
  * @param {number} running
  * @param {number} due
- * @param {number} full
  */
-export function gauge(running, due, full) {
+export function gauge(running, due) {
+  const full = Math.max(1, running, 1.5 * due);
   const mark = (SIDE * due) / full;
   return drawing("gauge", `${amount(running)} slots of ${amount(due)} due`, [
     svg("rect", { class: "track", y: 25, width: SIDE, height: 50 }),

@@ -88,9 +88,9 @@ export function summary({ lanes, shards, slots, peers, epoch }) {
       `${percent(running, slots)} of the pool's ${amount(slots)}`,
     ),
     tile(
-      "Tasks waiting",
+      "Backlog",
       amount(sum(backlogged.map((lane) => lane.waiting))),
-      `in ${amount(backlogged.length)} of ${counted(lanes.length, "lane")}`,
+      `slots asked for, in ${amount(backlogged.length)} of ${counted(lanes.length, "lane")}`,
     ),
     tile("Peers", amount(peers), `at epoch ${amount(epoch)}`),
     tile(

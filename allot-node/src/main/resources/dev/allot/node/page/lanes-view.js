@@ -80,7 +80,7 @@ export class LanesView {
       card(
         "Weight tree",
         tools,
-        table(columns(rows, charted, this.settings.period), rows, MAX_ROWS),
+        table(columns(charted, this.settings.period), rows, MAX_ROWS),
         leftOut(this.#waits.value?.unreachable_shards ?? []),
       ),
     ];
@@ -169,13 +169,11 @@ function history({ coloured, rest }, usage) {
 }
 
 /**
- * @param {Row[]} rows
  * @param {ReturnType<typeof chartedLanes>} charted
  * @param {string} period
  * @returns {Column<Row>[]}
  */
-function columns(rows, { coloured }, period) {
-  const full = 1.02 * Math.max(1, ...rows.map(({ lane }) => Math.max(lane.running, lane.due)));
+function columns({ coloured }, period) {
   /** @type {(lane: Lane, drawing: Element) => Element} */
   const tinted = (lane, drawing) => {
     const index = coloured.findIndex(({ path }) => `${lane.path}/`.startsWith(`${path}/`));
@@ -188,7 +186,7 @@ function columns(rows, { coloured }, period) {
       title: "Now",
       hint: "The bar is slots in use; the mark is slots due",
       class: "drawing",
-      cell: ({ lane }) => tinted(lane, gauge(lane.running, lane.due, full)),
+      cell: ({ lane }) => tinted(lane, gauge(lane.running, lane.due)),
     },
     { title: "Running", class: "number", cell: ({ lane }) => amount(lane.running) },
     { title: "Due", class: "number", cell: ({ lane }) => amount(lane.due) },
@@ -199,7 +197,12 @@ function columns(rows, { coloured }, period) {
       cell: ({ lane }) => tinted(lane, sparkline(lane.history.received, lane.history.due)),
     },
     { title: "Of due", hint: "Slot-time received, of that due", class: "number", cell: shareCell },
-    { title: "Waiting", class: "number", cell: ({ lane }) => amount(lane.waiting) },
+    {
+      title: "Backlog",
+      hint: "Slots that waiting tasks ask for",
+      class: "number",
+      cell: ({ lane }) => amount(lane.waiting),
+    },
     waitColumn("Wait p50", "p50_ms"),
     waitColumn("Wait p99", "p99_ms"),
   ];

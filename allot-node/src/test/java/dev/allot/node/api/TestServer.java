@@ -6,6 +6,7 @@ import dev.allot.node.http.HttpServer;
 import dev.allot.node.http.PoolCalls;
 import dev.allot.node.http.Route;
 import dev.allot.node.http.Tokens;
+import dev.allot.node.page.Page;
 import dev.allot.node.tls.Certificates;
 import dev.allot.node.tls.Identity;
 import java.io.IOException;
@@ -19,6 +20,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Stream;
 
 /** The real server and routes over a {@link CannedPool}. */
 final class TestServer implements AutoCloseable {
@@ -43,7 +45,8 @@ final class TestServer implements AutoCloseable {
     metrics.addCounter("allot_things", "Things.", () -> 3);
     var calls = new PoolCalls(test.loop, pool);
     routes = Routes.all(metrics, ready::get, () -> draining.set(true));
-    server = new HttpServer(routes, new Tokens(calls, OPERATOR, adminHash::get), metrics, test.log);
+    var served = Stream.concat(routes.stream(), Page.routes().stream()).toList();
+    server = new HttpServer(served, new Tokens(calls, OPERATOR, adminHash::get), metrics, test.log);
     var tls = HttpServer.tlsFor(new Address(host, 0), KEY, host);
     url = URI.create(server.listen(new Address("127.0.0.1", 0), tls));
   }

@@ -1,0 +1,167 @@
+# promtool test rules rules.test.yml
+rule_files: [rules.yml]
+evaluation_interval: 15s
+tests:
+  - name: overspending
+    interval: 15s
+    input_series:
+      - series: 'allot_minted_slot_seconds{job="allot", instance="a"}'
+        values: 1000x40
+      - series: 'allot_lane_spent_slot_seconds{job="allot", instance="a", lane="x", shard="0"}'
+        values: 600x40
+      - series: 'allot_shard_held_slot_seconds{job="allot", instance="a", shard="0"}'
+        values: 410x40
+    promql_expr_test:
+      - expr: count by (alertname, lane, shard) (ALERTS{alertstate="firing"})
+        eval_time: 10m
+        exp_samples:
+          - {labels: '{alertname="AllotOverspent"}', value: 1}
+
+  - name: a shard that two peers report is counted once
+    interval: 15s
+    input_series:
+      - series: 'allot_minted_slot_seconds{job="allot", instance="a"}'
+        values: 1000x40
+      - series: 'allot_lane_spent_slot_seconds{job="allot", instance="a", lane="x", shard="0"}'
+        values: 600x40
+      - series: 'allot_shard_held_slot_seconds{job="allot", instance="a", shard="0"}'
+        values: 400x40
+      - series: 'allot_shard_held_slot_seconds{job="allot", instance="b", shard="0"}'
+        values: 400x40
+    promql_expr_test:
+      - expr: count by (alertname, lane, shard) (ALERTS{alertstate="firing"})
+        eval_time: 10m
+        exp_samples: []
+
+  - name: a shard with no owner, and one that is not whole
+    interval: 15s
+    input_series:
+      - series: 'allot_shards{job="allot", instance="a"}'
+        values: 2x80
+      - series: 'allot_shard_serving{job="allot", instance="a", shard="0"}'
+        values: 1x80
+      - series: 'allot_shard_whole{job="allot", instance="a", shard="0"}'
+        values: 0x80
+    promql_expr_test:
+      - expr: count by (alertname, lane, shard) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples:
+          - {labels: '{alertname="AllotShardsNotServing"}', value: 1}
+          - {labels: '{alertname="AllotShardShortOfCopies", shard="0"}', value: 1}
+
+  - name: no shard has an owner
+    interval: 15s
+    input_series:
+      - series: 'allot_shards{job="allot", instance="a"}'
+        values: 2x40
+    promql_expr_test:
+      - expr: count by (alertname, lane, shard) (ALERTS{alertstate="firing"})
+        eval_time: 5m
+        exp_samples:
+          - {labels: '{alertname="AllotShardsNotServing"}', value: 1}
+
+  - name: a short failover
+    interval: 15s
+    input_series:
+      - series: 'allot_shards{job="allot", instance="a"}'
+        values: 1x40
+      - series: 'allot_shard_serving{job="allot", instance="a", shard="0"}'
+        values: 1x10 0x2 1x26
+      - series: 'allot_shard_whole{job="allot", instance="a", shard="0"}'
+        values: 1x10 0x20 1x8
+    promql_expr_test:
+      - expr: count by (alertname, lane, shard) (ALERTS{alertstate="firing"})
+        eval_time: 7m
+        exp_samples: []
+
+  - name: one result too many on one shard
+    interval: 15s
+    input_series:
+      - series: 'allot_shard_inherited_tasks{job="allot", instance="a", shard="0"}'
+        values: 5x40
+      - series: 'allot_shard_accepted_tasks_total{job="allot", instance="a", shard="0"}'
+        values: 0+10x40
+      - series: 'allot_shard_results_total{job="allot", instance="a", shard="0"}'
+        values: 1+10x40
+      - series: 'allot_shard_unfinished_tasks{job="allot", instance="a", shard="0"}'
+        values: 4x40
+      - series: 'allot_shard_inherited_tasks{job="allot", instance="a", shard="1"}'
+        values: 5x40
+      - series: 'allot_shard_accepted_tasks_total{job="allot", instance="a", shard="1"}'
+        values: 0+10x40
+      - series: 'allot_shard_results_total{job="allot", instance="a", shard="1"}'
+        values: 2+10x40
+      - series: 'allot_shard_unfinished_tasks{job="allot", instance="a", shard="1"}'
+        values: 4x40
+    promql_expr_test:
+      - expr: count by (alertname, lane, shard) (ALERTS{alertstate="firing"})
+        eval_time: 5m
+        exp_samples:
+          - {labels: '{alertname="AllotTasksUnaccounted", shard="1"}', value: 1}
+
+  - name: only a backlogged lane beyond 5% is unfair
+    interval: 15s
+    input_series:
+      - series: 'allot_lane_due_slot_seconds{job="allot", instance="a", lane="near", shard="0"}'
+        values: 0+150x100
+      - series: 'allot_lane_received_slot_seconds{job="allot", instance="a", lane="near", shard="0"}'
+        values: 0+144x100
+      - series: 'allot_lane_waiting_tasks{job="allot", instance="a", lane="near", shard="0"}'
+        values: 9x100
+      - series: 'allot_lane_due_slot_seconds{job="allot", instance="a", lane="behind", shard="0"}'
+        values: 0+150x100
+      - series: 'allot_lane_received_slot_seconds{job="allot", instance="a", lane="behind", shard="0"}'
+        values: 0+135x100
+      - series: 'allot_lane_waiting_tasks{job="allot", instance="a", lane="behind", shard="0"}'
+        values: 9x100
+      - series: 'allot_lane_due_slot_seconds{job="allot", instance="a", lane="unqueued", shard="0"}'
+        values: 0+150x100
+      - series: 'allot_lane_received_slot_seconds{job="allot", instance="a", lane="unqueued", shard="0"}'
+        values: 0+135x100
+      - series: 'allot_lane_waiting_tasks{job="allot", instance="a", lane="unqueued", shard="0"}'
+        values: 0x100
+    promql_expr_test:
+      - expr: count by (alertname, lane, shard) (ALERTS{alertstate="firing"})
+        eval_time: 25m
+        exp_samples:
+          - {labels: '{alertname="AllotLaneOffItsShare", lane="behind"}', value: 1}
+
+  - name: holdings are kept, and a view is ignored
+    interval: 15s
+    input_series:
+      - series: 'allot_epoch{job="allot", instance="a"}'
+        values: 1+1x40
+      - series: 'allot_shard_fenced_epoch{job="allot", instance="a", shard="0"}'
+        values: 0+1x40
+      - series: 'allot_shard_fenced_epoch{job="allot", instance="a", shard="1"}'
+        values: 3x40
+      - series: 'allot_shard_held_by_removed_slot_seconds{job="allot", instance="a", shard="0"}'
+        values: 10x40
+    promql_expr_test:
+      - expr: count by (alertname, lane, shard) (ALERTS{alertstate="firing"})
+        eval_time: 5m
+        exp_samples:
+          - {labels: '{alertname="AllotHoldingsNotReturned", shard="0"}', value: 1}
+          - {labels: '{alertname="AllotShardBehindTheView", shard="1"}', value: 1}
+
+  - name: a peer never joins
+    interval: 15s
+    input_series:
+      - series: 'allot_ready{job="allot", instance="a"}'
+        values: 0x40
+    promql_expr_test:
+      - expr: count by (alertname, lane, shard) (ALERTS{alertstate="firing"})
+        eval_time: 10m
+        exp_samples:
+          - {labels: '{alertname="AllotPeerNotReady"}', value: 1}
+
+  - name: the whole pool stops
+    interval: 15s
+    input_series:
+      - series: 'allot_ready{job="allot", instance="a"}'
+        values: 1x10 stale
+    promql_expr_test:
+      - expr: count by (alertname, lane, shard) (ALERTS{alertstate="firing"})
+        eval_time: 10m
+        exp_samples:
+          - {labels: '{alertname="AllotPoolSilent"}', value: 1}

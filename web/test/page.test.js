@@ -1,0 +1,212 @@
+import assert from "node:assert/strict";
+import { after, before, test } from "node:test";
+import { launch, openTab, photograph, signIn } from "./browser.js";
+import { LARGE_POOL } from "./large-pool.js";
+import { startPool } from "./local-pool.js";
+
+/** @import {Page} from "playwright-core" */
+/** @import {TestContext} from "node:test" */
+
+const HOSTILE = `<img src=x onerror="document.title='owned'"></pre><script>document.title='owned'</script>&amp;`;
+const LANES = {
+  web: { weight: 3, lanes: { search: { weight: 2 }, ads: { weight: 1 } } },
+  batch: { weight: 1 },
+  held: { weight: 1, paused: true },
+};
+
+/** @type {Awaited<ReturnType<typeof startPool>>} */
+let pool;
+/** @type {import("playwright-core").Browser} */
+let browser;
+
+before(async () => {
+  browser = await launch();
+  pool = await startPool(LANES, 4);
+});
+
+after(async () => {
+  await pool?.stop();
+  await browser?.close();
+});
+
+/** @param {TestContext} t */
+async function visit(t, token = pool.token, url = pool.urls[0]) {
+  const page = await openTab(t, browser, url, token);
+  await signIn(page, token);
+  return page;
+}
+
+/** @param {TestContext} t */
+async function visitLargePool(t) {
+  const page = await openTab(t, browser, pool.urls[0], pool.token);
+  for (const [call, json] of Object.entries(LARGE_POOL)) {
+    await page.route(`**/v1/${call}*`, (route) => route.fulfill({ json }));
+  }
+  await signIn(page, pool.token);
+  return page;
+}
+
+/**
+ * @param {Page} page
+ * @param {string} id
+ */
+async function showTask(page, id) {
+  await page.getByLabel("Task id").fill(id);
+  await page.keyboard.press("Enter");
+}
+
+/**
+ * @param {Page} page
+ * @param {string | RegExp} text
+ */
+const see = (page, text) => page.getByText(text).filter({ visible: true }).first().waitFor();
+
+/**
+ * @param {Page} page
+ * @param {string} lane
+ */
+const row = (page, lane) =>
+  page.getByRole("row").filter({ has: page.getByText(lane, { exact: true }) });
+
+/** @param {Page} page */
+const laneNames = (page) => page.locator("td.lane :is(.fold, .leaf)").allTextContents();
+
+test("a wrong token shows nothing, and signing out forgets a good one", async (t) => {
+  const page = await visit(t, "not-the-token");
+  await see(page, "The token is wrong");
+  await photograph(page, "sign-in");
+  await signIn(page, "“quoted”");
+  await see(page, "only ASCII");
+  await signIn(page, ` ${pool.token} `);
+  await see(page, "Weight tree");
+  await page.reload();
+  await page.getByText("Sign out").click();
+  assert.equal(await page.evaluate(() => sessionStorage.length + localStorage.length), 0);
+  assert.equal(await page.getByText("Weight tree").count(), 0);
+});
+
+test("the browser refuses markup from strings", async () => {
+  const page = await browser.newPage();
+  await page.goto(pool.urls[0]);
+  const writing = page.evaluate(() => (document.body.innerHTML = "<b>bold</b>"));
+  await assert.rejects(writing, /TrustedHTML/);
+  await page.close();
+});
+
+test("a task's key, job, command and output stay text", async (t) => {
+  const command = ["sh", "-c", 'printf "%s\\033[31m\\342\\200\\256é" "$0"; exit 3', HOSTILE];
+  const id = await pool.submit({ lane: "batch", key: HOSTILE, job: HOSTILE, command, retries: 1 });
+  const page = await visit(t);
+  await showTask(page, id);
+  await see(page, "Exit code");
+  await see(page, "Attempt 2 on peer");
+  assert.deepEqual((await page.locator("dd").allTextContents()).slice(0, 5), [
+    "batch",
+    HOSTILE,
+    HOSTILE,
+    JSON.stringify(command),
+    "3",
+  ]);
+  await page.getByLabel("Attempt").selectOption("Attempt 1");
+  assert.equal(await page.locator("pre").textContent(), `${HOSTILE}\\u001b[31m\\u202eé`);
+  await photograph(page, "task");
+
+  await showTask(page, HOSTILE);
+  await see(page, "there is no task '<img");
+  assert.equal(await page.locator("main img, main script").count(), 0);
+  assert.equal(await page.title(), "allot");
+});
+
+test("long output is followed to its end while the task runs", async (t) => {
+  const id = await pool.submit({ lane: "batch", command: ["sh", "-c", "seq 300000; sleep 600"] });
+  const page = await visit(t);
+  await showTask(page, id);
+  await page.locator("pre", { hasText: "299999 300000" }).waitFor();
+  await see(page, "Part is left out");
+  await pool.call("POST", `/v1/tasks/${id}/cancel`);
+  await see(page, "cancelled while running");
+});
+
+test("a waiting task says why", async (t) => {
+  const id = await pool.submit({ lane: "held", sleep_ms: 1 });
+  const page = await visit(t);
+  await showTask(page, id);
+  await page.locator(".why", { hasText: "paused" }).waitFor();
+});
+
+test("every peer shows shares, waits, peers and the ledger", async (t) => {
+  await pool.submit(...Array(20).fill({ lane: "web/search", sleep_ms: 600_000 }));
+  for (const url of pool.urls) {
+    const page = await visit(t, pool.token, url);
+    for (const lane of ["web", "search"]) {
+      await row(page, lane).getByLabel("12 slots of 12 due").waitFor();
+      await row(page, lane).getByRole("cell", { name: "8", exact: true }).waitFor();
+      await row(page, lane).getByText("≤").first().waitFor();
+    }
+    await page.getByRole("link", { name: "Peers" }).click();
+    await see(page, "3 up");
+    await see(page, "64 of 64");
+    await page.getByRole("link", { name: "Ledger" }).click();
+    await see(page, "within what was minted");
+    await photograph(page, "ledger");
+  }
+});
+
+test("a team sees only its own lanes and tasks, until its token is revoked", async (t) => {
+  const { token } = await pool.call("POST", "/v1/tokens", { name: "ads", lane: "web/ads" });
+  const foreign = await pool.submit({ lane: "held", key: "their-secret", sleep_ms: 1 });
+  const page = await visit(t, token);
+  await row(page, "web/ads").waitFor();
+  assert.deepEqual(await laneNames(page), ["web/ads"]);
+  await showTask(page, foreign);
+  await see(page, "another team's");
+  assert.doesNotMatch(await page.content(), /their-secret/);
+  await pool.call("DELETE", "/v1/tokens/ads");
+  await see(page, "was revoked");
+});
+
+test("when the peer stops answering, the page says so and keeps its figures", async (t) => {
+  const page = await visit(t);
+  await row(page, "batch").waitFor();
+  await page.context().setOffline(true);
+  await see(page, "this peer does not answer");
+  assert.equal(await row(page, "batch").count(), 1);
+  await page.context().setOffline(false);
+  await page.locator("#problems").waitFor({ state: "hidden" });
+});
+
+test("of 1,000 lanes, the one that is behind is easy to find", async (t) => {
+  const page = await visitLargePool(t);
+  await see(page, "43 more");
+  assert.equal((await laneNames(page)).length, 50);
+  await page.getByLabel("Order").selectOption("Furthest behind");
+  await page.getByRole("button", { name: "team-31" }).click();
+  assert.deepEqual((await laneNames(page)).slice(0, 2), ["team-31", "lane-4"]);
+  await row(page, "lane-4").getByText("50%").waitFor();
+  await photograph(page, "large-lanes");
+
+  await page.getByLabel("Filter lanes").pressSequentially("team-7/");
+  await page.waitForResponse("**/v1/status");
+  await page.keyboard.type("lane-19");
+  assert.deepEqual(await laneNames(page), ["team-7/lane-19"]);
+
+  await page.setViewportSize({ width: 390, height: 800 });
+  await photograph(page, "narrow");
+  assert.equal(await page.evaluate(() => document.documentElement.scrollWidth), 390);
+});
+
+test("of 4,000 peers, those in trouble come first", async (t) => {
+  const page = await visitLargePool(t);
+  await page.getByRole("link", { name: "Peers" }).click();
+  await see(page, "5 suspect");
+  assert.equal(await page.locator(".squares i").count(), 4000);
+  const states = await page.locator("td .badge").allTextContents();
+  assert.deepEqual(states.slice(4, 6), ["suspect", "draining"]);
+  assert.equal(await page.locator(".shards .bad").textContent(), "13not serving");
+  await photograph(page, "large-peers");
+  await page.getByLabel("Filter peers").fill("gpu");
+  await row(page, "<b>gpu</b>").getByText("10.0.4.210:7001").waitFor();
+
+  await page.getByRole("link", { name: "Ledger" }).click();
+  await see(page, "more than was minted");
+});
