@@ -1,0 +1,64 @@
+# A swarm that checks every event
+
+All figures are from the simulator, taken on a 32-core machine that other work was loading heavily. Run times are therefore rough.
+
+## The problem
+
+Five promises must hold through crashes, pauses, splits and bad disks, in any overlap. Membership and replication each had a swarm of their own, but nothing
+tried the parts together.
+
+## Choices
+
+**Checks at each event, with the swarm's own clients.** The workload's load and judge could have been reused. They judge a history at the end, need a long window, and
+never cancel, retry or read a single task. A check that throws in the offending event ends the trace at the cause. The price is a second, small client. This was only reasoned about.
+
+**Durability from the bytes.** A peer's own fact that a batch is committed is exactly what a bug would get wrong. So each task's key carries a mark, and the checker looks for it in whatever
+a disk makes durable. It needs no knowledge of the layout. It caught "acknowledge on two disks" and "skip a sync" on the first seed, about 2 s in, with no disk lost.
+
+**Planted bugs as source edits.** A switch in the shipped code was ruled out, and forged messages cannot express "reclaim from a suspect". A test edits one line, compiles that file and loads
+a second copy of the project around it. Each copy must be compiled by the JIT afresh, which makes this the suite's slowest test.
+
+| Planted bug | Seeds that caught it |
+| --- | --- |
+| Charge twice | 100 of 100 |
+| Never reclaim | 77 of 100 |
+| Add counters in a merge | 69 of 100, and 19 more by another check or the peer's own |
+| Reclaim from a suspect | 13 of 100 |
+| Decide on half the votes | 5 of 100 |
+| Skip the seal | 12 of 300 |
+| Trust an old disk | 5 of 400 |
+| Start a repeated assignment | 1 of 400 |
+
+Uniform faults had not caught "trust an old disk" when that search was stopped after less than a minute. Faults are now also aimed at one shard's replicas, and a rollback often cuts off the other two; the table is from after that.
+The last row showed that late copies of messages were too rare, so storms now draw them on purpose.
+
+**Few shards.** Founding takes the shard count, as a seed with 64 shards is far dearer and reaches little other code.
+
+**A wheel in front of the heap.** With only probes, an event costs 95 ns at 10 machines and 460 ns at 10,000. A plain heap was not measured. On `larkspur.json` the queue takes 5% of the time, the simulated store 13%
+and link look-ups 9%; most of the rest is the peer.
+
+## Bugs that the swarm found
+
+| Seeds | Symptom | Cause | Fix |
+| --- | --- | --- | --- |
+| 13 of the first 20 | A shard could not be reopened. | An account was stored in a form that could not be read. | `ca51904` |
+| About 30 of 200, such as 92 and 188 | After a change of nested lanes, a restarted voter took its own disk for empty. | Jackson cannot read a recursive record as an array. | `f6d3f1a` |
+| 484, 950 | A task was refused, and ran. | An acceptance was dropped because a later attempt was out, and with it the knowledge that the shard had acted. | An answer with no refusal is final. A refusal beside an open attempt is `unknown`. |
+| 3491 and 3 more of 15,000 | A capped lane stopped for good. | Two shards each held half the permits for a wide task, with equal standing. | `c9fbb2b` |
+| 2422 and 6 more of 15,000 | A new owner reported an empty shard. | Its store failed as it was read. The shard closed in the same turn, so only the report was wrong. | `7163e99` |
+| 174, 721 | The swarm ran out of memory. | Owners passed free slots to and fro, each on the other's stale report. | `07164f9` |
+| 8049, 21854, 1115 | A shard needed an operator after one disk was emptied. Once forced, it acknowledged a task that was on two disks. | Every surviving whole copy holds a batch that the next owner abandoned, and nothing can undo it. | **Open.** About 1 seed in 15,000. See [footprints](replication-footprints.md). |
+
+Seeds name runs of the code of the time. Replayed on later code, they are different runs.
+
+## Wrong guesses
+
+- The slot flood looked like duplicated messages breeding. The seed had no network fault, only a slow disk. Nothing limited messages, as simulated processors are free, so there is now a check for floods.
+- The first 200 seeds that passed hid 350 forced recoveries, since the trial would force anything once a disk was lost. It now forces only where the design says that it must. The open bug showed only after that.
+- Two failures were the checker's own. In seed 660 it judged the need for an operator by the latest view, not the smallest. In seed 13162 it audited while a cancelled task's worker had yet to say that it had stopped;
+  it now allows the 60 s of the promise.
+- The checker first held a cancelled task's charge to its run time. The owner meters those, and charges even if the worker never started the task.
+
+## Cost
+
+A seed averages about 45 simulated seconds, 35 faults and 170 results. Six threads ran about 60 seeds a second. `larkspur.json`, with 4,000 peers for 15 minutes, took 12 minutes on one core.
