@@ -35,7 +35,8 @@ import org.jspecify.annotations.Nullable;
  * means the same at every peer and through every failover.
  */
 final class FeedReader {
-  private static final int PAGE_BYTES = 1 << 20;
+  private static final int PAGE_BYTES = 6 << 20;
+ private static final int MAX_BYTES_PER_SHARD = 256 << 10;
   private static final long OWNER_TIMEOUT_MS = 3_000;
 
   /** A page does not wait longer than this for a slow owner, if it has results from others. */
@@ -118,7 +119,7 @@ final class FeedReader {
             asked.add(owner);
             caller.ask(
                 owner,
-                id -> new CallMessage.ReadFeed(id, positions, PAGE_BYTES / shards.length),
+                id -> new CallMessage.ReadFeed(id, lane, positions, Math.min(MAX_BYTES_PER_SHARD, PAGE_BYTES / shards.length)),
                 OWNER_TIMEOUT_MS,
                 response -> {
                   asked.remove(owner);
@@ -163,12 +164,11 @@ final class FeedReader {
                 "after: the results at this cursor are no longer kept"));
         return;
       }
-      blocks[part.shard()] = part.nextBlock();
-      moved |= !part.blocks().isEmpty();
-      for (byte[] block : part.blocks()) {
-        for (ResultBlock.Entry entry : Codec.PLAIN.decode(block, ResultBlock.class).entries()) {
-          Task task = entry.task();
-          if (Lane.within(task.lane(), lane) && (job == null || job.equals(task.job()))) {
+      moved |= blocks[part.shard()] != part.nextBlock();
+ blocks[part.shard()] = part.nextBlock();
+ for (ResultBlock.LanePart results : part.results()) {
+ for (Task task : results.tasks()) {
+ if (job == null || job.equals(task.job())) {
             tasks.add(task);
           }
         }

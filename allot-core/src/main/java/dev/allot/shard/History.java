@@ -1,5 +1,6 @@
 package dev.allot.shard;
 
+import dev.allot.api.Task;
 import static java.util.Objects.requireNonNull;
 
 import dev.allot.codec.Codec;
@@ -84,10 +85,12 @@ final class History {
       if (nextExpiryAgeMs > state.ageMs) {
         return;
       }
-      for (ResultBlock.Entry entry : block.entries()) {
-        batch.delete(Rows.task(requireNonNull(TaskId.parse(entry.task().id())).ref()));
-        batch.delete(Rows.key(entry.lane(), requireNonNull(entry.task().key())));
-      }
+      for (ResultBlock.LanePart part : block.lanes()) {
+ for (Task task : part.tasks()) {
+ batch.delete(Rows.task(requireNonNull(TaskId.parse(task.id())).ref()));
+ batch.delete(Rows.key(part.lane(), requireNonNull(task.key())));
+ }
+ }
       batch.delete(row.key());
       state.firstBlock++;
     }

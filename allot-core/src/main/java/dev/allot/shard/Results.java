@@ -1,5 +1,12 @@
 package dev.allot.shard;
 
+import dev.allot.codec.Codec;
+import java.util.Iterator;
+import dev.allot.lane.Lane;
+import java.util.LinkedHashMap;
+import java.util.NavigableMap;
+import java.util.stream.Stream;
+import java.util.TreeMap;
 import dev.allot.api.Result;
 import dev.allot.api.Task;
 import dev.allot.api.TaskRequest;
@@ -21,12 +28,18 @@ final class Results {
   private static final int MAX_BLOCK_CHARS = 128 << 10;
   private static final int MAX_BLOCKS_READ = 2_048;
 
+ /** Followers of the feed mostly read what was just written. */
+ private static final int MAX_RECENT_BYTES = 128 << 10;
+
   private final ShardState state;
   private final Batch batch;
   private final Map<TaskRef, List<Consumer<Task>>> watchers = new HashMap<>();
-  private List<ResultBlock.Entry> open = new ArrayList<>();
+  private final Map<Integer, List<Task>> open = new LinkedHashMap<>();
+ private final NavigableMap<Long, ResultBlock> recent = new TreeMap<>();
   private List<Task> unreported = new ArrayList<>();
-  private int openChars;
+  private int openTasks;
+ private int openChars;
+ private int recentBytes;
   private long committedUpTo;
 
   Results(ShardState state, Batch batch) {
@@ -62,13 +75,13 @@ final class Results {
     batch.put(Rows.task(task.ref()), new TaskRow(null, 0, state.nextBlock));
     queue.finished(finalState, state.nextBlock);
     state.changed(queue);
-    open.add(new ResultBlock.Entry(queue.key().lane(), finished));
+    open.computeIfAbsent(queue.key().lane(), _ -> new ArrayList<>()).add(finished);
     unreported.add(finished);
     state.resultsInTerm++;
     openChars +=
         result.output().length()
             + (finished.request() == null ? 0 : TaskRules.size(task.request()));
-    if (open.size() == MAX_BLOCK_TASKS || openChars >= MAX_BLOCK_CHARS) {
+    if (++openTasks == MAX_BLOCK_TASKS || openChars >= MAX_BLOCK_CHARS) {
       closeBlock();
     }
     List<Consumer<Task>> waiting = watchers.isEmpty() ? null : watchers.remove(task.ref());
@@ -91,13 +104,9 @@ final class Results {
   }
 
   Task find(TaskRef task, long block) {
-    List<ResultBlock.Entry> entries =
-        block == state.nextBlock
-            ? open
-            : batch.require(Rows.results(block), ResultBlock.class).entries();
+    Stream<List<Task>> lanes = block == state.nextBlock ? open.values().stream() : batch.require(Rows.results(block), ResultBlock.class).lanes().stream().map(ResultBlock.LanePart::tasks);
     String id = new TaskId(state.shard, task).toString();
-    return entries.stream()
-        .map(ResultBlock.Entry::task)
+    return lanes.flatMap(List::stream)
         .filter(each -> each.id().equals(id))
         .findFirst()
         .orElseThrow();
@@ -115,23 +124,49 @@ final class Results {
   }
 
   /** Committed blocks never change, so even an owner that has been replaced answers rightly. */
-  FeedPart read(long fromBlock, int maxBytes) {
+  FeedPart read(long fromBlock, String subtree, int maxBytes) {
     long from = fromBlock == FeedPart.OLDEST ? state.firstBlock : fromBlock;
     boolean expired = from < state.firstBlock;
     if (expired || from >= committedUpTo) {
       return new FeedPart(state.shard, from, List.of(), expired);
     }
-    List<Store.Row> rows =
-        batch.scan(Rows.results(from), Rows.results(committedUpTo), MAX_BLOCKS_READ, maxBytes);
-    return new FeedPart(
-        state.shard, from + rows.size(), rows.stream().map(Store.Row::value).toList(), false);
-  }
+    List<ResultBlock.LanePart> parts = new ArrayList<>();
+ long next = from;
+ int bytes = 0;
+ for (Iterator<ResultBlock> blocks = committedBlocks(from, maxBytes); blocks.hasNext() && bytes < maxBytes; next++) {
+ ResultBlock block = blocks.next();
+ bytes += block.bytes();
+ for (ResultBlock.LanePart part : block.lanes()) {
+ if (Lane.within(state.lanes.get(part.lane()).path(), subtree)) {
+ parts.add(part);
+ }
+ }
+ }
+ return new FeedPart(state.shard, next, parts, false);
+ }
+
+ private Iterator<ResultBlock> committedBlocks(long from, int maxBytes) {
+ if (recent.containsKey(from)) {
+ return recent.subMap(from, committedUpTo).values().iterator();
+ }
+ return batch.scan(Rows.results(from), Rows.results(committedUpTo), MAX_BLOCKS_READ, maxBytes).stream().map(row -> Codec.PLAIN.decode(row.value(), ResultBlock.class)).iterator();
+ }
 
   private void closeBlock() {
-    if (!open.isEmpty()) {
-      batch.put(Rows.results(state.nextBlock++), new ResultBlock(state.ageMs, open));
-      open = new ArrayList<>();
-      openChars = 0;
-    }
+    if (open.isEmpty()) {
+ return;
+ }
+ List<ResultBlock.LanePart> parts = new ArrayList<>(open.size());
+ open.forEach((lane, tasks) -> parts.add(ResultBlock.LanePart.of(lane, tasks)));
+ ResultBlock block = new ResultBlock(state.ageMs, parts);
+ recent.put(state.nextBlock, block);
+ batch.put(Rows.results(state.nextBlock++), block);
+ recentBytes += block.bytes();
+ while (recentBytes > MAX_RECENT_BYTES) {
+ recentBytes -= recent.pollFirstEntry().getValue().bytes();
+ }
+ open.clear();
+ openTasks = 0;
+ openChars = 0;
   }
 }

@@ -160,8 +160,8 @@ public final class Shard {
     return state.books.transfersOut();
   }
 
-  public FeedPart readFeed(long fromBlock, int maxBytes) {
-    return results.read(fromBlock, maxBytes);
+  public FeedPart readFeed(long fromBlock, String subtree, int maxBytes) {
+    return results.read(fromBlock, subtree, maxBytes);
   }
 
   public List<UsageSample> usageAt(List<Long> wallMs) {
