@@ -9,7 +9,8 @@ public sealed interface CallMessage extends Message {
   record Call(long id, long epoch, int shard, Request request) implements CallMessage {}
 
   /** Reads on in the results of all the shards that one owner has. */
-  record ReadFeed(long id, String lane, List<FeedPosition> positions, int maxBytesEach) implements CallMessage {}
+  record ReadFeed(long id, String lane, List<FeedPosition> positions, int maxBytesEach)
+      implements CallMessage {}
 
   /** Asks a worker for a piece of an attempt's output. */
   record ReadOutput(long id, String taskId, int attempt, long offset) implements CallMessage {}

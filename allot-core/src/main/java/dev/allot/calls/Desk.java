@@ -64,7 +64,8 @@ public final class Desk {
     List<Integer> notOwned = new ArrayList<>();
     for (CallMessage.FeedPosition position : read.positions()) {
       Shard shard = dispatcher.shard(position.shard());
-      FeedPart part = shard == null ? null : shard.readFeed(position.block(), read.lane(), read.maxBytesEach());
+      FeedPart part =
+          shard == null ? null : shard.readFeed(position.block(), read.lane(), read.maxBytesEach());
       if (part == null) {
         notOwned.add(position.shard());
       } else if (part.expired() || part.nextBlock() != position.block()) {

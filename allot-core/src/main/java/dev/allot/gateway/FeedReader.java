@@ -14,7 +14,6 @@ import dev.allot.codec.Codec;
 import dev.allot.env.Loop;
 import dev.allot.env.PeerId;
 import dev.allot.env.Reply;
-import dev.allot.lane.Lane;
 import dev.allot.routing.Router;
 import dev.allot.shard.FeedPart;
 import dev.allot.shard.ResultBlock;
@@ -36,7 +35,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class FeedReader {
   private static final int PAGE_BYTES = 6 << 20;
- private static final int MAX_BYTES_PER_SHARD = 256 << 10;
+  private static final int MAX_BYTES_PER_SHARD = 256 << 10;
   private static final long OWNER_TIMEOUT_MS = 3_000;
 
   /** A page does not wait longer than this for a slow owner, if it has results from others. */
@@ -119,7 +118,12 @@ final class FeedReader {
             asked.add(owner);
             caller.ask(
                 owner,
-                id -> new CallMessage.ReadFeed(id, lane, positions, Math.min(MAX_BYTES_PER_SHARD, PAGE_BYTES / shards.length)),
+                id ->
+                    new CallMessage.ReadFeed(
+                        id,
+                        lane,
+                        positions,
+                        Math.min(MAX_BYTES_PER_SHARD, PAGE_BYTES / shards.length)),
                 OWNER_TIMEOUT_MS,
                 response -> {
                   asked.remove(owner);
@@ -165,10 +169,10 @@ final class FeedReader {
         return;
       }
       moved |= blocks[part.shard()] != part.nextBlock();
- blocks[part.shard()] = part.nextBlock();
- for (ResultBlock.LanePart results : part.results()) {
- for (Task task : results.tasks()) {
- if (job == null || job.equals(task.job())) {
+      blocks[part.shard()] = part.nextBlock();
+      for (ResultBlock.LanePart results : part.results()) {
+        for (Task task : results.tasks()) {
+          if (job == null || job.equals(task.job())) {
             tasks.add(task);
           }
         }

@@ -1,12 +1,14 @@
 package dev.allot.shard;
 
 import java.util.List;
+
 /**
  * A stretch of one shard's results, in the lanes asked for.
  *
  * @param expired the results asked for are no longer kept
  */
-public record FeedPart(int shard, long nextBlock, List<ResultBlock.LanePart> results, boolean expired) {
+public record FeedPart(
+    int shard, long nextBlock, List<ResultBlock.LanePart> results, boolean expired) {
   /** The position before every result that is kept. */
   public static final long OLDEST = 0;
 }

@@ -1,8 +1,8 @@
 package dev.allot.shard;
 
-import dev.allot.api.Task;
 import static java.util.Objects.requireNonNull;
 
+import dev.allot.api.Task;
 import dev.allot.codec.Codec;
 import dev.allot.env.Store;
 import dev.allot.task.TaskId;
@@ -86,11 +86,11 @@ final class History {
         return;
       }
       for (ResultBlock.LanePart part : block.lanes()) {
- for (Task task : part.tasks()) {
- batch.delete(Rows.task(requireNonNull(TaskId.parse(task.id())).ref()));
- batch.delete(Rows.key(part.lane(), requireNonNull(task.key())));
- }
- }
+        for (Task task : part.tasks()) {
+          batch.delete(Rows.task(requireNonNull(TaskId.parse(task.id())).ref()));
+          batch.delete(Rows.key(part.lane(), requireNonNull(task.key())));
+        }
+      }
       batch.delete(row.key());
       state.firstBlock++;
     }

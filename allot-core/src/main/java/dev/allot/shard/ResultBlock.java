@@ -1,10 +1,13 @@
 package dev.allot.shard;
 
-import java.util.Arrays;
-import dev.allot.codec.Codec;
-import java.util.List;
 import dev.allot.api.Task;
-/** Results that were recorded together. A shard's blocks are numbered in order, and form its feed. */
+import dev.allot.codec.Codec;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * Results that were recorded together. A shard's blocks are numbered in order, and form its feed.
+ */
 public record ResultBlock(long ageMs, List<LanePart> lanes) {
 
   int bytes() {

@@ -1,25 +1,24 @@
 package dev.allot.shard;
 
-import dev.allot.codec.Codec;
-import java.util.Iterator;
-import dev.allot.lane.Lane;
-import java.util.LinkedHashMap;
-import java.util.NavigableMap;
-import java.util.stream.Stream;
-import java.util.TreeMap;
 import dev.allot.api.Result;
 import dev.allot.api.Task;
 import dev.allot.api.TaskRequest;
+import dev.allot.codec.Codec;
 import dev.allot.env.PeerId;
-import dev.allot.env.Store;
+import dev.allot.lane.Lane;
 import dev.allot.task.TaskId;
 import dev.allot.task.TaskRef;
 import dev.allot.task.TaskRules;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Records each task's one result, finds it again, and feeds results to readers in order. */
@@ -28,18 +27,18 @@ final class Results {
   private static final int MAX_BLOCK_CHARS = 128 << 10;
   private static final int MAX_BLOCKS_READ = 2_048;
 
- /** Followers of the feed mostly read what was just written. */
- private static final int MAX_RECENT_BYTES = 128 << 10;
+  /** Followers of the feed mostly read what was just written. */
+  private static final int MAX_RECENT_BYTES = 128 << 10;
 
   private final ShardState state;
   private final Batch batch;
   private final Map<TaskRef, List<Consumer<Task>>> watchers = new HashMap<>();
   private final Map<Integer, List<Task>> open = new LinkedHashMap<>();
- private final NavigableMap<Long, ResultBlock> recent = new TreeMap<>();
+  private final NavigableMap<Long, ResultBlock> recent = new TreeMap<>();
   private List<Task> unreported = new ArrayList<>();
   private int openTasks;
- private int openChars;
- private int recentBytes;
+  private int openChars;
+  private int recentBytes;
   private long committedUpTo;
 
   Results(ShardState state, Batch batch) {
@@ -104,9 +103,14 @@ final class Results {
   }
 
   Task find(TaskRef task, long block) {
-    Stream<List<Task>> lanes = block == state.nextBlock ? open.values().stream() : batch.require(Rows.results(block), ResultBlock.class).lanes().stream().map(ResultBlock.LanePart::tasks);
+    Stream<List<Task>> lanes =
+        block == state.nextBlock
+            ? open.values().stream()
+            : batch.require(Rows.results(block), ResultBlock.class).lanes().stream()
+                .map(ResultBlock.LanePart::tasks);
     String id = new TaskId(state.shard, task).toString();
-    return lanes.flatMap(List::stream)
+    return lanes
+        .flatMap(List::stream)
         .filter(each -> each.id().equals(id))
         .findFirst()
         .orElseThrow();
@@ -131,42 +135,48 @@ final class Results {
       return new FeedPart(state.shard, from, List.of(), expired);
     }
     List<ResultBlock.LanePart> parts = new ArrayList<>();
- long next = from;
- int bytes = 0;
- for (Iterator<ResultBlock> blocks = committedBlocks(from, maxBytes); blocks.hasNext() && bytes < maxBytes; next++) {
- ResultBlock block = blocks.next();
- bytes += block.bytes();
- for (ResultBlock.LanePart part : block.lanes()) {
- if (Lane.within(state.lanes.get(part.lane()).path(), subtree)) {
- parts.add(part);
- }
- }
- }
- return new FeedPart(state.shard, next, parts, false);
- }
+    long next = from;
+    int bytes = 0;
+    for (Iterator<ResultBlock> blocks = committedBlocks(from, maxBytes);
+        blocks.hasNext() && bytes < maxBytes;
+        next++) {
+      ResultBlock block = blocks.next();
+      bytes += block.bytes();
+      for (ResultBlock.LanePart part : block.lanes()) {
+        if (Lane.within(state.lanes.get(part.lane()).path(), subtree)) {
+          parts.add(part);
+        }
+      }
+    }
+    return new FeedPart(state.shard, next, parts, false);
+  }
 
- private Iterator<ResultBlock> committedBlocks(long from, int maxBytes) {
- if (recent.containsKey(from)) {
- return recent.subMap(from, committedUpTo).values().iterator();
- }
- return batch.scan(Rows.results(from), Rows.results(committedUpTo), MAX_BLOCKS_READ, maxBytes).stream().map(row -> Codec.PLAIN.decode(row.value(), ResultBlock.class)).iterator();
- }
+  private Iterator<ResultBlock> committedBlocks(long from, int maxBytes) {
+    if (recent.containsKey(from)) {
+      return recent.subMap(from, committedUpTo).values().iterator();
+    }
+    return batch
+        .scan(Rows.results(from), Rows.results(committedUpTo), MAX_BLOCKS_READ, maxBytes)
+        .stream()
+        .map(row -> Codec.PLAIN.decode(row.value(), ResultBlock.class))
+        .iterator();
+  }
 
   private void closeBlock() {
     if (open.isEmpty()) {
- return;
- }
- List<ResultBlock.LanePart> parts = new ArrayList<>(open.size());
- open.forEach((lane, tasks) -> parts.add(ResultBlock.LanePart.of(lane, tasks)));
- ResultBlock block = new ResultBlock(state.ageMs, parts);
- recent.put(state.nextBlock, block);
- batch.put(Rows.results(state.nextBlock++), block);
- recentBytes += block.bytes();
- while (recentBytes > MAX_RECENT_BYTES) {
- recentBytes -= recent.pollFirstEntry().getValue().bytes();
- }
- open.clear();
- openTasks = 0;
- openChars = 0;
+      return;
+    }
+    List<ResultBlock.LanePart> parts = new ArrayList<>(open.size());
+    open.forEach((lane, tasks) -> parts.add(ResultBlock.LanePart.of(lane, tasks)));
+    ResultBlock block = new ResultBlock(state.ageMs, parts);
+    recent.put(state.nextBlock, block);
+    batch.put(Rows.results(state.nextBlock++), block);
+    recentBytes += block.bytes();
+    while (recentBytes > MAX_RECENT_BYTES) {
+      recentBytes -= recent.pollFirstEntry().getValue().bytes();
+    }
+    open.clear();
+    openTasks = 0;
+    openChars = 0;
   }
 }

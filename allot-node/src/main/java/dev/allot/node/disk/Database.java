@@ -70,7 +70,8 @@ final class Database implements AutoCloseable {
 
   byte @Nullable [] get(byte[] key) {
     try {
-      return db.get(key);
+      // A miss in get costs a native exception, and nearly every lookup is for a new key.
+      return db.keyMayExist(key, null) ? db.get(key) : null;
     } catch (RocksDBException e) {
       throw failure(e);
     }

@@ -32,8 +32,8 @@ final class RocksSettings implements AutoCloseable {
     // A stalled write stalls the whole peer, so flushes and compactions may fall far behind.
     options.setWriteBufferSize(48 * MIB).setMaxWriteBufferNumber(4).setArenaBlockSize(MIB / 4);
     // Each new table spans every shard, so merging it rewrites the level below. Do that seldom.
- options.setLevel0FileNumCompactionTrigger(12);
- options.setLevel0SlowdownWritesTrigger(64).setLevel0StopWritesTrigger(128);
+    options.setLevel0FileNumCompactionTrigger(12);
+    options.setLevel0SlowdownWritesTrigger(64).setLevel0StopWritesTrigger(128);
     options.setMaxBackgroundJobs(2).setAvoidUnnecessaryBlockingIO(true);
     options.setCompressionType(CompressionType.LZ4_COMPRESSION);
 
