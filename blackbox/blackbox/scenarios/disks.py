@@ -138,15 +138,43 @@ def operator_recovers(stage: Stage) -> None:
     _force(stage, survivor)
     wait_until(lambda: (stage.pool.status(survivor) or {}).get("ready"), 20)
     stage.wait(5)
-    for shard in (stage.pool.status(survivor) or {}).get("shards", []):
-        if not shard["serving"]:
-            body = {"shard": shard["shard"], "confirm": True}
-            stage.pool.client.call(survivor.url, "POST", "/v1/recover", body)
+    _force_shards(stage, survivor)
     stage.recorder.mark("forced", lanes=old_lanes)
     stage.pool.await_health()
     stage.load.forget(old_lanes)
     stage.load.mix(["afterwards"])
     stage.wait(4)
+
+
+@scenario()
+def machine_never_returns(stage: Stage) -> None:
+    """All peers are killed and only four return. Forcing the shards that wait must lose nothing."""
+    stage.begin()
+    (gone,) = stage.pick(1)
+    survivors = stage.pool.others(gone)
+    stage.pool.kill(*stage.pool.peers)
+    disk.wipe(gone)
+    stage.pool.start(*survivors)
+    wait_until(lambda: (stage.pool.status(survivors[0]) or {}).get("ready"), HEAL_S)
+    stage.wait(8)
+    _force_shards(stage, survivors[0])
+    stage.pool.await_health(survivors)
+
+
+def _force_shards(stage: Stage, survivor: Peer) -> None:
+    status = stage.pool.status(survivor)
+    stuck = [shard["shard"] for shard in status["shards"] if not shard["serving"]]
+    if stuck:
+        said = " ".join(status["waiting_for"])
+        stage.require(
+            "operator", "shard" in said.lower(), f"the status names the shards that wait: {said}"
+        )
+        warning = stage.pool.allot("recover", "--url", survivor.url, "--shard", str(stuck[0]))
+        named = re.search("los[est]", warning.stdout + warning.stderr)
+        stage.require("operator", bool(named), "allot recover --shard says what could be lost")
+    for shard in stuck:
+        body = {"shard": shard, "confirm": True}
+        stage.pool.client.call(survivor.url, "POST", "/v1/recover", body)
 
 
 def _force(stage: Stage, survivor: Peer) -> None:
