@@ -15,6 +15,8 @@ final class History {
   /** Counted in time that the shard was served, so that no jump of a clock forgets a key early. */
   static final long KEEP_MS = Duration.ofDays(7).toMillis();
 
+  static final long USAGE_SAMPLE_MS = 10_000;
+
   private static final int MAX_ROWS_EXPIRED = 2_000;
   private static final int MAX_BYTES_EXPIRED = 256 << 10;
   private static final long SWEEP_EVERY_MS = 60_000;
@@ -22,19 +24,22 @@ final class History {
   private final ShardState state;
   private final Batch batch;
   private UsageSample lastSample;
+  private long lastSampleWallMs;
   private long nextExpiryAgeMs;
   private long nextSweepAgeMs;
   private byte[] sweepFrom = Rows.queue(0, "", 0);
 
-  History(ShardState state, Batch batch) {
+  History(ShardState state, Batch batch, long wallMs) {
     this.state = state;
     this.batch = batch;
     lastSample = present();
+    lastSampleWallMs = wallMs;
   }
 
   /** A row holds the totals from before the time that it ends, so idle times need no rows. */
   void sampleUsage(long wallMs) {
     UsageSample present = present();
+    lastSampleWallMs = wallMs;
     if (!present.equals(lastSample)) {
       batch.put(Rows.usage(wallMs), lastSample);
       lastSample = present;
@@ -42,17 +47,28 @@ final class History {
   }
 
   /** The totals at each of these times, and then now. */
-  List<UsageSample> usageAt(List<Long> wallMs) {
+  List<UsageSample> usageAt(List<Long> wallMs, long nowMs) {
+    UsageSample present = present();
     List<UsageSample> samples = new ArrayList<>();
-    for (long time : wallMs) {
-      List<Store.Row> rows = batch.scan(Rows.usage(time), Rows.usage(Long.MAX_VALUE), 1, 1);
-      samples.add(
-          rows.isEmpty()
-              ? lastSample
-              : Codec.PLAIN.decode(rows.getFirst().value(), UsageSample.class));
-    }
-    samples.add(present());
+    wallMs.forEach(time -> samples.add(usageAt(time, present, nowMs)));
+    samples.add(present);
     return samples;
+  }
+
+  /** Reads between two samples, or a short step would get all of a period's use or none. */
+  private UsageSample usageAt(long wallMs, UsageSample present, long nowMs) {
+    List<Store.Row> rows =
+        batch.scan(Rows.usage(wallMs), Rows.usage(Long.MAX_VALUE), 2, Integer.MAX_VALUE);
+    if (rows.isEmpty()) {
+      return lastSample.towards(present, wallMs - lastSampleWallMs, nowMs - lastSampleWallMs);
+    }
+    long beganMs = Rows.numberOf(rows.getFirst().key()) - USAGE_SAMPLE_MS;
+    UsageSample next = rows.size() == 1 ? lastSample : sampleIn(rows.getLast());
+    return sampleIn(rows.getFirst()).towards(next, wallMs - beganMs, USAGE_SAMPLE_MS);
+  }
+
+  private static UsageSample sampleIn(Store.Row row) {
+    return Codec.PLAIN.decode(row.value(), UsageSample.class);
   }
 
   /** Deletes a bounded number of expired rows. Call it with an empty batch, as it scans. */

@@ -25,8 +25,6 @@ import java.util.function.Consumer;
  * atomic batch; whatever tells the world of them waits until that batch is on three disks.
  */
 public final class Shard {
-  private static final long USAGE_SAMPLE_MS = 10_000;
-
   /** An idle shard still saves its age this often, or restarts would put off expiry for good. */
   private static final long SAVE_AGE_MS = 600_000;
 
@@ -65,7 +63,7 @@ public final class Shard {
     outbox = new Outbox(id, batch, router);
     claims = new Claims(state, backlog, results, outbox, loop);
     tasks = new Tasks(state, batch, backlog, claims, results, loop);
-    history = new History(state, batch);
+    history = new History(state, batch, loop.wallMs());
     dials = new Dials(state, claims, this::writable, loop);
     tickedAtMs = loop.nowMs();
     sampledAtAgeMs = state.ageMs;
@@ -165,7 +163,7 @@ public final class Shard {
   }
 
   public List<UsageSample> usageAt(List<Long> wallMs) {
-    return history.usageAt(wallMs);
+    return history.usageAt(wallMs, loop.wallMs());
   }
 
   public void audit(Consumer<ShardAudit> reply) {
@@ -204,7 +202,7 @@ public final class Shard {
     if (log.writable()) {
       claims.checkOverdue();
     }
-    if (state.ageMs - sampledAtAgeMs >= USAGE_SAMPLE_MS) {
+    if (state.ageMs - sampledAtAgeMs >= History.USAGE_SAMPLE_MS) {
       sampledAtAgeMs = state.ageMs;
       history.sampleUsage(loop.wallMs());
       backlog.shelveIdleQueues();

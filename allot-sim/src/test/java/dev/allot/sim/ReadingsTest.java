@@ -1,11 +1,13 @@
 package dev.allot.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
 
 import dev.allot.api.Lanes;
 import dev.allot.api.Submission;
 import dev.allot.api.Task;
 import dev.allot.api.TaskRequest;
+import dev.allot.api.Usage;
 import dev.allot.api.Waits;
 import dev.allot.env.Reply;
 import dev.allot.gateway.PeerReadings;
@@ -52,6 +54,18 @@ class ReadingsTest {
             new Waits.Lane("team", 30, 4_096, 8_192), new Waits.Lane("team/a", 30, 4_096, 8_192));
     world.runForMs(600_000);
     assertThat(call(PoolApi::waits).lanes()).isEmpty();
+  }
+
+  @Test
+  void steadyUseReadsAsSteadyInStepsShorterThanASample() {
+    submit(10, 600_000);
+    world.runForMs(95_000);
+
+    Usage usage = call((api, reply) -> api.usage(60_000, 20, reply));
+
+    assertThat(usage.lanes().getFirst().receivedMs())
+        .hasSize(20)
+        .allSatisfy(ms -> assertThat(ms).isCloseTo(10 * 3_000, withinPercentage(5)));
   }
 
   @Test
