@@ -50,7 +50,9 @@ final class LaneClock {
     if (!load.full()) {
       graceMs = GRACE_MS;
     } else {
-      graceMs = load.running(lane) > rate() ? graceMs - elapsedMs : 0;
+      // Within the margin a lane may keep borrowed slots, and only debt would stop it.
+      boolean stillOver = load.running(lane) > rate() * (1 + Standing.MARGIN) + 1;
+      graceMs = stillOver ? graceMs - elapsedMs : 0;
     }
     if (graceMs > 0) {
       lag.forgiveDebt();
