@@ -72,6 +72,7 @@ def full_disk(stage: Stage) -> None:
     stage.recorder.mark("fill", host=victim.host)
     for _ in range(20):
         disk.fill(victim)
+        stage.send([stage.tasks.command("batch", 10, at_most_once=True) for _ in range(10)])
         stage.wait(0.25)
     named = re.search("no space|full", victim.said(), re.IGNORECASE)
     stage.require("damage", bool(named), f"{victim.host} logs that its disk is full")
