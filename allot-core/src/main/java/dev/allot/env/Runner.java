@@ -21,7 +21,11 @@ public interface Runner {
    * @param output the tail of its output, marked if it was cut
    * @param peerFault why this peer could not run it, if the command is not to blame
    */
-  record Exit(int code, String output, @Nullable String peerFault) {}
+  record Exit(int code, String output, @Nullable String peerFault, boolean mayHaveRun) {
+ public Exit(int code, String output, @Nullable String peerFault) {
+ this(code, output, peerFault, true);
+ }
+}
 
   /** A piece of a run's output, from {@code offset}, which is later than asked if some was cut. */
   @SuppressWarnings("ArrayRecordComponent") // Never compared.

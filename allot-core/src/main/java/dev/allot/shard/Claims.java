@@ -191,7 +191,8 @@ final class Claims {
     boolean ran = outcome.kind() == Outcome.Kind.RAN;
     boolean succeeded = ran && outcome.exitCode() == 0;
     long chargeMs = ran ? outcome.meteredMs() : 0;
-    if (!ran && claim.peerFaults() + 1 < MAX_PEER_FAULTS && !atMostOnce(task)) {
+    boolean mayMove = outcome.kind() == Outcome.Kind.NOT_LAUNCHED || !atMostOnce(task);
+ if (!ran && mayMove && claim.peerFaults() + 1 < MAX_PEER_FAULTS) {
       return end(claim, 0, claim.peerFault());
     }
     if (ran && !succeeded && claim.failures() < requireNonNullElse(task.request().retries(), 0)) {

@@ -139,7 +139,14 @@ final class Execution {
     phase = next;
   }
 
-  private void end(Runner.Exit exit) {
+  private static Outcome.Kind kindOf(Runner.Exit exit) {
+ if (exit.peerFault() == null) {
+ return Outcome.Kind.RAN;
+ }
+ return exit.mayHaveRun() ? Outcome.Kind.PEER_FAULT : Outcome.Kind.NOT_LAUNCHED;
+ }
+
+ private void end(Runner.Exit exit) {
     suspend(Phase.ENDED);
     boolean killed = killedBecause != null;
     context.trace().runEnded(context.self(), taskId, assignment.attempt(), killed);
@@ -148,7 +155,7 @@ final class Execution {
         new Outcome(
             assignment.task(),
             assignment.claim(),
-            exit.peerFault() == null ? Outcome.Kind.RAN : Outcome.Kind.PEER_FAULT,
+            kindOf(exit),
             killed ? killedExitCode : exit.code(),
             exit.output(),
             killed ? killedBecause : exit.peerFault(),

@@ -220,7 +220,7 @@ public final class Worker {
 
   /** A peer that cannot launch commands would otherwise swallow the whole backlog. */
   private void noteHealth(Execution execution, Outcome outcome) {
-    if (outcome.kind() == Outcome.Kind.PEER_FAULT) {
+    if (outcome.kind() != Outcome.Kind.RAN) {
       setAsideForMs = Math.clamp(2 * setAsideForMs, 1_000, MAX_SET_ASIDE_MS);
       setAsideUntilMs = context.loop().nowMs() + setAsideForMs;
       loans.recallAll();

@@ -28,6 +28,7 @@ final class CommandRun implements Runner.Run {
   private @Nullable Cell cell;
 
   private boolean frozen;
+ private boolean launched;
   private boolean signalled;
 
   CommandRun(Runner.Launch launch, OutputLog kept, Executor background, Log log) {
@@ -68,7 +69,8 @@ final class CommandRun implements Runner.Run {
     boolean reusable = false;
     try {
       taken.files().prepare(launch);
-      CellOutput.End end = runIn(taken);
+      launched = true;
+ CellOutput.End end = runIn(taken);
       MemoryGroup memory = taken.files().memory();
       if (memory != null && memory.ranOutOfMemory()) {
         note(
@@ -87,7 +89,12 @@ final class CommandRun implements Runner.Run {
     }
   }
 
-  private CellOutput.End runIn(Cell taken) throws IOException {
+  /** False if the command surely never began. */
+ boolean launched() {
+ return launched;
+ }
+
+ private CellOutput.End runIn(Cell taken) throws IOException {
     synchronized (this) {
       cell = taken;
       applyWishes();

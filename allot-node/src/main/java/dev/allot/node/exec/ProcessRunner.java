@@ -1,5 +1,6 @@
 package dev.allot.node.exec;
 
+import dev.allot.api.Output;
 import dev.allot.env.Runner;
 import dev.allot.node.log.Log;
 import java.io.IOException;
@@ -107,7 +108,7 @@ public final class ProcessRunner implements Runner, AutoCloseable {
       String cause = e.getClass() == IOException.class ? e.getMessage() : e.toString();
       String fault =
           "this peer cannot run commands" + (config.isolate() ? " in isolation: " : ": ") + cause;
-      return new Exit(TaskScript.CANNOT_RUN, "", fault);
+      return new Exit(TaskScript.CANNOT_RUN, "", fault, run.launched());
     }
   }
 
