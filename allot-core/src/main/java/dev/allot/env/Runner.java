@@ -22,10 +22,10 @@ public interface Runner {
    * @param peerFault why this peer could not run it, if the command is not to blame
    */
   record Exit(int code, String output, @Nullable String peerFault, boolean mayHaveRun) {
- public Exit(int code, String output, @Nullable String peerFault) {
- this(code, output, peerFault, true);
- }
-}
+    public Exit(int code, String output, @Nullable String peerFault) {
+      this(code, output, peerFault, true);
+    }
+  }
 
   /** A piece of a run's output, from {@code offset}, which is later than asked if some was cut. */
   @SuppressWarnings("ArrayRecordComponent") // Never compared.

@@ -192,7 +192,7 @@ final class Claims {
     boolean succeeded = ran && outcome.exitCode() == 0;
     long chargeMs = ran ? outcome.meteredMs() : 0;
     boolean mayMove = outcome.kind() == Outcome.Kind.NOT_LAUNCHED || !atMostOnce(task);
- if (!ran && mayMove && claim.peerFaults() + 1 < MAX_PEER_FAULTS) {
+    if (!ran && mayMove && claim.peerFaults() + 1 < MAX_PEER_FAULTS) {
       return end(claim, 0, claim.peerFault());
     }
     if (ran && !succeeded && claim.failures() < requireNonNullElse(task.request().retries(), 0)) {

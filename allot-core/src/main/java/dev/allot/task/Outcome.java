@@ -24,9 +24,11 @@ public record Outcome(
     /** The worker has not started the task, and never will under this claim. */
     GIVEN_BACK,
     /** The worker failed, through no fault of the command, which may have run in part. */
- PEER_FAULT,
- /** The worker failed before the command began, so even a task that runs at most once can move. */
- NOT_LAUNCHED
+    PEER_FAULT,
+    /**
+     * The worker failed before the command began, so even a task that runs at most once can move.
+     */
+    NOT_LAUNCHED
   }
 
   public static Outcome givenBack(TaskRef task, long claim) {

@@ -140,13 +140,13 @@ final class Execution {
   }
 
   private static Outcome.Kind kindOf(Runner.Exit exit) {
- if (exit.peerFault() == null) {
- return Outcome.Kind.RAN;
- }
- return exit.mayHaveRun() ? Outcome.Kind.PEER_FAULT : Outcome.Kind.NOT_LAUNCHED;
- }
+    if (exit.peerFault() == null) {
+      return Outcome.Kind.RAN;
+    }
+    return exit.mayHaveRun() ? Outcome.Kind.PEER_FAULT : Outcome.Kind.NOT_LAUNCHED;
+  }
 
- private void end(Runner.Exit exit) {
+  private void end(Runner.Exit exit) {
     suspend(Phase.ENDED);
     boolean killed = killedBecause != null;
     context.trace().runEnded(context.self(), taskId, assignment.attempt(), killed);

@@ -28,7 +28,7 @@ final class CommandRun implements Runner.Run {
   private @Nullable Cell cell;
 
   private boolean frozen;
- private boolean launched;
+  private boolean launched;
   private boolean signalled;
 
   CommandRun(Runner.Launch launch, OutputLog kept, Executor background, Log log) {
@@ -70,7 +70,7 @@ final class CommandRun implements Runner.Run {
     try {
       taken.files().prepare(launch);
       launched = true;
- CellOutput.End end = runIn(taken);
+      CellOutput.End end = runIn(taken);
       MemoryGroup memory = taken.files().memory();
       if (memory != null && memory.ranOutOfMemory()) {
         note(
@@ -90,11 +90,11 @@ final class CommandRun implements Runner.Run {
   }
 
   /** False if the command surely never began. */
- boolean launched() {
- return launched;
- }
+  boolean launched() {
+    return launched;
+  }
 
- private CellOutput.End runIn(Cell taken) throws IOException {
+  private CellOutput.End runIn(Cell taken) throws IOException {
     synchronized (this) {
       cell = taken;
       applyWishes();
