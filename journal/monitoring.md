@@ -1,0 +1,29 @@
+# Watching a pool without slowing it
+
+## Who exports a lane's figures
+
+At first every peer's `/metrics` asked an owner for all lanes' loads and exported three gauges for each. At 4,000 peers
+and 1,000 lanes that is 12 million series, and 4,000 replies from owners for each round of scrapes (reckoned, not run).
+Now an owner exports only its own shards, from memory: 80,000 series at that size, and no message. The price is that
+every peer must be scraped, and that the rules must bear two peers reporting one shard during a takeover.
+
+## Start waits
+
+Each holder counts waits in 32 power-of-two buckets when it first claims a task. They are not stored and travel only when
+asked for. Two options were only reasoned about: putting the buckets in the usage samples would give an hour of history,
+but add 32 numbers to the two that each lane writes to three disks every 10 s; and reading the result feed would give exact
+starts, but only for finished tasks, at a cost that grows with the rate of tasks.
+
+## Usage between samples
+
+I took the 10 s usage samples to be fine enough as they were. The first chart of a real pool of 96 slots, in 10 s steps,
+dipped to about 30 and ended at about 190: a step got a whole sample or none, and the last got up to two. Reading along a
+straight line between samples (70fb1c3) made it flat, at the cost of two rows for each step instead of one.
+
+## The conservation alert
+
+Owners are scraped at different moments. On a real pool of 3 peers and 96 slots, over 44 evaluations 15 s apart, spent
+plus held minus minted was zero 34 times, below zero 5 times, and above it 5 times, by up to 652 slot-seconds and never
+twice running. So the plain comparison would raise false alarms. The rule compares with the mint of a minute later
+and must hold for 5 minutes; in that run it was pending for one evaluation.
+A large pool, where allowance moves all the time, was not tried.
