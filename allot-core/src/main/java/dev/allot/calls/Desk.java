@@ -91,7 +91,8 @@ public final class Desk {
       int id = lane.id();
       if (lane.open() || load.running(id) + load.waiting(id) > 0) {
         lanes.add(
-            new PoolStatus.Lane(lane.path(), load.running(id), load.waiting(id), load.share(id)));
+            new PoolStatus.Lane(
+                lane.path(), load.running(id), load.waitingTasks(id), load.share(id)));
       }
     }
     List<Integer> serving =

@@ -157,6 +157,7 @@ final class Contender {
         waiting,
         reportedServiceMs,
         clock.lagMs(),
-        clock.starved() && waitsForParticularPeers());
+        clock.starved() && waitsForParticularPeers(),
+        holder.waitingTasks());
   }
 }

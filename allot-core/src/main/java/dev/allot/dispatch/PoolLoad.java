@@ -11,6 +11,7 @@ public final class PoolLoad {
   private final LaneTree tree;
   private final long[] running;
   private final long[] waiting;
+  private final long[] waitingTasks;
   private final double[] lagSum;
   private final int[] holders;
   private final boolean[] starved;
@@ -21,6 +22,7 @@ public final class PoolLoad {
     this.tree = tree;
     running = new long[tree.size()];
     waiting = new long[tree.size()];
+    waitingTasks = new long[tree.size()];
     lagSum = new double[tree.size()];
     holders = new int[tree.size()];
     starved = new boolean[tree.size()];
@@ -44,6 +46,10 @@ public final class PoolLoad {
 
   public long waiting(int lane) {
     return lane < waiting.length ? waiting[lane] : 0;
+  }
+
+  public long waitingTasks(int lane) {
+    return lane < waitingTasks.length ? waitingTasks[lane] : 0;
   }
 
   public double share(int lane) {
@@ -101,6 +107,7 @@ public final class PoolLoad {
     if (lane < tree.size()) {
       running[lane] += load.running();
       waiting[lane] += load.waiting();
+      waitingTasks[lane] += load.waitingTasks();
       lagSum[lane] += (double) load.lagMs();
       holders[lane]++;
       starved[lane] |= load.starved();

@@ -22,7 +22,13 @@ public record ShardLoad(
 
   /** One holder's slots, its cumulative service, and its reckoning of the whole lane's lag. */
   public record LaneLoad(
-      int lane, long running, long waiting, long serviceMs, long lagMs, boolean starved) {}
+      int lane,
+      long running,
+      long waiting,
+      long serviceMs,
+      long lagMs,
+      boolean starved,
+      long waitingTasks) {}
 
   /** Permits that the shard lacks under one cap. */
   public record PermitWant(Currency currency, Standing standing, long count) {}

@@ -199,7 +199,7 @@ function columns({ coloured }, period) {
     { title: "Of due", hint: "Slot-time received, of that due", class: "number", cell: shareCell },
     {
       title: "Backlog",
-      hint: "Slots that waiting tasks ask for",
+      hint: "Tasks that have not started",
       class: "number",
       cell: ({ lane }) => amount(lane.waiting),
     },
