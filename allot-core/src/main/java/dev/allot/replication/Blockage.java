@@ -27,9 +27,9 @@ final class Blockage {
   }
 
   private static String lossByForce(Survey survey) {
-    if (survey.merge(true).isPresent()) {
-      return "Forcing it joins an older copy to the newer writes: it loses what only unheard disks"
-          + " hold, and writes that were never acknowledged may reappear in part";
+    if (survey.merge().isPresent()) {
+      return "Forcing it joins an older copy to the newer writes, and loses any task, result or"
+          + " charge that only unheard disks hold";
     }
     return survey
         .bestWhole()

@@ -6,7 +6,7 @@ import dev.allot.env.DiskException;
 import dev.allot.env.Mutation;
 import dev.allot.env.Store;
 import java.io.UncheckedIOException;
-import java.util.Arrays;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -108,14 +108,18 @@ final class Copy {
   }
 
   /** Writes the next batch. */
-  void append(long term, long ownersCommitted, List<Mutation> batch) {
+  void append(long term, long ownersCommitted, List<Change> batch) {
     last++;
     if (term != term()) {
       starts = Stream.concat(starts.stream(), Stream.of(position(term))).toList();
       storeHeader();
     }
-    disk.addAll(batch);
-    storeFootprint(last, Footprint.of(ownersCommitted, batch));
+    List<Mutation> overwritten = new ArrayList<>(batch.size());
+    for (Change change : batch) {
+      disk.add(change.forwards());
+      overwritten.add(change.backwards());
+    }
+    storeFootprint(last, new Footprint(ownersCommitted, overwritten));
   }
 
   /** Forgets old footprints. Call it only while no earlier set's disk could need them. */
@@ -146,11 +150,14 @@ final class Copy {
     cursor = floor.index() == 0 ? null : keys.start();
   }
 
-  /** Goes back to the state at {@code fork}, and from there along the source's lineage. */
+  /**
+   * Goes back to the state at {@code fork}, and from there along the source's lineage. It reads
+   * only before it writes, so the two steps are atomic.
+   */
   void patch(long fork, CopyState source, ShardMessage.Patch patch) {
     vouched = state().vouched();
     if (fork < last) {
-      disk.add(Mutation.deleteRange(keys.footprint(last), keys.footprint(fork)));
+      undoAfter(fork);
     }
     long index = fork;
     for (Footprint footprint : patch.footprints()) {
@@ -166,11 +173,13 @@ final class Copy {
     storeHeader();
   }
 
-  /** Notes that rows from this key on may be missing. Only a following patch stores that. */
-  void lacksFrom(byte[] key) {
-    if (cursor == null || Arrays.compareUnsigned(key, cursor) < 0) {
-      cursor = key;
+  private void undoAfter(long fork) {
+    List<Mutation> undo = new ArrayList<>();
+    for (long index = last; index > fork; index--) {
+      undo.addAll(footprint(index).overwritten().reversed());
     }
+    disk.addAll(undo);
+    disk.add(Mutation.deleteRange(keys.footprint(last), keys.footprint(fork)));
   }
 
   void addHistory(List<Mutation> rows, byte @Nullable [] next) {

@@ -2,7 +2,6 @@ package dev.allot.replication;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import dev.allot.env.Mutation;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 
@@ -61,10 +60,8 @@ final class Keys {
     return stored;
   }
 
-  Mutation stored(Mutation mutation) {
-    byte[] until = mutation.until();
-    return new Mutation(
-        stored(mutation.key()), mutation.value(), until == null ? null : stored(until));
+  Change stored(Change change) {
+    return new Change(stored(change.key()), change.before(), change.after());
   }
 
   static byte[] plain(byte[] stored) {

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Gathers a turn's messages into one parcel for each peer, in the order of posting. */
 final class Outbox {
@@ -38,10 +39,13 @@ final class Outbox {
   static int bytesOf(List<Mutation> rows) {
     int bytes = 0;
     for (int i = 0; i < rows.size(); i++) {
-      byte[] value = rows.get(i).value();
-      bytes += ROW_OVERHEAD_BYTES + rows.get(i).key().length + (value == null ? 0 : value.length);
+      bytes += bytesOf(rows.get(i).key(), rows.get(i).value());
     }
     return bytes;
+  }
+
+  static int bytesOf(byte[] key, byte @Nullable [] value) {
+    return ROW_OVERHEAD_BYTES + key.length + (value == null ? 0 : value.length);
   }
 
   void post(PeerId to, Address address, ShardMessage message, int bytes) {

@@ -1,7 +1,6 @@
 package dev.allot.replication;
 
 import dev.allot.env.DiskException;
-import dev.allot.env.Mutation;
 import dev.allot.env.PeerId;
 import dev.allot.env.Store;
 import dev.allot.view.ShardAmendment;
@@ -115,7 +114,7 @@ final class OwnedLog implements ShardLog {
   }
 
   @Override
-  public void append(List<Mutation> batch, Runnable onCommitted) {
+  public void append(List<Change> batch, Runnable onCommitted) {
     if (!term.live()) {
       return;
     }
@@ -123,11 +122,12 @@ final class OwnedLog implements ShardLog {
       confirm(onCommitted);
       return;
     }
-    List<Mutation> stored = new ArrayList<>(batch.size());
-    for (Mutation mutation : batch) {
-      stored.add(copy.keys().stored(mutation));
+    List<Change> stored = new ArrayList<>(batch.size());
+    int bytes = 0;
+    for (Change change : batch) {
+      stored.add(copy.keys().stored(change));
+      bytes += stored.getLast().bytes();
     }
-    int bytes = Outbox.bytesOf(stored);
     ShardMessage.Append append =
         new ShardMessage.Append(term.shard(), term.number(), copy.last() + 1, committed, stored);
     for (Progress follower : followers) {

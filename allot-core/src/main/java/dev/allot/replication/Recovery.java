@@ -124,7 +124,7 @@ final class Recovery {
       survey.rescue(whole.get()).ifPresentOrElse(this::order, () -> adopt(whole.get()));
       return;
     }
-    Optional<Survey.Merge> merge = survey.merge(false).or(() -> survey.merge(forced));
+    Optional<Survey.Merge> merge = survey.merge();
     if (merge.isPresent()) {
       order(merge.get());
     } else if (!forced) {

@@ -2,7 +2,6 @@ package dev.allot.replication;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.allot.env.Mutation;
 import dev.allot.env.PeerId;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -13,9 +12,10 @@ import org.jspecify.annotations.Nullable;
  * Brings this disk's copy to a source's state: first a patch, after which it can take new batches,
  * and then whatever history it lacks.
  *
- * <p>A copy that shares a recent state with the source is patched from there. Any other starts
- * again at the source's committed index, which every earlier replica has reached. Its footprints
- * can then bring one of their disks forward, should the source die before the history is across.
+ * <p>A copy that shares a recent state with the source undoes its own batches back to there, and is
+ * patched. Any other starts again at the source's committed index, which every earlier replica has
+ * reached. Its footprints can then bring one of their disks forward, should the source die before
+ * the history is across.
  */
 final class Repair {
   private static final int TICKS_BEFORE_RETRY = 4;
@@ -25,7 +25,7 @@ final class Repair {
    * The limit is beyond what an owner has in flight: only a copy that is out of date anyway passes
    * it.
    */
-  private static final long ATOMIC_BYTES = 2 * OwnedLog.WINDOW_BYTES;
+  private static final long ATOMIC_BYTES = 3 * OwnedLog.WINDOW_BYTES;
 
   private final Term term;
   private final Copy copy;
@@ -33,9 +33,6 @@ final class Repair {
   private final CopyState target;
   private final Runnable onProgress;
   private final List<ShardMessage.Patch> held = new ArrayList<>();
-
-  /** The range deletions of abandoned batches, whose rows must be fetched again. */
-  private final List<Mutation> undone = new ArrayList<>();
 
   private ShardMessage.@Nullable FetchPatch request;
   private long heldFrom;
@@ -62,10 +59,10 @@ final class Repair {
     if (fork == null && target.whole()) {
       restart = true;
       heldFrom = target.committed();
-      ask(heldFrom, List.of());
-    } else if (fork != null
-        && (target.whole() || fork.equals(own.position()) || term.set().forced())) {
-      askFrom(fork.index());
+      ask(heldFrom);
+    } else if (fork != null) {
+      heldFrom = fork.index();
+      ask(heldFrom);
     }
   }
 
@@ -112,7 +109,7 @@ final class Repair {
     }
     request = null;
     held.add(page);
-    heldBytes += Outbox.bytesOf(page.rows());
+    heldBytes += page.bytes();
     long reached = answered.from() + page.footprints().size();
     boolean complete = reached == goal().index();
     if (complete || heldBytes > ATOMIC_BYTES) {
@@ -121,7 +118,7 @@ final class Repair {
     if (complete) {
       patched();
     } else {
-      ask(reached, List.of());
+      ask(reached);
     }
   }
 
@@ -131,8 +128,6 @@ final class Repair {
       copy.restartAt(target.lineage().at(heldFrom));
       restart = false;
     }
-    undone.forEach(range -> copy.lacksFrom(range.key()));
-    undone.clear();
     for (ShardMessage.Patch page : held) {
       copy.patch(heldFrom, target, page);
       heldFrom = copy.last();
@@ -160,21 +155,9 @@ final class Repair {
     term.afterSync(() -> term.site().pacer().answered(this));
   }
 
-  /** Only a whole source can say what the keys of abandoned batches should hold. */
-  private void askFrom(long fork) {
-    List<byte[]> strays = new ArrayList<>();
-    for (long index = fork + 1; index <= copy.last() && target.whole(); index++) {
-      Footprint abandoned = copy.footprint(index);
-      strays.addAll(abandoned.keys());
-      undone.addAll(abandoned.ranges());
-    }
-    heldFrom = fork;
-    ask(fork, strays);
-  }
-
-  private void ask(long from, List<byte[]> strays) {
+  private void ask(long from) {
     long id = term.site().context().random().nextLong();
-    request = new ShardMessage.FetchPatch(term.shard(), term.number(), id, from, goal(), strays);
+    request = new ShardMessage.FetchPatch(term.shard(), term.number(), id, from, goal());
     silentTicks = 0;
     term.send(source, request);
   }

@@ -1,6 +1,5 @@
 package dev.allot.replication;
 
-import dev.allot.env.Mutation;
 import dev.allot.env.Store;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -30,7 +29,7 @@ public interface ShardLog {
    * <p>An empty batch writes nothing, but still proves that no later owner had opened the shard
    * when it was appended, which makes a read linearizable.
    */
-  void append(List<Mutation> batch, Runnable onCommitted);
+  void append(List<Change> batch, Runnable onCommitted);
 
   /** False while a replica is known to be missing or far behind, so that new work is refused. */
   boolean writable();

@@ -23,17 +23,18 @@ public sealed interface ShardMessage {
   /** The owner tells a disk to bring its copy to the source's state. */
   record CatchUp(int shard, long term, PeerId source, CopyState target) implements ShardMessage {}
 
-  /**
-   * Asks a source that is at {@code to} for what changed after {@code from}.
-   *
-   * @param strays keys that the asker wrote in batches that the source never had
-   */
-  record FetchPatch(int shard, long term, long request, long from, Position to, List<byte[]> strays)
+  /** Asks a source that is at {@code to} for what changed after {@code from}. */
+  record FetchPatch(int shard, long term, long request, long from, Position to)
       implements ShardMessage {}
 
   /** The footprints of the next batches, and the source's present rows for their keys. */
   record Patch(int shard, long term, long request, List<Footprint> footprints, List<Mutation> rows)
-      implements ShardMessage {}
+      implements ShardMessage {
+    long bytes() {
+      return Outbox.bytesOf(rows)
+          + footprints.stream().mapToLong(each -> Outbox.bytesOf(each.overwritten())).sum();
+    }
+  }
 
   /** Asks a whole copy for the next piece of history. */
   record FetchHistory(int shard, long term, byte[] from) implements ShardMessage {}
@@ -44,7 +45,7 @@ public sealed interface ShardMessage {
       implements ShardMessage {}
 
   /** One batch, with keys as they are stored. */
-  record Append(int shard, long term, long index, long committed, List<Mutation> batch)
+  record Append(int shard, long term, long index, long committed, List<Change> batch)
       implements ShardMessage {}
 
   /** Asks a replica whether it is still in the term, and has been sent all up to {@code last}. */

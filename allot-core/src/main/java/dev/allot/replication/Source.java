@@ -27,21 +27,17 @@ final class Source {
       return;
     }
     List<Footprint> footprints = new ArrayList<>();
-    List<Mutation> ranges = new ArrayList<>();
     List<Mutation> rows = new ArrayList<>();
     Set<ByteBuffer> read = new HashSet<>();
-    int bytes = readRows(term, request.strays(), read, rows);
+    int bytes = 0;
     for (long index = request.from() + 1; index <= copy.last(); index++) {
       Footprint footprint = copy.footprint(index);
       footprints.add(footprint);
-      ranges.addAll(footprint.ranges());
-      bytes += Long.BYTES + readRows(term, footprint.keys(), read, rows);
+      bytes += Long.BYTES + readRows(term, footprint, read, rows);
       if (bytes > PATCH_BYTES) {
         break;
       }
     }
-    // The rows are as they are now, so they must land after every range deletion.
-    rows.addAll(0, ranges);
     term.send(
         asker,
         new ShardMessage.Patch(term.shard(), term.number(), request.request(), footprints, rows),
@@ -49,10 +45,10 @@ final class Source {
   }
 
   private static int readRows(
-      Term term, List<byte[]> keys, Set<ByteBuffer> read, List<Mutation> rows) {
-    int bytes = 0;
-    for (byte[] key : keys) {
-      bytes += key.length;
+      Term term, Footprint footprint, Set<ByteBuffer> read, List<Mutation> rows) {
+    int bytes = Outbox.bytesOf(footprint.overwritten());
+    for (Mutation touched : footprint.overwritten()) {
+      byte[] key = touched.key();
       if (read.add(ByteBuffer.wrap(key))) {
         byte[] value = term.site().disk().get(key);
         rows.add(new Mutation(key, value, null));

@@ -71,14 +71,12 @@ record Survey(ReplicaSet set, List<Report> reports) {
         .findFirst();
   }
 
-  /**
-   * @param keepStrays whether a whole copy will do that has batches which were abandoned
-   */
-  Optional<Merge> merge(boolean keepStrays) {
+  /** A step towards a whole copy of the newest writes, when only partial copies have them. */
+  Optional<Merge> merge() {
     return furthestFirst()
         .filter(news -> news.copy().exact() && !news.copy().whole())
         .flatMap(news -> furthestFirst().map(history -> new Merge(history, news)))
-        .filter(merge -> possible(merge.history().copy(), merge.news().copy(), keepStrays))
+        .filter(merge -> possible(merge.history().copy(), merge.news().copy()))
         .findFirst();
   }
 
@@ -92,16 +90,14 @@ record Survey(ReplicaSet set, List<Report> reports) {
         .filter(history -> history.copy().patchableFrom(best.copy()) == null)
         .flatMap(history -> furthestFirst().map(news -> new Merge(history, news)))
         .filter(merge -> merge.news().copy().exact())
-        .filter(merge -> possible(merge.history().copy(), merge.news().copy(), false))
+        .filter(merge -> possible(merge.history().copy(), merge.news().copy()))
         .findFirst();
   }
 
-  private static boolean possible(CopyState history, CopyState news, boolean keepStrays) {
-    Position fork = history.patchableFrom(news);
+  private static boolean possible(CopyState history, CopyState news) {
     return history.whole()
         && news.position().after(history.vouched())
-        && fork != null
-        && (keepStrays || fork.equals(history.position()));
+        && history.patchableFrom(news) != null;
   }
 
   private Stream<Report> furthestFirst() {

@@ -46,7 +46,7 @@ final class Backlog {
     }
     TaskQueue queue = queue(key);
     TaskRef ref = queue.append(request, nowMs, batch);
-    batch.put(keyRow, new KeyRow(ref, digest, task.origin()));
+    batch.insert(keyRow, new KeyRow(ref, digest, task.origin()));
     state.changed(queue);
     state.acceptedInTerm++;
     return new Admitted(Submission.Status.ACCEPTED, ref, null);

@@ -3,8 +3,8 @@ package dev.allot.shard;
 import static com.google.common.base.Preconditions.checkState;
 
 import dev.allot.codec.Codec;
-import dev.allot.env.Mutation;
 import dev.allot.env.Store;
+import dev.allot.replication.Change;
 import dev.allot.replication.ShardLog;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -17,8 +17,8 @@ import org.jspecify.annotations.Nullable;
 final class Batch {
   private final ShardLog log;
   private final Runnable onFirstUse;
-  private final Map<ByteBuffer, Mutation> latest = new HashMap<>();
-  private List<Mutation> mutations = new ArrayList<>();
+  private final Map<ByteBuffer, Change> latest = new HashMap<>();
+  private List<Change> changes = new ArrayList<>();
   private List<Runnable> onCommit = new ArrayList<>();
   private boolean used;
   private boolean lost;
@@ -31,8 +31,7 @@ final class Batch {
   }
 
   <T> @Nullable T get(byte[] key, Class<T> type) {
-    Mutation pending = latest.get(ByteBuffer.wrap(key));
-    byte[] value = pending == null ? log.get(key) : pending.value();
+    byte[] value = read(key);
     return value == null ? null : Codec.PLAIN.decode(value, type);
   }
 
@@ -71,15 +70,23 @@ final class Batch {
     return log.scan(from, to, maxRows, maxBytes);
   }
 
-  /** Returns the size of the stored value. */
+  /** Returns the size of the stored value. It costs a read, of what it overwrites. */
   int put(byte[] key, Object value) {
-    byte[] bytes = Codec.PLAIN.encode(value);
-    add(Mutation.put(key, bytes));
-    return bytes.length;
+    return put(key, read(key), value);
+  }
+
+  /** As {@link #put}, without the read, for a key that has no row. */
+  int insert(byte[] key, Object value) {
+    return put(key, null, value);
+  }
+
+  /** As {@link #put}, without the read, for a row that holds {@code old}. */
+  void replace(byte[] key, Object old, Object value) {
+    put(key, Codec.PLAIN.encode(old), value);
   }
 
   void delete(byte[] key) {
-    add(Mutation.delete(key));
+    add(new Change(key, read(key), null));
   }
 
   /** Runs once all that the shard now knows is on three disks, and it is still the owner. */
@@ -106,18 +113,29 @@ final class Batch {
   }
 
   void append() {
-    List<Mutation> writes = mutations;
+    List<Change> writes = changes;
     List<Runnable> actions = onCommit;
-    mutations = new ArrayList<>();
+    changes = new ArrayList<>();
     onCommit = new ArrayList<>();
     latest.clear();
     used = false;
     log.append(writes, () -> actions.forEach(this::guarded));
   }
 
-  private void add(Mutation mutation) {
-    mutations.add(mutation);
-    latest.put(ByteBuffer.wrap(mutation.key()), mutation);
+  private byte @Nullable [] read(byte[] key) {
+    Change pending = latest.get(ByteBuffer.wrap(key));
+    return pending == null ? log.get(key) : pending.after();
+  }
+
+  private int put(byte[] key, byte @Nullable [] before, Object value) {
+    byte[] after = Codec.PLAIN.encode(value);
+    add(new Change(key, before, after));
+    return after.length;
+  }
+
+  private void add(Change change) {
+    changes.add(change);
+    latest.put(ByteBuffer.wrap(change.key()), change);
     use();
   }
 }

@@ -71,7 +71,10 @@ final class Results {
   void finish(OpenTask task, Task.State finalState, List<PeerId> attempts, Result result) {
     TaskQueue queue = state.queueOf(task.ref());
     Task finished = describe(task, finalState, attempts, result);
-    batch.put(Rows.task(task.ref()), new TaskRow(null, 0, state.nextBlock));
+    batch.replace(
+        Rows.task(task.ref()),
+        new TaskRow(task.request(), task.acceptedAtMs(), 0),
+        new TaskRow(null, 0, state.nextBlock));
     queue.finished(finalState, state.nextBlock);
     state.changed(queue);
     open.computeIfAbsent(queue.key().lane(), _ -> new ArrayList<>()).add(finished);
@@ -170,7 +173,7 @@ final class Results {
     open.forEach((lane, tasks) -> parts.add(ResultBlock.LanePart.of(lane, tasks)));
     ResultBlock block = new ResultBlock(state.ageMs, parts);
     recent.put(state.nextBlock, block);
-    batch.put(Rows.results(state.nextBlock++), block);
+    batch.insert(Rows.results(state.nextBlock++), block);
     recentBytes += block.bytes();
     while (recentBytes > MAX_RECENT_BYTES) {
       recentBytes -= recent.pollFirstEntry().getValue().bytes();

@@ -98,7 +98,7 @@ public final class TaskQueue {
       oldestMs = nowMs;
     }
     TaskRef ref = new TaskRef(id, tail++);
-    int bytes = batch.put(Rows.task(ref), new TaskRow(request, nowMs, 0));
+    int bytes = batch.insert(Rows.task(ref), new TaskRow(request, nowMs, 0));
     if (cachedUpTo == ref.index() && cachedBytes < MAX_CACHED_BYTES) {
       cache(new OpenTask(ref, request, nowMs), bytes);
       cachedUpTo = tail;

@@ -64,6 +64,10 @@ final class Faults {
     return machineLost || disksEmptied > (fewestMembers > ReplicaSet.COPIES ? 1 : 0);
   }
 
+  boolean machineLost() {
+    return machineLost;
+  }
+
   /** Copies a disk, to be put back later. */
   void backUp() {
     Host host = dice.oneOf(dice.chance(0.7) ? targets.replicas() : pool.hosts());

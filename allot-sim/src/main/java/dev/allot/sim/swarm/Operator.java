@@ -50,15 +50,19 @@ final class Operator {
     return member != null && member.state() == Member.State.UP;
   }
 
-  /** Forces whatever says that it waits for disks. */
-  void intervene() {
+  /**
+   * Forces a membership that waits, or the shards that wait for a disk which is gone for good. No
+   * other shard may need a word: two lost disks always leave a copy that can be brought forward.
+   */
+  void intervene(boolean machineLost) {
     if (pool.hosts().stream().noneMatch(Host::ready)) {
       force(pool.hosts().getFirst(), null);
       return;
     }
     Host member = pool.hosts().stream().filter(Host::ready).findFirst().orElseThrow();
     for (int shard = 0; shard < views.latest().shards().count(); shard++) {
-      if (views.latest().shards().set(shard).waiting() != null) {
+      String wait = views.latest().shards().set(shard).waiting();
+      if (machineLost && wait != null && wait.startsWith("waits for the disks at")) {
         force(member, shard);
       }
     }

@@ -10,6 +10,7 @@ import dev.allot.sim.check.Copies;
 import dev.allot.sim.check.FloodCheck;
 import dev.allot.sim.check.RunCheck;
 import dev.allot.sim.check.TaskCheck;
+import dev.allot.sim.check.UndoCheck;
 import dev.allot.sim.check.ViewCheck;
 import dev.allot.sim.pool.SimulatedPool;
 import dev.allot.sim.world.World;
@@ -87,6 +88,7 @@ public final class Trial {
             views,
             new CommitCheck(views),
             runs,
+            new UndoCheck(),
             new FloodCheck(world),
             nemesis)
         .forEach(world::watch);
@@ -139,7 +141,7 @@ public final class Trial {
         throw PROGRESS.broken("the healed pool is not whole: %s", operator.complaints());
       }
       if (mayAsk) {
-        operator.intervene();
+        operator.intervene(faults.machineLost());
       }
     }
   }

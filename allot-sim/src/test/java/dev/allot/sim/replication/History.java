@@ -103,9 +103,7 @@ final class History {
     NavigableMap<byte[], byte[]> rows = new TreeMap<>(Arrays::compareUnsigned);
     for (Batch step : path) {
       for (Mutation mutation : step.mutations) {
-        if (mutation.until() != null) {
-          rows.subMap(mutation.key(), mutation.until()).clear();
-        } else if (mutation.value() == null) {
+        if (mutation.value() == null) {
           rows.remove(mutation.key());
         } else {
           rows.put(mutation.key(), mutation.value());

@@ -108,7 +108,7 @@ final class Host implements Network.Listener, ShardLog.Listener, Membership {
   public void opened(int shard, ShardLog log) {
     Writer writer = new Writer(rig.history(shard), log, rig.random());
     assertThat(writers.put(shard, writer)).as("a log that was never closed").isNull();
-    writer.checkContent(rig.exactRows());
+    writer.checkContent();
   }
 
   @Override

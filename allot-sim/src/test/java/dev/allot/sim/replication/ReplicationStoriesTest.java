@@ -112,6 +112,34 @@ class ReplicationStoriesTest {
     rig.awaitHealthy(5000);
   }
 
+  /** With two lost disks, only the former owner's copy is whole. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void theLastWholeCopyUndoesItsOwnAbandonedBatches(int lostDisks) {
+    Rig rig = Rig.founded(6, 1);
+    rig.addBacklog(0, 50_000);
+    rig.loadForMs(500);
+    List<Machine> first = rig.machinesOf(0);
+    List<Machine> cutOff = first.subList(0, 2);
+    Fabric.Split split = rig.world().network().split(cutOff);
+    rig.loadForMs(200);
+    int before = rig.history(0).committedDepth();
+    cutOff.forEach(machine -> rig.views().mark(rig.host(machine).id(), Member.State.SUSPECT));
+    rig.loadForMs(80);
+    assertThat(rig.history(0).committedDepth()).isGreaterThan(before + 20);
+    assertThat(rig.set(0).whole()).isFalse();
+
+    for (Machine lost : first.subList(3 - lostDisks, 3)) {
+      rig.kill(lost);
+      rig.wipe(lost);
+      rig.start(lost);
+    }
+    split.heal();
+    rig.views().mark(rig.host(first.getFirst()).id(), Member.State.UP);
+
+    rig.awaitHealthy(10_000);
+  }
+
   @Test
   void theLastWholeCopyStaysUsableIfItsSourceDiesInTheMiddleOfAPatch() {
     Rig rig = Rig.founded(5, 1);
@@ -261,7 +289,7 @@ class ReplicationStoriesTest {
     Machine owner = rig.machinesOf(0).getFirst();
 
     owner.disk().damageStore();
-    rig.onLogs(0, writer -> writer.checkContent(true));
+    rig.onLogs(0, Writer::checkContent);
 
     assertThat(rig.open(0)).isFalse();
     assertThat(rig.host(owner).replicas().waitingFor().getFirst()).contains("checksum mismatch");

@@ -36,7 +36,6 @@ final class Rig implements Observer {
   private final Map<Machine, Long> disks = new HashMap<>();
   private final List<Record> facts = new ArrayList<>();
   private final List<String> logLines = new ArrayList<>();
-  private boolean exactRows = true;
 
   Rig(long seed, int machines, int shards, Bug bug) {
     this.world = new World(seed);
@@ -100,15 +99,6 @@ final class Rig implements Observer {
 
   <F extends ShardFact> List<F> facts(Class<F> type) {
     return facts.stream().filter(type::isInstance).map(type::cast).toList();
-  }
-
-  boolean exactRows() {
-    return exactRows;
-  }
-
-  /** A forced join of two copies keeps every acknowledged batch, but may add to them. */
-  void allowStrayRows() {
-    exactRows = false;
   }
 
   void start(Machine machine) {

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.allot.codec.Codec;
 import dev.allot.env.PeerId;
-import dev.allot.env.Reply;
 import dev.allot.replication.ReplicationMessage;
 import dev.allot.sim.world.Disk;
 import dev.allot.sim.world.Fabric;
@@ -25,7 +24,7 @@ import java.util.SplittableRandom;
 /**
  * One run of the swarm. The seed draws the pool, the load and the kinds of fault. Any number of
  * peers may crash, but at most two disks lose data until every shard is whole again. At the end all
- * is healed, and every shard must open, commit and become whole.
+ * is healed, and every shard must open, commit and become whole, with no operator.
  */
 final class Storm {
   private static final long STORM_MS = 4000;
@@ -70,8 +69,7 @@ final class Storm {
     return rig;
   }
 
-  /** Returns whether an operator was needed. */
-  boolean run() {
+  void run() {
     if (random.nextInt(8) == 0) {
       world.network().encodeWith(new Codec(List.of(ReplicationMessage.class)));
     }
@@ -94,10 +92,8 @@ final class Storm {
       strike(faults.get(random.nextInt(faults.size())), anyMachine());
     }
     heal();
-    boolean neededOperator = !rig.becomesHealthy(HEALING_MS) && forceJoins();
     rig.awaitHealthy(HEALING_MS);
     demandCommits();
-    return neededOperator;
   }
 
   private void strike(Fault fault, Machine machine) {
@@ -226,24 +222,6 @@ final class Storm {
     raging = false;
     world.network().heal();
     rig.views().setUnreliable(false);
-  }
-
-  /**
-   * The one case that may need an operator: two disks lost during a copy, when the only whole copy
-   * left holds abandoned batches. Even then no acknowledged batch may be lost.
-   */
-  private boolean forceJoins() {
-    assertThat(lossEpochs).as(() -> "disks lost before " + rig.views().current()).hasSize(2);
-    rig.allowStrayRows();
-    Host any = rig.host(anyMachine());
-    for (int shard = 0; shard < shards; shard++) {
-      int waiting = shard;
-      if (!rig.set(shard).whole()) {
-        assertThat(rig.set(shard).waiting()).contains("joins an older copy");
-        any.run(() -> any.replicas().forceRecovery(waiting, true, Reply.of(_ -> {}, _ -> {})));
-      }
-    }
-    return true;
   }
 
   private void demandCommits() {

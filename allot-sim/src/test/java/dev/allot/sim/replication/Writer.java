@@ -3,11 +3,14 @@ package dev.allot.sim.replication;
 import com.google.common.primitives.Ints;
 import dev.allot.env.Mutation;
 import dev.allot.env.Store;
+import dev.allot.replication.Change;
 import dev.allot.replication.ShardLog;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
@@ -36,7 +39,7 @@ final class Writer {
   }
 
   /** Compares every row with the model, unless the disk fails during the reading. */
-  void checkContent(boolean exactly) {
+  void checkContent() {
     byte[] id = log.get(HEAD);
     List<Store.Row> rows =
         log.scan(new byte[0], new byte[] {-1}, Integer.MAX_VALUE, Integer.MAX_VALUE);
@@ -49,7 +52,7 @@ final class Writer {
     boolean same =
         rows.size() == expected.size()
             && rows.stream().allMatch(row -> Arrays.equals(row.value(), expected.get(row.key())));
-    history.require(same || !exactly, "term " + log.term() + " opened with wrong rows");
+    history.require(same, "term " + log.term() + " opened with wrong rows");
   }
 
   void writeAtRandom(int valueBytes, Runnable onCommitted) {
@@ -58,7 +61,8 @@ final class Writer {
       int key = 1 + random.nextInt(KEYS);
       int kind = random.nextInt(100);
       if (kind == 0) {
-        batch.add(Mutation.deleteRange(key(key), key(key + random.nextInt(1, 40))));
+        IntStream.range(key, key + random.nextInt(1, 40))
+            .forEach(each -> batch.add(Mutation.delete(key(each))));
       } else if (kind < 20) {
         batch.add(Mutation.delete(key(key)));
       } else {
@@ -93,11 +97,22 @@ final class Writer {
     byte[] stamp = ByteBuffer.allocate(8).putInt(batch.id).putInt(history.shard()).array();
     batch.mutations.add(Mutation.put(HEAD, stamp));
     log.append(
-        batch.mutations,
+        withOldValues(batch.mutations),
         () -> {
           history.acknowledged(log.term(), batch);
           onCommitted.run();
         });
+  }
+
+  private List<Change> withOldValues(List<Mutation> mutations) {
+    Map<ByteBuffer, Mutation> latest = new HashMap<>();
+    List<Change> changes = new ArrayList<>();
+    for (Mutation mutation : mutations) {
+      Mutation earlier = latest.put(ByteBuffer.wrap(mutation.key()), mutation);
+      byte[] before = earlier == null ? log.get(mutation.key()) : earlier.value();
+      changes.add(new Change(mutation.key(), before, mutation.value()));
+    }
+    return changes;
   }
 
   private static byte[] key(int number) {
