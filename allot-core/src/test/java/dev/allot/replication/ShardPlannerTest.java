@@ -11,6 +11,7 @@ import dev.allot.view.ReplicaSet;
 import dev.allot.view.ShardAmendment;
 import dev.allot.view.ShardTable;
 import java.util.ArrayList;
+import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
@@ -36,13 +37,12 @@ class ShardPlannerTest {
     assertEven(count(sets().flatMap(set -> set.replicas().stream())));
     assertEven(count(sets().map(ReplicaSet::owner)));
     assertThat(epoch).as("views until it rests").isLessThan(24);
-    double ownersPerLane =
-        IntStream.rangeClosed(0, SHARDS - 4)
-            .mapToLong(
-                first -> sets().skip(first).limit(4).map(ReplicaSet::owner).distinct().count())
-            .average()
-            .orElseThrow();
-    assertThat(ownersPerLane).isGreaterThan(size < 8 ? 0.85 * Math.min(size, 4) : 3.9);
+    IntSummaryStatistics ownersPerLane = ownersAmongNeighbours(4).summaryStatistics();
+    assertThat(ownersPerLane.getMin()).isGreaterThanOrEqualTo(size < 32 ? 3 : 4);
+    assertThat(ownersAmongNeighbours(2).filter(owners -> owners == 1).count())
+        .as("adjacent shards with one owner")
+        .isLessThan(size < 5 ? SHARDS / 6 : 1);
+    assertThat(ownersPerLane.getAverage()).isGreaterThan(size < 8 ? 0.85 * Math.min(size, 4) : 3.9);
   }
 
   @Test
@@ -112,6 +112,12 @@ class ShardPlannerTest {
             new ShardAmendment.Whole(0, term));
 
     assertThat(ShardPlanner.next(table, members, amendments, epoch + 1)).isSameAs(table);
+  }
+
+  /** For each run of that many shards, also those that wrap around, how many owners it has. */
+  private IntStream ownersAmongNeighbours(int shards) {
+    return IntStream.range(0, SHARDS)
+        .map(first -> (int) IntStream.range(first, first + shards).mapToObj(shard -> table.set(shard % SHARDS).owner()).distinct().count());
   }
 
   private void grow(int size, int peersPerMachine, int zones) {

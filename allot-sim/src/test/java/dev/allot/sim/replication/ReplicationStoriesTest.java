@@ -25,6 +25,7 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Hard cases, one at a time. The rig checks every opened log against all that was committed. */
@@ -349,16 +350,30 @@ class ReplicationStoriesTest {
   }
 
   @ParameterizedTest
-  @ValueSource(longs = {200, 3_600_000})
-  void aSlowOrHungDiskIsSwappedWithoutTheFailureDetector(long syncMs) {
+  @CsvSource({"200, 1700", "3600000, 700"})
+  void aSlowOrHungDiskIsSwappedWithoutTheFailureDetector(long syncMs, long withinMs) {
     Rig rig = Rig.founded(4, 1);
     Machine hung = rig.machinesOf(0).get(1);
 
     rig.world().runForMs(Rig.WARM_UP_MS);
     hung.disk().setSlowMs(syncMs);
-    rig.loadForMs(3000);
+    rig.loadForMs(withinMs);
 
+    assertThat(rig.machinesOf(0)).doesNotContain(hung);
     rig.awaitHealthy(1000);
+    assertThat(rig.machinesOf(0)).doesNotContain(hung);
+  }
+
+  @Test
+  void aNewOwnerStopsWorkAtOnceForAHungDiskAndSwapsItWithinFiveSeconds() {
+    Rig rig = Rig.founded(4, 1);
+    Machine hung = rig.machinesOf(0).get(1);
+
+    hung.disk().setSlowMs(3_600_000);
+    rig.loadForMs(700);
+    assertThat(rig.open(0)).isFalse();
+
+    rig.awaitHealthy(4300);
     assertThat(rig.machinesOf(0)).doesNotContain(hung);
   }
 
