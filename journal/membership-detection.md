@@ -53,6 +53,20 @@ Instead each beat carries a byte for each voter: how long ago it was heard, by a
 - **A peer that fails with nearly all its neighbours has no second accuser.** The proposer probes it itself, or the rings close and give it new neighbours. Either takes about 3 s more,
   which shows when a third of 4,000 peers is cut off. Shortening a new link's grace would help, at the risk that one false suspicion on a starved pool sets off the next. It is left as it is.
 
+## Where a silent failover's time went
+
+With an owner stopped in a full pool of 5 real peers, its lanes served again after 2.8 to 3.25 s, against a limit of 3. The obvious cure was a shorter timeout. The records said otherwise:
+in three runs the owner was suspect after 2.0 to 2.1 s and its lanes accepted tasks 0.1 s later, but few tasks started, and in one run none at all until 3.05 s. That is when an unrenewed loan of a slot lapses.
+The survivors' slots had been passed on to the dead owner, or spent on claims that could not commit, and their workers believed them to be with healthy owners.
+
+| Simulated: 32 surviving slots, 2.4 s after each of 5 deaths | Runs with over 28 busy | Fewest busy |
+| --- | --- | --- |
+| Wait for the lapse | 1 | 4 or fewer |
+| At each view, recall loans older than 1.5 s (not committed) | 3 | 23 |
+| **50 ms after a view that replaces a failed replica, recall every loan and lend again** | 5 | over 28 |
+
+The second was not enough, presumably because slots go on being passed to the dead owner until it is suspect. The third costs each worker with a free slot about two messages for each such view. No timeout changed, so a starved pool is as safe from suspicion as before.
+
 ## Not done: removing a killed peer early
 
 A refused connection makes a suspect at once, but removal still takes 13 s. A firewall refuses connections too, and the peer behind it needs up to 10 s to freeze its tasks.

@@ -49,7 +49,7 @@ final class Duties {
 
     dispatcher.viewChanged(view);
     desk.viewChanged(view);
-    worker.review();
+    worker.viewChanged();
     caller.viewChanged(view);
     gateway.viewChanged(view);
   }

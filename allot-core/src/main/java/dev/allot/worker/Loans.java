@@ -1,5 +1,7 @@
 package dev.allot.worker;
 
+import com.google.common.collect.LinkedListMultimap;
+import com.google.common.collect.ListMultimap;
 import dev.allot.env.Loop;
 import dev.allot.env.PeerId;
 import dev.allot.task.Slot;
@@ -69,6 +71,13 @@ final class Loans {
     long oldest = loop.nowMicros() - LAPSE_MS * 1000;
     firm.values()
         .removeIf(loan -> loan.sinceMicros() < oldest || !holderAnswers.test(loan.holder()));
+  }
+
+  /** The firm loans, by the owner that was last known to have each. */
+  ListMultimap<PeerId, Long> serialsByHolder() {
+    ListMultimap<PeerId, Long> serials = LinkedListMultimap.create();
+    firm.forEach((serial, loan) -> serials.put(loan.holder(), serial));
+    return serials;
   }
 
   void recallAll() {

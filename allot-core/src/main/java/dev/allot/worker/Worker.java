@@ -33,6 +33,9 @@ public final class Worker {
   /** A task that finds no slot is held this long, and then given back. */
   private static final long HOLD_MS = 100;
 
+  /** Time for the owners to hear of a view too, and stop passing slots to a dead one. */
+  private static final long VIEW_SPREAD_MS = 50;
+
   private static final long MAX_SET_ASIDE_MS = 60_000;
 
   private final Context context;
@@ -41,6 +44,7 @@ public final class Worker {
   private final BooleanSupplier inTouch;
   private final int slots;
   private final Loans loans;
+  private final FailoverWatch failovers;
   private final Map<Integer, ShardLink> links = new LinkedHashMap<>();
   private final Set<ShardLink> withNews = new LinkedHashSet<>();
   private final Deque<Execution> held = new ArrayDeque<>();
@@ -59,11 +63,31 @@ public final class Worker {
     this.inTouch = inTouch;
     this.slots = slots;
     loans = new Loans(context.self(), context.loop());
+    failovers = new FailoverWatch(router);
     context.loop().everyMs(TICK_MS, this::review);
   }
 
+  public void viewChanged() {
+    if (failovers.sawFailover()) {
+      context.loop().afterMs(VIEW_SPREAD_MS, this::lendAfresh);
+    }
+    review();
+  }
+
+  /**
+   * A failure swallows loans that seem to be with healthy owners: those passed on to the dead one,
+   * and those spent on claims that could not commit. Their slots would idle until the loans lapse.
+   */
+  private void lendAfresh() {
+    loans.serialsByHolder().asMap().forEach(
+        (holder, serials) -> router.send(holder, new OwnerMessage.VoidSlots(List.copyOf(serials))));
+    loans.recallAll();
+    startHeld();
+    offerFreeSlots();
+  }
+
   /** Catches up with the view and the clock. */
-  public void review() {
+  private void review() {
     boolean lostTouch = !inTouch.getAsBoolean();
     if (lostTouch != frozen) {
       frozen = lostTouch;
