@@ -9,27 +9,41 @@ able to complete an older disk's copy, or two crashes during a copy would lose a
 
 ## Options
 
-Only the last was built. The others were reasoned about, not measured.
+The last two were built. The others were reasoned about, not measured.
 
 | option | why not |
 | --- | --- |
 | A log, then apply | Every value twice, and the owner needs an overlay to read its own uncommitted writes. |
 | Write in place, keep the tail in memory | A power cut loses the tails. The highest disk then exposes batches that it alone has, and the other two need full copies. |
-| Write in place, with undo records | A read before every write, and the old values written again. |
+| Write in place; each replica reads and keeps the old values | Nine reads for each task. |
 | Compare hashes of key ranges | Reads the whole shard, so a restart grows with the backlog. |
-| **Write in place, and record each batch's keys** | Chosen. One extra row a batch. |
+| Write in place, and record each batch's keys (as in 70fb1c3) | Only a whole copy can say what an abandoned batch overwrote, and there may be none. |
+| **The same, with the old values, which the owner supplies** | Chosen. One extra row a batch. |
 
-The keys of the batches between two positions, with the source's present values, take a copy forward. The keys of a copy's own abandoned
+The keys of the batches between two positions, with the source's present values, take a copy forward. The old values of a copy's own abandoned
 batches take it back. One mechanism then serves failover, restart, a power cut and the joining of two partial survivors.
 
-In the simulator a shard opened 5.3 to 6.7 ms after the view with 0, 100,000, 1 million and 10 million rows, of which 2 to 5 ms is a handshake.
+With keys alone, a simulated shard opened 5.3 to 6.7 ms after the view with 0, 100,000, 1 million and 10 million rows, of which 2 to 5 ms is a handshake.
 
-## What it costs
+## Why keys alone were not enough
 
-Abandoned batches can be undone only by a whole source. If the one whole copy left is a former owner's with such batches, an operator must
-accept their reappearance. That came up in 9 of 20,000 seeds of a swarm that aims two disk losses at copies in progress. Undo records would close
-the gap; it did not seem worth a read for every write. That judgement assumed that it takes two lost disks. The whole peer's swarm then showed that one is enough,
-if the other two replicas are cut off while they hold a batch that the third lacks. It is still open.
+If the only whole copies left held abandoned batches, the shard waited for an operator, and forcing it revived parts of them. That came up in 9 of 20,000 seeds of a swarm
+that aims two disk losses at copies in progress. It was accepted on two wrong guesses: that it takes two lost disks, and that old values cost a read for every write.
+
+The whole peer's swarm showed that one disk is enough, if the other two replicas are cut off while they hold a batch that the third lacks. And the owner hardly needs to read. A task's key row, its
+task row and a block of results are new, and the row that a result overwrites can be encoded again from the request in memory. That leaves one read a batch, of the journal's row.
+
+| `short-tasks`, 8 real peers on 8 shared cores, one run each | CPU a task | tasks a second | median memory of a peer |
+| --- | --- | --- | --- |
+| keys alone | 0.112 ms | 64,000 | 389 MB |
+| with old values | 0.116 ms | 63,300 | 412 MB |
+
+The new risk is an owner that names a wrong old value, which would stay hidden until a batch is undone. So the swarm replays every batch that is sent, and compares. Every patch now undoes in this way,
+also where a whole copy could be asked: one path that runs at most failovers is better tested than a second one that runs once in 15,000 seeds.
+Range deletions have no bounded old value. No shard used them, so a log no longer takes them.
+
+Old values could be dropped at commit, but that would be a second write for each batch, and an operator's force can abandon even committed batches. They go when their footprint does.
+Expiry now reads two old rows for each task that it deletes. That begins after a week, and has not been measured.
 
 ## What went wrong
 

@@ -47,7 +47,7 @@ and link look-ups 9%; most of the rest is the peer.
 | 3491 and 3 more of 15,000 | A capped lane stopped for good. | Two shards each held half the permits for a wide task, with equal standing. | `c9fbb2b` |
 | 2422 and 6 more of 15,000 | A new owner reported an empty shard. | Its store failed as it was read. The shard closed in the same turn, so only the report was wrong. | `7163e99` |
 | 174, 721 | The swarm ran out of memory. | Owners passed free slots to and fro, each on the other's stale report. | `07164f9` |
-| 8049, 21854, 1115 | A shard needed an operator after one disk was emptied. Once forced, it acknowledged a task that was on two disks. | Every surviving whole copy holds a batch that the next owner abandoned, and nothing can undo it. | **Open.** About 1 seed in 15,000. See [footprints](replication-footprints.md). |
+| 8049, 21854, 1115 | A shard needed an operator after one disk was emptied. Once forced, it acknowledged a task that was on two disks. | Every surviving whole copy holds a batch that the next owner abandoned, and nothing can undo it. | Footprints keep the old values, so a copy undoes its own batches. It had hit about 1 seed in 15,000. See [footprints](replication-footprints.md). |
 
 Seeds name runs of the code of the time. Replayed on later code, they are different runs.
 

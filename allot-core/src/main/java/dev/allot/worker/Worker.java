@@ -79,8 +79,12 @@ public final class Worker {
    * and those spent on claims that could not commit. Their slots would idle until the loans lapse.
    */
   private void lendAfresh() {
-    loans.serialsByHolder().asMap().forEach(
-        (holder, serials) -> router.send(holder, new OwnerMessage.VoidSlots(List.copyOf(serials))));
+    loans
+        .serialsByHolder()
+        .asMap()
+        .forEach(
+            (holder, serials) ->
+                router.send(holder, new OwnerMessage.VoidSlots(List.copyOf(serials))));
     loans.recallAll();
     startHeld();
     offerFreeSlots();

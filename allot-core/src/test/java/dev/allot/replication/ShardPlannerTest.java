@@ -117,7 +117,13 @@ class ShardPlannerTest {
   /** For each run of that many shards, also those that wrap around, how many owners it has. */
   private IntStream ownersAmongNeighbours(int shards) {
     return IntStream.range(0, SHARDS)
-        .map(first -> (int) IntStream.range(first, first + shards).mapToObj(shard -> table.set(shard % SHARDS).owner()).distinct().count());
+        .map(
+            first ->
+                (int)
+                    IntStream.range(first, first + shards)
+                        .mapToObj(shard -> table.set(shard % SHARDS).owner())
+                        .distinct()
+                        .count());
   }
 
   private void grow(int size, int peersPerMachine, int zones) {

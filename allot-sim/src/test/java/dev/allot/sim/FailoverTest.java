@@ -36,7 +36,11 @@ class FailoverTest {
     pool.retire(pool.host(victim));
     world.runForMs(2400);
 
-    assertThat(IntStream.range(0, PEERS).filter(peer -> peer != victim).map(peer -> running[peer]).sum())
+    assertThat(
+            IntStream.range(0, PEERS)
+                .filter(peer -> peer != victim)
+                .map(peer -> running[peer])
+                .sum())
         .isGreaterThan((PEERS - 1) * SLOTS * 9 / 10);
   }
 
@@ -47,19 +51,28 @@ class FailoverTest {
     world.watch(
         new Observer() {
           @Override
-          public void runStarted(Machine machine, PeerId peer, String taskId, int attempt, TaskRequest request) {
+          public void runStarted(
+              Machine machine, PeerId peer, String taskId, int attempt, TaskRequest request) {
             running[machine.index()]++;
           }
 
           @Override
-          public void runEnded(Machine machine, PeerId peer, String taskId, int attempt, boolean killed) {
+          public void runEnded(
+              Machine machine, PeerId peer, String taskId, int attempt, boolean killed) {
             running[machine.index()]--;
           }
         });
     List<TaskRequest> tasks =
-        IntStream.range(0, 1000).mapToObj(i -> TaskRequest.sleep("bulk", "k" + i, 200 + i % 100)).toList();
-    pool.host(0).<List<Submission>>call(
+        IntStream.range(0, 1000)
+            .mapToObj(i -> TaskRequest.sleep("bulk", "k" + i, 200 + i % 100))
+            .toList();
+    pool.host(0)
+        .<List<Submission>>call(
             (api, reply) -> api.submit(tasks, reply),
-            Answer.of(_ -> {}, error -> { throw new AssertionError(error.message()); }));
+            Answer.of(
+                _ -> {},
+                error -> {
+                  throw new AssertionError(error.message());
+                }));
   }
 }
