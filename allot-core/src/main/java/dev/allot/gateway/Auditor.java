@@ -54,28 +54,47 @@ final class Auditor {
                   .map(Response.Audited::audit)
                   .sorted(Comparator.comparingInt(ShardAudit::shard))
                   .toList();
-          Ledger merged = new Ledger();
-          audits.forEach(audit -> audit.counters().forEach(merged::merge));
-          Charter charter = router.view().charter();
-          if (merged.accounts().stream()
-              .anyMatch(account -> account.lane() >= charter.lanes().size())) {
-            fresh.then(reply, _ -> audit(reply, tries));
-            return;
-          }
-          IntStream.range(0, router.view().shards().count())
-              .forEach(shard -> merged.merge(charter.mint().counter(shard)));
-          LedgerReport report = report(merged, audits, charter.lanes(), gather.unreachable());
-          if (tries < MAX_TRIES
-              && report.holders().stream().anyMatch(holder -> holder.heldMs() < 0)) {
-            audit(reply, tries + 1);
+          if (covers(router.view().charter(), audits)) {
+            conclude(router.view().charter(), audits, gather.unreachable(), reply, tries);
           } else {
-            reply.ok(report);
+            fresh.then(
+                reply, view -> conclude(view.charter(), audits, gather.unreachable(), reply, tries));
           }
         });
   }
 
+  /** A shard may know of a lane or a round that has yet to reach this peer. */
+  private static boolean covers(Charter charter, List<ShardAudit> audits) {
+    return audits.stream()
+        .flatMap(audit -> audit.counters().stream())
+        .allMatch(
+            counter ->
+                counter.from().equals(Account.MINT)
+                    ? counter.total() <= charter.mint().counter(counter.to().shard()).total()
+                    : counter.to().lane() < charter.lanes().size());
+  }
+
+  private void conclude(
+      Charter charter,
+      List<ShardAudit> audits,
+      List<Integer> unreachable,
+      Reply<LedgerReport> reply,
+      int tries) {
+    Ledger merged = new Ledger();
+    audits.forEach(audit -> audit.counters().forEach(merged::merge));
+    IntStream.range(0, router.view().shards().count())
+        .forEach(shard -> merged.merge(charter.mint().counter(shard)));
+    LedgerReport report = report(merged, audits, charter, unreachable);
+    if (tries < MAX_TRIES && report.holders().stream().anyMatch(holder -> holder.heldMs() < 0)) {
+      audit(reply, tries + 1);
+    } else {
+      reply.ok(report);
+    }
+  }
+
   private static LedgerReport report(
-      Ledger merged, List<ShardAudit> audits, LaneTree tree, List<Integer> unreachable) {
+      Ledger merged, List<ShardAudit> audits, Charter charter, List<Integer> unreachable) {
+    LaneTree tree = charter.lanes();
     Map<String, Long> spentByLane = new TreeMap<>();
     tree.all().stream()
         .filter(lane -> lane.open() && lane.id() != Lane.ROOT)
@@ -102,8 +121,9 @@ final class Auditor {
     Map<String, LedgerReport.Lane> lanes = new TreeMap<>();
     spentByLane.forEach((path, ms) -> lanes.put(path, new LedgerReport.Lane(ms)));
     long heldMs = holders.stream().mapToLong(LedgerReport.Holder::heldMs).sum();
-    return new LedgerReport(
-        -merged.balance(Account.MINT), spentMs, heldMs, lanes, holders, unreachable);
+    // From the decrees alone. The shards' own copies would vouch for any unit that they had made up.
+    long mintedMs = charter.mint().mintedMs().stream().mapToLong(Long::longValue).sum();
+    return new LedgerReport(mintedMs, spentMs, heldMs, lanes, holders, unreachable);
   }
 
   private static List<LedgerReport.Holder> holders(
