@@ -107,7 +107,8 @@ class CheckerTest {
         .extracting(Violation::promise)
         .containsExactly(Violation.Promise.FAIRNESS, Violation.Promise.FAIRNESS);
 
-    String lag = "{\"at_s\": 0, \"do\": \"gossip_lag\", \"ms\": 2000}";
-    assertThat(run(610, lag, Bug.IGNORES_WEIGHTS).violations()).isEmpty();
+    String lag = "{\"at_s\": 0, \"do\": \"gossip_lag\", \"ms\": %d}";
+    assertThat(run(610, lag.formatted(2_000), Bug.IGNORES_WEIGHTS).violations()).isNotEmpty();
+    assertThat(run(610, lag.formatted(2_001), Bug.IGNORES_WEIGHTS).violations()).isEmpty();
   }
 }

@@ -1,5 +1,7 @@
 package dev.allot.workload.judge;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.allot.workload.format.Fault;
 import dev.allot.workload.format.Span;
 import dev.allot.workload.format.Workload;
@@ -19,6 +21,9 @@ final class FairnessCheck {
   /** The stricter reading is promised only where the ideal does this well by it. */
   private static final double IDEAL_AT_FINISH = 0.03;
 
+  /** Stale demand is what the fair order is built to bear, so lag up to this excuses nothing. */
+  private static final long MOST_GOSSIP_LAG_MS = 2_000;
+
   private FairnessCheck() {}
 
   /** Why this run's share errors are only figures, or nothing if they are promised. */
@@ -31,10 +36,14 @@ final class FairnessCheck {
     if (workload.streams().stream().anyMatch(stream -> !stream.needs().isEmpty())) {
       return Optional.of("labels may keep a lane from its due");
     }
+    boolean lagIsLong =
+        workload.faults().stream()
+            .filter(fault -> fault.kind() == Fault.Kind.GOSSIP_LAG)
+            .anyMatch(fault -> requireNonNull(fault.ms()) > MOST_GOSSIP_LAG_MS);
     return history.strikes().stream()
         .filter(strike -> strike.span().overlaps(window))
         .map(History.Strike::kind)
-        .filter(kind -> kind == Fault.Kind.SPLIT || kind == Fault.Kind.GOSSIP_LAG)
+        .filter(kind -> kind == Fault.Kind.SPLIT || (kind == Fault.Kind.GOSSIP_LAG && lagIsLong))
         .findFirst()
         .map(kind -> "the network was not healthy (" + kind + ")");
   }

@@ -21,9 +21,6 @@ final class TaskChecks {
   static final String LOST = "an accepted task has no result";
   static final String OVERCHARGED = "a task was charged for more than it ran";
 
-  /** A shard fences a worker when the view reaches its owner, a moment after it is agreed. */
-  private static final long FENCING_MICROS = 1_000_000;
-
   /** The load may ask a peer whose view is this much behind the one that a shard acted on. */
   private static final long STALE_VIEW_MICROS = 30_000_000;
 
@@ -115,7 +112,7 @@ final class TaskChecks {
 
   private void checkFencing(Attempt recorded, Supplier<String> evidence) {
     Life life = history.members().life(recorded.peer());
-    long slack = FENCING_MICROS + requireNonNullElse(history.clockUncertaintyMicros(), 0L);
+    long slack = requireNonNullElse(history.clockUncertaintyMicros(), 0L);
     if (life != null && life.goneAt() < recorded.endedAt() - slack) {
       findings.add(
           Promise.RECOVERY,
