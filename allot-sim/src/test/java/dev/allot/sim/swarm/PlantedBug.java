@@ -1,5 +1,6 @@
 package dev.allot.sim.swarm;
 
+import dev.allot.sim.patch.Patch;
 import dev.allot.sim.check.Promise;
 
 /**
@@ -56,15 +57,11 @@ enum PlantedBug {
       "survivors >= voters.size() / 2",
       Promise.AGREEMENT);
 
-  final String file;
-  final String right;
-  final String wrong;
+  final Patch patch;
   final Promise breaks;
 
   PlantedBug(String file, String right, String wrong, Promise breaks) {
-    this.file = file;
-    this.right = right;
-    this.wrong = wrong;
+    this.patch = new Patch(file, right, wrong);
     this.breaks = breaks;
   }
 }

@@ -2,6 +2,7 @@ package dev.allot.sim.swarm;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.allot.sim.patch.PatchedPeer;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.OptionalLong;
@@ -19,10 +20,10 @@ class PlantedBugTest {
   @EnumSource
   @Execution(ExecutionMode.CONCURRENT)
   void theSwarmCatches(PlantedBug bug, @TempDir Path folder) throws IOException {
-    try (PatchedPeer peer = new PatchedPeer(bug, folder)) {
+    try (PatchedPeer peer = new PatchedPeer(bug.patch, folder)) {
       OptionalLong caughtBy =
           LongStream.rangeClosed(1, MOST_SEEDS)
-              .filter(seed -> peer.verdictOf(seed).contains("BrokenPromise: " + bug.breaks))
+              .filter(seed -> peer.call(Trial.class, "run", long.class, seed).contains("BrokenPromise: " + bug.breaks))
               .findFirst();
       assertThat(caughtBy).as("a seed that catches %s", bug).isPresent();
       assertThat(Trial.run(caughtBy.getAsLong()).failure()).as("the same seed unpatched").isNull();

@@ -1,0 +1,95 @@
+package dev.allot.sim.teeth;
+
+import dev.allot.sim.patch.Patch;
+import dev.allot.ledger.Account;
+import dev.allot.ledger.Counter;
+import dev.allot.ledger.Currency;
+import dev.allot.ledger.Ledger;
+import java.util.Map;
+import dev.allot.view.View;
+/** What keeps a workload's failure away, the edit that takes it out, and the failure. */
+enum Defence {
+  LAG_FROM_COUNTERS(
+      Ordeal.STALE_DEMAND,
+      Ordeal.SHARES,
+      new Patch("fair/Standing", "return rate + lagMs / Purse.DEPOSIT_MS;", "return rate;")),
+  DIRECT_LOAN_REQUESTS(
+      Ordeal.STALE_DEMAND,
+      Ordeal.SHARES,
+      new Patch(
+          "dispatch/Herald",
+          "broadcast(new DispatchMessage.RequestLoans(++sequence, wants()));",
+          "")),
+  RECLAIM(
+      Ordeal.STRANDED_BUDGET,
+      Ordeal.STRANDED,
+      new Patch("shard/Claims", "orphans.forEach(this::reclaim);", "")),
+  /** The shard still reclaims, but charges for the run when the removed worker reports it. */
+  FENCE(
+      Ordeal.STRANDED_BUDGET,
+      "a lane spent more than its results were charged",
+      new Patch(
+          "shard/Claims",
+          Map.of(
+              "final class Claims {",
+              "final class Claims { final java.util.Set<Long> taken = new java.util.HashSet<>();",
+              "state.reclaimedInTerm++;",
+              "taken.add(claim.number());",
+              "boolean current =",
+              """
+              if (taken.remove(outcome.claim())) {
+                state.queueOf(outcome.task()).holder.purse().settle(0, outcome.meteredMs());
+              }
+              boolean current =
+              """))),
+  WAIT_FOR_TASKS(
+      Ordeal.CHURN, Ordeal.REPEATS, new Patch("peer/Peer", "duties.worker.idle() && ", "")),
+  /** A new copy counts as whole at once, so the old one is dropped before its rows are across. */
+  COPY_BEFORE_DROPPING(
+      Ordeal.CHURN,
+      Ordeal.STOPPED,
+      new Patch(
+          "replication/Repair",
+          "term.site().pacer().add(this);",
+          "copy.addHistory(List.of(), null);")),
+  /** A shard that has seen no decree for 90 s, which takes a split, mints a round for itself. */
+  MINT_BY_DECREE(
+      Ordeal.SPLIT,
+      "spent and held exceed minted",
+      new Patch(
+          "shard/Shard",
+          Map.of(
+              "public void viewChanged(View view) {",
+              """
+              long decreeAtMs;
+              long roundMs;
+              public void viewChanged(View view) {
+                decreeAtMs = loop.nowMs();
+                roundMs = dev.allot.ledger.Mint.roundMs(view.slots());
+              """,
+              "public void tick() {",
+              """
+              public void tick() {
+                if (loop.nowMs() - decreeAtMs > 90_000) {
+                  decreeAtMs = loop.nowMs();
+                  Ledger own = state.books.ledger(Currency.SLOT_TIME);
+                  long total = own.counter(Account.MINT, Account.root(id)).total();
+                  own.merge(new Counter(Account.MINT, Account.root(id), total + roundMs));
+                  batch.use();
+                }
+              """))),
+  REPLACE_UNREACHABLE_REPLICAS(
+      Ordeal.SPLIT,
+      Ordeal.STALLED,
+      new Patch("replication/ShardPlanner", "drafts.forEach(placement::repair);", ""));
+
+  final Ordeal ordeal;
+  final String failure;
+  final Patch removal;
+
+  Defence(Ordeal ordeal, String failure, Patch removal) {
+    this.ordeal = ordeal;
+    this.failure = failure;
+    this.removal = removal;
+  }
+}
