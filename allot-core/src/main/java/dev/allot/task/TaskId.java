@@ -7,12 +7,12 @@ import org.jspecify.annotations.Nullable;
 public record TaskId(int shard, TaskRef ref) {
   private static final int RADIX = 36;
   private static final Pattern TEXT =
-      Pattern.compile("([0-9a-z]{1,2})-([0-9a-z]{1,5})-([0-9a-z]{1,12})");
+      Pattern.compile("([0-9a-z]{1,2})-([0-9a-z]{1,6})-([0-9a-z]{1,12})");
 
   /** Null if no task could have this id. */
   public static @Nullable TaskId parse(String text) {
     var parts = TEXT.matcher(text);
-    if (!parts.matches()) {
+    if (!parts.matches() || Long.parseLong(parts.group(2), RADIX) > Integer.MAX_VALUE) {
       return null;
     }
     TaskRef ref =
