@@ -1,5 +1,6 @@
 package dev.allot.gateway;
 
+import dev.allot.shard.Tasks;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
@@ -123,13 +124,13 @@ final class TaskCalls {
                             .add(leaf.id())));
     Map<Integer, Request> requests = new LinkedHashMap<>();
     lanesByShard.forEach((shard, lanes) -> requests.put(shard, new Request.CountJobs(lanes, job)));
-    sumJobs(requests, 0, reply);
+    sumJobs(requests, 0, job == null, reply);
   }
 
   void cancelJob(Lane leaf, String job, Reply<List<Job>> reply) {
     Map<Integer, Request> requests = new LinkedHashMap<>();
     leaf.shards().forEach(shard -> requests.put(shard, new Request.CancelJob(leaf.id(), job)));
-    sumJobs(requests, CANCEL_JOB_HOLD_MS, reply);
+    sumJobs(requests, CANCEL_JOB_HOLD_MS, false, reply);
   }
 
   static ApiError notFound(String id) {
@@ -137,7 +138,7 @@ final class TaskCalls {
         ApiError.Code.NOT_FOUND, "id: there is no task '" + id + "', or its result has expired");
   }
 
-  private void sumJobs(Map<Integer, Request> requests, long holdMs, Reply<List<Job>> reply) {
+  private void sumJobs(Map<Integer, Request> requests, long holdMs, boolean everyJob, Reply<List<Job>> reply) {
     Gather.from(
         caller,
         requests,
@@ -149,6 +150,15 @@ final class TaskCalls {
                 new ApiError(
                     ApiError.Code.UNAVAILABLE,
                     "shards " + gather.unreachable() + " did not answer"));
+            return;
+          }
+          if (everyJob
+              && gather.answers().stream()
+                  .anyMatch(answer -> answer.jobs().size() > Tasks.MAX_JOBS_LISTED)) {
+            reply.fail(
+                new ApiError(
+                    ApiError.Code.TOO_LARGE,
+                    "job: there are too many jobs to list; name one, or a narrower lane"));
             return;
           }
           Map<String, Job> sums = new TreeMap<>();

@@ -19,7 +19,6 @@ final class Backlog {
   private static final int MAX_QUEUES_PER_LANE = 1_000;
 
   private static final long SHELVE_AFTER_MS = 30_000;
-  private static final int ROWS_PER_SCAN = 1_000;
 
   private final ShardState state;
   private final Batch batch;
@@ -65,7 +64,7 @@ final class Backlog {
         : load(queue.returned.iterator().next());
   }
 
-  /** The queues of one job, or of up to a thousand jobs if it is null. */
+  /** The queues of one job, or of all if it is null. Past the most that are listed, of only some. */
   List<QueueRow> queuesOf(int lane, @Nullable String job) {
     List<QueueRow> rows = new ArrayList<>(shelved(lane, job));
     for (TaskQueue queue : state.holder(lane).queues) {
@@ -126,11 +125,11 @@ final class Backlog {
   }
 
   private List<QueueRow> shelved(int lane, @Nullable String job) {
-    byte[] from = Rows.queue(lane, requireNonNullElse(job, ""), 0);
+    byte[] from = job == null ? Rows.queue(lane, "", Integer.MAX_VALUE) : Rows.queue(lane, job, 0);
     byte[] to = job == null ? Rows.afterQueuesOf(lane) : Rows.queue(lane, job, Integer.MAX_VALUE);
     flush.run();
     return batch
-        .scan(from, to, job == null ? ROWS_PER_SCAN : Integer.MAX_VALUE, Integer.MAX_VALUE)
+        .scan(from, to, job == null ? Tasks.MAX_JOBS_LISTED + 1 : Integer.MAX_VALUE, Integer.MAX_VALUE)
         .stream()
         .map(row -> Codec.PLAIN.decode(row.value(), QueueRow.class))
         .toList();

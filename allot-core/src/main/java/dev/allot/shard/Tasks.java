@@ -17,6 +17,9 @@ import org.jspecify.annotations.Nullable;
  * Looks tasks up and cancels them, one at a time or by job. Answers come once they are committed.
  */
 public final class Tasks {
+  /** A shard's list of all jobs is whole only if it is no longer than this. */
+  public static final int MAX_JOBS_LISTED = 10_000;
+
   /** Cancelling yields after this many tasks, so that a large job delays no other lane. */
   private static final int CANCELS_PER_BATCH = 200;
 
