@@ -58,7 +58,8 @@ final class Auditor {
             conclude(router.view().charter(), audits, gather.unreachable(), reply, tries);
           } else {
             fresh.then(
-                reply, view -> conclude(view.charter(), audits, gather.unreachable(), reply, tries));
+                reply,
+                view -> conclude(view.charter(), audits, gather.unreachable(), reply, tries));
           }
         });
   }
@@ -121,7 +122,8 @@ final class Auditor {
     Map<String, LedgerReport.Lane> lanes = new TreeMap<>();
     spentByLane.forEach((path, ms) -> lanes.put(path, new LedgerReport.Lane(ms)));
     long heldMs = holders.stream().mapToLong(LedgerReport.Holder::heldMs).sum();
-    // From the decrees alone. The shards' own copies would vouch for any unit that they had made up.
+    // From the decrees alone. The shards' own copies would vouch for any unit that they had made
+    // up.
     long mintedMs = charter.mint().mintedMs().stream().mapToLong(Long::longValue).sum();
     return new LedgerReport(mintedMs, spentMs, heldMs, lanes, holders, unreachable);
   }

@@ -1,6 +1,5 @@
 package dev.allot.gateway;
 
-import dev.allot.shard.Tasks;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
@@ -21,6 +20,7 @@ import dev.allot.env.Reply;
 import dev.allot.env.Runner;
 import dev.allot.lane.Lane;
 import dev.allot.routing.Router;
+import dev.allot.shard.Tasks;
 import dev.allot.task.TaskId;
 import java.util.ArrayList;
 import java.util.HexFormat;
@@ -138,7 +138,8 @@ final class TaskCalls {
         ApiError.Code.NOT_FOUND, "id: there is no task '" + id + "', or its result has expired");
   }
 
-  private void sumJobs(Map<Integer, Request> requests, long holdMs, boolean everyJob, Reply<List<Job>> reply) {
+  private void sumJobs(
+      Map<Integer, Request> requests, long holdMs, boolean everyJob, Reply<List<Job>> reply) {
     Gather.from(
         caller,
         requests,

@@ -1,7 +1,6 @@
 package dev.allot.shard;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.Objects.requireNonNullElse;
 
 import dev.allot.api.Submission;
 import dev.allot.api.TaskRequest;
@@ -64,7 +63,9 @@ final class Backlog {
         : load(queue.returned.iterator().next());
   }
 
-  /** The queues of one job, or of all if it is null. Past the most that are listed, of only some. */
+  /**
+   * The queues of one job, or of all if it is null. Past the most that are listed, of only some.
+   */
   List<QueueRow> queuesOf(int lane, @Nullable String job) {
     List<QueueRow> rows = new ArrayList<>(shelved(lane, job));
     for (TaskQueue queue : state.holder(lane).queues) {
@@ -129,7 +130,11 @@ final class Backlog {
     byte[] to = job == null ? Rows.afterQueuesOf(lane) : Rows.queue(lane, job, Integer.MAX_VALUE);
     flush.run();
     return batch
-        .scan(from, to, job == null ? Tasks.MAX_JOBS_LISTED + 1 : Integer.MAX_VALUE, Integer.MAX_VALUE)
+        .scan(
+            from,
+            to,
+            job == null ? Tasks.MAX_JOBS_LISTED + 1 : Integer.MAX_VALUE,
+            Integer.MAX_VALUE)
         .stream()
         .map(row -> Codec.PLAIN.decode(row.value(), QueueRow.class))
         .toList();

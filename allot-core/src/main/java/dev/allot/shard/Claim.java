@@ -62,7 +62,12 @@ public record Claim(
         List.copyOf(attempts.subList(0, attempts.size() - 1)), failures, peerFaults, chargedMs);
   }
 
-  Claim workerLost() {
+  boolean workerTriedBefore() {
+    return attempts.indexOf(worker) < attempts.size() - 1;
+  }
+
+  /** The attempt counts, but toward no limit. */
+  Claim blameless() {
     return waiting(attempts, failures, peerFaults, chargedMs);
   }
 

@@ -31,6 +31,12 @@ final class Claims {
 
   private static final int MAX_PEER_FAULTS = 3;
 
+  /**
+   * On a full pool a broken peer has the only free slots, and draws the same task again and again.
+   * That counts as one fault, up to this many attempts, which take it three hours.
+   */
+  private static final int MAX_LAUNCHES = 200;
+
   private final ShardState state;
   private final Backlog backlog;
   private final Results results;
@@ -122,13 +128,16 @@ final class Claims {
     Holder holder = state.queueOf(task.ref()).holder;
     Claim stopping = claim.stoppingFrom(holder.meterMs);
     long meteredMs = escrowOf(claim) - escrowOf(stopping);
-    checkState(holder.purse().settle(meteredMs, meteredMs));
+    // The meter moves by ticks, and the first one after a grant also counts the time before it.
+    long claimedMs = Math.max(0, loop.wallMs() - claim.grantedAtMs());
+    long chargeMs = Math.min(meteredMs, claimedMs * task.request().slotsOrDefault());
+    checkState(holder.purse().settle(meteredMs, chargeMs));
     state.setClaim(task.ref(), stopping);
     results.finish(
         task,
         Task.State.CANCELLED,
         claim.attempts(),
-        verdict(claim, meteredMs, "cancelled while running"));
+        verdict(claim, chargeMs, "cancelled while running"));
     check(stopping);
   }
 
@@ -191,6 +200,11 @@ final class Claims {
     boolean ran = outcome.kind() == Outcome.Kind.RAN;
     boolean succeeded = ran && outcome.exitCode() == 0;
     long chargeMs = ran ? outcome.meteredMs() : 0;
+    if (outcome.kind() == Outcome.Kind.NOT_LAUNCHED
+        && claim.workerTriedBefore()
+        && claim.attempts().size() < MAX_LAUNCHES) {
+      return end(claim, 0, claim.blameless());
+    }
     boolean mayMove = outcome.kind() == Outcome.Kind.NOT_LAUNCHED || !atMostOnce(task);
     if (!ran && mayMove && claim.peerFaults() + 1 < MAX_PEER_FAULTS) {
       return end(claim, 0, claim.peerFault());
@@ -220,7 +234,7 @@ final class Claims {
     state.reclaimedInTerm++;
     OpenTask task = claim.stopping() ? null : taskOf(claim);
     boolean again = task != null && !atMostOnce(task);
-    end(claim, 0, again ? claim.workerLost() : null);
+    end(claim, 0, again ? claim.blameless() : null);
     if (task != null && !again) {
       results.finish(
           task,

@@ -1,7 +1,9 @@
 package dev.allot.task;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import org.junit.jupiter.api.Test;
+
 class TaskIdTest {
   @Test
   void theLastQueueThatAShardCanOpenHasIdsThatReadBack() {

@@ -150,22 +150,26 @@ public final class TaskCheck {
           story,
           result.attempt());
     }
-    if (state != Task.State.CANCELLED) {
-      checkCharge(story, state, result);
-    }
+    checkCharge(story, state, result);
   }
 
   /**
    * A task pays for its recorded run, and for its failed attempts, and for each only once. A
-   * cancelled one is metered by its shard's owner, so its runs give no bound.
+   * cancelled attempt is recorded before its worker is heard, and pays at most for the time that
+   * its result shows.
    */
   private static void checkCharge(TaskStory story, Task.State state, Result result) {
     boolean mayRetry = story.request().retries() != null;
+    Long claimedAtMs = state == Task.State.CANCELLED ? result.startedAtMs() : null;
     long mostMs =
         story.runs.stream()
+            .filter(run -> claimedAtMs == null || run.attempt < result.attempt())
             .filter(run -> run.endMicros >= 0 && (mayRetry || run.attempt == result.attempt()))
             .mapToLong(TaskStory.Run::slotMs)
             .sum();
+    if (claimedAtMs != null) {
+      mostMs += Math.max(0, result.finishedAtMs() - claimedAtMs) * story.request().slotsOrDefault();
+    }
     Long sleepMs = story.request().sleepMs();
     long leastMs =
         state == Task.State.SUCCEEDED && sleepMs != null

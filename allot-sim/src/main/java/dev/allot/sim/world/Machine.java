@@ -22,6 +22,7 @@ public final class Machine {
   private final Traffic traffic = new Traffic();
   private @Nullable Endpoint endpoint;
   private boolean poweredOff;
+  private boolean launchesFail;
   private long wallOffsetMicros;
 
   Machine(World world, int index, Address address, SplittableRandom random) {
@@ -66,7 +67,7 @@ public final class Machine {
             network,
             new SimulatedStore(disk, loop),
             new SimulatedStateFile(disk, loop),
-            new SimulatedRunner(loop),
+            new SimulatedRunner(loop, () -> launchesFail),
             random.split(),
             new ObservedTrace(world, this));
     poweredOff = false;
@@ -125,6 +126,11 @@ public final class Machine {
     if (endpoint != null) {
       endpoint.loop().resume();
     }
+  }
+
+  /** While it is set, no command can be launched. */
+  public void setLaunchesFail(boolean fail) {
+    launchesFail = fail;
   }
 
   public void moveWallClockMs(long deltaMs) {

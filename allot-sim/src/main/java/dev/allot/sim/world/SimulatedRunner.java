@@ -2,9 +2,11 @@ package dev.allot.sim.world;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.allot.api.Output;
 import dev.allot.env.Loop;
 import dev.allot.env.Runner;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -14,11 +16,14 @@ import org.jspecify.annotations.Nullable;
  */
 final class SimulatedRunner implements Runner {
   private static final long SPAWN_MICROS = 3000;
+  private static final int CANNOT_RUN_EXIT_CODE = 126;
   private static final int KILLED_EXIT_CODE = 137;
 
   private final Loop loop;
+  private final BooleanSupplier launchesFail;
 
-  SimulatedRunner(Loop loop) {
+  SimulatedRunner(Loop loop, BooleanSupplier launchesFail) {
+    this.launchesFail = launchesFail;
     this.loop = loop;
   }
 
@@ -28,7 +33,11 @@ final class SimulatedRunner implements Runner {
     long sleepMicros =
         command.getFirst().equals("sleep") ? (long) (Double.parseDouble(command.get(1)) * 1e6) : 0;
     int code = command.getFirst().equals("false") ? 1 : 0;
-    Command run = new Command(SPAWN_MICROS + sleepMicros, code, onExit);
+    Exit fault = new Exit(CANNOT_RUN_EXIT_CODE, "", "this peer cannot run commands", false);
+    Command run =
+        launchesFail.getAsBoolean()
+            ? new Command(SPAWN_MICROS, code, _ -> onExit.accept(fault))
+            : new Command(SPAWN_MICROS + sleepMicros, code, onExit);
     run.thaw();
     return run;
   }

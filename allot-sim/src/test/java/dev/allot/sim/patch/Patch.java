@@ -1,12 +1,17 @@
 package dev.allot.sim.patch;
 
-import com.google.common.base.Splitter;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.base.Splitter;
+import com.google.common.collect.ImmutableMap;
+import com.google.errorprone.annotations.Immutable;
 import java.util.Map;
+
 /** Edits to one source file of the peer: each piece of right code, and what replaces it. */
-public record Patch(String file, Map<String, String> edits) {
+@Immutable
+public record Patch(String file, ImmutableMap<String, String> edits) {
   public Patch(String file, String right, String wrong) {
-    this(file, Map.of(right, wrong));
+    this(file, ImmutableMap.of(right, wrong));
   }
 
   String applyTo(String source) {

@@ -38,7 +38,10 @@ public final class PatchedPeer extends URLClassLoader {
   /** Calls a public static method on the patched copy, and gives its answer as text. */
   public <T> String call(Class<?> owner, String method, Class<T> parameter, T argument) {
     try {
-      return loadClass(owner.getName()).getMethod(method, parameter).invoke(null, argument).toString();
+      return loadClass(owner.getName())
+          .getMethod(method, parameter)
+          .invoke(null, argument)
+          .toString();
     } catch (ReflectiveOperationException e) {
       throw new LinkageError("the patched peer does not load", e);
     }

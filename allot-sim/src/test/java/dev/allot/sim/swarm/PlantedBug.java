@@ -1,7 +1,7 @@
 package dev.allot.sim.swarm;
 
-import dev.allot.sim.patch.Patch;
 import dev.allot.sim.check.Promise;
+import dev.allot.sim.patch.Patch;
 
 /**
  * Mistakes that the swarm must notice. Each is an edit to one source file of the peer. If that code

@@ -23,7 +23,10 @@ class PlantedBugTest {
     try (PatchedPeer peer = new PatchedPeer(bug.patch, folder)) {
       OptionalLong caughtBy =
           LongStream.rangeClosed(1, MOST_SEEDS)
-              .filter(seed -> peer.call(Trial.class, "run", long.class, seed).contains("BrokenPromise: " + bug.breaks))
+              .filter(
+                  seed ->
+                      peer.call(Trial.class, "run", long.class, seed)
+                          .contains("BrokenPromise: " + bug.breaks))
               .findFirst();
       assertThat(caughtBy).as("a seed that catches %s", bug).isPresent();
       assertThat(Trial.run(caughtBy.getAsLong()).failure()).as("the same seed unpatched").isNull();

@@ -1,12 +1,8 @@
 package dev.allot.sim.teeth;
 
 import dev.allot.sim.patch.Patch;
-import dev.allot.ledger.Account;
-import dev.allot.ledger.Counter;
-import dev.allot.ledger.Currency;
-import dev.allot.ledger.Ledger;
-import java.util.Map;
-import dev.allot.view.View;
+import com.google.common.collect.ImmutableMap;
+
 /** What keeps a workload's failure away, the edit that takes it out, and the failure. */
 enum Defence {
   LAG_FROM_COUNTERS(
@@ -30,7 +26,7 @@ enum Defence {
       "a lane spent more than its results were charged",
       new Patch(
           "shard/Claims",
-          Map.of(
+          ImmutableMap.of(
               "final class Claims {",
               "final class Claims { final java.util.Set<Long> taken = new java.util.HashSet<>();",
               "state.reclaimedInTerm++;",
@@ -58,7 +54,7 @@ enum Defence {
       "spent and held exceed minted",
       new Patch(
           "shard/Shard",
-          Map.of(
+          ImmutableMap.of(
               "public void viewChanged(View view) {",
               """
               long decreeAtMs;

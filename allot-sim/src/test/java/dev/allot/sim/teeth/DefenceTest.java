@@ -1,12 +1,14 @@
 package dev.allot.sim.teeth;
 
-import org.junit.jupiter.params.ParameterizedTest;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.allot.sim.patch.PatchedPeer;
+import java.io.IOException;
 import java.nio.file.Path;
 import org.junit.jupiter.api.io.TempDir;
-import static org.assertj.core.api.Assertions.assertThat;
-import java.io.IOException;
+import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+
 class DefenceTest {
   /** {@link Teeth} is seldom run, so this tells whoever moves the code that it edits. */
   @ParameterizedTest

@@ -1,15 +1,16 @@
 package dev.allot.sim.teeth;
 
-import java.nio.file.Path;
+import dev.allot.sim.Simulation;
+import dev.allot.sim.world.ProcessFailure;
+import dev.allot.workload.format.WorkloadFile;
 import dev.allot.workload.report.Report;
 import dev.allot.workload.report.Violation;
-import dev.allot.workload.format.WorkloadFile;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
-import dev.allot.sim.world.ProcessFailure;
-import dev.allot.sim.Simulation;
+
 /** A workload that aims at one failure, and what a pool must show on it. */
 public enum Ordeal {
   STALE_DEMAND,

@@ -1,14 +1,16 @@
 package dev.allot.sim.teeth;
 
-import org.junit.jupiter.params.ParameterizedTest;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.allot.sim.patch.PatchedPeer;
+import java.io.IOException;
 import java.nio.file.Path;
 import org.junit.jupiter.api.io.TempDir;
-import static org.assertj.core.api.Assertions.assertThat;
-import java.io.IOException;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+
 /**
  * Shows that each fault workload passes, and fails once a defence is taken out. Its name keeps it
  * out of the default suite; docs/simulation.md has the command.

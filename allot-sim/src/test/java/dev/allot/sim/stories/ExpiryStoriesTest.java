@@ -1,0 +1,114 @@
+package dev.allot.sim.stories;
+
+import static dev.allot.sim.stories.Stage.assertFails;
+import static dev.allot.sim.stories.Stage.lane;
+import static dev.allot.sim.stories.Stage.peers;
+import static dev.allot.sim.stories.Stage.sleep;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.allot.api.ApiError;
+import dev.allot.api.ResultPage;
+import dev.allot.api.Submission;
+import dev.allot.api.Task;
+import dev.allot.api.TaskRequest;
+import dev.allot.sim.world.Machine;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+
+/** Results and keys are kept for 7 days of a shard's own time. */
+class ExpiryStoriesTest {
+  private static final Duration KEPT = Duration.ofDays(7);
+  private static final Duration MARGIN = Duration.ofMinutes(30);
+  private static final TaskRequest KEYED = TaskRequest.sleep("a", "once", 10);
+
+  private final Stage stage = new Stage(4, Map.of("a", lane(1)), peers(3, 8));
+
+  @Test
+  void resultsAndKeysExpireAndNothingRunsAgain() {
+    String early = page(null).next();
+    String id = stage.submit(List.of(KEYED)).getFirst();
+    String waiting = stage.submit(1, sleep("a", 10, 0, 1, "gpu")).getFirst();
+    stage.submit(200, sleep("a", 10));
+    stage.world.runForMs(5_000);
+    String caughtUp = page(early).next();
+
+    age(KEPT.minus(MARGIN));
+    assertThat(page(early).tasks()).hasSize(201);
+    assertThat(resend().status()).isEqualTo(Submission.Status.DUPLICATE);
+
+    age(MARGIN);
+    restartAll();
+    assertFails(() -> stage.task(id), ApiError.Code.NOT_FOUND);
+    assertFails(() -> page(early), ApiError.Code.CURSOR_EXPIRED);
+    assertThat(page(caughtUp).tasks()).isEmpty();
+    assertThat(stage.task(waiting).state()).isEqualTo(Task.State.WAITING);
+    assertThat(stage.runs(_ -> true)).hasSize(201);
+
+    Submission anew = resend();
+    stage.world.runForMs(1_000);
+    assertThat(anew.status()).isEqualTo(Submission.Status.ACCEPTED);
+    assertThat(page(caughtUp).tasks()).map(Task::id).containsExactly(anew.id()).doesNotContain(id);
+  }
+
+  @Test
+  void aJumpOfEveryClockExpiresNothing() {
+    stage.submit(List.of(KEYED));
+    stage.world.runForMs(1_000);
+    stage.world.machines().forEach(machine -> machine.moveWallClockMs(2 * KEPT.toMillis()));
+    stage.world.runForMs(70_000);
+
+    assertThat(resend().status()).isEqualTo(Submission.Status.DUPLICATE);
+  }
+
+  @Test
+  void expiryLeavesOnlyTheJournalInTheStore() {
+    stage.submit(
+        IntStream.range(0, 3_000).mapToObj(i -> Stage.inJob("a", "job" + i % 100)).toList());
+    stage.world.runForMs(60_000);
+    assertThat(kindsOfRows()).contains('K', 'Q', 'R', 'T', 'U');
+
+    age(KEPT.plus(MARGIN));
+
+    assertThat(kindsOfRows()).containsOnly('J');
+    assertThat(stage.jobs(null)).isEmpty();
+  }
+
+  /** Monotonic clocks run on through a pause, so one of the whole pool ages it with no events. */
+  private void age(Duration time) {
+    stage.world.machines().forEach(Machine::pause);
+    stage.world.runForMs(time.toMillis());
+    stage.world.machines().forEach(Machine::resume);
+    stage.world.runForMs(130_000);
+  }
+
+  private void restartAll() {
+    stage.world.machines().forEach(Machine::crash);
+    stage.pool.hosts().forEach(stage.pool::start);
+    stage.world.runForMs(30_000);
+  }
+
+  /** The letter after each row's shard number. Replication's own rows have 0xff there. */
+  private Set<Character> kindsOfRows() {
+    return stage.world.machines().stream()
+        .flatMap(machine -> machine.disk().scan(new byte[] {0, 0}, new byte[] {0, 4}).stream())
+        .filter(row -> row.key()[2] > 0)
+        .map(row -> (char) row.key()[2])
+        .collect(Collectors.toSet());
+  }
+
+  private ResultPage page(@Nullable String after) {
+    return stage.call((api, reply) -> api.results(null, after, 0, reply));
+  }
+
+  private Submission resend() {
+    return stage
+        .<List<Submission>>call((api, reply) -> api.submit(List.of(KEYED), reply))
+        .getFirst();
+  }
+}

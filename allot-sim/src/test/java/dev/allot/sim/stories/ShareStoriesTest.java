@@ -1,0 +1,101 @@
+package dev.allot.sim.stories;
+
+import static dev.allot.sim.stories.Stage.lane;
+import static dev.allot.sim.stories.Stage.peers;
+import static dev.allot.sim.stories.Stage.sleep;
+import static java.util.Objects.requireNonNullElse;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+import static org.assertj.core.api.Assertions.withinPercentage;
+
+import dev.allot.api.Explanation;
+import dev.allot.api.Lanes;
+import dev.allot.api.Usage;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+
+/** Weights, caps and priorities, judged by the workers' own record. */
+class ShareStoriesTest {
+  private static final int SHARDS = 8;
+
+  @Test
+  void aLaneWithOnePartIn3600IsServedAndGetsNoMore() {
+    Stage stage = new Stage(SHARDS, Map.of("big", lane(3600), "small", lane(1)), peers(5, 72));
+    stage.submit(10_000, sleep("big", 9_000));
+    stage.submit(10_000, sleep("big", 13_000));
+    stage.world.runForMs(5_000);
+
+    stage.submit(200, sleep("small", 1_000));
+    stage.world.runForMs(400_000);
+
+    assertThat(stage.slotsUsed(400_000, "small")).isCloseTo(0.1, withinPercentage(15));
+  }
+
+  @Test
+  void aCappedGroupReachesItsCapAndTheRestOfItsShareGoesToOthers() {
+    var group =
+        new Lanes.Node(10, 12, null, null, new TreeMap<>(Map.of("x", lane(2), "y", lane(1))));
+    Stage stage = new Stage(SHARDS, Map.of("group", group, "other", lane(1)), peers(6, 8));
+    stage.submit(1_000, sleep("group/x", 1_900));
+    stage.submit(1_000, sleep("group/y", 2_300));
+    stage.submit(3_000, sleep("other", 2_900));
+    stage.world.runForMs(150_000);
+
+    assertThat(stage.slotsUsed(120_000, "group")).isBetween(11.4, 12.0);
+    assertThat(stage.slotsUsed(120_000, "group/y")).isCloseTo(4, withinPercentage(5));
+    assertThat(stage.slotsUsed(120_000, "other")).isCloseTo(36, withinPercentage(5));
+  }
+
+  @Test
+  void aCappedLaneAloneReachesItsCap() {
+    var capped = new Lanes.Node(1, 10, null, null, null);
+    Stage stage = new Stage(SHARDS, Map.of("a", capped), peers(6, 8));
+    List<String> ids = stage.submit(3_000, sleep("a", 300));
+    stage.world.runForMs(35_000);
+
+    assertThat(stage.slotsUsed(30_000, "a")).isBetween(9.5, 10.0);
+    assertThat(stage.why(ids.getLast())).isEqualTo(Explanation.Cause.CAPPED);
+  }
+
+  @Test
+  void priorityOrdersALaneAndTakesNothingFromAnother() {
+    var exact = new Lanes.Node(1, null, null, 1, null);
+    Stage stage = new Stage(SHARDS, Map.of("a", exact, "b", lane(1)), peers(5, 4));
+    stage.submit(1_000, sleep("a", 1_100));
+    stage.submit(1_000, sleep("b", 1_300));
+    stage.world.runForMs(10_000);
+
+    stage.submit(200, sleep("a", 1_100, 1, 1));
+    stage.submit(100, sleep("a", 1_100, 2, 1));
+    long sentAtMs = stage.world.nowMs();
+    stage.world.runForMs(40_000);
+
+    assertThat(stage.runs(run -> run.request().lane().equals("a") && run.fromMs() > sentAtMs + 10))
+        .map(run -> requireNonNullElse(run.request().priority(), 0))
+        .contains(2, 1, 0)
+        .isSortedAccordingTo(Comparator.reverseOrder());
+    assertThat(stage.slotsUsed(40_000, "b")).isCloseTo(10, withinPercentage(5));
+  }
+
+  @Test
+  void usageMatchesWhatRanThroughAChangeOfOwner() {
+    Stage stage = new Stage(SHARDS, Map.of("a", lane(3), "b", lane(1)), peers(5, 8));
+    stage.submit(600, sleep("a", 2_900));
+    stage.submit(200, sleep("b", 1_700, 0, 2));
+    stage.world.runForMs(25_000);
+    stage.pool.host(4).leave(() -> {});
+    stage.world.runForMs(100_000);
+
+    Usage usage = stage.call((api, reply) -> api.usage(150_000, 5, reply));
+
+    assertThat(usage.lanes())
+        .hasSize(2)
+        .allSatisfy(
+            lane ->
+                assertThat(lane.receivedMs().stream().mapToDouble(ms -> ms).sum())
+                    .isCloseTo(150_000 * stage.slotsUsed(150_000, lane.lane()), within(1.0)));
+  }
+}

@@ -1,0 +1,177 @@
+package dev.allot.sim.stories;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.allot.api.ApiError;
+import dev.allot.api.ApiException;
+import dev.allot.api.Explanation;
+import dev.allot.api.Job;
+import dev.allot.api.Lanes;
+import dev.allot.api.Result;
+import dev.allot.api.Submission;
+import dev.allot.api.Task;
+import dev.allot.api.TaskRequest;
+import dev.allot.env.PeerId;
+import dev.allot.env.Reply;
+import dev.allot.gateway.PoolApi;
+import dev.allot.lane.Lane;
+import dev.allot.sim.pool.Host;
+import dev.allot.sim.pool.SimulatedPool;
+import dev.allot.sim.world.Machine;
+import dev.allot.sim.world.Observer;
+import dev.allot.sim.world.World;
+import dev.allot.view.View;
+import dev.allot.workload.driver.Answer;
+import dev.allot.workload.format.Workload;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.jspecify.annotations.Nullable;
+
+/** A formed pool, the calls that a story makes on it, and the workers' record of every run. */
+final class Stage implements Observer {
+  private static final long CALL_LIMIT_MS = 60_000;
+
+  final World world = new World(1);
+  final SimulatedPool pool = new SimulatedPool(world);
+
+  private final Map<String, Run> runs = new LinkedHashMap<>();
+  private int keys;
+
+  /** One start of a task. It ends at {@link Long#MAX_VALUE} while it runs. */
+  record Run(Machine machine, String id, TaskRequest request, long fromMs, long toMs) {}
+
+  Stage(int shards, Map<String, Lanes.Node> lanes, Workload.Group... groups) {
+    world.watch(this);
+    for (Workload.Group group : groups) {
+      IntStream.range(0, group.peers()).forEach(_ -> pool.add(group));
+    }
+    pool.form(new Lanes(new TreeMap<>(lanes)), shards);
+    world.runForMs(10_000);
+  }
+
+  static Workload.Group peers(int count, int slots, String... labels) {
+    return new Workload.Group(count, slots, List.of(labels), "");
+  }
+
+  static Lanes.Node lane(double weight) {
+    return new Lanes.Node(weight, null, null, null, null);
+  }
+
+  static TaskRequest sleep(String lane, long sleepMs) {
+    return TaskRequest.sleep(lane, null, sleepMs);
+  }
+
+  static TaskRequest sleep(String lane, long sleepMs, int priority, int slots, String... needs) {
+    List<String> labels = List.of(needs);
+    return new TaskRequest(
+        lane, null, null, sleepMs, null, null, null, null, priority, slots, labels, null, null,
+        null);
+  }
+
+  static TaskRequest inJob(String lane, String job) {
+    return new TaskRequest(
+        lane, null, null, 10L, null, null, null, null, null, null, null, null, null, job);
+  }
+
+  static void assertFails(ThrowingCallable call, ApiError.Code code) {
+    assertThatThrownBy(call)
+        .isInstanceOfSatisfying(
+            ApiException.class, failure -> assertThat(failure.error().code()).isEqualTo(code));
+  }
+
+  static Result resultOf(Task task) {
+    return requireNonNull(task.result(), "the task has no result");
+  }
+
+  /** Submits copies of a task under keys of their own, and gives their ids. */
+  List<String> submit(int count, TaskRequest task) {
+    return submit(Stream.generate(() -> task.withKey("k" + keys++)).limit(count).toList());
+  }
+
+  List<String> submit(List<TaskRequest> tasks) {
+    List<Submission> answers = call((api, reply) -> api.submit(tasks, reply));
+    assertThat(answers).allMatch(answer -> answer.status() == Submission.Status.ACCEPTED);
+    return answers.stream().map(answer -> requireNonNull(answer.id())).toList();
+  }
+
+  Task task(String id) {
+    return call((api, reply) -> api.task(id, 0, reply));
+  }
+
+  Explanation.Cause why(String id) {
+    return this.<Explanation>call((api, reply) -> api.why(id, reply)).cause();
+  }
+
+  List<Job> jobs(@Nullable String name) {
+    return call((api, reply) -> api.jobs(null, name, reply));
+  }
+
+  View view() {
+    return requireNonNull(requireNonNull(pool.host(0).peer()).view());
+  }
+
+  /** The hosts that hold no shard. */
+  List<Host> plainWorkers() {
+    return pool.hosts().stream()
+        .filter(
+            host ->
+                view().shards().sets().stream()
+                    .noneMatch(set -> set.seated(requireNonNull(host.peer()).id())))
+        .toList();
+  }
+
+  List<Run> runs(Predicate<Run> which) {
+    return runs.values().stream().filter(which).toList();
+  }
+
+  /** The mean slots that some tasks used over the last stretch of time. */
+  double slotsUsed(long lastMs, Predicate<TaskRequest> which) {
+    long toMs = world.nowMs();
+    long fromMs = toMs - lastMs;
+    double slotMs = 0;
+    for (Run run : runs(run -> which.test(run.request()))) {
+      long insideMs = Math.min(toMs, run.toMs()) - Math.max(fromMs, run.fromMs());
+      slotMs += (double) Math.max(0, insideMs) * run.request().slotsOrDefault();
+    }
+    return slotMs / lastMs;
+  }
+
+  double slotsUsed(long lastMs, String lane) {
+    return slotsUsed(lastMs, task -> Lane.within(task.lane(), lane));
+  }
+
+  <T> T call(BiConsumer<PoolApi, Reply<T>> call) {
+    List<T> answers = new ArrayList<>();
+    List<ApiError> errors = new ArrayList<>();
+    pool.host(0).call(call, Answer.of(answers::add, errors::add));
+    assertThat(world.runUntil(() -> answers.size() + errors.size() > 0, CALL_LIMIT_MS)).isTrue();
+    if (!errors.isEmpty()) {
+      throw new ApiException(errors.getFirst());
+    }
+    return answers.getFirst();
+  }
+
+  @Override
+  public void runStarted(
+      Machine machine, PeerId peer, String taskId, int attempt, TaskRequest request) {
+    Run run = new Run(machine, taskId, request, world.nowMs(), Long.MAX_VALUE);
+    assertThat(runs.put(taskId + "#" + attempt, run)).isNull();
+  }
+
+  @Override
+  public void runEnded(Machine machine, PeerId peer, String taskId, int attempt, boolean killed) {
+    runs.computeIfPresent(
+        taskId + "#" + attempt,
+        (_, run) -> new Run(machine, taskId, run.request(), run.fromMs(), world.nowMs()));
+  }
+}
