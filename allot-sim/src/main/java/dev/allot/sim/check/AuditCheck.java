@@ -27,7 +27,7 @@ public final class AuditCheck {
     }
   }
 
-  /** What must also hold once the pool has been whole for as long as holdings take to return. */
+  /** What must also hold once the pool is whole, with this view. */
   public static void checkReclaimed(LedgerReport audit, View view) {
     check(audit);
     Set<String> members =

@@ -14,6 +14,7 @@ import dev.allot.sim.check.UndoCheck;
 import dev.allot.sim.check.ViewCheck;
 import dev.allot.sim.pool.SimulatedPool;
 import dev.allot.sim.world.World;
+import dev.allot.view.View;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
@@ -32,10 +33,13 @@ public final class Trial {
   /** The time that promise 5 allows for holdings to return. */
   private static final long RECOVERY_MS = 60_000;
 
+  /** In a whole pool, a lost message is repeated several times in this long. */
+  private static final long SETTLE_MS = 5_000;
+
   private static final long OPERATOR_PATIENCE_MS = 20_000;
 
   /** Ample for the backlog that the teams build up, with each task's retries. */
-  private static final long DRAIN_MS = 240_000;
+  private static final long DRAIN_MS = 295_000;
 
   private final long seed;
   private final World world;
@@ -119,23 +123,23 @@ public final class Trial {
     new FeedReader(pool, tasks).read();
     teams.act();
     for (int storm = 0; storm < scenario.storms(); storm++) {
-      long calmEpoch = views.latest().epoch();
       faults.recovered();
       teams.setWorking(true);
       nemesis.begin();
       world.runForMs(dice.logBetween(3000, LONGEST_STORM_MS));
+      long stormEpoch = views.latest().epoch();
       nemesis.heal();
       world.runForMs(Faults.LONGEST_RESTART_MS);
       teams.setWorking(false);
-      demandRecovery(calmEpoch);
+      demandRecovery(stormEpoch);
       demandEveryResult();
     }
   }
 
-  private void demandRecovery(long calmEpoch) {
+  private void demandRecovery(long stormEpoch) {
     for (long waitedMs = 0; !pool.await(operator::poolIsWhole, OPERATOR_PATIENCE_MS); ) {
       waitedMs += OPERATOR_PATIENCE_MS;
-      boolean mayAsk = faults.mayNeedOperator(views.fewestMembersSince(calmEpoch));
+      boolean mayAsk = faults.mayNeedOperator(views.fewestMembersSince(stormEpoch));
       // Membership may need a word first, and then shards.
       if (waitedMs >= RECOVERY_MS + (mayAsk ? 2 * OPERATOR_PATIENCE_MS : 0)) {
         throw PROGRESS.broken("the healed pool is not whole: %s", operator.complaints());
@@ -149,9 +153,9 @@ public final class Trial {
   private void demandEveryResult() {
     teams.probeEveryLane();
     BooleanSupplier finished = () -> teams.probesAccepted() && tasks.unfinished().isEmpty();
-    if (!pool.await(finished, RECOVERY_MS)) {
-      AuditCheck.checkReclaimed(audit(_ -> true), views.latest());
-    }
+    View whole = views.latest();
+    pool.await(finished, SETTLE_MS);
+    AuditCheck.checkReclaimed(audit(_ -> true), whole);
     if (!pool.await(finished, DRAIN_MS)) {
       throw PROGRESS.broken("no result for %s; %s", tasks.unfinished(), operator.complaints());
     }
@@ -161,7 +165,7 @@ public final class Trial {
 
   /** The first complete audit that is settled, or else the one at the deadline. */
   private LedgerReport audit(Predicate<LedgerReport> settled) {
-    long deadlineMs = world.nowMs() + RECOVERY_MS;
+    long deadlineMs = world.nowMs() + SETTLE_MS;
     while (true) {
       Optional<LedgerReport> audit =
           operator.audit().filter(report -> report.unreachableShards().isEmpty());

@@ -1,7 +1,7 @@
 package dev.allot.sim.teeth;
 
-import dev.allot.sim.patch.Patch;
 import com.google.common.collect.ImmutableMap;
+import dev.allot.sim.patch.Patch;
 
 /** What keeps a workload's failure away, the edit that takes it out, and the failure. */
 enum Defence {
