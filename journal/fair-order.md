@@ -62,3 +62,8 @@ The bound on a holder's part: on waking, each holder saw its siblings as empty a
 That is a reading of the workload that flatters us. With those requests 2 s late too, b51f2e6 was 9.6% off, and c1184a1 198%. A lane that is awake for two seconds cannot be served by news that takes two.
 
 The price is traffic: under that workload owners send about 20,000 requests a second in all, as many as their load reports. On steady loads it is 400 to 3,700.
+
+## Tasks at a dead worker
+
+On real processes `smoke.json` was 3.8, 4.8 and 8.5% off. Its killed peer's tasks counted as service until the removal 12 s later, and were then refunded near the end of a 35 s window.
+A suspect's tasks now stop counting at once. Over twelve simulated seeds the small lane's error went from between −2.8 and +2.5% to between −2.0 and −0.8%.

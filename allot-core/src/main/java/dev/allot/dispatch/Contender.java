@@ -82,7 +82,7 @@ final class Contender {
       holder.purse().holdDeposits(0);
       return;
     }
-    long running = holder.runningSlots();
+    long running = holder.servingSlots();
     long laneDemand = running + waitingSlots + othersDemand;
     boolean underShare = laneDemand <= clock.rate();
     double part = partOf(running + waitingSlots, underShare);
@@ -111,7 +111,7 @@ final class Contender {
   /** How many of its waiting slots have its present urgency. */
   long wanted() {
     return switch (standing.urgency()) {
-      case OWED -> Math.clamp((long) target - holder.runningSlots(), 1, waitingSlots);
+      case OWED -> Math.clamp((long) target - holder.servingSlots(), 1, waitingSlots);
       case ELIGIBLE -> 1;
       case BORROW -> Math.clamp((long) (Standing.MARGIN * rate), 1, waitingSlots);
       case PROMPT, SPARE -> waitingSlots;
@@ -123,7 +123,7 @@ final class Contender {
     long more =
         waitingSlots == 0
             ? 0
-            : Math.clamp((long) Math.ceil(target) - holder.runningSlots(), 1, waitingSlots);
+            : Math.clamp((long) Math.ceil(target) - holder.servingSlots(), 1, waitingSlots);
     for (TaskQueue queue : holder.queues()) {
       more =
           Math.max(
@@ -143,7 +143,7 @@ final class Contender {
 
   ShardLoad.@Nullable LaneLoad report(long nowMs) {
     long waiting = holder.waitingSlots();
-    reportedDemand = holder.runningSlots() + waiting;
+    reportedDemand = holder.servingSlots() + waiting;
     if (reportedDemand > 0 || holder.serviceMs() != reportedServiceMs) {
       busyAtMs = nowMs;
     }
@@ -153,7 +153,7 @@ final class Contender {
     reportedServiceMs = holder.serviceMs();
     return new ShardLoad.LaneLoad(
         holder.lane(),
-        holder.runningSlots(),
+        holder.servingSlots(),
         waiting,
         reportedServiceMs,
         clock.lagMs(),

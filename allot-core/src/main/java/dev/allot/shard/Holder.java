@@ -19,6 +19,11 @@ public final class Holder {
 
   double dueMs;
 
+  /** Of the running slots, those at suspected workers, and the sum of their meters at the grant. */
+  private long doubtfulSlots;
+
+  private long doubtfulMeterMs;
+
   Holder(int lane, Purse purse) {
     this.lane = lane;
     this.purse = purse;
@@ -56,9 +61,23 @@ public final class Holder {
     return slots;
   }
 
-  /** Slot-time charged, plus that metered for tasks still running. */
+  /**
+   * Running slots that will probably end in a result. A suspect's will not, so they are no service.
+   */
+  public long servingSlots() {
+    return runningSlots - doubtfulSlots;
+  }
+
+  /** Slot-time charged, plus that metered for the serving slots. */
   public long serviceMs() {
-    return purse.spentMs() + purse.escrowMs() - runningSlots * Purse.DEPOSIT_MS;
+    long meteredMs = purse.escrowMs() - runningSlots * Purse.DEPOSIT_MS;
+    return purse.spentMs() + meteredMs - (doubtfulSlots * meterMs - doubtfulMeterMs);
+  }
+
+  /** Counts a claim at a suspected worker in, or with negative slots out. */
+  void doubt(Claim claim, long slots) {
+    doubtfulSlots += slots;
+    doubtfulMeterMs += slots * claim.meterMs();
   }
 
   /** Keeps count of this holder's part of the lane's share, for usage reports. */

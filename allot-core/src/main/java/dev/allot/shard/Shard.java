@@ -30,6 +30,7 @@ public final class Shard {
 
   private final int id;
   private final Context context;
+  private final Router router;
   private final Scope loop;
   private final ShardLog log;
   private final Batch batch;
@@ -54,6 +55,7 @@ public final class Shard {
     this.id = id;
     this.log = log;
     this.context = context;
+    this.router = router;
     loop = new Scope(context.loop());
     batch = new Batch(log, onChange);
     journal = new Journal(batch);
@@ -111,6 +113,7 @@ public final class Shard {
 
   public void viewChanged(View view) {
     state.follow(view.charter());
+    state.suspectAllBut(router::answers);
     batch.guarded(
         () -> {
           if (claims.fence(view)) {

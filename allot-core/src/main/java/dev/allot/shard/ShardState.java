@@ -2,6 +2,7 @@ package dev.allot.shard;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.allot.env.PeerId;
 import dev.allot.lane.LaneTree;
 import dev.allot.ledger.Currency;
 import dev.allot.ledger.Purse;
@@ -10,11 +11,13 @@ import dev.allot.view.Charter;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** What a shard keeps in memory, and which of it the next journal record must carry. */
@@ -46,6 +49,7 @@ final class ShardState {
   private final Set<TaskRef> changedClaims = new LinkedHashSet<>();
   private final Set<Holder> changedHolders = new LinkedHashSet<>();
   private final List<Integer> shelvedQueues = new ArrayList<>();
+  private final Set<PeerId> suspects = new HashSet<>();
 
   ShardState(int shard, long term, LaneTree lanes, List<ShardRecord> journal) {
     this.shard = shard;
@@ -60,6 +64,18 @@ final class ShardState {
     if (charter.lanes().version() != lanes.version()) {
       lanes = charter.lanes();
       holders.values().forEach(holder -> holder.purse().follow(lanes.lineage(holder.lane())));
+    }
+  }
+
+  /** Notes which of the claims' workers do not answer. */
+  void suspectAllBut(Predicate<PeerId> answers) {
+    claims.values().forEach(claim -> countDoubt(claim, -1));
+    suspects.clear();
+    for (Claim claim : claims.values()) {
+      if (claim.worker() != null && !answers.test(claim.worker())) {
+        suspects.add(claim.worker());
+        countDoubt(claim, 1);
+      }
     }
   }
 
@@ -178,15 +194,23 @@ final class ShardState {
         counters);
   }
 
-  private static void count(TaskQueue queue, Claim claim, int sign) {
+  private void count(TaskQueue queue, Claim claim, int sign) {
     queue.claims += sign;
     if (claim.worker() != null) {
       queue.holder.runningSlots += (long) sign * queue.key().shape().slots();
       queue.running += claim.stopping() ? 0 : sign;
+      countDoubt(claim, sign);
     } else if (sign > 0) {
       queue.returned.add(claim.task());
     } else {
       queue.returned.remove(claim.task());
+    }
+  }
+
+  private void countDoubt(Claim claim, long sign) {
+    if (!suspects.isEmpty() && suspects.contains(claim.worker())) {
+      TaskQueue queue = queueOf(claim.task());
+      queue.holder.doubt(claim, sign * queue.key().shape().slots());
     }
   }
 
