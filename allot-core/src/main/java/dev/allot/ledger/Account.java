@@ -1,5 +1,6 @@
 package dev.allot.ledger;
 
+import org.jspecify.annotations.Nullable;
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.annotation.JsonValue;
@@ -49,8 +50,19 @@ public record Account(@JsonValue int code) {
     return code >> 13;
   }
 
-  @Override
-  public String toString() {
+  /** One shard's accounts differ mostly in their high bits, which a hash table would not see. */
+ @Override
+ public int hashCode() {
+ return code * 0x9e3779b9;
+ }
+
+ @Override
+ public boolean equals(@Nullable Object other) {
+ return other instanceof Account account && code == account.code;
+ }
+
+ @Override
+ public String toString() {
     return kind() + "(shard " + shard() + ", lane " + lane() + ")";
   }
 }

@@ -1,7 +1,9 @@
 package dev.allot.task;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
 
+import com.google.common.base.CharMatcher;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import dev.allot.api.TaskRequest;
@@ -23,7 +25,9 @@ public final class TaskRules {
   private static final int MAX_RETRIES = 100;
   private static final long MAX_MS = Duration.ofDays(30).toMillis();
 
-  private TaskRules() {}
+  private static final CharMatcher ASCII = CharMatcher.ascii();
+
+ private TaskRules() {}
 
   /**
    * The cause, starting with the field, or null if the task is valid. Its lane is not looked up.
@@ -145,9 +149,7 @@ public final class TaskRules {
 
   /** Half a surrogate pair has no UTF-8 form, so two different keys would be stored as one. */
   private static boolean plain(@Nullable String text) {
-    return text != null
-        && text.codePoints()
-            .noneMatch(point -> point == 0 || Character.getType(point) == Character.SURROGATE);
+    return text != null && text.indexOf(0) < 0 && (ASCII.matchesAllOf(text) || UTF_8.newEncoder().canEncode(text));
   }
 
   private static int length(@Nullable String text) {
