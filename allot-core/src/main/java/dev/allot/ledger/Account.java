@@ -1,10 +1,10 @@
 package dev.allot.ledger;
 
-import org.jspecify.annotations.Nullable;
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.annotation.JsonValue;
 import dev.allot.lane.Lane;
+import org.jspecify.annotations.Nullable;
 
 /** A place where units can be. Every account but the mint belongs to one shard. */
 @JsonFormat(shape = JsonFormat.Shape.SCALAR)
@@ -51,18 +51,18 @@ public record Account(@JsonValue int code) {
   }
 
   /** One shard's accounts differ mostly in their high bits, which a hash table would not see. */
- @Override
- public int hashCode() {
- return code * 0x9e3779b9;
- }
+  @Override
+  public int hashCode() {
+    return code * 0x9e3779b9;
+  }
 
- @Override
- public boolean equals(@Nullable Object other) {
- return other instanceof Account account && code == account.code;
- }
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof Account account && code == account.code;
+  }
 
- @Override
- public String toString() {
+  @Override
+  public String toString() {
     return kind() + "(shard " + shard() + ", lane " + lane() + ")";
   }
 }

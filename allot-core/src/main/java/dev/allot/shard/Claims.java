@@ -77,17 +77,10 @@ final class Claims {
     requests.put(task.ref(), task);
     unconfirmed.put(claim.number(), new Unconfirmed(task.ref(), loop.nowMs()));
     List<Long> loans = slots.stream().map(Slot::serial).toList();
-    outbox
-        .to(worker)
-        .assignments()
-        .add(
-            new Assignment(
-                task.ref(),
-                claim.number(),
-                claim.attempts().size(),
-                task.request(),
-                loans,
-                deposit));
+    outbox.assign(
+        worker,
+        new Assignment(
+            task.ref(), claim.number(), claim.attempts().size(), task.request(), loans, deposit));
   }
 
   void receive(PeerId worker, OwnerMessage.Report report) {

@@ -27,7 +27,7 @@ public final class TaskRules {
 
   private static final CharMatcher ASCII = CharMatcher.ascii();
 
- private TaskRules() {}
+  private TaskRules() {}
 
   /**
    * The cause, starting with the field, or null if the task is valid. Its lane is not looked up.
@@ -149,7 +149,9 @@ public final class TaskRules {
 
   /** Half a surrogate pair has no UTF-8 form, so two different keys would be stored as one. */
   private static boolean plain(@Nullable String text) {
-    return text != null && text.indexOf(0) < 0 && (ASCII.matchesAllOf(text) || UTF_8.newEncoder().canEncode(text));
+    return text != null
+        && text.indexOf(0) < 0
+        && (ASCII.matchesAllOf(text) || UTF_8.newEncoder().canEncode(text));
   }
 
   private static int length(@Nullable String text) {
