@@ -67,6 +67,9 @@ The survivors' slots had been passed on to the dead owner, or spent on claims th
 
 The second was not enough, presumably because slots go on being passed to the dead owner until it is suspect. The third costs each worker with a free slot about two messages for each such view. No timeout changed, so a starved pool is as safe from suspicion as before.
 
+Real processes have yet to confirm the gain. The only runs since were at a load average of 140 to 230 on 32 cores, where strained peers give each other longer: the owner was suspect after 2.3 to 3.3 s,
+and 1 run of 12 served within 3 s (2.8 to 4.6 s).
+
 ## Not done: removing a killed peer early
 
 A refused connection makes a suspect at once, but removal still takes 13 s. A firewall refuses connections too, and the peer behind it needs up to 10 s to freeze its tasks.
