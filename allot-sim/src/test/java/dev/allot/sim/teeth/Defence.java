@@ -43,7 +43,7 @@ enum Defence {
   /** A new copy counts as whole at once, so the old one is dropped before its rows are across. */
   COPY_BEFORE_DROPPING(
       Ordeal.CHURN,
-      Ordeal.STOPPED,
+      Ordeal.HOLLOW,
       new Patch(
           "replication/Repair",
           "term.site().pacer().add(this);",

@@ -23,19 +23,22 @@ public enum Ordeal {
   static final String STRANDED = "holdings came back late";
   static final String REPEATS = "tasks started twice";
   static final String STALLED = "the larger side stalled";
-  static final String STOPPED = "a peer stopped on a broken invariant";
+  static final String HOLLOW = "tasks ended up on fewer than three disks";
   static final String PASSED = "shortfalls: []";
 
   /** Runs the workload, and gives its figures and shortfalls. Text can leave a patched peer. */
   public static String run(String name) {
     Ordeal ordeal = valueOf(name);
     String file = name.toLowerCase(Locale.ROOT).replace('_', '-') + ".json";
-    try {
-      Report report = Simulation.run(WorkloadFile.read(Path.of("../workloads", file)));
-      return figures(report) + "\nshortfalls: " + ordeal.shortfalls(report);
-    } catch (ProcessFailure e) {
-      return STOPPED + ": " + e.getMessage() + ": " + e.getCause();
+    Simulation simulation = new Simulation(WorkloadFile.read(Path.of("../workloads", file)));
+    Replicas replicas = new Replicas(simulation.world());
+    Report report = simulation.run(_ -> {});
+    List<String> shortfalls = ordeal.shortfalls(report);
+    long hollow = report.accepted() - replicas.tasksOnEveryCopy();
+    if (hollow > 0) {
+      shortfalls.add(HOLLOW + " (" + hollow + ")");
     }
+    return figures(report) + "\nshortfalls: " + shortfalls;
   }
 
   private List<String> shortfalls(Report report) {
