@@ -41,8 +41,8 @@ import org.jspecify.annotations.Nullable;
 final class Stage implements Observer {
   private static final long CALL_LIMIT_MS = 60_000;
 
-  final World world = new World(1);
-  final SimulatedPool pool = new SimulatedPool(world);
+  final World world;
+  final SimulatedPool pool;
 
   private final Map<String, Run> runs = new LinkedHashMap<>();
   private int keys;
@@ -51,12 +51,24 @@ final class Stage implements Observer {
   record Run(Machine machine, String id, TaskRequest request, long fromMs, long toMs) {}
 
   Stage(int shards, Map<String, Lanes.Node> lanes, Workload.Group... groups) {
+    world = new World(1);
+    pool = new SimulatedPool(world);
     world.watch(this);
     for (Workload.Group group : groups) {
       IntStream.range(0, group.peers()).forEach(_ -> pool.add(group));
     }
     pool.form(new Lanes(new TreeMap<>(lanes)), shards);
     world.runForMs(10_000);
+  }
+
+  /** Starts a pool on disks that another left behind. Its peers draw ids that the other did not. */
+  Stage(Workload.Group group, List<DiskImage> disks) {
+    world = new World(2);
+    pool = new SimulatedPool(world);
+    world.watch(this);
+    disks.forEach(disk -> disk.writeTo(pool.add(group).machine(), world));
+    pool.hosts().forEach(pool::start);
+    world.runForMs(60_000);
   }
 
   static Workload.Group peers(int count, int slots, String... labels) {

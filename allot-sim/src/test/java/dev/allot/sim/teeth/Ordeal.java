@@ -1,7 +1,6 @@
 package dev.allot.sim.teeth;
 
 import dev.allot.sim.Simulation;
-import dev.allot.sim.world.ProcessFailure;
 import dev.allot.workload.format.WorkloadFile;
 import dev.allot.workload.report.Report;
 import dev.allot.workload.report.Violation;

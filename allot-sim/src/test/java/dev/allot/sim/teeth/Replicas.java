@@ -1,15 +1,17 @@
 package dev.allot.sim.teeth;
 
 import static java.util.Objects.requireNonNull;
-import dev.allot.view.AgreedView;
-import dev.allot.sim.world.Machine;
-import dev.allot.membership.MembershipFact;
-import org.jspecify.annotations.Nullable;
-import dev.allot.sim.world.Observer;
+
 import dev.allot.env.PeerId;
+import dev.allot.membership.MembershipFact;
+import dev.allot.sim.world.Machine;
+import dev.allot.sim.world.Observer;
+import dev.allot.sim.world.World;
+import dev.allot.view.AgreedView;
 import dev.allot.view.ShardTable;
 import dev.allot.view.View;
-import dev.allot.sim.world.World;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Looks at the disks of the latest view's replicas. Clients see only an owner's copy, so a hollow
  * replica would go unnoticed until it took over.

@@ -1,0 +1,56 @@
+package dev.allot.sim.stories;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.allot.env.Address;
+import dev.allot.env.Envelope;
+import dev.allot.env.Environment;
+import dev.allot.env.Mutation;
+import dev.allot.env.Network;
+import dev.allot.env.Store;
+import dev.allot.sim.world.Machine;
+import dev.allot.sim.world.World;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/** The state files and rows of one stopped peer. Row keys are in hex. */
+record DiskImage(SortedMap<String, byte[]> files, SortedMap<String, byte[]> rows) {
+  private static final List<String> FILES = List.of("membership", "view");
+
+  static DiskImage of(Machine machine) {
+    DiskImage image = new DiskImage(new TreeMap<>(), new TreeMap<>());
+    for (Store.Row row : machine.disk().scan(new byte[] {0}, new byte[] {-1})) {
+      image.rows.put(HexFormat.of().formatHex(row.key()), row.value());
+    }
+    Environment disk = machine.start(Tool::new).environment();
+    FILES.forEach(name -> image.files.put(name, requireNonNull(disk.stateFile().read(name))));
+    machine.crash();
+    return image;
+  }
+
+  void writeTo(Machine machine, World world) {
+    Environment disk = machine.start(Tool::new).environment();
+    List<Mutation> puts = new ArrayList<>();
+    rows.forEach((key, value) -> puts.add(Mutation.put(HexFormat.of().parseHex(key), value)));
+    machine.run(
+        () -> {
+          disk.store().write(puts);
+          disk.store().sync(() -> {});
+          files.forEach((name, content) -> disk.stateFile().write(name, content, () -> {}));
+        });
+    world.runForMs(1_000);
+    machine.crash();
+  }
+
+  /** A process that only gives access to the disk. */
+  private record Tool(Environment environment) implements Network.Listener {
+    @Override
+    public void receive(Envelope envelope) {}
+
+    @Override
+    public void refused(Address address) {}
+  }
+}

@@ -1,0 +1,132 @@
+package dev.allot.sim.stories;
+
+import static com.google.common.base.Preconditions.checkState;
+import static dev.allot.sim.stories.Stage.sleep;
+
+import dev.allot.api.Json;
+import dev.allot.api.Lanes;
+import dev.allot.api.ResultPage;
+import dev.allot.api.Task;
+import dev.allot.api.TaskRequest;
+import dev.allot.api.Token;
+import dev.allot.codec.Codec;
+import dev.allot.env.PeerId;
+import dev.allot.gateway.PoolApi;
+import dev.allot.membership.MembershipFact;
+import dev.allot.sim.world.Machine;
+import dev.allot.sim.world.Observer;
+import dev.allot.workload.driver.Answer;
+import dev.allot.workload.format.Workload;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/**
+ * The disks of a pool of three that lost power in the middle of a ballot, and what they hold.
+ * Running this class writes the sample of the present format. A released sample never changes.
+ *
+ * @param fields values on the first disk, by name
+ * @param finished every result that the pool had recorded
+ * @param unfinished the ids of tasks that were running or waiting
+ */
+record FormatSample(
+    List<DiskImage> disks,
+    SortedMap<String, String> fields,
+    List<Task> finished,
+    List<String> unfinished,
+    long spentMs) {
+  static final Workload.Group PEERS = new Workload.Group(3, 4, List.of("gpu"), "east");
+  static final String TOKEN_HASH = "a".repeat(64);
+
+  /** Sets every component that a key's digest covers, but for those that exclude another. */
+  static final TaskRequest FULL =
+      new TaskRequest(
+          "team/a",
+          "full",
+          List.of("false"),
+          null,
+          Map.of("NAME", "välue"),
+          "/tmp",
+          "input",
+          9_000L,
+          5,
+          2,
+          List.of("gpu"),
+          1,
+          false,
+          "job");
+
+  static final TaskRequest ONCE =
+      new TaskRequest(
+          "team/a", "once", null, 600_000L, null, null, null, null, null, null, null, null, true,
+          null);
+
+  static Lanes lanes(double weightOfHeld) {
+    var leaf = new Lanes.Node(2, null, null, 2, null, 500L);
+    var team = new Lanes.Node(3, 7, null, null, Map.of("a", leaf));
+    var held = new Lanes.Node(weightOfHeld, null, true, 1, null);
+    return new Lanes(new TreeMap<>(Map.of("team", team, "held", held)));
+  }
+
+  static Path file(int version) {
+    return Path.of("src/test/resources/format-" + version + ".json");
+  }
+
+  static FormatSample read(int version) throws IOException {
+    return Json.builder().build().readValue(file(version).toFile(), FormatSample.class);
+  }
+
+  public static void main(String[] arguments) throws IOException, ReflectiveOperationException {
+    String json =
+        Json.builder().build().writerWithDefaultPrettyPrinter().writeValueAsString(make());
+    Files.writeString(file(Codec.FORMAT_VERSION), json + "\n", StandardOpenOption.CREATE_NEW);
+  }
+
+  private static FormatSample make() throws ReflectiveOperationException {
+    Stage stage = new Stage(2, lanes(1).lanes(), PEERS);
+    stage.<Token>call((api, reply) -> api.addToken("ci", "team", TOKEN_HASH, reply));
+    stage.submit(List.of(FULL));
+    stage.submit(3, sleep("team/a", 1_500));
+    String unwanted = stage.submit(1, sleep("held", 10)).getFirst();
+    stage.<Task>call((api, reply) -> api.cancel(unwanted, reply));
+    stage.world.runForMs(45_000);
+
+    List<String> unfinished = new ArrayList<>(stage.submit(List.of(ONCE)));
+    unfinished.addAll(stage.submit(1, sleep("team/a", 20_000)));
+    unfinished.addAll(stage.submit(1, sleep("held", 10)));
+    stage.world.runForMs(2_000);
+    ResultPage page = stage.call((api, reply) -> api.results(null, null, 0, reply));
+    long spentMs = stage.call(PoolApi::ledger).spentMs();
+    cutPowerOnceChosen(stage, lanes(4));
+
+    List<DiskImage> disks = stage.world.machines().stream().map(DiskImage::of).toList();
+    return new FormatSample(
+        disks, new StoredFields(disks.getFirst()).sample(), page.tasks(), unfinished, spentMs);
+  }
+
+  /** The change is then only in the voters' votes. */
+  private static void cutPowerOnceChosen(Stage stage, Lanes lanes) {
+    List<Record> chosen = new ArrayList<>();
+    stage.world.watch(
+        new Observer() {
+          @Override
+          public void fact(Machine machine, PeerId peer, Record fact) {
+            if (fact instanceof MembershipFact.DecreeChosen) {
+              chosen.add(fact);
+            }
+          }
+        });
+    stage
+        .pool
+        .host(0)
+        .call((api, reply) -> api.setLanes(lanes, reply), Answer.<Lanes>of(_ -> {}, _ -> {}));
+    checkState(stage.world.runUntil(() -> !chosen.isEmpty(), 10_000));
+    stage.world.machines().forEach(Machine::powerOff);
+  }
+}

@@ -1,0 +1,63 @@
+package dev.allot.sim.stories;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.allot.api.Job;
+import dev.allot.api.Lanes;
+import dev.allot.api.ResultPage;
+import dev.allot.api.Submission;
+import dev.allot.api.Task;
+import dev.allot.api.TaskRequest;
+import dev.allot.codec.Codec;
+import dev.allot.gateway.PoolApi;
+import java.io.IOException;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Every release must read the disks of every earlier format. */
+class FormatTest {
+  static IntStream versions() {
+    return IntStream.rangeClosed(1, Codec.FORMAT_VERSION);
+  }
+
+  @ParameterizedTest
+  @MethodSource("versions")
+  void everyStoredValueKeepsItsMeaning(int version) throws Exception {
+    FormatSample sample = FormatSample.read(version);
+    StoredFields fields = new StoredFields(sample.disks().getFirst());
+
+    assertThat(fields.hasEveryType()).isTrue();
+    assertThat(sample.fields())
+        .isNotEmpty()
+        .allSatisfy((path, value) -> assertThat(fields.all().get(path)).as(path).isEqualTo(value));
+  }
+
+  @ParameterizedTest
+  @MethodSource("versions")
+  void aPoolCarriesOnFromItsOldDisks(int version) throws IOException {
+    FormatSample sample = FormatSample.read(version);
+    Stage stage = new Stage(FormatSample.PEERS, sample.disks());
+
+    assertThat(sample.finished()).hasSize(5).allMatch(task -> task.equals(stage.task(task.id())));
+    ResultPage feed = stage.call((api, reply) -> api.results(null, null, 0, reply));
+    assertThat(feed.tasks()).containsAll(sample.finished());
+    assertThat(sample.unfinished())
+        .map(id -> stage.task(id).state())
+        .containsExactly(Task.State.LOST, Task.State.SUCCEEDED, Task.State.WAITING);
+    assertThat(stage.call(PoolApi::ledger).spentMs()).isEqualTo(sample.spentMs() + 20_000);
+    assertThat(stage.jobs("job")).map(Job::failed).containsExactly(1L);
+
+    List<TaskRequest> again = List.of(FormatSample.FULL, FormatSample.ONCE);
+    assertThat(stage.<List<Submission>>call((api, reply) -> api.submit(again, reply)))
+        .map(Submission::status)
+        .containsOnly(Submission.Status.DUPLICATE);
+
+    assertThat(stage.call(PoolApi::lanes).lanes())
+        .extractingByKey("held")
+        .extracting(Lanes.Node::weight)
+        .isEqualTo(4.0);
+    assertThat(stage.view().charter().token(FormatSample.TOKEN_HASH)).isNotNull();
+  }
+}

@@ -1,0 +1,116 @@
+package dev.allot.sim.stories;
+
+import dev.allot.codec.Codec;
+import dev.allot.lane.LaneTree;
+import dev.allot.shard.ResultBlock;
+import dev.allot.view.AgreedView;
+import java.lang.reflect.Method;
+import java.lang.reflect.RecordComponent;
+import java.util.HashSet;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decodes a disk's records and names every value in them. Records are stored by position, so only
+ * the names can show that two components of one type have changed places.
+ */
+final class StoredFields {
+  /** By file name, or by the hex that follows the shard's number in a row's key. */
+  private static final Map<String, String> TYPES =
+      Map.of(
+          "membership", "membership.VoterDisk$Stored",
+          "view", "view.AgreedView",
+          "4a", "shard.ShardRecord",
+          "4b", "shard.KeyRow",
+          "51", "shard.QueueRow",
+          "52", "shard.ResultBlock",
+          "54", "shard.TaskRow",
+          "55", "shard.UsageSample",
+          "ff00", "replication.Copy$Header",
+          "ff01", "replication.Footprint");
+
+  private static final int SHARD_DIGITS = 4;
+
+  private final SortedMap<String, String> values = new TreeMap<>();
+  private final Set<String> typesSeen = new TreeSet<>();
+
+  /** Keeps the first value of each component that is not its default, to stay short. */
+  private final Set<String> componentsKept = new HashSet<>();
+
+  private final SortedMap<String, String> sample = new TreeMap<>();
+
+  StoredFields(DiskImage disk) throws ReflectiveOperationException {
+    for (Map.Entry<String, byte[]> file : disk.files().entrySet()) {
+      decode(file.getKey(), file.getKey(), file.getValue());
+    }
+    for (Map.Entry<String, byte[]> row : disk.rows().entrySet()) {
+      String rest = row.getKey().substring(SHARD_DIGITS);
+      decode(row.getKey(), rest.substring(0, rest.startsWith("ff") ? 4 : 2), row.getValue());
+    }
+  }
+
+  SortedMap<String, String> all() {
+    return values;
+  }
+
+  SortedMap<String, String> sample() {
+    return sample;
+  }
+
+  boolean hasEveryType() {
+    return typesSeen.equals(TYPES.keySet());
+  }
+
+  private void decode(String place, String kind, byte[] bytes) throws ReflectiveOperationException {
+    Class<?> type = Class.forName("dev.allot." + TYPES.get(kind));
+    typesSeen.add(kind);
+    add(place, kind, Codec.PLAIN.decode(bytes, type));
+  }
+
+  private void add(String path, String component, @Nullable Object value)
+      throws ReflectiveOperationException {
+    switch (value) {
+      case null -> {}
+      case byte[] bytes -> keep(path, component, HexFormat.of().formatHex(bytes));
+      case List<?> list -> {
+        for (int i = 0; i < list.size(); i++) {
+          add(path + "[" + i + "]", component, list.get(i));
+        }
+      }
+      case Map<?, ?> map -> {
+        for (Map.Entry<?, ?> entry : map.entrySet()) {
+          add(path + "[" + entry.getKey() + "]", component, entry.getValue());
+        }
+      }
+      case ResultBlock.LanePart part -> add(path, component, List.of(part.lane(), part.tasks()));
+      case Record _ -> {
+        for (RecordComponent part : value.getClass().getRecordComponents()) {
+          String name = "." + part.getName();
+          add(path + name, component + name, call(part.getAccessor(), value));
+        }
+      }
+      case AgreedView view -> add(path, component, view.image());
+      case LaneTree tree -> add(path, component, List.of(tree.version(), tree.all()));
+      default -> keep(path, component, value.toString());
+    }
+  }
+
+  private void keep(String path, String component, String text) {
+    values.put(path, text);
+    if (!List.of("", "0", "false").contains(text) && componentsKept.add(component)) {
+      sample.put(path, text);
+    }
+  }
+
+  private static @Nullable Object call(Method accessor, Object target)
+      throws ReflectiveOperationException {
+    accessor.setAccessible(true);
+    return accessor.invoke(target);
+  }
+}
