@@ -1,13 +1,13 @@
 package dev.allot.bench;
 
 import dev.allot.api.ApiException;
+import dev.allot.api.Reply;
 import dev.allot.bench.http.HttpDriver;
 import dev.allot.bench.http.HttpPeer;
 import dev.allot.bench.http.LoadThread;
 import dev.allot.bench.http.Pinger;
 import dev.allot.client.AllotClient;
 import dev.allot.client.ClientConfig;
-import dev.allot.workload.driver.Answer;
 import dev.allot.workload.driver.Machines;
 import dev.allot.workload.format.Fault;
 import dev.allot.workload.format.LanePaths;
@@ -61,7 +61,7 @@ public final class ForeignBench {
       pinger = new Pinger(thread, peers);
       IntConsumer askWhoItIs =
           peer ->
-              peers.get(peer).status(Answer.of(s -> urlByIncarnation.put(s.peer(), peer), _ -> {}));
+              peers.get(peer).status(Reply.of(s -> urlByIncarnation.put(s.peer(), peer), _ -> {}));
       thread.execute(pinger::start);
       run.whenLoading(() -> pinger.visitAll(askWhoItIs));
       driver.runToEnd(run, progress);

@@ -1,7 +1,7 @@
 package dev.allot.gateway;
 
 import dev.allot.api.ApiException;
-import dev.allot.env.Reply;
+import dev.allot.api.Reply;
 import dev.allot.membership.Membership;
 import dev.allot.view.View;
 import java.util.ArrayList;

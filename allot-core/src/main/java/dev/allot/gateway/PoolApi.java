@@ -7,6 +7,7 @@ import dev.allot.api.LedgerReport;
 import dev.allot.api.Output;
 import dev.allot.api.Peers;
 import dev.allot.api.PoolStatus;
+import dev.allot.api.Reply;
 import dev.allot.api.ResultPage;
 import dev.allot.api.Submission;
 import dev.allot.api.Task;
@@ -14,7 +15,6 @@ import dev.allot.api.TaskRequest;
 import dev.allot.api.Token;
 import dev.allot.api.Usage;
 import dev.allot.api.Waits;
-import dev.allot.env.Reply;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

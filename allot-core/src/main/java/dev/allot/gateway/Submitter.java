@@ -4,13 +4,13 @@ import static java.util.Objects.requireNonNull;
 
 import dev.allot.api.ApiError;
 import dev.allot.api.ApiException;
+import dev.allot.api.Reply;
 import dev.allot.api.Submission;
 import dev.allot.api.TaskRequest;
 import dev.allot.calls.Caller;
 import dev.allot.calls.Request;
 import dev.allot.calls.Response;
 import dev.allot.env.Context;
-import dev.allot.env.Reply;
 import dev.allot.lane.Lane;
 import dev.allot.lane.LaneTree;
 import dev.allot.routing.Router;

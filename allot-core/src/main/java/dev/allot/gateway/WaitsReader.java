@@ -1,10 +1,10 @@
 package dev.allot.gateway;
 
+import dev.allot.api.Reply;
 import dev.allot.api.Waits;
 import dev.allot.calls.Caller;
 import dev.allot.calls.Request;
 import dev.allot.calls.Response;
-import dev.allot.env.Reply;
 import dev.allot.lane.Lane;
 import dev.allot.lane.LaneTree;
 import dev.allot.routing.Router;

@@ -2,9 +2,9 @@ package dev.allot.membership;
 
 import dev.allot.api.ApiError;
 import dev.allot.api.Lanes;
+import dev.allot.api.Reply;
 import dev.allot.env.Address;
 import dev.allot.env.PeerId;
-import dev.allot.env.Reply;
 import dev.allot.membership.MembershipMessage.Invitation;
 import dev.allot.membership.MembershipMessage.NewerView;
 import dev.allot.membership.Petition.Application;

@@ -1,9 +1,9 @@
 package dev.allot.membership;
 
 import dev.allot.api.Lanes;
+import dev.allot.api.Reply;
 import dev.allot.env.Address;
 import dev.allot.env.PeerId;
-import dev.allot.env.Reply;
 import dev.allot.view.Amendment;
 import dev.allot.view.View;
 import java.util.List;

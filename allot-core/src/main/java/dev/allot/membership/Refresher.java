@@ -1,7 +1,7 @@
 package dev.allot.membership;
 
 import dev.allot.api.ApiError;
-import dev.allot.env.Reply;
+import dev.allot.api.Reply;
 import dev.allot.membership.MembershipMessage.Latest;
 import dev.allot.membership.Petition.Inquiry;
 import dev.allot.view.View;

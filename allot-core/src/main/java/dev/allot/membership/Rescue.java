@@ -1,9 +1,9 @@
 package dev.allot.membership;
 
 import dev.allot.api.ApiError;
+import dev.allot.api.Reply;
 import dev.allot.env.Address;
 import dev.allot.env.PeerId;
-import dev.allot.env.Reply;
 import dev.allot.membership.MembershipFact.RecoveryForced;
 import dev.allot.membership.MembershipMessage.Present;
 import dev.allot.membership.MembershipMessage.RollCall;

@@ -2,11 +2,11 @@ package dev.allot.membership;
 
 import dev.allot.api.ApiError;
 import dev.allot.api.Lanes;
+import dev.allot.api.Reply;
 import dev.allot.env.Address;
 import dev.allot.env.Context;
 import dev.allot.env.PeerConfig;
 import dev.allot.env.PeerId;
-import dev.allot.env.Reply;
 import dev.allot.membership.MembershipFact.ViewInstalled;
 import dev.allot.membership.MembershipMessage.Beat;
 import dev.allot.membership.MembershipMessage.Beckon;

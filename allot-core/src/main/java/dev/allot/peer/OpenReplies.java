@@ -1,7 +1,7 @@
 package dev.allot.peer;
 
 import dev.allot.api.ApiException;
-import dev.allot.env.Reply;
+import dev.allot.api.Reply;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;

@@ -3,11 +3,11 @@ package dev.allot.replication;
 import static java.util.Objects.requireNonNull;
 
 import dev.allot.api.ApiError;
+import dev.allot.api.Reply;
 import dev.allot.env.Address;
 import dev.allot.env.Context;
 import dev.allot.env.DiskException;
 import dev.allot.env.PeerId;
-import dev.allot.env.Reply;
 import dev.allot.membership.Membership;
 import dev.allot.view.Member;
 import dev.allot.view.ReplicaSet;

@@ -1,8 +1,8 @@
 package dev.allot.replication;
 
+import dev.allot.api.Reply;
 import dev.allot.env.Address;
 import dev.allot.env.PeerId;
-import dev.allot.env.Reply;
 import dev.allot.view.View;
 import java.util.List;
 

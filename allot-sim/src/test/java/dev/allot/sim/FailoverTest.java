@@ -3,6 +3,7 @@ package dev.allot.sim;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.allot.api.Lanes;
+import dev.allot.api.Reply;
 import dev.allot.api.Submission;
 import dev.allot.api.TaskRequest;
 import dev.allot.env.PeerId;
@@ -10,7 +11,6 @@ import dev.allot.sim.pool.SimulatedPool;
 import dev.allot.sim.world.Machine;
 import dev.allot.sim.world.Observer;
 import dev.allot.sim.world.World;
-import dev.allot.workload.driver.Answer;
 import dev.allot.workload.format.Workload;
 import java.util.List;
 import java.util.Map;
@@ -69,7 +69,7 @@ class FailoverTest {
     pool.host(0)
         .<List<Submission>>call(
             (api, reply) -> api.submit(tasks, reply),
-            Answer.of(
+            Reply.of(
                 _ -> {},
                 error -> {
                   throw new AssertionError(error.message());

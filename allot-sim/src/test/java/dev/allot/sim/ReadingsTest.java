@@ -4,19 +4,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
 import dev.allot.api.Lanes;
+import dev.allot.api.Reply;
 import dev.allot.api.Submission;
 import dev.allot.api.Task;
 import dev.allot.api.TaskRequest;
 import dev.allot.api.Usage;
 import dev.allot.api.Waits;
-import dev.allot.env.Reply;
 import dev.allot.gateway.PeerReadings;
 import dev.allot.gateway.PoolApi;
 import dev.allot.shard.ShardReadings;
 import dev.allot.sim.pool.Host;
 import dev.allot.sim.pool.SimulatedPool;
 import dev.allot.sim.world.World;
-import dev.allot.workload.driver.Answer;
 import dev.allot.workload.format.Workload;
 import java.util.ArrayList;
 import java.util.List;
@@ -125,7 +124,7 @@ class ReadingsTest {
     List<T> answers = new ArrayList<>();
     host.call(
         call,
-        Answer.of(
+        Reply.of(
             answers::add,
             error -> {
               throw new AssertionError(error.message());

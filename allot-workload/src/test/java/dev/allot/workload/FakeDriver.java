@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
 import dev.allot.api.LedgerReport;
+import dev.allot.api.Reply;
 import dev.allot.workload.FakePool.Bug;
-import dev.allot.workload.driver.Answer;
 import dev.allot.workload.driver.Driver;
 import dev.allot.workload.driver.Machines;
 import dev.allot.workload.driver.PeerCalls;
@@ -85,7 +85,7 @@ final class FakeDriver implements Driver, Machines {
                   1000,
                   () -> {
                     if (method.getName().equals("ledger") && cutOff.contains(peer)) {
-                      pool.ledger(true, (Answer<LedgerReport>) arguments[0]);
+                      pool.ledger(true, (Reply<LedgerReport>) arguments[0]);
                     } else if (live.containsKey(peer)) {
                       assertThatCode(() -> method.invoke(pool, arguments))
                           .doesNotThrowAnyException();

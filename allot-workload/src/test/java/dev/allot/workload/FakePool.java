@@ -5,12 +5,12 @@ import dev.allot.api.Lanes;
 import dev.allot.api.LedgerReport;
 import dev.allot.api.Peers;
 import dev.allot.api.PoolStatus;
+import dev.allot.api.Reply;
 import dev.allot.api.Result;
 import dev.allot.api.ResultPage;
 import dev.allot.api.Submission;
 import dev.allot.api.Task;
 import dev.allot.api.TaskRequest;
-import dev.allot.workload.driver.Answer;
 import dev.allot.workload.driver.PeerCalls;
 import dev.allot.workload.format.LanePaths;
 import dev.allot.workload.format.Workload;
@@ -123,7 +123,7 @@ final class FakePool implements PeerCalls {
   }
 
   @Override
-  public void submit(List<TaskRequest> tasks, Answer<List<Submission>> answer) {
+  public void submit(List<TaskRequest> tasks, Reply<List<Submission>> answer) {
     answer.ok(tasks.stream().map(this::accept).toList());
     fill();
   }
@@ -231,7 +231,7 @@ final class FakePool implements PeerCalls {
   }
 
   @Override
-  public void cancel(String id, Answer<Task> answer) {
+  public void cancel(String id, Reply<Task> answer) {
     Job job = jobs.get(Integer.parseInt(id));
     if (strikes(Bug.LOSES_A_TASK, job)) {
       answer.fail(new ApiError(ApiError.Code.NOT_FOUND, "no such task"));
@@ -245,7 +245,7 @@ final class FakePool implements PeerCalls {
   }
 
   @Override
-  public void results(String lane, String after, long waitMs, Answer<ResultPage> answer) {
+  public void results(String lane, String after, long waitMs, Reply<ResultPage> answer) {
     List<Task> page =
         feed.subList(after == null ? 0 : Integer.parseInt(after), feed.size()).stream()
             .filter(task -> lane == null || task.lane().equals(lane))
@@ -254,25 +254,25 @@ final class FakePool implements PeerCalls {
   }
 
   @Override
-  public void setLanes(Lanes lanes, Answer<Lanes> answer) {
+  public void setLanes(Lanes lanes, Reply<Lanes> answer) {
     weights = LanePaths.toPaths(lanes);
     answer.ok(lanes);
   }
 
   @Override
-  public void peers(Answer<Peers> answer) {
+  public void peers(Reply<Peers> answer) {
     List<Peers.Peer> peers = new ArrayList<>();
     members.forEach((id, at) -> peers.add(new Peers.Peer(id, at, slots, "up", List.of(), "")));
     answer.ok(new Peers(epoch, peers));
   }
 
   @Override
-  public void ledger(Answer<LedgerReport> answer) {
+  public void ledger(Reply<LedgerReport> answer) {
     ledger(false, answer);
   }
 
   /** In a split each side reaches one of the two shards, and the smaller side holds nothing. */
-  void ledger(boolean cutOff, Answer<LedgerReport> answer) {
+  void ledger(boolean cutOff, Reply<LedgerReport> answer) {
     if (cutOff) {
       long heldMs = bug == Bug.OVERSPENDS_ACROSS_A_SPLIT ? 1 : 0;
       var holder = new LedgerReport.Holder("p1", "owner", 1, heldMs);
@@ -294,7 +294,7 @@ final class FakePool implements PeerCalls {
   }
 
   @Override
-  public void status(Answer<PoolStatus> answer) {
+  public void status(Reply<PoolStatus> answer) {
     List<PoolStatus.Shard> shards =
         List.of(new PoolStatus.Shard(0, List.of(), true), new PoolStatus.Shard(1, List.of(), true));
     answer.ok(new PoolStatus("p", true, epoch, members.size(), 0, List.of(), shards, List.of()));

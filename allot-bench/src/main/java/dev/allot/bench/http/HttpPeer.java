@@ -13,12 +13,12 @@ import dev.allot.api.Lanes;
 import dev.allot.api.LedgerReport;
 import dev.allot.api.Peers;
 import dev.allot.api.PoolStatus;
+import dev.allot.api.Reply;
 import dev.allot.api.ResultPage;
 import dev.allot.api.Submission;
 import dev.allot.api.Task;
 import dev.allot.api.TaskRequest;
 import dev.allot.client.ClientConfig;
-import dev.allot.workload.driver.Answer;
 import dev.allot.workload.driver.PeerCalls;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -93,20 +93,20 @@ public final class HttpPeer implements PeerCalls {
   }
 
   @Override
-  public void submit(List<TaskRequest> tasks, Answer<List<Submission>> answer) {
+  public void submit(List<TaskRequest> tasks, Reply<List<Submission>> answer) {
     Connections way = tasks.size() == 1 ? quick : bulk;
     call(way, HttpMethod.POST, "/v1/tasks", new Batch(tasks), HttpPeer::submissions, answer);
   }
 
   @Override
-  public void cancel(String id, Answer<Task> answer) {
+  public void cancel(String id, Reply<Task> answer) {
     String target = "/v1/tasks/" + URLEncoder.encode(id, UTF_8) + "/cancel";
     call(bulk, HttpMethod.POST, target, null, json(Task.class), answer);
   }
 
   @Override
   public void results(
-      @Nullable String lane, @Nullable String after, long waitMs, Answer<ResultPage> answer) {
+      @Nullable String lane, @Nullable String after, long waitMs, Reply<ResultPage> answer) {
     QueryStringEncoder target = new QueryStringEncoder("/v1/results");
     target.addParam("wait", waitMs + "ms");
     if (lane != null) {
@@ -119,31 +119,31 @@ public final class HttpPeer implements PeerCalls {
   }
 
   @Override
-  public void setLanes(Lanes lanes, Answer<Lanes> answer) {
+  public void setLanes(Lanes lanes, Reply<Lanes> answer) {
     call(bulk, HttpMethod.PUT, "/v1/lanes", lanes, json(Lanes.class), answer);
   }
 
   @Override
-  public void peers(Answer<Peers> answer) {
+  public void peers(Reply<Peers> answer) {
     get("/v1/peers", Peers.class, answer);
   }
 
   @Override
-  public void ledger(Answer<LedgerReport> answer) {
+  public void ledger(Reply<LedgerReport> answer) {
     get("/v1/ledger", LedgerReport.class, answer);
   }
 
   @Override
-  public void status(Answer<PoolStatus> answer) {
+  public void status(Reply<PoolStatus> answer) {
     get("/v1/status", PoolStatus.class, answer);
   }
 
   /** Answers with the peer's time of day in microseconds, and warms a connection on the way. */
-  public void ping(Answer<Long> answer) {
+  public void ping(Reply<Long> answer) {
     call(quick, HttpMethod.GET, "/healthz", null, HttpPeer::time, answer);
   }
 
-  private <T> void get(String target, Class<T> type, Answer<T> answer) {
+  private <T> void get(String target, Class<T> type, Reply<T> answer) {
     call(bulk, HttpMethod.GET, target, null, json(type), answer);
   }
 
@@ -153,7 +153,7 @@ public final class HttpPeer implements PeerCalls {
       String target,
       @Nullable Object body,
       Reader<T> reader,
-      Answer<T> answer) {
+      Reply<T> answer) {
     way.send(
         () -> request(method, target, body),
         new Connections.Outcome() {

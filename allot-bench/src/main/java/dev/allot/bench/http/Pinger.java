@@ -1,6 +1,6 @@
 package dev.allot.bench.http;
 
-import dev.allot.workload.driver.Answer;
+import dev.allot.api.Reply;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -72,7 +72,7 @@ public final class Pinger {
 
   /** The first two go together, so that a spare connection is ready when one is in use. */
   private void ping(int peer) {
-    peers.get(peer).ping(Answer.of(_ -> {}, _ -> {}));
+    peers.get(peer).ping(Reply.of(_ -> {}, _ -> {}));
     read(peer, new ArrayList<>());
   }
 
@@ -90,6 +90,6 @@ public final class Pinger {
           round.add(new Reading(midway, peerMicros - midway, roundTrip));
           read(peer, round);
         };
-    peers.get(peer).ping(Answer.of(onTime, _ -> {}));
+    peers.get(peer).ping(Reply.of(onTime, _ -> {}));
   }
 }

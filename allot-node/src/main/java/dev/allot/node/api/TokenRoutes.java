@@ -1,7 +1,7 @@
 package dev.allot.node.api;
 
+import dev.allot.api.Reply;
 import dev.allot.api.Token;
-import dev.allot.env.Reply;
 import dev.allot.gateway.PoolApi;
 import dev.allot.node.http.Access;
 import dev.allot.node.http.Request;

@@ -1,7 +1,7 @@
 package dev.allot.node.http;
 
 import dev.allot.api.ApiException;
-import dev.allot.env.Reply;
+import dev.allot.api.Reply;
 import dev.allot.gateway.PoolApi;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.Collection;

@@ -4,14 +4,13 @@ import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
 import dev.allot.api.ApiError;
+import dev.allot.api.Reply;
 import dev.allot.env.Address;
 import dev.allot.env.PeerConfig;
-import dev.allot.env.Reply;
 import dev.allot.gateway.PoolApi;
 import dev.allot.peer.Peer;
 import dev.allot.sim.world.Machine;
 import dev.allot.sim.world.World;
-import dev.allot.workload.driver.Answer;
 import dev.allot.workload.format.Workload;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -26,7 +25,7 @@ public final class Host {
   private final World world;
   private final Machine machine;
   private final Workload.Group group;
-  private final Set<Answer<?>> openCalls = new LinkedHashSet<>();
+  private final Set<Reply<?>> openCalls = new LinkedHashSet<>();
   private @Nullable Peer peer;
 
   Host(World world, Machine machine, Workload.Group group) {
@@ -74,11 +73,11 @@ public final class Host {
   }
 
   /** Makes a call over the network. No split stands between a client and a peer. */
-  public <T> void call(BiConsumer<PoolApi, Reply<T>> call, Answer<T> answer) {
+  public <T> void call(BiConsumer<PoolApi, Reply<T>> call, Reply<T> answer) {
     world.afterMicros(CLIENT_ONE_WAY_MICROS, () -> arrive(call, answer));
   }
 
-  private <T> void arrive(BiConsumer<PoolApi, Reply<T>> call, Answer<T> answer) {
+  private <T> void arrive(BiConsumer<PoolApi, Reply<T>> call, Reply<T> answer) {
     Peer called = peer;
     if (called == null) {
       breakConnection(answer);
@@ -92,7 +91,7 @@ public final class Host {
     machine.run(() -> call.accept(called.api(), reply));
   }
 
-  private void respond(Answer<?> answer, Runnable delivery) {
+  private void respond(Reply<?> answer, Runnable delivery) {
     checkState(openCalls.remove(answer), "a call was answered twice");
     world.afterMicros(CLIENT_ONE_WAY_MICROS, delivery);
   }
@@ -103,7 +102,7 @@ public final class Host {
     openCalls.clear();
   }
 
-  private void breakConnection(Answer<?> answer) {
+  private void breakConnection(Reply<?> answer) {
     ApiError error = new ApiError(ApiError.Code.UNAVAILABLE, "no connection to " + machine);
     world.afterMicros(CLIENT_ONE_WAY_MICROS, () -> answer.fail(error));
   }

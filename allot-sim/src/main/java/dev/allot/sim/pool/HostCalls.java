@@ -4,12 +4,12 @@ import dev.allot.api.Lanes;
 import dev.allot.api.LedgerReport;
 import dev.allot.api.Peers;
 import dev.allot.api.PoolStatus;
+import dev.allot.api.Reply;
 import dev.allot.api.ResultPage;
 import dev.allot.api.Submission;
 import dev.allot.api.Task;
 import dev.allot.api.TaskRequest;
 import dev.allot.gateway.PoolApi;
-import dev.allot.workload.driver.Answer;
 import dev.allot.workload.driver.PeerCalls;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -17,38 +17,38 @@ import org.jspecify.annotations.Nullable;
 /** The load's calls, on one host. */
 record HostCalls(Host host) implements PeerCalls {
   @Override
-  public void submit(List<TaskRequest> tasks, Answer<List<Submission>> answer) {
+  public void submit(List<TaskRequest> tasks, Reply<List<Submission>> answer) {
     host.call((api, reply) -> api.submit(tasks, reply), answer);
   }
 
   @Override
-  public void cancel(String id, Answer<Task> answer) {
+  public void cancel(String id, Reply<Task> answer) {
     host.call((api, reply) -> api.cancel(id, reply), answer);
   }
 
   @Override
   public void results(
-      @Nullable String lane, @Nullable String after, long waitMs, Answer<ResultPage> answer) {
+      @Nullable String lane, @Nullable String after, long waitMs, Reply<ResultPage> answer) {
     host.call((api, reply) -> api.results(lane, after, waitMs, reply), answer);
   }
 
   @Override
-  public void setLanes(Lanes lanes, Answer<Lanes> answer) {
+  public void setLanes(Lanes lanes, Reply<Lanes> answer) {
     host.call((api, reply) -> api.setLanes(lanes, reply), answer);
   }
 
   @Override
-  public void peers(Answer<Peers> answer) {
+  public void peers(Reply<Peers> answer) {
     host.call(PoolApi::peers, answer);
   }
 
   @Override
-  public void ledger(Answer<LedgerReport> answer) {
+  public void ledger(Reply<LedgerReport> answer) {
     host.call(PoolApi::ledger, answer);
   }
 
   @Override
-  public void status(Answer<PoolStatus> answer) {
+  public void status(Reply<PoolStatus> answer) {
     host.call(PoolApi::status, answer);
   }
 }

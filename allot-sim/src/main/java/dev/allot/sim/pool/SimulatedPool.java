@@ -4,10 +4,10 @@ import static com.google.common.base.Preconditions.checkState;
 
 import dev.allot.api.Lanes;
 import dev.allot.api.Peers;
+import dev.allot.api.Reply;
 import dev.allot.sim.world.Machine;
 import dev.allot.sim.world.Observer;
 import dev.allot.sim.world.World;
-import dev.allot.workload.driver.Answer;
 import dev.allot.workload.format.Workload;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -75,8 +75,8 @@ public final class SimulatedPool {
   public void form(Lanes lanes, int shards) {
     startApart(hosts.subList(0, FOUNDERS));
     List<Peers> founded = new ArrayList<>();
-    Answer<Peers> answer =
-        Answer.of(
+    Reply<Peers> answer =
+        Reply.of(
             founded::add,
             error -> {
               throw new IllegalStateException("founding failed: " + error.message());

@@ -3,10 +3,10 @@ package dev.allot.sim.swarm;
 import static java.util.Objects.requireNonNull;
 
 import dev.allot.api.Lanes;
+import dev.allot.api.Reply;
 import dev.allot.lane.Lane;
 import dev.allot.sim.check.ViewCheck;
 import dev.allot.sim.pool.SimulatedPool;
-import dev.allot.workload.driver.Answer;
 import java.util.List;
 import java.util.TreeMap;
 
@@ -88,7 +88,7 @@ final class Admin {
 
   private void apply() {
     Lanes tree = plan.toTree();
-    Answer<Lanes> answer = Answer.of(_ -> {}, Teams::expectUnavailable);
+    Reply<Lanes> answer = Reply.of(_ -> {}, Teams::expectUnavailable);
     dice.oneOf(pool.hosts()).call((api, reply) -> api.setLanes(tree, reply), answer);
   }
 }

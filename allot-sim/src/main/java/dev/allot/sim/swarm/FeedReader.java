@@ -1,11 +1,11 @@
 package dev.allot.sim.swarm;
 
 import dev.allot.api.ApiError;
+import dev.allot.api.Reply;
 import dev.allot.api.ResultPage;
 import dev.allot.sim.check.Promise;
 import dev.allot.sim.check.TaskCheck;
 import dev.allot.sim.pool.SimulatedPool;
-import dev.allot.workload.driver.Answer;
 import org.jspecify.annotations.Nullable;
 
 /** Follows the result feed, asking a different peer for each page. */
@@ -28,7 +28,7 @@ final class FeedReader {
   void read() {
     int call = currentCall;
     String after = cursor;
-    Answer<ResultPage> answer = Answer.of(page -> take(call, page), error -> failed(call, error));
+    Reply<ResultPage> answer = Reply.of(page -> take(call, page), error -> failed(call, error));
     dice.oneOf(pool.hosts()).call((api, reply) -> api.results(null, after, WAIT_MS, reply), answer);
     pool.world().afterMs(GIVE_UP_MS, () -> readOn(call));
   }

@@ -4,14 +4,13 @@ import static java.util.Objects.requireNonNull;
 
 import dev.allot.api.LedgerReport;
 import dev.allot.api.PoolStatus;
-import dev.allot.env.Reply;
+import dev.allot.api.Reply;
 import dev.allot.gateway.PoolApi;
 import dev.allot.sim.check.ViewCheck;
 import dev.allot.sim.pool.Host;
 import dev.allot.sim.pool.SimulatedPool;
 import dev.allot.view.Member;
 import dev.allot.view.View;
-import dev.allot.workload.driver.Answer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -95,7 +94,7 @@ final class Operator {
     List<Optional<T>> answers = new ArrayList<>();
     host.call(
         call,
-        Answer.<T>of(
+        Reply.<T>of(
             value -> answers.add(Optional.of(value)),
             error -> {
               log.accept("operator: " + host + " answered " + error);

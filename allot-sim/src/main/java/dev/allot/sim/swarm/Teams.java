@@ -3,10 +3,10 @@ package dev.allot.sim.swarm;
 import dev.allot.api.ApiError;
 import dev.allot.api.Explanation;
 import dev.allot.api.Job;
+import dev.allot.api.Reply;
 import dev.allot.api.Submission;
 import dev.allot.api.Task;
 import dev.allot.api.TaskRequest;
-import dev.allot.env.Reply;
 import dev.allot.gateway.PoolApi;
 import dev.allot.sim.check.AuditCheck;
 import dev.allot.sim.check.Promise;
@@ -14,7 +14,6 @@ import dev.allot.sim.check.TaskCheck;
 import dev.allot.sim.check.TaskStory;
 import dev.allot.sim.pool.SimulatedPool;
 import dev.allot.sim.world.World;
-import dev.allot.workload.driver.Answer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
@@ -169,6 +168,6 @@ final class Teams {
 
   private <T> void call(
       BiConsumer<PoolApi, Reply<T>> call, Consumer<T> onValue, Consumer<ApiError> onError) {
-    dice.oneOf(pool.hosts()).call(call, Answer.of(onValue, onError));
+    dice.oneOf(pool.hosts()).call(call, Reply.of(onValue, onError));
   }
 }

@@ -3,7 +3,7 @@ package dev.allot.sim.membership;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.allot.api.ApiError;
-import dev.allot.env.Reply;
+import dev.allot.api.Reply;
 
 /** Keeps the outcome of a call. */
 final class Answer<T> implements Reply<T> {

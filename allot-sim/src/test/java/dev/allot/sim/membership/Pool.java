@@ -3,11 +3,11 @@ package dev.allot.sim.membership;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.allot.api.Lanes;
+import dev.allot.api.Reply;
 import dev.allot.codec.Codec;
 import dev.allot.env.Address;
 import dev.allot.env.PeerConfig;
 import dev.allot.env.PeerId;
-import dev.allot.env.Reply;
 import dev.allot.membership.Membership;
 import dev.allot.membership.MembershipMessage;
 import dev.allot.sim.world.Machine;

@@ -2,10 +2,10 @@ package dev.allot.sim.membership;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.allot.api.Reply;
 import dev.allot.env.Address;
 import dev.allot.env.Envelope;
 import dev.allot.env.PeerId;
-import dev.allot.env.Reply;
 import dev.allot.membership.MembershipFact.DecreeChosen;
 import dev.allot.membership.MembershipMessage.Decided;
 import dev.allot.membership.MembershipMessage.Voted;

@@ -3,13 +3,13 @@ package dev.allot.sim.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.allot.api.Lanes;
+import dev.allot.api.Reply;
 import dev.allot.env.Address;
 import dev.allot.env.Context;
 import dev.allot.env.Envelope;
 import dev.allot.env.Environment;
 import dev.allot.env.Network;
 import dev.allot.env.PeerId;
-import dev.allot.env.Reply;
 import dev.allot.membership.Membership;
 import dev.allot.membership.MembershipMessage;
 import dev.allot.replication.Replicas;

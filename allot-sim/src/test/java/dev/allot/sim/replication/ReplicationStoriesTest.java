@@ -2,11 +2,11 @@ package dev.allot.sim.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.allot.api.Reply;
 import dev.allot.env.Address;
 import dev.allot.env.Envelope;
 import dev.allot.env.Mutation;
 import dev.allot.env.PeerId;
-import dev.allot.env.Reply;
 import dev.allot.replication.Replicas;
 import dev.allot.replication.ReplicationMessage;
 import dev.allot.replication.ShardFact;

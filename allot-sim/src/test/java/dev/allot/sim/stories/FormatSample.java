@@ -5,6 +5,7 @@ import static dev.allot.sim.stories.Stage.sleep;
 
 import dev.allot.api.Json;
 import dev.allot.api.Lanes;
+import dev.allot.api.Reply;
 import dev.allot.api.ResultPage;
 import dev.allot.api.Task;
 import dev.allot.api.TaskRequest;
@@ -15,7 +16,6 @@ import dev.allot.gateway.PoolApi;
 import dev.allot.membership.MembershipFact;
 import dev.allot.sim.world.Machine;
 import dev.allot.sim.world.Observer;
-import dev.allot.workload.driver.Answer;
 import dev.allot.workload.format.Workload;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -125,7 +125,7 @@ record FormatSample(
     stage
         .pool
         .host(0)
-        .call((api, reply) -> api.setLanes(lanes, reply), Answer.<Lanes>of(_ -> {}, _ -> {}));
+        .call((api, reply) -> api.setLanes(lanes, reply), Reply.<Lanes>of(_ -> {}, _ -> {}));
     checkState(stage.world.runUntil(() -> !chosen.isEmpty(), 10_000));
     stage.world.machines().forEach(Machine::powerOff);
   }

@@ -9,12 +9,12 @@ import dev.allot.api.ApiException;
 import dev.allot.api.Explanation;
 import dev.allot.api.Job;
 import dev.allot.api.Lanes;
+import dev.allot.api.Reply;
 import dev.allot.api.Result;
 import dev.allot.api.Submission;
 import dev.allot.api.Task;
 import dev.allot.api.TaskRequest;
 import dev.allot.env.PeerId;
-import dev.allot.env.Reply;
 import dev.allot.gateway.PoolApi;
 import dev.allot.lane.Lane;
 import dev.allot.sim.pool.Host;
@@ -23,7 +23,6 @@ import dev.allot.sim.world.Machine;
 import dev.allot.sim.world.Observer;
 import dev.allot.sim.world.World;
 import dev.allot.view.View;
-import dev.allot.workload.driver.Answer;
 import dev.allot.workload.format.Workload;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -165,7 +164,7 @@ final class Stage implements Observer {
   <T> T call(BiConsumer<PoolApi, Reply<T>> call) {
     List<T> answers = new ArrayList<>();
     List<ApiError> errors = new ArrayList<>();
-    pool.host(0).call(call, Answer.of(answers::add, errors::add));
+    pool.host(0).call(call, Reply.of(answers::add, errors::add));
     assertThat(world.runUntil(() -> answers.size() + errors.size() > 0, CALL_LIMIT_MS)).isTrue();
     if (!errors.isEmpty()) {
       throw new ApiException(errors.getFirst());

@@ -4,6 +4,7 @@ import dev.allot.api.Lanes;
 import dev.allot.api.LedgerReport;
 import dev.allot.api.Peers;
 import dev.allot.api.PoolStatus;
+import dev.allot.api.Reply;
 import dev.allot.api.ResultPage;
 import dev.allot.api.Submission;
 import dev.allot.api.Task;
@@ -16,18 +17,18 @@ import org.jspecify.annotations.Nullable;
  * all, as from a paused peer: the load keeps its own time limits.
  */
 public interface PeerCalls {
-  void submit(List<TaskRequest> tasks, Answer<List<Submission>> answer);
+  void submit(List<TaskRequest> tasks, Reply<List<Submission>> answer);
 
-  void cancel(String id, Answer<Task> answer);
+  void cancel(String id, Reply<Task> answer);
 
   void results(
-      @Nullable String lane, @Nullable String after, long waitMs, Answer<ResultPage> answer);
+      @Nullable String lane, @Nullable String after, long waitMs, Reply<ResultPage> answer);
 
-  void setLanes(Lanes lanes, Answer<Lanes> answer);
+  void setLanes(Lanes lanes, Reply<Lanes> answer);
 
-  void peers(Answer<Peers> answer);
+  void peers(Reply<Peers> answer);
 
-  void ledger(Answer<LedgerReport> answer);
+  void ledger(Reply<LedgerReport> answer);
 
-  void status(Answer<PoolStatus> answer);
+  void status(Reply<PoolStatus> answer);
 }

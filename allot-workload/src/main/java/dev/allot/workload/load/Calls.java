@@ -1,7 +1,7 @@
 package dev.allot.workload.load;
 
 import dev.allot.api.ApiError;
-import dev.allot.workload.driver.Answer;
+import dev.allot.api.Reply;
 import dev.allot.workload.driver.Driver;
 import dev.allot.workload.driver.PeerCalls;
 import java.util.LinkedHashSet;
@@ -30,10 +30,10 @@ final class Calls {
   <T> void call(
       int peer,
       long limitMs,
-      BiConsumer<PeerCalls, Answer<T>> call,
+      BiConsumer<PeerCalls, Reply<T>> call,
       Consumer<T> onValue,
       Consumer<ApiError> onError) {
-    Pending<T> open = new Pending<>(peer, Answer.of(onValue, onError));
+    Pending<T> open = new Pending<>(peer, Reply.of(onValue, onError));
     pending.add(open);
     call.accept(driver.peer(peer), open);
     clock.afterMs(limitMs, () -> open.giveUp("did not answer in time"));
@@ -48,13 +48,13 @@ final class Calls {
     }
   }
 
-  private final class Pending<T> implements Answer<T> {
+  private final class Pending<T> implements Reply<T> {
     private final int peer;
 
     /** Dropped once used, as the time limit's timer would keep a whole batch alive. */
-    private @Nullable Answer<T> answer;
+    private @Nullable Reply<T> answer;
 
-    Pending(int peer, Answer<T> answer) {
+    Pending(int peer, Reply<T> answer) {
       this.peer = peer;
       this.answer = answer;
     }
@@ -79,8 +79,8 @@ final class Calls {
       }
     }
 
-    private void end(Consumer<Answer<T>> outcome) {
-      Answer<T> waiting = answer;
+    private void end(Consumer<Reply<T>> outcome) {
+      Reply<T> waiting = answer;
       if (waiting != null) {
         answer = null;
         pending.remove(this);

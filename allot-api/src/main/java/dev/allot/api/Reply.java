@@ -1,9 +1,8 @@
-package dev.allot.env;
+package dev.allot.api;
 
-import dev.allot.api.ApiError;
 import java.util.function.Consumer;
 
-/** Takes the outcome of a call. Exactly one of its methods is called, once. */
+/** Takes the outcome of a call. At most one of its methods is called, once. */
 public interface Reply<T> {
   void ok(T value);
 
