@@ -56,7 +56,7 @@ Seeds name runs of the code of the time. Replayed on later code, they are differ
 - The slot flood looked like duplicated messages breeding. The seed had no network fault, only a slow disk. Nothing limited messages, as simulated processors are free, so there is now a check for floods.
 - The first 200 seeds that passed hid 350 forced recoveries, since the trial would force anything once a disk was lost. It now forces only where the design says that it must. The open bug showed only after that.
 - Two failures were the checker's own. In seed 660 it judged the need for an operator by the latest view, not the smallest. In seed 13162 it audited while a cancelled task's worker had yet to say that it had stopped;
-  it now allows the 60 s of the promise.
+  it was then allowed 60 s. Both were [tightened again](teeth.md#checks-that-were-too-kind).
 - The checker first held a cancelled task's charge to its run time. The owner meters those, and charges even if the worker never started the task.
 
 ## Cost
