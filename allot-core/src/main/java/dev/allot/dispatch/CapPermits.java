@@ -1,5 +1,7 @@
 package dev.allot.dispatch;
 
+import java.util.HashSet;
+import java.util.Set;
 import dev.allot.fair.Standing;
 import dev.allot.fair.Urgency;
 import dev.allot.lane.Lane;
@@ -22,7 +24,8 @@ final class CapPermits {
   private final Board board;
   private final FairOrder order;
   private final Transfers transfers;
-  private List<Lane> capped = List.of();
+  private final Set<Currency> settled = new HashSet<>();
+ private List<Lane> capped = List.of();
 
   CapPermits(Board board, FairOrder order, Transfers transfers) {
     this.board = board;
@@ -32,6 +35,7 @@ final class CapPermits {
 
   void follow(LaneTree tree) {
     capped = tree.all().stream().filter(lane -> lane.cap() != Lane.NO_CAP).toList();
+ settled.retainAll(capped.stream().map(Currency::permitsOf).toList());
   }
 
   boolean inUse() {
@@ -44,7 +48,7 @@ final class CapPermits {
 
   @Nullable Lane blockingCap(Contender contender, int slots) {
     for (Lane cap : contender.caps) {
-      if (unused(contender.shard, cap) < slots) {
+      if (unused(contender.shard, cap) < slots || !settled(cap)) {
         return cap;
       }
     }
@@ -86,7 +90,20 @@ final class CapPermits {
     }
   }
 
-  private boolean passToBest(Shard shard, Lane cap) {
+  /** A changed cap's permits start nothing until every shard in reach has covered its running tasks. */
+ private boolean settled(Lane cap) {
+ Currency currency = Currency.permitsOf(cap);
+ if (!settled.contains(currency) && board.shards().stream().allMatch(posted -> covered(posted.load, currency))) {
+ settled.add(currency);
+ }
+ return settled.contains(currency);
+ }
+
+ private static boolean covered(ShardLoad load, Currency currency) {
+ return load.lanesVersion() >= currency.capVersion() && load.permitWants().stream().noneMatch(want -> want.currency().equals(currency) && want.standing().equals(OVERDRAWN));
+ }
+
+ private boolean passToBest(Shard shard, Lane cap) {
     Currency currency = Currency.permitsOf(cap);
     Contender local = firstInLine(shard, cap);
     Standing bar = local == null ? null : local.standing;

@@ -10,6 +10,7 @@ import java.util.List;
  * @param freeMs its undelegated units
  * @param mintedMs all that it had been minted when it reported
  * @param neededSlots the slots that it runs or is about to
+ * @param lanesVersion the version of the tree, and so of the caps, that it follows
  * @param lanes those with work, or that had some a moment ago
  */
 public record ShardLoad(
@@ -18,7 +19,7 @@ public record ShardLoad(
     long mintedMs,
     long neededSlots,
     List<LaneLoad> lanes,
-    List<PermitWant> permitWants) {
+    List<PermitWant> permitWants, long lanesVersion) {
 
   /** One holder's slots, its cumulative service, and its reckoning of the whole lane's lag. */
   public record LaneLoad(
