@@ -1,7 +1,5 @@
 package dev.allot.dispatch;
 
-import java.util.HashSet;
-import java.util.Set;
 import dev.allot.fair.Standing;
 import dev.allot.fair.Urgency;
 import dev.allot.lane.Lane;
@@ -10,7 +8,9 @@ import dev.allot.ledger.Currency;
 import dev.allot.shard.Shard;
 import dev.allot.shard.TaskQueue;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,7 +25,7 @@ final class CapPermits {
   private final FairOrder order;
   private final Transfers transfers;
   private final Set<Currency> settled = new HashSet<>();
- private List<Lane> capped = List.of();
+  private List<Lane> capped = List.of();
 
   CapPermits(Board board, FairOrder order, Transfers transfers) {
     this.board = board;
@@ -35,7 +35,7 @@ final class CapPermits {
 
   void follow(LaneTree tree) {
     capped = tree.all().stream().filter(lane -> lane.cap() != Lane.NO_CAP).toList();
- settled.retainAll(capped.stream().map(Currency::permitsOf).toList());
+    settled.retainAll(capped.stream().map(Currency::permitsOf).toList());
   }
 
   boolean inUse() {
@@ -90,20 +90,26 @@ final class CapPermits {
     }
   }
 
-  /** A changed cap's permits start nothing until every shard in reach has covered its running tasks. */
- private boolean settled(Lane cap) {
- Currency currency = Currency.permitsOf(cap);
- if (!settled.contains(currency) && board.shards().stream().allMatch(posted -> covered(posted.load, currency))) {
- settled.add(currency);
- }
- return settled.contains(currency);
- }
+  /**
+   * A changed cap's permits start nothing until every shard in reach has covered its running tasks.
+   */
+  private boolean settled(Lane cap) {
+    Currency currency = Currency.permitsOf(cap);
+    if (!settled.contains(currency)
+        && board.shards().stream().allMatch(posted -> covered(posted.load, currency))) {
+      settled.add(currency);
+    }
+    return settled.contains(currency);
+  }
 
- private static boolean covered(ShardLoad load, Currency currency) {
- return load.lanesVersion() >= currency.capVersion() && load.permitWants().stream().noneMatch(want -> want.currency().equals(currency) && want.standing().equals(OVERDRAWN));
- }
+  private static boolean covered(ShardLoad load, Currency currency) {
+    return load.lanesVersion() >= currency.capVersion()
+        && load.permitWants().stream()
+            .noneMatch(
+                want -> want.currency().equals(currency) && want.standing().equals(OVERDRAWN));
+  }
 
- private boolean passToBest(Shard shard, Lane cap) {
+  private boolean passToBest(Shard shard, Lane cap) {
     Currency currency = Currency.permitsOf(cap);
     Contender local = firstInLine(shard, cap);
     Standing bar = local == null ? null : local.standing;

@@ -214,7 +214,13 @@ final class Herald {
     long freeMs = shard.books().balance(Currency.SLOT_TIME) - shard.arrearsMs();
     long mintedMs = router.view().charter().mint().mintedMs().get(shard.id());
     return new ShardLoad(
-        shard.id(), freeMs, mintedMs, neededSlots(shard), lanes, permits.wants(shard), router.view().charter().lanes().version());
+        shard.id(),
+        freeMs,
+        mintedMs,
+        neededSlots(shard),
+        lanes,
+        permits.wants(shard),
+        router.view().charter().lanes().version());
   }
 
   private List<Want> wants() {

@@ -19,7 +19,8 @@ public record ShardLoad(
     long mintedMs,
     long neededSlots,
     List<LaneLoad> lanes,
-    List<PermitWant> permitWants, long lanesVersion) {
+    List<PermitWant> permitWants,
+    long lanesVersion) {
 
   /** One holder's slots, its cumulative service, and its reckoning of the whole lane's lag. */
   public record LaneLoad(

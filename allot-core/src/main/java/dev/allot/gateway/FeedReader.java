@@ -41,12 +41,9 @@ final class FeedReader {
   /** A page does not wait longer than this for a slow owner, if it has results from others. */
   private static final long STRAGGLER_MS = 100;
 
-  /**
-   * Each round is a call to every owner, all through one relay, so more owners mean fewer rounds.
-   */
-  private static final long PERIOD_PER_OWNER_MS = 3;
-
+  /** A follower gets small pages no faster than this, as each page costs a call to every owner. */
   private static final long MIN_PERIOD_MS = 10;
+
   private static final long MAX_PERIOD_MS = 200;
   private static final int LARGE_PAGE = 1_000;
 
@@ -92,7 +89,6 @@ final class FeedReader {
     private final List<Task> tasks = new ArrayList<>();
     private final Set<PeerId> asked = new HashSet<>();
     private final BitSet heard = new BitSet();
-    private int ownerCount;
     private boolean moved;
     private boolean answered;
 
@@ -116,7 +112,6 @@ final class FeedReader {
               .add(new CallMessage.FeedPosition(shard, blocks[shard]));
         }
       }
-      ownerCount = Math.max(ownerCount, byOwner.size());
       Round round = new Round(byOwner.size());
       byOwner.forEach(
           (owner, positions) -> {
@@ -189,13 +184,12 @@ final class FeedReader {
       // An empty page says that the reader has caught up, so others' results and slow owners don't
       // end it.
       boolean caughtUp = !moved && unheard().isEmpty();
-      long periodMs = Math.clamp(PERIOD_PER_OWNER_MS * ownerCount, MIN_PERIOD_MS, MAX_PERIOD_MS);
       if (answered) {
         return;
       } else if (!tasks.isEmpty()) {
-        boolean pace = waitMs > 0 && tasks.size() < LARGE_PAGE && elapsedMs < periodMs;
+        boolean pace = waitMs > 0 && tasks.size() < LARGE_PAGE && elapsedMs < MIN_PERIOD_MS;
         answered = true;
-        loop.afterMs(pace ? periodMs - elapsedMs : 0, this::answer);
+        loop.afterMs(pace ? MIN_PERIOD_MS - elapsedMs : 0, this::answer);
       } else if (elapsedMs >= waitMs + (caughtUp ? 0 : OWNER_TIMEOUT_MS)) {
         answered = true;
         answer();
@@ -203,7 +197,7 @@ final class FeedReader {
         loop.afterMs(
             moved && elapsedMs >= waitMs
                 ? 0
-                : Math.clamp(moved ? 0 : elapsedMs / 2, periodMs, MAX_PERIOD_MS),
+                : Math.clamp(moved ? 0 : elapsedMs / 2, MIN_PERIOD_MS, MAX_PERIOD_MS),
             this::poll);
       }
     }

@@ -61,24 +61,25 @@ class ShareStoriesTest {
   }
 
   @Test
- void aLoweredCapStartsNothingUntilTheLaneIsUnderIt() {
- Stage stage = new Stage(SHARDS, Map.of("a", new Lanes.Node(1, 6, null, null, null)), peers(6, 8));
- stage.submit(100, sleep("a", 20_000));
- stage.world.runForMs(5_000);
+  void aLoweredCapStartsNothingUntilTheLaneIsUnderIt() {
+    Stage stage =
+        new Stage(SHARDS, Map.of("a", new Lanes.Node(1, 6, null, null, null)), peers(6, 8));
+    stage.submit(100, sleep("a", 20_000));
+    stage.world.runForMs(5_000);
 
- for (int cap = 5; cap >= 2; cap--) {
- Lanes lowered = new Lanes(Map.of("a", new Lanes.Node(1, cap, null, null, null)));
- stage.<Lanes>call((api, reply) -> api.setLanes(lowered, reply));
- stage.world.runForMs(2_000);
- }
+    for (int cap = 5; cap >= 2; cap--) {
+      Lanes lowered = new Lanes(Map.of("a", new Lanes.Node(1, cap, null, null, null)));
+      stage.<Lanes>call((api, reply) -> api.setLanes(lowered, reply));
+      stage.world.runForMs(2_000);
+    }
 
- assertThat(stage.runs(_ -> true)).hasSize(6);
- stage.world.runForMs(20_000);
- assertThat(stage.slotsUsed(5_000, "a")).isCloseTo(2, withinPercentage(1));
- }
+    assertThat(stage.runs(_ -> true)).hasSize(6);
+    stage.world.runForMs(20_000);
+    assertThat(stage.slotsUsed(5_000, "a")).isCloseTo(2, withinPercentage(1));
+  }
 
- @Test
- void priorityOrdersALaneAndTakesNothingFromAnother() {
+  @Test
+  void priorityOrdersALaneAndTakesNothingFromAnother() {
     var exact = new Lanes.Node(1, null, null, 1, null);
     Stage stage = new Stage(SHARDS, Map.of("a", exact, "b", lane(1)), peers(5, 4));
     stage.submit(1_000, sleep("a", 1_100));
