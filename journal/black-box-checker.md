@@ -34,5 +34,7 @@ On a shared 32-core machine with a load average of 40 to 200, which matters for 
   well under the 2 s that suspicion takes. That peer had given its shards away. The victim is now the busiest owner at the moment
   of the fault, and the figure became 3.03 s.
 - **Faults too short to matter.** One-way cuts of 5 s removed nobody, as removal takes 15 s. They now last until the peer is removed.
-- **An attempt is not a start.** A peer with a full disk hands a command back unstarted, which uses up an attempt number. With a full
-  disk, commands are now judged by their side effects alone.
+- **An attempt is not a start.** A peer with a full disk hands a command back unstarted, which uses up an attempt number. Judging
+  commands by side effects alone, whenever a disk was full, was too loose: it excused any extra attempt at any peer, and three planted
+  violations passed. It also missed the at-most-once check, which failed on commands that had started once. An attempt is now left out
+  only if it went to the full peer and left no side effect.

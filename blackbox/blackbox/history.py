@@ -139,14 +139,21 @@ class History:
         return dict(by_key)
 
     @cached_property
+    def peer_hosts(self) -> dict[str, str]:
+        """The host of each incarnation that some view showed."""
+        return {
+            peer["id"]: self.hosts.get(peer["address"], peer["address"])
+            for view in self.replies("/v1/peers")
+            for peer in view.reply["peers"]
+        }
+
+    @cached_property
     def removals(self) -> list[Loss]:
         views = self.replies("/v1/peers")
         first_epochs: dict[str, int] = {}
-        addresses: dict[str, str] = {}
         for view in sorted(views, key=lambda v: -v.reply["epoch"]):
             for peer in view.reply["peers"]:
                 first_epochs[peer["id"]] = view.reply["epoch"]
-                addresses[peer["id"]] = peer["address"]
         removals = []
         for id, epoch in first_epochs.items():
             without = (
@@ -155,7 +162,7 @@ class History:
                 if view.reply["epoch"] > epoch and id not in member_ids(view)
             )
             if (at := min(without, default=math.inf)) < math.inf:
-                removals.append(Loss(at, self.hosts.get(addresses[id], addresses[id]), id))
+                removals.append(Loss(at, self.peer_hosts[id], id))
         return removals
 
     @cached_property

@@ -218,6 +218,41 @@ def rerun_after_removal(s: Sample) -> None:
     s.run(2, "a", 51, 52, attempt=2)
 
 
+def _second_attempt(s: Sample, full: str, filled_at: float = 5) -> None:
+    """An at-most-once command is given to p2, and then runs on p1."""
+    s.mark("fill", filled_at, host=full)
+    s.run(2, "a", 10, 11, attempt=2, at_most_once=True)["peers"] = ["p2", "p1"]
+
+
+@allowed
+def full_disk_hands_back(s: Sample) -> None:
+    _second_attempt(s, full="peer2")
+
+
+@breaks("at_most_once")
+def full_disk_hands_back_what_started(s: Sample) -> None:
+    s.effect("start", 2, 1, "peer2", 9)
+    _second_attempt(s, full="peer2")
+
+
+@breaks("second_start_needs_loss")
+def sound_disk_hands_back(s: Sample) -> None:
+    _second_attempt(s, full="peer1")
+
+
+@breaks("second_start_needs_loss")
+def handed_back_before_the_disk_filled(s: Sample) -> None:
+    _second_attempt(s, full="peer2", filled_at=20)
+
+
+@breaks("second_start_needs_loss")
+def full_disk_excuses_no_extra_retry(s: Sample) -> None:
+    s.mark("fill", 5, host="peer2")
+    s.effect("start", 2, 1, "peer2", 8)
+    s.effect("start", 2, 2, "peer2", 9)
+    s.run(2, "a", 10, 11, attempt=3, exit_code=3, retries=1)["peers"] = ["p2", "p2", "p1"]
+
+
 @breaks("at_most_once")
 def at_most_once_rerun(s: Sample) -> None:
     s.effect("start", 2, 1, "peer2", 48)

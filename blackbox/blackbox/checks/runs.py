@@ -44,9 +44,13 @@ def _retries(request: Json) -> int:
     return int(request.get("retries", 0)) if fails else 0
 
 
+def _first_seen_finished(history: History, task: Json) -> float:
+    return min(s.call.answered for s in history.sightings[task["id"]] if "result" in s.task)
+
+
 def _losses_in_life(history: History, task: Json) -> int:
     sent = history.first_try(task["key"]).call.sent
-    ended = min(s.call.answered for s in history.sightings[task["id"]] if "result" in s.task)
+    ended = _first_seen_finished(history, task)
     # A dead peer is still given tasks until it is removed, so a removal counts as well as a crash.
     return len(history.losses_between(sent, ended))
 
@@ -58,13 +62,24 @@ def _was_lost(history: History, start: Effect, again: Effect) -> bool:
     return any(loss.host == start.host for loss in history.losses_between(begin, again.at))
 
 
+def _attempts_begun(history: History, task: Json) -> int:
+    """Leaves out each attempt that went to a peer with a full disk, and did not start there."""
+    attempts = set(range(1, task["attempts"] + 1))
+    if "command" in history.first_try(task["key"]).request:
+        started = {start.attempt for start in history.starts.get(task["key"], [])}
+        ended = _first_seen_finished(history, task)
+        full = {mark.data["host"] for mark in history.marks("fill") if mark.at < ended}
+        for attempt, peer in enumerate(task.get("peers", []), start=1):
+            if attempt not in started and history.peer_hosts.get(peer) in full:
+                attempts.discard(attempt)
+    return len(attempts)
+
+
 def second_start_needs_loss(history: History) -> Iterator[str]:
     for task in history.finished.values():
         request = history.first_try(task["key"]).request
-        extra = task["attempts"] - 1 - _retries(request)
-        # A peer with a full disk hands commands back unstarted. Their side effects tell, below.
-        handed_back = "command" in request and history.marks("fill")
-        if extra > 0 and not handed_back and extra > (losses := _losses_in_life(history, task)):
+        extra = _attempts_begun(history, task) - 1 - _retries(request)
+        if extra > 0 and extra > (losses := _losses_in_life(history, task)):
             yield f"{task['attempts']} attempts, with {losses} crashes or removals: {task}"
         if not _retries(request):
             for start, again in itertools.pairwise(history.starts.get(task["key"], [])):
@@ -79,7 +94,8 @@ def second_start_needs_loss(history: History) -> Iterator[str]:
 def at_most_once(history: History) -> Iterator[str]:
     for task in history.finished.values():
         once = history.first_try(task["key"]).request.get("at_most_once")
-        if once and max(task["attempts"], len(history.starts.get(task["key"], []))) > 1:
+        starts = history.starts.get(task["key"], [])
+        if once and max(_attempts_begun(history, task), len(starts)) > 1:
             yield f"an at-most-once task started again: {task}"
         if task["state"] == "lost" and not (once and _losses_in_life(history, task)):
             yield f"lost, though it may run again or no peer died: {task}"
@@ -88,7 +104,7 @@ def at_most_once(history: History) -> Iterator[str]:
 def retries_are_used(history: History) -> Iterator[str]:
     for task in history.runs:
         retries = _retries(history.first_try(task["key"]).request)
-        if task["attempts"] < retries + 1:
+        if _attempts_begun(history, task) < retries + 1:
             yield f"a task with {retries} retries ended early: {task}"
 
 
