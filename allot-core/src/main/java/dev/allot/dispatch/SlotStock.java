@@ -19,7 +19,7 @@ final class SlotStock {
   private static final long RENEW_AFTER_MS = 500;
   private static final long SEND_HOME_AFTER_MS = 3_000;
   private static final int MAX_EARLY_OFFERS = 4_096;
-  private static final int MAX_HOPS_HOME = 16;
+  private static final int MAX_HOPS_HOME = 4;
 
   /** Slots that are free now. */
   final FreeSlots firm = new FreeSlots();
