@@ -67,3 +67,24 @@ The price is traffic: under that workload owners send about 20,000 requests a se
 
 On real processes `smoke.json` was 3.8, 4.8 and 8.5% off. Its killed peer's tasks counted as service until the removal 12 s later, and were then refunded near the end of a 35 s window.
 A suspect's tasks now stop counting at once. Over twelve simulated seeds the small lane's error went from between −2.8 and +2.5% to between −2.0 and −0.8%.
+
+## Shards for each lane
+
+| Shards (b233fd7) | `larkspur-400`: all lanes, lanes due 20 | `main-job` | `one-lane`: accept p99 |
+| --- | --- | --- | --- |
+| 1 | 4.2%, 0.04% | 1.5%, 0.76% | 10.1 ms |
+| **4** | 1.2%, 0.21% | 1.9%, 0.41% | 6.4 ms |
+| 16 | 1.5%, 0.32% | 1.0%, 0.52% | |
+
+One seed each, and the differences are within what seeds give. Four stays: one shard puts a whole lane on one thread, which the simulator does not charge for, and sixteen makes it four times as likely that a lane has a shard out of reach.
+
+## A slow feed looked like unfairness
+
+To spare one-core machines, 12b4ec2 gave a follower of the feed one page every 3 ms for each owner: 192 ms on a large pool. `thin-lanes.json` went from under 1% to 56% off, and no test in the suite noticed.
+Its clients keep 1.5 times their share unfinished, so lanes of short tasks ran dry while their results sat unread. 5a4bc7f takes the pacing out.
+Still open: what those lanes left was spread badly, with a few small lanes at one and a half times their due.
+
+## Lowering a cap
+
+New permits were minted at one shard and could start a task there while others still ran more than the new cap. A lane capped at 6 ran 7 just after being lowered to 5; the black-box check found it by hand.
+Nothing now starts under a changed cap until every shard in reach reports that its running tasks are covered.

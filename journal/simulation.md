@@ -59,6 +59,14 @@ Seeds name runs of the code of the time. Replayed on later code, they are differ
   it was then allowed 60 s. Both were [tightened again](teeth.md#checks-that-were-too-kind).
 - The checker first held a cancelled task's charge to its run time. The owner meters those, and charges even if the worker never started the task.
 
+## The long run
+
+Seeds 50,001 to 100,000 ran to the end on 0935487, and about 24,000 of the first 50,000. None broke a safety check. Two failed on progress:
+
+- **54986.** Peers with different views each took the other for a slot's home, and a network that repeats messages multiplied the slot at every hop. It now lapses after 4 hops and not 16 (45e22e4), which passes that seed on that commit.
+- **15199**, still failing. The power is cut 0.2 ms after the view that takes a pool from three peers to four, and then a voter's disk is wiped. The peers wait for an operator and say why, as a pool of three must.
+  The trial counts the pool as four, and does not act as the operator. Whether the trial or the recovery should change is not settled.
+
 ## Cost
 
 A seed averages about 45 simulated seconds, 35 faults and 170 results. Six threads ran about 60 seeds a second. `larkspur.json`, with 4,000 peers for 15 minutes, took 12 minutes on one core.

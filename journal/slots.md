@@ -8,11 +8,18 @@ A task under its share should wait for one replicated write and nothing else, on
 
 ## Spare slots
 
-The choice was between asking other owners when a task arrives, and keeping slots back. On `larkspur-400.json` the whole pool frees 50 slots a second, so asking cannot beat about 90 ms at p99, whatever the protocol. Asking alone was therefore not built;
-it is the fallback when an owner's spares are gone.
+The choice was between asking other owners when a task arrives, and keeping slots back. On `larkspur-400.json` the whole pool frees 50 slots a second, so asking cannot beat about 90 ms at p99, whatever the protocol.
+Asking is the fallback when an owner's spares are gone, so setting the spares to none measures it (b233fd7, with the constant changed).
+
+| Spare slots, at most | `larkspur-400`: p99, utilisation | `main-job` |
+| --- | --- | --- |
+| None | 112 ms, 100% | 20.6 ms, 99.98% |
+| 0.5% | 3.9 ms, 99.5% | 3.8 ms, 99.5% |
+| **1.2%** | 3.9 ms, 98.9% | 3.8 ms, 98.8% |
 
 The plan said 0.5% of the slots. That is 16 for the 12 shards of three watched lanes, and with half a task running on each, a Poisson count says that three at once happens 1.4% of the time. So each owner keeps up to four, within 1.2% of the pool.
-At 3,200 slots that costs 1.2% of utilisation, and at 32,000 0.15%. p99 is 3.6 ms against a commit's 3.9 ms at p99.
+At 3,200 slots that costs 1.2% of utilisation, and at 32,000 0.15%. The table says that the count was too gloomy, as it ignored the fallback: 0.5% is as quick.
+1.2% stays for now, since a real hop costs more than a simulated one and 0.5% has not been timed on real processes. It should be.
 
 **Wrong guess: any lane under its share may take a spare.** The first and last tasks of a burst qualify, and emptied the spares: `bursts.json` had a p99 of 182 ms.
 A lane must now have been under its share for 3 s, with at most 16 slots waiting at that holder (75f477e): 4.1 ms.
@@ -27,7 +34,7 @@ Now a slot stops chasing after three hops, and a borrower that is far ahead pass
 ## Holding the next tasks at the worker
 
 A 50 ms task leaves its slot idle for a round trip and a commit. The owner cannot know which tasks are short, but the worker knows how fast its tasks end.
-It lends places in line by Little's law: ends a second, times the measured round trip, times 1.5. With long tasks that is none, so nothing needs to be configured. `one-lane.json` runs at 95.9% utilisation.
+It lends places in line by Little's law: ends a second, times the measured round trip, times 1.5. With long tasks that is none, so nothing needs to be configured. `one-lane.json` runs at 96.5% utilisation with it, and 93.6% without (b233fd7).
 
 ## Links
 

@@ -1,0 +1,30 @@
+# Journal
+
+One file for each design decision: the problem, the options with their numbers, and what went wrong.
+These are records of their time. [docs/performance.md](../docs/performance.md) has the current figures.
+
+## The first working commit
+
+`5a4bc7f` is the first commit that runs the main job end to end within its targets. Later versions are measured against it, with `allot bench FILE --json`.
+`03c0d38` already ran on real processes, but `smoke.json` could be over 5% off until `d7969da`, and by then `thin-lanes.json` had gone wrong ([fair order](fair-order.md)).
+
+The figures below were not all taken on that very commit; each names the nearest that was measured. Real runs are on 32 quiet cores.
+
+| Run | Commit | Figures |
+| --- | --- | --- |
+| `bench main-job.json`, three runs | `9f44350` | p99 start wait 11.9 to 14.1 ms; share error among lanes due 20 slots 0.4 to 1.3%; utilisation 98.8% |
+| `bench short-tasks.json`, three runs | `9f44350` | 97,700 to 108,400 tasks a second; 0.090 to 0.104 ms of CPU each |
+| `bench smoke.json`, six runs | `0c6c187` | share error 0.1 to 1.2% |
+| `sim larkspur-400.json` | `8663f2f` | share error 1.2%; utilisation 98.9% |
+| `sim thin-lanes.json` | `5a4bc7f` | THIN |
+
+## Decisions
+
+| Area | Entries |
+| --- | --- |
+| Scheduling | [fair order](fair-order.md), [getting a slot to the right task](slots.md) |
+| Storage | [what a shard writes](shard-layout.md), [reconciling copies](replication-footprints.md), [placing shards](shard-placement.md), [a slow third replica](slow-replica.md), [RocksDB](store-on-rocksdb.md) |
+| Membership | [quorums when a disk can be old](membership-quorums.md), [suspecting a peer](membership-detection.md) |
+| The process | [links](links.md), [JVM flags](jvm-flags.md), [isolating tasks](task-isolation.md), [monitoring](monitoring.md) |
+| The command line | [the launcher](launcher.md), [start-up time](command-start-up.md), [jobs that are safe to send again](job-keys.md) |
+| Checking | [the swarm](simulation.md), [judging a run](judging-a-run.md), [the ideal scheduler](ideal-scheduler.md), [the black-box checker](black-box-checker.md), [defences taken out](teeth.md), [separate machines](real-machines.md) |
