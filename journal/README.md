@@ -15,8 +15,8 @@ The figures below were not all taken on that very commit; each names the nearest
 | `bench main-job.json`, three runs | `9f44350` | p99 start wait 11.9 to 14.1 ms; share error among lanes due 20 slots 0.4 to 1.3%; utilisation 98.8% |
 | `bench short-tasks.json`, three runs | `9f44350` | 97,700 to 108,400 tasks a second; 0.090 to 0.104 ms of CPU each |
 | `bench smoke.json`, six runs | `0c6c187` | share error 0.1 to 1.2% |
-| `sim larkspur-400.json` | `8663f2f` | share error 1.2%; utilisation 98.9% |
-| `sim thin-lanes.json` | `5a4bc7f` | THIN |
+| `sim larkspur-400.json` | `5a4bc7f` | share error 1.4%; utilisation 98.9% |
+| `sim thin-lanes.json` | `5a4bc7f` | share error 0.12%; utilisation 99.9% |
 
 ## Decisions
 
