@@ -30,8 +30,8 @@ A machine with two owners moved 1,100 packets a second each way for a pool that 
 | --- | --- | --- | --- | --- |
 | 48% | 28% | 10% | 8% | 6% |
 
-The feed asked all 64 owners for every page, through one relay. It now waits 3 ms for each owner between rounds (`12b4ec2`). We did not measure that change
-alone. The load reports, 16,000 a second, stay as they are.
+The feed asked all 64 owners for every page, through one relay. We made it wait 3 ms for each owner between rounds (`12b4ec2`), without measuring that change
+alone. **That was a mistake**: it put `thin-lanes.json` 56% off its shares, and was undone (`5a4bc7f`). The runs on 5 to 40 machines and on 4,000 peers had it. The load reports, 16,000 a second, stay as they are.
 
 ### Healthy peers are suspected when a cold pool is busy
 
@@ -75,3 +75,35 @@ mean smaller batches. One machine of the 5 received 716 packets a second and spe
 dear, so a plain network should do better, but we have not shown that. Holding messages back for a few milliseconds when the core is full is untried.
 
 Shares are poor here, as they are on one machine whenever the peers' CPU is the limit and most slots idle.
+
+## 4,000 peers on 844 machines
+
+`larkspur.json` at `8663f2f`. Of the 983 machines that we meant to use, 844 came up, so 624 of them ran five peers and the rest four. Getting them took 23 minutes instead of the 11 that we had planned,
+so the warm-up was 120 s instead of 300, and the healthy window 350 s instead of 600. The checker therefore measured fairness but did not judge it.
+
+The processes started within 68 s of each other, and the pool was founded 99 s after the first. All 4,000 were members 42 s after that, in 22 epochs.
+Joining and the first minute of load had 137 false suspicions and no removal. The healthy window had neither.
+
+The same records were judged over three windows, by changing `warmup_s` and `run_s` in a copy of the history. The first was fixed before we saw any result.
+
+| seconds | start wait, median | p99 | worst share error | utilisation |
+| --- | --- | --- | --- | --- |
+| **120 to 470, healthy** | 19.3 ms | 47.2 ms; 53.5 in the worst lane | 3.2% | 92.0% |
+| 300 to 470 | 18.5 ms | 42.9 ms | 4.3% | 87.9% |
+| 120 to 635, with the faults | 20.0 ms | 12.1 s | 3.8% | 88.3% |
+
+The checker counts no service for a run that is later thrown away, and the faults threw away 12,752 runs, many of them begun inside the window. Counting every recorded run, slots were 99.8% busy from 120 to 470 s.
+The same loss is probably much of the share error, but we did not separate it. The faults should have come 10 minutes after the window, the length of the longest task.
+
+A peer with no replica, running its 8 tasks, had 127 MiB, 0.8 to 1.3% of a core, 9 links and 1.1 to 1.2 kB sent a second: much the same as among 364. We took no reading with the pool idle.
+
+| at | fault | what happened |
+| --- | --- | --- |
+| 472 s | 205 peers are killed; 174 start again 30 s later | Nearly all were suspect within 2.5 s, and removed after 13 more. Watched tasks waited up to 3.9 s for an acknowledgement. |
+| 522 to 582 s | 43 peers get SIGTERM, and 43 join | Such waits reached 0.7 s before the split. 24 left cleanly. The other 19 reached the end of their grace during the split, and exited before the pool had let them go. |
+| about 598 s | A third of the machines are cut off, for about 30 s | **This went badly for service.** Suspecting the far side took over 10 s, against 6 simulated. Hundreds of peers were suspected and then restored, and 501 froze their tasks for a while. As few as 21 shards served, results nearly stopped for 15 s, and ten shards stayed down until the healing. All 1,328 peers that rejoined were back, and every shard served, some 35 s after we ordered the healing. |
+
+Our partitions take up to half a minute to reach every machine, and a tunnel that has been idle can delay its first packets by seconds. We cannot say how much of the split's slowness is theirs.
+
+**No promise was broken.** Of 471,931 accepted tasks none was lost, doubled or charged twice, and nothing was overspent. Another 986 were never accepted before the load ended. Every repeated run was of a removed peer,
+and no peer stopped on an internal error. The slowest return of a removed peer's allowance that the audits could show was 56 s, close to the limit of 60; audits are not whole during a split.
