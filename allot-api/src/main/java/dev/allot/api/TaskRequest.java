@@ -30,35 +30,151 @@ public record TaskRequest(
     @Nullable Boolean atMostOnce,
     @Nullable String job) {
 
+  /** Starts a task of this lane, with every other field at its default. */
+  public static Builder builder(String lane) {
+    return new Builder(lane);
+  }
+
   public static TaskRequest sleep(String lane, @Nullable String key, long sleepMs) {
-    return new TaskRequest(
-        lane, key, null, sleepMs, null, null, null, null, null, null, null, null, null, null);
+    return builder(lane).key(key).sleepMs(sleepMs).build();
   }
 
   public static TaskRequest command(String lane, @Nullable String key, List<String> command) {
-    return new TaskRequest(
-        lane, key, command, null, null, null, null, null, null, null, null, null, null, null);
+    return builder(lane).key(key).command(command).build();
+  }
+
+  public Builder toBuilder() {
+    return builder(lane)
+        .key(key)
+        .command(command)
+        .sleepMs(sleepMs)
+        .env(env)
+        .cwd(cwd)
+        .stdin(stdin)
+        .timeLimitMs(timeLimitMs)
+        .priority(priority)
+        .slots(slots)
+        .needs(needs)
+        .retries(retries)
+        .atMostOnce(atMostOnce)
+        .job(job);
   }
 
   public TaskRequest withKey(String newKey) {
-    return new TaskRequest(
-        lane,
-        newKey,
-        command,
-        sleepMs,
-        env,
-        cwd,
-        stdin,
-        timeLimitMs,
-        priority,
-        slots,
-        needs,
-        retries,
-        atMostOnce,
-        job);
+    return toBuilder().key(newKey).build();
   }
 
   public int slotsOrDefault() {
     return slots == null ? 1 : slots;
+  }
+
+  /** Sets a task's fields by name. Null puts a field back to its default. */
+  public static final class Builder {
+    private String lane;
+    private @Nullable String key;
+    private @Nullable List<String> command;
+    private @Nullable Long sleepMs;
+    private @Nullable Map<String, String> env;
+    private @Nullable String cwd;
+    private @Nullable String stdin;
+    private @Nullable Long timeLimitMs;
+    private @Nullable Integer priority;
+    private @Nullable Integer slots;
+    private @Nullable List<String> needs;
+    private @Nullable Integer retries;
+    private @Nullable Boolean atMostOnce;
+    private @Nullable String job;
+
+    private Builder(String lane) {
+      this.lane = lane;
+    }
+
+    public Builder lane(String lane) {
+      this.lane = lane;
+      return this;
+    }
+
+    public Builder key(@Nullable String key) {
+      this.key = key;
+      return this;
+    }
+
+    public Builder command(@Nullable List<String> command) {
+      this.command = command;
+      return this;
+    }
+
+    public Builder sleepMs(@Nullable Long sleepMs) {
+      this.sleepMs = sleepMs;
+      return this;
+    }
+
+    public Builder env(@Nullable Map<String, String> env) {
+      this.env = env;
+      return this;
+    }
+
+    public Builder cwd(@Nullable String cwd) {
+      this.cwd = cwd;
+      return this;
+    }
+
+    public Builder stdin(@Nullable String stdin) {
+      this.stdin = stdin;
+      return this;
+    }
+
+    public Builder timeLimitMs(@Nullable Long timeLimitMs) {
+      this.timeLimitMs = timeLimitMs;
+      return this;
+    }
+
+    public Builder priority(@Nullable Integer priority) {
+      this.priority = priority;
+      return this;
+    }
+
+    public Builder slots(@Nullable Integer slots) {
+      this.slots = slots;
+      return this;
+    }
+
+    public Builder needs(@Nullable List<String> needs) {
+      this.needs = needs;
+      return this;
+    }
+
+    public Builder retries(@Nullable Integer retries) {
+      this.retries = retries;
+      return this;
+    }
+
+    public Builder atMostOnce(@Nullable Boolean atMostOnce) {
+      this.atMostOnce = atMostOnce;
+      return this;
+    }
+
+    public Builder job(@Nullable String job) {
+      this.job = job;
+      return this;
+    }
+
+    public TaskRequest build() {
+      return new TaskRequest(
+          lane,
+          key,
+          command,
+          sleepMs,
+          env,
+          cwd,
+          stdin,
+          timeLimitMs,
+          priority,
+          slots,
+          needs,
+          retries,
+          atMostOnce,
+          job);
+    }
   }
 }

@@ -101,21 +101,21 @@ final class TaskOptions {
 
   /** The task as far as the options describe it. Its lane is empty if they name none. */
   TaskRequest template(Host host) throws IOException {
-    return new TaskRequest(
-        requireNonNullElse(lane, ""),
-        key,
-        command.isEmpty() ? null : command,
-        sleep == null ? null : sleep.toMillis(),
-        variables.isEmpty() ? null : environment(host),
-        cwd == null ? null : cwd.toAbsolutePath().normalize().toString(),
-        stdinFile == null ? null : readStdin(stdinFile, host),
-        timeLimit == null ? null : timeLimit.toMillis(),
-        priority,
-        slots,
-        needs,
-        retries,
-        atMostOnce,
-        job);
+    return TaskRequest.builder(requireNonNullElse(lane, ""))
+        .key(key)
+        .command(command.isEmpty() ? null : command)
+        .sleepMs(sleep == null ? null : sleep.toMillis())
+        .env(variables.isEmpty() ? null : environment(host))
+        .cwd(cwd == null ? null : cwd.toAbsolutePath().normalize().toString())
+        .stdin(stdinFile == null ? null : readStdin(stdinFile, host))
+        .timeLimitMs(timeLimit == null ? null : timeLimit.toMillis())
+        .priority(priority)
+        .slots(slots)
+        .needs(needs)
+        .retries(retries)
+        .atMostOnce(atMostOnce)
+        .job(job)
+        .build();
   }
 
   private Map<String, String> environment(Host host) {

@@ -18,21 +18,10 @@ final class Templates {
       return template;
     }
     var own =
-        new TaskRequest(
-            template.lane(),
-            null,
-            command,
-            null,
-            Map.of(JobSource.ITEM_VARIABLE, item),
-            null,
-            null,
-            null,
-            null,
-            null,
-            null,
-            null,
-            null,
-            null);
+        TaskRequest.builder(template.lane())
+            .command(command)
+            .env(Map.of(JobSource.ITEM_VARIABLE, item))
+            .build();
     return merge(own, template);
   }
 
@@ -44,41 +33,26 @@ final class Templates {
   static TaskRequest merge(TaskRequest task, TaskRequest defaults) {
     boolean hasOwnWork = task.command() != null || task.sleepMs() != null;
     TaskRequest work = hasOwnWork ? task : defaults;
-    return new TaskRequest(
-        requireNonNullElse(task.lane(), defaults.lane()),
-        task.key(),
-        work.command(),
-        work.sleepMs(),
-        mergeVariables(task.env(), defaults.env()),
-        either(task.cwd(), defaults.cwd()),
-        either(task.stdin(), defaults.stdin()),
-        either(task.timeLimitMs(), defaults.timeLimitMs()),
-        either(task.priority(), defaults.priority()),
-        either(task.slots(), defaults.slots()),
-        either(task.needs(), defaults.needs()),
-        either(task.retries(), defaults.retries()),
-        either(task.atMostOnce(), defaults.atMostOnce()),
-        either(task.job(), defaults.job()));
+    return TaskRequest.builder(requireNonNullElse(task.lane(), defaults.lane()))
+        .key(task.key())
+        .command(work.command())
+        .sleepMs(work.sleepMs())
+        .env(mergeVariables(task.env(), defaults.env()))
+        .cwd(either(task.cwd(), defaults.cwd()))
+        .stdin(either(task.stdin(), defaults.stdin()))
+        .timeLimitMs(either(task.timeLimitMs(), defaults.timeLimitMs()))
+        .priority(either(task.priority(), defaults.priority()))
+        .slots(either(task.slots(), defaults.slots()))
+        .needs(either(task.needs(), defaults.needs()))
+        .retries(either(task.retries(), defaults.retries()))
+        .atMostOnce(either(task.atMostOnce(), defaults.atMostOnce()))
+        .job(either(task.job(), defaults.job()))
+        .build();
   }
 
   static TaskRequest inJob(TaskRequest task, String job, long number) {
-    var naming =
-        new TaskRequest(
-            task.lane(),
-            null,
-            null,
-            null,
-            null,
-            null,
-            null,
-            null,
-            null,
-            null,
-            null,
-            null,
-            null,
-            job);
-    return merge(naming, task).withKey(requireNonNullElse(task.key(), job + ":" + number));
+    String key = requireNonNullElse(task.key(), job + ":" + number);
+    return task.toBuilder().job(job).key(key).build();
   }
 
   private static @Nullable Map<String, String> mergeVariables(

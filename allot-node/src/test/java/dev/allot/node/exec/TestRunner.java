@@ -47,8 +47,13 @@ final class TestRunner implements AutoCloseable {
 
   static TaskRequest request(
       List<String> command, Map<String, String> env, String cwd, String stdin) {
-    return new TaskRequest(
-        "a", "key", command, null, env, cwd, stdin, null, null, null, null, null, null, null);
+    return TaskRequest.builder("a")
+        .key("key")
+        .command(command)
+        .env(env)
+        .cwd(cwd)
+        .stdin(stdin)
+        .build();
   }
 
   Started start(TaskRequest request) {

@@ -64,20 +64,16 @@ final class TaskMaker {
       command = dice.chance(0.5) ? List.of("false") : List.of("sleep", "" + durationMs / 1e3);
     }
     boolean atMostOnce = dice.chance(0.05);
-    return new TaskRequest(
-        lane,
-        /* key= */ null,
-        command,
-        command == null ? durationMs : null,
-        /* env= */ null,
-        /* cwd= */ null,
-        /* stdin= */ null,
-        /* timeLimitMs= */ dice.chance(0.05) ? Long.valueOf(dice.logBetween(10, 5000)) : null,
-        /* priority= */ dice.chance(0.1) ? dice.between(0, 5) : null,
-        fits == null ? null : dice.between(1, Math.min(fits.slots(), scenario.widestTask())),
-        fits == null || fits.labels().isEmpty() ? null : fits.labels(),
-        /* retries= */ !atMostOnce && dice.chance(0.2) ? dice.between(1, 2) : null,
-        atMostOnce ? true : null,
-        /* job= */ dice.chance(0.2) ? dice.oneOf(JOBS) : null);
+    return TaskRequest.builder(lane)
+        .command(command)
+        .sleepMs(command == null ? durationMs : null)
+        .timeLimitMs(dice.chance(0.05) ? Long.valueOf(dice.logBetween(10, 5000)) : null)
+        .priority(dice.chance(0.1) ? dice.between(0, 5) : null)
+        .slots(fits == null ? null : dice.between(1, Math.min(fits.slots(), scenario.widestTask())))
+        .needs(fits == null || fits.labels().isEmpty() ? null : fits.labels())
+        .retries(!atMostOnce && dice.chance(0.2) ? dice.between(1, 2) : null)
+        .atMostOnce(atMostOnce ? true : null)
+        .job(dice.chance(0.2) ? dice.oneOf(JOBS) : null)
+        .build();
   }
 }

@@ -46,26 +46,23 @@ record FormatSample(
 
   /** Sets every component that a key's digest covers, but for those that exclude another. */
   static final TaskRequest FULL =
-      new TaskRequest(
-          "team/a",
-          "full",
-          List.of("false"),
-          null,
-          Map.of("NAME", "välue"),
-          "/tmp",
-          "input",
-          9_000L,
-          5,
-          2,
-          List.of("gpu"),
-          1,
-          false,
-          "job");
+      TaskRequest.builder("team/a")
+          .key("full")
+          .command(List.of("false"))
+          .env(Map.of("NAME", "välue"))
+          .cwd("/tmp")
+          .stdin("input")
+          .timeLimitMs(9_000L)
+          .priority(5)
+          .slots(2)
+          .needs(List.of("gpu"))
+          .retries(1)
+          .atMostOnce(false)
+          .job("job")
+          .build();
 
   static final TaskRequest ONCE =
-      new TaskRequest(
-          "team/a", "once", null, 600_000L, null, null, null, null, null, null, null, null, true,
-          null);
+      TaskRequest.builder("team/a").key("once").sleepMs(600_000L).atMostOnce(true).build();
 
   static Lanes lanes(double weightOfHeld) {
     var leaf = new Lanes.Node(2, null, null, 2, null, 500L);

@@ -84,14 +84,16 @@ final class Stage implements Observer {
 
   static TaskRequest sleep(String lane, long sleepMs, int priority, int slots, String... needs) {
     List<String> labels = List.of(needs);
-    return new TaskRequest(
-        lane, null, null, sleepMs, null, null, null, null, priority, slots, labels, null, null,
-        null);
+    return TaskRequest.builder(lane)
+        .sleepMs(sleepMs)
+        .priority(priority)
+        .slots(slots)
+        .needs(labels)
+        .build();
   }
 
   static TaskRequest inJob(String lane, String job) {
-    return new TaskRequest(
-        lane, null, null, 10L, null, null, null, null, null, null, null, null, null, job);
+    return TaskRequest.builder(lane).sleepMs(10L).job(job).build();
   }
 
   static void assertFails(ThrowingCallable call, ApiError.Code code) {

@@ -181,21 +181,12 @@ final class Sender {
     TaskStream stream = streamOf(task);
     List<String> needs = stream.needs().isEmpty() ? null : stream.needs();
     long sleepMs = tasks.durationMs(task);
-    return new TaskRequest(
-        stream.lane(),
-        tasks.key(task),
-        null,
-        sleepMs,
-        null,
-        null,
-        null,
-        null,
-        null,
-        stream.slots(),
-        needs,
-        null,
-        null,
-        null);
+    return TaskRequest.builder(stream.lane())
+        .key(tasks.key(task))
+        .sleepMs(sleepMs)
+        .slots(stream.slots())
+        .needs(needs)
+        .build();
   }
 
   private TaskStream streamOf(int task) {
