@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * components. A component added at the end reads as null or zero from older data.
  */
 public final class Codec {
-  /** Stands in every data folder and opens every link. Raise it when old peers could misread. */
+  /** Stands in every data folder. Raise it when an older release could misread what is stored. */
   public static final int FORMAT_VERSION = 1;
 
   public static final Codec PLAIN = new Codec(List.of());

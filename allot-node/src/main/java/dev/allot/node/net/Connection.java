@@ -2,6 +2,7 @@ package dev.allot.node.net;
 
 import dev.allot.codec.Codec;
 import dev.allot.env.Address;
+import dev.allot.peer.Wire;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -124,7 +125,7 @@ final class Connection extends ByteToMessageDecoder {
 
   @Override
   public void handlerAdded(ChannelHandlerContext context) {
-    write(channel.alloc().buffer().writeInt(Codec.FORMAT_VERSION));
+    write(channel.alloc().buffer().writeInt(Wire.VERSION));
     if (dialledWith != null) {
       greet(dialledWith);
     }
@@ -148,10 +149,10 @@ final class Connection extends ByteToMessageDecoder {
 
   private void readVersion(ByteBuf in) throws ProtocolException {
     int version = in.getInt(in.readerIndex());
-    if (version != Codec.FORMAT_VERSION) {
+    if (version != Wire.VERSION) {
       throw new ProtocolException(
           "it speaks format version %d, and this peer speaks %d; run one release on both"
-              .formatted(version, Codec.FORMAT_VERSION));
+              .formatted(version, Wire.VERSION));
     }
     in.skipBytes(Integer.BYTES);
     versionRead = true;

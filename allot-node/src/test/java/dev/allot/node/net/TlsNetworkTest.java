@@ -5,11 +5,11 @@ import static dev.allot.node.TestLoop.freeAddress;
 import static dev.allot.node.TestLoop.next;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.allot.codec.Codec;
 import dev.allot.env.Address;
 import dev.allot.node.tls.Certificates;
 import dev.allot.node.tls.Identity;
 import dev.allot.node.tls.Tls;
+import dev.allot.peer.Wire;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.ByteBufUtil;
@@ -170,7 +170,7 @@ class TlsNetworkTest {
             .endpointIdentificationAlgorithm(null)
             .build();
 
-    assertThat(sendVersion(a, tls, Codec.FORMAT_VERSION)).as("bytes answered").isZero();
+    assertThat(sendVersion(a, tls, Wire.VERSION)).as("bytes answered").isZero();
   }
 
   @Test
@@ -179,7 +179,7 @@ class TlsNetworkTest {
 
     assertThat(sendVersion(a, Tls.peerClient(KEY), 99)).as("its own version").isEqualTo(4);
     assertThat(next(a.test.logged))
-        .contains("format version 99", "this peer speaks " + Codec.FORMAT_VERSION);
+        .contains("format version 99", "this peer speaks " + Wire.VERSION);
   }
 
   /** Returns how many bytes the peer said before it hung up. */
