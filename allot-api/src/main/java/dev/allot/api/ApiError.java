@@ -1,5 +1,8 @@
 package dev.allot.api;
 
+import java.util.Arrays;
+import java.util.Optional;
+
 /** Why a call failed. The message names the cause and the field. */
 public record ApiError(Code code, String message) {
 
@@ -19,6 +22,10 @@ public record ApiError(Code code, String message) {
 
     Code(int httpStatus) {
       this.httpStatus = httpStatus;
+    }
+
+    public static Optional<Code> ofHttpStatus(int status) {
+      return Arrays.stream(values()).filter(code -> code.httpStatus == status).findFirst();
     }
 
     public int httpStatus() {

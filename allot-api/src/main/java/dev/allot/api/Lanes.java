@@ -1,6 +1,9 @@
 package dev.allot.api;
 
+import static java.util.Objects.requireNonNullElse;
+
 import com.fasterxml.jackson.annotation.JsonFormat;
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +35,21 @@ public record Lanes(Map<String, Node> lanes) {
         @Nullable Integer shards,
         @Nullable Map<String, Node> lanes) {
       this(weight, cap, paused, shards, lanes, null);
+    }
+
+    /** A leaf with no limits. */
+    public static Node of(double weight) {
+      return new Node(weight, null, null, null, null);
+    }
+
+    /** Empty for a leaf. */
+    public Map<String, Node> children() {
+      return requireNonNullElse(lanes, Map.of());
+    }
+
+    @JsonIgnore
+    public boolean isLeaf() {
+      return children().isEmpty();
     }
   }
 }

@@ -11,7 +11,6 @@ import java.io.UncheckedIOException;
 import java.net.HttpURLConnection;
 import java.net.URI;
 import java.time.Duration;
-import java.util.Arrays;
 
 /** A peer's reply. */
 record Response(URI peer, int status, JsonNode body, Duration retryAfter) {
@@ -40,9 +39,7 @@ record Response(URI peer, int status, JsonNode body, Duration retryAfter) {
 
   ApiException failure() {
     ApiError.Code code =
-        Arrays.stream(ApiError.Code.values())
-            .filter(known -> known.httpStatus() == status)
-            .findFirst()
+        ApiError.Code.ofHttpStatus(status)
             .orElse(isTransient() ? ApiError.Code.UNAVAILABLE : ApiError.Code.INVALID);
     String unexplained =
         code == ApiError.Code.UNAUTHORIZED

@@ -39,7 +39,6 @@ import java.io.UncheckedIOException;
 import java.net.URI;
 import java.net.URLEncoder;
 import java.security.cert.CertificateException;
-import java.util.Arrays;
 import java.util.List;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
@@ -228,10 +227,7 @@ public final class HttpPeer implements PeerCalls {
 
   private static ApiException errorIn(FullHttpResponse reply) throws IOException {
     ApiError.Code code =
-        Arrays.stream(ApiError.Code.values())
-            .filter(known -> known.httpStatus() == reply.status().code())
-            .findFirst()
-            .orElse(ApiError.Code.UNAVAILABLE);
+        ApiError.Code.ofHttpStatus(reply.status().code()).orElse(ApiError.Code.UNAVAILABLE);
     String message = JSON.readTree(bodyOf(reply)).path("error").path("message").asText();
     return new ApiException(code, message.isEmpty() ? reply.status().toString() : message);
   }

@@ -33,8 +33,8 @@ public final class UpCommand extends Subcommand {
   private static final Lanes DEFAULT_LANES =
       new Lanes(
           Map.of(
-              "interactive", new Lanes.Node(3, null, null, null, null),
-              "batch", new Lanes.Node(1, null, null, null, null)));
+              "interactive", Lanes.Node.of(3),
+              "batch", Lanes.Node.of(1)));
 
   @Option(names = "--peers", paramLabel = "N", description = "Peers, 3 or more. Default: 5.")
   int peers = 5;

@@ -45,12 +45,7 @@ public final class Demo {
   private static final String HEAVY = "search";
   private static final String LIGHT = "reports";
   private static final Lanes LANES =
-      new Lanes(
-          Map.of(
-              HEAVY,
-              new Lanes.Node(3, null, null, null, null),
-              LIGHT,
-              new Lanes.Node(1, null, null, null, null)));
+      new Lanes(Map.of(HEAVY, Lanes.Node.of(3), LIGHT, Lanes.Node.of(1)));
 
   private final LocalPool pool;
   private final PrintWriter out;

@@ -14,7 +14,7 @@ public final class LaneShares {
   /** One node of the tree. */
   public record Share(String path, Lanes.Node node, double fraction) {
     public boolean isLeaf() {
-      return node.lanes() == null || node.lanes().isEmpty();
+      return node.isLeaf();
     }
 
     /** Its weight, limits and pause in a few words. */
@@ -75,9 +75,7 @@ public final class LaneShares {
             (name, node) -> {
               var share = new Share(prefix + name, node, fraction * node.weight() / total);
               shares.put(share.path(), share);
-              if (node.lanes() != null) {
-                divide(share.fraction(), share.path() + "/", node.lanes(), shares);
-              }
+              divide(share.fraction(), share.path() + "/", node.children(), shares);
             });
   }
 }

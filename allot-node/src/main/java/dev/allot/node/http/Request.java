@@ -1,22 +1,17 @@
 package dev.allot.node.http;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.base.Strings;
 import com.google.common.primitives.Longs;
 import dev.allot.api.ApiException;
-import java.math.BigDecimal;
+import dev.allot.api.Times;
+import java.time.Duration;
 import java.util.Map;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** A request that has been routed and authorised. */
 public final class Request {
-  private static final Pattern DURATION =
-      Pattern.compile("(\\d{1,9}(?:\\.\\d{1,9})?)(ms|s|m|h|d)?");
-  private static final Map<String, Long> UNIT_MS =
-      Map.of("ms", 1L, "s", 1000L, "m", 60_000L, "h", 3_600_000L, "d", 86_400_000L);
 
   private final PoolCalls pool;
   private final Map<String, String> parameters;
@@ -49,12 +44,12 @@ public final class Request {
     if (text == null) {
       return ifMissing;
     }
-    var parts = DURATION.matcher(text);
-    if (!parts.matches()) {
+    Duration time =
+        Times.parse(Character.isDigit(text.charAt(text.length() - 1)) ? text + "s" : text);
+    if (time == null) {
       throw ApiException.invalid(name + ": must be a time such as 500ms, 30s or 2m, not " + text);
     }
-    long unitMs = requireNonNull(UNIT_MS.get(requireNonNullElse(parts.group(2), "s")));
-    return new BigDecimal(parts.group(1)).multiply(BigDecimal.valueOf(unitMs)).longValue();
+    return time.toMillis();
   }
 
   /** Null if the parameter is missing. */

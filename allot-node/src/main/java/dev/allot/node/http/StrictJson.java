@@ -23,13 +23,12 @@ import com.fasterxml.jackson.databind.exc.MismatchedInputException;
 import com.fasterxml.jackson.databind.exc.UnrecognizedPropertyException;
 import com.fasterxml.jackson.databind.type.LogicalType;
 import com.google.common.base.Throwables;
-import com.google.common.primitives.Primitives;
 import dev.allot.api.ApiException;
 import dev.allot.api.Json;
+import dev.allot.api.JsonErrors;
 import dev.allot.node.log.Failures;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.util.Collection;
 import java.util.stream.Collectors;
 
 /**
@@ -90,7 +89,8 @@ public final class StrictJson {
   }
 
   private static ApiException explain(IOException failure) {
-    String field = failure instanceof JsonMappingException e ? fieldOf(e) : "the body";
+    String path = failure instanceof JsonMappingException e ? JsonErrors.pathOf(e) : "";
+    String field = path.isEmpty() ? "the body" : path;
     return switch (Throwables.getRootCause(failure)) {
       case StreamConstraintsException _ ->
           ApiException.invalid(
@@ -100,7 +100,11 @@ public final class StrictJson {
           ApiException.invalid(field + ": unknown field; the fields here are " + knownFields(e));
       case InvalidNullException _ -> ApiException.invalid(field + ": must not hold null");
       case InputCoercionException _ -> ApiException.invalid(field + ": the number is too large");
-      case MismatchedInputException e -> ApiException.invalid(field + ": must be " + kindOf(e));
+      case MismatchedInputException e ->
+          ApiException.invalid(
+              field
+                  + ": must be "
+                  + JsonErrors.kindOf(requireNonNullElse(e.getTargetType(), Object.class)));
       case JsonProcessingException e -> ApiException.invalid(syntaxError(e));
       case Throwable e -> ApiException.invalid(field + ": " + Failures.reason(e));
     };
@@ -116,36 +120,10 @@ public final class StrictJson {
     return "the body is not valid JSON" + where + ": " + cause;
   }
 
-  private static String fieldOf(JsonMappingException failure) {
-    var path = new StringBuilder();
-    for (JsonMappingException.Reference step : failure.getPath()) {
-      if (step.getFieldName() != null) {
-        path.append(path.isEmpty() ? "" : ".").append(step.getFieldName());
-      } else {
-        path.append('[').append(step.getIndex()).append(']');
-      }
-    }
-    return path.isEmpty() ? "the body" : path.toString();
-  }
-
   private static String knownFields(UnrecognizedPropertyException failure) {
     return failure.getKnownPropertyIds().stream()
         .map(String::valueOf)
         .sorted()
         .collect(Collectors.joining(", "));
-  }
-
-  private static String kindOf(MismatchedInputException failure) {
-    Class<?> type = Primitives.wrap(requireNonNullElse(failure.getTargetType(), Object.class));
-    if (type == String.class) {
-      return "a string";
-    } else if (type == Integer.class || type == Long.class) {
-      return "a whole number";
-    } else if (type == Double.class) {
-      return "a number";
-    } else if (type == Boolean.class) {
-      return "true or false";
-    }
-    return Collection.class.isAssignableFrom(type) ? "a list" : "an object";
   }
 }

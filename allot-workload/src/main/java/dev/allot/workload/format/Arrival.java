@@ -29,16 +29,4 @@ public record Arrival(
     checkArgument((burst == null) == (everyS == null), "burst and every_s go together");
     checkArgument(everyS == null || everyS >= 0.001, "every_s must be 0.001 or more");
   }
-
-  public static Arrival closedLoop(int outstanding) {
-    return new Arrival(outstanding, null, null, null);
-  }
-
-  public static Arrival poisson(double perS) {
-    return new Arrival(null, perS, null, null);
-  }
-
-  public static Arrival bursts(int burst, double everyS) {
-    return new Arrival(null, null, burst, everyS);
-  }
 }

@@ -47,14 +47,6 @@ public record Durations(
     checkArgument(mix == null || !mix.isEmpty(), "mix must have a part");
   }
 
-  public static Durations exactly(double ms) {
-    return new Durations(ms, null, null, null);
-  }
-
-  public static Durations between(double leastMs, double mostMs) {
-    return new Durations(null, List.of(leastMs, mostMs), null, null);
-  }
-
   /** StrictMath, so that a seed draws the same tasks on every machine. */
   public int drawMs(RandomGenerator random) {
     if (fixed != null) {

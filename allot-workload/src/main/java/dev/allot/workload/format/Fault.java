@@ -98,10 +98,4 @@ public record Fault(
     lanes = Collections.unmodifiableMap(new LinkedHashMap<>(requireNonNullElse(lanes, Map.of())));
     checkArgument(lanes.isEmpty() != (kind == Kind.REWEIGHT), "lanes and reweight go together");
   }
-
-  /** A fault that strikes some peers at once, and takes no other setting. */
-  public static Fault of(double atS, Kind kind, int count, @Nullable Double forS) {
-    return new Fault(
-        atS, kind, count, null, null, forS, 0, null, null, null, false, null, Map.of());
-  }
 }

@@ -1,7 +1,6 @@
 package dev.allot.workload.format;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.Objects.requireNonNullElse;
 
 import dev.allot.api.Lanes;
 import java.util.LinkedHashMap;
@@ -48,7 +47,7 @@ public final class LanePaths {
     nodes.forEach(
         (name, node) -> {
           weights.put(prefix + name, node.weight());
-          addPaths(prefix + name + "/", requireNonNullElse(node.lanes(), Map.of()), weights);
+          addPaths(prefix + name + "/", node.children(), weights);
         });
   }
 }

@@ -40,12 +40,6 @@ public record TaskStream(
     needs = List.copyOf(requireNonNullElse(needs, List.of()));
   }
 
-  /** A stream that is always on, with every option at its default. */
-  public static TaskStream of(String lane, Arrival arrival, Durations durationMs) {
-    return new TaskStream(
-        lane, arrival, durationMs, 0, null, null, null, null, List.of(), 0, false);
-  }
-
   public int slotsOrDefault() {
     return slots == null ? 1 : slots;
   }

@@ -16,13 +16,13 @@ import com.fasterxml.jackson.databind.exc.MismatchedInputException;
 import com.fasterxml.jackson.databind.exc.ValueInstantiationException;
 import dev.allot.api.ApiException;
 import dev.allot.api.Json;
+import dev.allot.api.JsonErrors;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.util.Arrays;
-import java.util.Collection;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
@@ -67,10 +67,11 @@ public final class WorkloadFile {
       rejectUnknownKeys(name + ": ", "", tree, READER.getValueType());
       return READER.readValue(json);
     } catch (JsonProcessingException e) {
-      String path = e instanceof JsonMappingException mapping ? pathOf(mapping) : "";
+      String path = e instanceof JsonMappingException mapping ? JsonErrors.pathOf(mapping) : "";
       boolean wholeFile = path.isEmpty() && e instanceof ValueInstantiationException;
       String line = wholeFile || e.getLocation() == null ? "" : ":" + e.getLocation().getLineNr();
-      throw ApiException.invalid(name + line + ": " + path + causeOf(e));
+      throw ApiException.invalid(
+          name + line + ": " + (path.isEmpty() ? "" : path + ": ") + causeOf(e));
     }
   }
 
@@ -98,41 +99,14 @@ public final class WorkloadFile {
     }
   }
 
-  private static String pathOf(JsonMappingException e) {
-    StringBuilder path = new StringBuilder();
-    for (JsonMappingException.Reference step : e.getPath()) {
-      if (step.getFieldName() == null) {
-        path.append('[').append(step.getIndex()).append(']');
-      } else {
-        path.append(path.isEmpty() ? "" : ".").append(step.getFieldName());
-      }
-    }
-    return path.isEmpty() ? "" : path + ": ";
-  }
-
   private static String causeOf(JsonProcessingException e) {
     if (e instanceof ValueInstantiationException && e.getCause() != null) {
       return String.valueOf(e.getCause().getMessage());
     }
     if (e instanceof MismatchedInputException mismatch && mismatch.getTargetType() != null) {
-      return "expected " + describe(mismatch.getTargetType());
+      Class<?> type = mismatch.getTargetType();
+      return "expected " + JsonErrors.kindOf(type == Durations.Part.class ? List.class : type);
     }
     return e.getOriginalMessage();
-  }
-
-  private static String describe(Class<?> type) {
-    if (type.isEnum()) {
-      return "one of " + Arrays.toString(type.getEnumConstants());
-    }
-    if (Collection.class.isAssignableFrom(type) || type == Durations.Part.class) {
-      return "a list";
-    }
-    return switch (type.getSimpleName()) {
-      case "int", "Integer", "long", "Long" -> "a whole number";
-      case "double", "Double" -> "a number";
-      case "boolean" -> "true or false";
-      case "String" -> "text";
-      default -> "one object";
-    };
   }
 }

@@ -12,7 +12,6 @@ import dev.allot.workload.report.LaneShare;
 import dev.allot.workload.report.Violation.Promise;
 import java.util.List;
 import java.util.Optional;
-import org.jspecify.annotations.Nullable;
 
 /** The fairness promise, which covers a full window on a healthy network. */
 final class FairnessCheck {
@@ -48,8 +47,8 @@ final class FairnessCheck {
         .map(kind -> "the network was not healthy (" + kind + ")");
   }
 
-  static void check(List<LaneShare> lanes, @Nullable Figures ideal, Findings findings) {
-    Double idealError = ideal == null ? null : ideal.worstShareErrorAtFinish();
+  static void check(List<LaneShare> lanes, Figures ideal, Findings findings) {
+    Double idealError = ideal.worstShareErrorAtFinish();
     boolean strict = idealError != null && idealError <= IDEAL_AT_FINISH;
     for (LaneShare lane : lanes.stream().filter(LaneShare::backlogged).toList()) {
       if (Math.abs(lane.error()) > LIMIT) {

@@ -61,11 +61,6 @@ public final class Judge {
         .report(IdealScheduler.figures(history.workload(), history.weights()));
   }
 
-  /** Quicker, but with no ideal to say where the stricter reading of fairness is promised. */
-  public static Report withoutIdeal(History history, RunLog runs) {
-    return new Judge(history, runs).report(null);
-  }
-
   private void take(int task, List<Attempt> attempts) {
     int stream = tasks.stream(task);
     String lane = workload.streams().get(stream).lane();
@@ -131,7 +126,7 @@ public final class Judge {
     return Math.max(endedAt, recorded.startedAt());
   }
 
-  private Report report(@Nullable Figures ideal) {
+  private Report report(Figures ideal) {
     Shares shares = meter.shares(history.capacities(), history.weights());
     FairnessCheck.exemption(history)
         .ifPresentOrElse(

@@ -49,22 +49,6 @@ final class WeightTree {
     return requireNonNull(numbers.get(path));
   }
 
-  String path(int node) {
-    return paths.get(node);
-  }
-
-  int parent(int node) {
-    return parent[node];
-  }
-
-  int[] children(int node) {
-    return children[node];
-  }
-
-  double weight(int node) {
-    return weight[node];
-  }
-
   /** Shares out the total by weighted max-min at every level, given the demand of each leaf. */
   double[] dues(double[] leafDemand, double total) {
     double[] demand = leafDemand.clone();

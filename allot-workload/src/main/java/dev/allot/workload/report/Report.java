@@ -38,7 +38,7 @@ public record Report(
     @Nullable Double clockUncertaintyMs,
     List<Violation> violations,
     List<String> notes,
-    @Nullable Figures ideal,
+    Figures ideal,
     List<LaneShare> lanes) {
 
   /** Resident memory of the peers. */

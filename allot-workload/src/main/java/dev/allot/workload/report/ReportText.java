@@ -102,7 +102,7 @@ public final class ReportText {
 
   private void compare(String name, Function<Figures, String> cell) {
     String pool = cell.apply(report.figures());
-    String ideal = report.ideal() == null ? "-" : cell.apply(report.ideal());
+    String ideal = cell.apply(report.ideal());
     if (!pool.equals("-") || !ideal.equals("-")) {
       line("%-34s %12s %12s", name, pool, ideal);
     }
