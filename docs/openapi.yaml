@@ -153,6 +153,14 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Lanes"}
         default: {$ref: "#/components/responses/Failure"}
+  /v1/lanes/preview:
+    post:
+      operationId: previewLanes
+      summary: Answer as replacing the weight tree would, and change nothing.
+      requestBody: {$ref: "#/components/requestBodies/Lanes"}
+      responses:
+        "200": {$ref: "#/components/responses/Lanes"}
+        default: {$ref: "#/components/responses/Failure"}
   /v1/peers:
     get:
       operationId: peers

@@ -171,6 +171,11 @@ public final class AllotClient {
     return failover.send(Call.put("/v1/lanes", lanes)).as(Lanes.class);
   }
 
+  /** Answers as {@link #setLanes} would, and changes nothing. */
+  public Lanes previewLanes(Lanes lanes) {
+    return failover.send(Call.post("/v1/lanes/preview", lanes)).as(Lanes.class);
+  }
+
   public Peers peers() {
     return failover.send(Call.get("/v1/peers")).as(Peers.class);
   }

@@ -6,6 +6,7 @@ import dev.allot.dispatch.PoolLoad;
 import dev.allot.env.PeerId;
 import dev.allot.env.Runner;
 import dev.allot.lane.Lane;
+import dev.allot.lane.LaneTree;
 import dev.allot.routing.Router;
 import dev.allot.shard.FeedPart;
 import dev.allot.shard.Shard;
@@ -50,7 +51,7 @@ public final class Desk {
       reply.accept(
           new Response.NotServed(
               "fewer than 3 replicas of shard " + call.shard() + " are reachable"));
-    } else if (!knowsLanes(call.request())) {
+    } else if (!knowsLanes(call)) {
       reply.accept(
           new Response.NotServed(
               "the owner of shard " + call.shard() + " has not heard of the lane yet"));
@@ -120,10 +121,16 @@ public final class Desk {
     return router.view().epoch() >= memberInEpoch && router.view().member(peer) == null;
   }
 
-  private boolean knowsLanes(Request request) {
-    int known = router.view().charter().lanes().size();
-    return switch (request) {
-      case Request.Submit submit -> submit.tasks().stream().allMatch(task -> task.lane() < known);
+  private boolean knowsLanes(CallMessage.Call call) {
+    LaneTree lanes = router.view().charter().lanes();
+    int known = lanes.size();
+    // A lane that seems removed may be back in the caller's newer view.
+    boolean upToDate = router.view().epoch() >= call.epoch();
+    return switch (call.request()) {
+      case Request.Submit submit ->
+          submit.tasks().stream()
+              .allMatch(task -> task.lane() < known && (upToDate || lanes.get(task.lane()).open()));
+      case Request.FindKeys find -> find.laneVersion() <= lanes.version();
       case Request.CountJobs count -> count.lanes().stream().allMatch(lane -> lane < known);
       case Request.CancelJob cancel -> cancel.lane() < known;
       default -> true;
@@ -135,6 +142,8 @@ public final class Desk {
     switch (request) {
       case Request.Submit submit ->
           tasks.submit(submit.tasks(), admitted -> reply.accept(new Response.Admissions(admitted)));
+      case Request.FindKeys find ->
+          tasks.findKeys(find.keys(), any -> reply.accept(new Response.KeysFound(any)));
       case Request.Read read ->
           tasks.read(read.task(), read.waitMs(), task -> reply.accept(new Response.Found(task)));
       case Request.Cancel cancel ->

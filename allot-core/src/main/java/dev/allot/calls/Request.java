@@ -1,6 +1,7 @@
 package dev.allot.calls;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import dev.allot.shard.LaneKey;
 import dev.allot.shard.NewTask;
 import dev.allot.task.TaskRef;
 import java.util.List;
@@ -11,6 +12,9 @@ import org.jspecify.annotations.Nullable;
 public sealed interface Request {
   /** Answered with {@link Response.Admissions}. */
   record Submit(List<NewTask> tasks) implements Request {}
+
+  /** Answered with {@link Response.KeysFound}, by an owner that knows this version of the tree. */
+  record FindKeys(long laneVersion, List<LaneKey> keys) implements Request {}
 
   /** Answered with {@link Response.Found}. */
   record Read(TaskRef task, long waitMs) implements Request {}

@@ -23,6 +23,9 @@ public sealed interface Response {
   /** In the order of the tasks. */
   record Admissions(List<Admitted> tasks) implements Response {}
 
+  /** Whether the shard has accepted any of the keys. */
+  record KeysFound(boolean any) implements Response {}
+
   /** Null if the task surely does not exist. */
   record Found(@Nullable Task task) implements Response {}
 

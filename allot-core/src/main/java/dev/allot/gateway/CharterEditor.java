@@ -6,7 +6,6 @@ import dev.allot.api.Lanes;
 import dev.allot.api.Reply;
 import dev.allot.api.Token;
 import dev.allot.env.Context;
-import dev.allot.lane.LaneRules;
 import dev.allot.lane.LaneTree;
 import dev.allot.membership.Membership;
 import dev.allot.task.TaskRules;
@@ -47,13 +46,18 @@ final class CharterEditor {
         reply,
         charter -> reply.ok(charter.lanes().toLanes()),
         (charter, id) -> {
-          if (charter.lanes().edit(lanes, charter.mint().mintedMs().size()).size()
-              > LaneRules.MAX_EVER) {
-            throw ApiException.invalid(
-                "lanes: a pool can use at most " + LaneRules.MAX_EVER + " lane names in its life");
-          }
+          edited(charter, lanes);
           return new CharterAmendment.Revise(charter.revision(), id, lanes, null);
         });
+  }
+
+  void previewLanes(Lanes lanes, Reply<Lanes> reply) {
+    LaneTree.validate(lanes);
+    fresh.then(reply, view -> reply.ok(edited(view.charter(), lanes).toLanes()));
+  }
+
+  private static LaneTree edited(Charter charter, Lanes lanes) {
+    return charter.lanes().editAsAsked(lanes, charter.mint().mintedMs().size());
   }
 
   void addToken(String name, String lane, String hash, Reply<Token> reply) {

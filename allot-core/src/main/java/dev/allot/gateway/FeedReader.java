@@ -12,6 +12,7 @@ import dev.allot.calls.CallMessage;
 import dev.allot.calls.Caller;
 import dev.allot.calls.Response;
 import dev.allot.codec.Codec;
+import dev.allot.env.Countdown;
 import dev.allot.env.Loop;
 import dev.allot.env.PeerId;
 import dev.allot.routing.Router;

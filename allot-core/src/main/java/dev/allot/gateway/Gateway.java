@@ -139,6 +139,10 @@ public final class Gateway {
     editor.setLanes(lanes, reply);
   }
 
+  public void previewLanes(Lanes lanes, Reply<Lanes> reply) {
+    editor.previewLanes(lanes, reply);
+  }
+
   public void tokens(Reply<List<Token>> reply) {
     fresh.then(reply, view -> reply.ok(CharterEditor.tokensOf(view.charter())));
   }

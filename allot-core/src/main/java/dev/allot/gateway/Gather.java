@@ -3,6 +3,7 @@ package dev.allot.gateway;
 import dev.allot.calls.Caller;
 import dev.allot.calls.Request;
 import dev.allot.calls.Response;
+import dev.allot.env.Countdown;
 import dev.allot.view.View;
 import java.util.ArrayList;
 import java.util.Collections;

@@ -79,6 +79,9 @@ public interface PoolApi {
 
   void setLanes(Lanes lanes, Reply<Lanes> reply);
 
+  /** Answers as {@link #setLanes} would, and changes nothing. */
+  void previewLanes(Lanes lanes, Reply<Lanes> reply);
+
   void peers(Reply<Peers> reply);
 
   void ledger(Reply<LedgerReport> reply);

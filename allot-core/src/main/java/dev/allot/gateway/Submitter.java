@@ -11,6 +11,7 @@ import dev.allot.calls.Caller;
 import dev.allot.calls.Request;
 import dev.allot.calls.Response;
 import dev.allot.env.Context;
+import dev.allot.env.Countdown;
 import dev.allot.lane.Lane;
 import dev.allot.lane.LaneTree;
 import dev.allot.routing.Router;
@@ -53,8 +54,31 @@ final class Submitter {
     if (tasks.stream().allMatch(task -> isLeaf(known.open(task.lane())))) {
       send(tasks, known, reply);
     } else {
-      fresh.then(reply, view -> send(tasks, view.charter().lanes(), reply));
+      fresh.then(reply, view -> sendUnlessInvalid(tasks, view.charter().lanes(), reply));
     }
+  }
+
+  private void sendUnlessInvalid(
+      List<TaskRequest> tasks, LaneTree lanes, Reply<List<Submission>> reply) {
+    RemovedLanes.mayHoldAny(
+        caller,
+        lanes,
+        tasks,
+        resent -> {
+          for (int i = 0; i < tasks.size(); i++) {
+            String path = tasks.get(i).lane();
+            Lane lane = lanes.leaf(path);
+            if (lane == null || !(lane.open() || resent)) {
+              String problem =
+                  lanes.open(path) == null
+                      ? "there is no lane '" + path + "'"
+                      : "'" + path + "' is a group; tasks go to a lane under it";
+              reply.fail(new ApiError(ApiError.Code.INVALID, "tasks[" + i + "].lane: " + problem));
+              return;
+            }
+          }
+          send(tasks, lanes, reply);
+        });
   }
 
   private static boolean isLeaf(@Nullable Lane lane) {
@@ -82,7 +106,7 @@ final class Submitter {
     Map<Integer, Deque<Item>> byShard = new LinkedHashMap<>();
     for (int i = 0; i < tasks.size(); i++) {
       TaskRequest task = tasks.get(i);
-      Lane lane = leaf(lanes, task.lane(), i);
+      Lane lane = requireNonNull(lanes.leaf(task.lane()));
       // Every task has a key, as that is what makes this peer's own retries harmless.
       String key =
           task.key() != null
@@ -161,18 +185,6 @@ final class Submitter {
                     + id)
             : null;
     return new Submission(id, item.key(), admitted.status(), error);
-  }
-
-  private static Lane leaf(LaneTree lanes, String path, int index) {
-    Lane lane = lanes.open(path);
-    if (lane == null) {
-      throw ApiException.invalid("tasks[" + index + "].lane: there is no lane '" + path + "'");
-    }
-    if (!lane.leaf()) {
-      throw ApiException.invalid(
-          "tasks[" + index + "].lane: '" + path + "' is a group; tasks go to a lane under it");
-    }
-    return lane;
   }
 
   private record Item(int index, NewTask task) {

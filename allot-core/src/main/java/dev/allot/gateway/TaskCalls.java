@@ -20,6 +20,7 @@ import dev.allot.env.PeerId;
 import dev.allot.env.Runner;
 import dev.allot.lane.Lane;
 import dev.allot.routing.Router;
+import dev.allot.shard.Cancellations;
 import dev.allot.shard.Tasks;
 import dev.allot.task.TaskId;
 import java.util.ArrayList;
@@ -69,7 +70,7 @@ final class TaskCalls {
 
   void cancel(String text, Reply<Task> reply) {
     TaskId id = parse(text);
-    find(id, new Request.Cancel(id.ref()), 0, reply);
+    find(id, new Request.Cancel(id.ref()), Cancellations.WORKER_PATIENCE_MS, reply);
   }
 
   void why(String text, Reply<Explanation> reply) {

@@ -179,6 +179,11 @@ public final class TeamApi implements PoolApi {
   }
 
   @Override
+  public void previewLanes(Lanes lanes, Reply<Lanes> reply) {
+    pool.previewLanes(lanes, reply);
+  }
+
+  @Override
   public void peers(Reply<Peers> reply) {
     pool.peers(reply);
   }

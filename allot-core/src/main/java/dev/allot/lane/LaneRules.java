@@ -1,14 +1,17 @@
 package dev.allot.lane;
 
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
 import dev.allot.api.ApiException;
 import dev.allot.api.Lanes;
 import java.util.Map;
 import java.util.regex.Pattern;
 
 /** The limits on a weight tree. */
-public final class LaneRules {
+final class LaneRules {
   /** Counts closed lanes too, as ledger accounts are numbered by lane. */
-  public static final int MAX_EVER = 60_000;
+  private static final int MAX_EVER = 60_000;
 
   private static final int MAX_LANES = 5_000;
   private static final int MAX_DEPTH = 8;
@@ -26,6 +29,31 @@ public final class LaneRules {
       throw ApiException.invalid("lanes: name at least one lane");
     }
     new LaneRules().check(lanes.lanes(), "", 1);
+  }
+
+  static void checkOutcome(Lanes asked, LaneTree tree, int shardCount) {
+    require(
+        tree.size() <= MAX_EVER,
+        "lanes",
+        "a pool can use at most " + MAX_EVER + " lane names in its life");
+    checkShardsKept(asked.lanes(), "", tree, shardCount);
+  }
+
+  private static void checkShardsKept(
+      Map<String, Lanes.Node> nodes, String parent, LaneTree tree, int shardCount) {
+    nodes.forEach(
+        (name, node) -> {
+          String path = join(parent, name);
+          int shards = requireNonNull(tree.open(path)).shards().size();
+          require(
+              node.shards() == null || Math.min(node.shards(), shardCount) == shards,
+              path,
+              "shards stays "
+                  + shards
+                  + ", as when the lane was first made, since its keys are placed by it;"
+                  + " for another number, make a lane with a new name");
+          checkShardsKept(requireNonNullElse(node.lanes(), Map.of()), path, tree, shardCount);
+        });
   }
 
   static String join(String parent, String name) {

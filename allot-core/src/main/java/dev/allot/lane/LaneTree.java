@@ -17,6 +17,7 @@ public final class LaneTree {
   private final Stored stored;
   private final List<List<Lane>> children = new ArrayList<>();
   private final Map<String, Lane> openByPath = new HashMap<>();
+  private final Map<String, Lane> leafByPath = new HashMap<>();
 
   /** The tree's stored form. */
   record Stored(long version, List<Lane> lanes) {}
@@ -27,6 +28,9 @@ public final class LaneTree {
     stored.lanes().forEach(_ -> children.add(new ArrayList<>()));
     for (Lane lane : stored.lanes().subList(1, size())) {
       children.get(lane.parent()).add(lane);
+      if (lane.leaf()) {
+        leafByPath.put(lane.path(), lane);
+      }
       if (lane.open()) {
         openByPath.put(lane.path(), lane);
       }
@@ -41,6 +45,13 @@ public final class LaneTree {
   /** Throws an {@link ApiException} whose message starts with the path of the lane at fault. */
   public static void validate(Lanes lanes) {
     LaneRules.check(lanes);
+  }
+
+  /** As {@link #edit}, but throws as {@link #validate} does if it cannot give what is asked. */
+  public LaneTree editAsAsked(Lanes lanes, int shardCount) {
+    LaneTree next = edit(lanes, shardCount);
+    LaneRules.checkOutcome(lanes, next, shardCount);
+    return next;
   }
 
   /** The next version, in which exactly these valid lanes are open. */
@@ -75,6 +86,11 @@ public final class LaneTree {
 
   public @Nullable Lane open(String path) {
     return openByPath.get(path);
+  }
+
+  /** The lane that holds the tasks sent to this path, open or closed. */
+  public @Nullable Lane leaf(String path) {
+    return leafByPath.get(path);
   }
 
   /** The lanes from the top level down to this one. */

@@ -129,6 +129,11 @@ final class PeerApi implements PoolApi {
   }
 
   @Override
+  public void previewLanes(Lanes lanes, Reply<Lanes> reply) {
+    serve(reply, (gateway, once) -> gateway.previewLanes(lanes, once));
+  }
+
+  @Override
   public void peers(Reply<Peers> reply) {
     serve(reply, Gateway::peers);
   }

@@ -94,6 +94,9 @@ final class Backlog {
 
   private @Nullable String refusal(QueueKey key) {
     Lane lane = state.lanes.get(key.lane());
+    if (!lane.open()) {
+      return "lane " + lane.path() + " was removed, and takes no new tasks";
+    }
     Holder holder = state.holder(key.lane());
     if (holder.waitingTasks() >= lane.maxWaitingOn(state.shard)) {
       return "lane " + lane.path() + " is at its limit of " + lane.maxWaiting() + " waiting tasks";

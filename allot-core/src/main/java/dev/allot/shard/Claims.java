@@ -16,9 +16,11 @@ import dev.allot.task.TaskRef;
 import dev.allot.task.WorkerMessage;
 import dev.allot.view.View;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Every move in the life of a {@link Claim}, each with its movement in the ledger. */
@@ -48,6 +50,11 @@ final class Claims {
 
   private final Map<Long, Unconfirmed> unconfirmed = new LinkedHashMap<>();
   private final Map<TaskRef, Outcome> unpaid = new LinkedHashMap<>();
+
+  /**
+   * Never stored: a cancel is not answered before its result, so its caller asks the next owner.
+   */
+  private final Set<TaskRef> stopsAsked = new HashSet<>();
 
   private record Unconfirmed(TaskRef task, long sinceMs) {}
 
@@ -86,7 +93,7 @@ final class Claims {
   void receive(PeerId worker, OwnerMessage.Report report) {
     for (long number : report.holding()) {
       unconfirmed.computeIfPresent(
-          number, (_, entry) -> claimOf(entry.task()).stopping() ? entry : null);
+          number, (_, entry) -> mustStop(claimOf(entry.task())) ? entry : null);
     }
     report.outcomes().forEach(outcome -> receive(worker, outcome));
   }
@@ -104,33 +111,37 @@ final class Claims {
     return !orphans.isEmpty();
   }
 
-  /** Records the task as cancelled. A run is charged what has been metered, and told to stop. */
+  /** The worker's answer, or its removal, then ends the task as cancelled. */
+  void askToStop(Claim claim) {
+    stopsAsked.add(claim.task());
+    check(claim);
+  }
+
+  void cancelIfUnanswered(TaskRef task) {
+    if (stopsAsked.remove(task)) {
+      cancel(taskOf(claimOf(task)));
+    }
+  }
+
+  /** Records the task as cancelled. An attempt that its worker has not reported costs nothing. */
   void cancel(OpenTask task) {
     Claim claim = requireNonNullElse(state.claims.get(task.ref()), Claim.first(task.ref()));
-    PeerId worker = claim.worker();
-    if (worker == null) {
+    if (claim.worker() == null) {
       state.queueOf(task.ref()).drop(task.ref());
       state.setClaim(task.ref(), null);
       results.finish(
-          task,
-          Task.State.CANCELLED,
-          claim.attempts(),
-          verdict(claim, 0, "cancelled while waiting"));
+          task, Task.State.CANCELLED, claim.attempts(), verdict(claim, "cancelled while waiting"));
       return;
     }
     Holder holder = state.queueOf(task.ref()).holder;
     Claim stopping = claim.stoppingFrom(holder.meterMs);
-    long meteredMs = escrowOf(claim) - escrowOf(stopping);
-    // The meter moves by ticks, and the first one after a grant also counts the time before it.
-    long claimedMs = Math.max(0, loop.wallMs() - claim.grantedAtMs());
-    long chargeMs = Math.min(meteredMs, claimedMs * task.request().slotsOrDefault());
-    checkState(holder.purse().settle(meteredMs, chargeMs));
+    checkState(holder.purse().settle(escrowOf(claim) - escrowOf(stopping), 0));
     state.setClaim(task.ref(), stopping);
     results.finish(
         task,
         Task.State.CANCELLED,
         claim.attempts(),
-        verdict(claim, chargeMs, "cancelled while running"));
+        verdict(claim, "cancelled while its peer did not answer"));
     check(stopping);
   }
 
@@ -191,7 +202,6 @@ final class Claims {
     }
     OpenTask task = taskOf(claim);
     boolean ran = outcome.kind() == Outcome.Kind.RAN;
-    boolean succeeded = ran && outcome.exitCode() == 0;
     long chargeMs = ran ? outcome.meteredMs() : 0;
     if (outcome.kind() == Outcome.Kind.NOT_LAUNCHED
         && claim.workerTriedBefore()
@@ -202,7 +212,10 @@ final class Claims {
     if (!ran && mayMove && claim.peerFaults() + 1 < MAX_PEER_FAULTS) {
       return end(claim, 0, claim.peerFault());
     }
-    if (ran && !succeeded && claim.failures() < requireNonNullElse(task.request().retries(), 0)) {
+    Task.State ending = outcome.ending();
+    if (ran
+        && ending == Task.State.FAILED
+        && claim.failures() < requireNonNullElse(task.request().retries(), 0)) {
       return end(claim, chargeMs, claim.failed(chargeMs));
     }
     if (!end(claim, chargeMs, null)) {
@@ -210,7 +223,7 @@ final class Claims {
     }
     Result result =
         new Result(
-            outcome.exitCode(),
+            ending == Task.State.CANCELLED ? null : Integer.valueOf(outcome.exitCode()),
             outcome.output(),
             String.valueOf(claim.worker()),
             claim.attempts().size(),
@@ -218,8 +231,7 @@ final class Claims {
             outcome.finishedAtMs(),
             claim.chargedMs() + chargeMs,
             outcome.reason());
-    results.finish(
-        task, succeeded ? Task.State.SUCCEEDED : Task.State.FAILED, claim.attempts(), result);
+    results.finish(task, ending, claim.attempts(), result);
     return true;
   }
 
@@ -233,7 +245,7 @@ final class Claims {
           task,
           Task.State.LOST,
           claim.attempts(),
-          verdict(claim, 0, "its peer was removed, and it may run at most once"));
+          verdict(claim, "its peer was removed, and it may run at most once"));
     }
   }
 
@@ -246,6 +258,9 @@ final class Claims {
     requests.remove(claim.task());
     unconfirmed.remove(claim.number());
     unpaid.remove(claim.task());
+    if (!stopsAsked.isEmpty() && stopsAsked.remove(claim.task()) && next != null) {
+      cancel(backlog.load(claim.task()));
+    }
     return true;
   }
 
@@ -255,11 +270,15 @@ final class Claims {
     outbox
         .to(requireNonNull(claim.worker()))
         .checks()
-        .add(new WorkerMessage.Check(claim.task(), claim.number(), claim.stopping()));
+        .add(new WorkerMessage.Check(claim.task(), claim.number(), mustStop(claim)));
+  }
+
+  private boolean mustStop(Claim claim) {
+    return claim.stopping() || stopsAsked.contains(claim.task());
   }
 
   /** A result that the owner itself supplies. */
-  private Result verdict(Claim claim, long chargeMs, String reason) {
+  private Result verdict(Claim claim, String reason) {
     PeerId worker = claim.worker();
     return new Result(
         null,
@@ -268,7 +287,7 @@ final class Claims {
         claim.attempts().size(),
         worker == null ? null : claim.grantedAtMs(),
         loop.wallMs(),
-        claim.chargedMs() + chargeMs,
+        claim.chargedMs(),
         reason);
   }
 

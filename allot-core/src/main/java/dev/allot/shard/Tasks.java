@@ -6,9 +6,7 @@ import dev.allot.api.Job;
 import dev.allot.api.Task;
 import dev.allot.env.Loop;
 import dev.allot.task.TaskRef;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -20,13 +18,10 @@ public final class Tasks {
   /** A shard's list of all jobs is whole only if it is no longer than this. */
   public static final int MAX_JOBS_LISTED = 10_000;
 
-  /** Cancelling yields after this many tasks, so that a large job delays no other lane. */
-  private static final int CANCELS_PER_BATCH = 200;
-
   private final ShardState state;
   private final Batch batch;
   private final Backlog backlog;
-  private final Claims claims;
+  private final Cancellations cancellations;
   private final Results results;
   private final Loop loop;
 
@@ -34,7 +29,7 @@ public final class Tasks {
     this.state = state;
     this.batch = batch;
     this.backlog = backlog;
-    this.claims = claims;
+    cancellations = new Cancellations(state, batch, backlog, claims, results, loop);
     this.results = results;
     this.loop = loop;
   }
@@ -59,9 +54,18 @@ public final class Tasks {
   public void cancel(TaskRef ref, Consumer<@Nullable Task> reply) {
     Task task = find(ref);
     if (task != null && task.result() == null) {
-      claims.cancel(backlog.load(ref));
+      cancellations.cancel(ref, reply);
+    } else {
+      batch.afterCommit(() -> reply.accept(task));
     }
-    read(ref, 0, reply);
+  }
+
+  /** Answers whether any of these keys, each given with its lane, has been accepted. */
+  public void findKeys(List<LaneKey> keys, Consumer<Boolean> reply) {
+    boolean any =
+        keys.stream()
+            .anyMatch(key -> batch.get(Rows.key(key.lane(), key.key()), KeyRow.class) != null);
+    batch.afterCommit(() -> reply.accept(any));
   }
 
   /** Counts one job of these lanes, or each of their jobs if {@code job} is null. */
@@ -76,15 +80,7 @@ public final class Tasks {
   }
 
   public void cancelJob(int lane, String job, Consumer<List<Job>> reply) {
-    List<TaskQueue> queues =
-        state.holder(lane).queues.stream().filter(queue -> queue.key().job().equals(job)).toList();
-    queues.forEach(queue -> queue.holds++);
-    for (Claim claim : List.copyOf(state.claims.values())) {
-      if (!claim.stopping() && queues.contains(state.queueOf(claim.task()))) {
-        claims.cancel(backlog.load(claim.task()));
-      }
-    }
-    cancelWaiting(new ArrayDeque<>(queues), () -> countJobs(List.of(lane), job, reply));
+    cancellations.cancelJob(lane, job, () -> countJobs(List.of(lane), job, reply));
   }
 
   /** The queue of a task that waits. */
@@ -116,17 +112,6 @@ public final class Tasks {
     Task.State taskState = claim.worker() == null ? Task.State.WAITING : Task.State.RUNNING;
     return results.describe(
         new OpenTask(ref, row.request(), row.acceptedAtMs()), taskState, claim.attempts(), null);
-  }
-
-  private void cancelWaiting(Deque<TaskQueue> queues, Runnable then) {
-    for (int count = 0; count < CANCELS_PER_BATCH && !queues.isEmpty(); count++) {
-      if (queues.getFirst().waiting() > 0) {
-        claims.cancel(backlog.take(queues.getFirst()));
-      } else {
-        queues.removeFirst().holds--;
-      }
-    }
-    batch.afterCommit(queues.isEmpty() ? then : () -> cancelWaiting(queues, then));
   }
 
   /** Waits for one task's result, for a limited time. */

@@ -1,5 +1,6 @@
 package dev.allot.task;
 
+import dev.allot.api.Task;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,6 +19,9 @@ public record Outcome(
     long finishedAtMs,
     long meteredMs) {
 
+  /** The reason of a run that its worker killed because the owner asked. */
+  public static final String CANCELLED = "cancelled while running";
+
   /** Only {@code RAN} is a result. */
   public enum Kind {
     RAN,
@@ -29,6 +33,14 @@ public record Outcome(
      * The worker failed before the command began, so even a task that runs at most once can move.
      */
     NOT_LAUNCHED
+  }
+
+  /** The task's state if this outcome becomes its result. */
+  public Task.State ending() {
+    if (CANCELLED.equals(reason)) {
+      return Task.State.CANCELLED;
+    }
+    return kind == Kind.RAN && exitCode == 0 ? Task.State.SUCCEEDED : Task.State.FAILED;
   }
 
   public static Outcome givenBack(TaskRef task, long claim) {

@@ -183,7 +183,7 @@ public final class Worker {
       link.confirm(check.claim());
       tell(link);
     } else if (execution != null && execution.started()) {
-      execution.kill("cancelled");
+      execution.kill(Outcome.CANCELLED);
     } else {
       giveBackHeld(other -> other.equals(execution));
     }

@@ -27,7 +27,7 @@ public final class LanesApplyCommand extends Subcommand {
   public Integer call() throws IOException {
     Lanes wanted = LaneFile.read(file);
     AllotClient client = connection.open(host());
-    LaneShares.printChange(client.lanes(), wanted, out());
+    LaneShares.printChange(client.lanes(), client.previewLanes(wanted), out());
     if (!dryRun) {
       client.setLanes(wanted);
     }

@@ -44,6 +44,7 @@ final class PoolRoutes {
     return List.of(
         Route.get("/v1/lanes", Access.TEAM, in -> in.pool().<Lanes>json(PoolApi::lanes)),
         Route.put("/v1/lanes", Access.ADMIN, PoolRoutes::setLanes),
+        Route.post("/v1/lanes/preview", Access.TEAM, PoolRoutes::previewLanes),
         Route.get("/v1/peers", Access.TEAM, in -> in.pool().json(PoolApi::peers, Peers::peers)),
         Route.get(
             "/v1/ledger",
@@ -65,6 +66,11 @@ final class PoolRoutes {
   private static CompletableFuture<Response> setLanes(Request request) {
     Lanes lanes = lanesOf(request);
     return request.pool().<Lanes>json((api, reply) -> api.setLanes(lanes, reply));
+  }
+
+  private static CompletableFuture<Response> previewLanes(Request request) {
+    Lanes lanes = lanesOf(request);
+    return request.pool().<Lanes>json((api, reply) -> api.previewLanes(lanes, reply));
   }
 
   private static CompletableFuture<Response> usage(Request request) {

@@ -111,6 +111,11 @@ final class CannedPool implements PoolApi {
   }
 
   @Override
+  public void previewLanes(Lanes lanes, Reply<Lanes> reply) {
+    reply.ok(lanes);
+  }
+
+  @Override
   public void peers(Reply<Peers> reply) {
     reply.ok(PEERS);
   }

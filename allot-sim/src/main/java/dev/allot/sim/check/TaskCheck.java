@@ -43,6 +43,7 @@ public final class TaskCheck {
 
   public void sent(TaskStory story) {
     story.sendsNotRefused++;
+    story.laneIsGone = false;
   }
 
   public void cancelAsked(TaskStory story) {
@@ -72,6 +73,12 @@ public final class TaskCheck {
     story.sendsNotRefused--;
     DURABILITY.require(
         story.mayBeStored() || story.id == null, "%s was refused, but stored", story);
+  }
+
+  /** A send was invalid for want of its lane, which tells its sender that the task is not there. */
+  public void laneIsGone(TaskStory story, boolean existedWhenSent) {
+    DURABILITY.require(!existedWhenSent, "%s is stored, but its resend was invalid", story);
+    story.laneIsGone = true;
   }
 
   private void acknowledged(TaskStory story, String id) {
@@ -153,23 +160,14 @@ public final class TaskCheck {
     checkCharge(story, state, result);
   }
 
-  /**
-   * A task pays for its recorded run, and for its failed attempts, and for each only once. A
-   * cancelled attempt is recorded before its worker is heard, and pays at most for the time that
-   * its result shows.
-   */
+  /** A task pays for its recorded run, and for its failed attempts, and for each only once. */
   private static void checkCharge(TaskStory story, Task.State state, Result result) {
     boolean mayRetry = story.request().retries() != null;
-    Long claimedAtMs = state == Task.State.CANCELLED ? result.startedAtMs() : null;
     long mostMs =
         story.runs.stream()
-            .filter(run -> claimedAtMs == null || run.attempt < result.attempt())
             .filter(run -> run.endMicros >= 0 && (mayRetry || run.attempt == result.attempt()))
             .mapToLong(TaskStory.Run::slotMs)
             .sum();
-    if (claimedAtMs != null) {
-      mostMs += Math.max(0, result.finishedAtMs() - claimedAtMs) * story.request().slotsOrDefault();
-    }
     Long sleepMs = story.request().sleepMs();
     long leastMs =
         state == Task.State.SUCCEEDED && sleepMs != null
@@ -192,7 +190,7 @@ public final class TaskCheck {
 
   /** The tasks that may be stored, and that the feed has not yielded. */
   public List<TaskStory> unfinished() {
-    return byKey.values().stream().filter(story -> story.mayBeStored() && !story.inFeed).toList();
+    return byKey.values().stream().filter(story -> story.expected() && !story.inFeed).toList();
   }
 
   /** Every result that a client has seen. */

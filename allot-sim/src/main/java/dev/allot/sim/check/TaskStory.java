@@ -20,6 +20,7 @@ public final class TaskStory {
   boolean acknowledged;
   boolean cancelAsked;
   boolean inFeed;
+  boolean laneIsGone;
 
   TaskStory(TaskRequest request) {
     this.request = request;
@@ -43,9 +44,19 @@ public final class TaskStory {
     return outcome;
   }
 
+  /** Whether any peer has acknowledged or started it. */
+  public boolean seenToExist() {
+    return id != null;
+  }
+
   /** False if every send so far was refused. */
   public boolean mayBeStored() {
     return sendsNotRefused > 0;
+  }
+
+  /** Whether its sender has reason to expect a result. */
+  public boolean expected() {
+    return mayBeStored() && (seenToExist() || !laneIsGone);
   }
 
   @Override

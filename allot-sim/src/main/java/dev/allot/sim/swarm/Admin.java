@@ -55,14 +55,6 @@ final class Admin {
     apply();
   }
 
-  /**
-   * Brings back a guest lane, so that a team can learn what became of a task that it sent there.
-   */
-  void reopen(String leaf) {
-    addLeaf(leaf);
-    apply();
-  }
-
   /** An earlier edit may still be decided late, so this is called until the work is done. */
   void resumeEveryLane() {
     if (views.latest().charter().lanes().all().stream().anyMatch(Lane::paused)) {

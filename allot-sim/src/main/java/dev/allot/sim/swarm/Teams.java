@@ -123,13 +123,14 @@ final class Teams {
       return;
     }
     batch.forEach(check::sent);
+    boolean existed = batch.stream().anyMatch(TaskStory::seenToExist);
     List<TaskRequest> requests = batch.stream().map(TaskStory::request).toList();
     this.<List<Submission>>call(
         (api, reply) -> api.submit(requests, reply),
         answers ->
             IntStream.range(0, batch.size())
                 .forEach(i -> check.answered(batch.get(i), answers.get(i))),
-        error -> failed(batch, error));
+        error -> failed(batch, existed, error));
     world.afterMs(dice.between(1, RESEND_MS), () -> resend(batch, insist));
   }
 
@@ -137,7 +138,7 @@ final class Teams {
   private void resend(List<TaskStory> batch, boolean insist) {
     List<TaskStory> together = new ArrayList<>();
     for (TaskStory story : batch) {
-      if (story.id() != null || !(insist || story.mayBeStored())) {
+      if (story.id() != null || !(insist || story.expected())) {
         continue;
       }
       if (Admin.isGuest(story.request().lane())) {
@@ -149,15 +150,14 @@ final class Teams {
     send(together, insist);
   }
 
-  private void failed(List<TaskStory> batch, ApiError error) {
+  private void failed(List<TaskStory> batch, boolean existed, ApiError error) {
     if (error.code() != ApiError.Code.INVALID || !error.message().contains("guest")) {
       expectUnavailable(error);
       return;
     }
     batch.forEach(check::refused);
-    TaskStory first = batch.getFirst();
-    if (!working && first.mayBeStored() && Admin.isGuest(first.request().lane())) {
-      admin.reopen(first.request().lane());
+    if (batch.size() == 1) {
+      check.laneIsGone(batch.getFirst(), existed);
     }
   }
 

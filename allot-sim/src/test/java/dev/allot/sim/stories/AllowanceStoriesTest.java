@@ -79,8 +79,43 @@ class AllowanceStoriesTest {
       stage.world.runForMs(330);
       Task cancelled = stage.call((api, reply) -> api.cancel(id, reply));
 
-      assertThat(resultOf(cancelled).chargedMs()).isBetween(1L, 4 * 335L);
+      assertThat(resultOf(cancelled).chargedMs()).isBetween(4 * 320L, 4 * 335L);
       stage.world.runForMs(100);
     }
+  }
+
+  @Test
+  void aWideTaskCancelledWhileItGathersSlotsPaysNothing() {
+    Stage stage = new Stage(1, LANES, peers(3, 4));
+    stage.submit(11, sleep("a", 600_000));
+    String wide = stage.submit(1, sleep("a", 1_000, 0, 4)).getFirst();
+    stage.world.runForMs(20_000);
+
+    assertThat(stage.task(wide).attempts()).isEqualTo(1);
+
+    Task cancelled = stage.call((api, reply) -> api.cancel(wide, reply));
+
+    assertThat(cancelled.state()).isEqualTo(Task.State.CANCELLED);
+    assertThat(cancelled.attempts()).isZero();
+    assertThat(resultOf(cancelled).startedAtMs()).isNull();
+    assertThat(stage.call(PoolApi::ledger).spentMs()).isZero();
+  }
+
+  @Test
+  void aCancelDoesNotWaitLongForAPausedWorker() {
+    Stage stage = new Stage(1, LANES, peers(6, 1));
+    Host sleeper = stage.plainWorkers().getLast();
+    stage.submit(6, sleep("a", 600_000));
+    stage.world.runForMs(5_000);
+    String id = stage.runs(run -> run.machine().equals(sleeper.machine())).getFirst().id();
+    sleeper.machine().pause();
+
+    Task cancelled = stage.call((api, reply) -> api.cancel(id, reply));
+    sleeper.machine().resume();
+    stage.world.runForMs(2_000);
+
+    assertThat(cancelled.state()).isEqualTo(Task.State.CANCELLED);
+    assertThat(stage.runs(run -> run.id().equals(id))).allMatch(run -> run.toMs() < Long.MAX_VALUE);
+    assertThat(stage.task(id)).isEqualTo(cancelled);
   }
 }

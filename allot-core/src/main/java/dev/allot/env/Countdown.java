@@ -1,11 +1,11 @@
-package dev.allot.gateway;
+package dev.allot.env;
 
 /** Runs an action once a number of things are done; at once if there are none. */
-final class Countdown {
+public final class Countdown {
   private final Runnable action;
   private int left;
 
-  Countdown(int count, Runnable action) {
+  public Countdown(int count, Runnable action) {
     this.action = action;
     left = count;
     if (count == 0) {
@@ -13,7 +13,7 @@ final class Countdown {
     }
   }
 
-  void done() {
+  public void done() {
     if (--left == 0) {
       action.run();
     }
