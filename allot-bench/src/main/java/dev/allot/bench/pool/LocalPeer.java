@@ -151,10 +151,7 @@ public final class LocalPeer {
     Folders.move(copy, dataDir());
   }
 
-  /** Whether it is a member and has caught up. */
-  public boolean isReady() {
-    return answers("/readyz");
-  }
+  /** Waits until it is a member and has caught up. */
 
   public void awaitReady() {
     awaitAnswer("/readyz");

@@ -24,7 +24,7 @@ import java.util.stream.Stream;
 public final class LocalPool implements AutoCloseable {
   public static final int FOUNDERS = 3;
   private static final int FORMAT_VERSION = 1;
-  private static final String LOOPBACK = "127.0.0.1";
+  
   private static final String MANIFEST_FILE = "pool.json";
   private static final String KEY_FILE = "pool.key";
   private static final String LANES_FILE = "lanes.json";
@@ -39,7 +39,7 @@ public final class LocalPool implements AutoCloseable {
 
   private final Path dir;
   private final PoolOptions options;
-  private final Ports ports = new Ports();
+  private final Addresses addresses;
   private final List<LocalPeer> peers = new CopyOnWriteArrayList<>();
   private volatile String token = "";
   private boolean destroyed;
@@ -47,6 +47,7 @@ public final class LocalPool implements AutoCloseable {
   private LocalPool(Path dir, PoolOptions options) {
     this.dir = dir.toAbsolutePath();
     this.options = options;
+this.addresses = new Addresses(options.ownHosts());
   }
 
   /** A pool with no peers yet. Its folder must not hold another pool. */
@@ -106,9 +107,9 @@ public final class LocalPool implements AutoCloseable {
     }
     Path lanesFile = writeFoundingFiles(lanes);
 
-    List<String> addresses = IntStream.range(0, FOUNDERS).mapToObj(this::listenAddress).toList();
+    List<String> founders = IntStream.range(0, FOUNDERS).mapToObj(addresses::forPeers).toList();
     for (int i = 0; i < FOUNDERS; i++) {
-      enrol(specs.get(i), addresses.get(i), addresses).start();
+      enrol(specs.get(i), founders.get(i), founders).start();
     }
     peers.forEach(LocalPeer::awaitServing);
     token =
@@ -155,7 +156,7 @@ public final class LocalPool implements AutoCloseable {
             .map(LocalPeer::address)
             .distinct()
             .toList();
-    return enrol(spec, listenAddress(peers.size()), seeds);
+    return enrol(spec, addresses.forPeers(peers.size()), seeds);
   }
 
   /** Every peer ever added, running or not, by index. */
@@ -207,7 +208,7 @@ public final class LocalPool implements AutoCloseable {
   }
 
   private synchronized LocalPeer enrol(PeerSpec spec, String address, List<String> seeds) {
-    String http = freeAddress(LOOPBACK);
+    String http = addresses.forClients();
     var arguments = new ArrayList<String>();
     arguments.addAll(List.of("--key", keyFile().toString(), "--listen", address, "--http", http));
     arguments.addAll(
@@ -231,14 +232,7 @@ public final class LocalPool implements AutoCloseable {
     return peer;
   }
 
-  private String listenAddress(int index) {
-    return freeAddress(
-        options.ownHosts() ? "127.1." + index / 250 + "." + (1 + index % 250) : LOOPBACK);
-  }
-
-  private synchronized String freeAddress(String host) {
-    return host + ":" + ports.pick(host);
-  }
+  
 
   /**
    * Every start saves first, so a thread that is still founding starts nothing after a clean-up.
