@@ -1,5 +1,6 @@
 package dev.allot.workload.load;
 
+import dev.allot.api.PoolStatus;
 import dev.allot.api.ApiError;
 import dev.allot.api.Reply;
 import dev.allot.workload.driver.Driver;
@@ -37,6 +38,11 @@ final class Calls {
     pending.add(open);
     call.accept(driver.peer(peer), open);
     clock.afterMs(limitMs, () -> open.giveUp("did not answer in time"));
+  }
+
+    /** A peer that gives no answer is not ready. */
+  void askIfReady(int peer, Consumer<Boolean> onAnswer) {
+    call(peer, USUAL_LIMIT_MS, PeerCalls::status, (PoolStatus status) -> onAnswer.accept(status.ready()), _ -> onAnswer.accept(false));
   }
 
   /** Ends the calls to a peer that has just been stopped, as a health check would. */

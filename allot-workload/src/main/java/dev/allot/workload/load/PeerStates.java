@@ -111,14 +111,7 @@ final class PeerStates {
             awaitReady(peer, stopsBefore);
           }
         };
-    client
-        .calls()
-        .call(
-            peer,
-            Calls.USUAL_LIMIT_MS,
-            PeerCalls::status,
-            (PoolStatus status) -> onAnswer.accept(status.ready()),
-            _ -> onAnswer.accept(false));
+    client.calls().askIfReady(peer, onAnswer);
   }
 
   private void addSlots(int slots) {

@@ -84,15 +84,7 @@ final class Settling {
         asked.set(peer);
         client
             .calls()
-            .call(
-                peer,
-                Calls.USUAL_LIMIT_MS,
-                PeerCalls::status,
-                (PoolStatus status) -> {
-                  asked.clear(unsure);
-                  ready.set(unsure, status.ready());
-                },
-                _ -> asked.clear(unsure));
+            .askIfReady(peer, isReady -> { asked.clear(unsure); ready.set(unsure, isReady); });
       }
     }
   }
