@@ -1,5 +1,6 @@
 package dev.allot.workload;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
@@ -87,6 +88,18 @@ class CheckerTest {
           """)
   void namesABugThatOnlyAFaultShows(Bug bug, String what) {
     assertThat(run(80, FAULTS, bug).violations()).extracting(Violation::what).containsExactly(what);
+  }
+
+  @Test
+  void alsoGivesTheFiguresWithRunsThatALaterFaultThrewAway() {
+    String kill = "{\"at_s\": %d, \"do\": \"kill\", \"count\": 2}";
+    assertThat(run(620, kill.formatted(300), Bug.NONE).withRunsLostLater()).isNull();
+
+    Report report = run(620, kill.formatted(605), Bug.NONE);
+    double healthy = run(620, "", Bug.NONE).figures().utilisation();
+    assertThat(report.figures().utilisation()).isLessThan(healthy - 0.0005);
+    assertThat(requireNonNull(report.withRunsLostLater()).utilisation())
+        .isCloseTo(healthy, within(0.00001));
   }
 
   @Test

@@ -1,10 +1,10 @@
 package dev.allot.bench.pool;
 
-import java.util.HashSet;
 import java.io.IOException;
-import java.util.Set;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 
 /**

@@ -152,7 +152,6 @@ public final class LocalPeer {
   }
 
   /** Waits until it is a member and has caught up. */
-
   public void awaitReady() {
     awaitAnswer("/readyz");
   }

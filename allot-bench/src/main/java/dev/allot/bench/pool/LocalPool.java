@@ -24,7 +24,7 @@ import java.util.stream.Stream;
 public final class LocalPool implements AutoCloseable {
   public static final int FOUNDERS = 3;
   private static final int FORMAT_VERSION = 1;
-  
+
   private static final String MANIFEST_FILE = "pool.json";
   private static final String KEY_FILE = "pool.key";
   private static final String LANES_FILE = "lanes.json";
@@ -47,7 +47,7 @@ public final class LocalPool implements AutoCloseable {
   private LocalPool(Path dir, PoolOptions options) {
     this.dir = dir.toAbsolutePath();
     this.options = options;
-this.addresses = new Addresses(options.ownHosts());
+    this.addresses = new Addresses(options.ownHosts());
   }
 
   /** A pool with no peers yet. Its folder must not hold another pool. */
@@ -231,8 +231,6 @@ this.addresses = new Addresses(options.ownHosts());
     peers.add(peer);
     return peer;
   }
-
-  
 
   /**
    * Every start saves first, so a thread that is still founding starts nothing after a clean-up.

@@ -5,6 +5,7 @@ import dev.allot.workload.format.Span;
 import dev.allot.workload.format.Workload;
 import dev.allot.workload.history.Findings;
 import dev.allot.workload.history.History;
+import dev.allot.workload.history.Members;
 import dev.allot.workload.history.RunLog;
 import dev.allot.workload.history.TaskLog;
 import dev.allot.workload.judge.TaskRuns.Attempt;
@@ -30,6 +31,10 @@ public final class Judge {
   private final Removals removals;
   private final TaskChecks checks;
   private final Meter meter;
+
+  /** The same, but a run also counts if its peer was lost only after the window. */
+  private final Meter lenientMeter;
+
   private final Stalls stalls = new Stalls();
   private final Sample acceptWaits = new Sample();
   private final long[] chargedMsByStream;
@@ -38,6 +43,7 @@ public final class Judge {
   private long results;
   private long resultsInWindow;
   private long cancelled;
+  private long runsLostLater;
 
   private Judge(History history, RunLog runs) {
     this.history = history;
@@ -48,6 +54,7 @@ public final class Judge {
     removals = new Removals(history);
     checks = new TaskChecks(history, removals, findings);
     meter = new Meter(workload);
+    lenientMeter = new Meter(workload);
     chargedMsByStream = new long[workload.streams().size()];
     notes = new ArrayList<>(history.notes());
     TaskRuns joined = new TaskRuns(history, runs);
@@ -82,7 +89,14 @@ public final class Judge {
       stalls.progressed(lane, answeredAt);
       Attempt recorded = recordedAttempt(task, attempts);
       checks.check(task, attempts, recorded);
-      meterAccepted(task, Math.min(startedAt, tasks.storedAt(task)), recorded);
+      long sinceMicros = Math.min(startedAt, tasks.storedAt(task));
+      meterAccepted(meter, task, sinceMicros, recorded);
+      meterAccepted(lenientMeter, task, sinceMicros, recorded);
+      for (Attempt attempt : attempts) {
+        if (!attempt.equals(recorded)) {
+          meterIfLostLater(task, attempt);
+        }
+      }
     }
     if (tasks.isFinished(task)) {
       results++;
@@ -102,17 +116,28 @@ public final class Judge {
     return null;
   }
 
-  private void meterAccepted(int task, long sinceMicros, @Nullable Attempt recorded) {
+  private void meterAccepted(Meter into, int task, long sinceMicros, @Nullable Attempt recorded) {
     int stream = tasks.stream(task);
     int slots = workload.streams().get(stream).slotsOrDefault();
     long endedAt = tasks.resultAt(task);
     if (recorded != null) {
       endedAt =
           recorded.endedAt() == TaskLog.NEVER ? presumedEnd(task, recorded) : recorded.endedAt();
-      meter.served(stream, recorded.startedAt(), endedAt, slots);
+      into.served(stream, recorded.startedAt(), endedAt, slots);
     }
-    meter.changeDemand(stream, sinceMicros, slots);
-    meter.changeDemand(stream, endedAt, -slots);
+    into.changeDemand(stream, sinceMicros, slots);
+    into.changeDemand(stream, endedAt, -slots);
+  }
+
+  private void meterIfLostLater(int task, Attempt discarded) {
+    Members.Life life = history.members().life(discarded.peer());
+    boolean lostLater = life != null && life.removed() && life.lastSeenAt() >= window.toMicros();
+    long endedAt =
+        discarded.endedAt() == TaskLog.NEVER ? presumedEnd(task, discarded) : discarded.endedAt();
+    if (lostLater && window.overlaps(new Span(discarded.startedAt(), endedAt))) {
+      runsLostLater++;
+      lenientMeter.served(tasks.stream(task), discarded.startedAt(), endedAt, discarded.slots());
+    }
   }
 
   /** The run's end is not on record: its peer crashed, or had yet to hear of the cancel. */
@@ -143,6 +168,7 @@ public final class Judge {
         workload.initialPeers().size(),
         windowS,
         meter.figures(shares),
+        withRunsLostLater(),
         resultsInWindow / windowS,
         acceptWaits.percentileMs(99),
         acceptWaits.percentileMs(100),
@@ -165,6 +191,19 @@ public final class Judge {
         notes,
         ideal,
         shares.lanes());
+  }
+
+  private Report.@Nullable WithRunsLostLater withRunsLostLater() {
+    if (runsLostLater == 0) {
+      return null;
+    }
+    Figures lenient =
+        lenientMeter.figures(lenientMeter.shares(history.capacities(), history.weights()));
+    return new Report.WithRunsLostLater(
+        runsLostLater,
+        lenient.worstShareError(),
+        lenient.worstShareError20(),
+        lenient.utilisation());
   }
 
   /** With a result missing, the ledger may rightly hold a charge that the load never saw. */

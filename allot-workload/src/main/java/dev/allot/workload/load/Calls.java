@@ -1,7 +1,7 @@
 package dev.allot.workload.load;
 
-import dev.allot.api.PoolStatus;
 import dev.allot.api.ApiError;
+import dev.allot.api.PoolStatus;
 import dev.allot.api.Reply;
 import dev.allot.workload.driver.Driver;
 import dev.allot.workload.driver.PeerCalls;
@@ -40,9 +40,14 @@ final class Calls {
     clock.afterMs(limitMs, () -> open.giveUp("did not answer in time"));
   }
 
-    /** A peer that gives no answer is not ready. */
+  /** A peer that gives no answer is not ready. */
   void askIfReady(int peer, Consumer<Boolean> onAnswer) {
-    call(peer, USUAL_LIMIT_MS, PeerCalls::status, (PoolStatus status) -> onAnswer.accept(status.ready()), _ -> onAnswer.accept(false));
+    call(
+        peer,
+        USUAL_LIMIT_MS,
+        PeerCalls::status,
+        (PoolStatus status) -> onAnswer.accept(status.ready()),
+        _ -> onAnswer.accept(false));
   }
 
   /** Ends the calls to a peer that has just been stopped, as a health check would. */

@@ -2,9 +2,7 @@ package dev.allot.workload.load;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.allot.api.PoolStatus;
 import dev.allot.workload.driver.Machines;
-import dev.allot.workload.driver.PeerCalls;
 import dev.allot.workload.history.History;
 import java.util.ArrayList;
 import java.util.HashMap;

@@ -84,7 +84,12 @@ final class Settling {
         asked.set(peer);
         client
             .calls()
-            .askIfReady(peer, isReady -> { asked.clear(unsure); ready.set(unsure, isReady); });
+            .askIfReady(
+                peer,
+                isReady -> {
+                  asked.clear(unsure);
+                  ready.set(unsure, isReady);
+                });
       }
     }
   }

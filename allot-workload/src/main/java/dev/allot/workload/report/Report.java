@@ -1,6 +1,7 @@
 package dev.allot.workload.report;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import dev.allot.api.Json;
@@ -20,6 +21,7 @@ public record Report(
     int peers,
     double windowS,
     @JsonUnwrapped Figures figures,
+    @Nullable WithRunsLostLater withRunsLostLater,
     double tasksPerS,
     @Nullable Double acceptP99Ms,
     @Nullable Double acceptMaxMs,
@@ -40,6 +42,13 @@ public record Report(
     List<String> notes,
     Figures ideal,
     List<LaneShare> lanes) {
+
+  /** The window's figures, counting as service the runs that a fault after it threw away. */
+  public record WithRunsLostLater(
+      long runs,
+      @Nullable Double worstShareError,
+      @JsonProperty("worst_share_error_20") @Nullable Double worstShareError20,
+      double utilisation) {}
 
   /** Resident memory of the peers. */
   public record Memory(double median, double max) {}

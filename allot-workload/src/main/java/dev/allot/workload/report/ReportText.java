@@ -39,6 +39,12 @@ public final class ReportText {
     compare("  crediting tasks as they finish", f -> percent(f.worstShareErrorAtFinish()));
     compare("  lanes backlogged", f -> "" + f.backloggedLanes());
     compare("utilisation", f -> percent(f.utilisation()));
+    Report.WithRunsLostLater lenient = report.withRunsLostLater();
+    if (lenient != null) {
+      line("counting %,d runs lost after the window", lenient.runs());
+      line("%-34s %12s", "  worst share error", percent(lenient.worstShareError()));
+      line("%-34s %12s", "  utilisation", percent(lenient.utilisation()));
+    }
     compare("time to share, median", f -> number("%.1f s", f.timeToShareP50S()));
     compare("time to share, worst", f -> number("%.1f s", f.timeToShareS()));
     row("tasks a second", "%.1f", report.tasksPerS());
