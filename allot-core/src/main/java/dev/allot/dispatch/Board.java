@@ -73,21 +73,21 @@ final class Board {
     shards = new Posted[router.view().shards().count()];
   }
 
-  void post(PeerId owner, DispatchMessage.LoadReport report) {
-    Notice previous = notices.get(owner);
+  void post(PeerId owner, DispatchMessage.LoadReport report, long ageMs) {
+ Notice previous = notices.get(owner);
     if (!router.answers(owner)
         || (previous != null && previous.report.sequence() >= report.sequence())) {
       return;
     }
-    long nowMs = loop.nowMs();
-    Notice notice = new Notice(owner, report, nowMs);
+    long heardAtMs = loop.nowMs() - ageMs;
+Notice notice = new Notice(owner, report, heardAtMs);
     if (previous != null) {
       notice.want(previous.wantsSequence, previous.wants);
     }
     notices.put(owner, notice);
     for (ShardLoad load : report.shards()) {
       if (router.ownerOf(load.shard()).equals(owner)) {
-        shards[load.shard()] = new Posted(load, nowMs);
+        shards[load.shard()] = new Posted(load, heardAtMs);
       }
     }
   }

@@ -1,5 +1,6 @@
 package dev.allot.dispatch;
 
+import dev.allot.env.PeerId;
 import dev.allot.env.Message;
 import dev.allot.ledger.Counter;
 import dev.allot.ledger.Currency;
@@ -8,7 +9,7 @@ import java.util.List;
 /** What shard owners tell each other. */
 public sealed interface DispatchMessage extends Message {
   /**
-   * An owner's load, sent to every other owner a few times a second.
+   * An owner's load, sent to the relays a few times a second.
    *
    * @param idleSlots free slots that it has no use for
    * @param spareSlots free slots that it keeps for lanes under their share
@@ -22,6 +23,15 @@ public sealed interface DispatchMessage extends Message {
       List<Want> wants,
       List<ShardLoad> shards)
       implements DispatchMessage, Message.Gossip {}
+
+  /** Asks a relay for the other owners' latest reports. */
+  record AskForReports() implements DispatchMessage {}
+
+  /** A relay's answer. A workload's {@code gossip_lag} has delayed each report on its way there. */
+  record Reports(List<Heard> reports) implements DispatchMessage {
+    /** One owner's report, and how long the relay has had it. */
+    public record Heard(PeerId owner, long ageMs, LoadReport report) {}
+  }
 
   /**
    * Asks for the loan of slots as they come free, in place of the wants of any earlier message.

@@ -39,7 +39,7 @@ public final class Dispatcher {
   private final Treasury treasury;
   private final CapPermits permits;
   private final Matcher matcher;
-  private final Herald herald;
+  private final Reporter reporter; private final Gossip gossip; private final Borrower borrower;
   private boolean roundPending;
   private boolean ticking;
   private long choresAtMs;
@@ -55,7 +55,7 @@ public final class Dispatcher {
     treasury = new Treasury(context.loop(), router, board, transfers, propose);
     permits = new CapPermits(board, order, transfers);
     matcher = new Matcher(context, board, stock, spares, permits);
-    herald = new Herald(context, router, board, order, stock, spares, permits, shards.values());
+    reporter = new Reporter(context, router, order, stock, spares, permits); gossip = new Gossip(context, router, board); borrower = new Borrower(context, router, board, stock, spares, permits, reporter);
     permits.follow(router.view().charter().lanes());
   }
 
@@ -137,16 +137,15 @@ public final class Dispatcher {
   public void receive(PeerId from, DispatchMessage message) {
     switch (message) {
       case DispatchMessage.LoadReport report -> {
-        board.post(from, report);
-        if ((stock.firm.count() > spares.keep() && !report.wants().isEmpty()) || permits.inUse()) {
-          scheduleRound();
-        }
+        board.post(from, report, 0); heardOfWants(); }
+      case DispatchMessage.AskForReports _ -> gossip.answer(from);
+      case DispatchMessage.Reports relayed -> {
+        relayed.reports().forEach(heard -> board.post(heard.owner(), heard.report(), heard.ageMs()));
+        heardOfWants();
       }
       case DispatchMessage.RequestLoans request -> {
         board.post(from, request);
-        if (stock.firm.count() > spares.keep()) {
-          scheduleRound();
-        }
+        heardOfWants();
       }
       case DispatchMessage.AskForSlots request -> {
         matcher.give(from, request.count(), request.prompt());
@@ -155,11 +154,17 @@ public final class Dispatcher {
       case DispatchMessage.AskForFunds request -> {
         Shard donor = shards.get(request.donor());
         if (donor != null) {
-          treasury.give(donor, herald.neededSlots(donor), request);
+          treasury.give(donor, order.neededSlots(donor), request);
         }
       }
       case DispatchMessage.Transfer transfer -> transfers.receive(from, transfer);
       case DispatchMessage.TransferMerged merged -> transfers.receive(merged);
+    }
+  }
+
+  private void heardOfWants() {
+    if (stock.firm.count() > spares.keep() || permits.inUse()) {
+      scheduleRound();
     }
   }
 
@@ -182,7 +187,7 @@ public final class Dispatcher {
     matcher.match(waiting);
     shards.values().forEach(Shard::flush);
     roundPending = false;
-    herald.afterRound(waiting);
+    borrower.afterRound(waiting);
   }
 
   private void tick(long elapsedMs) {
@@ -192,12 +197,11 @@ public final class Dispatcher {
     }
     board.forgetStale();
     shards.values().forEach(Shard::tick);
-    herald.tick();
+    DispatchMessage.LoadReport report = reporter.load(shards.values());
+ gossip.publish(report, order.load().idle());
     order.tick();
     spares.tick(elapsedMs, board, router.view().slots());
-    shards.values().stream()
-        .filter(Shard::writable)
-        .forEach(shard -> treasury.askIfLow(shard, herald.neededSlots(shard)));
+    report.shards().forEach(treasury::askIfLow);
     if (context.loop().nowMs() - choresAtMs >= CHORES_MS) {
       choresAtMs = context.loop().nowMs();
       stock.tend(spares.keep());

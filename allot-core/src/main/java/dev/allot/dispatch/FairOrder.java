@@ -63,6 +63,10 @@ final class FairOrder {
     return known;
   }
 
+  long neededSlots(Shard shard) {
+    return of(shard).stream().mapToLong(Contender::neededSlots).sum();
+  }
+
   /** Those with tasks that could start, each with its standing brought up to date. */
   List<Contender> waiting() {
     List<Contender> waiting = new ArrayList<>();

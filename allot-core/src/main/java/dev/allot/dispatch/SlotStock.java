@@ -1,5 +1,6 @@
 package dev.allot.dispatch;
 
+import static java.util.Objects.requireNonNull;
 import dev.allot.env.Context;
 import dev.allot.env.PeerId;
 import dev.allot.routing.Router;
@@ -51,8 +52,8 @@ final class SlotStock {
   void add(List<Slot> slots) {
     long nowMs = context.loop().nowMs();
     for (Slot slot : slots) {
-      Member worker = router.view().member(slot.worker());
-      if (worker != null && worker.state() == Member.State.UP) {
+      if (router.takesTasks(slot.worker())) {
+ Member worker = requireNonNull(router.view().member(slot.worker()));
         (slot.ahead() ? ahead : firm).add(worker, new FreeSlots.Loan(slot, nowMs));
       }
     }

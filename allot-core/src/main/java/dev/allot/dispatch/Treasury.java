@@ -49,23 +49,23 @@ final class Treasury {
     createdAtMs = loop.nowMs();
   }
 
-  void askIfLow(Shard shard, long neededSlots) {
-    long freeMs = shard.books().balance(Currency.SLOT_TIME) - shard.arrearsMs();
-    Long lastMs = askedAtMs.get(shard.id());
+  void askIfLow(ShardLoad load) {
+ int shard = load.shard(); long freeMs = load.freeMs(); long neededSlots = load.neededSlots();
+    Long lastMs = askedAtMs.get(shard);
     if (freeMs >= ASK_BELOW_MS * (neededSlots + 1)
         || (lastMs != null && loop.nowMs() - lastMs < ASK_EVERY_MS)) {
       return;
     }
-    askedAtMs.put(shard.id(), loop.nowMs());
+    askedAtMs.put(shard, loop.nowMs());
     long lacking = ASK_UP_TO_MS * (neededSlots + 1) - freeMs;
     List<Board.Posted> donors = board.shards();
     donors.sort(Comparator.<Board.Posted>comparingLong(Treasury::surplus).reversed());
     for (Board.Posted donor : donors) {
       long units = Math.min(lacking, surplus(donor));
-      if (units >= Purse.DEPOSIT_MS && donor.load.shard() != shard.id()) {
+      if (units >= Purse.DEPOSIT_MS && donor.load.shard() != shard) {
         router.send(
             router.ownerOf(donor.load.shard()),
-            new DispatchMessage.AskForFunds(donor.load.shard(), shard.id(), units));
+            new DispatchMessage.AskForFunds(donor.load.shard(), shard, units));
         donor.freeMs -= units;
         lacking -= units;
       }

@@ -17,29 +17,22 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 
-/** Tells the other owners of this one's load, and asks them for the slots that it lacks. */
-final class Herald {
-  private static final long BUSY_PERIOD_MS = 250;
-  private static final long IDLE_PERIOD_MS = 1_000;
-
+/** Asks the other owners for the slots that this one lacks, ahead of its next report. */
+final class Borrower {
   /** News that cannot wait for the next report is sent at most this often. */
   private static final long URGENT_GAP_MS = 20;
 
   private static final long OWED_GAP_MS = 200;
 
   private static final long ASK_GAP_MICROS = 2_000;
-  private static final int MAX_WANTS = 32;
 
   private final Context context;
   private final Router router;
   private final Board board;
-  private final FairOrder order;
   private final SlotStock stock;
   private final Spares spares;
   private final CapPermits permits;
-  private final Collection<Shard> shards;
-  private long sequence;
-  private long sentAtMs;
+  private final Reporter reporter;
   private long requestedAtMs;
   private long askedAtMicros;
   private boolean urgentPending;
@@ -57,35 +50,21 @@ final class Herald {
     }
   }
 
-  private record Kind(Shape shape, Urgency urgency) {}
-
-  Herald(
+  Borrower(
       Context context,
       Router router,
       Board board,
-      FairOrder order,
       SlotStock stock,
       Spares spares,
       CapPermits permits,
-      Collection<Shard> shards) {
+      Reporter reporter) {
     this.context = context;
     this.router = router;
     this.board = board;
-    this.order = order;
     this.stock = stock;
     this.spares = spares;
     this.permits = permits;
-    this.shards = shards;
-  }
-
-  /** Posts this owner's report on its own board, and sends it on if one is due. */
-  void tick() {
-    DispatchMessage.LoadReport report = post();
-    boolean busy = report.shards().stream().anyMatch(shard -> !shard.lanes().isEmpty());
-    if (context.loop().nowMs() - sentAtMs >= (busy ? BUSY_PERIOD_MS : IDLE_PERIOD_MS)) {
-      sentAtMs = context.loop().nowMs();
-      broadcast(report);
-    }
+    this.reporter = reporter;
   }
 
   /** Acts on what a round of dispatch left waiting. */
@@ -131,14 +110,10 @@ final class Herald {
                 if (presentNeed.farFrom(toldNeed)) {
                   requestedAtMs = context.loop().nowMs();
                   toldNeed = presentNeed;
-                  broadcast(new DispatchMessage.RequestLoans(++sequence, wants()));
+                  broadcast(reporter.request());
                 }
               });
     }
-  }
-
-  long neededSlots(Shard shard) {
-    return order.of(shard).stream().mapToLong(Contender::neededSlots).sum();
   }
 
   private static long plainWaiting(Contender contender) {
@@ -183,83 +158,11 @@ final class Herald {
     }
   }
 
-  private DispatchMessage.LoadReport post() {
-    int spare = Math.min(stock.firm.count(), spares.keep());
-    List<Want> wants = wants();
-    List<ShardLoad> loads = shards.stream().filter(Shard::writable).map(this::loadOf).toList();
-    DispatchMessage.LoadReport report =
-        new DispatchMessage.LoadReport(
-            ++sequence, stock.firm.count() - spare, spare, spares.active(), wants, loads);
-    board.post(context.self(), report);
-    return report;
-  }
-
   private void broadcast(DispatchMessage message) {
     for (PeerId owner : router.owners()) {
       if (!owner.equals(context.self()) && router.answers(owner)) {
         router.send(owner, message);
       }
     }
-  }
-
-  private ShardLoad loadOf(Shard shard) {
-    long nowMs = context.loop().nowMs();
-    List<ShardLoad.LaneLoad> lanes = new ArrayList<>();
-    for (Contender contender : order.of(shard)) {
-      ShardLoad.LaneLoad load = contender.report(nowMs);
-      if (load != null) {
-        lanes.add(load);
-      }
-    }
-    long freeMs = shard.books().balance(Currency.SLOT_TIME) - shard.arrearsMs();
-    long mintedMs = router.view().charter().mint().mintedMs().get(shard.id());
-    return new ShardLoad(
-        shard.id(),
-        freeMs,
-        mintedMs,
-        neededSlots(shard),
-        lanes,
-        permits.wants(shard),
-        router.view().charter().lanes().version());
-  }
-
-  private List<Want> wants() {
-    Map<Kind, Want> wants = new LinkedHashMap<>();
-    int shortfall = spares.shortfall(stock.firm.count());
-    if (shortfall > 0) {
-      wants.put(
-          new Kind(Shape.PLAIN, Urgency.SPARE),
-          new Want(Shape.PLAIN, new Standing(Urgency.SPARE, 0), shortfall, 0));
-    }
-    for (Contender contender : order.waiting()) {
-      for (TaskQueue queue : contender.holder.queues()) {
-        Shape shape = queue.key().shape();
-        if (queue.startable()
-            && contender.shard.canFund(queue)
-            && permits.allow(contender, shape.slots())) {
-          long count =
-              Math.min(
-                  contender.wanted(),
-                  Math.min(queue.waiting() * shape.slots(), permits.headroom(contender)));
-          wants.merge(
-              new Kind(shape, contender.standing.urgency()),
-              new Want(shape, contender.standing, count, contender.rate),
-              Herald::combine);
-        }
-      }
-    }
-    List<Want> all = new ArrayList<>(wants.values());
-    if (all.size() > MAX_WANTS) {
-      // Each shape gets its turn in some report, even among many that no peer fits.
-      Collections.shuffle(all, context.random());
-      all.sort(Comparator.comparing(want -> !want.shape().plain()));
-    }
-    return List.copyOf(all.subList(0, Math.min(all.size(), MAX_WANTS)));
-  }
-
-  private static Want combine(Want one, Want other) {
-    Standing earlier =
-        one.standing().compareTo(other.standing()) <= 0 ? one.standing() : other.standing();
-    return new Want(one.shape(), earlier, one.count() + other.count(), one.rate() + other.rate());
   }
 }

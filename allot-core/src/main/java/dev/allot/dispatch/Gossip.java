@@ -1,0 +1,61 @@
+package dev.allot.dispatch;
+
+import java.util.ArrayList;
+import dev.allot.env.Context;
+import java.util.List;
+import dev.allot.env.PeerId;
+import dev.allot.routing.Router;
+/**
+ * Spreads load reports among the owners. Each sends its own to a few relays, and reads everyone's
+ * from the relays in turn. So an owner's messages do not grow with their number, and a relay that
+ * falls silent only makes some news a period later.
+ */
+final class Gossip {
+  private static final int RELAYS = 3;
+  private static final long BUSY_PERIOD_MS = 250;
+  private static final long IDLE_PERIOD_MS = 1_000;
+
+  private final Context context;
+  private final Router router;
+  private final Board board;
+  private long sentAtMs;
+  private int turn;
+
+  Gossip(Context context, Router router, Board board) {
+    this.context = context;
+    this.router = router;
+    this.board = board;
+  }
+
+  /** Posts this owner's report on its own board, and sends it on if one is due. */
+  void publish(DispatchMessage.LoadReport report, boolean poolIdle) {
+    board.post(context.self(), report, 0);
+    boolean idle = poolIdle && report.shards().stream().allMatch(shard -> shard.lanes().isEmpty());
+    if (context.loop().nowMs() - sentAtMs < (idle ? IDLE_PERIOD_MS : BUSY_PERIOD_MS)) {
+      return;
+    }
+    sentAtMs = context.loop().nowMs();
+    List<PeerId> relays = router.owners().stream().filter(router::answers).limit(RELAYS).toList();
+    for (PeerId relay : relays) {
+      if (!relay.equals(context.self())) {
+        router.send(relay, report);
+      }
+    }
+    if (!relays.isEmpty() && !relays.contains(context.self())) {
+      turn = (turn + 1) % relays.size();
+      router.send(relays.get(turn), new DispatchMessage.AskForReports());
+    }
+  }
+
+  void answer(PeerId asker) {
+    long nowMs = context.loop().nowMs();
+    List<DispatchMessage.Reports.Heard> reports = new ArrayList<>();
+    for (Board.Notice notice : board.notices()) {
+      if (!notice.owner.equals(asker)) {
+        reports.add(
+            new DispatchMessage.Reports.Heard(notice.owner, nowMs - notice.heardAtMs, notice.report));
+      }
+    }
+    router.send(asker, new DispatchMessage.Reports(reports));
+  }
+}
