@@ -30,13 +30,9 @@ import java.util.function.Predicate;
 public final class Worker {
   private static final long TICK_MS = 500;
 
-  /** A task that finds no slot is held this long, and then given back. */
-  private static final long HOLD_MS = 100;
-
   /** Time for the owners to hear of a view too, and stop passing slots to a dead one. */
   private static final long VIEW_SPREAD_MS = 50;
 
-  private static final long MAX_SET_ASIDE_MS = 60_000;
 
   private final Context context;
   private final Runner runner;
@@ -45,16 +41,13 @@ public final class Worker {
   private final int slots;
   private final Loans loans;
   private final FailoverWatch failovers;
-  private final Map<Integer, ShardLink> links = new LinkedHashMap<>();
-  private final Set<ShardLink> withNews = new LinkedHashSet<>();
-  private final Deque<Execution> held = new ArrayDeque<>();
+  private final ShardLinks links;
+  private final HeldTasks held;
+  private final LaunchHealth health;
   private int busySlots;
   private boolean frozen;
   private boolean draining;
   private boolean abandoned;
-  private boolean holdTimerSet;
-  private long setAsideForMs;
-  private long setAsideUntilMs = Long.MIN_VALUE;
 
   public Worker(Context context, Runner runner, Router router, BooleanSupplier inTouch, int slots) {
     this.context = context;
@@ -64,6 +57,9 @@ public final class Worker {
     this.slots = slots;
     loans = new Loans(context.self(), context.loop());
     failovers = new FailoverWatch(router);
+    links = new ShardLinks(context.loop(), router, this::offerFreeSlots);
+    held = new HeldTasks(context.loop(), links);
+    health = new LaunchHealth(context);
     context.loop().everyMs(TICK_MS, this::review);
   }
 
@@ -101,14 +97,9 @@ public final class Worker {
               frozen
                   ? "out of touch with the pool: tasks are frozen"
                   : "back in touch: tasks go on");
-      executions().forEach(frozen ? Execution::freeze : Execution::thaw);
+      links.executions().forEach(frozen ? Execution::freeze : Execution::thaw);
     }
-    for (ShardLink link : links.values()) {
-      if (!link.idle()) {
-        link.resend(termOf(link.shard), context.loop().nowMs());
-        tell(link);
-      }
-    }
+    links.resend();
     loans.lapse(router::answers);
     startHeld();
     offerFreeSlots();
@@ -116,7 +107,7 @@ public final class Worker {
 
   public void receive(WorkerMessage.Orders orders) {
     ShardLink link =
-        links.computeIfAbsent(orders.shard(), shard -> new ShardLink(shard, termOf(shard)));
+        links.to(orders.shard());
     orders.recorded().forEach(link::recorded);
     orders.assignments().forEach(assignment -> take(link, assignment));
     orders.checks().forEach(check -> answer(link, check));
@@ -135,19 +126,19 @@ public final class Worker {
   public void drain() {
     draining = true;
     loans.recallAll();
-    giveBackHeld(_ -> true);
+    held.giveBack(_ -> true);
   }
 
   /** Whether every task has ended and its outcome is recorded. */
   public boolean idle() {
-    return abandoned || links.values().stream().allMatch(ShardLink::idle);
+    return abandoned || links.idle();
   }
 
   /** Kills every task and reports none, so that they run again once this peer is removed. */
   public void abandonTasks() {
     drain();
     abandoned = true;
-    executions().forEach(execution -> execution.kill("its peer stopped"));
+    links.executions().forEach(execution -> execution.kill("its peer stopped"));
   }
 
   private void take(ShardLink link, Assignment assignment) {
@@ -155,8 +146,8 @@ public final class Worker {
       return;
     }
     assignment.loans().forEach(loans::redeem);
-    if (!link.advanceTo(assignment.claim()) || !takesWork() || gathering()) {
-      finish(link, Outcome.givenBack(assignment.task(), assignment.claim()));
+    if (!link.advanceTo(assignment.claim()) || !takesWork() || held.gathering()) {
+      links.giveBack(link, assignment.task(), assignment.claim());
       return;
     }
     Execution execution = new Execution(context, link.shard, assignment, this::ended);
@@ -164,13 +155,12 @@ public final class Worker {
     if (execution.slots() > unlentSlots() && execution.slots() > 1) {
       // A wide task gathers slots as they come free, so that small ones cannot starve it.
       loans.recallAll();
-      giveBackHeld(_ -> true);
+      held.giveBack(_ -> true);
     }
     if (execution.slots() <= unlentSlots()) {
       start(execution);
     } else {
       held.add(execution);
-      watchHeld();
     }
   }
 
@@ -178,14 +168,13 @@ public final class Worker {
     Execution execution = link.executions.get(check.claim());
     if (!link.knows(check.claim())) {
       link.advanceTo(check.claim());
-      finish(link, Outcome.givenBack(check.task(), check.claim()));
+      links.giveBack(link, check.task(), check.claim());
     } else if (!check.stop()) {
-      link.confirm(check.claim());
-      tell(link);
+      links.confirm(link, check.claim());
     } else if (execution != null && execution.started()) {
       execution.kill(Outcome.CANCELLED);
     } else {
-      giveBackHeld(other -> other.equals(execution));
+      held.giveBack(other -> other.equals(execution));
     }
   }
 
@@ -195,8 +184,8 @@ public final class Worker {
   }
 
   private void startHeld() {
-    while (!held.isEmpty() && held.getFirst().slots() <= unlentSlots() && takesWork()) {
-      start(held.removeFirst());
+    while (held.firstFits(unlentSlots()) && takesWork()) {
+      start(held.takeFirst());
     }
   }
 
@@ -205,12 +194,12 @@ public final class Worker {
     if (abandoned) {
       return;
     }
-    ShardLink link = requireNonNull(links.get(execution.shard));
-    finish(link, outcome);
+    ShardLink link = links.to(execution.shard);
+    links.finish(link, outcome);
     noteHealth(execution, outcome);
     loans.runEnded();
     startHeld();
-    if (takesWork() && !gathering()) {
+    if (takesWork() && !held.gathering()) {
       lendBack(link);
     }
   }
@@ -229,13 +218,13 @@ public final class Worker {
       link.lendBack(loans.lend(owner, false));
     }
     // At most two for each end, which spreads them over the owners as the ends are spread.
-    for (int i = 0; i < 2 && loans.wantsAhead(held.size()); i++) {
+    for (int i = 0; i < 2 && loans.wantsAhead(held.count()); i++) {
       link.lendBack(loans.lend(owner, true));
     }
   }
 
   private void offerFreeSlots() {
-    if (unlentSlots() == 0 || !held.isEmpty() || !takesWork()) {
+    if (unlentSlots() == 0 || held.count() > 0 || !takesWork()) {
       return;
     }
     PeerId home = router.homeOf(context.self());
@@ -246,88 +235,20 @@ public final class Worker {
     router.send(home, new OwnerMessage.OfferSlots(router.view().epoch(), offered));
   }
 
-  /** A peer that cannot launch commands would otherwise swallow the whole backlog. */
   private void noteHealth(Execution execution, Outcome outcome) {
     if (outcome.kind() != Outcome.Kind.RAN) {
-      setAsideForMs = Math.clamp(2 * setAsideForMs, 1_000, MAX_SET_ASIDE_MS);
-      setAsideUntilMs = context.loop().nowMs() + setAsideForMs;
+      health.failed(outcome);
       loans.recallAll();
-      context.trace().log("set aside for " + setAsideForMs + " ms: " + outcome.reason());
     } else if (execution.assignment.request().command() != null) {
-      setAsideForMs = 0;
+      health.launched();
     }
-  }
-
-  private void watchHeld() {
-    if (holdTimerSet || held.isEmpty()) {
-      return;
-    }
-    holdTimerSet = true;
-    context
-        .loop()
-        .afterMs(
-            HOLD_MS / 2,
-            () -> {
-              holdTimerSet = false;
-              long oldest = context.loop().nowMs() - HOLD_MS;
-              giveBackHeld(execution -> execution.slots() == 1 && execution.arrivedAtMs <= oldest);
-              watchHeld();
-            });
-  }
-
-  private void giveBackHeld(Predicate<Execution> which) {
-    for (Iterator<Execution> each = held.iterator(); each.hasNext(); ) {
-      Execution execution = each.next();
-      if (which.test(execution)) {
-        each.remove();
-        Assignment assignment = execution.assignment;
-        finish(
-            requireNonNull(links.get(execution.shard)),
-            Outcome.givenBack(assignment.task(), assignment.claim()));
-      }
-    }
-  }
-
-  private void finish(ShardLink link, Outcome outcome) {
-    link.ended(outcome, context.loop().nowMs());
-    tell(link);
-  }
-
-  private void tell(ShardLink link) {
-    if (withNews.isEmpty()) {
-      context.loop().atEndOfTurn(this::sendReports);
-    }
-    withNews.add(link);
-  }
-
-  private void sendReports() {
-    for (ShardLink link : withNews) {
-      OwnerMessage.Report report = link.takeReport();
-      if (report != null) {
-        router.send(router.ownerOf(link.shard), report);
-      }
-    }
-    withNews.clear();
-    offerFreeSlots();
   }
 
   private boolean takesWork() {
-    return !draining && context.loop().nowMs() >= setAsideUntilMs && inTouch.getAsBoolean();
-  }
-
-  private boolean gathering() {
-    return !held.isEmpty() && held.getFirst().slots() > 1;
+    return !draining && !health.setAside() && inTouch.getAsBoolean();
   }
 
   private int unlentSlots() {
     return slots - busySlots - loans.firmCount();
-  }
-
-  private long termOf(int shard) {
-    return router.view().shards().set(shard).term();
-  }
-
-  private List<Execution> executions() {
-    return links.values().stream().flatMap(link -> link.executions.values().stream()).toList();
   }
 }

@@ -1,0 +1,31 @@
+package dev.allot.worker;
+
+import dev.allot.env.Context;
+import dev.allot.task.Outcome;
+/** Sets aside a peer that cannot launch commands, which would otherwise swallow the whole backlog. */
+final class LaunchHealth {
+  private static final long FIRST_SET_ASIDE_MS = 1_000;
+  private static final long MAX_SET_ASIDE_MS = 60_000;
+
+  private final Context context;
+  private long setAsideForMs;
+  private long setAsideUntilMs = Long.MIN_VALUE;
+
+  LaunchHealth(Context context) {
+    this.context = context;
+  }
+
+  boolean setAside() {
+    return context.loop().nowMs() < setAsideUntilMs;
+  }
+
+  void failed(Outcome outcome) {
+    setAsideForMs = Math.clamp(2 * setAsideForMs, FIRST_SET_ASIDE_MS, MAX_SET_ASIDE_MS);
+    setAsideUntilMs = context.loop().nowMs() + setAsideForMs;
+    context.trace().log("set aside for " + setAsideForMs + " ms: " + outcome.reason());
+  }
+
+  void launched() {
+    setAsideForMs = 0;
+  }
+}
