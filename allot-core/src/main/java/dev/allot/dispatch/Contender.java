@@ -118,20 +118,17 @@ final class Contender {
     };
   }
 
-  /** The slots that it runs, or will when its turn comes. */
-  long neededSlots() {
+  /** The slots that it runs, or will when its turn comes. A task that no peer fits needs none. */
+ long neededSlots(int widestPeerSlots) {
     long more =
         waitingSlots == 0
             ? 0
             : Math.clamp((long) Math.ceil(target) - holder.servingSlots(), 1, waitingSlots);
     for (TaskQueue queue : holder.queues()) {
-      more =
-          Math.max(
-              more,
-              queue.startable()
-                  ? Math.min(
-                      queue.key().shape().slots(), (long) clock.rate() + Dispatcher.WIDEST_UNSHARED)
-                  : 0);
+      int slots = queue.key().shape().slots();
+      if (queue.startable() && slots <= widestPeerSlots) {
+        more = Math.max(more, slots);
+      }
     }
     return holder.runningSlots() + more;
   }

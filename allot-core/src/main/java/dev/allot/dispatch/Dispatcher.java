@@ -25,8 +25,7 @@ public final class Dispatcher {
   private static final long IDLE_TICK_MS = 250;
   private static final long CHORES_MS = 1_000;
 
-  /** A shard stocks deposits for a task this much wider than its lane's share. */
-  static final int WIDEST_UNSHARED = 1_024;
+  
 
   private final Context context;
   private final Router router;
@@ -48,7 +47,7 @@ public final class Dispatcher {
     this.context = context;
     this.router = router;
     board = new Board(context.loop(), router);
-    order = new FairOrder(context.loop(), board, router.view().charter().lanes());
+    order = new FairOrder(context.loop(), board, router.view());
     stock = new SlotStock(context, router);
     spares = new Spares(context.self());
     transfers = new Transfers(router, shards::get);
@@ -109,10 +108,8 @@ public final class Dispatcher {
   }
 
   public void viewChanged(View view) {
-    if (view.charter().lanes().version() != order.load().tree().version()) {
-      order.follow(view.charter().lanes());
-      permits.follow(view.charter().lanes());
-    }
+    order.viewChanged(view);
+    permits.follow(view.charter().lanes());
     shards.values().forEach(shard -> shard.viewChanged(view));
     stock.viewChanged();
     board.viewChanged();

@@ -1,5 +1,7 @@
 package dev.allot.dispatch;
 
+import dev.allot.view.Member;
+import dev.allot.view.View;
 import static java.util.Objects.requireNonNull;
 
 import dev.allot.env.Loop;
@@ -19,12 +21,12 @@ final class FairOrder {
   private final Map<Integer, LaneClock> clocks = new LinkedHashMap<>();
   private final Map<Shard, List<Contender>> contenders = new LinkedHashMap<>();
   private PoolLoad load;
-  private long tickedAtMs;
+  private long tickedAtMs; private int widestPeerSlots;
 
-  FairOrder(Loop loop, Board board, LaneTree tree) {
+  FairOrder(Loop loop, Board board, View view) {
     this.loop = loop;
     this.board = board;
-    load = new PoolLoad(tree, board);
+    load = new PoolLoad(view.charter().lanes(), board); widestPeerSlots = widestPeerSlots(view);
     tickedAtMs = loop.nowMs();
   }
 
@@ -42,9 +44,17 @@ final class FairOrder {
     contenders.remove(shard);
   }
 
-  void follow(LaneTree tree) {
+  void viewChanged(View view) {
+    widestPeerSlots = widestPeerSlots(view);
+    LaneTree tree = view.charter().lanes();
+    if (tree.version() != load.tree().version()) {
     load = new PoolLoad(tree, board);
     contenders.values().forEach(list -> list.forEach(contender -> contender.follow(tree)));
+    }
+  }
+
+  private static int widestPeerSlots(View view) {
+    return view.members().stream().mapToInt(Member::slots).max().orElse(0);
   }
 
   PoolLoad load() {
@@ -64,7 +74,7 @@ final class FairOrder {
   }
 
   long neededSlots(Shard shard) {
-    return of(shard).stream().mapToLong(Contender::neededSlots).sum();
+    return of(shard).stream().mapToLong(contender -> contender.neededSlots(widestPeerSlots)).sum();
   }
 
   /** Those with tasks that could start, each with its standing brought up to date. */

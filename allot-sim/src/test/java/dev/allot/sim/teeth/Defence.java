@@ -13,7 +13,7 @@ enum Defence {
       Ordeal.STALE_DEMAND,
       Ordeal.SHARES,
       new Patch(
-          "dispatch/Herald",
+          "dispatch/Borrower",
           "broadcast(new DispatchMessage.RequestLoans(++sequence, wants()));",
           "")),
   RECLAIM(
