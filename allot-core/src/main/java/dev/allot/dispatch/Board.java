@@ -74,13 +74,13 @@ final class Board {
   }
 
   void post(PeerId owner, DispatchMessage.LoadReport report, long ageMs) {
- Notice previous = notices.get(owner);
+    Notice previous = notices.get(owner);
     if (!router.answers(owner)
         || (previous != null && previous.report.sequence() >= report.sequence())) {
       return;
     }
     long heardAtMs = loop.nowMs() - ageMs;
-Notice notice = new Notice(owner, report, heardAtMs);
+    Notice notice = new Notice(owner, report, heardAtMs);
     if (previous != null) {
       notice.want(previous.wantsSequence, previous.wants);
     }

@@ -2,20 +2,13 @@ package dev.allot.dispatch;
 
 import dev.allot.env.Context;
 import dev.allot.env.PeerId;
-import dev.allot.fair.Standing;
 import dev.allot.fair.Urgency;
-import dev.allot.ledger.Currency;
 import dev.allot.routing.Router;
-import dev.allot.shard.Shard;
 import dev.allot.shard.TaskQueue;
-import dev.allot.task.Shape;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 
 /** Asks the other owners for the slots that this one lacks, ahead of its next report. */
 final class Borrower {

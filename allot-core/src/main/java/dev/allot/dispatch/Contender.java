@@ -119,7 +119,7 @@ final class Contender {
   }
 
   /** The slots that it runs, or will when its turn comes. A task that no peer fits needs none. */
- long neededSlots(int widestPeerSlots) {
+  long neededSlots(int widestPeerSlots) {
     long more =
         waitingSlots == 0
             ? 0

@@ -1,7 +1,7 @@
 package dev.allot.dispatch;
 
-import dev.allot.env.PeerId;
 import dev.allot.env.Message;
+import dev.allot.env.PeerId;
 import dev.allot.ledger.Counter;
 import dev.allot.ledger.Currency;
 import java.util.List;

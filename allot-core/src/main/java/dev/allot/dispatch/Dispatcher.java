@@ -25,8 +25,6 @@ public final class Dispatcher {
   private static final long IDLE_TICK_MS = 250;
   private static final long CHORES_MS = 1_000;
 
-  
-
   private final Context context;
   private final Router router;
   private final Map<Integer, Shard> shards = new TreeMap<>();
@@ -38,7 +36,9 @@ public final class Dispatcher {
   private final Treasury treasury;
   private final CapPermits permits;
   private final Matcher matcher;
-  private final Reporter reporter; private final Gossip gossip; private final Borrower borrower;
+  private final Reporter reporter;
+  private final Gossip gossip;
+  private final Borrower borrower;
   private boolean roundPending;
   private boolean ticking;
   private long choresAtMs;
@@ -54,7 +54,9 @@ public final class Dispatcher {
     treasury = new Treasury(context.loop(), router, board, transfers, propose);
     permits = new CapPermits(board, order, transfers);
     matcher = new Matcher(context, board, stock, spares, permits);
-    reporter = new Reporter(context, router, order, stock, spares, permits); gossip = new Gossip(context, router, board); borrower = new Borrower(context, router, board, stock, spares, permits, reporter);
+    reporter = new Reporter(context, router, order, stock, spares, permits);
+    gossip = new Gossip(context, router, board);
+    borrower = new Borrower(context, router, board, stock, spares, permits, reporter);
     permits.follow(router.view().charter().lanes());
   }
 
@@ -134,10 +136,14 @@ public final class Dispatcher {
   public void receive(PeerId from, DispatchMessage message) {
     switch (message) {
       case DispatchMessage.LoadReport report -> {
-        board.post(from, report, 0); heardOfWants(); }
+        board.post(from, report, 0);
+        heardOfWants();
+      }
       case DispatchMessage.AskForReports _ -> gossip.answer(from);
       case DispatchMessage.Reports relayed -> {
-        relayed.reports().forEach(heard -> board.post(heard.owner(), heard.report(), heard.ageMs()));
+        relayed
+            .reports()
+            .forEach(heard -> board.post(heard.owner(), heard.report(), heard.ageMs()));
         heardOfWants();
       }
       case DispatchMessage.RequestLoans request -> {
@@ -195,7 +201,7 @@ public final class Dispatcher {
     board.forgetStale();
     shards.values().forEach(Shard::tick);
     DispatchMessage.LoadReport report = reporter.load(shards.values());
- gossip.publish(report, order.load().idle());
+    gossip.publish(report, order.load().idle());
     order.tick();
     spares.tick(elapsedMs, board, router.view().slots());
     report.shards().forEach(treasury::askIfLow);

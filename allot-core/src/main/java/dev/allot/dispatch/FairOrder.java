@@ -1,13 +1,13 @@
 package dev.allot.dispatch;
 
-import dev.allot.view.Member;
-import dev.allot.view.View;
 import static java.util.Objects.requireNonNull;
 
 import dev.allot.env.Loop;
 import dev.allot.lane.LaneTree;
 import dev.allot.shard.Holder;
 import dev.allot.shard.Shard;
+import dev.allot.view.Member;
+import dev.allot.view.View;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
@@ -21,12 +21,14 @@ final class FairOrder {
   private final Map<Integer, LaneClock> clocks = new LinkedHashMap<>();
   private final Map<Shard, List<Contender>> contenders = new LinkedHashMap<>();
   private PoolLoad load;
-  private long tickedAtMs; private int widestPeerSlots;
+  private long tickedAtMs;
+  private int widestPeerSlots;
 
   FairOrder(Loop loop, Board board, View view) {
     this.loop = loop;
     this.board = board;
-    load = new PoolLoad(view.charter().lanes(), board); widestPeerSlots = widestPeerSlots(view);
+    load = new PoolLoad(view.charter().lanes(), board);
+    widestPeerSlots = widestPeerSlots(view);
     tickedAtMs = loop.nowMs();
   }
 
@@ -48,8 +50,8 @@ final class FairOrder {
     widestPeerSlots = widestPeerSlots(view);
     LaneTree tree = view.charter().lanes();
     if (tree.version() != load.tree().version()) {
-    load = new PoolLoad(tree, board);
-    contenders.values().forEach(list -> list.forEach(contender -> contender.follow(tree)));
+      load = new PoolLoad(tree, board);
+      contenders.values().forEach(list -> list.forEach(contender -> contender.follow(tree)));
     }
   }
 

@@ -1,10 +1,11 @@
 package dev.allot.dispatch;
 
-import java.util.ArrayList;
 import dev.allot.env.Context;
-import java.util.List;
 import dev.allot.env.PeerId;
 import dev.allot.routing.Router;
+import java.util.ArrayList;
+import java.util.List;
+
 /**
  * Spreads load reports among the owners. Each sends its own to a few relays, and reads everyone's
  * from the relays in turn. So an owner's messages do not grow with their number, and a relay that
@@ -53,7 +54,8 @@ final class Gossip {
     for (Board.Notice notice : board.notices()) {
       if (!notice.owner.equals(asker)) {
         reports.add(
-            new DispatchMessage.Reports.Heard(notice.owner, nowMs - notice.heardAtMs, notice.report));
+            new DispatchMessage.Reports.Heard(
+                notice.owner, nowMs - notice.heardAtMs, notice.report));
       }
     }
     router.send(asker, new DispatchMessage.Reports(reports));

@@ -1,20 +1,21 @@
 package dev.allot.dispatch;
 
+import dev.allot.env.Context;
+import dev.allot.fair.Standing;
+import dev.allot.fair.Urgency;
+import dev.allot.ledger.Currency;
+import dev.allot.routing.Router;
+import dev.allot.shard.Shard;
+import dev.allot.shard.TaskQueue;
+import dev.allot.task.Shape;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
-import dev.allot.ledger.Currency;
 import java.util.LinkedHashMap;
-import java.util.Map;
-import dev.allot.fair.Standing;
-import dev.allot.shard.TaskQueue;
-import java.util.Collection;
-import dev.allot.env.Context;
 import java.util.List;
-import dev.allot.routing.Router;
-import dev.allot.task.Shape;
-import dev.allot.shard.Shard;
-import dev.allot.fair.Urgency;
+import java.util.Map;
+
 /** Puts this owner's load, and the slots that it wants, in the form that the others read. */
 final class Reporter {
   private static final int MAX_WANTS = 32;

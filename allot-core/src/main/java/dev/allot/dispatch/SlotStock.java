@@ -1,6 +1,7 @@
 package dev.allot.dispatch;
 
 import static java.util.Objects.requireNonNull;
+
 import dev.allot.env.Context;
 import dev.allot.env.PeerId;
 import dev.allot.routing.Router;
@@ -53,7 +54,7 @@ final class SlotStock {
     long nowMs = context.loop().nowMs();
     for (Slot slot : slots) {
       if (router.takesTasks(slot.worker())) {
- Member worker = requireNonNull(router.view().member(slot.worker()));
+        Member worker = requireNonNull(router.view().member(slot.worker()));
         (slot.ahead() ? ahead : firm).add(worker, new FreeSlots.Loan(slot, nowMs));
       }
     }

@@ -50,7 +50,9 @@ final class Treasury {
   }
 
   void askIfLow(ShardLoad load) {
- int shard = load.shard(); long freeMs = load.freeMs(); long neededSlots = load.neededSlots();
+    int shard = load.shard();
+    long freeMs = load.freeMs();
+    long neededSlots = load.neededSlots();
     Long lastMs = askedAtMs.get(shard);
     if (freeMs >= ASK_BELOW_MS * (neededSlots + 1)
         || (lastMs != null && loop.nowMs() - lastMs < ASK_EVERY_MS)) {

@@ -1,11 +1,12 @@
 package dev.allot.worker;
 
-import java.util.ArrayDeque;
+import dev.allot.env.Loop;
 import dev.allot.task.Assignment;
+import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Iterator;
-import dev.allot.env.Loop;
 import java.util.function.Predicate;
+
 /** Claims that wait at their worker for slots, in the order in which they came. */
 final class HeldTasks {
   /** A task of one slot is held this long, and then given back. */

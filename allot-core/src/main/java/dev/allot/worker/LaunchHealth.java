@@ -2,7 +2,10 @@ package dev.allot.worker;
 
 import dev.allot.env.Context;
 import dev.allot.task.Outcome;
-/** Sets aside a peer that cannot launch commands, which would otherwise swallow the whole backlog. */
+
+/**
+ * Sets aside a peer that cannot launch commands, which would otherwise swallow the whole backlog.
+ */
 final class LaunchHealth {
   private static final long FIRST_SET_ASIDE_MS = 1_000;
   private static final long MAX_SET_ASIDE_MS = 60_000;

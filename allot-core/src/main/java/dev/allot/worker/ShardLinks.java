@@ -1,16 +1,19 @@
 package dev.allot.worker;
 
+import dev.allot.env.Loop;
+import dev.allot.routing.Router;
+import dev.allot.task.Outcome;
+import dev.allot.task.OwnerMessage;
+import dev.allot.task.TaskRef;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import dev.allot.env.Loop;
 import java.util.Map;
-import dev.allot.task.Outcome;
-import dev.allot.task.OwnerMessage;
-import dev.allot.routing.Router;
 import java.util.Set;
-import dev.allot.task.TaskRef;
-/** A worker's links to the shards. It sends each shard's news in one report at the end of a turn. */
+
+/**
+ * A worker's links to the shards. It sends each shard's news in one report at the end of a turn.
+ */
 final class ShardLinks {
   private final Loop loop;
   private final Router router;

@@ -1,7 +1,5 @@
 package dev.allot.worker;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.allot.env.Context;
 import dev.allot.env.PeerId;
 import dev.allot.env.Runner;
@@ -11,17 +9,9 @@ import dev.allot.task.Outcome;
 import dev.allot.task.OwnerMessage;
 import dev.allot.task.Slot;
 import dev.allot.task.WorkerMessage;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
-import java.util.Iterator;
-import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
 import java.util.function.BooleanSupplier;
-import java.util.function.Predicate;
 
 /**
  * The authority on one peer's slots. It lends the free ones, starts committed claims, and repeats
@@ -32,7 +22,6 @@ public final class Worker {
 
   /** Time for the owners to hear of a view too, and stop passing slots to a dead one. */
   private static final long VIEW_SPREAD_MS = 50;
-
 
   private final Context context;
   private final Runner runner;
@@ -106,8 +95,7 @@ public final class Worker {
   }
 
   public void receive(WorkerMessage.Orders orders) {
-    ShardLink link =
-        links.to(orders.shard());
+    ShardLink link = links.to(orders.shard());
     orders.recorded().forEach(link::recorded);
     orders.assignments().forEach(assignment -> take(link, assignment));
     orders.checks().forEach(check -> answer(link, check));

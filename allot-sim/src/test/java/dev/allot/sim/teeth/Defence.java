@@ -12,10 +12,7 @@ enum Defence {
   DIRECT_LOAN_REQUESTS(
       Ordeal.STALE_DEMAND,
       Ordeal.SHARES,
-      new Patch(
-          "dispatch/Borrower",
-          "broadcast(new DispatchMessage.RequestLoans(++sequence, wants()));",
-          "")),
+      new Patch("dispatch/Borrower", "broadcast(reporter.request());", "")),
   RECLAIM(
       Ordeal.STRANDED_BUDGET,
       Ordeal.STRANDED,
