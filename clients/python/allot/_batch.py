@@ -2,12 +2,15 @@
 
 import json
 import re
-import uuid
+import secrets
 from collections.abc import Iterable, Iterator
+from typing import NamedTuple
 
+from allot._peer import Request
 from allot._transport import Attempts, Transport
-from allot.model import AllotError, Json, Status, Submission, TaskRequest
+from allot.model import AllotError, Status, Submission, TaskRequest
 
+_KEY_BYTES = 16
 _MAX_TASKS = 10_000
 # Far below a peer's limit on a request, so that one batch never holds a peer up for long.
 _MAX_BYTES = 1 << 20
@@ -23,14 +26,18 @@ def submit(transport: Transport, tasks: Iterable[TaskRequest]) -> list[Submissio
     return outcomes
 
 
-def _split(tasks: Iterable[TaskRequest]) -> Iterator[list[Json]]:
-    bodies: list[Json] = []
+class _Body(NamedTuple):
+    key: str
+    json: str
+
+
+def _split(tasks: Iterable[TaskRequest]) -> Iterator[list[_Body]]:
+    bodies: list[_Body] = []
     batch_bytes = 0
     for task in tasks:
-        body = task.to_json()
-        if task.key is None:
-            body["key"] = uuid.uuid4().hex
-        task_bytes = len(json.dumps(body))
+        key = secrets.token_hex(_KEY_BYTES) if task.key is None else task.key
+        body = _Body(key, json.dumps(task.to_json() | {"key": key}))
+        task_bytes = len(body.json)
         if bodies and (len(bodies) == _MAX_TASKS or batch_bytes + task_bytes > _MAX_BYTES):
             yield bodies
             bodies, batch_bytes = [], 0
@@ -41,19 +48,20 @@ def _split(tasks: Iterable[TaskRequest]) -> Iterator[list[Json]]:
 
 
 class _Batch:
-    def __init__(self, first_index: int, bodies: list[Json]) -> None:
+    def __init__(self, first_index: int, bodies: list[_Body]) -> None:
         self._first_index = first_index
         self._bodies = bodies
         unsent = AllotError("unavailable", "not sent")
-        self.outcomes = [Submission(body["key"], "refused", error=unsent) for body in bodies]
+        self.outcomes = [Submission(body.key, "refused", error=unsent) for body in bodies]
 
     def send(self, transport: Transport) -> bool:
         """Returns whether every task got a final status."""
         unsettled = list(range(len(self._bodies)))
         attempts = Attempts(transport)
         for _ in attempts:
-            request = {"tasks": [self._bodies[index] for index in unsettled]}
-            reply = attempts.send("POST", "/v1/tasks", request)
+            tasks = ",".join(self._bodies[index].json for index in unsettled)
+            payload = f'{{"tasks":[{tasks}]}}'.encode()
+            reply = attempts.send(Request("POST", "/v1/tasks", payload, harmless_if_late=True))
             if len(reply.body.get("tasks", [])) == len(unsettled):
                 for index, body in zip(unsettled, reply.body["tasks"], strict=True):
                     self._record(index, Submission.from_json(body))

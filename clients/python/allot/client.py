@@ -21,7 +21,6 @@ from allot.model import (
     known_fields,
 )
 
-# Short, as a peer that pauses while it holds a reply is noticed only after this.
 _LONG_POLL_S = 5.0
 _POLL_INTERVAL_S = 0.2
 _CANCEL_JOB_HOLD_S = 20.0
@@ -82,7 +81,8 @@ class Client:
 
     def cancel(self, task_id: str) -> Task:
         """Returns the task with the result that stands, which is its own if it had one."""
-        return Task.from_json(self._transport.call("POST", _task_path(task_id) + "/cancel", {}))
+        path = _task_path(task_id) + "/cancel"
+        return Task.from_json(self._transport.call("POST", path, {}, harmless_if_late=True))
 
     def why(self, task_id: str) -> Explanation:
         return Explanation(**known_fields(Explanation, self._get(_task_path(task_id) + "/why")))
@@ -191,7 +191,8 @@ class Client:
         if wait_s > 0:
             parameters["wait"] = f"{round(wait_s * 1000)}ms"
         query = urlencode({name: value for name, value in parameters.items() if value is not None})
-        return self._transport.call("GET", f"{path}?{query}" if query else path, hold_s=wait_s)
+        target = f"{path}?{query}" if query else path
+        return self._transport.call("GET", target, hold_s=wait_s, harmless_if_late=True)
 
 
 def _jobs(body: Json) -> list[Job]:

@@ -1,7 +1,7 @@
 """The records of the HTTP interface, under their JSON names."""
 
 from collections.abc import Mapping, Sequence
-from dataclasses import KW_ONLY, dataclass, fields
+from dataclasses import KW_ONLY, dataclass
 from typing import Any, Literal
 
 Json = dict[str, Any]
@@ -161,4 +161,5 @@ class Output:
 
 def known_fields(record: type[Any], body: Json) -> Json:
     """Drops the fields that a newer peer may add."""
-    return {field.name: body[field.name] for field in fields(record) if field.name in body}
+    names = record.__dataclass_fields__.keys()
+    return dict(body) if body.keys() <= names else {n: body[n] for n in body.keys() & names}

@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * {@link ApiException}.
  */
 public final class AllotClient {
-  /** Short, as a peer that pauses while it holds a reply is noticed only after this. */
+
   private static final Duration LONG_POLL = Duration.ofSeconds(5);
 
   private static final Duration CANCEL_JOB_HOLD = Duration.ofSeconds(20);
@@ -92,7 +92,7 @@ public final class AllotClient {
 
   /** Returns the task with the result that stands, which is not the cancellation if it had one. */
   public Task cancel(String id) {
-    return failover.send(Call.post(taskPath(id) + "/cancel", Map.of())).as(Task.class);
+    return failover.send(Call.idempotentPost(taskPath(id) + "/cancel", Map.of())).as(Task.class);
   }
 
   public Explanation why(String id) {
@@ -157,8 +157,8 @@ public final class AllotClient {
    * tasks.
    */
   public List<Job> cancelJob(String lane, String job) {
-    var call =
-        new Call("POST", "/v1/jobs/cancel", Map.of("lane", lane, "job", job), CANCEL_JOB_HOLD);
+    Call call =
+        Call.post("/v1/jobs/cancel", Map.of("lane", lane, "job", job)).taking(CANCEL_JOB_HOLD);
     return failover.send(call).as(Jobs.class).jobs();
   }
 

@@ -80,7 +80,7 @@ final class Batch {
     List<Integer> open = unsettled();
     do {
       var request = new Request(open.stream().map(tasks::get).toList());
-      Response response = attempts.send(Call.post("/v1/tasks", request));
+      Response response = attempts.send(Call.idempotentPost("/v1/tasks", request));
       if (response != null && response.body().path("tasks").size() == open.size()) {
         List<Submission> replies = response.as(Reply.class).tasks();
         for (int i = 0; i < open.size(); i++) {

@@ -10,23 +10,31 @@ import org.jspecify.annotations.Nullable;
  * One HTTP request, fit to send to any peer any number of times.
  *
  * @param hold how long the peer may hold its reply on purpose
+ * @param harmlessIfLate a paused peer may still serve it when it wakes, after the caller's next
+ *     calls
  */
-record Call(String method, String target, @Nullable Object body, Duration hold) {
+record Call(
+    String method, String target, @Nullable Object body, Duration hold, boolean harmlessIfLate) {
 
   static Call get(String path) {
-    return new Call("GET", path, null, Duration.ZERO);
+    return new Call("GET", path, null, Duration.ZERO, true);
   }
 
   static Call post(String path, Object body) {
-    return new Call("POST", path, body, Duration.ZERO);
+    return new Call("POST", path, body, Duration.ZERO, false);
+  }
+
+  /** A post that names its tasks by key or id, so that a late copy changes nothing. */
+  static Call idempotentPost(String path, Object body) {
+    return new Call("POST", path, body, Duration.ZERO, true);
   }
 
   static Call put(String path, Object body) {
-    return new Call("PUT", path, body, Duration.ZERO);
+    return new Call("PUT", path, body, Duration.ZERO, false);
   }
 
   static Call delete(String path) {
-    return new Call("DELETE", path, null, Duration.ZERO);
+    return new Call("DELETE", path, null, Duration.ZERO, false);
   }
 
   /** Adds a query parameter, unless its value is null. */
@@ -35,13 +43,20 @@ record Call(String method, String target, @Nullable Object body, Duration hold) 
       return this;
     }
     String separator = target.contains("?") ? "&" : "?";
-    return new Call(method, target + separator + name + "=" + escape(value.toString()), body, hold);
+    return new Call(
+        method,
+        target + separator + name + "=" + escape(value.toString()),
+        body,
+        hold,
+        harmlessIfLate);
   }
 
   Call holding(Duration wait) {
-    return wait.isZero()
-        ? this
-        : new Call(method, target, body, wait).with("wait", wait.toMillis() + "ms");
+    return wait.isZero() ? this : taking(wait).with("wait", wait.toMillis() + "ms");
+  }
+
+  Call taking(Duration longest) {
+    return new Call(method, target, body, longest, harmlessIfLate);
   }
 
   static String escape(String text) {

@@ -5,6 +5,9 @@ import dev.allot.api.ApiException;
 import java.io.IOException;
 import java.net.ConnectException;
 import java.net.URI;
+import java.net.UnknownHostException;
+import java.security.cert.CertificateException;
+import java.time.Duration;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import javax.net.ssl.SSLHandshakeException;
@@ -17,6 +20,13 @@ final class Failover {
 
   /** Trying more peers than this without a pause would turn a pool's trouble into a flood. */
   private static final int PEERS_BETWEEN_PAUSES = 3;
+
+  /**
+   * Doubles with every second silent peer, so that a call gets through where all of them are slow.
+   */
+  private static final Duration FIRST_PROBE_LIMIT = Duration.ofSeconds(1);
+
+  private static final int MOST_DOUBLINGS = 4;
 
   private final ClientConfig config;
   private final Http http;
@@ -64,6 +74,7 @@ final class Failover {
   final class Attempts {
     private final long startNs = System.nanoTime();
     private int count;
+    private int silentPeers;
     private int peerIndex;
     private long pauseMs = FIRST_PAUSE_MS;
     private long retryAfterMs;
@@ -83,19 +94,30 @@ final class Failover {
       peerIndex = current.get();
       URI peer = config.urls().get(peerIndex);
       try {
-        Response response = http.send(peer, call);
+        Response response =
+            hasOnePeer() ? http.send(peer, call) : http.sendUnlessSilent(peer, call, probeLimit());
         lastWasSent = true;
         everConnected = true;
         retryAfterMs = response.retryAfter().toMillis();
         peersAnswer = response.isOk() ? null : response.failure();
         return response;
+      } catch (Http.SilentException e) {
+        silentPeers++;
+        lastWasSent = e.maybeSent;
+        everConnected = true;
+        connectionFailure = describe(peer, e);
+        return null;
       } catch (IOException e) {
-        lastWasSent = !(e instanceof Http.NotSentException);
+        lastWasSent = !(e instanceof Exchange.NotSentException);
         everConnected |= lastWasSent;
         awaitsListener = peerMayBeStarting && e.getCause() instanceof ConnectException;
         connectionFailure = describe(peer, e);
         return null;
       }
+    }
+
+    private Duration probeLimit() {
+      return FIRST_PROBE_LIMIT.multipliedBy(1L << Math.min(silentPeers / 2, MOST_DOUBLINGS));
     }
 
     /** Whether the last request may have reached its peer. */
@@ -149,10 +171,18 @@ final class Failover {
   private String describe(URI peer, IOException failure) {
     int others = config.urls().size() - 1;
     String where = others == 0 ? peer.toString() : peer + " or the other " + others;
-    String advice =
-        failure.getCause() instanceof SSLHandshakeException
-            ? "; ALLOT_CA must name the file that `allot cert` prints"
-            : "";
-    return "cannot reach a peer at " + where + ": " + failure.getMessage() + advice;
+    return "cannot reach a peer at " + where + ": " + reasonOf(failure);
+  }
+
+  private static String reasonOf(IOException failure) {
+    Throwable cause = failure.getCause();
+    if (cause instanceof UnknownHostException) {
+      return "no such host";
+    }
+    if (cause instanceof SSLHandshakeException
+        && cause.getCause() instanceof CertificateException) {
+      return "its certificate is not trusted for that name. Use the host of a peer's --http, and in ALLOT_CA what `allot cert` prints for this pool's key";
+    }
+    return String.valueOf(failure.getMessage());
   }
 }

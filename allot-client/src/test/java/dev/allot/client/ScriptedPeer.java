@@ -12,6 +12,9 @@ import java.net.URI;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Semaphore;
 import java.util.function.Function;
 
 /** A server that gives the failures which a real pool cannot be made to give on cue. */
@@ -26,6 +29,11 @@ final class ScriptedPeer implements AutoCloseable {
   static final Step HANG_UP = _ -> null;
 
   final List<List<TaskRequest>> requests = new CopyOnWriteArrayList<>();
+
+  /** Gets a permit for each probe that is answered. */
+  final Semaphore probes = new Semaphore(0);
+
+  private final ExecutorService threads = Executors.newCachedThreadPool();
   private final List<Step> script;
   private final HttpServer server;
 
@@ -34,6 +42,8 @@ final class ScriptedPeer implements AutoCloseable {
     this.script = List.of(script);
     server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
     server.createContext("/v1/tasks", this::answer);
+    server.createContext("/healthz", this::answerProbe);
+    server.setExecutor(threads);
     server.start();
   }
 
@@ -67,6 +77,13 @@ final class ScriptedPeer implements AutoCloseable {
     return requests.stream().map(tasks -> tasks.stream().map(TaskRequest::key).toList()).toList();
   }
 
+  private void answerProbe(HttpExchange exchange) throws IOException {
+    try (exchange) {
+      exchange.sendResponseHeaders(200, -1);
+    }
+    probes.release();
+  }
+
   private void answer(HttpExchange exchange) throws IOException {
     try (exchange) {
       List<TaskRequest> tasks =
@@ -84,5 +101,6 @@ final class ScriptedPeer implements AutoCloseable {
   @Override
   public void close() {
     server.stop(0);
+    threads.shutdownNow();
   }
 }

@@ -13,7 +13,6 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
-import io.netty.handler.ssl.NotSslRecordException;
 import io.netty.handler.timeout.IdleStateEvent;
 import java.io.IOException;
 import java.util.ArrayDeque;
@@ -104,9 +103,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
     Throwable root = Throwables.getRootCause(cause);
-    if (root instanceof NotSslRecordException) {
-      server.log().sayRarely("https", "a client spoke plain HTTP; this address needs https://");
-    } else if (!(root instanceof IOException)) {
+    if (!(root instanceof IOException)) {
       server.log().sayRarely("http", "closed a client's connection: " + root);
     }
     context.close();

@@ -90,7 +90,7 @@ public final class HttpServer implements AutoCloseable {
       return;
     }
     if (tls != null) {
-      channel.pipeline().addLast(tls.newHandler(channel.alloc()));
+      channel.pipeline().addLast(new TlsOnly(tls));
     }
     channel
         .pipeline()

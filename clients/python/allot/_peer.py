@@ -1,0 +1,207 @@
+"""HTTP to one peer, over connections that are kept open between calls."""
+
+import http.client
+import ipaddress
+import json
+import os
+import selectors
+import ssl
+import time
+import weakref
+from collections import deque
+from contextlib import suppress
+from dataclasses import dataclass
+from urllib.parse import SplitResult, urlsplit
+
+from allot._watch import Watch
+from allot.model import AllotError, Json
+
+_CONNECT_LIMIT_S = 3.0
+_REPLY_LIMIT_S = 15.0
+_FIRST_PROBE_AFTER_S = 0.3
+_PROBE_PERIOD_S = 1.0
+# A peer closes a connection after two idle minutes, and a firewall may forget it sooner.
+_IDLE_LIFE_S = 30.0
+
+
+@dataclass(frozen=True)
+class Request:
+    """One HTTP request, fit to send to any peer any number of times.
+
+    `hold_s` is how long the peer may hold its reply on purpose. `harmless_if_late` says that a
+    paused peer may still serve it when it wakes, after the caller's next calls.
+    """
+
+    method: str
+    target: str
+    body: bytes | None = None
+    hold_s: float = 0
+    harmless_if_late: bool = False
+
+
+@dataclass(frozen=True)
+class Reply:
+    """The outcome of one request. Its status is None if no reply came."""
+
+    status: int | None
+    body: Json
+    error: AllotError | None
+    was_sent: bool = True
+    retry_after_s: float = 0
+    silent: bool = False
+
+    @property
+    def transient(self) -> bool:
+        return self.status is None or self.status >= 500 or self.status == 429
+
+
+class Peer:
+    """A paused peer's kernel still takes connections, so only a second request can tell it from a
+    peer that is busy with a call, or holds it on purpose. That request is a probe of /healthz.
+    """
+
+    def __init__(self, url: SplitResult, token: str, tls: ssl.SSLContext | None) -> None:
+        self._url = url
+        self._tls = tls
+        self._headers = {"Authorization": f"Bearer {token}", "Content-Type": "application/json"}
+        self._idle: deque[_Idle] = deque()
+        self._probed_at = -_PROBE_PERIOD_S
+        weakref.finalize(self, _close_all, self._idle)
+
+    def send(self, request: Request) -> Reply:
+        """Waits for the reply for as long as any peer may take."""
+        return self._exchange(request, _CONNECT_LIMIT_S, _REPLY_LIMIT_S + request.hold_s)
+
+    def send_unless_silent(self, request: Request, probe_limit_s: float) -> Reply:
+        """As `send`, but gives up on a peer that leaves a probe unanswered for that long."""
+        if request.harmless_if_late:
+            reply_limit_s = _REPLY_LIMIT_S + request.hold_s
+            return self._exchange(request, probe_limit_s, reply_limit_s, probe_limit_s)
+        if self._is_silent(probe_limit_s):
+            return self._no_reply(TimeoutError("timed out"), was_sent=False)
+        return self.send(request)
+
+    def _exchange(
+        self,
+        request: Request,
+        connect_limit_s: float,
+        reply_limit_s: float,
+        probe_limit_s: float | None = None,
+    ) -> Reply:
+        try:
+            connection = self._take_idle() or self._connect(connect_limit_s)
+        except OSError as failure:
+            return self._no_reply(failure, was_sent=False)
+        watch = Watch(connection.sock)
+        if probe_limit_s is not None:
+            first_s = _PROBE_PERIOD_S if request.hold_s else _FIRST_PROBE_AFTER_S
+            watch.start(first_s, _PROBE_PERIOD_S, lambda: self._fell_silent(probe_limit_s))
+        reusable = False
+        try:
+            connection.sock.settimeout(reply_limit_s)
+            connection.request(request.method, request.target, request.body, self._headers)
+            response = connection.getresponse()
+            reply = _read(response, self._url)
+            reusable = not response.will_close
+            return reply
+        except (OSError, http.client.HTTPException) as failure:
+            return self._no_reply(TimeoutError("timed out") if watch.cut else failure, True)
+        finally:
+            watch.stop()
+            if reusable and not watch.cut:
+                self._idle.append(_Idle(connection, time.monotonic(), os.getpid()))
+            else:
+                connection.close()
+
+    def _fell_silent(self, limit_s: float) -> bool:
+        """The threads that wait for one peer share their probes."""
+        answered_just_now = time.monotonic() - self._probed_at < _FIRST_PROBE_AFTER_S
+        return not answered_just_now and self._is_silent(limit_s)
+
+    def _is_silent(self, limit_s: float) -> bool:
+        reply = self._exchange(Request("GET", "/healthz"), limit_s, limit_s)
+        if reply.status is not None:
+            self._probed_at = time.monotonic()
+        return reply.silent
+
+    def _connect(self, limit_s: float) -> http.client.HTTPConnection:
+        connection = (
+            http.client.HTTPSConnection(self._url.netloc, timeout=limit_s, context=self._tls)
+            if self._url.scheme == "https"
+            else http.client.HTTPConnection(self._url.netloc, timeout=limit_s)
+        )
+        connection.connect()
+        return connection
+
+    def _take_idle(self) -> http.client.HTTPConnection | None:
+        with suppress(IndexError):
+            while not (idle := self._idle.pop()).is_usable():
+                idle.connection.close()
+            return idle.connection
+        return None
+
+    def _no_reply(self, failure: Exception, was_sent: bool) -> Reply:
+        message = f"cannot reach a peer at {self._url.geturl()}: {failure}"
+        if isinstance(failure, ssl.SSLCertVerificationError):
+            message += "; ALLOT_CA must name the file that `allot cert` prints"
+        error = AllotError("unavailable", message)
+        return Reply(None, {}, error, was_sent, silent=isinstance(failure, TimeoutError))
+
+
+@dataclass(frozen=True)
+class _Idle:
+    connection: http.client.HTTPConnection
+    since: float
+    process: int
+
+    def is_usable(self) -> bool:
+        # After a fork, two processes on one connection would get each other's replies.
+        if self.process != os.getpid() or time.monotonic() - self.since > _IDLE_LIFE_S:
+            return False
+        with selectors.DefaultSelector() as readable:
+            readable.register(self.connection.sock, selectors.EVENT_READ)
+            closed_by_peer = bool(readable.select(0))
+        return not closed_by_peer
+
+
+def _close_all(idle: deque[_Idle]) -> None:
+    for each in idle:
+        each.connection.close()
+
+
+def _read(response: http.client.HTTPResponse, peer: SplitResult) -> Reply:
+    try:
+        body = json.loads(response.read())
+    except ValueError:
+        body = None
+    if not isinstance(body, dict):
+        message = f"{peer.geturl()} answered HTTP {response.status} with no JSON object"
+        return Reply(None, {}, AllotError("unavailable", message))
+    error = None
+    if response.status != http.HTTPStatus.OK:
+        cause = body.get("error", {})
+        message = cause.get("message", f"{peer.geturl()} answered HTTP {response.status}")
+        error = AllotError(cause.get("code", "unavailable"), message)
+    retry_after = response.getheader("Retry-After", "")
+    retry_after_s = int(retry_after) if retry_after.isdigit() else 0
+    return Reply(response.status, body, error, retry_after_s=retry_after_s)
+
+
+def parse_url(text: str) -> SplitResult:
+    """A bare HOST:PORT gets the scheme that a peer would serve there."""
+    url = urlsplit(text.strip())
+    if "://" not in text:
+        url = urlsplit("//" + text.strip())
+        url = url._replace(scheme="http" if _is_loopback(url.hostname or "") else "https")
+    if url.scheme not in ("http", "https") or not url.hostname:
+        raise ValueError(f"{text!r} is not a URL such as https://HOST:PORT")
+    if url.scheme == "http" and not _is_loopback(url.hostname):
+        raise ValueError(f"{text} would send the token in clear; off loopback, peers serve https")
+    return url
+
+
+def _is_loopback(host: str) -> bool:
+    try:
+        return ipaddress.ip_address(host).is_loopback
+    except ValueError:
+        return host == "localhost"
