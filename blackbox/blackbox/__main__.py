@@ -12,6 +12,7 @@ from pathlib import Path
 from blackbox.attach import attach
 from blackbox.report import verdict
 from blackbox.rig import sandbox
+from blackbox.rig.peer import Build
 from blackbox.scenarios import SCENARIOS
 from blackbox.scenarios.stage import Stage
 
@@ -29,6 +30,7 @@ def parse() -> argparse.Namespace:
     add("--jobs", type=int, help=f"scenarios at once; default: one for {CORES_PER_SCENARIO} cores")
     add("--out", type=Path, help="keep all records here; tasks must be able to reach it")
     add("--allot", type=Path, default=Path(__file__).parents[2] / "allot", help="what to test")
+    add("--previous", type=Path, help="an older allot, which each peer runs until it restarts")
     add("--recheck", type=Path, nargs="+", metavar="RECORD", help="judge records again")
     add("--inside", action="store_true", help=argparse.SUPPRESS)
     add = parser.add_argument_group(
@@ -54,10 +56,15 @@ def show(file: Path, title: str) -> bool:
     return passed
 
 
-def play(name: str, seed: int, allot: Path, out: Path) -> bool:
+def build_of(options: argparse.Namespace) -> Build:
+    return Build(options.allot.absolute(), (options.previous or options.allot).absolute())
+
+
+def play(name: str, seed: int, build: Build, out: Path) -> bool:
     folder = out / f"{name}-{seed}"
     folder.mkdir()
-    arguments = [name, "--inside", f"--seed={seed}", f"--allot={allot}", f"--out={folder}"]
+    arguments = [name, "--inside", f"--seed={seed}", f"--out={folder}"]
+    arguments += [f"--allot={build.allot}", f"--previous={build.previous}"]
     done = subprocess.run(sandbox.wrap([sys.executable, "-P", "-m", "blackbox", *arguments]))
     if done.returncode > 1 or not (folder / "record.jsonl").exists():
         print(f"FAIL {name} --seed {seed}: the sandbox ended with {done.returncode}")
@@ -65,14 +72,15 @@ def play(name: str, seed: int, allot: Path, out: Path) -> bool:
 
 
 def play_all(options: argparse.Namespace, out: Path) -> bool:
-    allot = options.allot.absolute()
-    # This builds it, which needs the network that the sandboxes lack.
-    subprocess.run([allot, "--version"], check=True)
+    build = build_of(options)
+    # This builds them, which needs the network that the sandboxes lack.
+    for allot in {build.allot, build.previous}:
+        subprocess.run([allot, "--version"], check=True)
     names = options.scenarios or [name for name, s in SCENARIOS.items() if s.by_default]
     jobs = options.jobs or max(1, len(os.sched_getaffinity(0)) // CORES_PER_SCENARIO)
     plays = dict.fromkeys((name, seed) for seed in options.seed for name in names)
     with ThreadPoolExecutor(jobs) as threads:
-        passed = list(threads.map(lambda p: play(p[0], p[1], allot, out), plays))
+        passed = list(threads.map(lambda p: play(p[0], p[1], build, out), plays))
     print(f"{sum(passed)} of {len(passed)} passed")
     return all(passed)
 
@@ -87,7 +95,7 @@ def run(options: argparse.Namespace) -> bool:
     seed = options.seed[0]
     if options.inside:
         (name,) = options.scenarios
-        Stage(SCENARIOS[name], seed, options.allot, options.out).play()
+        Stage(SCENARIOS[name], seed, build_of(options), options.out).play()
         return show(options.out / "record.jsonl", f"{name} --seed {seed}")
     out: Path = (options.out or Path(tempfile.mkdtemp(prefix="allot-blackbox-"))).absolute()
     out.mkdir(parents=True, exist_ok=True)

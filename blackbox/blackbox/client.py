@@ -36,12 +36,14 @@ class Client:
     ) -> Call:
         sent = now()
         target = f"{path}?{urlencode(query)}" if query else path
-        status, reply = self._exchange(url, method, target, body)
-        call = Call(self.actor, url, method, path, query or {}, body, sent, now(), status, reply)
+        answer = self._exchange(url, method, target, body)
+        call = Call(self.actor, url, method, path, query or {}, body, sent, now(), *answer)
         self.recorder.add(call)
         return call
 
-    def _exchange(self, url: str, method: str, target: str, body: Json) -> tuple[int, Json]:
+    def _exchange(
+        self, url: str, method: str, target: str, body: Json
+    ) -> tuple[int, Json, str | None]:
         connection = self._connection(url)
         headers = {"Authorization": f"Bearer {self.token}", "Content-Type": "application/json"}
         failure = NOT_CONNECTED
@@ -52,13 +54,14 @@ class Client:
             response = connection.getresponse()
             text = response.read().decode(errors="replace")
         except (OSError, http.client.HTTPException) as error:
-            return failure, {"failure": repr(error)}
+            return failure, {"failure": repr(error)}, None
         finally:
             connection.close()
         try:
-            return response.status, json.loads(text)
+            reply = json.loads(text)
         except ValueError:
-            return response.status, {"text": text}
+            reply = {"text": text}
+        return response.status, reply, response.getheader("Retry-After")
 
     def _connection(self, url: str) -> http.client.HTTPConnection:
         parts = urlsplit(url)

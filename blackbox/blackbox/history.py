@@ -11,6 +11,8 @@ from blackbox.record import Call, Effect, Event, Json, Mark
 
 # Views are polled, so a removal is seen up to this long after it happened.
 POLLING_LAG_S = 3.0
+# The marks after which a peer may leave the view.
+FAULTS = ("kill", "exit", "terminate", "drain", "pause", "cut", "clock")
 
 
 @dataclass(frozen=True)
@@ -48,9 +50,13 @@ class History:
         self.began = start.at
         self.prefix: str = start.data["prefix"]
         self.tree: Json = start.data["tree"]
-        self.hosts: dict[str, str] = start.data["hosts"]
+        self.hosts: dict[str, str] = start.data["hosts"] | {
+            mark.data["address"]: mark.data["host"] for mark in self.marks("move")
+        }
         # With its own peers, a run shares their clock, sees side effects and knows each fault.
         self.own_pool = bool(self.hosts)
+        # Whether the times in results can be set against the clients' and against each other.
+        self.true_clocks = not self.marks("clock")
 
     def marks(self, *kinds: str) -> list[Mark]:
         return [mark for mark in self._marks if mark.kind in kinds]
@@ -65,8 +71,19 @@ class History:
         return [c for c in self.calls if c.path == path and c.method == "GET" and c.status == 200]
 
     def may_forget(self, lane: str) -> bool:
-        """Whether the lane had tasks when an operator agreed to lose data."""
-        return any(lane in mark.data["lanes"] for mark in self.marks("forced"))
+        """Whether the lane had tasks when an operator agreed to lose data, or a week passed."""
+        return any(lane in mark.data["lanes"] for mark in self.marks("forced", "aged"))
+
+    def faults_before(self, at: float) -> list[Mark]:
+        return [mark for mark in self.marks(*FAULTS) if mark.at < at]
+
+    def seen_finished(self, task: Json) -> float:
+        return min(s.call.answered for s in self.sightings[task["id"]] if "result" in s.task)
+
+    @cached_property
+    def foretold(self) -> dict[str, Json]:
+        """By key, how the tasks must end that do not simply run to their exit code."""
+        return {mark.data["key"]: mark.data for mark in self.marks("foretold")}
 
     @cached_property
     def submissions(self) -> dict[str, list[Submission]]:
@@ -139,13 +156,13 @@ class History:
         return dict(by_key)
 
     @cached_property
+    def members(self) -> dict[str, Json]:
+        """Each incarnation that some view showed, by id."""
+        return {p["id"]: p for view in self.replies("/v1/peers") for p in view.reply["peers"]}
+
+    @cached_property
     def peer_hosts(self) -> dict[str, str]:
-        """The host of each incarnation that some view showed."""
-        return {
-            peer["id"]: self.hosts.get(peer["address"], peer["address"])
-            for view in self.replies("/v1/peers")
-            for peer in view.reply["peers"]
-        }
+        return {id: self.hosts.get(p["address"], p["address"]) for id, p in self.members.items()}
 
     @cached_property
     def removals(self) -> list[Loss]:

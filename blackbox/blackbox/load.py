@@ -81,6 +81,8 @@ class Load:
         self._recent: deque[str] = deque(maxlen=100)
         self._in_doubt: dict[str, Json] = {}
         self._followers: list[Follower] = []
+        # The keys of tasks whose end a scenario wants to see, and that nobody may cancel.
+        self.spared: set[str] = set()
 
     def watch(self, lanes: list[str]) -> None:
         """Starts the clients that only observe, and the one that settles unknown outcomes."""
@@ -100,15 +102,16 @@ class Load:
             self.senders.add("canceller", 0.15, self._cancel)
 
     def keep_backlog(
-        self, lane: str, count: int, lengths_ms: tuple[int, int], urls: list[str]
+        self, lane: str, count: int, lengths_ms: tuple[int, int], commands: bool = False
     ) -> None:
-        """Keeps `count` synthetic tasks unfinished in the lane."""
+        """Keeps `count` tasks unfinished in the lane."""
+        make = self.tasks.command if commands else self.tasks.synthetic
 
         def top_up(client: Client, rng: random.Random) -> None:
             missing = 0 if self._in_doubt else count - len(self.unfinished(lane))
-            tasks = [self.tasks.synthetic(lane, rng.randint(*lengths_ms)) for _ in range(missing)]
+            tasks = [make(lane, rng.randint(*lengths_ms)) for _ in range(missing)]
             if tasks:
-                self.send(client, rng.choice(urls), tasks)
+                self.send(client, rng.choice(self.urls), tasks)
 
         self.senders.add(f"backlog-{lane}", 0.15, top_up)
 
@@ -169,6 +172,7 @@ class Load:
             self.client.named(AUDITOR).get(url, "/v1/ledger")
             self.client.get(url, "/v1/status")
         self.client.named(AUDITOR).get(rng.choice(self.urls), "/v1/jobs")
+        self.client.named(AUDITOR).get(rng.choice(self.urls), "/v1/usage")
         for effect in self.tasks.effects():
             self.client.recorder.add(effect)
         self.client.recorder.mark("finished")
@@ -224,7 +228,8 @@ class Load:
             client.submit(rng.choice(self.urls), [rng.choice([request, clash])])
 
     def _cancel(self, client: Client, rng: random.Random) -> None:
-        if id := self._recent_id(rng):
+        id = self._recent_id(rng)
+        if id and self.stored()[id]["key"] not in self.spared:
             replace(client, timeout_s=2).call(
                 rng.choice(self.urls), "POST", f"/v1/tasks/{id}/cancel"
             )

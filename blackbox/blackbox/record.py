@@ -9,9 +9,10 @@ from typing import Any
 
 Json = Any
 
-FORMAT = 1
+FORMAT = 2
 NO_REPLY = 0
 NOT_CONNECTED = -1
+DAY_S = 86_400
 
 _WALL_OFFSET = time.time() - time.monotonic()
 
@@ -35,6 +36,7 @@ class Call:
     answered: float
     status: int
     reply: Json
+    retry_after: str | None = None
 
 
 @dataclass(frozen=True)
@@ -48,7 +50,7 @@ class Mark:
 
 @dataclass(frozen=True)
 class Effect:
-    """A line that a real command wrote as it started or ended."""
+    """A line that a real command wrote: its `start`, its `end`, or a `beat` in between."""
 
     phase: str
     id: str

@@ -1,5 +1,6 @@
 """The tasks that clients send. A command reports itself twice: in its output, and in a file."""
 
+import copy
 import itertools
 import random
 from pathlib import Path
@@ -9,10 +10,16 @@ from blackbox.record import Effect, Json
 _SCRIPT = """read -r host </proc/sys/kernel/hostname
 me="$ALLOT_TASK_ID $ALLOT_TASK_KEY $ALLOT_ATTEMPT"
 echo "start $me $host $(date +%s.%N)" >>"$EFFECTS"
+eval "$WORK"
 sleep "$SLEEP_S"
 echo "end $me $host $(date +%s.%N)" >>"$EFFECTS"
 echo "$me"
 exit "$EXIT_CODE"
+"""
+# Leaves a child that has its own session, ignores TERM, and reports for as long as it lives.
+STUBBORN_CHILD = """export me host
+setsid sh -c 'trap "" TERM HUP INT
+while :; do echo "beat $me $host $(date +%s.%N)" >>"$EFFECTS"; sleep 0.25; done' &
 """
 
 
@@ -27,8 +34,12 @@ class Tasks:
     def synthetic(self, lane: str, sleep_ms: int, **options: Json) -> Json:
         return {"lane": lane, "key": self._key(), "sleep_ms": sleep_ms, **options}
 
-    def command(self, lane: str, sleep_ms: int, exit_code: int = 0, **options: Json) -> Json:
+    def command(
+        self, lane: str, sleep_ms: int, exit_code: int = 0, work: str = "", **options: Json
+    ) -> Json:
+        """`work` is a script that it runs before it sleeps."""
         env = {
+            "WORK": work,
             "EFFECTS": str(self._effects_file or "/dev/null"),
             "SLEEP_S": str(sleep_ms / 1000),
             "EXIT_CODE": str(exit_code),
@@ -64,6 +75,14 @@ class Tasks:
 
 def is_under(lane: str, ancestor: str) -> bool:
     return not ancestor or lane == ancestor or lane.startswith(ancestor + "/")
+
+
+def with_settings(tree: Json, lane: str, **settings: Json) -> Json:
+    changed = node = copy.deepcopy(tree)
+    for name in lane.split("/"):
+        node = node["lanes"][name]
+    node.update(settings)
+    return changed
 
 
 def leaf_shares(tree: Json, path: str = "", share: float = 1.0) -> dict[str, float]:

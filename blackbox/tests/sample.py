@@ -1,5 +1,6 @@
 """A small record in which every promise holds, and the means to plant violations in it."""
 
+from blackbox.checks.replies import HTTP_OF_STATUS
 from blackbox.history import History
 from blackbox.load import AUDITOR
 from blackbox.record import Call, Effect, Event, Json, Mark
@@ -10,7 +11,7 @@ URL = "http://10.0.0.1:7401"
 
 
 class Sample:
-    """Task 1 runs on p1 from 2 s to 3 s. p2 is removed at 50 s. `history` closes the record."""
+    """Task 1 runs on p1 from 2 s to 3 s. p2 leaves at 50 s. `history` closes the record."""
 
     def __init__(self) -> None:
         self.events: list[Event] = []
@@ -18,6 +19,7 @@ class Sample:
         self.audit_changes: dict[str, Json] = {}
         self.mark("start", 0, prefix="k", tree=TREE, hosts=HOSTS)
         self.view(0, 1, "p1", "p2")
+        self.mark("drain", 49, host="peer2")
         self.view(50, 2, "p1")
         self.task = self.run(1, "a", 2, 3)
         self.mark("finished", 200)
@@ -33,9 +35,14 @@ class Sample:
         body: Json = None,
         status: int = 200,
         actor: str = "client",
+        retry_after: str | None = "1",
     ) -> None:
         method, path = request.split()
-        self.events.append(Call(actor, URL, method, path, {}, body, at, at + 0.1, status, reply))
+        answer = (status, reply, retry_after)
+        self.events.append(Call(actor, URL, method, path, {}, body, at, at + 0.1, *answer))
+
+    def fail(self, at: float, request: str, status: int, **details: Json) -> None:
+        self.call(at, request, {"error": {"code": "c", "message": "m"}}, status=status, **details)
 
     def view(self, at: float, epoch: int, *ids: str) -> None:
         peers = [{"id": id, "address": f"10.0.0.{id[1]}:7400", "slots": 2} for id in ids]
@@ -43,7 +50,9 @@ class Sample:
 
     def submit(self, at: float, request: Json, status: str, id: str | None = None) -> None:
         outcome = {"status": status} | ({"id": id} if id else {})
-        self.call(at, "POST /v1/tasks", {"tasks": [outcome]}, {"tasks": [request]})
+        self.call(
+            at, "POST /v1/tasks", {"tasks": [outcome]}, {"tasks": [request]}, HTTP_OF_STATUS[status]
+        )
 
     def effect(self, phase: str, number: int, attempt: int, host: str, at: float) -> None:
         self.events.append(Effect(phase, f"t{number}", f"k{number}", attempt, host, at))
@@ -90,7 +99,7 @@ class Sample:
             "spent_ms": spent,
             "held_ms": 500,
             "lanes": lanes,
-            "holders": [{"peer": "p1", "held_ms": 500}],
+            "holders": [{"peer": "p1", "role": "worker", "held_ms": 500}],
         }
         self.call(at, "GET /v1/ledger", audit | changes, actor=actor)
 
@@ -101,7 +110,7 @@ class Sample:
 
 
 def request(number: int, lane: str = "a", exit_code: int = 0) -> Json:
-    env = {"EXIT_CODE": str(exit_code)}
+    env = {"EXIT_CODE": str(exit_code), "SLEEP_S": "0.1"}
     return {"lane": lane, "key": f"k{number}", "command": ["sh"], "env": env}
 
 

@@ -3,7 +3,17 @@
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 
-from blackbox.checks import conservation, durability, fairness, lanes, recovery, results, runs
+from blackbox.checks import (
+    conservation,
+    durability,
+    fairness,
+    lanes,
+    placement,
+    recovery,
+    replies,
+    results,
+    runs,
+)
 from blackbox.history import History
 
 Check = Callable[[History], Iterator[str]]
@@ -29,22 +39,19 @@ def run_was_whole(history: History) -> Iterator[str]:
         yield "no task ran"
 
 
-def no_internal_error(history: History) -> Iterator[str]:
-    for call in history.calls:
-        if call.status == 500:
-            yield f"{history.cite(call)}: {call.reply}"
-
-
 CHECKS: list[Check] = [
     conservation.never_more_than_minted,
     conservation.spent_only_grows,
     conservation.final_audit_balances,
     conservation.each_result_charged_once,
     conservation.charge_is_time_run,
+    conservation.charge_is_within_claim,
+    conservation.running_is_paid_for,
     durability.accepted_gets_result,
     durability.refused_never_runs,
     durability.minority_refuses,
     durability.no_false_not_found,
+    durability.expiry_is_on_time,
     results.one_id_for_each_key,
     results.repeats_are_recognised,
     results.one_result_everywhere,
@@ -53,23 +60,36 @@ CHECKS: list[Check] = [
     results.cancel_gives_result,
     results.jobs_add_up,
     runs.result_is_true,
+    runs.ends_as_foretold,
     runs.attempt_starts_once,
     runs.second_start_needs_loss,
     runs.at_most_once,
     runs.retries_are_used,
     runs.nothing_reruns,
     runs.slots_not_exceeded,
+    runs.no_process_outlives,
     fairness.shares_follow_weights,
+    fairness.lanes_get_their_due,
+    fairness.usage_is_what_ran,
     recovery.views_agree,
     recovery.removed_is_fenced,
     recovery.cut_off_peer_freezes,
     recovery.holdings_return,
     recovery.failover_is_quick,
+    recovery.reruns_are_prompt,
+    recovery.healthy_peers_stay,
+    recovery.strangers_stay_out,
     recovery.peers_stay_up,
     lanes.caps_hold,
     lanes.paused_lane_waits,
     lanes.tree_applies_whole,
-    no_internal_error,
+    placement.needs_are_met,
+    placement.order_is_kept,
+    placement.starts_in_time,
+    placement.copies_are_spread,
+    replies.no_internal_error,
+    replies.errors_are_explained,
+    replies.tokens_keep_to_their_lanes,
     expectations_held,
     run_was_whole,
 ]

@@ -6,7 +6,7 @@ from blackbox.checks.order import regressions
 from blackbox.history import History, span
 from blackbox.load import AUDITOR
 from blackbox.record import Call, Json
-from blackbox.tasks import leaf_shares
+from blackbox.tasks import is_under, leaf_shares
 
 BASELINE = "first-audit"
 
@@ -49,12 +49,12 @@ def final_audit_balances(history: History) -> Iterator[str]:
 
 
 def each_result_charged_once(history: History) -> Iterator[str]:
-    """At the end, each lane has spent exactly what its results say that they were charged."""
+    """At the end, each lane has spent exactly what the results under it were charged."""
     audits = complete_audits(history)
     final = [call.reply["lanes"] for call in audits if call.actor == AUDITOR]
     before: Json = next((call.reply["lanes"] for call in audits if call.actor == BASELINE), {})
     for lane in sorted({task["lane"] for task in history.finished.values()} | _leaves(history)):
-        tasks = [task for task in history.finished.values() if task["lane"] == lane]
+        tasks = [task for task in history.finished.values() if is_under(task["lane"], lane)]
         charged = sum(task["result"]["charged_ms"] for task in tasks)
         earlier = before.get(lane, {}).get("spent_ms", 0)
         for spent in {lanes.get(lane, {}).get("spent_ms", 0) - earlier for lanes in final}:
@@ -63,7 +63,19 @@ def each_result_charged_once(history: History) -> Iterator[str]:
 
 
 def _leaves(history: History) -> set[str]:
-    return set(leaf_shares(history.tree)) if history.own_pool else set()
+    """An `unrecorded` lane is used by the command line, whose requests are not in the record."""
+    unrecorded = {mark.data["lane"] for mark in history.marks("unrecorded")}
+    return set(leaf_shares(history.tree)) - unrecorded if history.own_pool else set()
+
+
+def _least_run_ms(history: History, request: Json) -> float:
+    """Every attempt that fails is charged, and not only the last."""
+    if "command" not in request:
+        return float(request["sleep_ms"])
+    if request["key"] in history.foretold:
+        return 0
+    attempts = 1 + (request.get("retries", 0) if request["env"]["EXIT_CODE"] != "0" else 0)
+    return float(float(request["env"]["SLEEP_S"]) * 1000 * attempts)
 
 
 def charge_is_time_run(history: History) -> Iterator[str]:
@@ -74,5 +86,35 @@ def charge_is_time_run(history: History) -> Iterator[str]:
         ran_ms = (ended - started) * 1000 * slots
         charged_ms = task["result"]["charged_ms"]
         too_much = charged_ms > ran_ms * 1.02 + 20 and not request.get("retries")
-        if too_much or charged_ms < request.get("sleep_ms", 0) * slots * 0.98 - 2:
+        too_little = charged_ms < _least_run_ms(history, request) * slots * 0.98 - 2
+        if (too_much and history.true_clocks) or too_little:
             yield f"task {task['id']} ran {ran_ms:.0f} slot-ms and was charged {charged_ms}"
+
+
+def charge_is_within_claim(history: History) -> Iterator[str]:
+    """By the clients' clock, no task pays for a time at which it surely had no claim."""
+    if any(mark.data["timers"] for mark in history.marks("clock")):
+        return
+    for id, task in history.finished.items():
+        first = history.first_try(task["key"])
+        unclaimed = [s.call.sent for s in history.sightings[id] if s.task["attempts"] == 0]
+        claimed_s = history.seen_finished(task) - max([first.call.sent, *unclaimed])
+        most_ms = claimed_s * 1000 * first.request.get("slots", 1) * 1.02 + 2
+        if task["state"] == "lost" or task["attempts"] == 0:
+            most_ms = 0
+        if task["result"]["charged_ms"] > most_ms:
+            yield f"it can have run for at most {most_ms:.0f} slot-ms: {task}"
+
+
+def running_is_paid_for(history: History) -> Iterator[str]:
+    """Without allowance a task does not start, so a peer holds some for as long as it runs one."""
+    if not history.own_pool or not history.true_clocks:
+        return
+    for call in complete_audits(history):
+        holders = call.reply["holders"]
+        paid = {h["peer"] for h in holders if h["role"] == "worker" and h["held_ms"] > 0}
+        for task in history.runs:
+            started, ended = span(task)
+            during = started + 0.002 < call.sent and call.answered < ended - 0.002
+            if during and task["result"]["peer"] not in paid:
+                yield f"{history.cite(call)} has no deposit at the peer that ran {task}"

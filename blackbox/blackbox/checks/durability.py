@@ -1,11 +1,14 @@
 """What is accepted is kept, what is refused never runs, and fewer than three refuse."""
 
+from collections import Counter
 from collections.abc import Iterator
 
 from blackbox.history import History
+from blackbox.record import DAY_S
 
 # Until a peer has noticed that it is cut off, it may answer `unknown` in place of `refused`.
 NOTICE_S = 5.0
+KEPT_DAYS = 7
 
 
 def accepted_gets_result(history: History) -> Iterator[str]:
@@ -54,3 +57,28 @@ def no_false_not_found(history: History) -> Iterator[str]:
             stored = history.stored.get(call.path.split("/")[3])
             if stored and stored.call.answered < call.sent:
                 yield f"{history.cite(call)} gave 404, after {history.cite(stored.call)} stored it"
+
+
+def expiry_is_on_time(history: History) -> Iterator[str]:
+    """An `aged` lane's tasks ended on day 0. They are kept for 7 days, and never run again."""
+
+    def day(at: float) -> float:
+        leaps = (mark.data["ahead_s"] for mark in history.marks("clock") if mark.at < at)
+        return float(max(leaps, default=0)) / DAY_S
+
+    lanes = {lane for mark in history.marks("aged") for lane in mark.data["lanes"]}
+    ids = set()
+    for first, *again in history.submissions.values():
+        if first.request["lane"] in lanes:
+            ids.add(first.id)
+            for repeat in again:
+                if repeat.status == "accepted" and day(repeat.call.answered) < KEPT_DAYS:
+                    yield f"{history.cite(repeat.call)} had forgotten the key of task {first.id}"
+    for call in history.calls:
+        if call.method == "GET" and call.path.removeprefix("/v1/tasks/") in ids:
+            early = call.status == 404 and day(call.answered) < KEPT_DAYS
+            if early or (call.status == 200 and day(call.sent) > KEPT_DAYS + 1):
+                yield f"{history.cite(call)} gave {call.status} on day {day(call.sent):.0f}"
+    for id, count in Counter(e.id for e in history.effects if e.phase == "start").items():
+        if id in ids and count > 1:
+            yield f"task {id} started {count} times"

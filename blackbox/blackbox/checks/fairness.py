@@ -2,7 +2,9 @@
 
 from collections.abc import Iterator
 
+from blackbox.checks.order import slot_seconds
 from blackbox.history import History, span
+from blackbox.load import AUDITOR
 from blackbox.record import Mark
 from blackbox.tasks import leaf_shares
 
@@ -12,10 +14,7 @@ TOLERANCE = 0.05
 def share_errors(history: History, window: Mark) -> dict[str, float]:
     """How far each lane's service in a `backlogged` window is from its share, relatively."""
     due = leaf_shares(window.data["tree"])
-    served = dict.fromkeys(due, 0.0)
-    for task in history.runs:
-        started, ended = span(task)
-        served[task["lane"]] += max(0, min(ended, window.at) - max(started, window.data["since"]))
+    served = {lane: slot_seconds(history, lane, window.data["since"], window.at) for lane in due}
     total = sum(served.values()) or 1
     return {lane: served[lane] / total / due[lane] - 1 for lane in due}
 
@@ -41,3 +40,28 @@ def shares_follow_weights(history: History) -> Iterator[str]:
                 yield f"the load did not keep {lane} backlogged at {history.when(idle)}"
             elif abs(error) > TOLERANCE:
                 yield f"{lane} is {error:+.1%} off its share until {history.when(window.at)}"
+
+
+def lanes_get_their_due(history: History) -> Iterator[str]:
+    """A `due` window gives the slots that lanes should use, worked out from the manual's rules."""
+    for window in history.marks("due"):
+        since = window.data["since"]
+        for lane, due in window.data["slots"].items():
+            used = slot_seconds(history, lane, since, window.at) / (window.at - since)
+            if abs(used / due - 1) > TOLERANCE:
+                yield f"{lane} used {used:.1f} slots, not {due}, from {history.when(since)}"
+
+
+def usage_is_what_ran(history: History) -> Iterator[str]:
+    """At the end, the usage report gives each lane the slot-time that it was charged."""
+    if not history.own_pool or not history.true_clocks:
+        return
+    for call in history.replies("/v1/usage"):
+        if call.actor != AUDITOR:
+            continue
+        received = {entry["lane"]: sum(entry["received_ms"]) for entry in call.reply["lanes"]}
+        for lane in sorted({task["lane"] for task in history.finished.values()}):
+            tasks = [task for task in history.finished.values() if task["lane"] == lane]
+            charged = sum(task["result"]["charged_ms"] for task in tasks)
+            if abs(received.get(lane, 0) - charged) > TOLERANCE * charged:
+                yield f"{lane} received {received.get(lane, 0)} ms, but was charged {charged}"

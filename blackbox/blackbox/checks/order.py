@@ -1,10 +1,12 @@
 """Reasoning about time that several checks share."""
 
+import math
 from collections.abc import Callable, Iterable, Iterator
 from typing import TypeVar
 
 from blackbox.history import History, span
 from blackbox.record import Call, Json
+from blackbox.tasks import is_under
 
 T = TypeVar("T")
 
@@ -25,8 +27,8 @@ def regressions(
             yield highest, item
 
 
-def peak_slots(history: History, runs: Iterable[Json]) -> tuple[int, float]:
-    """The most slots that the runs used at once, and when."""
+def slots_at_starts(history: History, runs: Iterable[Json]) -> Iterator[tuple[int, float]]:
+    """For each start, the slots that the runs used with it, and its time."""
     # Times are whole milliseconds, so neighbours on one slot may seem to overlap slightly.
     rounding_s = 0.002
     changes = []
@@ -34,8 +36,18 @@ def peak_slots(history: History, runs: Iterable[Json]) -> tuple[int, float]:
         started, ended = span(task)
         slots = history.first_try(task["key"]).request.get("slots", 1)
         changes += [(started, slots), (max(started, ended - rounding_s), -slots)]
-    in_use, peak = 0, (0, 0.0)
+    in_use = 0
     for at, change in sorted(changes):
         in_use += change
-        peak = max(peak, (in_use, at))
-    return peak
+        if change > 0:
+            yield in_use, at
+
+
+def slot_seconds(history: History, lane: str, since: float, until: float) -> float:
+    """The service, inside a window, of a lane or group."""
+    return math.fsum(
+        max(0, min(span(task)[1], until) - max(span(task)[0], since))
+        * history.first_try(task["key"]).request.get("slots", 1)
+        for task in history.runs
+        if is_under(task["lane"], lane)
+    )

@@ -1,5 +1,6 @@
 """A removed peer is fenced, its holdings return, and its work is taken over quickly."""
 
+import itertools
 import math
 from collections.abc import Iterator
 
@@ -11,6 +12,7 @@ from blackbox.record import Mark
 RETURN_S = 60.0
 FAILOVER_S = 3.0
 FREEZE_S = 10.0
+RERUN_S = 20.0
 SIGNAL_S = 1.0
 
 
@@ -37,7 +39,8 @@ def removed_is_fenced(history: History) -> Iterator[str]:
     for task in history.runs:
         removed_at = removed.get(task["result"]["peer"], math.inf)
         # Without a common clock, all that is known is that it ended after it was sent.
-        ended = span(task)[1] if history.own_pool else history.first_try(task["key"]).call.sent
+        timed = history.own_pool and history.true_clocks
+        ended = span(task)[1] if timed else history.first_try(task["key"]).call.sent
         if ended > removed_at + POLLING_LAG_S:
             yield f"its peer was removed by {history.when(removed_at)}, and yet recorded {task}"
 
@@ -85,9 +88,39 @@ def failover_is_quick(history: History) -> Iterator[str]:
                 yield f"{lane} took {took:.2f} s to serve after {history.when(death.at)}"
 
 
+def reruns_are_prompt(history: History) -> Iterator[str]:
+    """A command whose peer stays `dead` starts again in about 15 s."""
+    for death in history.marks("dead"):
+        for task in history.runs:
+            for start, again in itertools.pairwise(history.starts.get(task["key"], [])):
+                if start.host in death.data["hosts"] and again.at > death.at + RERUN_S:
+                    yield f"task {start.id} ran again only {again.at - death.at:.1f} s later"
+
+
+def healthy_peers_stay(history: History) -> Iterator[str]:
+    """Only a peer that something was done to is removed. A cut is done to both of its ends."""
+    for removal in history.removals if history.own_pool else []:
+        harmed = set()
+        for fault in history.faults_before(removal.at):
+            harmed |= {fault.data.get("host"), *itertools.chain(*fault.data.get("links", []))}
+        if removal.host not in harmed:
+            yield f"{removal.host} was removed by {history.when(removal.at)}, for no cause"
+
+
+def strangers_stay_out(history: History) -> Iterator[str]:
+    for mark in history.marks("stranger"):
+        if mark.data["address"] in {peer["address"] for peer in history.members.values()}:
+            yield f"{mark.data['address']} became a member, with {mark.data['flaw']}"
+
+
 def peers_stay_up(history: History) -> Iterator[str]:
     for mark in history.marks("exit"):
-        if not mark.data["allowed"]:
+        asked = {
+            m.kind
+            for m in history.faults_before(mark.at)
+            if m.data.get("host") == mark.data["host"]
+        }
+        if not mark.data["allowed"] or (mark.data["code"] and asked & {"terminate", "drain"}):
             yield (
                 f"{mark.data['host']} exited with {mark.data['code']} at {history.when(mark.at)}: "
                 f"{mark.data['log']}"

@@ -2,12 +2,16 @@
 
 import itertools
 import math
+import re
 from collections import Counter, defaultdict
 from collections.abc import Iterator
 
-from blackbox.checks.order import peak_slots
+from blackbox.checks.order import slots_at_starts
 from blackbox.history import POLLING_LAG_S, History
 from blackbox.record import Effect, Json
+
+# How long a signal, or the order to send one, may take.
+KILL_S = 2.0
 
 
 def result_is_true(history: History) -> Iterator[str]:
@@ -18,6 +22,8 @@ def result_is_true(history: History) -> Iterator[str]:
             yield f"{task} was sent to lane {request['lane']}, job {request.get('job')}"
     for task in history.runs:
         request, result = history.first_try(task["key"]).request, task["result"]
+        if task["key"] in history.foretold:
+            continue
         code = int(request["env"]["EXIT_CODE"]) if "command" in request else 0
         if (task["state"], result.get("exit_code")) != ("failed" if code else "succeeded", code):
             yield f"a task that exits with {code} has the result {task}"
@@ -26,6 +32,19 @@ def result_is_true(history: History) -> Iterator[str]:
                 yield f"the output is not that of the recorded attempt: {task}"
             if history.own_pool and (task["key"], result["attempt"]) not in ends:
                 yield f"the recorded attempt never ran to its end: {task}"
+
+
+def ends_as_foretold(history: History) -> Iterator[str]:
+    """A `foretold` mark gives a state, perhaps an exit code, and patterns for the result's text."""
+    for task in history.finished.values():
+        if wanted := history.foretold.get(task["key"]):
+            result = task["result"]
+            code = result.get("exit_code")
+            if (task["state"], code) != (wanted["state"], wanted.get("exit_code", code)) or not all(
+                re.search(wanted.get(text, ""), result.get(text, ""), re.DOTALL)
+                for text in ("output", "reason")
+            ):
+                yield f"not {wanted}, but {task}"
 
 
 def attempt_starts_once(history: History) -> Iterator[str]:
@@ -44,13 +63,9 @@ def _retries(request: Json) -> int:
     return int(request.get("retries", 0)) if fails else 0
 
 
-def _first_seen_finished(history: History, task: Json) -> float:
-    return min(s.call.answered for s in history.sightings[task["id"]] if "result" in s.task)
-
-
 def _losses_in_life(history: History, task: Json) -> int:
     sent = history.first_try(task["key"]).call.sent
-    ended = _first_seen_finished(history, task)
+    ended = history.seen_finished(task)
     # A dead peer is still given tasks until it is removed, so a removal counts as well as a crash.
     return len(history.losses_between(sent, ended))
 
@@ -63,12 +78,13 @@ def _was_lost(history: History, start: Effect, again: Effect) -> bool:
 
 
 def _attempts_begun(history: History, task: Json) -> int:
-    """Leaves out each attempt that went to a peer with a full disk, and did not start there."""
+    """Leaves out each attempt that went to a peer while its disk was full, and never started."""
     attempts = set(range(1, task["attempts"] + 1))
     if "command" in history.first_try(task["key"]).request:
         started = {start.attempt for start in history.starts.get(task["key"], [])}
-        ended = _first_seen_finished(history, task)
+        sent, ended = history.first_try(task["key"]).call.sent, history.seen_finished(task)
         full = {mark.data["host"] for mark in history.marks("fill") if mark.at < ended}
+        full -= {mark.data["host"] for mark in history.marks("free") if mark.at < sent}
         for attempt, peer in enumerate(task.get("peers", []), start=1):
             if attempt not in started and history.peer_hosts.get(peer) in full:
                 attempts.discard(attempt)
@@ -112,17 +128,31 @@ def nothing_reruns(history: History) -> Iterator[str]:
     """Peers that leave in good order are removed too, but that is no excuse for a second start."""
     if history.marks("orderly"):
         for task in history.finished.values():
-            if task["state"] == "lost" or len(history.starts.get(task["key"], [])) > 1:
+            starts = len(history.starts.get(task["key"], []))
+            if task["state"] == "lost" or max(starts, task["attempts"]) > 1:
                 yield f"lost or run again, though no peer crashed: {task}"
 
 
 def slots_not_exceeded(history: History) -> Iterator[str]:
-    views = history.replies("/v1/peers")
-    slots = {peer["id"]: peer["slots"] for view in views for peer in view.reply["peers"]}
+    slots = {id: peer["slots"] for id, peer in history.members.items()}
     by_peer = defaultdict(list)
-    for task in history.runs:
+    for task in history.runs if history.true_clocks else []:
         by_peer[task["result"]["peer"]].append(task)
     for peer, runs in by_peer.items():
-        peak, at = peak_slots(history, runs)
+        peak, at = max(slots_at_starts(history, runs))
         if peak > slots.get(peer, math.inf):
             yield f"peer {peer} has {slots[peer]} slots and used {peak} at {history.when(at)}"
+
+
+def no_process_outlives(history: History) -> Iterator[str]:
+    """An attempt is silent after its peer's death and, before any fault, after its result."""
+    last = {(e.key, e.attempt): e for e in sorted(history.effects, key=lambda e: e.at)}
+    for start in itertools.chain.from_iterable(history.starts.values()):
+        deaths = history.marks("kill", "exit")
+        ends = [m.at for m in deaths if m.data["host"] == start.host and m.at > start.at]
+        if task := history.finished.get(start.id):
+            seen = history.seen_finished(task)
+            ends += [] if history.faults_before(seen + KILL_S) else [seen]
+        late_s = last[start.key, start.attempt].at - min(ends, default=math.inf)
+        if late_s > KILL_S:
+            yield f"task {start.id} still ran on {start.host}, {late_s:.1f} s after its end"

@@ -47,12 +47,13 @@ def cut_in_half(file: Path) -> None:
     os.truncate(file, file.stat().st_size // 2)
 
 
-def make_small(peer: Peer) -> None:
-    system("mount", "-t", "tmpfs", "-o", "size=256m,mode=755", "tmpfs", str(peer.data.parent))
+def make_small(folder: Path) -> None:
+    folder.mkdir(parents=True, exist_ok=True)
+    system("mount", "-t", "tmpfs", "-o", "size=256m,mode=755", "tmpfs", str(folder))
 
 
-def fill(peer: Peer) -> None:
-    with peer.data.with_name("ballast").open("ab", buffering=0) as ballast:
+def fill(folder: Path) -> None:
+    with (folder / "ballast").open("ab", buffering=0) as ballast:
         try:
             for block in itertools.repeat(bytes(1 << 20)):
                 ballast.write(block)
@@ -61,5 +62,32 @@ def fill(peer: Peer) -> None:
                 raise
 
 
-def free(peer: Peer) -> None:
-    peer.data.with_name("ballast").unlink()
+def free(folder: Path) -> None:
+    (folder / "ballast").unlink()
+
+
+def make_volatile(peer: Peer) -> None:
+    """Gives it a file system in a file, which holds only what has left that system's cache."""
+    image = _image(peer)
+    image.touch()
+    os.truncate(image, 1 << 30)
+    system("mkfs.ext4", "-q", str(image))
+    _mount(peer)
+
+
+def lose_unsynced(peer: Peer) -> None:
+    """Goes on with the image as it is now, since unmounting writes the cache out."""
+    image = _image(peer)
+    system("cp", "--sparse=always", str(image), f"{image}.cut")
+    system("umount", "--lazy", str(peer.data.parent))
+    Path(f"{image}.cut").replace(image)
+    _mount(peer)
+
+
+def _image(peer: Peer) -> Path:
+    return peer.data.parent.with_suffix(".img")
+
+
+def _mount(peer: Peer) -> None:
+    # With a long commit interval, the journal is written only when the peer asks.
+    system("mount", "-o", "loop,commit=600", str(_image(peer)), str(peer.data.parent))

@@ -1,8 +1,11 @@
 """One peer's process. Whatever is done to it is marked in the record."""
 
+import contextlib
+import os
 import signal
 import subprocess
 import threading
+from dataclasses import dataclass
 from pathlib import Path
 
 from blackbox.record import Recorder
@@ -10,17 +13,31 @@ from blackbox.record import Recorder
 SLOTS = 8
 
 
+@dataclass(frozen=True)
+class Build:
+    """What to test. Each peer's first start runs `previous`, so a restart can be an upgrade."""
+
+    allot: Path
+    previous: Path
+
+
 class Peer:
-    def __init__(self, number: int, folder: Path, recorder: Recorder) -> None:
+    """Its key, folder, join list, options and environment may be changed while it is down."""
+
+    def __init__(self, number: int, build: Build, folder: Path, recorder: Recorder) -> None:
         self.host = f"peer{number}"
         self.ip = f"127.0.1.{number}"
         self.address = f"{self.ip}:7400"
         self.url = f"http://{self.ip}:7401"
         self.data = folder / "disks" / self.host / "data"
         self.log = folder / f"{self.host}.log"
-        self.command: list[str] = []
+        self.key = folder / "disks" / "pool.key"
+        self.join: list[str] = []
+        self.options: list[str] = []
+        self.env: dict[str, str] = {}
         self.may_exit = False
         self.paused = False
+        self._build = build
         self._recorder = recorder
         self._process: subprocess.Popen[bytes] | None = None
         self._killed: set[int] = set()
@@ -29,14 +46,23 @@ class Peer:
     def is_running(self) -> bool:
         return self._process is not None and self._process.returncode is None
 
+    def exit_code(self) -> int | None:
+        return self._process.returncode if self._process else None
+
     def start(self) -> None:
         assert not self.is_running()
         self._recorder.mark("launch", host=self.host)
         # Tasks inherit the host name, and so can tell which peer runs them.
         named = ["unshare", "--uts", "sh", "-c", 'hostname "$0" && exec "$@"', self.host]
+        allot = self._build.allot if self._process else self._build.previous
+        command = [
+            *(*named, str(allot), "peer", "--key", str(self.key), "--data", str(self.data)),
+            *("--listen", self.address, "--http", self.url.removeprefix("http://")),
+            *("--join", ",".join(self.join), "--slots", str(SLOTS), *self.options),
+        ]
         with self.log.open("ab") as log:
             self._process = subprocess.Popen(
-                named + self.command, stdin=subprocess.DEVNULL, stdout=log, stderr=log
+                command, env=os.environ | self.env, stdin=subprocess.DEVNULL, stdout=log, stderr=log
             )
         self.may_exit = self.paused = False
         threading.Thread(target=self._await_exit, args=(self._process,), daemon=True).start()
@@ -61,6 +87,17 @@ class Peer:
     def resume(self) -> None:
         self.paused = False
         self._signal("resume", signal.SIGCONT)
+
+    def move(self, port: int) -> None:
+        self.address = f"{self.ip}:{port}"
+        self._recorder.mark("move", host=self.host, address=self.address)
+
+    def confine(self, cpus: list[int]) -> None:
+        """Keeps the peer, and the tasks that it starts from now on, to these CPUs."""
+        assert self._process
+        for thread in Path(f"/proc/{self._process.pid}/task").iterdir():
+            with contextlib.suppress(ProcessLookupError):
+                os.sched_setaffinity(int(thread.name), cpus)
 
     def said(self, since: int = 0) -> str:
         """Its log, from a byte offset."""

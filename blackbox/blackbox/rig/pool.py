@@ -11,7 +11,7 @@ from pathlib import Path
 from blackbox.client import Client
 from blackbox.load import wait_until
 from blackbox.record import Json, Recorder
-from blackbox.rig.peer import SLOTS, Peer
+from blackbox.rig.peer import Build, Peer
 from blackbox.rig.sandbox import Network, system
 
 HEAL_S = 60
@@ -22,39 +22,73 @@ class StuckError(Exception):
 
 
 class Pool:
-    def __init__(self, allot: Path, folder: Path, recorder: Recorder, size: int) -> None:
+    def __init__(self, build: Build, folder: Path, recorder: Recorder, size: int) -> None:
         self._network = Network()
-        self._allot = str(allot)
+        self._build = build
         self._folder = folder
         self._recorder = recorder
-        self.key = str(folder / "disks" / "pool.key")
         self.client = Client(recorder, token="")
-        self.peers = [Peer(number + 1, folder, recorder) for number in range(size)]
+        self.peers = [Peer(number + 1, build, folder, recorder) for number in range(size)]
+        self.key = str(self.peers[0].key)
+        self.lane_file = folder / "lanes.json"
+        self._strangers = itertools.count(101)
         self.urls = [peer.url for peer in self.peers]
         # Peers list their secrets here, and this pool's are no business of the machine's others.
         system("mount", "-t", "tmpfs", "tmpfs", "/var/tmp")
-        for peer in self.peers:
-            peer.command = [
-                *(self._allot, "peer", "--key", self.key, "--data", str(peer.data)),
-                *("--listen", peer.address, "--http", peer.url.removeprefix("http://")),
-                *("--join", ",".join(p.address for p in self.peers), "--slots", str(SLOTS)),
-            ]
 
-    def found(self, tree: Json) -> None:
-        lanes = self._folder / "lanes.json"
-        lanes.write_text(json.dumps(tree))
+    def found(self, tree: Json, founders: list[Peer]) -> None:
+        """The other peers know only the founders, and join when they are started."""
+        self.lane_file.write_text(json.dumps(tree))
         self.allot("keygen", self.key)
-        self.start(*self.peers)
-        wait_until(lambda: all(self.client.get(u, "/healthz").status == 200 for u in self.urls), 60)
-        init = self.allot("init", "--url", self.urls[0], "--key", self.key, "--lanes", str(lanes))
+        self.introduce(founders)
+        self.start(*founders)
+        wait_until(lambda: all(map(self.serves, founders)), 60)
+        init = self.init(founders[0])
         if init.returncode:
             raise StuckError(f"allot init: {init.stderr}")
         self.client = replace(self.client, token=init.stdout.strip())
-        self.await_health()
+        self.await_health(founders)
+
+    def init(self, peer: Peer) -> subprocess.CompletedProcess[str]:
+        lanes = str(self.lane_file)
+        return self.allot("init", "--url", peer.url, "--key", self.key, "--lanes", lanes)
+
+    def introduce(self, known: list[Peer]) -> None:
+        for peer in self.peers:
+            peer.join = [other.address for other in known]
+
+    def stranger(self) -> Peer:
+        """A peer that knows the pool's addresses, and that no client uses and nothing heals."""
+        peer = Peer(next(self._strangers), self._build, self._folder, self._recorder)
+        peer.join = self.peers[0].join
+        return peer
+
+    def serves(self, peer: Peer) -> bool:
+        return self.client.get(peer.url, "/healthz").status == 200
+
+    def drain(self, peer: Peer) -> None:
+        peer.may_exit = True
+        self._recorder.mark("drain", host=peer.host)
+        drain = self.allot("drain", "--url", peer.url)
+        if drain.returncode:
+            raise StuckError(f"allot drain: {drain.stderr}")
+
+    def await_ready(self, peer: Peer) -> None:
+        if not wait_until(lambda: self.client.get(peer.url, "/readyz").status == 200, HEAL_S):
+            raise StuckError(f"{peer.host} was not ready within {HEAL_S} s")
+
+    def await_exit(self, peer: Peer) -> None:
+        if not wait_until(lambda: not peer.is_running(), HEAL_S):
+            raise StuckError(f"{peer.host} did not leave within {HEAL_S} s")
+
+    def members(self, asked: Peer) -> dict[str, Json]:
+        """By the id of each incarnation."""
+        peers = self.client.get(asked.url, "/v1/peers").reply.get("peers", [])
+        return {peer["id"]: peer for peer in peers}
 
     def allot(self, *arguments: str) -> subprocess.CompletedProcess[str]:
         done = subprocess.run(
-            [self._allot, *arguments],
+            [self._build.allot, *arguments],
             env=os.environ | {"ALLOT_URL": ",".join(self.urls), "ALLOT_TOKEN": self.client.token},
             stdin=subprocess.DEVNULL,
             capture_output=True,

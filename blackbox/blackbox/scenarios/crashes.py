@@ -1,5 +1,6 @@
 """Peers that are killed or paused."""
 
+import os
 from collections import Counter
 
 from blackbox.load import wait_until
@@ -28,6 +29,7 @@ def two_of_five(stage: Stage) -> None:
     victims = stage.pick(2)
     stage.send([stage.tasks.command(lane, 300) for lane in stage.lanes * 15], victims[0])
     stage.pool.kill(*victims)
+    stage.recorder.mark("dead", hosts=[victim.host for victim in victims])
     acknowledged = set(stage.load.stored())
     for victim in victims:
         disk.wipe(victim)
@@ -104,7 +106,7 @@ def _busiest_owner(stage: Stage) -> Peer:
     """Asked at the last moment, since a peer may have given its shards away."""
     asked = stage.pool.peers[0]
     owners = Counter(shard["replicas"][0] for shard in stage.pool.status(asked)["shards"])
-    members = stage.pool.client.get(asked.url, "/v1/peers").reply["peers"]
+    members = stage.pool.members(asked).values()
     address = max(members, key=lambda member: owners[member["id"]])["address"]
     return next(peer for peer in stage.pool.peers if peer.address == address)
 
@@ -112,7 +114,7 @@ def _busiest_owner(stage: Stage) -> Peer:
 def _fail_over(stage: Stage, silently: bool) -> None:
     stage.found()
     # Enough to keep the pool full for 5 s even if no more can be submitted.
-    stage.load.keep_backlog("bulk", 4000, (20, 80), stage.pool.urls)
+    stage.load.keep_backlog("bulk", 4000, (20, 80))
     stage.probe(stage.pool.peers, PROBED, 6, every_s=0.5)
     victim = _busiest_owner(stage)
     if silently:
@@ -122,3 +124,14 @@ def _fail_over(stage: Stage, silently: bool) -> None:
     stage.recorder.mark("failover", lanes=PROBED)
     stage.probe(stage.pool.others(victim), PROBED, 5, every_s=0.1)
     stage.pool.kill(victim)
+
+
+@scenario()
+def saturated(stage: Stage) -> None:
+    """All peers share two CPUs with commands that spin in every slot. Nobody may be removed."""
+    stage.begin()
+    cpus = stage.rng.sample(sorted(os.sched_getaffinity(0)), 2)
+    for peer in stage.pool.peers:
+        peer.confine(cpus)
+    spin = f"taskset -c {cpus[0]},{cpus[1]} timeout 20 sh -c 'while :; do :; done'"
+    stage.finish(stage.store([stage.tasks.command("batch", 0, work=spin) for _ in range(36)]))

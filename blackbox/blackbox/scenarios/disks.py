@@ -5,6 +5,7 @@ from collections.abc import Callable
 from pathlib import Path
 
 from blackbox.load import wait_until
+from blackbox.record import now
 from blackbox.rig import disk
 from blackbox.rig.peer import Peer
 from blackbox.rig.pool import HEAL_S, StuckError
@@ -66,12 +67,12 @@ def whole_pool_bad_disks(stage: Stage) -> None:
 def full_disk(stage: Stage) -> None:
     """One disk fills up. The peer must say so, and the others go on."""
     (victim,) = stage.pick(1)
-    disk.make_small(victim)
+    disk.make_small(victim.data.parent)
     stage.begin()
     victim.may_exit = True
     stage.recorder.mark("fill", host=victim.host)
     for _ in range(20):
-        disk.fill(victim)
+        disk.fill(victim.data.parent)
         stage.send([stage.tasks.command("batch", 10, at_most_once=True) for _ in range(10)])
         stage.wait(0.25)
     named = re.search("no space|full", victim.said(), re.IGNORECASE)
@@ -79,7 +80,61 @@ def full_disk(stage: Stage) -> None:
     before = set(stage.load.stored())
     goes_on = wait_until(lambda: set(stage.load.stored()) - before - stage.load.unfinished(), 20)
     stage.require("recovery", goes_on, "new tasks are finished while one disk is full")
-    disk.free(victim)
+    disk.free(victim.data.parent)
+    stage.recorder.mark("free", host=victim.host)
+
+
+@scenario()
+def failing_peer(stage: Stage) -> None:
+    """A peer of a full pool can launch no command. It is set aside, and returns when mended."""
+    (victim,) = stage.pick(1)
+    scratch = victim.data / "tasks"
+    disk.make_small(scratch)
+    stage.begin()
+    stage.load.keep_backlog("batch", 60, (200, 600), commands=True)
+    stage.wait(2)
+    stage.recorder.mark("fill", host=victim.host)
+    for _ in range(30):
+        disk.fill(scratch)
+        stage.wait(0.25)
+    stage.require_log("set aside", [victim], "set aside")
+    disk.free(scratch)
+    stage.recorder.mark("free", host=victim.host)
+    since = now()
+    returned = wait_until(lambda: stage.has_worked(victim, since), HEAL_S)
+    stage.require("set aside", returned, f"{victim.host} runs commands again by itself")
+
+
+@scenario(peers=3)
+def nobody_can_launch(stage: Stage) -> None:
+    """No peer can launch a command. It fails after three peers, and later ones run once mended."""
+    for peer in stage.pool.peers:
+        disk.make_small(peer.data / "tasks")
+    stage.found()
+    for peer in stage.pool.peers:
+        stage.recorder.mark("fill", host=peer.host)
+        disk.fill(peer.data / "tasks")
+    request = stage.tasks.command("batch", 10)
+    stage.finish(stage.store([stage.foretell(request, "failed", reason="(?i)space|full")]))
+    for peer in stage.pool.peers:
+        disk.free(peer.data / "tasks")
+        stage.recorder.mark("free", host=peer.host)
+    stage.store([stage.tasks.command("batch", 10) for _ in range(20)])
+
+
+@scenario(peers=3)
+def power_cut(stage: Stage) -> None:
+    """The pool loses all that it has not synced, twice, just after an acknowledgement."""
+    for peer in stage.pool.peers:
+        disk.make_volatile(peer)
+    stage.begin()
+    for _ in range(2):
+        stage.store([stage.tasks.command(lane, 300) for lane in stage.lanes * 15])
+        stage.pool.kill(*stage.pool.peers)
+        for peer in stage.pool.peers:
+            disk.lose_unsynced(peer)
+        stage.pool.heal()
+        stage.wait(3)
 
 
 def _damage(stage: Stage, pattern: str, harms: list[Callable[[Path], None]]) -> None:

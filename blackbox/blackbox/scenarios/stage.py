@@ -1,17 +1,18 @@
 """What every scenario shares: found a pool, tell the story, heal, and close the record."""
 
 import random
+import re
 import shutil
 import threading
 import time
 import traceback
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 
-from blackbox.load import Load
-from blackbox.record import Json, Recorder, now
-from blackbox.rig.peer import Peer
+from blackbox.load import Load, wait_until
+from blackbox.record import NO_REPLY, NOT_CONNECTED, Call, Json, Recorder, now
+from blackbox.rig.peer import Build, Peer
 from blackbox.rig.pool import HEAL_S, Pool, StuckError
 from blackbox.tasks import Tasks, leaf_shares
 
@@ -40,15 +41,15 @@ def scenario(
 
 
 class Stage:
-    def __init__(self, scenario: Scenario, seed: int, allot: Path, folder: Path) -> None:
+    def __init__(self, scenario: Scenario, seed: int, build: Build, folder: Path) -> None:
         self._scenario = scenario
         self._seed = seed
-        self._folder = folder
+        self.folder = folder
         self._probes: list[threading.Thread] = []
         self.rng = random.Random(seed)
         self.lanes = list(leaf_shares(scenario.tree))
         self.recorder = Recorder(folder / "record.jsonl")
-        self.pool = Pool(allot, folder, self.recorder, scenario.peers)
+        self.pool = Pool(build, folder, self.recorder, scenario.peers)
         effects_file = folder / "effects"
         effects_file.touch()
         effects_file.chmod(0o666)
@@ -78,11 +79,11 @@ class Stage:
         self.pool.kill(*self.pool.peers)
         # A killed peer's helpers need a moment to remove its cgroups.
         time.sleep(1)
-        shutil.rmtree(self._folder / "disks", ignore_errors=True)
+        shutil.rmtree(self.folder / "disks", ignore_errors=True)
 
-    def found(self) -> None:
+    def found(self, founders: list[Peer] | None = None) -> None:
         """Founds the pool, with clients that only watch."""
-        self.pool.found(self._scenario.tree)
+        self.pool.found(self._scenario.tree, founders or self.pool.peers)
         self.load = Load(self.pool.client, self.pool.urls, self.tasks, self._seed)
         self.load.watch(self.lanes)
 
@@ -101,6 +102,74 @@ class Stage:
 
     def send(self, requests: list[Json], peer: Peer | None = None) -> None:
         self.load.send(self.pool.client, (peer or self.pick(1)[0]).url, requests)
+
+    def store(self, requests: list[Json], peer: Peer | None = None) -> list[str]:
+        """Sends until every task is stored, and gives their ids."""
+
+        def stored() -> bool:
+            self.send(requests, peer)
+            known = {request["key"]: id for id, request in self.load.stored().items()}
+            ids[:] = [known[request["key"]] for request in requests if request["key"] in known]
+            return len(ids) == len(requests)
+
+        ids: list[str] = []
+        self.load.spared.update(request["key"] for request in requests)
+        if not wait_until(stored, HEAL_S):
+            raise StuckError(f"{len(requests)} tasks were not stored within {HEAL_S} s")
+        return ids
+
+    def finish(self, ids: list[str], limit_s: float = HEAL_S) -> None:
+        """Waits for these tasks' results."""
+        if not wait_until(lambda: not self.load.unfinished().intersection(ids), limit_s):
+            raise StuckError(f"some of {ids[:5]} had no result after {limit_s} s")
+
+    def ask(self, method: str, path: str, body: Json = None, **query: str) -> Call:
+        """Calls running peers until one answers with something other than 503."""
+        patient = replace(self.pool.client, timeout_s=HEAL_S)
+        calls: list[Call] = []
+
+        def answered() -> bool:
+            peer = self.rng.choice([p for p in self.pool.peers if p.is_running() and not p.paused])
+            calls.append(patient.call(peer.url, method, path, body, query))
+            return calls[-1].status not in (503, NO_REPLY, NOT_CONNECTED)
+
+        if not wait_until(answered, HEAL_S):
+            raise StuckError(f"{method} {path} had no answer in {HEAL_S} s: {calls[-1].reply}")
+        return calls[-1]
+
+    def apply(self, tree: Json) -> None:
+        call = self.ask("PUT", "/v1/lanes", tree)
+        if call.status != 200:
+            raise StuckError(f"the pool did not take a new tree: {call.reply}")
+
+    def has_worked(self, peer: Peer, since: float) -> bool:
+        return any(e.host == peer.host and e.at > since for e in self.tasks.effects())
+
+    def foretell(self, request: Json, state: str, **result: Json) -> Json:
+        self.recorder.mark("foretold", key=request["key"], state=state, **result)
+        return request
+
+    def store_promptly(self, requests: list[Json], within_s: float) -> list[str]:
+        """Stores tasks that nothing should hold up for longer than `within_s`."""
+        self.recorder.mark("prompt", keys=[r["key"] for r in requests], within_s=within_s)
+        return self.store(requests)
+
+    def require_cause(self, id: str, *causes: str) -> None:
+        """Its owner may need a moment to hear from the others."""
+        said: Json = {}
+
+        def named() -> bool:
+            said.update(self.ask("GET", f"/v1/tasks/{id}/why").reply)
+            return said.get("cause") in causes
+
+        self.require("why", wait_until(named, 3), f"task {id} is {causes}: {said}")
+
+    def require_log(self, promise: str, peers: list[Peer], pattern: str) -> None:
+        def said() -> bool:
+            return any(re.search(pattern, peer.said(), re.IGNORECASE) for peer in peers)
+
+        hosts = " or ".join(peer.host for peer in peers)
+        self.require(promise, wait_until(said, 20), f"{hosts} logs /{pattern}/")
 
     def hold_minority(self, peers: list[Peer], seconds: float) -> None:
         """Waits while `peers` can reach fewer than three disks."""

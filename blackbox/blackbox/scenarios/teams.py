@@ -1,14 +1,16 @@
 """What teams are given to work with: tokens, jobs, and limits on their backlog."""
 
+import random
 from dataclasses import replace
 
+from blackbox.checks.replies import REVOKE_S
 from blackbox.client import Client, outcomes
 from blackbox.load import wait_until
 from blackbox.record import Json
 from blackbox.rig.pool import HEAL_S, StuckError
-from blackbox.scenarios.stage import Stage, scenario
+from blackbox.scenarios.stage import TREE, Stage, scenario
 
-TOKEN_SPREADS_S = 2
+REPORTS = [f"/v1/{name}" for name in ("results", "jobs", "status", "usage", "waits", "ledger")]
 MAX_WAITING = 50
 
 
@@ -31,7 +33,15 @@ def _check_reach(stage: Stage, team: Client, revoked: Client, foreign_id: str) -
             (team.get(url, f"/v1/tasks/{foreign_id}"), {403, 404}),
             (team.get(url, f"/v1/tasks/{foreign_id}/output"), {403, 404}),
             (team.call(url, "POST", f"/v1/tasks/{foreign_id}/cancel"), {403, 404}),
+            (team.get(url, f"/v1/tasks/{foreign_id}/why"), {403, 404}),
+            (stage.load.send(team, url, [stage.tasks.command("webcam", 10)]), {403}),
             (team.get(url, "/v1/results", lane="batch"), {403}),
+            (team.get(url, "/v1/jobs", lane="batch"), {403}),
+            (team.call(url, "POST", "/v1/jobs/cancel", {"lane": "batch", "job": "any"}), {403}),
+            (team.get(url, "/v1/tokens"), {403}),
+            (team.call(url, "DELETE", "/v1/tokens/team"), {403}),
+            (team.call(url, "POST", "/v1/recover", {}), {403}),
+            (team.get(url, "/metrics"), {403}),
             (team.call(url, "PUT", "/v1/lanes", {"lanes": {"web": {"weight": 1}}}), {403}),
             (team.call(url, "POST", "/v1/tokens", token), {403}),
             (team.call(url, "POST", "/v1/drain"), {403}),
@@ -39,23 +49,44 @@ def _check_reach(stage: Stage, team: Client, revoked: Client, foreign_id: str) -
         ):
             what = f"{call.actor}: {call.method} {url}{call.path} gets {statuses}: {call.status}"
             stage.require("tokens", call.status in statuses, what)
-        feed = team.get(url, "/v1/results").reply.get("tasks", [])
-        own_only = all(task["lane"].startswith("web/") for task in feed)
-        stage.require("tokens", own_only, "a team's feed holds only its own tasks")
+        for report in REPORTS:
+            team.get(url, report)
 
 
-@scenario()
+def _keep_using(stage: Stage, team: Client) -> None:
+    def use(_: Client, rng: random.Random) -> None:
+        url = rng.choice(stage.pool.urls)
+        stage.load.send(team, url, [stage.tasks.any(rng.choice(stage.lanes), rng)])
+        team.get(url, rng.choice(REPORTS))
+
+    stage.load.senders.add(team.actor, 0.1, use)
+
+
+def _check_hashed(stage: Stage, client: Client) -> None:
+    for peer in stage.pool.peers:
+        files = [peer.log, *(peer.data / "state").iterdir(), *(peer.data / "store").glob("*")]
+        plain = [file.name for file in files if client.token.encode() in file.read_bytes()]
+        stage.require("tokens", not plain, f"{peer.host} keeps no token in the clear: {plain}")
+
+
+@scenario(tree={"lanes": TREE["lanes"] | {"webcam": {"weight": 1}}})
 def team_tokens(stage: Stage) -> None:
-    """A team's token and a revoked one, at every peer, before and after the pool restarts."""
-    stage.found()
+    """Two teams' tokens are used through a crash, a revocation and a restart of the pool."""
+    stage.begin()
     team, revoked = _team(stage, "team"), _team(stage, "team-revoked")
-    stage.pool.client.call(stage.pool.urls[1], "DELETE", "/v1/tokens/team-revoked")
-    stage.send([stage.tasks.command("batch", 10)])
-    stage.wait(TOKEN_SPREADS_S)
-    wait_until(stage.load.stored, HEAL_S)
-    (foreign_id,) = stage.load.stored()
+    for client in (team, revoked):
+        _keep_using(stage, client)
+    stage.wait(2)
+    # This peer misses the revocation.
+    stage.pool.kill(*stage.pick(1))
+    stage.ask("DELETE", "/v1/tokens/team-revoked")
+    stage.wait(REVOKE_S)
+    stage.pool.heal()
+    (foreign_id,) = stage.store([stage.tasks.command("batch", 10)])
     _check_reach(stage, team, revoked, foreign_id)
     stage.pool.kill(*stage.pool.peers)
+    for client in (team, stage.pool.client):
+        _check_hashed(stage, client)
     stage.pool.heal()
     _check_reach(stage, team, revoked, foreign_id)
 

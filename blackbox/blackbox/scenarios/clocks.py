@@ -1,0 +1,72 @@
+"""Clocks that are wrong, and time that passes."""
+
+from blackbox.record import DAY_S
+from blackbox.rig.clock import Clock
+from blackbox.scenarios.stage import Stage, scenario
+from blackbox.tasks import with_settings
+
+AGEING_TREE = {
+    "lanes": {"old": {"weight": 1}, "held": {"weight": 1, "paused": True}, "new": {"weight": 1}}
+}
+JUMPS_S = [-400 * DAY_S, -3600, -5, 5, 3600, 30 * DAY_S]
+
+
+@scenario()
+def wrong_dates(stage: Stage) -> None:
+    """Each peer's date jumps by seconds or months, either way, through a crash and a restart."""
+    clocks = [Clock(peer, stage.recorder) for peer in stage.pool.peers]
+    stage.begin()
+    for victims in ([], stage.pick(1), stage.pool.peers):
+        for clock, jump_s in zip(clocks, stage.rng.sample(JUMPS_S, len(clocks)), strict=True):
+            clock.set(jump_s)
+        stage.wait(3)
+        stage.pool.kill(*victims)
+        stage.pool.heal()
+        stage.wait(1)
+    ids = stage.store([stage.tasks.synthetic(lane, 10) for lane in stage.lanes * 5])
+    stamps = [stage.ask("GET", f"/v1/tasks/{id}").reply["accepted_at_ms"] / 1000 for id in ids]
+    stage.require("checker", max(stamps) - min(stamps) > 3000, "libfaketime moved the dates")
+
+
+@scenario()
+def wrong_timers(stage: Stage) -> None:
+    """Peers' timers leap ahead by up to a minute under load, so that all their deadlines pass."""
+    clocks = [Clock(peer, stage.recorder, timers_too=True) for peer in stage.pool.peers]
+    stage.begin()
+    for clock, leap_s in zip(stage.rng.sample(clocks, 4), (1, 4, 15, 60), strict=True):
+        clock.set(leap_s)
+        stage.wait(4)
+
+
+@scenario(peers=4, tree=AGEING_TREE)
+def expiry(stage: Stage) -> None:
+    """Nine days pass, with a crash. Results go after seven; a task that waits does not."""
+    clocks = [Clock(peer, stage.recorder, timers_too=True) for peer in stage.pool.peers]
+    stage.found()
+    first_cursor = stage.ask("GET", "/v1/results", lane="old").reply["next"]
+    stage.store([stage.tasks.command("held", 10) for _ in range(10)])
+    requests = [stage.tasks.command("old", 10) for _ in range(20)]
+    ids = stage.store(requests)
+    stage.finish(ids)
+    for day in range(1, 10):
+        for clock in clocks:
+            clock.set(day * DAY_S)
+        stage.wait(2.5)
+        if day == 3:
+            stage.pool.kill(*stage.pick(1))
+            stage.pool.heal()
+        if day == 6:
+            stage.store(requests)
+        for id in ids:
+            stage.ask("GET", f"/v1/tasks/{id}")
+    stage.recorder.mark("aged", lanes=["old"])
+    stale = stage.ask("GET", "/v1/results", lane="old", after=first_cursor)
+    stage.require("expiry", stale.status == 410, f"an old cursor gets 410: {stale.reply}")
+    again = stage.ask("POST", "/v1/tasks", {"tasks": requests[:1]}).reply["tasks"][0]
+    stage.require("expiry", again["status"] == "accepted", f"an old key is free again: {again}")
+    stage.load.forget(["old"])
+    stage.apply(with_settings(AGEING_TREE, "held", paused=False))
+    stage.load.mix(["new"])
+    stage.pool.kill(*stage.pool.peers)
+    stage.pool.heal()
+    stage.wait(2)

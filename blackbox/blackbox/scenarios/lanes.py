@@ -1,0 +1,100 @@
+"""The tree's rules, and changes of the tree under load."""
+
+import random
+
+from blackbox.checks.lanes import SPREADS_S
+from blackbox.client import Client
+from blackbox.record import Json, now
+from blackbox.scenarios.stage import TREE, Stage, scenario
+from blackbox.tasks import with_settings
+
+CAPPED_TREE = {
+    "lanes": {
+        "free": {"weight": 1},
+        "group": {"weight": 5, "cap": 20, "lanes": {"a": {"weight": 1}, "b": {"weight": 1}}},
+    }
+}
+KEPT: Json = {"kept": {"weight": 1, "shards": 2}}
+HELD: Json = {"weight": 1, "paused": True}
+
+
+@scenario(tree={"lanes": {"free": {"weight": 1}, "capped": {"weight": 5, "cap": 6}}})
+def cap(stage: Stage) -> None:
+    """A capped lane stays backlogged through a crash and a split."""
+    stage.found()
+    stage.load.mix(["free"])
+    stage.load.keep_backlog("capped", 60, (100, 500))
+    stage.wait(4)
+    stage.pool.kill(*stage.pick(1))
+    stage.wait(4)
+    stage.pool.heal()
+    stage.pool.split(*stage.pick(2))
+    stage.wait(5)
+
+
+@scenario(tree=CAPPED_TREE)
+def cap_changes(stage: Stage) -> None:
+    """A group's cap is lowered under long commands and raised, also in a crash and in a split."""
+    stage.found()
+    stage.load.mix(["free"])
+    stage.store([stage.tasks.command("group/a", 6000) for _ in range(12)])
+    stage.load.keep_backlog("group/b", 60, (100, 500))
+    stage.wait(2)
+    stage.apply(with_settings(CAPPED_TREE, "group", cap=4))
+    stage.wait(1)
+    (last,) = stage.store([stage.tasks.synthetic("group/a", 10)])
+    stage.require_cause(last, "capped")
+    stage.wait(5)
+    stage.apply(CAPPED_TREE)
+    stage.wait(2)
+    (victim,) = stage.pick(1)
+    stage.pool.kill(victim)
+    stage.apply(with_settings(CAPPED_TREE, "group", cap=8))
+    stage.wait(3)
+    stage.pool.heal()
+    stage.pool.split(*stage.pick(2))
+    stage.wait(3)
+    stage.apply(with_settings(CAPPED_TREE, "group", cap=3))
+    stage.wait(2)
+    stage.pool.heal()
+    stage.wait(4)
+
+
+@scenario()
+def lane_changes(stage: Stage) -> None:
+    """A group is paused. Then two clients keep replacing the tree, through a crash."""
+    stage.begin()
+    stage.apply(with_settings(TREE, "web", paused=True))
+    since = now() + SPREADS_S
+    stage.wait(4)
+    stage.recorder.mark("paused", lane="web", since=since)
+    stage.apply(TREE)
+
+    def change(client: Client, rng: random.Random) -> None:
+        tree = with_settings(TREE, "batch", weight=rng.randint(1, 1000))
+        tree = with_settings(tree, "web/ads", weight=rng.choice([-1, rng.randint(1, 1000)]))
+        client.call(rng.choice(stage.pool.urls), "PUT", "/v1/lanes", tree)
+        for url in stage.pool.urls:
+            client.get(url, "/v1/lanes")
+
+    for name in ("changer-1", "changer-2"):
+        stage.load.senders.add(name, 0.3, change)
+    stage.wait(3)
+    stage.pool.kill(*stage.pick(1))
+    stage.wait(4)
+
+
+@scenario(peers=3, tree={"lanes": KEPT | {"removed": HELD, "divided": HELD}})
+def lanes_reshaped(stage: Stage) -> None:
+    """Lanes that hold tasks are removed or given children, and the pool restarts. None is lost."""
+    stage.found()
+    stage.load.mix(["kept"])
+    stage.store([stage.tasks.command(lane, 100) for lane in ("removed", "divided") * 100])
+    tree = {"lanes": KEPT | {"divided": {"weight": 1, "lanes": {"child": {"weight": 1}}}}}
+    for field, value in (("weight", 0), ("weight", -1), ("weight", 1e300), ("shards", 8)):
+        call = stage.ask("PUT", "/v1/lanes", with_settings(tree, "kept", **{field: value}))
+        clear = call.status in (400, 409) and field in call.reply["error"]["message"]
+        stage.require("lanes", clear, f"{field}: {value} is refused by name: {call.reply}")
+    stage.apply(tree)
+    stage.store([stage.tasks.command("divided/child", 100) for _ in range(20)])
+    stage.pool.kill(*stage.pool.peers)

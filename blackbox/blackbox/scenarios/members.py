@@ -1,0 +1,172 @@
+"""Peers that join, leave or move, and those that must be turned away."""
+
+import shutil
+
+from blackbox.load import wait_until
+from blackbox.record import now
+from blackbox.rig import disk
+from blackbox.rig.peer import Peer
+from blackbox.scenarios.stage import Stage, scenario
+
+GRACE_S = 5
+SPREAD_S = 5
+
+
+def _fill_pool(stage: Stage) -> None:
+    stage.load.keep_backlog("batch", 80, (100, 2500), commands=True)
+
+
+def _mark_spread(stage: Stage) -> None:
+    """Waits until the view has stood still for a while, and records where the shards are."""
+    asked = stage.pool.peers[0]
+
+    def still() -> bool:
+        epoch = stage.pool.status(asked)["epoch"]
+        stage.wait(2)
+        return bool(stage.pool.status(asked)["epoch"] == epoch)
+
+    wait_until(still, 60)
+    replicas = [shard["replicas"] for shard in stage.pool.status(asked)["shards"]]
+    stage.recorder.mark("spread", members=stage.pool.members(asked), replicas=replicas)
+
+
+@scenario()
+def rolling_restart(stage: Stage) -> None:
+    """Each peer of a full pool in turn is drained or sent SIGTERM, and started again."""
+    stage.begin()
+    _fill_pool(stage)
+    stage.recorder.mark("orderly")
+    for turn, peer in enumerate(stage.pick(5)):
+        stage.send([stage.tasks.command("batch", 2500) for _ in range(10)])
+        stage.wait(0.3)
+        if turn % 2:
+            stage.pool.drain(peer)
+        else:
+            peer.terminate()
+        stage.pool.await_exit(peer)
+        peer.start()
+        # The manual asks an operator to wait for no more than this.
+        stage.pool.await_ready(peer)
+
+
+@scenario(peers=4)
+def grace_ends(stage: Stage) -> None:
+    """A peer gets SIGTERM while it runs long commands. It exits in time, and they run again."""
+    for peer in stage.pool.peers:
+        peer.options = ["--grace", f"{GRACE_S}s"]
+    stage.begin()
+    stage.store([stage.tasks.command("batch", 9000) for _ in range(28)])
+    stage.wait(1)
+    (leaver,) = stage.pick(1)
+    leaver.terminate()
+    since = now()
+    leaver.wait()
+    took_s = now() - since
+    stage.require("drain", took_s <= GRACE_S, f"it exits within its grace: {took_s:.1f} s")
+
+
+@scenario(peers=6)
+def all_replaced(stage: Stage) -> None:
+    """A full pool of three grows to six, and the first three are drained and wiped."""
+    old, new = stage.pool.peers[:3], stage.pool.peers[3:]
+    stage.found(old)
+    stage.load.mix(stage.lanes)
+    _fill_pool(stage)
+    stage.recorder.mark("orderly")
+    stage.wait(3)
+    stage.pool.start(*new)
+    stage.pool.await_health()
+    used = wait_until(lambda: all(stage.has_worked(peer, since=0) for peer in new), SPREAD_S)
+    stage.require("growth", used, "every new peer's slots are used at once")
+    _mark_spread(stage)
+    for peer in old:
+        stage.pool.drain(peer)
+    for peer in old:
+        stage.pool.await_exit(peer)
+        disk.wipe(peer)
+    stage.pool.await_health(new)
+    stage.pool.introduce(new)
+
+
+@scenario(peers=7)
+def zone_lost(stage: Stage) -> None:
+    """A zone of three peers is destroyed. The two zones of two have a copy of everything."""
+    for peer, zone in zip(stage.pool.peers, "aabbccc", strict=True):
+        peer.options = ["--zone", zone]
+    stage.begin()
+    _mark_spread(stage)
+    survivors, doomed = stage.pool.peers[:4], stage.pool.peers[4:]
+    stage.pool.kill(*doomed)
+    for peer in doomed:
+        disk.wipe(peer)
+    stage.pool.await_health(survivors)
+
+
+@scenario()
+def pool_moves(stage: Stage) -> None:
+    """All peers are killed. They return at new addresses, and then at each other's."""
+    stage.begin()
+    peers = stage.pool.peers
+    stage.pool.kill(*peers)
+    for peer in peers:
+        peer.move(port=7500)
+    stage.pool.introduce(peers)
+    stage.pool.heal()
+    stage.wait(2)
+    stage.pool.kill(*peers)
+    folders = [peer.data for peer in peers]
+    for peer, folder in zip(peers, folders[1:] + folders[:1], strict=True):
+        peer.data = folder
+    stage.pool.heal()
+    stage.wait(2)
+
+
+def _knock(stage: Stage, peer: Peer, flaw: str) -> None:
+    stage.recorder.mark("stranger", address=peer.address, flaw=flaw)
+    peer.start()
+    peer.may_exit = True
+
+
+@scenario(peers=4)
+def strangers(stage: Stage) -> None:
+    """Peers start with a wrong key, a later format, a live peer's folder and a copy of it."""
+    stage.begin()
+    member = stage.pool.peers[0]
+    wrong_key, newer, squatter, clone = (stage.pool.stranger() for _ in range(4))
+    wrong_key.key = wrong_key.data.with_name("other.key")
+    stage.pool.allot("keygen", str(wrong_key.key))
+    _knock(stage, wrong_key, "a wrong key")
+    newer.data.mkdir()
+    (newer.data / "format").write_text("allot data format 999\n")
+    _knock(stage, newer, "a later format")
+    squatter.data = member.data
+    _knock(stage, squatter, "a live peer's folder")
+    # Its store changes while it is copied, and it is the disk's id in `state` that matters.
+    shutil.copytree(member.data, clone.data, ignore=shutil.ignore_patterns("store", "tasks"))
+    _knock(stage, clone, "a copy of a live peer's folder")
+    stage.require_log("strangers", [wrong_key], "different pool key")
+    stage.require_log("strangers", stage.pool.peers, "different pool key")
+    stage.require_log("strangers", [newer], "999")
+    stage.require_log("strangers", [squatter], "another peer")
+    stage.require("strangers", stage.pool.init(member).returncode == 1, "a pool is founded once")
+    stage.wait(8)
+    for peer in (newer, squatter):
+        stage.require("strangers", bool(peer.exit_code()), f"{peer.host} exits with an error")
+    stage.pool.kill(wrong_key, newer, squatter, clone)
+
+
+@scenario(by_default=False)
+def upgrade(stage: Stage) -> None:
+    """With --previous: one peer is upgraded, and joins or is told why not. Then all the others."""
+    stage.begin()
+    _fill_pool(stage)
+    stage.store([stage.tasks.any(lane, stage.rng) for lane in stage.lanes * 100])
+    first, *rest = stage.pick(5)
+    stage.pool.kill(first)
+    first.start()
+    if not wait_until(lambda: (stage.pool.status(first) or {}).get("ready"), 10):
+        stage.require_log("versions", [first], "turned away.*version")
+        stage.require_log("versions", rest, "turned away.*version")
+    stage.pool.kill(*rest)
+    stage.pool.heal()
+    stage.wait(4)
