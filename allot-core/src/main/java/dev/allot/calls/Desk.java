@@ -155,8 +155,8 @@ public final class Desk {
           tasks.cancelJob(
               cancel.lane(), cancel.job(), jobs -> reply.accept(new Response.Jobs(jobs)));
       case Request.Audit _ -> shard.audit(audit -> reply.accept(new Response.Audited(audit)));
-      case Request.UsageAt usage ->
-          reply.accept(new Response.Sampled(shard.usageAt(usage.wallMs())));
+      case Request.UsageBetween usage ->
+          reply.accept(new Response.Used(usage.firstStep(), shard.usageBetween(usage.wallMs())));
       case Request.RecentWaits _ -> reply.accept(new Response.Waited(shard.dials().recentWaits()));
       case Request.Why why -> {
         Response response = new Response.Explained(dispatcher.explain(shard, why.task()));

@@ -34,8 +34,10 @@ public sealed interface Request {
   /** Answered with {@link Response.Audited}. */
   record Audit() implements Request {}
 
-  /** Answered with {@link Response.Sampled}. */
-  record UsageAt(List<Long> wallMs) implements Request {}
+  /** The steps from each of these times to the next. Answered with {@link Response.Used}. */
+  record UsageBetween(int firstStep, List<Long> wallMs) implements Request {
+    public static final long NOW = Long.MAX_VALUE;
+  }
 
   /** Answered with {@link Response.Waited}. */
   record RecentWaits() implements Request {}

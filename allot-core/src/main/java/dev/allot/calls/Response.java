@@ -8,9 +8,9 @@ import dev.allot.api.Task;
 import dev.allot.env.Runner;
 import dev.allot.shard.Admitted;
 import dev.allot.shard.FeedPart;
+import dev.allot.shard.LaneUsage;
 import dev.allot.shard.LaneWaits;
 import dev.allot.shard.ShardAudit;
-import dev.allot.shard.UsageSample;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -38,8 +38,8 @@ public sealed interface Response {
   /** The shard's committed ledger. */
   record Audited(ShardAudit audit) implements Response {}
 
-  /** A sample for each time asked for, and a last one for now. */
-  record Sampled(List<UsageSample> samples) implements Response {}
+  /** Leaves out lanes that were neither due nor given anything. */
+  record Used(int firstStep, List<LaneUsage> lanes) implements Response {}
 
   /** Leaves out lanes in which nothing has lately started. */
   record Waited(List<LaneWaits> lanes) implements Response {}

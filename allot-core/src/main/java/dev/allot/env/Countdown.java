@@ -1,6 +1,6 @@
 package dev.allot.env;
 
-/** Runs an action once a number of things are done; at once if there are none. */
+/** Runs an action one time, when a number of things are done; at once if there are none. */
 public final class Countdown {
   private final Runnable action;
   private int left;

@@ -5,6 +5,7 @@ import dev.allot.api.Reply;
 import dev.allot.calls.Caller;
 import dev.allot.calls.Request;
 import dev.allot.calls.Response;
+import dev.allot.env.Loop;
 import dev.allot.env.PeerId;
 import dev.allot.lane.Lane;
 import dev.allot.lane.LaneTree;
@@ -14,6 +15,7 @@ import dev.allot.routing.Router;
 import dev.allot.shard.ShardAudit;
 import dev.allot.view.Charter;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -28,40 +30,69 @@ final class Auditor {
    */
   private static final int MAX_TRIES = 4;
 
+  private final Loop loop;
   private final Router router;
   private final Caller caller;
   private final FreshViews fresh;
 
-  Auditor(Router router, Caller caller, FreshViews fresh) {
+  Auditor(Loop loop, Router router, Caller caller, FreshViews fresh) {
+    this.loop = loop;
     this.router = router;
     this.caller = caller;
     this.fresh = fresh;
   }
 
   void audit(Reply<LedgerReport> reply) {
-    audit(reply, 1);
+    new Attempt(reply, 1).begin();
   }
 
-  private void audit(Reply<LedgerReport> reply, int tries) {
-    Gather.from(
-        caller,
-        Gather.everyShard(router.view(), new Request.Audit()),
-        0,
-        Response.Audited.class,
-        gather -> {
-          List<ShardAudit> audits =
-              gather.answers().stream()
-                  .map(Response.Audited::audit)
-                  .sorted(Comparator.comparingInt(ShardAudit::shard))
-                  .toList();
-          if (covers(router.view().charter(), audits)) {
-            conclude(router.view().charter(), audits, gather.unreachable(), reply, tries);
-          } else {
-            fresh.then(
-                reply,
-                view -> conclude(view.charter(), audits, gather.unreachable(), reply, tries));
-          }
-        });
+  /** One question to every shard. */
+  private final class Attempt {
+    private final Reply<LedgerReport> reply;
+    private final int number;
+    private final Ledger merged = new Ledger();
+    private final List<ShardAudit> audits = new ArrayList<>();
+
+    Attempt(Reply<LedgerReport> reply, int number) {
+      this.reply = reply;
+      this.number = number;
+    }
+
+    void begin() {
+      var gather = new Gather<>(caller, Response.Audited.class, answer -> merge(answer.audit()));
+      List<Gather.Question> questions = Gather.everyShard(router.view(), new Request.Audit());
+      if (number == 1) {
+        gather.inTurn(loop, questions, this::gathered);
+      } else {
+        gather.atOnce(questions, 0, this::gathered);
+      }
+    }
+
+    private void merge(ShardAudit audit) {
+      audits.add(audit);
+      audit.counters().forEach(merged::merge);
+    }
+
+    private void gathered(List<Integer> unreachable) {
+      if (covers(router.view().charter(), audits)) {
+        conclude(router.view().charter(), unreachable);
+      } else {
+        fresh.then(reply, view -> conclude(view.charter(), unreachable));
+      }
+    }
+
+    private void conclude(Charter charter, List<Integer> unreachable) {
+      audits.sort(Comparator.comparingInt(ShardAudit::shard));
+      IntStream.range(0, router.view().shards().count())
+          .forEach(shard -> merged.merge(charter.mint().counter(shard)));
+      LedgerReport report = report(merged, audits, charter, unreachable);
+      boolean torn = report.holders().stream().anyMatch(holder -> holder.heldMs() < 0);
+      if (torn && number < MAX_TRIES) {
+        new Attempt(reply, number + 1).begin();
+      } else {
+        reply.ok(report);
+      }
+    }
   }
 
   /** A shard may know of a lane or a round that has yet to reach this peer. */
@@ -75,61 +106,43 @@ final class Auditor {
                     : counter.to().lane() < charter.lanes().size());
   }
 
-  private void conclude(
-      Charter charter,
-      List<ShardAudit> audits,
-      List<Integer> unreachable,
-      Reply<LedgerReport> reply,
-      int tries) {
-    Ledger merged = new Ledger();
-    audits.forEach(audit -> audit.counters().forEach(merged::merge));
-    IntStream.range(0, router.view().shards().count())
-        .forEach(shard -> merged.merge(charter.mint().counter(shard)));
-    LedgerReport report = report(merged, audits, charter, unreachable);
-    if (tries < MAX_TRIES && report.holders().stream().anyMatch(holder -> holder.heldMs() < 0)) {
-      audit(reply, tries + 1);
-    } else {
-      reply.ok(report);
-    }
-  }
-
   private static LedgerReport report(
       Ledger merged, List<ShardAudit> audits, Charter charter, List<Integer> unreachable) {
-    LaneTree tree = charter.lanes();
-    Map<String, Long> spentByLane = new TreeMap<>();
-    tree.all().stream()
-        .filter(lane -> lane.open() && lane.id() != Lane.ROOT)
-        .forEach(lane -> spentByLane.put(lane.path(), 0L));
-    Map<Integer, Long> heldByShard = new HashMap<>();
-    long spentMs = 0;
+    long[] spentByLeaf = new long[charter.lanes().size()];
     for (Account account : merged.accounts()) {
-      long balance = merged.balance(account);
-      switch (account.kind()) {
-        case SPENT -> {
-          spentMs += balance;
-          tree.lineage(account.lane()).stream()
-              .map(Lane::path)
-              .distinct()
-              .forEach(path -> spentByLane.merge(path, balance, Long::sum));
-        }
-        case LANE, LOAN -> heldByShard.merge(account.shard(), balance, Long::sum);
-        // Escrow is summed from the claims, so the audit balances only if they agree with the
-        // counters.
-        case MINT, ESCROW -> {}
+      if (account.kind() == Account.Kind.SPENT) {
+        spentByLeaf[account.lane()] += merged.balance(account);
       }
     }
-    List<LedgerReport.Holder> holders = holders(audits, heldByShard);
-    Map<String, LedgerReport.Lane> lanes = new TreeMap<>();
-    spentByLane.forEach((path, ms) -> lanes.put(path, new LedgerReport.Lane(ms)));
+    List<LedgerReport.Holder> holders = holders(audits, merged);
     long heldMs = holders.stream().mapToLong(LedgerReport.Holder::heldMs).sum();
-    // From the decrees alone. The shards' own copies would vouch for any unit that they had made
-    // up.
+    // From the decrees alone: the shards' copies would vouch for any unit that they had made up.
     long mintedMs = charter.mint().mintedMs().stream().mapToLong(Long::longValue).sum();
-    return new LedgerReport(mintedMs, spentMs, heldMs, lanes, holders, unreachable);
+    return new LedgerReport(
+        mintedMs,
+        Arrays.stream(spentByLeaf).sum(),
+        heldMs,
+        byPath(spentByLeaf, charter.lanes()),
+        holders,
+        unreachable);
   }
 
-  private static List<LedgerReport.Holder> holders(
-      List<ShardAudit> audits, Map<Integer, Long> heldByShard) {
+  /** Every open lane and group, and the closed ones that spent anything. */
+  private static Map<String, LedgerReport.Lane> byPath(long[] spentByLeaf, LaneTree tree) {
+    Map<String, Long> sums = new HashMap<>();
+    for (Lane leaf : tree.leavesWithin("")) {
+      long spentMs = spentByLeaf[leaf.id()];
+      if (leaf.open() || spentMs > 0) {
+        tree.pathsTo(leaf.id()).forEach(path -> sums.merge(path, spentMs, Long::sum));
+      }
+    }
+    Map<String, LedgerReport.Lane> lanes = new TreeMap<>();
+    sums.forEach((path, ms) -> lanes.put(path, new LedgerReport.Lane(ms)));
+    return lanes;
+  }
+
+  /** Escrow is summed from the claims, so the audit balances only if the counters agree. */
+  private static List<LedgerReport.Holder> holders(List<ShardAudit> audits, Ledger merged) {
     List<LedgerReport.Holder> holders = new ArrayList<>();
     Map<PeerId, Long> escrows = new TreeMap<>();
     for (ShardAudit audit : audits) {
@@ -138,7 +151,7 @@ final class Auditor {
               audit.owner().toString(),
               "owner",
               audit.shard(),
-              heldByShard.getOrDefault(audit.shard(), 0L)));
+              merged.balance(Account.root(audit.shard()))));
       audit.escrows().forEach(escrow -> escrows.merge(escrow.worker(), escrow.heldMs(), Long::sum));
     }
     escrows.forEach(

@@ -2,7 +2,9 @@ package dev.allot.gateway;
 
 import dev.allot.api.ApiException;
 import dev.allot.api.Reply;
+import dev.allot.lane.Lane;
 import dev.allot.membership.Membership;
+import dev.allot.routing.Router;
 import dev.allot.view.View;
 import java.util.ArrayList;
 import java.util.List;
@@ -13,11 +15,13 @@ import java.util.function.Consumer;
  * would spoil.
  */
 final class FreshViews {
+  private final Router router;
   private final Membership membership;
   private List<Reply<View>> next = new ArrayList<>();
   private boolean asking;
 
-  FreshViews(Membership membership) {
+  FreshViews(Router router, Membership membership) {
+    this.router = router;
     this.membership = membership;
   }
 
@@ -34,6 +38,24 @@ final class FreshViews {
             },
             reply::fail));
     ask();
+  }
+
+  /** Runs the action on the leaves within a lane, which may have been made a moment ago. */
+  void withLeaves(String lane, Reply<?> reply, Consumer<List<Lane>> action) {
+    List<Lane> known = router.view().charter().lanes().leavesWithin(lane);
+    if (!known.isEmpty()) {
+      action.accept(known);
+      return;
+    }
+    then(
+        reply,
+        view -> {
+          List<Lane> leaves = view.charter().lanes().leavesWithin(lane);
+          if (leaves.isEmpty()) {
+            throw ApiException.invalid("lane: there is no lane '" + lane + "'");
+          }
+          action.accept(leaves);
+        });
   }
 
   private void ask() {

@@ -17,21 +17,13 @@ import dev.allot.api.TaskRequest;
 import dev.allot.api.Token;
 import dev.allot.api.Usage;
 import dev.allot.api.Waits;
-import dev.allot.calls.CallMessage;
 import dev.allot.calls.Caller;
-import dev.allot.calls.Response;
 import dev.allot.env.Context;
-import dev.allot.env.PeerId;
-import dev.allot.lane.Lane;
 import dev.allot.membership.Membership;
 import dev.allot.routing.Router;
-import dev.allot.task.TaskRules;
 import dev.allot.view.Charter;
 import dev.allot.view.View;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Locale;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,27 +31,35 @@ import org.jspecify.annotations.Nullable;
  * failing its reply.
  */
 public final class Gateway {
-  private static final long LOAD_TIMEOUT_MS = 1_000;
 
-  private final Context context;
   private final Router router;
-  private final Caller caller;
+
   private final FreshViews fresh;
   private final Submitter submitter;
   private final TaskCalls tasks;
   private final FeedReader feed;
+  private final OutputReader output;
+  private final JobCalls jobs;
   private final Auditor auditor;
+  private final UsageReader usage;
+  private final WaitsReader waits;
+  private final StatusReader status;
   private final CharterEditor editor;
 
   public Gateway(Context context, Router router, Caller caller, Membership membership) {
-    this.context = context;
+
     this.router = router;
-    this.caller = caller;
-    fresh = new FreshViews(membership);
+
+    fresh = new FreshViews(router, membership);
     submitter = new Submitter(context, router, caller, fresh);
     tasks = new TaskCalls(context.loop(), router, caller);
     feed = new FeedReader(context.loop(), router, caller);
-    auditor = new Auditor(router, caller, fresh);
+    output = new OutputReader(router, caller, tasks);
+    jobs = new JobCalls(context.loop(), caller, fresh);
+    auditor = new Auditor(context.loop(), router, caller, fresh);
+    usage = new UsageReader(context.loop(), router, caller);
+    waits = new WaitsReader(context.loop(), router, caller);
+    status = new StatusReader(context.self(), router, caller);
     editor = new CharterEditor(context, membership, fresh);
   }
 
@@ -84,7 +84,7 @@ public final class Gateway {
   }
 
   public void output(String id, @Nullable Integer attempt, long offset, Reply<Output> reply) {
-    tasks.output(id, attempt, offset, reply);
+    output.read(id, attempt, offset, reply);
   }
 
   public void results(
@@ -93,30 +93,15 @@ public final class Gateway {
       @Nullable String after,
       long waitMs,
       Reply<ResultPage> reply) {
-    withLeaves(lane, reply, _ -> feed.read(lane, job, after, waitMs, reply));
+    fresh.withLeaves(lane, reply, _ -> feed.read(lane, job, after, waitMs, reply));
   }
 
   public void jobs(String lane, @Nullable String job, Reply<List<Job>> reply) {
-    checkJobName(job);
-    withLeaves(lane, reply, leaves -> tasks.jobs(leaves, job, reply));
+    jobs.count(lane, job, reply);
   }
 
   public void cancelJob(String lane, String job, Reply<List<Job>> reply) {
-    checkJobName(job);
-    withLeaves(
-        lane,
-        reply,
-        leaves -> {
-          Lane leaf =
-              leaves.stream()
-                  .filter(each -> each.path().equals(lane))
-                  .findFirst()
-                  .orElseThrow(
-                      () ->
-                          ApiException.invalid(
-                              "lane: '" + lane + "' is a group; name the job's own lane"));
-          tasks.cancelJob(leaf, job, reply);
-        });
+    jobs.cancel(lane, job, reply);
   }
 
   public void ledger(Reply<LedgerReport> reply) {
@@ -124,11 +109,11 @@ public final class Gateway {
   }
 
   public void usage(long sinceMs, int steps, Reply<Usage> reply) {
-    UsageReader.read(router, caller, context.loop().wallMs(), sinceMs, steps, reply);
+    usage.read(sinceMs, steps, reply);
   }
 
   public void waits(Reply<Waits> reply) {
-    WaitsReader.read(router, caller, reply);
+    waits.read(reply);
   }
 
   public void lanes(Reply<Lanes> reply) {
@@ -162,92 +147,25 @@ public final class Gateway {
       reply.ok(known.lane());
       return;
     }
-    ApiError wrong =
-        new ApiError(
-            ApiError.Code.UNAUTHORIZED, "Authorization: the token is wrong or was revoked");
+    // If the voters cannot be asked, the failure is "unavailable", and the client tries another
+    // peer.
     fresh.then(
-        Reply.of(_ -> {}, _ -> reply.fail(wrong)),
+        reply,
         view -> {
           Charter.TeamToken token = view.charter().token(hash);
-          if (token != null) {
-            reply.ok(token.lane());
-          } else {
-            reply.fail(wrong);
+          if (token == null) {
+            throw new ApiException(
+                ApiError.Code.UNAUTHORIZED, "Authorization: the token is wrong or was revoked");
           }
+          reply.ok(token.lane());
         });
   }
 
   public void status(boolean ready, List<String> waitingFor, Reply<PoolStatus> reply) {
-    caller.ask(
-        router.homeOf(context.self()),
-        CallMessage.ReadLoad::new,
-        LOAD_TIMEOUT_MS,
-        response -> {
-          Response.Loads loads =
-              response instanceof Response.Loads heard
-                  ? heard
-                  : new Response.Loads(List.of(), List.of());
-          View view = router.view();
-          List<PoolStatus.Shard> shards = new ArrayList<>();
-          for (int shard = 0; shard < view.shards().count(); shard++) {
-            List<String> replicas =
-                view.shards().set(shard).replicas().stream().map(PeerId::toString).toList();
-            shards.add(new PoolStatus.Shard(shard, replicas, loads.serving().contains(shard)));
-          }
-          reply.ok(
-              new PoolStatus(
-                  context.self().toString(),
-                  ready,
-                  view.epoch(),
-                  view.members().size(),
-                  view.slots(),
-                  loads.lanes(),
-                  shards,
-                  waitingFor));
-        });
+    status.status(ready, waitingFor, reply);
   }
 
   public void peers(Reply<Peers> reply) {
-    reply.ok(peersOf(router.view()));
-  }
-
-  public static Peers peersOf(View view) {
-    List<Peers.Peer> peers =
-        view.members().stream()
-            .map(
-                peer ->
-                    new Peers.Peer(
-                        peer.id().toString(),
-                        peer.address().toString(),
-                        peer.slots(),
-                        peer.state().name().toLowerCase(Locale.ROOT),
-                        peer.labels(),
-                        peer.zone()))
-            .toList();
-    return new Peers(view.epoch(), peers);
-  }
-
-  private void withLeaves(String lane, Reply<?> reply, Consumer<List<Lane>> action) {
-    List<Lane> known = router.view().charter().lanes().leavesWithin(lane);
-    if (!known.isEmpty()) {
-      action.accept(known);
-      return;
-    }
-    fresh.then(
-        reply,
-        view -> {
-          List<Lane> leaves = view.charter().lanes().leavesWithin(lane);
-          if (leaves.isEmpty()) {
-            throw ApiException.invalid("lane: there is no lane '" + lane + "'");
-          }
-          action.accept(leaves);
-        });
-  }
-
-  private static void checkJobName(@Nullable String job) {
-    String problem = TaskRules.nameProblem("job", job);
-    if (problem != null) {
-      throw ApiException.invalid(problem);
-    }
+    reply.ok(StatusReader.peersOf(router.view()));
   }
 }

@@ -4,47 +4,104 @@ import dev.allot.calls.Caller;
 import dev.allot.calls.Request;
 import dev.allot.calls.Response;
 import dev.allot.env.Countdown;
+import dev.allot.env.Loop;
+import dev.allot.lane.Lane;
 import dev.allot.view.View;
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.LinkedHashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
-/** Asks many shards at once, and collects the answers and the shards that gave none. */
-record Gather<R extends Response>(List<R> answers, List<Integer> unreachable) {
+/**
+ * Asks many shards, hands over each answer as it comes, and ends with the shards that gave none.
+ */
+final class Gather<R extends Response> {
+  /** A shard that takes longer than this no longer holds up the next question. */
+  private static final long TURN_MS = 10;
 
-  static <R extends Response> void from(
-      Caller caller,
-      Map<Integer, Request> requests,
-      long holdMs,
-      Class<R> type,
-      Consumer<Gather<R>> then) {
-    Gather<R> gather = new Gather<>(new ArrayList<>(), new ArrayList<>());
-    Countdown shards = new Countdown(requests.size(), () -> then.accept(gather));
-    requests.forEach(
-        (shard, request) ->
-            caller.call(
-                shard,
-                request,
-                holdMs,
-                type,
-                answer -> {
-                  gather.answers().add(answer);
-                  shards.done();
-                },
-                _ -> {
-                  gather.unreachable().add(shard);
-                  Collections.sort(gather.unreachable());
-                  shards.done();
-                }));
+  private final Caller caller;
+  private final Class<R> type;
+  private final Consumer<R> onAnswer;
+  private final Set<Integer> unreachable = new TreeSet<>();
+
+  record Question(int shard, Request request) {}
+
+  Gather(Caller caller, Class<R> type, Consumer<R> onAnswer) {
+    this.caller = caller;
+    this.type = type;
+    this.onAnswer = onAnswer;
   }
 
-  static Map<Integer, Request> everyShard(View view, Request request) {
-    Map<Integer, Request> requests = new LinkedHashMap<>();
-    IntStream.range(0, view.shards().count()).forEach(shard -> requests.put(shard, request));
-    return requests;
+  static List<Question> everyShard(View view, Request request) {
+    return IntStream.range(0, view.shards().count())
+        .mapToObj(shard -> new Question(shard, request))
+        .toList();
+  }
+
+  /** The ids of these leaves, under each shard that holds a part of them. */
+  static Map<Integer, List<Integer>> byShard(List<Lane> leaves) {
+    Map<Integer, List<Integer>> lanes = new TreeMap<>();
+    for (Lane leaf : leaves) {
+      for (int shard : leaf.shards()) {
+        lanes.computeIfAbsent(shard, _ -> new ArrayList<>()).add(leaf.id());
+      }
+    }
+    return lanes;
+  }
+
+  /** For a few questions, or for those that a shard may hold for {@code holdMs}. */
+  void atOnce(List<Question> questions, long holdMs, Consumer<List<Integer>> onEnd) {
+    Countdown open = countdown(questions, onEnd);
+    questions.forEach(question -> ask(question, holdMs, open::done));
+  }
+
+  /**
+   * Asks one question after another. No peer then has a pile of questions or answers to work
+   * through in one turn, while tasks wait to start.
+   */
+  void inTurn(Loop loop, List<Question> questions, Consumer<List<Integer>> onEnd) {
+    askNext(loop, questions.iterator(), countdown(questions, onEnd));
+  }
+
+  private void askNext(Loop loop, Iterator<Question> questions, Countdown open) {
+    if (!questions.hasNext()) {
+      return;
+    }
+    // Whichever comes first counts: the answer, or the end of the turn.
+    Countdown turn = new Countdown(1, () -> askNext(loop, questions, open));
+    Loop.Timer late = loop.afterMs(TURN_MS, turn::done);
+    ask(
+        questions.next(),
+        0,
+        () -> {
+          late.cancel();
+          loop.afterMicros(0, turn::done);
+          open.done();
+        });
+  }
+
+  private void ask(Question question, long holdMs, Runnable then) {
+    caller.call(
+        question.shard(),
+        question.request(),
+        holdMs,
+        type,
+        answer -> {
+          onAnswer.accept(answer);
+          then.run();
+        },
+        _ -> {
+          unreachable.add(question.shard());
+          then.run();
+        });
+  }
+
+  private Countdown countdown(List<Question> questions, Consumer<List<Integer>> onEnd) {
+    return new Countdown(questions.size(), () -> onEnd.accept(List.copyOf(unreachable)));
   }
 }

@@ -8,7 +8,6 @@ import dev.allot.lane.Lane;
 import dev.allot.lane.LaneTree;
 import dev.allot.shard.LaneKey;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -33,17 +32,15 @@ final class RemovedLanes {
             .add(new LaneKey(lane.id(), task.key()));
       }
     }
-    Map<Integer, Request> requests = new LinkedHashMap<>();
+    List<Gather.Question> questions = new ArrayList<>();
     keysByShard.forEach(
-        (shard, keys) -> requests.put(shard, new Request.FindKeys(lanes.version(), keys)));
-    Gather.from(
-        caller,
-        requests,
-        0,
-        Response.KeysFound.class,
-        gather ->
-            answer.accept(
-                !gather.unreachable().isEmpty()
-                    || gather.answers().stream().anyMatch(Response.KeysFound::any)));
+        (shard, keys) ->
+            questions.add(new Gather.Question(shard, new Request.FindKeys(lanes.version(), keys))));
+    List<Boolean> found = new ArrayList<>();
+    new Gather<>(caller, Response.KeysFound.class, keys -> found.add(keys.any()))
+        .atOnce(
+            questions,
+            0,
+            unreachable -> answer.accept(found.contains(true) || !unreachable.isEmpty()));
   }
 }

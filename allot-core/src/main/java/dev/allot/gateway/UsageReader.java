@@ -1,90 +1,113 @@
 package dev.allot.gateway;
 
+import com.google.common.primitives.Longs;
 import dev.allot.api.ApiException;
 import dev.allot.api.Reply;
 import dev.allot.api.Usage;
 import dev.allot.calls.Caller;
 import dev.allot.calls.Request;
 import dev.allot.calls.Response;
+import dev.allot.env.Loop;
 import dev.allot.lane.Lane;
 import dev.allot.lane.LaneTree;
 import dev.allot.routing.Router;
-import dev.allot.shard.UsageSample;
+import dev.allot.shard.LaneUsage;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.stream.IntStream;
-import java.util.stream.LongStream;
 
-/** Sums the shards' usage samples into each lane's due and received slot-time. */
+/** Sums the shards' usage into each lane's due and received slot-time. */
 final class UsageReader {
   private static final int MAX_STEPS = 120;
 
-  private UsageReader() {}
+  /** A question stays under a millisecond: each step costs a scan, and a decode of every lane. */
+  private static final int MAX_STEPS_PER_QUESTION = 20;
 
-  static void read(
-      Router router, Caller caller, long nowMs, long sinceMs, int steps, Reply<Usage> reply) {
+  private static final int MAX_LANE_STEPS_PER_QUESTION = 1_000;
+
+  private final Loop loop;
+  private final Router router;
+  private final Caller caller;
+
+  UsageReader(Loop loop, Router router, Caller caller) {
+    this.loop = loop;
+    this.router = router;
+    this.caller = caller;
+  }
+
+  void read(long sinceMs, int steps, Reply<Usage> reply) {
     if (sinceMs < 1_000 || sinceMs > Duration.ofDays(7).toMillis()) {
       throw ApiException.invalid("since: must be between 1s and 7d");
     }
     if (steps < 1 || steps > MAX_STEPS) {
       throw ApiException.invalid("steps: must be between 1 and " + MAX_STEPS);
     }
-    long fromMs = nowMs - sinceMs;
+    long fromMs = loop.wallMs() - sinceMs;
     long stepMs = sinceMs / steps;
-    List<Long> times = LongStream.range(0, steps).mapToObj(step -> fromMs + step * stepMs).toList();
-    Gather.from(
-        caller,
-        Gather.everyShard(router.view(), new Request.UsageAt(times)),
-        0,
-        Response.Sampled.class,
-        gather -> {
-          Map<String, Totals> byLane =
-              sum(gather.answers(), router.view().charter().lanes(), steps);
-          List<Usage.Lane> lanes = new ArrayList<>();
-          byLane.forEach(
-              (path, totals) ->
-                  lanes.add(new Usage.Lane(path, rises(totals.dueMs), rises(totals.serviceMs))));
-          reply.ok(new Usage(fromMs, stepMs, lanes, gather.unreachable()));
-        });
+    List<Long> times = new ArrayList<>();
+    IntStream.range(0, steps).forEach(step -> times.add(fromMs + step * stepMs));
+    times.add(Request.UsageBetween.NOW);
+
+    LaneTree tree = router.view().charter().lanes();
+    Sums sums = new Sums(tree, steps);
+    new Gather<>(caller, Response.Used.class, sums::add)
+        .inTurn(
+            loop,
+            questions(tree, times),
+            unreachable -> reply.ok(new Usage(fromMs, stepMs, sums.lanes(), unreachable)));
   }
 
-  private static Map<String, Totals> sum(List<Response.Sampled> shards, LaneTree tree, int steps) {
-    Map<String, Totals> byLane = new TreeMap<>();
-    tree.leavesWithin("").stream()
-        .filter(Lane::open)
-        .forEach(lane -> byLane.put(lane.path(), new Totals(steps)));
-    for (Response.Sampled shard : shards) {
-      for (int step = 0; step <= steps; step++) {
-        for (UsageSample.Total total : shard.samples().get(step).lanes()) {
-          if (total.lane() < tree.size()) {
-            Totals totals =
-                byLane.computeIfAbsent(tree.get(total.lane()).path(), _ -> new Totals(steps));
-            totals.dueMs[step] += total.dueMs();
-            totals.serviceMs[step] += total.serviceMs();
-          }
-        }
+  private static List<Gather.Question> questions(LaneTree tree, List<Long> times) {
+    List<Gather.Question> questions = new ArrayList<>();
+    Gather.byShard(tree.leavesWithin(""))
+        .forEach(
+            (shard, lanes) -> {
+              int steps =
+                  Math.clamp(MAX_LANE_STEPS_PER_QUESTION / lanes.size(), 1, MAX_STEPS_PER_QUESTION);
+              for (int first = 0; first < times.size() - 1; first += steps) {
+                List<Long> some = times.subList(first, Math.min(times.size(), first + steps + 1));
+                questions.add(new Gather.Question(shard, new Request.UsageBetween(first, some)));
+              }
+            });
+    return questions;
+  }
+
+  private static final class Sums {
+    private final LaneTree tree;
+    private final int steps;
+    private final Map<Integer, LaneUsage> byLane = new HashMap<>();
+
+    Sums(LaneTree tree, int steps) {
+      this.tree = tree;
+      this.steps = steps;
+    }
+
+    void add(Response.Used answer) {
+      for (LaneUsage part : answer.lanes()) {
+        sumOf(part.lane()).add(answer.firstStep(), part);
       }
     }
-    return byLane;
-  }
 
-  /** A step can be negative: what a lost run had been metered is taken back. */
-  private static List<Long> rises(long[] totals) {
-    return IntStream.range(1, totals.length)
-        .mapToObj(step -> totals[step] - totals[step - 1])
-        .toList();
-  }
+    /** Every open leaf, and the closed ones that were used. */
+    List<Usage.Lane> lanes() {
+      return tree.leavesWithin("").stream()
+          .filter(lane -> lane.open() || byLane.containsKey(lane.id()))
+          .map(this::report)
+          .sorted(Comparator.comparing(Usage.Lane::lane))
+          .toList();
+    }
 
-  private static final class Totals {
-    final long[] dueMs;
-    final long[] serviceMs;
+    private Usage.Lane report(Lane lane) {
+      LaneUsage sum = sumOf(lane.id());
+      return new Usage.Lane(lane.path(), Longs.asList(sum.dueMs()), Longs.asList(sum.serviceMs()));
+    }
 
-    Totals(int steps) {
-      dueMs = new long[steps + 1];
-      serviceMs = new long[steps + 1];
+    private LaneUsage sumOf(int lane) {
+      return byLane.computeIfAbsent(lane, _ -> LaneUsage.none(lane, steps));
     }
   }
 }

@@ -5,53 +5,56 @@ import dev.allot.api.Waits;
 import dev.allot.calls.Caller;
 import dev.allot.calls.Request;
 import dev.allot.calls.Response;
-import dev.allot.lane.Lane;
+import dev.allot.env.Loop;
 import dev.allot.lane.LaneTree;
 import dev.allot.routing.Router;
 import dev.allot.shard.LaneWaits;
 import dev.allot.shard.WaitCounts;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 
 /** Merges the shards' histograms of start waits, for each lane and each group above it. */
 final class WaitsReader {
-  private WaitsReader() {}
+  private final Loop loop;
+  private final Router router;
+  private final Caller caller;
 
-  static void read(Router router, Caller caller, Reply<Waits> reply) {
-    Gather.from(
-        caller,
-        Gather.everyShard(router.view(), new Request.RecentWaits()),
-        0,
-        Response.Waited.class,
-        gather -> {
-          List<Waits.Lane> lanes = new ArrayList<>();
-          merge(gather.answers(), router.view().charter().lanes())
-              .forEach(
-                  (path, waits) ->
-                      lanes.add(
-                          new Waits.Lane(
-                              path,
-                              waits.count(),
-                              waits.percentileMs(50),
-                              waits.percentileMs(99))));
-          reply.ok(new Waits(lanes, gather.unreachable()));
-        });
+  WaitsReader(Loop loop, Router router, Caller caller) {
+    this.loop = loop;
+    this.router = router;
+    this.caller = caller;
   }
 
-  private static Map<String, WaitCounts> merge(List<Response.Waited> shards, LaneTree tree) {
-    Map<String, WaitCounts> byPath = new TreeMap<>();
-    for (Response.Waited shard : shards) {
-      for (LaneWaits part : shard.lanes()) {
-        if (part.lane() < tree.size()) {
-          tree.lineage(part.lane()).stream()
-              .map(Lane::path)
-              .distinct()
-              .forEach(path -> byPath.merge(path, part.waits(), WaitCounts::plus));
-        }
+  void read(Reply<Waits> reply) {
+    Map<String, WaitCounts> byPath = new HashMap<>();
+    new Gather<>(caller, Response.Waited.class, answer -> merge(answer, byPath))
+        .inTurn(
+            loop,
+            Gather.everyShard(router.view(), new Request.RecentWaits()),
+            unreachable -> reply.ok(new Waits(lanesOf(byPath), unreachable)));
+  }
+
+  private void merge(Response.Waited answer, Map<String, WaitCounts> byPath) {
+    LaneTree tree = router.view().charter().lanes();
+    for (LaneWaits part : answer.lanes()) {
+      if (part.lane() < tree.size()) {
+        tree.pathsTo(part.lane())
+            .forEach(path -> byPath.merge(path, part.waits(), WaitCounts::plus));
       }
     }
-    return byPath;
+  }
+
+  private static List<Waits.Lane> lanesOf(Map<String, WaitCounts> byPath) {
+    List<Waits.Lane> lanes = new ArrayList<>();
+    byPath.forEach(
+        (path, waits) ->
+            lanes.add(
+                new Waits.Lane(
+                    path, waits.count(), waits.percentileMs(50), waits.percentileMs(99))));
+    lanes.sort(Comparator.comparing(Waits.Lane::lane));
+    return lanes;
   }
 }

@@ -102,6 +102,17 @@ public final class LaneTree {
     return lineage;
   }
 
+  /** The paths whose totals include this lane. A closed leaf may share one with its group. */
+  public List<String> pathsTo(int id) {
+    List<String> paths = new ArrayList<>();
+    for (Lane lane : lineage(id)) {
+      if (!paths.contains(lane.path())) {
+        paths.add(lane.path());
+      }
+    }
+    return paths;
+  }
+
   /** The leaves at or under a path, closed ones too. */
   public List<Lane> leavesWithin(String path) {
     return all().stream().filter(lane -> lane.leaf() && Lane.within(lane.path(), path)).toList();

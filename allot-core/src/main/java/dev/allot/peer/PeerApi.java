@@ -21,6 +21,7 @@ import dev.allot.api.Waits;
 import dev.allot.gateway.Gateway;
 import dev.allot.gateway.PeerReadings;
 import dev.allot.gateway.PoolApi;
+import dev.allot.gateway.StatusReader;
 import dev.allot.gateway.TeamApi;
 import dev.allot.lane.LaneTree;
 import java.util.List;
@@ -56,7 +57,7 @@ final class PeerApi implements PoolApi {
                   lanes,
                   adminTokenHash,
                   shards,
-                  Reply.of(view -> once.ok(Gateway.peersOf(view)), once::fail));
+                  Reply.of(view -> once.ok(StatusReader.peersOf(view)), once::fail));
         });
   }
 

@@ -1,11 +1,16 @@
 package dev.allot.shard;
 
 import dev.allot.env.Loop;
+import dev.allot.env.PeerId;
 import dev.allot.ledger.Account;
+import dev.allot.ledger.Counter;
 import dev.allot.ledger.Currency;
 import dev.allot.ledger.Ledger;
 import dev.allot.view.View;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BooleanSupplier;
 
 /** Reads a shard's state for monitoring. It changes nothing that the protocol depends on. */
@@ -57,6 +62,36 @@ public final class Dials {
             unfinishedTasks(),
             state.reclaimedInTerm),
         state.holders.values().stream().map(this::read).toList());
+  }
+
+  ShardAudit audit(PeerId owner) {
+    Map<PeerId, Long> heldByWorker = new LinkedHashMap<>();
+    for (Claim claim : state.claims.values()) {
+      if (claim.worker() != null) {
+        heldByWorker.merge(claim.worker(), claims.escrowOf(claim), Long::sum);
+      }
+    }
+    List<ShardAudit.Escrow> escrows = new ArrayList<>();
+    heldByWorker.forEach((worker, ms) -> escrows.add(new ShardAudit.Escrow(worker, ms)));
+    return new ShardAudit(state.shard, owner, foldedCounters(), escrows);
+  }
+
+  private List<Counter> foldedCounters() {
+    Ledger ledger = state.books.ledger(Currency.SLOT_TIME);
+    List<Counter> folded = new ArrayList<>();
+    for (Counter counter : ledger.counters()) {
+      if (counter.from().equals(Account.MINT) || counter.from().shard() != counter.to().shard()) {
+        folded.add(counter);
+      }
+    }
+    for (Account account : ledger.accounts()) {
+      boolean leftOwner =
+          account.kind() == Account.Kind.SPENT || account.kind() == Account.Kind.ESCROW;
+      if (leftOwner && ledger.balance(account) > 0) {
+        folded.add(new Counter(Account.root(state.shard), account, ledger.balance(account)));
+      }
+    }
+    return folded;
   }
 
   private ShardReadings.LanePart read(Holder holder) {

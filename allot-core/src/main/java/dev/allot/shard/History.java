@@ -7,7 +7,6 @@ import dev.allot.codec.Codec;
 import dev.allot.env.Store;
 import dev.allot.task.TaskId;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 
 /** What a shard keeps of the past, and for how long: usage samples, and the expiry of old rows. */
@@ -32,7 +31,9 @@ final class History {
   History(ShardState state, Batch batch, long wallMs) {
     this.state = state;
     this.batch = batch;
-    lastSample = present();
+    // An earlier owner may have served the shard and gone before it took the first sample.
+    boolean neverSampled = state.ageMs < KEEP_MS && rowsFrom(0).isEmpty();
+    lastSample = neverSampled ? new UsageSample(List.of()) : present();
     lastSampleWallMs = wallMs;
   }
 
@@ -46,25 +47,29 @@ final class History {
     }
   }
 
-  /** The totals at each of these times, and then now. */
-  List<UsageSample> usageAt(List<Long> wallMs, long nowMs) {
+  /** What was used from each of these times to the next. A time in the future means now. */
+  List<LaneUsage> usageBetween(List<Long> wallMs, long nowMs) {
     UsageSample present = present();
-    List<UsageSample> samples = new ArrayList<>();
-    wallMs.forEach(time -> samples.add(usageAt(time, present, nowMs)));
-    samples.add(present);
-    return samples;
+    return LaneUsage.between(
+        wallMs.stream()
+            .map(time -> time >= nowMs ? present : usageAt(time, present, nowMs))
+            .toList());
   }
 
   /** Reads between two samples, or a short step would get all of a period's use or none. */
   private UsageSample usageAt(long wallMs, UsageSample present, long nowMs) {
-    List<Store.Row> rows =
-        batch.scan(Rows.usage(wallMs), Rows.usage(Long.MAX_VALUE), 2, Integer.MAX_VALUE);
+    List<Store.Row> rows = rowsFrom(wallMs);
     if (rows.isEmpty()) {
       return lastSample.towards(present, wallMs - lastSampleWallMs, nowMs - lastSampleWallMs);
     }
     long beganMs = Rows.numberOf(rows.getFirst().key()) - USAGE_SAMPLE_MS;
     UsageSample next = rows.size() == 1 ? lastSample : sampleIn(rows.getLast());
     return sampleIn(rows.getFirst()).towards(next, wallMs - beganMs, USAGE_SAMPLE_MS);
+  }
+
+  /** The next two samples. */
+  private List<Store.Row> rowsFrom(long wallMs) {
+    return batch.scan(Rows.usage(wallMs), Rows.usage(Long.MAX_VALUE), 2, Integer.MAX_VALUE);
   }
 
   private static UsageSample sampleIn(Store.Row row) {

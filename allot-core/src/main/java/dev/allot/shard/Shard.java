@@ -15,9 +15,7 @@ import dev.allot.task.OwnerMessage;
 import dev.allot.task.Slot;
 import dev.allot.view.View;
 import java.util.Collection;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Consumer;
 
 /**
@@ -165,24 +163,12 @@ public final class Shard {
     return results.read(fromBlock, subtree, maxBytes);
   }
 
-  public List<UsageSample> usageAt(List<Long> wallMs) {
-    return history.usageAt(wallMs, loop.wallMs());
+  public List<LaneUsage> usageBetween(List<Long> wallMs) {
+    return history.usageBetween(wallMs, loop.wallMs());
   }
 
   public void audit(Consumer<ShardAudit> reply) {
-    Map<PeerId, Long> held = new LinkedHashMap<>();
-    for (Claim claim : state.claims.values()) {
-      if (claim.worker() != null) {
-        held.merge(claim.worker(), claims.escrowOf(claim), Long::sum);
-      }
-    }
-    List<ShardAudit.Escrow> escrows =
-        held.entrySet().stream()
-            .map(each -> new ShardAudit.Escrow(each.getKey(), each.getValue()))
-            .toList();
-    ShardAudit audit =
-        new ShardAudit(
-            id, context.self(), state.books.ledger(Currency.SLOT_TIME).counters(), escrows);
+    ShardAudit audit = dials.audit(context.self());
     batch.afterCommit(() -> reply.accept(audit));
   }
 

@@ -1,8 +1,5 @@
 package dev.allot.shard;
 
-import java.util.Arrays;
-import java.util.Collections;
-
 /**
  * Counts one holder's waits from acceptance to first claim. It is only for people to read, so it is
  * never stored and begins again under each owner. Recording allocates nothing.
@@ -11,8 +8,7 @@ final class StartWaits {
   /** {@link #recent} covers between one and two of these. */
   static final long PERIOD_MS = 300_000;
 
-  private static final WaitCounts NONE =
-      new WaitCounts(Collections.nCopies(WaitCounts.BUCKETS, 0L), 0);
+  private static final WaitCounts NONE = new WaitCounts(new long[WaitCounts.BUCKETS], 0);
 
   private final long[] buckets = new long[WaitCounts.BUCKETS];
   private long sumMs;
@@ -31,7 +27,7 @@ final class StartWaits {
   }
 
   WaitCounts total() {
-    return new WaitCounts(Arrays.stream(buckets).boxed().toList(), sumMs);
+    return new WaitCounts(buckets.clone(), sumMs);
   }
 
   WaitCounts recent() {

@@ -2,16 +2,16 @@ package dev.allot.shard;
 
 import com.google.common.math.LongMath;
 import java.math.RoundingMode;
-import java.util.List;
+import java.util.Arrays;
 import java.util.function.LongBinaryOperator;
-import java.util.stream.IntStream;
 
 /**
  * A histogram of start waits.
  *
  * @param buckets each counts the waits up to its {@link #boundMs}, and above the bound before
  */
-public record WaitCounts(List<Long> buckets, long sumMs) {
+@SuppressWarnings("ArrayRecordComponent") // Never compared, and made by the thousand.
+public record WaitCounts(long[] buckets, long sumMs) {
   /** The last bound is 25 days, and its bucket takes anything longer too. */
   public static final int BUCKETS = 32;
 
@@ -24,14 +24,14 @@ public record WaitCounts(List<Long> buckets, long sumMs) {
   }
 
   public long count() {
-    return buckets.stream().mapToLong(Long::longValue).sum();
+    return Arrays.stream(buckets).sum();
   }
 
   /** The lowest bound that this percentage of the waits kept to. */
   public long percentileMs(int percent) {
     long rank = Math.ceilDiv(count() * percent, 100);
     int bucket = 0;
-    for (long seen = buckets.getFirst(); seen < rank; seen += buckets.get(bucket)) {
+    for (long seen = buckets[0]; seen < rank; seen += buckets[bucket]) {
       bucket++;
     }
     return boundMs(bucket);
@@ -46,10 +46,8 @@ public record WaitCounts(List<Long> buckets, long sumMs) {
   }
 
   private WaitCounts combine(WaitCounts other, LongBinaryOperator operator) {
-    return new WaitCounts(
-        IntStream.range(0, BUCKETS)
-            .mapToObj(i -> operator.applyAsLong(buckets.get(i), other.buckets.get(i)))
-            .toList(),
-        operator.applyAsLong(sumMs, other.sumMs));
+    long[] combined = new long[BUCKETS];
+    Arrays.setAll(combined, i -> operator.applyAsLong(buckets[i], other.buckets[i]));
+    return new WaitCounts(combined, operator.applyAsLong(sumMs, other.sumMs));
   }
 }

@@ -78,6 +78,7 @@ class WireTest {
       case "boolean", "Boolean" -> random.nextBoolean();
       case "String" -> "t\u00e9xt" + random.nextInt();
       case "byte[]" -> new byte[] {1, 2, (byte) random.nextInt()};
+      case "long[]" -> new long[] {1, random.nextLong()};
       case "Message" -> any(WorkerMessage.class);
       case "LaneTree" ->
           LaneTree.of(new Lanes(Map.of("a", new Lanes.Node(1, 2, true, null, null))), 4);

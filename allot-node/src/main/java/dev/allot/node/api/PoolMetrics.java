@@ -134,7 +134,7 @@ final class PoolMetrics {
     bounds[WAIT_BOUNDS] = Double.POSITIVE_INFINITY;
     long[] counts = new long[bounds.length];
     for (int bucket = 0; bucket < WaitCounts.BUCKETS; bucket++) {
-      counts[Math.min(Math.ceilDiv(bucket, 2), WAIT_BOUNDS)] += waits.buckets().get(bucket);
+      counts[Math.min(Math.ceilDiv(bucket, 2), WAIT_BOUNDS)] += waits.buckets()[bucket];
     }
     return ClassicHistogramBuckets.of(bounds, counts);
   }

@@ -22,11 +22,11 @@ import dev.allot.gateway.PoolApi;
 import dev.allot.gateway.TeamApi;
 import dev.allot.shard.ShardReadings;
 import dev.allot.shard.WaitCounts;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.stream.LongStream;
 
 /** A protocol that gives fixed answers and keeps what it was asked. */
 final class CannedPool implements PoolApi {
@@ -172,7 +172,8 @@ final class CannedPool implements PoolApi {
 
   @Override
   public void readings(Reply<PeerReadings> reply) {
-    var waits = new WaitCounts(Collections.nCopies(WaitCounts.BUCKETS, 1L), 1_500);
+    var waits =
+        new WaitCounts(LongStream.generate(() -> 1).limit(WaitCounts.BUCKETS).toArray(), 1_500);
     var lane = new ShardReadings.LanePart("a/b", 4, 5, 2_500, 2_000, 1_000, waits);
     var tasks = new ShardReadings.TaskCounts(1, 9, 1, 9, 0);
     var shard = new ShardReadings(0, true, true, 7, 6_000, 0, tasks, List.of(lane));

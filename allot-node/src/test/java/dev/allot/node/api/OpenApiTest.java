@@ -31,6 +31,8 @@ class OpenApiTest {
           "{\"tasks\": [{\"lane\": \"a\", \"command\": [\"true\"]}]}",
           "setLanes",
           LANES,
+          "previewLanes",
+          LANES,
           "cancelJob",
           "{\"lane\": \"a\", \"job\": \"j\"}",
           "addToken",

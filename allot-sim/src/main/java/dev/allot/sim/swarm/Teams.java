@@ -7,6 +7,7 @@ import dev.allot.api.Reply;
 import dev.allot.api.Submission;
 import dev.allot.api.Task;
 import dev.allot.api.TaskRequest;
+import dev.allot.api.Usage;
 import dev.allot.gateway.PoolApi;
 import dev.allot.sim.check.AuditCheck;
 import dev.allot.sim.check.Promise;
@@ -79,9 +80,22 @@ final class Teams {
     if (dice.chance(0.05)) {
       call(PoolApi::ledger, AuditCheck::check, Teams::expectUnavailable);
     }
+    if (dice.chance(0.01)) {
+      look();
+    }
     if (dice.chance(0.03)) {
       admin.edit();
     }
+  }
+
+  /** What an open page asks for. */
+  private void look() {
+    int steps = dice.between(1, 60);
+    this.<Usage>call(
+        (api, reply) -> api.usage(600_000, steps, reply), _ -> {}, Teams::expectUnavailable);
+    call(PoolApi::waits, _ -> {}, Teams::expectUnavailable);
+    this.<List<Job>>call(
+        (api, reply) -> api.jobs(null, null, reply), _ -> {}, Teams::expectUnavailable);
   }
 
   private void followUp(TaskStory story) {

@@ -99,6 +99,20 @@ class ShareStoriesTest {
   }
 
   @Test
+  void usageKeepsWhatRanBeforeAShardsFirstSample() {
+    Stage stage = new Stage(SHARDS, Map.of("a", lane(1)), peers(4, 8));
+    stage.submit(32, sleep("a", 1_000));
+    stage.world.runForMs(2_000);
+    stage.pool.host(3).leave(() -> {});
+    stage.world.runForMs(30_000);
+
+    Usage usage = stage.call((api, reply) -> api.usage(100_000, 50, reply));
+
+    assertThat(usage.lanes().getFirst().receivedMs().stream().mapToLong(ms -> ms).sum())
+        .isEqualTo(32_000);
+  }
+
+  @Test
   void usageMatchesWhatRanThroughAChangeOfOwner() {
     Stage stage = new Stage(SHARDS, Map.of("a", lane(3), "b", lane(1)), peers(5, 8));
     stage.submit(600, sleep("a", 2_900));

@@ -1,0 +1,121 @@
+package dev.allot.gateway;
+
+import com.google.common.collect.Lists;
+import dev.allot.api.ApiError;
+import dev.allot.api.ApiException;
+import dev.allot.api.Job;
+import dev.allot.api.Reply;
+import dev.allot.calls.Caller;
+import dev.allot.calls.Request;
+import dev.allot.calls.Response;
+import dev.allot.env.Loop;
+import dev.allot.lane.Lane;
+import dev.allot.shard.Tasks;
+import dev.allot.task.TaskRules;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** Counts and cancels the tasks of jobs. */
+final class JobCalls {
+  private static final long CANCEL_HOLD_MS = 20_000;
+  private static final int LANES_PER_QUESTION = 16;
+  private static final int MAX_JOBS_LISTED = 200_000;
+
+  private final Loop loop;
+  private final Caller caller;
+  private final FreshViews fresh;
+
+  JobCalls(Loop loop, Caller caller, FreshViews fresh) {
+    this.loop = loop;
+    this.caller = caller;
+    this.fresh = fresh;
+  }
+
+  void count(String lane, @Nullable String job, Reply<List<Job>> reply) {
+    checkName(job);
+    fresh.withLeaves(lane, reply, leaves -> count(leaves, job, reply));
+  }
+
+  private void count(List<Lane> leaves, @Nullable String job, Reply<List<Job>> reply) {
+    List<Gather.Question> questions = new ArrayList<>();
+    Gather.byShard(leaves)
+        .forEach(
+            (shard, lanes) -> {
+              for (List<Integer> some : Lists.partition(lanes, LANES_PER_QUESTION)) {
+                questions.add(new Gather.Question(shard, new Request.CountJobs(some, job)));
+              }
+            });
+    Sums sums = new Sums(job == null, reply);
+    new Gather<>(caller, Response.Jobs.class, sums::add).inTurn(loop, questions, sums::answer);
+  }
+
+  void cancel(String lane, String job, Reply<List<Job>> reply) {
+    checkName(job);
+    fresh.withLeaves(
+        lane,
+        reply,
+        leaves -> {
+          Lane leaf =
+              leaves.stream().filter(each -> each.path().equals(lane)).findAny().orElse(null);
+          if (leaf == null) {
+            throw ApiException.invalid("lane: '" + lane + "' is a group; name the job's own lane");
+          }
+          cancel(leaf, job, reply);
+        });
+  }
+
+  private void cancel(Lane leaf, String job, Reply<List<Job>> reply) {
+    List<Gather.Question> questions =
+        leaf.shards().stream()
+            .map(shard -> new Gather.Question(shard, new Request.CancelJob(leaf.id(), job)))
+            .toList();
+    Sums sums = new Sums(false, reply);
+    new Gather<>(caller, Response.Jobs.class, sums::add)
+        .atOnce(questions, CANCEL_HOLD_MS, sums::answer);
+  }
+
+  private static void checkName(@Nullable String job) {
+    String problem = TaskRules.nameProblem("job", job);
+    if (problem != null) {
+      throw ApiException.invalid(problem);
+    }
+  }
+
+  /** Adds up the shards' counts. The answer is whole, or an error. */
+  private static final class Sums {
+    private final boolean everyJob;
+    private final Reply<List<Job>> reply;
+    private final Map<String, Job> byName = new TreeMap<>();
+    private boolean tooMany;
+
+    Sums(boolean everyJob, Reply<List<Job>> reply) {
+      this.everyJob = everyJob;
+      this.reply = reply;
+    }
+
+    void add(Response.Jobs answer) {
+      tooMany |= everyJob && answer.jobs().size() > Tasks.MAX_JOBS_LISTED;
+      tooMany |= byName.size() > MAX_JOBS_LISTED;
+      if (!tooMany) {
+        answer.jobs().forEach(job -> byName.merge(job.lane() + " " + job.job(), job, Job::plus));
+      }
+    }
+
+    void answer(List<Integer> unreachable) {
+      if (!unreachable.isEmpty()) {
+        reply.fail(
+            new ApiError(ApiError.Code.UNAVAILABLE, "shards " + unreachable + " did not answer"));
+      } else if (tooMany) {
+        reply.fail(
+            new ApiError(
+                ApiError.Code.TOO_LARGE,
+                "job: there are too many jobs to list; name one, or a narrower lane"));
+      } else {
+        reply.ok(List.copyOf(byName.values()));
+      }
+    }
+  }
+}

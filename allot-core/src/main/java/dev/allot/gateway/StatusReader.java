@@ -1,0 +1,75 @@
+package dev.allot.gateway;
+
+import dev.allot.api.Peers;
+import dev.allot.api.PoolStatus;
+import dev.allot.api.Reply;
+import dev.allot.calls.CallMessage;
+import dev.allot.calls.Caller;
+import dev.allot.calls.Response;
+import dev.allot.env.PeerId;
+import dev.allot.routing.Router;
+import dev.allot.view.View;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+
+/** Describes the pool from this peer's view, and from the load that its home owner has heard. */
+public final class StatusReader {
+  private static final long LOAD_TIMEOUT_MS = 1_000;
+
+  private final PeerId self;
+  private final Router router;
+  private final Caller caller;
+
+  StatusReader(PeerId self, Router router, Caller caller) {
+    this.self = self;
+    this.router = router;
+    this.caller = caller;
+  }
+
+  void status(boolean ready, List<String> waitingFor, Reply<PoolStatus> reply) {
+    caller.ask(
+        router.homeOf(self),
+        CallMessage.ReadLoad::new,
+        LOAD_TIMEOUT_MS,
+        response -> {
+          Response.Loads loads =
+              response instanceof Response.Loads heard
+                  ? heard
+                  : new Response.Loads(List.of(), List.of());
+          View view = router.view();
+          List<PoolStatus.Shard> shards = new ArrayList<>();
+          for (int shard = 0; shard < view.shards().count(); shard++) {
+            List<String> replicas =
+                view.shards().set(shard).replicas().stream().map(PeerId::toString).toList();
+            shards.add(new PoolStatus.Shard(shard, replicas, loads.serving().contains(shard)));
+          }
+          reply.ok(
+              new PoolStatus(
+                  self.toString(),
+                  ready,
+                  view.epoch(),
+                  view.members().size(),
+                  view.slots(),
+                  loads.lanes(),
+                  shards,
+                  waitingFor));
+        });
+  }
+
+  public static Peers peersOf(View view) {
+    List<Peers.Peer> peers =
+        view.members().stream()
+            .map(
+                peer ->
+                    new Peers.Peer(
+                        peer.id().toString(),
+                        peer.address().toString(),
+                        peer.slots(),
+                        peer.state().name().toLowerCase(Locale.ROOT),
+                        peer.labels(),
+                        peer.zone()))
+            .toList();
+    return new Peers(view.epoch(), peers);
+  }
+}
