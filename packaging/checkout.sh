@@ -1,8 +1,8 @@
 # shellcheck shell=bash
 # Sourced with $root set to a checkout. prepare_build sets $build to an up-to-date build of it.
 #
-# A build lives in out/builds/FINGERPRINT and never changes, so rebuilding cannot disturb a running
-# peer. The fingerprint covers contents, not times, so a copied tree keeps its build.
+# A build lives in out/builds/FINGERPRINT and its code never changes, so rebuilding cannot disturb a
+# running peer. The fingerprint covers contents, not times, so a copied tree keeps its build.
 
 source "${root:?}/packaging/jdk.sh"
 builds=$root/out/builds
@@ -42,11 +42,24 @@ build_sources() (
     echo "allot: the build failed" >&2
     exit 1
   fi
-  # Some JDKs cannot archive classes, and then commands only start more slowly.
-  packaging/train-cache "$work/allot-cli/target/allot" "$ALLOT_JAVA_HOME/bin/java" >/dev/null 2>&1 || true
+  lib=allot-cli/target/allot/lib
+  cp "$lib"/picocli-*.jar picocli.jar
+  "$ALLOT_JAVA_HOME/bin/java" -cp "$lib/allot.jar" dev.allot.cli.training.JarUpgrade picocli.jar
+  mv picocli.jar "$lib"/picocli-*.jar
   remove_unused_builds
   mv -T allot-cli/target/allot "$builds/$(fingerprint "$work")"
   rm -rf "$work"
+)
+
+# Tried once for each build. Without the caches, allot only starts and warms up more slowly.
+train_build() (
+  exec 9>"$builds/lock"
+  flock 9
+  [[ -e $build/training.log ]] && exit
+  echo "allot: training the JVM on a small pool, once for this build" >&2
+  "$root/packaging/train-cache" "$build" "$ALLOT_JAVA_HOME/bin/java" >"$builds/training.log" 2>&1 </dev/null 9>&- ||
+    echo "allot: going on untrained; see $build/training.log" >&2
+  mv "$builds/training.log" "$build"
 )
 
 prepare_build() {

@@ -101,7 +101,7 @@ public final class Main implements Host, Runnable {
   private final InputStream input;
   private final OutputStream output;
 
-  Main(Map<String, String> environment, InputStream input, OutputStream output) {
+  public Main(Map<String, String> environment, InputStream input, OutputStream output) {
     this.environment = environment;
     this.input = input;
     this.output = output;
@@ -121,7 +121,8 @@ public final class Main implements Host, Runnable {
     System.exit(new Main(System.getenv(), System.in, output).run(err, arguments));
   }
 
-  int run(PrintWriter err, String... arguments) {
+  /** Returns the exit code. */
+  public int run(PrintWriter err, String... arguments) {
     var out = new PrintWriter(output, false, UTF_8);
     var commandLine = new CommandLine(this);
     commandsNeededFor(arguments).forEach(commandLine::addSubcommand);

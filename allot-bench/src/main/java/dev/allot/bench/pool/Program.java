@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,11 +23,8 @@ final class Program {
   private Program() {}
 
   static Process startPeer(List<String> arguments, PoolOptions options, Path log) {
-    String home = requireNonNull(System.getProperty("allot.home"), "allot.home is not set");
-    var flags = new ArrayList<String>();
-    flags.add("-Dallot.home=" + home);
-    flags.add("@" + Path.of(home, "conf", "peer.jvm.options"));
-    flags.add("-Djava.library.path=" + home + "/native:" + home + "/native/META-INF/native");
+    var flags = new ArrayList<>(flagsOf("peer"));
+    flags.add("-Djava.library.path=" + home() + "/native:" + home() + "/native/META-INF/native");
     flags.addAll(options.jvmFlags());
 
     var command = new ArrayList<String>();
@@ -43,7 +41,7 @@ final class Program {
 
   /** Runs a short command to its end, and returns its standard output. */
   static String run(List<String> arguments) {
-    return outputOf(javaCommand(List.of("-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1"), arguments));
+    return outputOf(javaCommand(flagsOf("command"), arguments));
   }
 
   static void signal(long pid, String signal) {
@@ -64,11 +62,26 @@ final class Program {
     }
   }
 
+  /** The flags that {@code bin/allot} gives to this kind of process. */
+  private static List<String> flagsOf(String kind) {
+    var flags = new ArrayList<String>();
+    flags.add("@" + home().resolve("conf/common.jvm.options"));
+    flags.add("-Dallot.home=" + home());
+    flags.add("@" + home().resolve("conf/" + kind + ".jvm.options"));
+    Path cache = home().resolve("lib/" + kind + ".aot");
+    if (Files.exists(cache)) {
+      flags.add("-XX:AOTCache=" + cache);
+    }
+    return flags;
+  }
+
+  private static Path home() {
+    return Path.of(requireNonNull(System.getProperty("allot.home"), "allot.home is not set"));
+  }
+
   private static List<String> javaCommand(List<String> flags, List<String> arguments) {
     var command = new ArrayList<String>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
-    command.addAll(List.of("-Xlog:disable", "-Xlog:all=warning:stderr"));
-    command.add("--enable-native-access=ALL-UNNAMED");
     command.addAll(flags);
     command.addAll(List.of("-cp", System.getProperty("java.class.path"), MAIN_CLASS));
     command.addAll(arguments);

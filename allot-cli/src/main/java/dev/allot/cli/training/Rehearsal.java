@@ -1,0 +1,128 @@
+package dev.allot.cli.training;
+
+import static com.google.common.base.Preconditions.checkState;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import dev.allot.api.Lanes;
+import dev.allot.api.TaskRequest;
+import dev.allot.bench.pool.LocalPeer;
+import dev.allot.bench.pool.LocalPool;
+import dev.allot.bench.pool.PeerSpec;
+import dev.allot.bench.pool.PoolOptions;
+import dev.allot.cli.Main;
+import dev.allot.client.AllotClient;
+import dev.allot.client.ClientConfig;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.io.PrintWriter;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The training run for the JVM's ahead-of-time caches: a small real pool does some work and loses a
+ * peer. This process records what commands need, and the first peer what peers need.
+ *
+ * <p>The amount of work is fixed, not its time, so a slow machine trains as well as a fast one.
+ */
+final class Rehearsal {
+  private static final int SLOTS = 16;
+  private static final int JOB_TASKS = 600;
+  private static final int SINGLE_TASKS = 60;
+  private static final int REAL_COMMANDS = 100;
+  private static final int TASK_MS = 30;
+  private static final Duration EXIT_LIMIT = Duration.ofMinutes(1);
+
+  private static final Lanes.Node TEAM = new Lanes.Node(1, null, null, null, null);
+  private static final Lanes LANES =
+      new Lanes(
+          Map.of(
+              "quick",
+              TEAM,
+              "bulk",
+              new Lanes.Node(3, null, null, null, Map.of("a", TEAM, "b", TEAM))));
+
+  private static final List<String> COMMANDS =
+      List.of(
+          "submit --lane quick --wait -- echo hello",
+          "submit --lane quick --key k --sleep 1ms",
+          "submit --lane quick --job j --array 0-9 --wait -- true",
+          "task ID",
+          "task ID --json",
+          "why ID",
+          "logs ID",
+          "cancel ID",
+          "job list",
+          "results --lane quick",
+          "status",
+          "status --json",
+          "peers",
+          "lanes",
+          "usage",
+          "ledger",
+          "token list",
+          "submit --help",
+          "--help");
+
+  private final LocalPool pool;
+  private final AllotClient client;
+
+  private Rehearsal(LocalPool pool) {
+    this.pool = pool;
+    this.client = new AllotClient(new ClientConfig(pool.urls().subList(0, 2), pool.token()));
+  }
+
+  /** The arguments are a folder for the pool, and the JVM flags that make a peer record. */
+  public static void main(String[] arguments) {
+    var options =
+        new PoolOptions(List.of(arguments).subList(1, arguments.length), List.of(), false);
+    // The other peers end by SIGKILL, and would leave their tasks' cgroups behind.
+    var other = new PeerSpec(SLOTS, List.of(), null, List.of("--no-isolation"));
+    List<PeerSpec> peers = List.of(PeerSpec.withSlots(SLOTS), other, other, other);
+    try (var pool = LocalPool.start(Path.of(arguments[0]), LANES, peers, options)) {
+      new Rehearsal(LocalPool.open(pool.dir())).play();
+    }
+    System.exit(0);
+  }
+
+  private void play() {
+    runCommands();
+    client.submit(Collections.nCopies(REAL_COMMANDS, TaskRequest.command("quick", null, List.of("true"))));
+    fillPool();
+    pool.peers().getLast().kill();
+    fillPool();
+
+    // A JVM writes its record as it exits, so this peer alone is not killed.
+    LocalPeer recorded = pool.peer(0);
+    recorded.stop();
+    checkState(recorded.awaitExit(EXIT_LIMIT), recorded.withEndOfLog("did not leave"));
+  }
+
+  /** Their exit codes do not matter: a host that cannot isolate tasks refuses real commands. */
+  private void runCommands() {
+    String id = requireNonNull(client.submit(TaskRequest.sleep("quick", null, 1)).id());
+    var environment =
+        Map.of("ALLOT_URL", pool.peer(0).url().toString(), "ALLOT_TOKEN", pool.token());
+    var err = new PrintWriter(System.err, true, UTF_8);
+    for (String command : COMMANDS) {
+      new Main(environment, InputStream.nullInputStream(), OutputStream.nullOutputStream())
+          .run(err, command.replace("ID", id).split(" ", -1));
+    }
+  }
+
+  /** Two teams queue more than the pool can run, while a third sends one task at a time. */
+  private void fillPool() {
+    for (String lane : List.of("bulk/a", "bulk/b")) {
+      client.submit(Collections.nCopies(JOB_TASKS, TaskRequest.sleep(lane, null, TASK_MS)));
+    }
+    String cursor = null;
+    for (int task = 0; task < SINGLE_TASKS; task++) {
+      String id = requireNonNull(client.submit(TaskRequest.sleep("quick", null, 1)).id());
+      client.task(id, Duration.ofMillis(TASK_MS));
+      cursor = client.results(null, cursor, Duration.ofMillis(TASK_MS)).next();
+    }
+  }
+}
