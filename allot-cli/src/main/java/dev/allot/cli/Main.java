@@ -31,9 +31,9 @@ import dev.allot.cli.command.TaskCommand;
 import dev.allot.cli.command.TokenCommand;
 import dev.allot.cli.command.UpCommand;
 import dev.allot.cli.command.UsageCommand;
+import dev.allot.cli.command.WarmUp;
 import dev.allot.cli.command.WhyCommand;
 import dev.allot.cli.input.Durations;
-import dev.allot.client.AllotClient;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.InputStream;
@@ -108,9 +108,6 @@ public final class Main implements Host, Runnable {
   }
 
   public static void main(String[] arguments) {
-    if (arguments.length > 0 && arguments[0].equals("submit")) {
-      AllotClient.warmUp();
-    }
     // Each of these would load classes that no option needs.
     System.setProperty("picocli.converters.excludes", "java.sql.*,java.time.*");
     System.setProperty("picocli.disable.closures", "true");
@@ -123,6 +120,7 @@ public final class Main implements Host, Runnable {
 
   /** Returns the exit code. */
   public int run(PrintWriter err, String... arguments) {
+    WarmUp.startFor(commandName(arguments), this);
     var out = new PrintWriter(output, false, UTF_8);
     var commandLine = new CommandLine(this);
     commandsNeededFor(arguments).forEach(commandLine::addSubcommand);
@@ -168,7 +166,10 @@ public final class Main implements Host, Runnable {
 
   /** Modelling every command's options would take a good part of a short command's time. */
   private static List<Class<? extends Subcommand>> commandsNeededFor(String[] arguments) {
-    String name = arguments.length == 0 ? "" : arguments[0];
+    String name = commandName(arguments);
+    if (name.equals("--version") && arguments.length == 1) {
+      return List.of();
+    }
     return COMMANDS.stream()
         .filter(
             type ->
@@ -177,6 +178,10 @@ public final class Main implements Host, Runnable {
         .findFirst()
         .<List<Class<? extends Subcommand>>>map(List::of)
         .orElse(COMMANDS);
+  }
+
+  private static String commandName(String[] arguments) {
+    return arguments.length == 0 ? "" : arguments[0];
   }
 
   static final class Version implements CommandLine.IVersionProvider {

@@ -113,7 +113,7 @@ public final class Node implements AutoCloseable {
             .join();
     var standing = new Standing(peer, state, log);
     loop.execute(() -> loop.closeEveryTurnWith(standing::refresh));
-    loop.execute(() -> new HeapKeeper().start(loop));
+    loop.execute(() -> new HeapKeeper(store).start(loop));
     var leaving = new Departure(peer, loop, log);
 
     Metrics metrics = metricsOf(network);
