@@ -43,9 +43,7 @@ build_sources() (
     exit 1
   fi
   lib=allot-cli/target/allot/lib
-  cp "$lib"/picocli-*.jar picocli.jar
-  "$ALLOT_JAVA_HOME/bin/java" -cp "$lib/allot.jar" dev.allot.cli.training.JarUpgrade picocli.jar
-  mv picocli.jar "$lib"/picocli-*.jar
+  "$ALLOT_JAVA_HOME/bin/java" -cp "$lib/allot.jar" dev.allot.cli.training.LibraryJars "$lib"
   remove_unused_builds
   mv -T allot-cli/target/allot "$builds/$(fingerprint "$work")"
   rm -rf "$work"

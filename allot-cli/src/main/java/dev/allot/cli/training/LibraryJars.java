@@ -1,0 +1,76 @@
+package dev.allot.cli.training;
+
+import com.google.common.collect.ImmutableList;
+import java.io.IOException;
+import java.lang.classfile.ClassFile;
+import java.lang.classfile.ClassFileVersion;
+import java.lang.classfile.ClassModel;
+import java.lang.classfile.ClassTransform;
+import java.lang.classfile.CodeTransform;
+import java.nio.file.DirectoryStream;
+import java.nio.file.FileSystem;
+import java.nio.file.FileSystems;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** Repacks the libraries whose packing slows every start. Their code stays the same. */
+final class LibraryJars {
+  private static final ClassFile FORMAT =
+      ClassFile.of(ClassFile.StackMapsOption.GENERATE_STACK_MAPS);
+  private static final ClassTransform TO_JAVA_8 =
+      ClassTransform.transformingMethodBodies(CodeTransform.ACCEPT_ALL)
+          .andThen(
+              (builder, element) ->
+                  builder.with(
+                      element instanceof ClassFileVersion
+                          ? ClassFileVersion.of(ClassFile.JAVA_8_VERSION, 0)
+                          : element));
+
+  private interface Edit {
+    void apply(FileSystem jar) throws IOException;
+  }
+
+  private LibraryJars() {}
+
+  /** The argument is the folder of jars. */
+  public static void main(String[] arguments) throws IOException {
+    Path folder = Path.of(arguments[0]);
+    edit(folder, "picocli-*.jar", LibraryJars::addStackMaps);
+    edit(folder, "bc*-jdk18on-*.jar", LibraryJars::removeSignature);
+  }
+
+  private static void edit(Path folder, String glob, Edit edit) throws IOException {
+    for (Path file : list(folder, glob)) {
+      try (FileSystem jar = FileSystems.newFileSystem(file)) {
+        edit.apply(jar);
+      }
+    }
+  }
+
+  /** The cache leaves out Java 5 classes, which have none, and with them every command's. */
+  private static void addStackMaps(FileSystem jar) throws IOException {
+    try (Stream<Path> files = Files.walk(jar.getPath("/"))) {
+      for (Path file : files.filter(path -> path.toString().endsWith(".class")).toList()) {
+        ClassModel type = FORMAT.parse(file);
+        if (type.majorVersion() < ClassFile.JAVA_6_VERSION) {
+          Files.write(file, FORMAT.transformClass(type, TO_JAVA_8));
+        }
+      }
+    }
+  }
+
+  /** The JVM would keep megabytes of digests on the heap. Only a crypto provider needs them. */
+  private static void removeSignature(FileSystem jar) throws IOException {
+    for (Path file : list(jar.getPath("META-INF"), "*.{MF,SF,RSA,DSA}")) {
+      Files.delete(file);
+    }
+  }
+
+  private static List<Path> list(Path folder, String glob) throws IOException {
+    try (DirectoryStream<Path> files = Files.newDirectoryStream(folder, glob)) {
+      return ImmutableList.copyOf(files);
+    }
+  }
+}
