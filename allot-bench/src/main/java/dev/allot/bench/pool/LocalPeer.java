@@ -95,7 +95,7 @@ public final class LocalPeer {
     arguments.addAll(plan.arguments());
     try {
       Files.createDirectories(dir);
-      Process started = Program.startPeer(arguments, options, logFile());
+      Process started = Program.startPeer(arguments, spec(), options, logFile());
       child = started;
       Files.writeString(dir.resolve("pid"), Long.toString(started.pid()));
     } catch (IOException e) {

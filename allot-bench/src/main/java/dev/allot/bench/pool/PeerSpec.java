@@ -7,9 +7,14 @@ import org.jspecify.annotations.Nullable;
  * What one peer of a local pool offers.
  *
  * @param arguments more arguments of {@code allot peer}, for this peer alone
+ * @param jvmFlags for this peer alone, after those of the pool
  */
 public record PeerSpec(
-    int slots, List<String> labels, @Nullable String zone, List<String> arguments) {
+    int slots, List<String> labels, @Nullable String zone, List<String> arguments, @Nullable List<String> jvmFlags) {
+
+  public PeerSpec(int slots, List<String> labels, @Nullable String zone, List<String> arguments) {
+    this(slots, labels, zone, arguments, null);
+  }
 
   public static PeerSpec withSlots(int slots) {
     return new PeerSpec(slots, List.of(), null, List.of());

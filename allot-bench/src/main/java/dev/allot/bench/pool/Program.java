@@ -1,6 +1,7 @@
 package dev.allot.bench.pool;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -22,10 +23,11 @@ final class Program {
 
   private Program() {}
 
-  static Process startPeer(List<String> arguments, PoolOptions options, Path log) {
+  static Process startPeer(List<String> arguments, PeerSpec spec, PoolOptions options, Path log) {
     var flags = new ArrayList<>(flagsOf("peer"));
     flags.add("-Djava.library.path=" + home() + "/native:" + home() + "/native/META-INF/native");
     flags.addAll(options.jvmFlags());
+    flags.addAll(requireNonNullElse(spec.jvmFlags(), List.of()));
 
     var command = new ArrayList<String>();
     command.addAll(

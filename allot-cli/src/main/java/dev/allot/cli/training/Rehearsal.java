@@ -36,6 +36,11 @@ final class Rehearsal {
   private static final int TASK_MS = 30;
   private static final Duration EXIT_LIMIT = Duration.ofMinutes(1);
 
+  /** The other peers end by SIGKILL, so with isolation they would leave cgroups behind. */
+  private static final PeerSpec EXTRA =
+      new PeerSpec(
+          SLOTS, List.of(), null, List.of("--no-isolation"), List.of("-XX:TieredStopAtLevel=1"));
+
   private static final Lanes.Node TEAM = new Lanes.Node(1, null, null, null, null);
   private static final Lanes LANES =
       new Lanes(
@@ -77,12 +82,10 @@ final class Rehearsal {
 
   /** The arguments are a folder for the pool, and the JVM flags that make a peer record. */
   public static void main(String[] arguments) {
-    var options =
-        new PoolOptions(List.of(arguments).subList(1, arguments.length), List.of(), false);
-    // The other peers end by SIGKILL, and would leave their tasks' cgroups behind.
-    var other = new PeerSpec(SLOTS, List.of(), null, List.of("--no-isolation"));
-    List<PeerSpec> peers = List.of(PeerSpec.withSlots(SLOTS), other, other, other);
-    try (var pool = LocalPool.start(Path.of(arguments[0]), LANES, peers, options)) {
+    List<String> recording = List.of(arguments).subList(1, arguments.length);
+    var recorded = new PeerSpec(SLOTS, List.of(), null, List.of(), recording);
+    List<PeerSpec> peers = List.of(recorded, EXTRA, EXTRA, EXTRA);
+    try (var pool = LocalPool.start(Path.of(arguments[0]), LANES, peers, PoolOptions.DEFAULT)) {
       new Rehearsal(LocalPool.open(pool.dir())).play();
     }
     System.exit(0);
