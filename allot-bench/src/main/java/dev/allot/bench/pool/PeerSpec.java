@@ -10,7 +10,11 @@ import org.jspecify.annotations.Nullable;
  * @param jvmFlags for this peer alone, after those of the pool
  */
 public record PeerSpec(
-    int slots, List<String> labels, @Nullable String zone, List<String> arguments, @Nullable List<String> jvmFlags) {
+    int slots,
+    List<String> labels,
+    @Nullable String zone,
+    List<String> arguments,
+    @Nullable List<String> jvmFlags) {
 
   public PeerSpec(int slots, List<String> labels, @Nullable String zone, List<String> arguments) {
     this(slots, labels, zone, arguments, null);

@@ -93,7 +93,8 @@ final class Rehearsal {
 
   private void play() {
     runCommands();
-    client.submit(Collections.nCopies(REAL_COMMANDS, TaskRequest.command("quick", null, List.of("true"))));
+    client.submit(
+        Collections.nCopies(REAL_COMMANDS, TaskRequest.command("quick", null, List.of("true"))));
     fillPool();
     pool.peers().getLast().kill();
     fillPool();
