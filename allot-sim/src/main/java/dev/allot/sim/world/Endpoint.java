@@ -92,7 +92,9 @@ final class Endpoint implements Network {
       return null;
     }
     machine.traffic().linksOpened++;
-    long openAtMicros = world.nowMicros() + fabric.handshakeMicros();
+    long cpuMicros = fabric.handshakeCpuMicros();
+    long openAtMicros =
+        Math.max(loop.occupy(cpuMicros), far.loop.occupy(cpuMicros)) + fabric.handshakeMicros();
     Link link = new Link(far, openAtMicros);
     Link back = new Link(this, openAtMicros);
     link.back = back;

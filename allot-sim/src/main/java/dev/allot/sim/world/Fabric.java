@@ -1,5 +1,6 @@
 package dev.allot.sim.world;
 
+import static java.util.Objects.requireNonNull;
 import dev.allot.codec.Codec;
 import dev.allot.env.Envelope;
 import dev.allot.env.Message;
@@ -22,6 +23,8 @@ public final class Fabric {
   private Weather weather = Weather.CALM;
   private long extraDelayMicros;
   private long gossipLagMicros;
+  private long handshakeCpuMicros;
+  private long longestHandshakeMicros = MAX_HANDSHAKE_MICROS;
   private @Nullable Codec codec;
 
   Fabric(SplittableRandom random) {
@@ -48,6 +51,13 @@ public final class Fabric {
     return split;
   }
 
+  /** A split that has yet to {@link Split#spreadTo spread}. It cuts a link once one end has it. */
+  public Split spreadingSplit(Collection<Machine> side) {
+    Split split = add(side, true);
+    split.reached = new BitSet();
+    return split;
+  }
+
   private Split add(Collection<Machine> side, boolean bothWays) {
     Split split = new Split(side, bothWays);
     splits.add(split);
@@ -61,6 +71,12 @@ public final class Fabric {
   /** Adds to the one-way time of every message, keeping their order. */
   public void setExtraDelayMicros(long delayMicros) {
     extraDelayMicros = delayMicros;
+  }
+
+  /** A new link then keeps both its ends busy, and takes up to the given time after that. */
+  public void setSlowHandshakes(long cpuMicros, long longestMicros) {
+    handshakeCpuMicros = cpuMicros;
+    longestHandshakeMicros = longestMicros;
   }
 
   /** Delays every {@link Message.Gossip}. */
@@ -95,7 +111,11 @@ public final class Fabric {
   }
 
   long handshakeMicros() {
-    return 4 * extraDelayMicros + random.nextLong(MIN_HANDSHAKE_MICROS, MAX_HANDSHAKE_MICROS);
+    return 4 * extraDelayMicros + random.nextLong(MIN_HANDSHAKE_MICROS, longestHandshakeMicros);
+  }
+
+  long handshakeCpuMicros() {
+    return handshakeCpuMicros;
   }
 
   /** How many copies of the next message arrive. */
@@ -138,9 +158,16 @@ public final class Fabric {
     /** Null for all the rest. */
     private @Nullable BitSet otherSide;
 
+    /** Null once it has reached all machines. */
+    private @Nullable BitSet reached;
+
     private Split(Collection<Machine> machines, boolean bothWays) {
       machines.forEach(machine -> side.set(machine.index()));
       this.bothWays = bothWays;
+    }
+
+    public void spreadTo(Machine machine) {
+      requireNonNull(reached).set(machine.index());
     }
 
     public void heal() {
@@ -151,6 +178,7 @@ public final class Fabric {
       boolean fromSide = side.get(from.index());
       return fromSide != side.get(to.index())
           && (bothWays || fromSide)
+ && (reached == null || reached.get(from.index()) || reached.get(to.index()))
           && (otherSide == null || otherSide.get((fromSide ? to : from).index()));
     }
   }

@@ -128,6 +128,13 @@ public final class Machine {
     }
   }
 
+  /** Keeps the process, if any, busy for this much longer. Its input waits. */
+  public void occupyMicros(long micros) {
+    if (endpoint != null) {
+      endpoint.loop().occupy(micros);
+    }
+  }
+
   /** While it is set, no command can be launched. */
   public void setLaunchesFail(boolean fail) {
     launchesFail = fail;

@@ -3,15 +3,17 @@ package dev.allot.sim.world;
 import dev.allot.env.Loop;
 import java.util.ArrayDeque;
 
-/** The loop of one process. Each input is a turn of its own, and takes no simulated time. */
+/** The loop of one process. Each input is a turn of its own, and takes no time unless charged. */
 final class ProcessLoop implements Loop {
   private final World world;
   private final Machine machine;
   private final ArrayDeque<Runnable> endOfTurn = new ArrayDeque<>();
-  private final ArrayDeque<Runnable> heldByPause = new ArrayDeque<>();
+  private final ArrayDeque<Runnable> held = new ArrayDeque<>();
   private boolean alive = true;
   private boolean paused;
   private boolean inTurn;
+  private boolean busy;
+  private long busyUntilMicros;
 
   ProcessLoop(World world, Machine machine) {
     this.world = world;
@@ -57,8 +59,8 @@ final class ProcessLoop implements Loop {
     if (!alive) {
       return;
     }
-    if (paused) {
-      heldByPause.add(input);
+    if (paused || busy) {
+ held.add(input);
     } else if (inTurn) {
       afterMicros(0, input);
     } else {
@@ -99,14 +101,37 @@ final class ProcessLoop implements Loop {
 
   void resume() {
     paused = false;
-    while (!paused && !heldByPause.isEmpty()) {
-      execute(heldByPause.remove());
+    takeHeld();
+  }
+
+  /** Holds input back for this much longer, and returns when the loop will be free. */
+  long occupy(long micros) {
+    busyUntilMicros = Math.max(busyUntilMicros, world.nowMicros()) + micros;
+    if (!busy && micros > 0) {
+      busy = true;
+      inBackground(micros, this::endWork);
+    }
+    return busyUntilMicros;
+  }
+
+  private void endWork() {
+    busy = world.nowMicros() < busyUntilMicros;
+    if (busy) {
+      inBackground(busyUntilMicros - world.nowMicros(), this::endWork);
+    } else {
+      takeHeld();
+    }
+  }
+
+  private void takeHeld() {
+    while (!paused && !busy && !held.isEmpty()) {
+      execute(held.remove());
     }
   }
 
   void kill() {
     alive = false;
-    heldByPause.clear();
+    held.clear();
   }
 
   /** A timer, which can still be cancelled while a pause holds it. */

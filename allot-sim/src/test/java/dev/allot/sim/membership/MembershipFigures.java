@@ -36,6 +36,17 @@ class MembershipFigures {
     }
   }
 
+  @Test
+  void printSlowSplits() {
+    for (long spreadMs : List.of(0L, 20_000L)) {
+      for (long handshakeMs : List.of(10L, 2000L)) {
+        System.out.printf(
+            "spread over %d ms, handshakes of up to %d ms: %s%n",
+            spreadMs, handshakeMs, SlowSplit.run(1, 4000, spreadMs, handshakeMs));
+      }
+    }
+  }
+
   private static void printIdleCost(Pool pool) {
     pool.world.runForMs(65_000); // Links that only joining needed close after a minute.
     pool.world.network().encodeWith(Pool.CODEC);
