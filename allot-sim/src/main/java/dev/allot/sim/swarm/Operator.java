@@ -6,6 +6,7 @@ import dev.allot.api.LedgerReport;
 import dev.allot.api.PoolStatus;
 import dev.allot.api.Reply;
 import dev.allot.gateway.PoolApi;
+import dev.allot.sim.check.Promise;
 import dev.allot.sim.check.ViewCheck;
 import dev.allot.sim.pool.Host;
 import dev.allot.sim.pool.SimulatedPool;
@@ -55,6 +56,11 @@ final class Operator {
    */
   void intervene(boolean machineLost) {
     if (pool.hosts().stream().noneMatch(Host::ready)) {
+      List<String> complaints = complaints();
+      Promise.PROGRESS.require(
+          complaints.stream().anyMatch(complaint -> complaint.contains("allot recover")),
+          "the pool is down, and no status asks for an operator: %s",
+          complaints);
       force(pool.hosts().getFirst(), null);
       return;
     }
@@ -73,6 +79,14 @@ final class Operator {
     String answer =
         this.<String>ask(host, (api, reply) -> api.forceRecovery(shard, true, reply)).orElse("no");
     log.accept("operator: forced " + subject + " at " + host + ": " + answer);
+  }
+
+  /** Whether no peer has got beyond this epoch, and some peer's status says so. */
+  boolean poolIsStuckAt(long epoch) {
+    String complaints = String.join(" ", complaints());
+    return pool.hosts().stream().noneMatch(Host::ready)
+        && complaints.contains("The view after epoch " + epoch + " needs")
+        && !complaints.contains("The view after epoch " + (epoch + 1) + " needs");
   }
 
   /** What each peer says that it waits for. */

@@ -131,6 +131,28 @@ class RecoveryTest {
     pool.settlesWithinMs(5000);
   }
 
+  /** Two disks of three are no quorum: if one were old, the other might have missed a view. */
+  @Test
+  void aFourthPeerIsNoHelpIfOnlyAWipedDiskKnewOfIt() {
+    Pool pool = Pool.running(7, 3);
+    long epoch = pool.latest().epoch();
+    Machine chair = pool.voter(0);
+    Machine other = pool.voter(1);
+    pool.start(pool.world.addMachine());
+    assertThat(pool.world.runUntil(() -> pool.latest().epoch() > epoch, 5000)).isTrue();
+    pool.machines().forEach(Machine::powerOff);
+    chair.disk().wipe();
+    pool.world.runForMs(1000);
+    pool.startAllStopped();
+    pool.world.runForMs(20_000);
+
+    assertThat(String.join(" ", pool.host(other).keeper().waitingFor()))
+        .contains("after epoch " + epoch, chair.address().toString(), "allot recover");
+    Answer<String> forced = pool.call(other, (keeper, reply) -> keeper.forceRecovery(true, reply));
+    assertThat(forced.value).contains("2 of its 3");
+    pool.settlesWithinMs(20_000);
+  }
+
   @Test
   void forcingAHealthyPoolChangesNothing() {
     Pool pool = Pool.running(6, 5);
