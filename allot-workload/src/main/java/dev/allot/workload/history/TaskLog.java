@@ -1,5 +1,7 @@
 package dev.allot.workload.history;
 
+import java.util.HashMap;
+import java.util.Map;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
@@ -28,7 +30,7 @@ public final class TaskLog {
   private final String keyPrefix;
   private final Findings findings = new Findings();
   private final Names peers = new Names();
-  private final Set<Integer> surelyRefused = new HashSet<>();
+  private final Map<Integer, Long> abandonedAt = new HashMap<>();
 
   private final IntArrayList stream = new IntArrayList();
   private final IntArrayList durationMs = new IntArrayList();
@@ -74,7 +76,7 @@ public final class TaskLog {
       }
       return false;
     }
-    if (!surelyRefused.isEmpty() && surelyRefused.contains(task)) {
+    if (!abandonedAt.isEmpty() && abandonedAt.containsKey(task)) {
       findings.add(
           Promise.DURABILITY, "a refused task was stored", () -> key(task) + " has id " + id);
     }
@@ -84,8 +86,13 @@ public final class TaskLog {
   }
 
   /** The load gave up on a task for which every answer was a refusal. */
-  public void abandonRefused(int task) {
-    surelyRefused.add(task);
+  public void abandonRefused(int task, long now) {
+    abandonedAt.put(task, now);
+  }
+
+  /** When the load stopped sending the task, or {@link #NEVER}. */
+  public long answeredAt(int task) {
+    return isAccepted(task) ? acceptedAt(task) : abandonedAt.getOrDefault(task, NEVER);
   }
 
   /** The feed yielded a task that is known to be accepted. True if it is its first result. */

@@ -71,7 +71,7 @@ public final class Judge {
   private void take(int task, List<Attempt> attempts) {
     int stream = tasks.stream(task);
     String lane = workload.streams().get(stream).lane();
-    long answeredAt = Math.min(tasks.acceptedAt(task), history.endedAt());
+    long answeredAt = Math.min(tasks.answeredAt(task), history.endedAt());
     long startedAt = TaskLog.NEVER;
     for (Attempt attempt : attempts) {
       startedAt = Math.min(startedAt, attempt.startedAt());

@@ -164,8 +164,8 @@ final class Sender {
       if (tasks.isAccepted(task)) {
         continue;
       }
-      if (closing && !batch.watched() && !maybeStored.get(task)) {
-        tasks.abandonRefused(task);
+      if (mayGiveUp(batch, task)) {
+        tasks.abandonRefused(task, client.clock().now());
         listener.abandoned(task);
       } else {
         again.add(task);
@@ -175,6 +175,16 @@ final class Sender {
       long retryMs = Math.min(LONGEST_RETRY_MS, 2 * batch.retryMs());
       send(new Batch(again, batch.watched(), retryMs));
     }
+  }
+
+  /**
+   * A key is tied to one shard. If a closed loop kept its places for keys that are refused for
+   * minutes, they would soon take them all, and it would offer the lane's other shards nothing.
+   */
+  private boolean mayGiveUp(Batch batch, int task) {
+    boolean holdsPlace =
+        batch.retryMs() == LONGEST_RETRY_MS && streamOf(task).arrival().outstanding() != null;
+    return (closing || holdsPlace) && !batch.watched() && !maybeStored.get(task);
   }
 
   private TaskRequest request(int task) {
