@@ -9,6 +9,7 @@ import dev.allot.membership.Petition.Application;
 import dev.allot.membership.Petition.Evidence;
 import dev.allot.membership.Petition.Inquiry;
 import dev.allot.membership.Petition.Plea;
+import dev.allot.membership.Petition.Presence;
 import dev.allot.membership.Petition.Resignation;
 import dev.allot.view.AgreedView;
 import dev.allot.view.Amendment;
@@ -47,7 +48,7 @@ final class Chair implements Election.Question {
   private static final long PETITION_LIFE_MS = 2000;
 
   /** This many voters keep links to all the others, so that no election waits for a handshake. */
-  private static final int WARM_CHAIRS = 2;
+  static final int WARM_CHAIRS = 2;
 
   private final Self self;
   private final Judge judge;
@@ -89,6 +90,7 @@ final class Chair implements Election.Question {
     for (Petition petition : petitions) {
       switch (petition) {
         case Accusation accusation -> judge.hear(accusation);
+ case Presence(PeerId member) -> judge.notePresent(member);
         case Application application ->
             applications.put(application.member().id(), application, PETITION_LIFE_MS);
         case Inquiry inquiry -> census.take(inquiry);
@@ -102,8 +104,9 @@ final class Chair implements Election.Question {
   private long mayWaitMs(Petition petition) {
     return switch (petition) {
       case Accusation accusation when accusation.evidence() == Evidence.REFUSED -> 0;
-      case Accusation _ -> Math.max(GATHER_MS, spacingLeftMs() / 2);
-      case Application _, Inquiry _ -> Math.max(GATHER_MS, spacingLeftMs());
+      case Accusation accusation when accusation.evidence() == Evidence.NEEDED ->
+ Math.max(GATHER_MS, spacingLeftMs() / 2);
+ case Accusation _, Application _, Inquiry _, Presence _ -> Math.max(GATHER_MS, spacingLeftMs());
       case Amend(ShardAmendment.Whole _) -> Math.max(GATHER_COPIES_MS, spacingLeftMs());
       case Plea _, Resignation _, Amend _ -> spacingLeftMs();
     };
@@ -211,8 +214,7 @@ final class Chair implements Election.Question {
     return self.admitted()
         && self.view().roster().incumbents(applicant).stream()
             .filter(incumbent -> !incumbent.address().equals(applicant.address()))
-            .map(incumbent -> draft.member(incumbent.id()))
-            .anyMatch(incumbent -> incumbent != null && incumbent.state() != State.SUSPECT);
+            .anyMatch(incumbent -> draft.trusts(incumbent.id()));
   }
 
   @Override

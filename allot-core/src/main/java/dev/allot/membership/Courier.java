@@ -1,5 +1,8 @@
 package dev.allot.membership;
 
+import java.util.Comparator;
+import java.util.SplittableRandom;
+import java.util.stream.Stream;
 import static java.util.Objects.requireNonNull;
 
 import dev.allot.env.Address;
@@ -9,6 +12,7 @@ import dev.allot.membership.MembershipMessage.PetitionReceipt;
 import dev.allot.membership.MembershipMessage.Petitions;
 import dev.allot.membership.Petition.Accusation;
 import dev.allot.membership.Petition.Evidence;
+import dev.allot.membership.Petition.Presence;
 import dev.allot.view.Member;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -21,13 +25,20 @@ import org.jspecify.annotations.Nullable;
 final class Courier {
   private static final long MIN_TIMEOUT_MS = 200;
   private static final long MAX_TIMEOUT_MS = 4000;
+  
+  /**
+   * In a large failure each voter is dialled by its part of the pool at once. Peers that moved on
+   * before it got to them would dial all the voters, and stall them all.
+   */
+  private static final int MEMBERS_PER_DIAL_MS = 3;
+
   private static final long SHUN_SILENT_MS = 10_000;
   private static final long SHUN_UNABLE_MS = 2000;
 
   /** How long a receipt proves that this peer can hear the voter. */
   private static final long PROOF_LIFE_MS = 1500;
 
-  private static final long ACCUSATION_LIFE_MS = 750;
+  private static final long REPORT_LIFE_MS = 750;
   private static final long PETITION_LIFE_MS = 3000;
   private static final int MAX_WAITING = 8192;
 
@@ -61,8 +72,9 @@ final class Courier {
   }
 
   void submit(Petition petition) {
+ boolean fleeting = petition instanceof Accusation || petition instanceof Presence;
     outbox.put(
-        petition, petition, petition instanceof Accusation ? ACCUSATION_LIFE_MS : PETITION_LIFE_MS);
+        petition, petition, fleeting ? REPORT_LIFE_MS : PETITION_LIFE_MS);
     departure.setWithinMs(0);
   }
 
@@ -164,26 +176,39 @@ final class Courier {
       List<Petition> load = waiting.stream().filter(p -> proven || !restsOnSilence(p)).toList();
       trip = new Trip(voter, self.nowMs(), load);
       self.send(voter.address(), new Petitions(self.epoch(), self.address(), self.nowMs(), load));
-      long patienceMs = MIN_TIMEOUT_MS + 50L * misses + 2 * slowReceiptMs() + strain.allowanceMs();
-      timeout.setInMs(Math.min(patienceMs, MAX_TIMEOUT_MS));
+      timeout.setInMs(patienceMs(voter));
     }
   }
 
+  private long patienceMs(Member voter) {
+    boolean warm = self.seated() && self.view().voters().indexOf(voter) < Chair.WARM_CHAIRS;
+    long dialMs = warm ? 0 : self.view().roster().size() / MEMBERS_PER_DIAL_MS;
+    long slownessMs = 50L * misses + 2 * slowReceiptMs() + strain.allowanceMs();
+    return Math.min(MIN_TIMEOUT_MS + dialMs + slownessMs, MAX_TIMEOUT_MS);
+  }
+
   private static boolean restsOnSilence(Petition petition) {
-    return petition instanceof Accusation accusation && accusation.evidence() != Evidence.REFUSED;
+    return petition instanceof Presence
+        || (petition instanceof Accusation accusation && accusation.evidence() != Evidence.REFUSED);
   }
 
   /** Null if every voter has failed this peer lately. */
   private @Nullable Member destination() {
     List<Member> voters = self.view().voters();
-    int first = self.seated() ? 0 : Math.floorMod(self.id().bits(), voters.size());
-    for (int i = 0; i < voters.size(); i++) {
-      Member voter = voters.get((first + i) % voters.size());
-      if (isSelf(voter) || !shunnedDisks.has(voter.disk())) {
-        return voter;
-      }
+    Stream<Member> open =
+        voters.stream().filter(voter -> isSelf(voter) || !shunnedDisks.has(voter.disk()));
+    if (self.seated()) {
+      return open.findFirst().orElse(null);
     }
-    return null;
+    // The chairs come last, as they must stay free to decide.
+    List<Member> chairs = voters.stream().limit(Chair.WARM_CHAIRS).toList();
+    return open.min(Comparator.<Member, Boolean>comparing(chairs::contains).thenComparingLong(this::lot))
+        .orElse(null);
+  }
+
+  /** Each peer has its own order, so those who leave a lost voter spread over all the rest. */
+  private long lot(Member voter) {
+    return new SplittableRandom(self.id().bits() ^ voter.disk()).nextLong();
   }
 
   private boolean isSelf(@Nullable Member voter) {

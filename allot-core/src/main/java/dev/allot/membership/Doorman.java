@@ -103,7 +103,7 @@ final class Doorman {
     if (application != null) {
       submit.accept(application);
     }
-    List<PeerId> incumbents = view.roster().incumbents(peer).stream().map(Member::id).toList();
+    List<PeerId> incumbents = view.roster().incumbentIds(peer);
     // A peer that was removed may sit behind a partial cut, and would only be removed again.
     boolean wasRemoved = knock.pool() != 0 && incumbents.isEmpty();
     List<Member> witnesses = wasRemoved ? view.roster().neighbours(peer.id()) : List.of();

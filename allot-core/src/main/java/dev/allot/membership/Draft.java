@@ -71,6 +71,11 @@ final class Draft {
     return member != null || removed.contains(id) ? member : base.member(id);
   }
 
+  boolean trusts(PeerId id) {
+    Member member = member(id);
+    return member != null && member.state() != State.SUSPECT;
+  }
+
   void mark(PeerId id, State state) {
     Member member = member(id);
     if (member != null && member.state() != state) {
@@ -104,7 +109,7 @@ final class Draft {
   /** Admits the applicant in place of its predecessors, unless the request could be stale. */
   void admit(Application application) {
     Member newcomer = application.member();
-    List<PeerId> incumbents = base.roster().incumbents(newcomer).stream().map(Member::id).toList();
+    List<PeerId> incumbents = base.roster().incumbentIds(newcomer);
     if (base.member(newcomer.id()) != null
         || base.mayHaveRemoved(newcomer.id(), application.sinceEpoch())
         || !application.replaces().containsAll(incumbents)

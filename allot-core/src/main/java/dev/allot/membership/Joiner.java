@@ -195,10 +195,7 @@ final class Joiner {
       sinceEpoch = Math.max(self.epoch(), invitation == null ? 0 : invitation.epoch());
     }
     if (self.hasView()) {
-      self.view()
-          .roster()
-          .incumbents(self.description())
-          .forEach(old -> predecessors.add(old.id()));
+      predecessors.addAll(self.view().roster().incumbentIds(self.description()));
     }
     return new Application(self.description(), sinceEpoch, List.copyOf(predecessors));
   }

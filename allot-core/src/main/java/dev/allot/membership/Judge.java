@@ -1,5 +1,7 @@
 package dev.allot.membership;
 
+import java.util.stream.Collectors;
+import java.util.Set;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -22,16 +24,29 @@ import java.util.stream.Stream;
  * A voter's opinion on who is suspect, who is fit again, and whose time is up.
  *
  * <p>Two accusers make a suspect, or one refused connection. Across a cut each side accuses the
- * other, so the members in most disputes go first, and what they say then no longer counts.
+ * other. So those that nobody hears go first, and what they said then no longer counts. Members that
+ * still reach the voters are judged only once that has settled, those in most disputes first.
  */
 final class Judge {
   /** With the 2 s that suspicion takes, this is 15 s of silence. */
   private static final long REMOVE_AFTER_MS = 13_000;
 
   private static final long ACCUSATION_LIFE_MS = 1000;
+  private static final long PRESENCE_LIFE_MS = 1500;
 
   /** How long a lone accusation waits for a second one. */
   private static final long LONE_WAIT_MS = 1000;
+
+  /** With more accused at once, paths to the voters are failing too, and a defence may be slow. */
+  private static final int MANY_ACCUSED = 8;
+
+  private static final long DEFENCE_WAIT_MS = 6000;
+  private static final long SLOW_PRESENCE_LIFE_MS = 3500;
+
+  /** Disputes between members that are heard wait for this much calm, but not for ever. */
+  private static final long CALM_MS = 5000;
+
+  private static final long LONGEST_DISPUTE_MS = 40_000;
 
   /** A member that loses this many quarrels in a row is not restored, and so is removed. */
   private static final int MAX_QUARRELS = 3;
@@ -46,7 +61,8 @@ final class Judge {
   private record Suspicion(long epoch, long sinceClockMs) {}
 
   private final Self self;
-  private final Consumer<PeerId> probe;
+  private final Witnesses witnesses;
+  private final Expiring<PeerId, Boolean> present;
   private final Expiring<Dispute, Charge> charges;
   private final Expiring<PeerId, Long> restoredInEpoch;
 
@@ -61,9 +77,13 @@ final class Judge {
   /** Runs only while a suspect could have been heard: this peer is awake and hears a majority. */
   private long clockMs;
 
-  Judge(Self self, Consumer<PeerId> probe) {
+  private long calmAtMs;
+  private boolean manyAccused;
+
+  Judge(Self self, Witnesses witnesses) {
     this.self = self;
-    this.probe = probe;
+    this.witnesses = witnesses;
+ present = new Expiring<>(self, MAX_REMEMBERED);
     charges = new Expiring<>(self, MAX_REMEMBERED);
     restoredInEpoch = new Expiring<>(self, MAX_REMEMBERED);
     opponents = new Expiring<>(self, MAX_REMEMBERED);
@@ -101,7 +121,15 @@ final class Judge {
     return requireNonNullElse(quarrels.get(member), 0);
   }
 
+void notePresent(PeerId member) {
+
+    present.put(member, true, manyAccused ? SLOW_PRESENCE_LIFE_MS : PRESENCE_LIFE_MS);
+  }
+
   void hear(Accusation accusation) {
+    if (accusation.evidence() != Evidence.REFUSED) {
+      notePresent(accusation.accuser());
+    }
     Dispute dispute = new Dispute(accusation.accuser(), accusation.subject());
     Charge earlier = charges.get(dispute);
     long sinceMs = earlier == null ? self.nowMs() : earlier.sinceMs();
@@ -130,31 +158,51 @@ final class Judge {
         disputes.merge(accusation.accuser(), 1, Integer::sum);
       }
     }
+    manyAccused = bySubject.size() > MANY_ACCUSED;
     List<PeerId> subjects = new ArrayList<>(bySubject.keySet());
-    subjects.sort(Comparator.comparingInt(subject -> -disputes.getOrDefault(subject, 0)));
+    subjects.sort(
+        Comparator.comparing(present::has)
+            .thenComparingInt(subject -> -disputes.getOrDefault(subject, 0)));
     for (PeerId subject : subjects) {
       List<Charge> standing =
           requireNonNull(bySubject.get(subject)).stream()
               .filter(charge -> counts(charge.accusation(), draft))
               .toList();
-      if (standing.size() > 1) {
-        opponents.remove(subject);
-        draft.mark(subject, State.SUSPECT);
-      } else if (standing.size() == 1) {
+      boolean onlySilent =
+          standing.stream().allMatch(charge -> charge.accusation().evidence() == Evidence.SILENT);
+      if (standing.size() == 1 && (!onlySilent || self.view().roster().trusted() <= 2)) {
         weighLone(standing.getFirst(), draft);
+      } else if (!standing.isEmpty()
+          && (!onlySilent || silenceSuffices(subject, standing, bySubject.keySet()))) {
+ opponents.remove(subject); draft.mark(subject, State.SUSPECT);
+        calmAtMs = present.has(subject) ? calmAtMs : self.nowMs() + CALM_MS;
       }
     }
+  }
+
+  /** Weighs the word of neighbours, who can work without the subject. */
+  private boolean silenceSuffices(PeerId subject, List<Charge> standing, Set<PeerId> accused) {
+    long ageMs = self.nowMs() - standing.stream().mapToLong(Charge::sinceMs).min().orElseThrow();
+    boolean lone = standing.size() == 1;
+    if (present.has(subject)) {
+      // One broken link between neighbours harms nothing.
+      return !lone && ageMs >= (self.nowMs() >= calmAtMs ? CALM_MS : LONGEST_DISPUTE_MS);
+    }
+    Set<PeerId> accusers =
+        standing.stream().map(charge -> charge.accusation().accuser()).collect(Collectors.toSet());
+    // A witness that has fallen silent itself can clear nobody.
+    if (witnesses.mostAreLostOr(
+        subject, id -> accusers.contains(id) || (accused.contains(id) && !present.has(id)))) {
+      return true;
+    }
+    return manyAccused ? ageMs >= DEFENCE_WAIT_MS : !lone || ageMs >= LONE_WAIT_MS;
   }
 
   private boolean counts(Accusation accusation, Draft draft) {
     return Stream.of(accusation.accuser(), accusation.subject())
         .allMatch(
-            party -> {
-              Member member = draft.member(party);
-              return member != null
-                  && member.state() != State.SUSPECT
-                  && accusation.epoch() >= requireNonNullElse(restoredInEpoch.get(party), 0L);
-            });
+            party -> draft.trusts(party)
+                  && accusation.epoch() >= requireNonNullElse(restoredInEpoch.get(party), 0L));
   }
 
   private void weighLone(Charge charge, Draft draft) {
@@ -168,9 +216,6 @@ final class Judge {
       return;
     } else if (self.view().roster().trusted() <= 2) {
       decideQuarrel(subject, accuser, draft);
-    } else if (evidence == Evidence.SILENT) {
-      // One broken link between neighbours harms nothing, but the other observers may be dead too.
-      probe.accept(subject);
     } else if (quarrelsOf(accuser) > quarrelsOf(subject)) {
       decideQuarrel(accuser, subject, draft);
     } else {
@@ -194,10 +239,17 @@ final class Judge {
     } else if (suspicion != null
         && plea.epoch() >= suspicion.epoch()
         && quarrelsOf(plea.member()) < MAX_QUARRELS
-        // A suspect chairs only if no trusted voter answers. Then the suspects are the pool.
-        && (plea.steady() || self.is(State.SUSPECT))) {
+        && fitAgain(plea)) {
       draft.mark(plea.member(), plea.state());
     }
+  }
+
+  /**
+   * While many are accused, few have steady links, and to reach the voters is enough. A suspect
+   * chairs only if no trusted voter answers, and then the suspects are the pool.
+   */
+  private boolean fitAgain(Plea plea) {
+    return plea.steady() || manyAccused || self.is(State.SUSPECT);
   }
 
   boolean anyOverdue() {

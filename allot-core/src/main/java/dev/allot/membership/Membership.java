@@ -18,8 +18,8 @@ public interface Membership {
   /** See {@link dev.allot.env.Network.Listener#refused}. */
   void refused(Address address);
 
-  /** Another part of this peer has had no answer from that member, which prompts a check. */
-  void doubt(PeerId member);
+  /** Another part of this peer depends on that member just now, so it is watched more closely. */
+  void need(PeerId member);
 
   /** Another part heard of a later epoch from that member, which prompts catching up. */
   void heardOf(long epoch, PeerId member);

@@ -14,6 +14,9 @@ public sealed interface Petition {
   record Accusation(PeerId accuser, PeerId subject, long epoch, Evidence evidence)
       implements Petition {}
 
+  /** A member that cannot reach some other says that it is there itself, before it is accused. */
+  record Presence(PeerId member) implements Petition {}
+
   /** What an accusation rests on. */
   enum Evidence {
     /** A neighbour's beats have stopped. */

@@ -126,7 +126,7 @@ final class Rescue {
     for (Present present : byDisk.values()) {
       Member peer = present.peer();
       if (!present.admitted()) {
-        List<PeerId> incumbents = base.roster().incumbents(peer).stream().map(Member::id).toList();
+        List<PeerId> incumbents = base.roster().incumbentIds(peer);
         draft.admit(new Application(peer, base.epoch(), incumbents));
       }
       draft.mark(peer.id(), State.UP);

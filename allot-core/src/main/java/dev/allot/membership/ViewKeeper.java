@@ -36,51 +36,26 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** One incarnation's membership: it routes input to the parts, and installs each view. */
+/** One incarnation's membership: it keeps time for the parts, and takes the peer's requests. */
 public final class ViewKeeper implements Membership {
   private static final int CHORE_TICKS = 20;
 
-  private final Listener listener;
   private final Self self;
-  private final Strain strain = new Strain();
-  private final Pulse pulse;
-  private final Watch watch;
-  private final ViewFeed feed;
-  private final Joiner joiner;
-  private final Acceptor acceptor;
-  private final Judge judge;
-  private final Chair chair;
-  private final Courier courier;
-  private final Doorman doorman;
-  private final Standing standing;
-  private final Refresher refresher;
-  private @Nullable Founder founder;
-  private @Nullable Rescue rescue;
+  private final Parts parts;
+  private final Installer installer;
+  private final Inbox inbox;
   private long tickedAtMs;
   private long ticks;
 
   public ViewKeeper(Context context, PeerConfig config, Listener listener) {
-    this.listener = listener;
     self = new Self(context, config, new VoterDisk(context), own -> receive(context.self(), own));
-    pulse = new Pulse(self);
-    watch = new Watch(self, strain, pulse, this::submit, this::hail);
-    feed = new ViewFeed(self, watch::neighbours, this::install);
-    joiner = new Joiner(self);
-    acceptor = new Acceptor(self, feed, joiner);
-    judge = new Judge(self, watch::watch);
-    chair = new Chair(self, judge, feed, joiner);
-    courier = new Courier(self, chair, strain);
-    doorman = new Doorman(self, joiner, this::submit, chair::waitingFor);
-    standing = new Standing(self, watch, pulse, courier, feed);
-    refresher = new Refresher(self, courier);
+    parts = new Parts(self, this::install);
+    installer = new Installer(self, parts, listener);
+    inbox = new Inbox(self, parts, installer);
   }
 
-  private void submit(Petition petition) {
-    courier.submit(petition);
-  }
-
-  private void hail() {
-    courier.hail();
+  private void install(AgreedView next, List<Decree> steps) {
+    installer.install(next, steps);
   }
 
   @Override
@@ -89,9 +64,9 @@ public final class ViewKeeper implements Membership {
     AgreedView stored = self.disk().view();
     if (stored != null) {
       self.hold(stored);
-      judge.viewChanged();
+      parts.judge.viewChanged();
     }
-    joiner.start();
+    parts.joiner.start();
     tickedAtMs = self.nowMs();
     self.afterMs(self.random().nextLong(Watch.TICK_MS), this::tick);
   }
@@ -100,147 +75,31 @@ public final class ViewKeeper implements Membership {
     long elapsedMs = self.nowMs() - tickedAtMs;
     tickedAtMs = self.nowMs();
     self.afterMs(Watch.TICK_MS, this::tick);
-    strain.ticked(tickedAtMs, elapsedMs - Watch.TICK_MS);
-    refresher.tick();
+    parts.strain.ticked(tickedAtMs, elapsedMs - Watch.TICK_MS);
+    parts.refresher.tick();
     if (!self.admitted()) {
-      if (joiner.recovering()) {
-        self.disk().whenDurable(() -> courier.submit(joiner.application()));
+      if (parts.joiner.recovering()) {
+        self.disk().whenDurable(() -> parts.courier.submit(parts.joiner.application()));
       }
       return;
     }
-    pulse.tick();
-    watch.tick();
-    standing.tick();
-    if (!standing.adrift()) {
-      judge.advanceClock(Math.min(elapsedMs, 2 * Watch.TICK_MS));
+    parts.pulse.tick();
+    parts.watch.tick();
+    parts.standing.tick();
+    if (!parts.standing.adrift()) {
+      parts.judge.advanceClock(Math.min(elapsedMs, 2 * Watch.TICK_MS));
     }
-    if (judge.anyOverdue()) {
-      courier.hail();
+    if (parts.judge.anyOverdue()) {
+      parts.courier.hail();
     }
-    if (++ticks % CHORE_TICKS == 0 && chair.keepLinksWarm()) {
-      doorman.beckonMissingSeeds();
+    if (++ticks % CHORE_TICKS == 0 && parts.chair.keepLinksWarm()) {
+      parts.doorman.beckonMissingSeeds();
     }
   }
 
   @Override
   public void receive(PeerId from, MembershipMessage message) {
-    if (self.ended()) {
-      return;
-    }
-    if (founder != null && !founder.done()) {
-      founder.receive(from, message);
-    }
-    switch (message) {
-      case Beat beat -> beat(from, beat);
-      case Petitions batch -> {
-        courier.receive(from, batch, self.admitted() || joiner.recovering());
-        feed.heardOf(batch.epoch(), batch.replyTo());
-      }
-      case PetitionReceipt receipt -> courier.receive(receipt);
-      case Latest latest -> {
-        refresher.receive(latest);
-        feed.heardOf(latest.epoch(), latest.holder());
-      }
-      case Proposal proposal -> acceptor.receive(proposal);
-      case Promised _, Voted _, Outbid _ -> chair.receive(from, message);
-      case RollCall call -> acceptor.receive(from, call);
-      case Present present -> present(from, present);
-      case Decided decided -> feed.receive(decided);
-      case WholeView whole -> feed.receive(whole);
-      case NewerView newer -> feed.heardOf(newer.epoch(), newer.holder());
-      case FetchView fetch -> feed.receive(from, fetch);
-      case Dismissed _ -> end("the pool has removed this incarnation");
-      case Knock knock -> knock(knock);
-      case Invitation invitation -> joiner.receive(invitation);
-      case Referral referral -> joiner.receive(referral);
-      case Beckon beckon -> joiner.receive(beckon);
-    }
-  }
-
-  private void beat(PeerId from, Beat beat) {
-    watch.receive(from, beat);
-    if (!self.admitted() && beat.replyTo() == null) {
-      joiner.heardFrom(from);
-    } else if (beat.replyTo() != null) {
-      feed.heardOf(beat.epoch(), beat.replyTo());
-    } else {
-      heardOf(beat.epoch(), from);
-    }
-  }
-
-  private void knock(Knock knock) {
-    doorman.receive(knock);
-    if (self.hasView() && knock.pool() == self.pool()) {
-      feed.heardOf(knock.epoch(), knock.peer().address());
-    }
-  }
-
-  private void present(PeerId from, Present present) {
-    if (rescue != null) {
-      rescue.receive(present);
-    }
-    chair.receive(from, present);
-    feed.heardOf(present.epoch(), present.peer().address());
-  }
-
-  /** The one place where this peer's view moves on. */
-  private void install(AgreedView next, List<Decree> steps) {
-    boolean wasAdmitted = self.admitted();
-    boolean wasSeated = self.seated();
-    boolean sameMembers = wasAdmitted && self.view().roster().equals(next.roster());
-    self.hold(next);
-    self.observe(new ViewInstalled(next));
-    if (wasSeated || self.seated()) {
-      self.disk().setView(next, steps);
-    }
-    if (founder != null && !founder.done()) {
-      founder.viewChanged();
-    }
-    judge.viewChanged();
-    chair.viewChanged();
-    if (wasAdmitted && !self.admitted()) {
-      end("epoch " + next.epoch() + " leaves this incarnation out");
-      return;
-    }
-    if (!self.admitted() && joiner.hopeless()) {
-      // The next incarnation starts from the disk, and must not find the same stale view there.
-      self.disk().whenDurable(() -> end("this incarnation's request to join has lapsed"));
-      return;
-    }
-    acceptor.viewChanged();
-    if (self.admitted()) {
-      if (!wasAdmitted) {
-        watch.admitted();
-        self.log("admitted as " + self.id() + " by epoch " + next.epoch());
-      }
-      if (!sameMembers) {
-        membersChanged();
-      }
-      standing.viewChanged();
-      listener.viewChanged(next);
-      refresher.answer();
-    }
-  }
-
-  private void membersChanged() {
-    pulse.viewChanged();
-    watch.membersChanged();
-    doorman.viewChanged();
-    chair.keepLinksWarm();
-    joiner.rememberContacts();
-  }
-
-  private void end(String why) {
-    if (self.ended()) {
-      return;
-    }
-    self.log(why);
-    self.end();
-    refresher.failDueBy(Long.MAX_VALUE);
-    if (rescue != null && !rescue.done()) {
-      rescue.fail(ApiError.Code.UNAVAILABLE, why + "; try again");
-    }
-    listener.removed();
+    inbox.receive(from, message);
   }
 
   @Override
@@ -249,71 +108,66 @@ public final class ViewKeeper implements Membership {
       return;
     }
     if (self.hasView()) {
-      courier.refused(address);
+      parts.courier.refused(address);
     }
     if (self.admitted()) {
-      watch.refused(address);
+      parts.watch.refused(address);
     } else {
-      joiner.refused(address);
+      parts.joiner.refused(address);
     }
   }
 
   @Override
-  public void doubt(PeerId member) {
-    watch.doubt(member);
+  public void need(PeerId member) {
+    parts.watch.need(member);
   }
 
   @Override
   public void heardOf(long epoch, PeerId member) {
-    feed.heardOfSoon(epoch, member);
+    parts.feed.heardOfSoon(epoch, member);
   }
 
   @Override
   public void found(Lanes lanes, String adminTokenHash, int shards, Reply<View> reply) {
-    if (founder != null && !founder.done()) {
-      reply.fail(new ApiError(ApiError.Code.CONFLICT, "the pool is being founded already"));
-      return;
-    }
-    founder = new Founder(self, feed, lanes, adminTokenHash, shards, reply);
-    founder.start();
+    parts.operator.found(lanes, adminTokenHash, shards, reply);
   }
 
   @Override
   public void propose(Amendment amendment) {
     if (self.admitted()) {
-      courier.submit(new Amend(amendment));
+      parts.courier.submit(new Amend(amendment));
     }
   }
 
   @Override
   public void refresh(Reply<View> reply) {
     if (self.admitted() && !self.ended()) {
-      refresher.refresh(reply);
+      parts.refresher.refresh(reply);
     } else {
-      reply.fail(new ApiError(ApiError.Code.UNAVAILABLE, joiner.waitingFor()));
+      reply.fail(new ApiError(ApiError.Code.UNAVAILABLE, parts.joiner.waitingFor()));
     }
   }
 
   @Override
   public void drain() {
-    standing.drain();
+    parts.standing.drain();
   }
 
   @Override
   public void leave() {
-    standing.leave();
+    parts.standing.leave();
   }
 
   @Override
   public boolean inTouch() {
-    return !self.ended() && standing.inTouch();
+    return !self.ended() && parts.standing.inTouch();
   }
 
   @Override
   public List<String> waitingFor() {
     List<String> reasons =
-        new ArrayList<>(self.admitted() ? standing.waitingFor() : List.of(joiner.waitingFor()));
-    chair.waitingFor().ifPresent(reasons::add);
+        new ArrayList<>(self.admitted() ? parts.standing.waitingFor() : List.of(parts.joiner.waitingFor()));
+    parts.chair.waitingFor().ifPresent(reasons::add);
     if (self.disk().stalled()) {
       reasons.add("This peer cannot write its membership state. Its disk may be full.");
     }
@@ -322,11 +176,6 @@ public final class ViewKeeper implements Membership {
 
   @Override
   public void forceRecovery(boolean confirmed, Reply<String> whatCouldBeLost) {
-    if (rescue != null && !rescue.done()) {
-      whatCouldBeLost.fail(new ApiError(ApiError.Code.CONFLICT, "a recovery is under way"));
-      return;
-    }
-    rescue = new Rescue(self, joiner, confirmed, whatCouldBeLost);
-    rescue.start();
+    parts.operator.forceRecovery(confirmed, whatCouldBeLost);
   }
 }

@@ -5,6 +5,7 @@ import dev.allot.env.PeerId;
 import dev.allot.membership.MembershipMessage.Beat;
 import dev.allot.membership.Petition.Accusation;
 import dev.allot.membership.Petition.Evidence;
+import dev.allot.membership.Petition.Presence;
 import dev.allot.view.Member;
 import dev.allot.view.Member.State;
 import java.util.LinkedHashMap;
@@ -17,7 +18,8 @@ import org.jspecify.annotations.Nullable;
  * Beats to this peer's neighbours, and accuses those that stop answering.
  *
  * <p>Each tick beats to two links, so each link carries only one beat a second, yet two of a peer's
- * observers always expect one within a tick. That makes detection quick and the cost low.
+ * observers always expect one within a tick. That makes detection quick and the cost low. A
+ * member that this peer needs is asked at every tick, and so can be given less time.
  */
 final class Watch {
   static final long TICK_MS = 250;
@@ -27,14 +29,20 @@ final class Watch {
   private static final long HAIL_AFTER_MS = 750;
   private static final long ACCUSE_AFTER_MS = 1750;
 
-  /** A new neighbour may still be opening the link, or fetching its first view. */
-  private static final long NEW_LINK_GRACE_MS = 3000;
+  private static final long ACCUSE_AGAIN_MS = 450;
+
+  /** A needed member's answer counts as this much later, so it is accused after four ticks. */
+  private static final long NEEDED_HEAD_START_MS = 800;
+
+  /** Links open slowly when thousands open at once. Meanwhile older ones watch the member. */
+  private static final long NEW_LINK_GRACE_MS = 6000;
 
   private static final long WARM_UP_MS = 3000;
 
-  private static final long DOUBT_GRACE_MS = 500;
-  private static final long DOUBT_LIFE_MS = 10_000;
-  private static final int MAX_DOUBTS = 256;
+  private static final long URGENT_GRACE_MS = 500;
+  private static final long ASK_NEEDED_FOR_MS = 1000;
+  private static final long NEED_LIFE_MS = 10_000;
+  private static final int MAX_STRANGERS = 256;
   private static final long STEADY_WITHIN_MS = 1500;
 
   /** Hundreds may see one refusal, and each report can cost a new link, so most wait this long. */
@@ -42,29 +50,30 @@ final class Watch {
 
   private static final int FIRST_OBSERVERS = 2;
 
-  private record Doubt(Link link, long sinceMs) {}
-
   private final Self self;
   private final Strain strain;
   private final Pulse pulse;
+  private final Witnesses witnesses;
   private final Consumer<Petition> submit;
-  private final Runnable hail;
-  private final Expiring<PeerId, Doubt> doubts;
-  private Map<PeerId, Link> neighbours = new LinkedHashMap<>();
+
+  /** Members that are watched for a while although they are no neighbours. */
+  private final Expiring<PeerId, WatchedLink> strangers;
+
+  private Map<PeerId, WatchedLink> neighbours = new LinkedHashMap<>();
   private long ticks;
   private long warmAtMs;
 
-  Watch(Self self, Strain strain, Pulse pulse, Consumer<Petition> submit, Runnable hail) {
+  Watch(Self self, Strain strain, Pulse pulse, Witnesses witnesses, Consumer<Petition> submit) {
     this.self = self;
     this.strain = strain;
     this.pulse = pulse;
+    this.witnesses = witnesses;
     this.submit = submit;
-    this.hail = hail;
-    doubts = new Expiring<>(self, MAX_DOUBTS);
+    strangers = new Expiring<>(self, MAX_STRANGERS);
   }
 
   List<Member> neighbours() {
-    return neighbours.values().stream().map(Link::member).toList();
+    return neighbours.values().stream().map(WatchedLink::member).toList();
   }
 
   /** A new member's first work loads classes and opens its store, before any strain has shown. */
@@ -73,13 +82,16 @@ final class Watch {
   }
 
   void membersChanged() {
-    Map<PeerId, Link> before = neighbours;
+    Map<PeerId, WatchedLink> before = neighbours;
     neighbours = new LinkedHashMap<>();
     for (Member member : self.view().roster().neighbours(self.id())) {
-      Link link = before.get(member.id());
+      WatchedLink link = before.get(member.id());
       if (link == null) {
-        link = new Link(member, self.nowMs() + NEW_LINK_GRACE_MS);
+        link = new WatchedLink(member, self.nowMs() + NEW_LINK_GRACE_MS);
         beat(link, true);
+      }
+      if (!link.everConfirmed() && witnesses.allLost(member.id())) {
+        link.expectBy(self.nowMs() + URGENT_GRACE_MS);
       }
       neighbours.put(member.id(), link);
     }
@@ -88,8 +100,11 @@ final class Watch {
   void tick() {
     ticks++;
     int index = 0;
-    for (Link link : neighbours.values()) {
-      if ((ticks + index++ / BEATS_PER_TICK) % periodTicks() == 0) {
+    for (WatchedLink link : neighbours.values()) {
+      boolean itsTurn = (ticks + index++ / BEATS_PER_TICK) % periodTicks() == 0;
+      if (pressing(link)) {
+        ask(link);
+      } else if (itsTurn) {
         // Nobody watches a suspect, so it must ask for its answers.
         beat(link, self.is(State.SUSPECT) || overdueMs(link) > PING_AFTER_MS);
       } else if (overdueMs(link) > PING_AFTER_MS && ticks % 2 == 0) {
@@ -97,46 +112,70 @@ final class Watch {
       }
       inspect(link);
     }
-    for (Doubt doubt : doubts.values()) {
-      PeerId id = doubt.link().member().id();
-      if (doubt.link().confirmedSince(doubt.sinceMs())
-          || trusted(id) == null
-          || neighbours.containsKey(id)) {
-        doubts.remove(id);
-      } else {
-        beat(doubt.link(), true);
-        inspect(doubt.link());
+    for (WatchedLink link : strangers.values()) {
+      PeerId id = link.member().id();
+      if (trusted(id) == null || neighbours.containsKey(id)) {
+        strangers.remove(id);
+      } else if (pressing(link) || link.refused()) {
+        ask(link);
+        inspect(link);
       }
     }
+  }
+
+  private boolean pressing(WatchedLink link) {
+    return link.neededSince(self.nowMs() - (link.owesAnswer() ? NEED_LIFE_MS : ASK_NEEDED_FOR_MS));
+  }
+
+  private void ask(WatchedLink link) {
+    link.askedAt(self.nowMs());
+    beat(link, true);
   }
 
   private long periodTicks() {
     return Math.max(1, Math.ceilDiv(neighbours.size(), BEATS_PER_TICK));
   }
 
-  private long overdueMs(Link link) {
-    return self.nowMs() - Math.max(link.dueAtMs(), strain.awakeSinceMs()) - strain.allowanceMs();
+  private long overdueMs(WatchedLink link) {
+    if (link.owesAnswer() && link.everConfirmed()) {
+      long answerOverdueMs = lateMs(link.answerDueAtMs()) + NEEDED_HEAD_START_MS;
+      // Nothing is due from a stranger that was not asked.
+      boolean beats = neighbours.containsKey(link.member().id());
+      return beats ? Math.max(answerOverdueMs, lateMs(link.dueAtMs())) : answerOverdueMs;
+    }
+    return lateMs(link.dueAtMs());
   }
 
-  private void inspect(Link link) {
+  private long lateMs(long dueAtMs) {
+    return self.nowMs() - Math.max(dueAtMs, strain.awakeSinceMs()) - strain.allowanceMs();
+  }
+
+  private void inspect(WatchedLink link) {
+    long nowMs = self.nowMs();
     long overdueMs = overdueMs(link);
-    if (link.refused() && self.nowMs() - link.refusedAtMs() >= BYSTANDER_WAIT_MS) {
+    boolean needed = link.neededSince(nowMs - NEED_LIFE_MS) && link.owesAnswer();
+    if (link.refused() && nowMs - link.refusedAtMs() >= BYSTANDER_WAIT_MS) {
       accuse(link, Evidence.REFUSED);
-    } else if (overdueMs >= ACCUSE_AFTER_MS) {
-      accuse(link, link.needed(self.nowMs()) ? Evidence.NEEDED : Evidence.SILENT);
-    } else if (overdueMs >= HAIL_AFTER_MS) {
-      // The chair may be what has failed. Finding the next one now costs the suspicion no time.
-      hail.run();
+    } else if (overdueMs < ACCUSE_AFTER_MS) {
+      // This also finds a chair that works, so that the accusation will lose no time.
+      if (overdueMs >= (needed ? NEEDED_HEAD_START_MS + TICK_MS / 2 : HAIL_AFTER_MS)) {
+        submit.accept(new Presence(self.id()));
+      }
+    } else if (needed) {
+      accuse(link, Evidence.NEEDED);
+    } else if (!link.accusedSince(nowMs - ACCUSE_AGAIN_MS)) {
+      accuse(link, Evidence.SILENT);
     }
   }
 
-  private void accuse(Link link, Evidence evidence) {
+  private void accuse(WatchedLink link, Evidence evidence) {
     if (!self.is(State.SUSPECT)) {
+      link.accusedAt(self.nowMs());
       submit.accept(new Accusation(self.id(), link.member().id(), self.epoch(), evidence));
     }
   }
 
-  private void beat(Link link, boolean wantAnswer) {
+  private void beat(WatchedLink link, boolean wantAnswer) {
     Beat beat = newBeat(link.echoMs(), link.heldMs(self.nowMs()), wantAnswer);
     self.send(link.member().address(), link.member().id(), beat);
   }
@@ -149,13 +188,13 @@ final class Watch {
   }
 
   void receive(PeerId from, Beat beat) {
-    Link link = linkTo(from);
+    WatchedLink link = linkTo(from);
     if (link != null) {
       link.receive(beat, self.nowMs());
     }
     if (beat.heldMs() >= 0 && beat.epoch() == self.epoch()) {
       // Dated by this peer's own clock, so a beat that waited out a pause is not taken for news.
-      pulse.merge(beat.voterAges(), beat.echoMs() + Math.min(beat.heldMs(), Link.PERIOD_MS));
+      pulse.merge(beat.voterAges(), beat.echoMs() + Math.min(beat.heldMs(), WatchedLink.PERIOD_MS));
     }
     if (beat.replyTo() != null) {
       self.send(beat.replyTo(), from, newBeat(beat.sentAtMs(), 0, false));
@@ -164,7 +203,7 @@ final class Watch {
 
   void refused(Address address) {
     Member member = self.view().roster().at(address);
-    Link link = member == null ? null : watch(member.id());
+    WatchedLink link = member == null ? null : watch(member.id());
     if (link == null || link.refused()) {
       return;
     }
@@ -176,23 +215,25 @@ final class Watch {
     }
   }
 
-  /** Watches a member that this peer cannot work without, until it answers. */
-  void doubt(PeerId id) {
-    Link link = watch(id);
+  /** Watches a member closely, as this peer cannot work without it just now. */
+  void need(PeerId id) {
+    WatchedLink link = watch(id);
     if (link != null) {
-      link.needUntil(self.nowMs() + DOUBT_LIFE_MS);
+      link.neededAt(self.nowMs());
+      if (!link.everConfirmed()) {
+        link.expectBy(self.nowMs() + URGENT_GRACE_MS);
+      }
     }
   }
 
-  /** Watches the member, if it is not a neighbour, until it answers. */
-  @Nullable Link watch(PeerId id) {
+  private @Nullable WatchedLink watch(PeerId id) {
     Member member = trusted(id);
-    Link link = linkTo(id);
-    if (member == null || link != null) {
+    WatchedLink link = linkTo(id);
+    if (member == null || neighbours.containsKey(id)) {
       return link;
     }
-    link = new Link(member, self.nowMs() + DOUBT_GRACE_MS);
-    doubts.put(id, new Doubt(link, self.nowMs()), DOUBT_LIFE_MS + strain.allowanceMs());
+    link = link == null ? new WatchedLink(member, self.nowMs() + URGENT_GRACE_MS) : link;
+    strangers.put(id, link, NEED_LIFE_MS + strain.allowanceMs());
     return link;
   }
 
@@ -201,10 +242,9 @@ final class Watch {
     return member == null || member.state() == State.SUSPECT ? null : member;
   }
 
-  private @Nullable Link linkTo(PeerId id) {
-    Link neighbour = neighbours.get(id);
-    Doubt doubt = neighbour == null ? doubts.get(id) : null;
-    return doubt == null ? neighbour : doubt.link();
+  private @Nullable WatchedLink linkTo(PeerId id) {
+    WatchedLink neighbour = neighbours.get(id);
+    return neighbour == null ? strangers.get(id) : neighbour;
   }
 
   boolean steady() {

@@ -1,5 +1,6 @@
 package dev.allot.replication;
 
+import dev.allot.view.ShardAmendment;
 import dev.allot.env.PeerId;
 import dev.allot.view.View;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +24,7 @@ final class Duty {
   private @Nullable OwnedLog log;
   private @Nullable Follower follower;
   private boolean volunteering;
+  private boolean ownerActive;
 
   Duty(Term term, Copy copy) {
     this.term = term;
@@ -62,6 +64,7 @@ final class Duty {
   }
 
   void receive(PeerId from, ShardMessage message) {
+ ownerActive = true;
     switch (message) {
       case ShardMessage.Append append when follower != null -> follower.handle(append);
       case ShardMessage.Synced synced when log != null -> log.handle(from, synced);
@@ -90,8 +93,15 @@ final class Duty {
       recovery.tick();
     } else if (log != null) {
       log.tick();
+      if (term.set().waiting() != null) {
+        term.propose(new ShardAmendment.Waiting(term.shard(), term.number(), null));
+      }
     } else if (volunteering) {
       answerSeal(term.set().owner());
+    } else if (follower != null && ownerActive) {
+      // A busy owner's silence stops its lanes, so it is given less time than an idle one's.
+      ownerActive = false;
+      term.site().membership().need(term.set().owner());
     }
   }
 

@@ -28,7 +28,7 @@ final class OwnedLog implements ShardLog {
   private final List<Progress> followers = new ArrayList<>();
   private final List<Progress> replicas = new ArrayList<>();
   private final Deque<Pending> pending = new ArrayDeque<>();
-  private final Watch watch;
+  private final ReplicaWatch watch;
   private final long firstIndex;
   private long committed;
   private long round;
@@ -51,7 +51,7 @@ final class OwnedLog implements ShardLog {
     term.set().replicas().forEach(peer -> replicas.add(new Progress(peer)));
     own = replicas.getFirst();
     followers.addAll(replicas.subList(1, replicas.size()));
-    watch = new Watch(term, replicas);
+    watch = new ReplicaWatch(term, replicas);
     committed = copy.state().committed();
     firstIndex = copy.last() + 1;
   }

@@ -9,7 +9,7 @@ final class Patience {
   /** Longer than membership takes to suspect a peer that is really gone. */
   static final int MOST_TICKS = 100;
 
-  private static final int LEAST_TICKS = Watch.UNWRITABLE_TICKS;
+  private static final int LEAST_TICKS = ReplicaWatch.UNWRITABLE_TICKS;
 
   /** A hiccup is counted in whole ticks, so one of a single tick may have been next to nothing. */
   private static final int HICCUP_FACTOR = 8;

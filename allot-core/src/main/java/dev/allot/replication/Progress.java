@@ -45,6 +45,6 @@ final class Progress {
   }
 
   boolean keepingUp() {
-    return !refused && !absent && stalledTicks < Watch.UNWRITABLE_TICKS;
+    return !refused && !absent && stalledTicks < ReplicaWatch.UNWRITABLE_TICKS;
   }
 }

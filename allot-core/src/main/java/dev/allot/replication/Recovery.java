@@ -85,7 +85,7 @@ final class Recovery {
     if (ticks < PATIENCE_TICKS || ticks % SLOW_POLL_TICKS == 0) {
       holders.keySet().forEach(this::ask);
     }
-    Watch.judgeSilence(term, unheardReplicas(), ticks, false);
+    ReplicaWatch.judgeSilence(term, unheardReplicas(), ticks, false);
     decide();
     if (!finished && ticks >= PATIENCE_TICKS && !Objects.equals(blockedBy, term.set().waiting())) {
       term.propose(new ShardAmendment.Waiting(term.shard(), term.number(), blockedBy));

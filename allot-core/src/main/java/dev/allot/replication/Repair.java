@@ -99,7 +99,7 @@ final class Repair {
   }
 
   void doubtSource() {
-    term.site().membership().doubt(source);
+    term.site().membership().need(source);
   }
 
   void handle(ShardMessage.Patch page) {

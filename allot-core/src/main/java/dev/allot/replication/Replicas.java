@@ -90,7 +90,7 @@ public final class Replicas implements Replication {
 
   @Override
   public boolean handedOver() {
-    return view == null || new Standing(view).handedOver(context.self());
+    return view == null || new ShardOverview(view).handedOver(context.self());
   }
 
   @Override
@@ -118,7 +118,7 @@ public final class Replicas implements Replication {
   public List<String> waitingFor() {
     List<String> sentences = fitness.complaints();
     if (view != null) {
-      sentences.addAll(new Standing(view).waitingFor());
+      sentences.addAll(new ShardOverview(view).waitingFor());
     }
     return sentences;
   }
@@ -136,7 +136,7 @@ public final class Replicas implements Replication {
     View current = requireNonNull(view);
     Member self = requireNonNull(current.member(context.self()));
     holdings.forEach(holding -> disk.guard(() -> holding.advance(self)));
-    if (holdings.stream().noneMatch(Holding::vacant) && new Standing(current).settled(self.id())) {
+    if (holdings.stream().noneMatch(Holding::vacant) && new ShardOverview(current).settled(self.id())) {
       fitness.healed();
     }
     keepTicking();
@@ -167,7 +167,7 @@ public final class Replicas implements Replication {
   private void makeRoom() {
     View current = requireNonNull(view);
     Member self = requireNonNull(current.member(context.self()));
-    if (fitness.failing() && new Standing(current).unneeded(self) && fitness.makeRoom()) {
+    if (fitness.failing() && new ShardOverview(current).unneeded(self) && fitness.makeRoom()) {
       holdings.forEach(Holding::diskLost);
     }
   }
@@ -198,7 +198,7 @@ public final class Replicas implements Replication {
     }
     if (ticks % WARM_TICKS == 1) {
       // So that a failover does not begin with a handshake.
-      new Standing(requireNonNull(view)).setMates(context.self()).forEach(context.network()::warm);
+      new ShardOverview(requireNonNull(view)).setMates(context.self()).forEach(context.network()::warm);
     }
     keepTicking();
   }

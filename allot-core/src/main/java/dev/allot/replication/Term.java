@@ -68,8 +68,7 @@ final class Term {
 
   /** Whether the view has this incarnation, and does not suspect it. */
   boolean present(PeerId peer) {
-    Member member = view.member(peer);
-    return member != null && member.state() != Member.State.SUSPECT;
+    return view.trusts(peer);
   }
 
   void send(PeerId to, ShardMessage message) {

@@ -70,8 +70,12 @@ public final class Router {
 
   /** Whether the peer is a member that nobody suspects. */
   public boolean answers(PeerId peer) {
-    Member member = view.member(peer);
-    return member != null && member.state() != Member.State.SUSPECT;
+    return view.trusts(peer);
+  }
+
+  /** False while the view shows that the shard lacks an owner, or waits for disks. */
+  public boolean inReach(int shard) {
+    return answers(ownerOf(shard)) && view.shards().set(shard).waiting() == null;
   }
 
   /** Whether the peer may be given new tasks. */

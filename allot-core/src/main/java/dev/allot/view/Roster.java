@@ -98,6 +98,10 @@ public final class Roster {
         .toList();
   }
 
+  public List<PeerId> incumbentIds(Member newcomer) {
+    return incumbents(newcomer).stream().map(Member::id).toList();
+  }
+
   /** The members that this peer watches, or would watch once admitted. See {@link Rings}. */
   public List<Member> neighbours(PeerId id) {
     return rings.get().neighbours(id).stream().map(other -> requireNonNull(get(other))).toList();

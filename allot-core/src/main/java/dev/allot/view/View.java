@@ -11,6 +11,12 @@ public interface View {
   /** Null if that incarnation was removed, or is not admitted yet in this view. */
   @Nullable Member member(PeerId id);
 
+  /** Whether that incarnation is a member, and not suspect. */
+  default boolean trusts(PeerId id) {
+    Member member = member(id);
+    return member != null && member.state() != Member.State.SUSPECT;
+  }
+
   /** Every member, in order of id. */
   Collection<Member> members();
 

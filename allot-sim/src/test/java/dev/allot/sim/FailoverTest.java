@@ -34,7 +34,7 @@ class FailoverTest {
     world.runForMs(3000 + 100L * victim);
 
     pool.retire(pool.host(victim));
-    world.runForMs(2400);
+    world.runForMs(1700);
 
     assertThat(
             IntStream.range(0, PEERS)

@@ -1,5 +1,7 @@
 package dev.allot.sim.membership;
 
+import java.util.ArrayList;
+import dev.allot.view.Member;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.allot.env.PeerId;
@@ -104,6 +106,27 @@ class FailureDetectionTest {
   }
 
   @Test
+  void aSplitThatSpreadsSlowlyCostsTheLargerSideLittle() {
+    SlowSplit.Outcome outcome = SlowSplit.run(1, 300, 10_000, 1000);
+
+    assertThat(outcome.allSuspectMs()).isLessThan(10_000);
+    assertThat(outcome.suspected()).isLessThan(10);
+    assertThat(outcome.frozen()).isZero();
+    assertThat(outcome.removed()).isZero();
+  }
+
+  @Test
+  void aPeerThatFailsWithAllButOneOfItsNeighboursIsSuspectLittleLater() {
+    Pool pool = Pool.running(10, 100);
+    PeerId centre = pool.host(pool.machine(50)).id();
+    List<Member> lost = new ArrayList<>(pool.latest().roster().neighbours(centre));
+    lost.set(0, pool.latest().member(centre));
+    lost.forEach(member -> pool.world.machineAt(member.address()).powerOff());
+
+    pool.withinMs(3500, () -> pool.latest().roster().suspects().size() == lost.size());
+  }
+
+  @Test
   void peersThatCannotHearDoNotGetOthersSuspected() {
     Pool pool = Pool.running(6, 60);
     List<Machine> deaf = pool.pick(12);
@@ -140,7 +163,7 @@ class FailureDetectionTest {
     pool.world.runForMs(20_000);
     assertThat(pool.agreement.suspicions()).isZero();
 
-    owner.run(() -> pool.host(owner).keeper().doubt(ends.getLast()));
+    owner.run(() -> pool.host(owner).keeper().need(ends.getLast()));
     pool.withinMs(1500, () -> pool.agreement.suspicions() == 1);
     assertThat(ends).containsAll(pool.agreement.everSuspect());
   }

@@ -44,7 +44,7 @@ final class Storms {
           this::rollBack,
           this::loseDisk,
           this::leave,
-          this::doubt,
+          this::need,
           this::refresh,
           this::refresh,
           this::crashOnNextVote,
@@ -220,10 +220,10 @@ final class Storms {
     machine.run(() -> pool.host(machine).leave());
   }
 
-  private void doubt() {
+  private void need() {
     Machine machine = anyMachine();
     PeerId other = pool.host(anyMachine()).id();
-    machine.run(() -> pool.host(machine).keeper().doubt(other));
+    machine.run(() -> pool.host(machine).keeper().need(other));
   }
 
   private void refresh() {

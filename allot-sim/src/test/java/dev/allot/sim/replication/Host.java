@@ -122,7 +122,7 @@ final class Host implements Network.Listener, ShardLog.Listener, Membership {
   }
 
   @Override
-  public void doubt(PeerId other) {}
+  public void need(PeerId other) {}
 
   @Override
   public void heardOf(long laterEpoch, PeerId other) {}

@@ -1,11 +1,12 @@
 package dev.allot.membership;
 
+import static java.util.Objects.requireNonNull;
 import dev.allot.membership.MembershipMessage.Beat;
 import dev.allot.view.Member;
 import org.jspecify.annotations.Nullable;
 
 /** One member that this peer watches. It counts as heard only if it hears this peer too. */
-final class Link {
+final class WatchedLink {
   /** The longest gap between two beats on a link, on a peer that is not strained. */
   static final long PERIOD_MS = 1000;
 
@@ -17,9 +18,13 @@ final class Link {
   private long dueAtMs;
   private long confirmedAtMs = NEVER;
   private long refusedAtMs = NEVER;
-  private long neededUntilMs = NEVER;
+  private long neededAtMs = NEVER;
+  private long accusedAtMs = NEVER;
 
-  Link(Member member, long dueAtMs) {
+  /** When it was first asked for an answer that it still owes. */
+  private long askedAtMs = NEVER;
+
+  WatchedLink(Member member, long dueAtMs) {
     this.member = member;
     this.dueAtMs = dueAtMs;
   }
@@ -36,6 +41,7 @@ final class Link {
     receivedAtMs = nowMs;
     if (beat.heldMs() >= 0) {
       confirmedAtMs = beat.echoMs();
+ askedAtMs = NEVER;
       dueAtMs = Math.min(nowMs, beat.echoMs() + PERIOD_MS) + beat.nextInMs();
     }
   }
@@ -71,11 +77,42 @@ final class Link {
     return refusedAtMs;
   }
 
-  void needUntil(long untilMs) {
-    neededUntilMs = untilMs;
+  boolean everConfirmed() {
+    return confirmedAtMs != NEVER;
   }
 
-  boolean needed(long nowMs) {
-    return nowMs < neededUntilMs;
+  void expectBy(long atMs) {
+    dueAtMs = Math.min(dueAtMs, atMs);
+  }
+
+  void askedAt(long nowMs) {
+    if (!owesAnswer()) {
+      askedAtMs = nowMs;
+    }
+  }
+
+  boolean owesAnswer() {
+    return askedAtMs != NEVER;
+  }
+
+  /** When the answer that it owes was due, given how much longer it last asked to be given. */
+  long answerDueAtMs() {
+    return askedAtMs + Math.max(0, requireNonNull(last).nextInMs() - PERIOD_MS);
+  }
+
+  void neededAt(long nowMs) {
+    neededAtMs = nowMs;
+  }
+
+  boolean neededSince(long sinceMs) {
+    return neededAtMs >= sinceMs;
+  }
+
+  void accusedAt(long nowMs) {
+    accusedAtMs = nowMs;
+  }
+
+  boolean accusedSince(long sinceMs) {
+    return accusedAtMs >= sinceMs;
   }
 }

@@ -8,7 +8,7 @@ import java.util.List;
  * What an owner does about replicas that hold its shard up, itself among them. Every commit waits
  * for all three, so one that is silent, or whose disk is always behind, is swapped for another.
  */
-final class Watch {
+final class ReplicaWatch {
   private static final int DOUBT_TICKS = 4;
 
   /** From here on the log refuses new work. */
@@ -20,7 +20,7 @@ final class Watch {
   private final List<Progress> replicas;
   private long lastAtLastTick;
 
-  Watch(Term term, List<Progress> replicas) {
+  ReplicaWatch(Term term, List<Progress> replicas) {
     this.term = term;
     this.replicas = replicas;
   }
@@ -53,7 +53,7 @@ final class Watch {
     if (ticks % DOUBT_TICKS == 0) {
       silent.stream()
           .filter(peer -> !peer.equals(term.self()))
-          .forEach(term.site().membership()::doubt);
+          .forEach(term.site().membership()::need);
     }
     int limit = open ? term.site().patience().ticks() : Patience.MOST_TICKS;
     if (ticks < limit || !silent.stream().allMatch(term::present)) {

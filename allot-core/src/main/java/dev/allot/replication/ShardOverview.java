@@ -17,7 +17,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What a view says about the shards as a whole, and about one peer's place among them. */
-record Standing(View view) {
+record ShardOverview(View view) {
   /**
    * A peer that has nobody to hand over to may go once the other replicas are whole. Its disk keeps
    * its data.
@@ -76,7 +76,7 @@ record Standing(View view) {
   private @Nullable String cause(ReplicaSet set) {
     String absent =
         set.seats().stream()
-            .filter(seat -> !present(seat))
+            .filter(seat -> !view.trusts(seat.id()))
             .map(seat -> seat.address().toString())
             .sorted()
             .collect(Collectors.joining(", "));
@@ -85,10 +85,7 @@ record Standing(View view) {
         : "needs 3 replicas to take work, and waits for " + absent + " or for a new peer";
   }
 
-  private boolean present(Seat seat) {
-    Member member = view.member(seat.id());
-    return member != null && member.state() != Member.State.SUSPECT;
-  }
+  
 
   private Stream<ReplicaSet> sets() {
     return view.shards().sets().stream();

@@ -7,7 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** This member's own place in the pool: whether it is in touch, and what it asks for itself. */
-final class Standing {
+final class OwnStanding {
   private static final long OUT_OF_TOUCH_MS = 10_000;
 
   /** Gossip brings a majority's news in 1 to 3 s. Older than this, something is wrong. */
@@ -40,7 +40,7 @@ final class Standing {
   /** How long its links must hold before it asks to be restored. It grows if the peer flaps. */
   private long holdMs;
 
-  Standing(Self self, Watch watch, Pulse pulse, Courier courier, ViewFeed feed) {
+  OwnStanding(Self self, Watch watch, Pulse pulse, Courier courier, ViewFeed feed) {
     this.self = self;
     this.watch = watch;
     this.pulse = pulse;

@@ -1,0 +1,107 @@
+package dev.allot.membership;
+
+import dev.allot.api.ApiError;
+import dev.allot.api.Lanes;
+import dev.allot.api.Reply;
+import dev.allot.env.Address;
+import dev.allot.env.Context;
+import dev.allot.env.PeerConfig;
+import dev.allot.env.PeerId;
+import dev.allot.membership.MembershipFact.ViewInstalled;
+import dev.allot.membership.MembershipMessage.Beat;
+import dev.allot.membership.MembershipMessage.Beckon;
+import dev.allot.membership.MembershipMessage.Decided;
+import dev.allot.membership.MembershipMessage.Dismissed;
+import dev.allot.membership.MembershipMessage.FetchView;
+import dev.allot.membership.MembershipMessage.Invitation;
+import dev.allot.membership.MembershipMessage.Knock;
+import dev.allot.membership.MembershipMessage.Latest;
+import dev.allot.membership.MembershipMessage.NewerView;
+import dev.allot.membership.MembershipMessage.Outbid;
+import dev.allot.membership.MembershipMessage.PetitionReceipt;
+import dev.allot.membership.MembershipMessage.Petitions;
+import dev.allot.membership.MembershipMessage.Present;
+import dev.allot.membership.MembershipMessage.Promised;
+import dev.allot.membership.MembershipMessage.Proposal;
+import dev.allot.membership.MembershipMessage.Referral;
+import dev.allot.membership.MembershipMessage.RollCall;
+import dev.allot.membership.MembershipMessage.Voted;
+import dev.allot.membership.MembershipMessage.WholeView;
+import dev.allot.membership.Petition.Amend;
+import dev.allot.view.AgreedView;
+import dev.allot.view.Amendment;
+import dev.allot.view.Decree;
+import dev.allot.view.View;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The one place where this peer's view moves on, and where its incarnation ends. */
+final class Installer {
+  private final Self self;
+  private final Parts parts;
+  private final Membership.Listener listener;
+
+  Installer(Self self, Parts parts, Membership.Listener listener) {
+    this.self = self;
+    this.parts = parts;
+    this.listener = listener;
+  }
+
+  void install(AgreedView next, List<Decree> steps) {
+    boolean wasAdmitted = self.admitted();
+    boolean wasSeated = self.seated();
+    boolean sameMembers = wasAdmitted && self.view().roster().equals(next.roster());
+    self.hold(next);
+    self.observe(new ViewInstalled(next));
+    if (wasSeated || self.seated()) {
+      self.disk().setView(next, steps);
+    }
+    parts.operator.viewChanged();
+    parts.judge.viewChanged();
+    parts.chair.viewChanged();
+    if (wasAdmitted && !self.admitted()) {
+      end("epoch " + next.epoch() + " leaves this incarnation out");
+      return;
+    }
+    if (!self.admitted() && parts.joiner.hopeless()) {
+      // The next incarnation starts from the disk, and must not find the same stale view there.
+      self.disk().whenDurable(() -> end("this incarnation's request to join has lapsed"));
+      return;
+    }
+    parts.acceptor.viewChanged();
+    if (self.admitted()) {
+      if (!wasAdmitted) {
+        parts.watch.admitted();
+        self.log("admitted as " + self.id() + " by epoch " + next.epoch());
+      }
+      if (!sameMembers) {
+        membersChanged();
+      }
+      parts.standing.viewChanged();
+      listener.viewChanged(next);
+      parts.refresher.answer();
+    }
+  }
+
+  private void membersChanged() {
+    parts.pulse.viewChanged();
+ parts.witnesses.membersChanged();
+    parts.watch.membersChanged();
+    parts.doorman.viewChanged();
+    parts.chair.keepLinksWarm();
+    parts.joiner.rememberContacts();
+  }
+
+  void end(String why) {
+    if (self.ended()) {
+      return;
+    }
+    self.log(why);
+    self.end();
+    parts.refresher.failDueBy(Long.MAX_VALUE);
+    parts.operator.incarnationEnded(why);
+    listener.removed();
+  }
+
+}
