@@ -157,6 +157,9 @@ public final class Caller {
         fail("this peer is cut off from most of the pool");
       } else if (loop.nowMs() >= deadlineMs) {
         fail(reason);
+      } else if (request instanceof Request.Submit && set.waiting() != null) {
+        // That can last for minutes, and answers from the lane's other shards wait for this one.
+        fail("shard " + shard + " " + set.waiting());
       } else if (!router.answers(set.owner())) {
         reason = "shard " + shard + " is out of reach";
         retryAfter(ATTEMPT_MS, this::attempt);

@@ -36,6 +36,8 @@ final class Submitter {
 
   private static final int MAX_CHARS_PER_CALL = 256 << 10;
 
+  private static final int MAX_KEY_DRAWS = 64;
+
   private final Context context;
   private final Router router;
   private final Caller caller;
@@ -108,10 +110,7 @@ final class Submitter {
       TaskRequest task = tasks.get(i);
       Lane lane = requireNonNull(lanes.leaf(task.lane()));
       // Every task has a key, as that is what makes this peer's own retries harmless.
-      String key =
-          task.key() != null
-              ? task.key()
-              : "auto-" + context.self() + "-" + HexFormat.of().toHexDigits(firstOrigin + i);
+      String key = task.key() != null ? task.key() : drawKey(lane, firstOrigin + i);
       NewTask keyed =
           new NewTask(lane.id(), firstOrigin + i, task.key() != null ? task : task.withKey(key));
       byShard.computeIfAbsent(lane.shardOf(key), _ -> new ArrayDeque<>()).add(new Item(i, keyed));
@@ -119,6 +118,16 @@ final class Submitter {
     Submission[] answers = new Submission[tasks.size()];
     Countdown shards = new Countdown(byShard.size(), () -> reply.ok(Arrays.asList(answers)));
     byShard.forEach((shard, items) -> sendNext(shard, items, answers, shards));
+  }
+
+  /** A key of this peer's making, for a shard that can take the task if the lane has one. */
+  private String drawKey(Lane lane, long origin) {
+    String first = "auto-" + context.self() + "-" + HexFormat.of().toHexDigits(origin);
+    String key = first;
+    for (int draw = 1; draw < MAX_KEY_DRAWS && !router.inReach(lane.shardOf(key)); draw++) {
+      key = first + "-" + draw;
+    }
+    return key;
   }
 
   private void sendNext(int shard, Deque<Item> left, Submission[] answers, Countdown shards) {

@@ -15,7 +15,6 @@ import dev.allot.view.AgreedView;
 import dev.allot.view.Amendment;
 import dev.allot.view.Decree;
 import dev.allot.view.Member;
-import dev.allot.view.Member.State;
 import dev.allot.view.ShardAmendment;
 import java.util.Collection;
 import java.util.LinkedHashSet;
@@ -90,7 +89,7 @@ final class Chair implements Election.Question {
     for (Petition petition : petitions) {
       switch (petition) {
         case Accusation accusation -> judge.hear(accusation);
- case Presence(PeerId member) -> judge.notePresent(member);
+        case Presence(PeerId member) -> judge.notePresent(member);
         case Application application ->
             applications.put(application.member().id(), application, PETITION_LIFE_MS);
         case Inquiry inquiry -> census.take(inquiry);
@@ -105,8 +104,9 @@ final class Chair implements Election.Question {
     return switch (petition) {
       case Accusation accusation when accusation.evidence() == Evidence.REFUSED -> 0;
       case Accusation accusation when accusation.evidence() == Evidence.NEEDED ->
- Math.max(GATHER_MS, spacingLeftMs() / 2);
- case Accusation _, Application _, Inquiry _, Presence _ -> Math.max(GATHER_MS, spacingLeftMs());
+          Math.max(GATHER_MS, spacingLeftMs() / 2);
+      case Accusation _, Application _, Inquiry _, Presence _ ->
+          Math.max(GATHER_MS, spacingLeftMs());
       case Amend(ShardAmendment.Whole _) -> Math.max(GATHER_COPIES_MS, spacingLeftMs());
       case Plea _, Resignation _, Amend _ -> spacingLeftMs();
     };

@@ -1,8 +1,5 @@
 package dev.allot.membership;
 
-import java.util.Comparator;
-import java.util.SplittableRandom;
-import java.util.stream.Stream;
 import static java.util.Objects.requireNonNull;
 
 import dev.allot.env.Address;
@@ -14,7 +11,10 @@ import dev.allot.membership.Petition.Accusation;
 import dev.allot.membership.Petition.Evidence;
 import dev.allot.membership.Petition.Presence;
 import dev.allot.view.Member;
+import java.util.Comparator;
 import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 final class Courier {
   private static final long MIN_TIMEOUT_MS = 200;
   private static final long MAX_TIMEOUT_MS = 4000;
-  
+
   /**
    * In a large failure each voter is dialled by its part of the pool at once. Peers that moved on
    * before it got to them would dial all the voters, and stall them all.
@@ -72,9 +72,8 @@ final class Courier {
   }
 
   void submit(Petition petition) {
- boolean fleeting = petition instanceof Accusation || petition instanceof Presence;
-    outbox.put(
-        petition, petition, fleeting ? REPORT_LIFE_MS : PETITION_LIFE_MS);
+    boolean fleeting = petition instanceof Accusation || petition instanceof Presence;
+    outbox.put(petition, petition, fleeting ? REPORT_LIFE_MS : PETITION_LIFE_MS);
     departure.setWithinMs(0);
   }
 
@@ -202,7 +201,8 @@ final class Courier {
     }
     // The chairs come last, as they must stay free to decide.
     List<Member> chairs = voters.stream().limit(Chair.WARM_CHAIRS).toList();
-    return open.min(Comparator.<Member, Boolean>comparing(chairs::contains).thenComparingLong(this::lot))
+    return open.min(
+            Comparator.<Member, Boolean>comparing(chairs::contains).thenComparingLong(this::lot))
         .orElse(null);
   }
 

@@ -1,13 +1,6 @@
 package dev.allot.membership;
 
-import dev.allot.api.ApiError;
-import dev.allot.api.Lanes;
-import dev.allot.api.Reply;
-import dev.allot.env.Address;
-import dev.allot.env.Context;
-import dev.allot.env.PeerConfig;
 import dev.allot.env.PeerId;
-import dev.allot.membership.MembershipFact.ViewInstalled;
 import dev.allot.membership.MembershipMessage.Beat;
 import dev.allot.membership.MembershipMessage.Beckon;
 import dev.allot.membership.MembershipMessage.Decided;
@@ -27,14 +20,6 @@ import dev.allot.membership.MembershipMessage.Referral;
 import dev.allot.membership.MembershipMessage.RollCall;
 import dev.allot.membership.MembershipMessage.Voted;
 import dev.allot.membership.MembershipMessage.WholeView;
-import dev.allot.membership.Petition.Amend;
-import dev.allot.view.AgreedView;
-import dev.allot.view.Amendment;
-import dev.allot.view.Decree;
-import dev.allot.view.View;
-import java.util.ArrayList;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** Hands each message to its part, and follows up any sign in it of a later view. */
 final class Inbox {
@@ -99,8 +84,7 @@ final class Inbox {
   }
 
   private void present(PeerId from, Present present) {
-        parts.chair.receive(from, present);
+    parts.chair.receive(from, present);
     parts.feed.heardOf(present.epoch(), present.peer().address());
   }
-
 }

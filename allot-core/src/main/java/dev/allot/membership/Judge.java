@@ -1,7 +1,5 @@
 package dev.allot.membership;
 
-import java.util.stream.Collectors;
-import java.util.Set;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -17,15 +15,16 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Consumer;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
  * A voter's opinion on who is suspect, who is fit again, and whose time is up.
  *
  * <p>Two accusers make a suspect, or one refused connection. Across a cut each side accuses the
- * other. So those that nobody hears go first, and what they said then no longer counts. Members that
- * still reach the voters are judged only once that has settled, those in most disputes first.
+ * other. So those that nobody hears go first, and what they said then no longer counts. Members
+ * that still reach the voters are judged only once that has settled, those in most disputes first.
  */
 final class Judge {
   /** With the 2 s that suspicion takes, this is 15 s of silence. */
@@ -83,7 +82,7 @@ final class Judge {
   Judge(Self self, Witnesses witnesses) {
     this.self = self;
     this.witnesses = witnesses;
- present = new Expiring<>(self, MAX_REMEMBERED);
+    present = new Expiring<>(self, MAX_REMEMBERED);
     charges = new Expiring<>(self, MAX_REMEMBERED);
     restoredInEpoch = new Expiring<>(self, MAX_REMEMBERED);
     opponents = new Expiring<>(self, MAX_REMEMBERED);
@@ -121,7 +120,7 @@ final class Judge {
     return requireNonNullElse(quarrels.get(member), 0);
   }
 
-void notePresent(PeerId member) {
+  void notePresent(PeerId member) {
 
     present.put(member, true, manyAccused ? SLOW_PRESENCE_LIFE_MS : PRESENCE_LIFE_MS);
   }
@@ -174,7 +173,8 @@ void notePresent(PeerId member) {
         weighLone(standing.getFirst(), draft);
       } else if (!standing.isEmpty()
           && (!onlySilent || silenceSuffices(subject, standing, bySubject.keySet()))) {
- opponents.remove(subject); draft.mark(subject, State.SUSPECT);
+        opponents.remove(subject);
+        draft.mark(subject, State.SUSPECT);
         calmAtMs = present.has(subject) ? calmAtMs : self.nowMs() + CALM_MS;
       }
     }
@@ -201,8 +201,9 @@ void notePresent(PeerId member) {
   private boolean counts(Accusation accusation, Draft draft) {
     return Stream.of(accusation.accuser(), accusation.subject())
         .allMatch(
-            party -> draft.trusts(party)
-                  && accusation.epoch() >= requireNonNullElse(restoredInEpoch.get(party), 0L));
+            party ->
+                draft.trusts(party)
+                    && accusation.epoch() >= requireNonNullElse(restoredInEpoch.get(party), 0L));
   }
 
   private void weighLone(Charge charge, Draft draft) {

@@ -1,40 +1,12 @@
 package dev.allot.membership;
 
-import java.util.Optional;
 import dev.allot.api.ApiError;
 import dev.allot.api.Lanes;
 import dev.allot.api.Reply;
-import dev.allot.env.Address;
-import dev.allot.env.Context;
-import dev.allot.env.PeerConfig;
 import dev.allot.env.PeerId;
-import dev.allot.membership.MembershipFact.ViewInstalled;
-import dev.allot.membership.MembershipMessage.Beat;
-import dev.allot.membership.MembershipMessage.Beckon;
-import dev.allot.membership.MembershipMessage.Decided;
-import dev.allot.membership.MembershipMessage.Dismissed;
-import dev.allot.membership.MembershipMessage.FetchView;
-import dev.allot.membership.MembershipMessage.Invitation;
-import dev.allot.membership.MembershipMessage.Knock;
-import dev.allot.membership.MembershipMessage.Latest;
-import dev.allot.membership.MembershipMessage.NewerView;
-import dev.allot.membership.MembershipMessage.Outbid;
-import dev.allot.membership.MembershipMessage.PetitionReceipt;
-import dev.allot.membership.MembershipMessage.Petitions;
 import dev.allot.membership.MembershipMessage.Present;
-import dev.allot.membership.MembershipMessage.Promised;
-import dev.allot.membership.MembershipMessage.Proposal;
-import dev.allot.membership.MembershipMessage.Referral;
-import dev.allot.membership.MembershipMessage.RollCall;
-import dev.allot.membership.MembershipMessage.Voted;
-import dev.allot.membership.MembershipMessage.WholeView;
-import dev.allot.membership.Petition.Amend;
-import dev.allot.view.AgreedView;
-import dev.allot.view.Amendment;
-import dev.allot.view.Decree;
 import dev.allot.view.View;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Runs the two things that only an operator may start, one of each at a time. */

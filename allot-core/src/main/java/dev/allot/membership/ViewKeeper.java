@@ -7,26 +7,6 @@ import dev.allot.env.Address;
 import dev.allot.env.Context;
 import dev.allot.env.PeerConfig;
 import dev.allot.env.PeerId;
-import dev.allot.membership.MembershipFact.ViewInstalled;
-import dev.allot.membership.MembershipMessage.Beat;
-import dev.allot.membership.MembershipMessage.Beckon;
-import dev.allot.membership.MembershipMessage.Decided;
-import dev.allot.membership.MembershipMessage.Dismissed;
-import dev.allot.membership.MembershipMessage.FetchView;
-import dev.allot.membership.MembershipMessage.Invitation;
-import dev.allot.membership.MembershipMessage.Knock;
-import dev.allot.membership.MembershipMessage.Latest;
-import dev.allot.membership.MembershipMessage.NewerView;
-import dev.allot.membership.MembershipMessage.Outbid;
-import dev.allot.membership.MembershipMessage.PetitionReceipt;
-import dev.allot.membership.MembershipMessage.Petitions;
-import dev.allot.membership.MembershipMessage.Present;
-import dev.allot.membership.MembershipMessage.Promised;
-import dev.allot.membership.MembershipMessage.Proposal;
-import dev.allot.membership.MembershipMessage.Referral;
-import dev.allot.membership.MembershipMessage.RollCall;
-import dev.allot.membership.MembershipMessage.Voted;
-import dev.allot.membership.MembershipMessage.WholeView;
 import dev.allot.membership.Petition.Amend;
 import dev.allot.view.AgreedView;
 import dev.allot.view.Amendment;
@@ -34,7 +14,6 @@ import dev.allot.view.Decree;
 import dev.allot.view.View;
 import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** One incarnation's membership: it keeps time for the parts, and takes the peer's requests. */
 public final class ViewKeeper implements Membership {
@@ -166,7 +145,8 @@ public final class ViewKeeper implements Membership {
   @Override
   public List<String> waitingFor() {
     List<String> reasons =
-        new ArrayList<>(self.admitted() ? parts.standing.waitingFor() : List.of(parts.joiner.waitingFor()));
+        new ArrayList<>(
+            self.admitted() ? parts.standing.waitingFor() : List.of(parts.joiner.waitingFor()));
     parts.chair.waitingFor().ifPresent(reasons::add);
     if (self.disk().stalled()) {
       reasons.add("This peer cannot write its membership state. Its disk may be full.");

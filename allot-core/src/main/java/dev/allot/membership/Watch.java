@@ -18,8 +18,8 @@ import org.jspecify.annotations.Nullable;
  * Beats to this peer's neighbours, and accuses those that stop answering.
  *
  * <p>Each tick beats to two links, so each link carries only one beat a second, yet two of a peer's
- * observers always expect one within a tick. That makes detection quick and the cost low. A
- * member that this peer needs is asked at every tick, and so can be given less time.
+ * observers always expect one within a tick. That makes detection quick and the cost low. A member
+ * that this peer needs is asked at every tick, and so can be given less time.
  */
 final class Watch {
   static final long TICK_MS = 250;

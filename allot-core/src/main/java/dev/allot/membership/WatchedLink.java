@@ -1,6 +1,7 @@
 package dev.allot.membership;
 
 import static java.util.Objects.requireNonNull;
+
 import dev.allot.membership.MembershipMessage.Beat;
 import dev.allot.view.Member;
 import org.jspecify.annotations.Nullable;
@@ -41,7 +42,7 @@ final class WatchedLink {
     receivedAtMs = nowMs;
     if (beat.heldMs() >= 0) {
       confirmedAtMs = beat.echoMs();
- askedAtMs = NEVER;
+      askedAtMs = NEVER;
       dueAtMs = Math.min(nowMs, beat.echoMs() + PERIOD_MS) + beat.nextInMs();
     }
   }

@@ -1,10 +1,11 @@
 package dev.allot.membership;
 
-import java.util.function.Predicate;
-import java.util.List;
-import dev.allot.view.Member;
 import dev.allot.env.PeerId;
+import dev.allot.view.Member;
 import dev.allot.view.Roster;
+import java.util.List;
+import java.util.function.Predicate;
+
 /**
  * Who watched each member before the latest run of changes. In a large failure most of them may be
  * lost with it, and its new neighbours have yet to open their links.
@@ -37,7 +38,8 @@ final class Witnesses {
   /** Whether most of the member's witnesses are lost or pass the test. */
   boolean mostAreLostOr(PeerId member, Predicate<PeerId> test) {
     List<Member> witnesses = of(member);
-    return 2 * witnesses.stream().map(Member::id).filter(test.or(this::lost)).count() > witnesses.size();
+    return 2 * witnesses.stream().map(Member::id).filter(test.or(this::lost)).count()
+        > witnesses.size();
   }
 
   private List<Member> of(PeerId member) {

@@ -1,7 +1,7 @@
 package dev.allot.replication;
 
-import dev.allot.view.ShardAmendment;
 import dev.allot.env.PeerId;
+import dev.allot.view.ShardAmendment;
 import dev.allot.view.View;
 import org.jspecify.annotations.Nullable;
 
@@ -64,7 +64,7 @@ final class Duty {
   }
 
   void receive(PeerId from, ShardMessage message) {
- ownerActive = true;
+    ownerActive = true;
     switch (message) {
       case ShardMessage.Append append when follower != null -> follower.handle(append);
       case ShardMessage.Synced synced when log != null -> log.handle(from, synced);

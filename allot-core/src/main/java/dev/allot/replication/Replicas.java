@@ -136,7 +136,8 @@ public final class Replicas implements Replication {
     View current = requireNonNull(view);
     Member self = requireNonNull(current.member(context.self()));
     holdings.forEach(holding -> disk.guard(() -> holding.advance(self)));
-    if (holdings.stream().noneMatch(Holding::vacant) && new ShardOverview(current).settled(self.id())) {
+    if (holdings.stream().noneMatch(Holding::vacant)
+        && new ShardOverview(current).settled(self.id())) {
       fitness.healed();
     }
     keepTicking();
@@ -198,7 +199,9 @@ public final class Replicas implements Replication {
     }
     if (ticks % WARM_TICKS == 1) {
       // So that a failover does not begin with a handshake.
-      new ShardOverview(requireNonNull(view)).setMates(context.self()).forEach(context.network()::warm);
+      new ShardOverview(requireNonNull(view))
+          .setMates(context.self())
+          .forEach(context.network()::warm);
     }
     keepTicking();
   }

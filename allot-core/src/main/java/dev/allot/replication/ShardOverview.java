@@ -85,8 +85,6 @@ record ShardOverview(View view) {
         : "needs 3 replicas to take work, and waits for " + absent + " or for a new peer";
   }
 
-  
-
   private Stream<ReplicaSet> sets() {
     return view.shards().sets().stream();
   }

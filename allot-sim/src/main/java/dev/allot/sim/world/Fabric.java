@@ -1,6 +1,7 @@
 package dev.allot.sim.world;
 
 import static java.util.Objects.requireNonNull;
+
 import dev.allot.codec.Codec;
 import dev.allot.env.Envelope;
 import dev.allot.env.Message;
@@ -178,7 +179,7 @@ public final class Fabric {
       boolean fromSide = side.get(from.index());
       return fromSide != side.get(to.index())
           && (bothWays || fromSide)
- && (reached == null || reached.get(from.index()) || reached.get(to.index()))
+          && (reached == null || reached.get(from.index()) || reached.get(to.index()))
           && (otherSide == null || otherSide.get((fromSide ? to : from).index()));
     }
   }

@@ -60,7 +60,7 @@ final class ProcessLoop implements Loop {
       return;
     }
     if (paused || busy) {
- held.add(input);
+      held.add(input);
     } else if (inTurn) {
       afterMicros(0, input);
     } else {

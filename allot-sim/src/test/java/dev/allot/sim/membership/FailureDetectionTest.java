@@ -1,12 +1,12 @@
 package dev.allot.sim.membership;
 
-import java.util.ArrayList;
-import dev.allot.view.Member;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.allot.env.PeerId;
 import dev.allot.sim.world.Machine;
 import dev.allot.sim.world.World;
+import dev.allot.view.Member;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;

@@ -1,15 +1,15 @@
 package dev.allot.sim.membership;
 
-import dev.allot.view.AgreedView;
-import java.util.HashSet;
-import java.util.List;
-import dev.allot.membership.MembershipFact;
 import dev.allot.env.PeerId;
-import java.util.Set;
-import java.util.SplittableRandom;
+import dev.allot.membership.MembershipFact;
 import dev.allot.sim.world.Fabric;
 import dev.allot.sim.world.Machine;
 import dev.allot.sim.world.Observer;
+import dev.allot.view.AgreedView;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.SplittableRandom;
 
 /**
  * A third of a pool is cut off as it is on crowded machines: the cut takes time to reach them all,
@@ -29,7 +29,12 @@ final class SlowSplit implements Observer {
    * @param frozen how many ever lost touch
    */
   record Outcome(
-      long mostSuspectMs, long allSuspectMs, long suspected, long frozen, long removed, long views) {}
+      long mostSuspectMs,
+      long allSuspectMs,
+      long suspected,
+      long frozen,
+      long removed,
+      long views) {}
 
   private SlowSplit() {}
 
@@ -61,7 +66,7 @@ final class SlowSplit implements Observer {
       allSuspectMs = left == 0 ? Math.min(allSuspectMs, nowMs) : allSuspectMs;
       larger.stream().filter(peer -> !pool.host(peer).keeper().inTouch()).forEach(frozen::add);
     }
-return new Outcome(
+    return new Outcome(
         mostSuspectMs,
         allSuspectMs,
         healthy.stream().filter(pool.agreement.everSuspect()::contains).count(),

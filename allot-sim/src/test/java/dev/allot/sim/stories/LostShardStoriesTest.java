@@ -1,0 +1,70 @@
+package dev.allot.sim.stories;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.allot.api.Submission;
+import dev.allot.api.TaskRequest;
+import dev.allot.env.PeerId;
+import dev.allot.lane.Lane;
+import dev.allot.sim.world.Machine;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** All three replicas of one of a lane's shards are cut off from the larger side. */
+class LostShardStoriesTest {
+  private static final int SLOTS = 4;
+  private static final int PEERS = 15;
+
+  private final Stage stage = new Stage(4, Map.of("a", Stage.lane(1)), Stage.peers(PEERS, SLOTS));
+
+  @Test
+  void tasksWithoutKeysGoToTheLanesOtherShardsAndFillThePool() {
+    cutOffOneShard();
+
+    stage.submit(Collections.nCopies(600, Stage.sleep("a", 2000)));
+    stage.world.runForMs(10_000);
+
+    assertThat(stage.slotsUsed(5000, "a")).isGreaterThan(0.95 * (PEERS - 3) * SLOTS);
+  }
+
+  @Test
+  void itsKeysAreRefusedAtOnceAndTakenAfterTheHealing() {
+    int lost = cutOffOneShard();
+    Lane lane = requireNonNull(stage.view().charter().lanes().leaf("a"));
+    List<TaskRequest> tasks =
+        IntStream.range(0, 40).mapToObj(i -> TaskRequest.sleep("a", "key" + i, 10)).toList();
+
+    long sentAtMs = stage.world.nowMs();
+    List<Submission> answers = stage.call((api, reply) -> api.submit(tasks, reply));
+
+    assertThat(stage.world.nowMs() - sentAtMs).isLessThan(50);
+    List<TaskRequest> refused =
+        IntStream.range(0, tasks.size())
+            .filter(i -> answers.get(i).status() == Submission.Status.REFUSED)
+            .mapToObj(tasks::get)
+            .toList();
+    assertThat(refused)
+        .isNotEmpty()
+        .isEqualTo(tasks.stream().filter(task -> lane.shardOf(task.key()) == lost).toList());
+
+    stage.world.network().heal();
+    stage.world.runForMs(10_000);
+    stage.submit(refused);
+  }
+
+  private int cutOffOneShard() {
+    PeerId gateway = requireNonNull(stage.pool.host(0).peer()).id();
+    int shard = stage.view().shards().set(0).seated(gateway) ? 1 : 0;
+    List<Machine> replicas =
+        stage.view().shards().set(shard).seats().stream()
+            .map(seat -> stage.world.machineAt(seat.address()))
+            .toList();
+    stage.world.network().split(replicas);
+    stage.world.runForMs(5000);
+    return shard;
+  }
+}
