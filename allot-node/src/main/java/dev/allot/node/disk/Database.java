@@ -20,7 +20,7 @@ import org.rocksdb.Status;
 import org.rocksdb.WriteBatch;
 import org.rocksdb.WriteOptions;
 
-/** An open RocksDB. One thread reads and writes it, and another may sync it meanwhile. */
+/** An open RocksDB. One thread at a time writes it, while others may read and sync it. */
 final class Database implements AutoCloseable {
   private final Path folder;
   private final SyncMark synced;

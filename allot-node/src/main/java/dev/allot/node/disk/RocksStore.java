@@ -15,13 +15,12 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ExecutorService;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The protocol's store. Reads and writes run on the loop, mostly in memory. Syncs run on a thread
+ * The protocol's store. Reads run on the loop, mostly in memory. Writes and syncs run on a thread
  * of their own, and all that are asked for during one share the next.
  */
 public final class RocksStore implements Store, AutoCloseable {
@@ -57,24 +56,17 @@ public final class RocksStore implements Store, AutoCloseable {
 
   @Override
   public byte @Nullable [] get(byte[] key) {
-    return session().database.get(key);
+    return session().get(key);
   }
 
   @Override
   public List<Row> scan(byte[] from, byte[] to, int maxRows, int maxBytes) {
-    return session().database.scan(from, to, maxRows, maxBytes);
+    return session().scan(from, to, maxRows, maxBytes);
   }
 
   @Override
   public void write(List<Mutation> mutations) {
-    Session open = session();
-    try {
-      open.database.write(mutations);
-    } catch (DiskException e) {
-      // RocksDB refuses all writes after a failed one.
-      open.failure = e;
-      throw e;
-    }
+    session().write(mutations);
   }
 
   @Override
@@ -84,7 +76,7 @@ public final class RocksStore implements Store, AutoCloseable {
 
   @Override
   public boolean reopen() {
-    if (session == null || session.failure == null) {
+    if (session == null || session.failure() == null) {
       return false;
     }
     closeSession();
@@ -130,9 +122,9 @@ public final class RocksStore implements Store, AutoCloseable {
         throw openFailure;
       }
       Database.loadLibrary(requireNonNull(folder.getParent()));
-      session = new Session(new Database(folder));
+      session = new Session(new Database(folder), loop, syncer, log);
     }
-    DiskException failure = session.failure;
+    DiskException failure = session.failure();
     if (failure != null) {
       throw failure;
     }
@@ -141,7 +133,7 @@ public final class RocksStore implements Store, AutoCloseable {
 
   private void closeSession() {
     if (session != null) {
-      session.database.close();
+      session.close();
       session = null;
     }
   }
@@ -151,59 +143,5 @@ public final class RocksStore implements Store, AutoCloseable {
   public void close() {
     closeSession();
     syncer.close();
-  }
-
-  /** One opening of the database, with the syncs that wait for it. */
-  private final class Session {
-    final Database database;
-    volatile @Nullable DiskException failure;
-    private List<Runnable> askedThisTurn = new ArrayList<>();
-    private List<Runnable> handedOver = new ArrayList<>();
-
-    Session(Database database) {
-      this.database = database;
-    }
-
-    void sync(Runnable onDurable) {
-      if (askedThisTurn.isEmpty()) {
-        loop.atEndOfTurn(this::handOver);
-      }
-      askedThisTurn.add(onDurable);
-    }
-
-    private synchronized void handOver() {
-      if (handedOver.isEmpty()) {
-        syncer.execute(this::syncHandedOver);
-      }
-      handedOver.addAll(askedThisTurn);
-      askedThisTurn = new ArrayList<>();
-    }
-
-    private synchronized List<Runnable> takeHandedOver() {
-      List<Runnable> callbacks = handedOver;
-      handedOver = new ArrayList<>();
-      return callbacks;
-    }
-
-    private void syncHandedOver() {
-      List<Runnable> callbacks = takeHandedOver();
-      try {
-        // After a failed sync the kernel may have dropped the pages, so a later success is a lie.
-        if (failure == null && database.sync()) {
-          loop.execute(() -> callBack(callbacks));
-        }
-      } catch (DiskException e) {
-        failure = e;
-        log.say("a sync failed: " + e.getMessage());
-      }
-    }
-
-    private void callBack(List<Runnable> callbacks) {
-      for (Runnable callback : callbacks) {
-        if (equals(session)) {
-          callback.run();
-        }
-      }
-    }
   }
 }

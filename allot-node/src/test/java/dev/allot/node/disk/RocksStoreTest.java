@@ -12,6 +12,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.SortedMap;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
@@ -87,6 +90,46 @@ class RocksStoreTest {
     assertThat(keys("", 10, 3)).containsExactly("b", "e");
     assertThat(test.call(() -> store.get(bytes("a")))).isNull();
     assertThat(test.call(() -> store.get(bytes("b")))).isEqualTo(bytes("v"));
+  }
+
+  @Test
+  void readsSeeEveryWriteWhetherOrNotTheDatabaseHasTakenIt() throws InterruptedException {
+    var random = new SplittableRandom(1);
+    var expected = new TreeMap<String, String>();
+    for (int turn = 0; turn < 300; turn++) {
+      test.run(() -> IntStream.range(0, 20).forEach(_ -> writeOrCompare(random, expected)));
+    }
+    writeAndSync(List.of());
+    reopen();
+
+    assertThat(keys("", 100, 10_000)).containsExactlyElementsOf(expected.keySet());
+  }
+
+  private void writeOrCompare(SplittableRandom random, SortedMap<String, String> expected) {
+    int first = random.nextInt(10, 50);
+    String key = Integer.toString(first);
+    String end = Integer.toString(first + random.nextInt(1, 5));
+    switch (random.nextInt(12)) {
+      case 0 -> {
+        store.write(List.of(Mutation.deleteRange(bytes(key), bytes(end))));
+        expected.subMap(key, end).clear();
+      }
+      case 1 -> {
+        store.write(List.of(Mutation.delete(bytes(key))));
+        expected.remove(key);
+      }
+      case 2 ->
+          assertThat(store.scan(bytes(key), bytes(end), 100, 10_000))
+              .map(row -> new String(row.value(), UTF_8))
+              .containsExactlyElementsOf(expected.subMap(key, end).values());
+      case 3, 4, 5, 6 -> {
+        expected.put(key, "v" + random.nextInt());
+        store.write(List.of(Mutation.put(bytes(key), bytes(expected.get(key)))));
+      }
+      default ->
+          assertThat(store.get(bytes(key)))
+              .isEqualTo(expected.containsKey(key) ? bytes(expected.get(key)) : null);
+    }
   }
 
   @Test
