@@ -29,9 +29,9 @@ JVM on a task's path.
 - **Namespaces and Landlock on a Java thread, through the foreign function API.** A process with
   threads cannot enter a user namespace, so an unprivileged peer would need a second JVM or a second design.
 - **Landlock alone.** It cannot kill a task's strays, and it allows paths rather than denying them,
-  so "everything but the key" is awkward. It would serve hosts that forbid user namespaces, which
-  today must opt out.
-- **An account for each lane.** It would make teams' files private, but needs root and accounts that exist.
+  so "everything but the key" is awkward. It came back later, for hosts that forbid namespaces; see below.
+- **An account for each lane.** It makes teams' files private, but needs root and accounts that exist, so it is the operator's
+  choice (`--task-user LANE=NAME`). Made-up uids would need no set-up, but then nobody could read a task's files afterwards.
 - **The cgroup freezer.** An unprivileged peer often has no cgroup. SIGSTOP to the tree works everywhere.
 
 ## Decision
@@ -71,3 +71,26 @@ creating each task's script and scratch folder 12%. Reusing those two files is t
 A peer's first command costs about 100 ms, spread over the account look-up, class loading, reading
 the machine's memory and the first cell. It sets the p99 of a new pool. Setting up at start would
 hide it, at a cost to every peer that never runs a command, and was not built.
+
+## Hosts that forbid namespaces
+
+Docker's defaults and Ubuntu 24.04 forbid them, and those are where most people first try a tool. `allot up` used to turn isolation
+off there and print a warning, so a task could read the pool key. Refusing is safe, but then nothing works. Landlock needs no privilege,
+and since Linux 6.12 it confines signals too. Someone has to make its system calls between fork and exec:
+
+| who | verdict |
+| --- | --- |
+| A Java thread that restricts itself and then spawns | Only reasoned about. The JDK starts its process reaper from the spawning thread, so a thread of the peer would be inside the task's domain, and a signal to it would kill the peer. Strays could be found only by signalling every process. |
+| `setpriv` | The util-linux of Debian 12 has no Landlock options. |
+| **Perl as the cell's first process** | Built. It is in every Debian and Ubuntu image, stays outside the domain, and as a subreaper gets the task's orphans as its own children. |
+
+`allot bench-commands`, 3 peers of 4 slots on 6 busy, shared cores, warm, one run each. A seccomp filter that refuses `unshare` stood in for such a host.
+
+| isolation | tasks a second | start wait, median and p99 |
+| --- | --- | --- |
+| Namespaces, ordinary user | 1,437 | 8.8 and 20.9 ms |
+| Landlock, ordinary user | 533 | 16.8 and 26.6 ms |
+| Landlock, root | 608 | 16.4 and 27.4 ms |
+
+Landlock can only allow, so each task lists the folders on the way to every secret and allows their other entries. In these runs one of them
+was a crowded `/tmp`. It also does not see `prlimit`, with which a task could kill any process of its account; a seccomp filter of nine instructions closes that.

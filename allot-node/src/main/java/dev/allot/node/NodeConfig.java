@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 import dev.allot.env.Address;
 import dev.allot.env.PeerConfig;
 import dev.allot.node.exec.ExecConfig;
+import dev.allot.node.exec.TaskUsers;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -20,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param grace how long running tasks get to finish after SIGTERM
  * @param hide what tasks must not read, besides the key and the data folder
  * @param isolate false if the operator opts out of isolating tasks
- * @param taskUser the account that tasks run under if the peer is root
+ * @param taskUsers the accounts that tasks run under if the peer is root
  * @param recordRuns a file to which every run's start and end is appended, for benchmarks
  */
 public record NodeConfig(
@@ -36,12 +37,12 @@ public record NodeConfig(
     Duration grace,
     List<Path> hide,
     boolean isolate,
-    String taskUser,
+    TaskUsers taskUsers,
     @Nullable Path recordRuns) {
 
   ExecConfig execConfig() {
     List<Path> hidden = Stream.concat(Stream.of(key, data), hide.stream()).toList();
-    return new ExecConfig(data.resolve("tasks"), hidden, slots, isolate, taskUser);
+    return new ExecConfig(data.resolve("tasks"), hidden, slots, isolate, taskUsers);
   }
 
   PeerConfig peerConfig() {

@@ -8,7 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.allot.env.Address;
-import dev.allot.node.exec.ExecConfig;
+import dev.allot.node.exec.TaskUsers;
 import dev.allot.node.log.Log;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -67,7 +67,7 @@ class NodeTest {
         Duration.ofSeconds(1),
         List.of(),
         false,
-        ExecConfig.DEFAULT_TASK_USER,
+        TaskUsers.DEFAULT,
         null);
   }
 

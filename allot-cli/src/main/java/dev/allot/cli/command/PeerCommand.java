@@ -5,7 +5,7 @@ import dev.allot.bench.fault.Tampering;
 import dev.allot.env.Address;
 import dev.allot.node.Node;
 import dev.allot.node.NodeConfig;
-import dev.allot.node.exec.ExecConfig;
+import dev.allot.node.exec.TaskUsers;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -103,9 +103,10 @@ public final class PeerCommand extends Subcommand {
 
   @Option(
       names = "--task-user",
-      paramLabel = "NAME",
-      description = "The account of tasks, if the peer is root. Default: nobody.")
-  String taskUser = ExecConfig.DEFAULT_TASK_USER;
+      paramLabel = "[LANE=]NAME",
+      description =
+          "The account of all tasks, or of those under LANE, if the peer is root. Default: nobody.")
+  List<String> taskUsers = new ArrayList<>();
 
   @Option(
       names = "--record-runs",
@@ -137,7 +138,7 @@ public final class PeerCommand extends Subcommand {
             grace,
             hide,
             !noIsolation,
-            taskUser,
+            TaskUsers.parse(taskUsers),
             recordRuns);
     Path faults = tampering;
     Node.run(config, real -> faults == null ? real : Tampering.wrap(real, faults));

@@ -10,6 +10,7 @@ import dev.allot.cli.output.LaneShares;
 import dev.allot.cli.output.Text;
 import dev.allot.client.AllotClient;
 import dev.allot.client.ClientConfig;
+import dev.allot.node.exec.Isolation;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
@@ -98,14 +99,8 @@ public final class UpCommand extends Subcommand {
       throw usage("--slots must not be negative");
     }
     Lanes lanes = lanesFile == null ? DEFAULT_LANES : LaneFile.read(lanesFile);
-    // Only this user can reach a local pool, so there is no other team to keep apart.
-    if (!peerArguments.contains(NO_ISOLATION) && IsolationProbe.onlyWorksWithoutIsolation()) {
-      err()
-          .println(
-              "This host cannot isolate tasks, so the peers get "
-                  + NO_ISOLATION
-                  + ". Give no one else a token.");
-      peerArguments.add(NO_ISOLATION);
+    if (!peerArguments.contains(NO_ISOLATION)) {
+      warnIfCommandsWillBeRefused();
     }
     LocalPool pool = LocalPool.create(folder, new PoolOptions(List.of(), peerArguments, true));
     try (var _ = new ExitGuard(pool::destroy)) {
@@ -114,6 +109,15 @@ public final class UpCommand extends Subcommand {
     } catch (RuntimeException e) {
       pool.destroy();
       throw e;
+    }
+  }
+
+  private void warnIfCommandsWillBeRefused() {
+    try {
+      var _ = Isolation.best();
+    } catch (IOException e) {
+      err().println("This host will run --sleep tasks and refuse commands, as " + e.getMessage());
+      err().println("For that: allot down; allot up -- " + NO_ISOLATION);
     }
   }
 

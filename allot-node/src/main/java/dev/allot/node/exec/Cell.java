@@ -13,26 +13,25 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
 /**
- * PID, mount and IPC namespaces that run one task at a time. When the cell's first process dies,
- * the kernel kills all the others. {@code cell.sh} is that process, and describes the protocol.
+ * A first process that runs one task at a time, apart from everything else on the host, and that no
+ * process of a task outlives. {@code cell.sh} describes the protocol.
  */
 final class Cell {
   private static final int SET_UP_LIMIT_SECONDS = 30;
-  private static final String NEEDS =
-      " (it needs root or user namespaces; for trusted teams, start it with --no-isolation)";
 
   private final Process process;
   private final ProcessHandle init;
   private final CellFiles files;
   private final MountPlan plan;
-  private final boolean isolated;
+  private final Isolation isolation;
+  private boolean frozen;
 
   /** Waits until the cell is ready, and throws with the system's own words if it fails. */
-  Cell(Process process, CellFiles files, MountPlan plan, boolean isolated) throws IOException {
+  Cell(Process process, CellFiles files, MountPlan plan, Isolation isolation) throws IOException {
     this.process = process;
     this.files = files;
     this.plan = plan;
-    this.isolated = isolated;
+    this.isolation = isolation;
     CompletableFuture<Boolean> ready = new CompletableFuture<>();
     var _ =
         ready
@@ -46,15 +45,13 @@ final class Cell {
       String reason = new String(process.getErrorStream().readAllBytes(), UTF_8).strip();
       process.onExit().join();
       throw new IOException(
-          reason.isEmpty()
-              ? "a cell was killed or stuck while starting"
-              : reason + (isolated ? NEEDS : ""));
+          reason.isEmpty() ? "a cell was killed or stuck while starting" : reason);
     }
     init =
         ProcessHandle.of(Long.parseLong(pid))
             .filter(
                 found ->
-                    isolated
+                    isolation == Isolation.NAMESPACES
                         ? found.parent().equals(Optional.of(process.toHandle()))
                         : found.pid() == process.pid())
             .orElseThrow(() -> abandon(process));
@@ -82,20 +79,31 @@ final class Cell {
   }
 
   void freeze() throws IOException {
+    frozen = true;
     ProcessTree.stop(init);
   }
 
   void thaw() throws IOException {
+    frozen = false;
     ProcessTree.resume(init);
   }
 
   void kill() throws IOException {
-    if (!isolated) {
-      init.descendants().forEach(ProcessHandle::destroyForcibly);
-    }
-    init.destroyForcibly();
-    if (!isolated) {
-      process.getOutputStream().close();
+    switch (isolation) {
+      // The kernel kills a PID namespace with its first process.
+      case NAMESPACES -> init.destroyForcibly();
+      // The first process must live to kill the others, which it does when its input ends.
+      case LANDLOCK -> {
+        if (frozen) {
+          ProcessTree.resumeAlone(init);
+        }
+        process.getOutputStream().close();
+      }
+      case NONE -> {
+        init.descendants().forEach(ProcessHandle::destroyForcibly);
+        init.destroyForcibly();
+        process.getOutputStream().close();
+      }
     }
   }
 

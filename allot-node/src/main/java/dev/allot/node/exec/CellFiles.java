@@ -15,15 +15,17 @@ import org.jspecify.annotations.Nullable;
  *
  * @param inside where tasks see the folder
  */
-record CellFiles(Path onHost, Path inside, Account account, @Nullable MemoryGroup memory, Log log) {
+record CellFiles(
+    Path onHost, Path inside, TaskUser account, @Nullable MemoryGroup memory, Log log) {
   static final String MODE = "rwx--x--x";
   private static final String SCRATCH = "scratch";
   private static final String STDIN = "stdin";
   private static final String SCRIPT = "task.sh";
-  private static final String MOUNTS = "mounts";
+  private static final String PLAN = "plan";
 
-  Path writeMounts(MountPlan plan, Path blank) throws IOException {
-    return Folders.replace(onHost.resolve(MOUNTS), plan.table(onHost, inside, blank), "r--------");
+  /** Stores the plan in the form that the cell's first process reads. */
+  Path writePlan(String text) throws IOException {
+    return Folders.replace(onHost.resolve(PLAN), text, "r--------");
   }
 
   void prepare(Runner.Launch launch) throws IOException {
@@ -41,7 +43,7 @@ record CellFiles(Path onHost, Path inside, Account account, @Nullable MemoryGrou
   /** Undoes {@link #prepare}, and whatever a task under the peer's own account put in its place. */
   void clear() throws IOException {
     Files.setPosixFilePermissions(onHost, PosixFilePermissions.fromString(MODE));
-    for (String name : List.of(SCRATCH, STDIN, SCRIPT, MOUNTS)) {
+    for (String name : List.of(SCRATCH, STDIN, SCRIPT, PLAN)) {
       Folders.wipe(onHost.resolve(name));
     }
   }

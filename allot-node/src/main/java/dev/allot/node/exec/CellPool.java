@@ -45,14 +45,14 @@ final class CellPool implements AutoCloseable {
   }
 
   Cell take(Tenant tenant) throws IOException {
-    MountPlan plan = sandbox.currentPlan();
+    MountPlan plan = sandbox.currentPlan(tenant.lane());
     for (Cell used = takeIdle(tenant); used != null; used = takeIdle(tenant)) {
       if (used.canServe(plan)) {
         return used;
       }
       background.execute(used::destroy);
     }
-    Cell cell = unusedCell(plan);
+    Cell cell = unusedCell(tenant.lane(), plan);
     try {
       MemoryGroup memory = cell.files().memory();
       if (memory != null) {
@@ -62,7 +62,7 @@ final class CellPool implements AutoCloseable {
       cell.destroy();
       throw e;
     }
-    background.execute(this::makeSpare);
+    background.execute(() -> makeSpare(tenant.lane()));
     return cell;
   }
 
@@ -90,7 +90,7 @@ final class CellPool implements AutoCloseable {
     return null;
   }
 
-  private Cell unusedCell(MountPlan plan) throws IOException {
+  private Cell unusedCell(String lane, MountPlan plan) throws IOException {
     Cell standing;
     synchronized (this) {
       standing = spare;
@@ -102,23 +102,23 @@ final class CellPool implements AutoCloseable {
       }
       background.execute(standing::destroy);
     }
-    return create(plan, MOST_TRIES);
+    return create(lane, plan, MOST_TRIES);
   }
 
   /** Tries again if the plan has changed meanwhile, as when a neighbour's data was deleted. */
-  private Cell create(MountPlan plan, int triesLeft) throws IOException {
+  private Cell create(String lane, MountPlan plan, int triesLeft) throws IOException {
     try {
       return sandbox.createCell(plan);
     } catch (IOException e) {
-      MountPlan now = sandbox.currentPlan();
+      MountPlan now = sandbox.currentPlan(lane);
       if (triesLeft == 1 || now.equals(plan)) {
         throw e;
       }
-      return create(now, triesLeft - 1);
+      return create(lane, now, triesLeft - 1);
     }
   }
 
-  private void makeSpare() {
+  private void makeSpare(String lane) {
     synchronized (this) {
       if (spare != null || makingSpare) {
         return;
@@ -127,7 +127,7 @@ final class CellPool implements AutoCloseable {
     }
     Cell made = null;
     try {
-      made = sandbox.createCell(sandbox.currentPlan());
+      made = sandbox.createCell(sandbox.currentPlan(lane));
     } catch (IOException | RejectedExecutionException _) {
       // The next task makes its own cell, and reports the fault if it lasts.
     } finally {

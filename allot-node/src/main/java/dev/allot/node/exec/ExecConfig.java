@@ -10,11 +10,9 @@ import java.util.List;
  * @param hidden files and folders that no task may read: the pool key, tokens, the peer's data
  * @param slots the peer's slots, which divide the machine's memory among tasks
  * @param isolate false if the operator opted out of isolation
- * @param taskUser the account that tasks run under if the peer is root
  */
 public record ExecConfig(
-    Path folder, List<Path> hidden, int slots, boolean isolate, String taskUser) {
-  public static final String DEFAULT_TASK_USER = "nobody";
+    Path folder, List<Path> hidden, int slots, boolean isolate, TaskUsers taskUsers) {
 
   public ExecConfig {
     folder = folder.toAbsolutePath();

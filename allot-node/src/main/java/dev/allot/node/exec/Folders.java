@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.io.IOException;
 import java.nio.file.DirectoryNotEmptyException;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -18,6 +19,17 @@ final class Folders {
   static Path create(Path folder, String mode) throws IOException {
     var permissions = PosixFilePermissions.fromString(mode);
     Files.createDirectories(folder, PosixFilePermissions.asFileAttribute(permissions));
+    return Files.setPosixFilePermissions(folder, permissions);
+  }
+
+  /** As {@link #create}, in a place where another account could have come first. */
+  static Path claim(Path folder, String mode) throws IOException {
+    var permissions = PosixFilePermissions.fromString(mode);
+    Files.createDirectories(folder, PosixFilePermissions.asFileAttribute(permissions));
+    if ((int) Files.getAttribute(folder, "unix:uid", LinkOption.NOFOLLOW_LINKS)
+        != TaskUser.peerUid()) {
+      throw new IOException(folder + " belongs to another account");
+    }
     return Files.setPosixFilePermissions(folder, permissions);
   }
 

@@ -6,10 +6,8 @@ import com.google.common.hash.Hashing;
 import java.io.IOException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
-import java.nio.file.LinkOption;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -31,18 +29,11 @@ final class HiddenPaths {
 
   /** The folder of links. A cell mounts its own folder over it, which also puts it out of reach. */
   static Path registry() throws IOException {
-    return Path.of("/var/tmp/allot-" + Account.peerUid());
+    return Path.of("/var/tmp/allot-" + TaskUser.peerUid());
   }
 
   void publish() throws IOException {
-    Path registry = registry();
-    Files.createDirectories(
-        registry,
-        PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
-    if ((int) Files.getAttribute(registry, "unix:uid", LinkOption.NOFOLLOW_LINKS)
-        != Account.peerUid()) {
-      throw new IOException(registry + " belongs to another account");
-    }
+    Path registry = Folders.claim(registry(), "rwx------");
     for (Path path : own) {
       String name = Hashing.sha256().hashString(path.toString(), UTF_8).toString();
       try {

@@ -23,16 +23,19 @@ import java.util.stream.Stream;
  * @param pinned folders mounted on themselves, which stops a task from renaming one to move a
  *     secret out of the next cell's plan
  */
-record MountPlan(List<Path> pinned, List<Path> readOnly, List<Cover> covers) {
-  static final MountPlan NONE = new MountPlan(List.of(), List.of(), List.of());
+record MountPlan(TaskUser user, List<Path> pinned, List<Path> readOnly, List<Cover> covers) {
   private static final int GROUP_AND_OTHER_BITS = 0077;
 
   /** A path to hide. Inode and birth reveal a replaced file, whose mount the kernel drops. */
   record Cover(Path path, boolean folder, long inode, FileTime birth) {}
 
-  static MountPlan of(List<Path> hidden, Account tasks) throws IOException {
-    if (tasks.uid() != Account.peerUid()) {
-      return new MountPlan(List.of(), List.of(), covers(hidden, tasks));
+  static MountPlan none(TaskUser tasks) {
+    return new MountPlan(tasks, List.of(), List.of(), List.of());
+  }
+
+  static MountPlan of(List<Path> hidden, TaskUser tasks) throws IOException {
+    if (tasks.uid() != TaskUser.peerUid()) {
+      return new MountPlan(tasks, List.of(), List.of(), covers(hidden, tasks));
     }
     // Tasks have the peer's rights to files, so take away the ways to act outside the cell too.
     List<Path> all = new ArrayList<>(hidden);
@@ -47,10 +50,10 @@ record MountPlan(List<Path> pinned, List<Path> readOnly, List<Cover> covers) {
             .sorted()
             .toList();
     return new MountPlan(
-        pinned, Installation.WRITABLE_PATHS, covers(HiddenPaths.outermost(all), tasks));
+        tasks, pinned, Installation.WRITABLE_PATHS, covers(HiddenPaths.outermost(all), tasks));
   }
 
-  private static List<Cover> covers(List<Path> hidden, Account tasks) throws IOException {
+  private static List<Cover> covers(List<Path> hidden, TaskUser tasks) throws IOException {
     List<Cover> covers = new ArrayList<>();
     for (Path path : hidden) {
       try {
@@ -94,6 +97,18 @@ record MountPlan(List<Path> pinned, List<Path> readOnly, List<Cover> covers) {
         .filter(Cover::folder)
         .forEach(folder -> table.append(line("allot", folder.path(), "tmpfs ro,mode=000")));
     return table.toString();
+  }
+
+  /**
+   * The plan as {@code cell.pl} reads it. It needs no pins: Landlock lets a task change nothing on
+   * the way to a fenced path.
+   */
+  String fence(List<Path> alsoHidden) {
+    StringBuilder fence = new StringBuilder();
+    Stream.concat(covers.stream().map(Cover::path), alsoHidden.stream())
+        .forEach(path -> fence.append("hidden\0").append(HiddenPaths.resolve(path)).append('\0'));
+    readOnly.forEach(path -> fence.append("read-only\0").append(path).append('\0'));
+    return fence.toString();
   }
 
   private static String line(String source, Path target, String typeAndOptions) {

@@ -28,6 +28,7 @@ public final class ProcessRunner implements Runner, AutoCloseable {
   private static final int READER_THREADS = 2;
 
   private final ExecConfig config;
+  private final IsolationSource isolation;
   private final Executor loop;
   private final Log log;
   private final HiddenPaths hidden;
@@ -45,7 +46,14 @@ public final class ProcessRunner implements Runner, AutoCloseable {
   private boolean expiring;
   private boolean closed;
 
-  private ProcessRunner(ExecConfig config, Executor loop, Log log, HiddenPaths hidden) {
+  /** Asked at the first command, and again for as long as it fails. */
+  interface IsolationSource {
+    Isolation find() throws IOException;
+  }
+
+  private ProcessRunner(
+      ExecConfig config, IsolationSource isolation, Executor loop, Log log, HiddenPaths hidden) {
+    this.isolation = isolation;
     this.log = log;
     this.config = config;
     this.loop = loop;
@@ -60,9 +68,14 @@ public final class ProcessRunner implements Runner, AutoCloseable {
 
   /** Never fails for want of isolation: such a peer still runs synthetic tasks. */
   public static ProcessRunner open(ExecConfig config, Executor loop, Log log) {
+    return open(config, () -> config.isolate() ? Isolation.best() : Isolation.NONE, loop, log);
+  }
+
+  static ProcessRunner open(ExecConfig config, IsolationSource isolation, Executor loop, Log log) {
     List<Path> secrets = new ArrayList<>(config.hidden());
     secrets.add(config.folder());
-    ProcessRunner runner = new ProcessRunner(config, loop, log, new HiddenPaths(secrets));
+    ProcessRunner runner =
+        new ProcessRunner(config, isolation, loop, log, new HiddenPaths(secrets));
     try {
       Folders.create(config.folder(), "rwx------");
       runner.hidden.publish();
@@ -118,7 +131,9 @@ public final class ProcessRunner implements Runner, AutoCloseable {
     }
     if (cells == null) {
       outputs.load();
-      cells = new CellPool(new Sandbox(config, hidden, log), config.slots(), background);
+      cells =
+          new CellPool(
+              new Sandbox(config, isolation.find(), hidden, log), config.slots(), background);
       startExpiry();
     }
     return cells;

@@ -31,6 +31,10 @@ final class ProcessTree {
     signal("CONT", members(root).toList());
   }
 
+  static void resumeAlone(ProcessHandle process) throws IOException {
+    signal("CONT", Stream.of(process).filter(ProcessHandle::isAlive).toList());
+  }
+
   private static Stream<ProcessHandle> members(ProcessHandle root) {
     return root.isAlive() ? Stream.concat(Stream.of(root), root.descendants()) : Stream.empty();
   }

@@ -1,6 +1,7 @@
 package dev.allot.node.exec;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import com.google.common.io.Resources;
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -11,7 +12,9 @@ import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
@@ -38,10 +41,11 @@ final class Sandbox implements AutoCloseable {
           wipe "$1"
           """;
 
-  private final ExecConfig config;
+  private final TaskUsers userNames;
+  private final Isolation isolation;
   private final HiddenPaths hidden;
   private final Log log;
-  private final Account account;
+  private final Map<String, TaskUser> users = new HashMap<>();
   private final Path cells;
   private final Path cellScript;
   private final Path blank;
@@ -54,31 +58,46 @@ final class Sandbox implements AutoCloseable {
       Executors.newFixedThreadPool(
           SPAWNER_THREADS, Thread.ofPlatform().daemon().name("allot-spawner").factory());
 
-  Sandbox(ExecConfig config, HiddenPaths hidden, Log log) throws IOException {
+  Sandbox(ExecConfig config, Isolation isolation, HiddenPaths hidden, Log log) throws IOException {
     this.log = log;
-    this.config = config;
+    this.isolation = isolation;
     this.hidden = hidden;
-    account = Account.forTasks(config.taskUser());
+    userNames = config.taskUsers();
+    if (userNames.differByLane() && TaskUser.peerUid() != TaskUser.ROOT_UID) {
+      throw new IOException("only a root peer can give lanes their own --task-user");
+    }
+    for (String name : userNames.bySubtree().values()) {
+      users.put(name, TaskUser.forTasks(name));
+    }
     Path folder = Folders.create(config.folder(), "rwx------").toRealPath();
-    if (config.isolate()) {
+    if (isolation != Isolation.NONE) {
       hidden.publish();
     }
     removeOldCells(folder);
     cellScript =
         Folders.replace(
-            folder.resolve("cell.sh"),
-            Resources.toString(Resources.getResource(Sandbox.class, "cell.sh"), UTF_8),
+            folder.resolve(isolation.script()),
+            Resources.toString(Resources.getResource(Sandbox.class, isolation.script()), UTF_8),
             "r--------");
     blank = Folders.replace(folder.resolve("blank"), "", "---------");
     // Without mounts, tasks need a way to their folders that avoids the peer's data.
     cells =
-        config.isolate()
-            ? Files.createTempDirectory(folder, CELLS_PREFIX)
-            : Files.createTempDirectory(CELLS_PREFIX);
+        switch (isolation) {
+          case NAMESPACES -> Files.createTempDirectory(folder, CELLS_PREFIX);
+          case LANDLOCK ->
+              Files.createTempDirectory(
+                  Folders.claim(landlockCells(), CellFiles.MODE), CELLS_PREFIX);
+          case NONE -> Files.createTempDirectory(CELLS_PREFIX);
+        };
     Folders.create(cells, CellFiles.MODE);
     memory = createMemoryGroup(log);
     slotBytes = memory == null ? 0 : slotBytes(config.slots());
     janitor = startJanitor(cells, memory);
+  }
+
+  /** One folder for all of the account's peers, so that each hides its neighbours' cells too. */
+  private static Path landlockCells() throws IOException {
+    return Path.of(HiddenPaths.registry() + "-cells");
   }
 
   /** Removes what a power cut left, or what the last start's janitor is still removing. */
@@ -120,43 +139,40 @@ final class Sandbox implements AutoCloseable {
     return slotBytes * slots;
   }
 
-  MountPlan currentPlan() throws IOException {
-    return config.isolate() ? MountPlan.of(hidden.current(), account) : MountPlan.NONE;
+  MountPlan currentPlan(String lane) throws IOException {
+    TaskUser user = requireNonNull(users.get(userNames.nameFor(lane)));
+    return isolation == Isolation.NONE
+        ? MountPlan.none(user)
+        : MountPlan.of(hidden.current(), user);
   }
 
   Cell createCell(MountPlan plan) throws IOException {
     String name = UUID.randomUUID().toString();
     Path onHost = Folders.create(cells.resolve(name), CellFiles.MODE);
-    Path inside = config.isolate() ? HiddenPaths.registry() : onHost;
+    Path inside = isolation == Isolation.NAMESPACES ? HiddenPaths.registry() : onHost;
     MemoryGroup group = memory == null ? null : memory.createChild(name);
-    CellFiles files = new CellFiles(onHost, inside, account, group, log);
+    CellFiles files = new CellFiles(onHost, inside, plan.user(), group, log);
     try {
-      String mounts = config.isolate() ? files.writeMounts(plan, blank).toString() : "";
       List<String> words = new ArrayList<>(List.of(Shell.SETSID));
-      words.addAll(namespaceCommand());
-      words.addAll(List.of("/bin/sh", cellScript.toString(), inside.toString(), mounts));
+      words.addAll(isolation.interpreter());
+      words.addAll(List.of(cellScript.toString(), inside.toString(), planFile(plan, files)));
       words.add(group == null ? "" : group.joinFile().toString());
-      words.addAll(account.dropCommand());
-      return new Cell(spawn(words), files, plan, config.isolate());
+      words.addAll(plan.user().dropCommand());
+      return new Cell(spawn(words), files, plan, isolation);
     } catch (IOException e) {
       files.remove();
       throw e;
     }
   }
 
-  private List<String> namespaceCommand() throws IOException {
-    if (!config.isolate()) {
-      return List.of();
-    }
-    List<String> words = new ArrayList<>(List.of("setpriv", "--pdeathsig=KILL", "unshare"));
-    if (Account.peerUid() != Account.ROOT_UID) {
-      words.addAll(List.of("--map-current-user", "--keep-caps"));
-    }
-    // As a slave, the cell still sees what the host mounts later, such as automounted homes.
-    words.addAll(List.of("--pid", "--ipc", "--mount", "--propagation=slave", "--kill-child"));
-    // A second session keeps unshare, which is outside the cell, out of the tasks' process group.
-    words.add("setsid");
-    return words;
+  private String planFile(MountPlan plan, CellFiles files) throws IOException {
+    return switch (isolation) {
+      case NAMESPACES ->
+          files.writePlan(plan.table(files.onHost(), files.inside(), blank)).toString();
+      case LANDLOCK ->
+          files.writePlan(plan.fence(List.of(HiddenPaths.registry(), landlockCells()))).toString();
+      case NONE -> "";
+    };
   }
 
   private Process spawn(List<String> words) throws IOException {

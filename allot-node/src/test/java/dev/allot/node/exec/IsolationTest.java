@@ -43,7 +43,7 @@ class IsolationTest extends RunnerCase {
   @Test
   void aNeighbourThatStartsLaterIsHiddenToo() throws IOException {
     peer.sh("true");
-    try (TestRunner neighbour = new TestRunner(folder.resolve("neighbour"))) {
+    try (TestRunner neighbour = new TestRunner(folder.resolve("neighbour"), isolation())) {
       assertThat(peer.sh("cat \"$1\" \"$2/store\"", neighbour.key, neighbour.data).output())
           .doesNotContain("SECRET")
           .contains("Permission denied");
@@ -52,7 +52,7 @@ class IsolationTest extends RunnerCase {
 
   @Test
   void aWipedFolderStaysHiddenThoughItsInodeIsReused() throws IOException {
-    try (TestRunner neighbour = new TestRunner(folder.resolve("neighbour"))) {
+    try (TestRunner neighbour = new TestRunner(folder.resolve("neighbour"), isolation())) {
       peer.sh("true");
       Folders.wipe(neighbour.data);
       Folders.create(neighbour.data, "rwxr-xr-x");
@@ -78,23 +78,38 @@ class IsolationTest extends RunnerCase {
   }
 
   @Test
-  void aTaskSeesNeitherThePeerNorAnotherTeam() throws InterruptedException {
+  void aTaskReachesNeitherThePeerNorAnotherTeam() throws IOException, InterruptedException {
     String seconds = TestRunner.uniqueSeconds();
     TestRunner.Started other = peer.start(shell("b", "echo SECRET | tee file; sleep $1", seconds));
     await(() -> !TestRunner.sleepers(seconds).isEmpty());
     long otherPid = TestRunner.sleepers(seconds).getFirst().pid();
 
-    assertThat(
-            peer.sh("kill -0 $1 || kill -0 $2", ProcessHandle.current().pid(), otherPid).output())
-        .containsSubsequence("No such process", "No such process");
-    assertThat(peer.sh("cat /proc/[0-9]*/cmdline file").output()).doesNotContain(seconds, "SECRET");
+    assertThat(peer.sh("kill -0 $1", ProcessHandle.current().pid()).code()).isNotZero();
+    assertThat(peer.sh("kill -0 $1", otherPid).code()).isNotZero();
+    assertThat(peer.sh("prlimit --pid $1 --core=0", otherPid).code()).isNotZero();
+    Path scratch = Files.readSymbolicLink(Path.of("/proc/" + otherPid + "/cwd"));
+    String everyWay = "cat \"$2/file\" /proc/$1/cwd/file /proc/$1/environ \"$3\"/tasks/output/*";
+    assertThat(peer.sh(everyWay, otherPid, scratch, peer.data).output())
+        .doesNotContain("SECRET", "ALLOT_LANE=b");
     assertThat(other.exit()).isNotDone();
   }
 
   @Test
+  void aTeamWithItsOwnAccountKeepsItsFilesOnSharedStorage() throws IOException {
+    assumeTrue(TaskUser.peerUid() == TaskUser.ROOT_UID);
+    Path file = Folders.create(folder.resolve("shared"), "rwxrwxrwx").resolve("results");
+    try (TestRunner teams =
+        new TestRunner(folder.resolve("pool/teams"), 4, isolation(), "b=daemon")) {
+      teams.run(shell("b/one", "umask 077; echo SECRET >\"$1\"", file));
+
+      assertThat(teams.run(shell("b/two", "cat \"$1\"", file)).output()).contains("SECRET");
+      assertThat(teams.run(shell("bb", "cat \"$1\"", file)).output()).contains("Permission denied");
+    }
+  }
+
+  @Test
   void aTaskIsHeldToItsShareOfMemory() throws IOException {
-    try (TestRunner crowded =
-        new TestRunner(folder.resolve("crowded"), 1_000_000, true, "nobody")) {
+    try (TestRunner crowded = new TestRunner(folder.resolve("crowded"), 1_000_000, isolation())) {
       assumeTrue(crowded.sh("cat /proc/self/cgroup").output().contains("allot-"), "no cgroups");
       Runner.Exit exit = crowded.sh("dd if=/dev/zero of=/dev/null bs=200M count=1");
 
@@ -106,8 +121,8 @@ class IsolationTest extends RunnerCase {
 
   @Test
   void aPeerThatCannotIsolateRefusesAndSaysWhy() throws IOException {
-    assumeTrue(Account.peerUid() == Account.ROOT_UID);
-    try (TestRunner careless = new TestRunner(folder.resolve("careless"), 1, true, "root")) {
+    assumeTrue(TaskUser.peerUid() == TaskUser.ROOT_UID);
+    try (TestRunner careless = new TestRunner(folder.resolve("careless"), 1, isolation(), "root")) {
       assertThat(careless.sh("true").peerFault()).contains("never run as root");
     }
   }

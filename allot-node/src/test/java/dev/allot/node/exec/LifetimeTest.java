@@ -83,7 +83,8 @@ class LifetimeTest extends RunnerCase {
                 System.getProperty("java.class.path"),
                 DoomedPeer.class.getName(),
                 data.toString(),
-                seconds)
+                seconds,
+                isolation().name())
             .start();
     try {
       await(() -> sleepers(seconds).size() == 3);
@@ -101,13 +102,14 @@ class LifetimeTest extends RunnerCase {
     private DoomedPeer() {}
 
     public static void main(String[] arguments) throws IOException {
-      new TestRunner(Path.of(arguments[0])).sh(STUBBORN + "wait", arguments[1]);
+      new TestRunner(Path.of(arguments[0]), Isolation.valueOf(arguments[2]))
+          .sh(STUBBORN + "wait", arguments[1]);
     }
   }
 
   @Test
   void withoutIsolationATaskIsStillUnprivilegedAndKillable() throws Exception {
-    try (TestRunner open = new TestRunner(folder.resolve("open"), 1, false, "nobody")) {
+    try (TestRunner open = new TestRunner(folder.resolve("open"), Isolation.NONE)) {
       assertThat(open.sh("touch file && [ $(id -u) != 0 ] && printf ok"))
           .isEqualTo(new Runner.Exit(0, "ok", null));
       TestRunner.Started task = open.start(shell("a", STUBBORN + "wait", seconds));

@@ -4,7 +4,6 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Timeout;
@@ -19,13 +18,15 @@ abstract class RunnerCase {
   @TempDir Path folder;
   TestRunner peer;
 
+  Isolation isolation() {
+    return Isolation.NAMESPACES;
+  }
+
   @BeforeEach
   void openRunner() throws IOException {
-    String userNamespace = Account.peerUid() == Account.ROOT_UID ? "" : "--map-current-user";
-    String probe = "unshare $1 --pid --fork --mount-proc true || :";
-    assumeTrue(Shell.run(probe, List.of(userNamespace)).isEmpty(), "this host has no namespaces");
+    assumeTrue(isolation().problem() == null, "this host lacks " + isolation());
     Folders.create(folder, "rwxr-xr-x");
-    peer = new TestRunner(folder.resolve("pool/peer"));
+    peer = new TestRunner(folder.resolve("pool/peer"), isolation());
     Folders.create(folder.resolve("pool"), "rwxr-xr-x");
   }
 

@@ -24,19 +24,25 @@ final class TestRunner implements AutoCloseable {
   final Path data;
   private final ProcessRunner runner;
 
-  TestRunner(Path folder) throws IOException {
-    this(folder, 4, true, ExecConfig.DEFAULT_TASK_USER);
+  TestRunner(Path folder, Isolation isolation) throws IOException {
+    this(folder, 4, isolation);
   }
 
   /** The secrets are open to all by their modes, so that only the runner protects them. */
-  TestRunner(Path folder, int slots, boolean isolate, String taskUser) throws IOException {
+  TestRunner(Path folder, int slots, Isolation isolation, String... taskUsers) throws IOException {
     Folders.create(folder, "rwxr-xr-x");
     key = Folders.replace(folder.resolve("pool key"), "SECRET", "rw-r--r--");
     data = Folders.create(folder.resolve("data"), "rwxr-xr-x");
     Folders.replace(data.resolve("store"), "SECRET", "rw-r--r--");
     ExecConfig config =
-        new ExecConfig(data.resolve("tasks"), List.of(key, data), slots, isolate, taskUser);
-    runner = ProcessRunner.open(config, Runnable::run, new Log(System.err::println));
+        new ExecConfig(
+            data.resolve("tasks"),
+            List.of(key, data),
+            slots,
+            isolation != Isolation.NONE,
+            TaskUsers.parse(List.of(taskUsers)));
+    runner =
+        ProcessRunner.open(config, () -> isolation, Runnable::run, new Log(System.err::println));
   }
 
   static TaskRequest shell(String lane, String script, Object... arguments) {

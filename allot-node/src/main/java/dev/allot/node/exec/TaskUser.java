@@ -11,7 +11,7 @@ import java.util.List;
  *
  * @param dropCommand runs the words after it under this account, with no way back to privilege
  */
-record Account(String name, int uid, List<String> dropCommand) {
+record TaskUser(String name, int uid, List<String> dropCommand) {
   static final int ROOT_UID = 0;
 
   static int peerUid() throws IOException {
@@ -19,10 +19,10 @@ record Account(String name, int uid, List<String> dropCommand) {
   }
 
   /** Root switches to {@code taskUser}; any other peer can only keep its own account. */
-  static Account forTasks(String taskUser) throws IOException {
+  static TaskUser forTasks(String taskUser) throws IOException {
     List<String> drop = new ArrayList<>(List.of("setpriv", "--no-new-privs", "--inh-caps=-all"));
     if (peerUid() != ROOT_UID) {
-      return new Account(System.getProperty("user.name"), peerUid(), drop);
+      return new TaskUser(System.getProperty("user.name"), peerUid(), drop);
     }
     String lookUp = "id -u -- \"$1\" && id -g -- \"$1\" && id -G -- \"$1\"";
     List<String> ids = Shell.run(lookUp, List.of(taskUser)).lines().toList();
@@ -33,6 +33,6 @@ record Account(String name, int uid, List<String> dropCommand) {
     drop.add("--reuid=" + uid);
     drop.add("--regid=" + ids.get(1));
     drop.add("--groups=" + ids.get(2).replace(' ', ','));
-    return new Account(taskUser, uid, drop);
+    return new TaskUser(taskUser, uid, drop);
   }
 }
