@@ -108,10 +108,6 @@ public final class Main implements Host, Runnable {
   }
 
   public static void main(String[] arguments) {
-    // Each of these would load classes that no option needs.
-    System.setProperty("picocli.converters.excludes", "java.sql.*,java.time.*");
-    System.setProperty("picocli.disable.closures", "true");
-
     // Unlike System.out, this stream shows when its reader has gone, as after `| head`.
     var output = new FileOutputStream(FileDescriptor.out);
     var err = new PrintWriter(System.err, true, UTF_8);
@@ -121,6 +117,10 @@ public final class Main implements Host, Runnable {
   /** Returns the exit code. */
   public int run(PrintWriter err, String... arguments) {
     WarmUp.startFor(commandName(arguments), this);
+    // Each of these would load classes that no option needs.
+    System.setProperty("picocli.converters.excludes", "java.sql.*,java.time.*");
+    System.setProperty("picocli.disable.closures", "true");
+
     var out = new PrintWriter(output, false, UTF_8);
     var commandLine = new CommandLine(this);
     commandsNeededFor(arguments).forEach(commandLine::addSubcommand);

@@ -1,23 +1,27 @@
 package dev.allot.node;
 
+import com.sun.management.HotSpotDiagnosticMXBean;
 import dev.allot.env.Loop;
 import dev.allot.env.Store;
+import dev.allot.node.loop.Threads;
+import java.lang.management.ManagementFactory;
 
 /**
- * Asks for a full collection when the peer first holds a replica, and whenever the heap has
- * doubled.
+ * Keeps the heap small on a peer with no replica, and roomy on one that has some.
  *
  * <p>The serial collector sizes the heap only in a full collection, and left alone it runs one only
- * at the heap's limit. Until then garbage piles up in the old generation, and a peer keeps the tiny
- * young generation that suits an idle one. With replicas it would fill that twice a second, and one
- * start in a hundred would meet a pause.
+ * at the heap's limit. Until then garbage piles up in the old generation, and the young one stays
+ * tiny. A peer with replicas would fill it twice a second, and one start in a hundred would meet a
+ * pause. So this asks for a full collection at the first replica, and whenever the heap has doubled.
  */
 final class HeapKeeper {
   private static final long CHECK_MS = 2000;
+  private static final int LEAST_FREE_PERCENT = 85;
+  private static final int MOST_FREE_PERCENT = 95;
 
   private final Store store;
-  private long sizedBytes = Runtime.getRuntime().totalMemory();
-  private boolean sizedForReplicas;
+  private boolean holdsReplicas;
+  private volatile long sizedBytes = Runtime.getRuntime().totalMemory();
 
   HeapKeeper(Store store) {
     this.store = store;
@@ -29,12 +33,20 @@ final class HeapKeeper {
   }
 
   private void check() {
-    if (!sizedForReplicas && store.exists()) {
-      sizedForReplicas = true;
-      resize();
+    if (!holdsReplicas && store.exists()) {
+      holdsReplicas = true;
+      // The first use of the management interface is too slow for the protocol's thread.
+      Threads.onDemand("heap", 1).execute(this::makeRoom);
     } else if (Runtime.getRuntime().totalMemory() >= 2 * sizedBytes) {
       resize();
     }
+  }
+
+  private void makeRoom() {
+    var jvm = ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
+    jvm.setVMOption("MaxHeapFreeRatio", Integer.toString(MOST_FREE_PERCENT));
+    jvm.setVMOption("MinHeapFreeRatio", Integer.toString(LEAST_FREE_PERCENT));
+    resize();
   }
 
   private void resize() {

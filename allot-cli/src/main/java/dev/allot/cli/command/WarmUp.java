@@ -1,9 +1,14 @@
 package dev.allot.cli.command;
 
 import dev.allot.client.AllotClient;
+import java.io.IOException;
 import java.net.InetAddress;
+import java.net.Proxy;
+import java.net.URI;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.Callable;
+import java.util.concurrent.FutureTask;
 
 /**
  * Most of a short command's life goes into first uses of picocli, Jackson and the JDK. While the
@@ -22,19 +27,21 @@ public final class WarmUp {
       return;
     }
     AllotClient.warmUp();
-    Thread.ofPlatform()
-        .name("warm-up")
-        .daemon()
-        // The main thread repeats these steps, and reports what is wrong.
-        .uncaughtExceptionHandler((_, _) -> {})
-        .start(() -> prepareToConnect(host));
+    inBackground(WarmUp::prepareSockets);
+    if (host.variable("ALLOT_URL").isEmpty()) {
+      inBackground(() -> new LocalPools(host).current());
+    }
   }
 
-  private static void prepareToConnect(Host host) {
+  /** The first URL looks through every jar for handlers. Nothing is connected to. */
+  private static Object prepareSockets() throws IOException {
+    var _ = URI.create("http://localhost").toURL().openConnection(Proxy.NO_PROXY);
     var _ = InetAddress.getLoopbackAddress();
-    var _ = UUID.randomUUID();
-    if (host.variable("ALLOT_URL").isEmpty()) {
-      var _ = new LocalPools(host).current();
-    }
+    return UUID.randomUUID();
+  }
+
+  /** A failure is dropped, as the main thread repeats the step and reports what is wrong. */
+  private static void inBackground(Callable<?> step) {
+    Thread.ofPlatform().name("warm-up").daemon().start(new FutureTask<>(step));
   }
 }

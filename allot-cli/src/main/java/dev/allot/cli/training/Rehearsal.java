@@ -80,19 +80,21 @@ final class Rehearsal {
     this.client = new AllotClient(new ClientConfig(pool.urls().subList(0, 2), pool.token()));
   }
 
-  /** The arguments are a folder for the pool, and the JVM flags that make a peer record. */
+  /** The arguments are a folder to work in, and the JVM flags that make a peer record. */
   public static void main(String[] arguments) {
     List<String> recording = List.of(arguments).subList(1, arguments.length);
     var recorded = new PeerSpec(SLOTS, List.of(), null, List.of(), recording);
     List<PeerSpec> peers = List.of(recorded, EXTRA, EXTRA, EXTRA);
-    try (var pool = LocalPool.start(Path.of(arguments[0]), LANES, peers, PoolOptions.DEFAULT)) {
-      new Rehearsal(LocalPool.open(pool.dir())).play();
+    Path stateHome = Path.of(arguments[0]);
+    Path folder = stateHome.resolve("allot/pool");
+    try (var pool = LocalPool.start(folder, LANES, peers, PoolOptions.DEFAULT)) {
+      new Rehearsal(pool).play(Map.of("XDG_STATE_HOME", stateHome.toString()));
     }
     System.exit(0);
   }
 
-  private void play() {
-    runCommands();
+  private void play(Map<String, String> environment) {
+    runCommands(environment);
     client.submit(
         Collections.nCopies(REAL_COMMANDS, TaskRequest.command("quick", null, List.of("true"))));
     fillPool();
@@ -106,10 +108,8 @@ final class Rehearsal {
   }
 
   /** Their exit codes do not matter: a host that cannot isolate tasks refuses real commands. */
-  private void runCommands() {
+  private void runCommands(Map<String, String> environment) {
     String id = requireNonNull(client.submit(TaskRequest.sleep("quick", null, 1)).id());
-    var environment =
-        Map.of("ALLOT_URL", pool.peer(0).url().toString(), "ALLOT_TOKEN", pool.token());
     var err = new PrintWriter(System.err, true, UTF_8);
     for (String command : COMMANDS) {
       new Main(environment, InputStream.nullInputStream(), OutputStream.nullOutputStream())
