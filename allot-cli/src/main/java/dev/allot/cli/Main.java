@@ -43,6 +43,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -116,6 +117,10 @@ public final class Main implements Host, Runnable {
 
   /** Returns the exit code. */
   public int run(PrintWriter err, String... arguments) {
+    if (commandName(arguments).equals("help")) {
+      Stream<String> topic = Stream.of(arguments).skip(1);
+      return run(err, Stream.concat(topic, Stream.of("--help")).toArray(String[]::new));
+    }
     WarmUp.startFor(commandName(arguments), this);
     // Each of these would load classes that no option needs.
     System.setProperty("picocli.converters.excludes", "java.sql.*,java.time.*");

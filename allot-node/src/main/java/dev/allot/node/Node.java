@@ -125,6 +125,9 @@ public final class Node implements AutoCloseable {
     var tls = HttpServer.tlsFor(config.http(), key.identity(), peerConfig.listen().host());
     String url = http.listen(config.http(), tls);
     log.say("listening for peers on " + config.listen() + " and for clients on " + url);
+    if (peerConfig.slots() > 0) {
+      runner.prepare();
+    }
     return leaving;
   }
 

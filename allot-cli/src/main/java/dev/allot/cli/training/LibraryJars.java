@@ -15,7 +15,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
 
-/** Repacks the libraries whose packing slows every start. Their code stays the same. */
+/** Repacks the libraries whose packing costs time or space. Their code stays the same. */
 final class LibraryJars {
   private static final ClassFile FORMAT =
       ClassFile.of(ClassFile.StackMapsOption.GENERATE_STACK_MAPS);
@@ -39,6 +39,7 @@ final class LibraryJars {
     Path folder = Path.of(arguments[0]);
     edit(folder, "picocli-*.jar", LibraryJars::addStackMaps);
     edit(folder, "bc*-jdk18on-*.jar", LibraryJars::removeSignature);
+    edit(folder, "rocksdbjni-*.jar", LibraryJars::removeNativeLibraries);
   }
 
   private static void edit(Path folder, String glob, Edit edit) throws IOException {
@@ -63,7 +64,16 @@ final class LibraryJars {
 
   /** The JVM would keep megabytes of digests on the heap. Only a crypto provider needs them. */
   private static void removeSignature(FileSystem jar) throws IOException {
-    for (Path file : list(jar.getPath("META-INF"), "*.{MF,SF,RSA,DSA}")) {
+    delete(jar.getPath("META-INF"), "*.{MF,SF,RSA,DSA}");
+  }
+
+  /** They are 90 MB, and those for Linux are already unpacked beside the jars. */
+  private static void removeNativeLibraries(FileSystem jar) throws IOException {
+    delete(jar.getPath("/"), "librocksdbjni-*");
+  }
+
+  private static void delete(Path folder, String glob) throws IOException {
+    for (Path file : list(folder, glob)) {
       Files.delete(file);
     }
   }

@@ -36,7 +36,7 @@ final class Rehearsal {
   private static final int TASK_MS = 30;
   private static final Duration EXIT_LIMIT = Duration.ofMinutes(1);
 
-  /** The other peers end by SIGKILL, so with isolation they would leave cgroups behind. */
+  /** The other peers are cheap, and run the commands even on a host that cannot isolate them. */
   private static final PeerSpec EXTRA =
       new PeerSpec(
           SLOTS, List.of(), null, List.of("--no-isolation"), List.of("-XX:TieredStopAtLevel=1"));
@@ -107,7 +107,7 @@ final class Rehearsal {
     checkState(recorded.awaitExit(EXIT_LIMIT), recorded.withEndOfLog("did not leave"));
   }
 
-  /** Their exit codes do not matter: a host that cannot isolate tasks refuses real commands. */
+  /** Their exit codes do not matter, as a failure trains the JVM too. */
   private void runCommands(Map<String, String> environment) {
     String id = requireNonNull(client.submit(TaskRequest.sleep("quick", null, 1)).id());
     var err = new PrintWriter(System.err, true, UTF_8);

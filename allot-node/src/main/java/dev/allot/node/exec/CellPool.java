@@ -118,7 +118,7 @@ final class CellPool implements AutoCloseable {
     }
   }
 
-  private void makeSpare(String lane) {
+  void makeSpare(String lane) {
     synchronized (this) {
       if (spare != null || makingSpare) {
         return;

@@ -21,11 +21,14 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Runs commands as isolated processes. Only {@link #close} blocks, and callbacks go through the
- * loop. A peer that is never sent a command starts no thread or process for them.
+ * loop.
  */
 public final class ProcessRunner implements Runner, AutoCloseable {
   private static final int EXPIRY_PERIOD_SECONDS = 60;
   private static final int READER_THREADS = 2;
+
+  /** Its cell suits every lane that has no account of its own. */
+  private static final String NO_LANE = "";
 
   private final ExecConfig config;
   private final IsolationSource isolation;
@@ -86,6 +89,18 @@ public final class ProcessRunner implements Runner, AutoCloseable {
       runner.startExpiry();
     }
     return runner;
+  }
+
+  /** Makes the first cell in the background, so that the first command does not wait for it. */
+  public void prepare() {
+    background.execute(
+        () -> {
+          try {
+            cells().makeSpare(NO_LANE);
+          } catch (IOException | RuntimeException _) {
+            // The first command tries again, and reports the fault.
+          }
+        });
   }
 
   @Override
