@@ -12,12 +12,13 @@ import java.lang.management.ManagementFactory;
  * <p>The serial collector sizes the heap only in a full collection, and left alone it runs one only
  * at the heap's limit. Until then garbage piles up in the old generation, and the young one stays
  * tiny. A peer with replicas would fill it twice a second, and one start in a hundred would meet a
- * pause. So this asks for a full collection at the first replica, and whenever the heap has doubled.
+ * pause. So this asks for a full collection at the first replica, and whenever the heap has
+ * doubled.
  */
 final class HeapKeeper {
   private static final long CHECK_MS = 2000;
-  private static final int LEAST_FREE_PERCENT = 85;
-  private static final int MOST_FREE_PERCENT = 95;
+  private static final int LEAST_FREE_PERCENT = 70;
+  private static final int MOST_FREE_PERCENT = 90;
 
   private final Store store;
   private boolean holdsReplicas;
