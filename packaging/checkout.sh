@@ -56,7 +56,7 @@ train_build() (
   [[ -e $build/training.log ]] && exit
   echo "allot: training the JVM on a small pool, once for this build" >&2
   "$root/packaging/train-cache" "$build" "$ALLOT_JAVA_HOME/bin/java" >"$builds/training.log" 2>&1 </dev/null 9>&- ||
-    echo "allot: going on untrained; see $build/training.log" >&2
+    echo "allot: going on untrained; read $build/training.log, and delete it to try again" >&2
   mv "$builds/training.log" "$build"
 )
 

@@ -41,6 +41,10 @@ final class Rehearsal {
       new PeerSpec(
           SLOTS, List.of(), null, List.of("--no-isolation"), List.of("-XX:TieredStopAtLevel=1"));
 
+  /** No other program takes a port there while the slow, recording peer starts. */
+  private static final PoolOptions ON_OWN_HOSTS =
+      new PoolOptions(List.of(), List.of(), false, true);
+
   private static final Lanes.Node TEAM = new Lanes.Node(1, null, null, null, null);
   private static final Lanes LANES =
       new Lanes(
@@ -87,7 +91,7 @@ final class Rehearsal {
     List<PeerSpec> peers = List.of(recorded, EXTRA, EXTRA, EXTRA);
     Path stateHome = Path.of(arguments[0]);
     Path folder = stateHome.resolve("allot/pool");
-    try (var pool = LocalPool.start(folder, LANES, peers, PoolOptions.DEFAULT)) {
+    try (var pool = LocalPool.start(folder, LANES, peers, ON_OWN_HOSTS)) {
       new Rehearsal(pool).play(Map.of("XDG_STATE_HOME", stateHome.toString()));
     }
     System.exit(0);
