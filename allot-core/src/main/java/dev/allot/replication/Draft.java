@@ -85,7 +85,8 @@ final class Draft {
 
   /** Whether the owner is gone, or may lack history that it would have to fetch before opening. */
   boolean needsOwner() {
-    return changed() && (!owner().equals(base.owner()) || !seats.getFirst().whole());
+    boolean ownerGone = !owner().equals(base.owner()) && !ids().contains(base.owner());
+    return changed() && (ownerGone || !seats.getFirst().whole());
   }
 
   ReplicaSet finish(long epoch) {

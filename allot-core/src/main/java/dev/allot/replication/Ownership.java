@@ -18,7 +18,7 @@ import java.util.Map;
  */
 final class Ownership {
   /** A lane lives on four consecutive shards. */
-  private static final int LANE_REACH = 3;
+  static final int LANE_REACH = 3;
 
   private final List<Draft> drafts;
   private final List<Draft> movable;
@@ -41,13 +41,30 @@ final class Ownership {
     hand(draft, Collections.min(draft.seats(), order).id());
   }
 
+  /** Gives a newcomer its first shard early, while few others would wait for its cold code. */
+  void introduce() {
+    for (Draft draft : movable) {
+      for (Seat seat : draft.seats()) {
+        if (owned.count(seat.id()) == 0 && owned.count(draft.owner()) > 1) {
+          hand(draft, seat.id());
+        }
+      }
+    }
+  }
+
   /** Each step lowers the imbalance, or keeps it and lowers the clashes, so this ends. */
   void spread() {
     boolean improved = true;
     while (improved) {
-      improved =
-          List.copyOf(owned.elementSet()).stream().filter(this::shed).count() > 0
-              || movable.stream().filter(this::separate).count() > 0;
+      improved = false;
+      for (PeerId peer : List.copyOf(owned.elementSet())) {
+        improved |= shed(peer);
+      }
+      if (!improved) {
+        for (Draft draft : movable) {
+          improved |= separate(draft);
+        }
+      }
     }
   }
 

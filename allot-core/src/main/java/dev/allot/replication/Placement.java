@@ -1,5 +1,7 @@
 package dev.allot.replication;
 
+import java.util.BitSet;
+import java.util.function.Predicate;
 import dev.allot.env.PeerId;
 import dev.allot.view.Member;
 import dev.allot.view.ReplicaSet;
@@ -15,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Chooses replicas by rendezvous hashing with bounded load: of the peers that share the fewest
- * machines and zones with the rest of the set, and among those carry the least, the one whose disk
+ * machines and zones with the rest of the set, and among those carry the least, and least nearby, the one whose disk
  * hashes highest with the shard.
  */
 final class Placement {
@@ -25,6 +27,7 @@ final class Placement {
   private final Map<PeerId, Node> nodes = new HashMap<>();
   private final List<Node> fit = new ArrayList<>();
   private final List<Node> reachable = new ArrayList<>();
+  private final int shardCount;
   private final int machineCount;
   private final int zoneCount;
   private final int leastMachineLoad;
@@ -41,6 +44,11 @@ final class Placement {
     final int zone;
     final boolean fit;
     int load;
+
+    /** The part of its load whose history it has yet to copy. */
+    int copying;
+
+    final BitSet shards = new BitSet();
 
     Node(Member member, Machine machine, int zone, boolean fit) {
       this.member = member;
@@ -68,7 +76,8 @@ final class Placement {
       }
     }
     drafts.forEach(draft -> count(draft, 1));
-    machineCount = machines.size();
+    shardCount = drafts.size();
+ machineCount = machines.size();
     zoneCount = zones.size();
     leastMachineLoad = fit.stream().mapToInt(node -> node.machine.load).min().orElse(0);
   }
@@ -93,8 +102,21 @@ final class Placement {
     seat(draft, fill(draft, kept));
   }
 
+  /** Swaps one replica of a new pool, which has no history and no work to hold up. */
+  boolean improveAtOnce(Draft draft) {
+    return improve(draft, _ -> true);
+  }
+
+  /**
+   * Swaps one replica of a running pool. A peer's seats at most double in one step, because its
+   * first ones run cold code, and every shard that it has by then waits for that.
+   */
+  void improveGently(Draft draft) {
+    improve(draft, taker -> taker.copying < Math.max(1, taker.load - taker.copying));
+  }
+
   /** Swaps one replica, if that spreads the duties better. The owner goes last. */
-  boolean improve(Draft draft) {
+  private boolean improve(Draft draft, Predicate<Node> ready) {
     List<Node> seated = nodesOf(draft);
     for (Node leaving : seated.reversed()) {
       List<Node> rest = new ArrayList<>(seated);
@@ -103,7 +125,7 @@ final class Placement {
       Node best = unbeatable(leaving, rest) ? null : best(fit, draft.shard(), rest);
       boolean better = best != null && compare(best, leaving, rest) < 0;
       add(leaving, 1);
-      if (better) {
+ if (better && ready.test(best)) {
         rest.add(best);
         seat(draft, rest);
         return true;
@@ -175,21 +197,38 @@ final class Placement {
     return false;
   }
 
-  private static @Nullable Node best(List<Node> candidates, int shard, List<Node> rest) {
+  private @Nullable Node best(List<Node> candidates, int shard, List<Node> rest) {
     Node best = null;
     long bestRank = 0;
     for (Node node : candidates) {
       int order = best == null ? -1 : compare(node, best, rest);
+      if (best != null && order == 0) {
+        order = Integer.compare(seatsNear(node, shard), seatsNear(best, shard));
+      }
       if (order > 0 || rest.contains(node)) {
         continue;
       }
-      long rank = new SplittableRandom(node.member.disk() * 8191 + shard).nextLong();
+      long rank = rank(node, shard);
       if (order < 0 || rank > bestRank) {
         best = node;
         bestRank = rank;
       }
     }
     return best;
+  }
+
+  /** A peer that holds several of one lane's shards would stop them all when it fails. */
+  private int seatsNear(Node node, int shard) {
+    int seats = 0;
+    for (int offset = -Ownership.LANE_REACH; offset <= Ownership.LANE_REACH; offset++) {
+      seats += node.shards.get(Math.floorMod(shard + offset, shardCount)) ? 1 : 0;
+    }
+    return seats;
+  }
+
+  /** A hash of disk and shard. The factor keeps one disk's shards apart from the next disk's. */
+  private static long rank(Node node, int shard) {
+    return new SplittableRandom(node.member.disk() * 8191 + shard).nextLong();
   }
 
   private static int compare(Node one, Node other, List<Node> rest) {
@@ -237,7 +276,14 @@ final class Placement {
   }
 
   private void count(Draft draft, int change) {
-    nodesOf(draft).forEach(node -> add(node, change));
+    for (Seat seat : draft.seats()) {
+      Node node = nodes.get(seat.id());
+      if (node != null) {
+        add(node, change);
+        node.copying += seat.whole() ? 0 : change;
+ node.shards.set(draft.shard(), change > 0);
+      }
+    }
   }
 
   private static void add(Node node, int change) {

@@ -1,5 +1,6 @@
 package dev.allot.replication;
 
+import java.util.Comparator;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import dev.allot.env.PeerId;
@@ -39,7 +40,10 @@ public final class ShardPlanner {
     drafts.forEach(placement::found);
     boolean moved = true;
     while (moved) {
-      moved = drafts.stream().filter(placement::improve).count() > 0;
+      moved = false;
+      for (Draft draft : drafts) {
+        moved |= placement.improveAtOnce(draft);
+      }
     }
     new Ownership(drafts, drafts).spread();
     return new ShardTable(
@@ -87,21 +91,26 @@ public final class ShardPlanner {
 
   private List<ReplicaSet> plan() {
     drafts.forEach(placement::repair);
-    for (Draft draft : drafts) {
-      if (movable(draft)) {
-        placement.improve(draft);
-      }
-    }
-    List<Draft> movable = drafts.stream().filter(this::movable).toList();
-    Ownership ownership = new Ownership(drafts, movable);
+    new Ownership(drafts, movable()).introduce();
+    // In order of reversed bits, so that a newcomer's shards are far apart and serve many lanes.
+    movable().stream()
+        .sorted(Comparator.comparing(draft -> Integer.reverse(draft.shard()), Integer::compareUnsigned))
+        .forEach(placement::improveGently);
+    Ownership ownership = new Ownership(drafts, movable());
     drafts.stream().filter(Draft::needsOwner).forEach(ownership::appoint);
-    if (drafts.stream().noneMatch(Draft::changed)) {
+    if (drafts.stream().noneMatch(this::moving)) {
       ownership.spread();
     }
     return drafts.stream().map(draft -> draft.finish(epoch)).toList();
   }
 
-  private boolean movable(Draft draft) {
-    return draft.settled() && placement.allFit(draft);
+  private List<Draft> movable() {
+    return drafts.stream().filter(draft -> draft.settled() && placement.allFit(draft)).toList();
+  }
+
+  /** Owners that were evened out while sets still move would have to be evened out again. */
+  private boolean moving(Draft draft) {
+    return draft.changed()
+        || (!draft.settled() && placement.allFit(draft) && draft.base().waiting() == null);
   }
 }
