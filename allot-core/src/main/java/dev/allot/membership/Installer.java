@@ -21,7 +21,10 @@ final class Installer {
     boolean wasAdmitted = self.admitted();
     boolean wasSeated = self.seated();
     boolean sameMembers = wasAdmitted && self.view().roster().equals(next.roster());
-    self.hold(next);
+    if (wasAdmitted) {
+ parts.watch.noteNewcomers(self.view(), steps);
+ }
+ self.hold(next);
     self.observe(new ViewInstalled(next));
     if (wasSeated || self.seated()) {
       self.disk().setView(next, steps);

@@ -1,5 +1,8 @@
 package dev.allot.membership;
 
+import static java.util.Objects.requireNonNullElse;
+import dev.allot.view.AgreedView;
+import dev.allot.view.Decree;
 import dev.allot.env.Address;
 import dev.allot.env.PeerId;
 import dev.allot.membership.MembershipMessage.Beat;
@@ -15,7 +18,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Beats to this peer's neighbours, and accuses those that stop answering.
+ * Beats to this peer's neighbours, and to members that it needs.
  *
  * <p>Each tick beats to two links, so each link carries only one beat a second, yet two of a peer's
  * observers always expect one within a tick. That makes detection quick and the cost low. A member
@@ -26,13 +29,6 @@ final class Watch {
 
   private static final int BEATS_PER_TICK = 2;
   private static final long PING_AFTER_MS = 400;
-  private static final long HAIL_AFTER_MS = 750;
-  private static final long ACCUSE_AFTER_MS = 1750;
-
-  private static final long ACCUSE_AGAIN_MS = 450;
-
-  /** A needed member's answer counts as this much later, so it is accused after four ticks. */
-  private static final long NEEDED_HEAD_START_MS = 800;
 
   /** Links open slowly when thousands open at once. Meanwhile older ones watch the member. */
   private static final long NEW_LINK_GRACE_MS = 6000;
@@ -41,12 +37,9 @@ final class Watch {
 
   private static final long URGENT_GRACE_MS = 500;
   private static final long ASK_NEEDED_FOR_MS = 1000;
-  private static final long NEED_LIFE_MS = 10_000;
   private static final int MAX_STRANGERS = 256;
+  private static final int MAX_NEWCOMERS = 4096;
   private static final long STEADY_WITHIN_MS = 1500;
-
-  /** Hundreds may see one refusal, and each report can cost a new link, so most wait this long. */
-  private static final long BYSTANDER_WAIT_MS = 300;
 
   private static final int FIRST_OBSERVERS = 2;
 
@@ -54,10 +47,13 @@ final class Watch {
   private final Strain strain;
   private final Pulse pulse;
   private final Witnesses witnesses;
-  private final Consumer<Petition> submit;
+  private final Accuser accuser;
 
   /** Members that are watched for a while although they are no neighbours. */
   private final Expiring<PeerId, WatchedLink> strangers;
+
+  /** Members that were admitted a moment ago, with the end of their warm-up. */
+  private final Expiring<PeerId, Long> newcomers;
 
   private Map<PeerId, WatchedLink> neighbours = new LinkedHashMap<>();
   private long ticks;
@@ -68,7 +64,8 @@ final class Watch {
     this.strain = strain;
     this.pulse = pulse;
     this.witnesses = witnesses;
-    this.submit = submit;
+    accuser = new Accuser(self, strain, submit);
+ newcomers = new Expiring<>(self, MAX_NEWCOMERS);
     strangers = new Expiring<>(self, MAX_STRANGERS);
   }
 
@@ -79,6 +76,13 @@ final class Watch {
   /** A new member's first work loads classes and opens its store, before any strain has shown. */
   void admitted() {
     warmAtMs = self.nowMs() + WARM_UP_MS;
+  }
+
+  void noteNewcomers(AgreedView before, List<Decree> steps) {
+    steps.stream()
+        .flatMap(step -> step.members().stream())
+        .filter(member -> before.member(member.id()) == null)
+        .forEach(member -> newcomers.put(member.id(), self.nowMs() + WARM_UP_MS, WARM_UP_MS));
   }
 
   void membersChanged() {
@@ -106,11 +110,11 @@ final class Watch {
         ask(link);
       } else if (itsTurn) {
         // Nobody watches a suspect, so it must ask for its answers.
-        beat(link, self.is(State.SUSPECT) || overdueMs(link) > PING_AFTER_MS);
-      } else if (overdueMs(link) > PING_AFTER_MS && ticks % 2 == 0) {
+        beat(link, self.is(State.SUSPECT) || accuser.beatOverdueMs(link) > PING_AFTER_MS);
+      } else if (accuser.beatOverdueMs(link) > PING_AFTER_MS && ticks % 2 == 0) {
         beat(link, true);
       }
-      inspect(link);
+      accuser.inspectNeighbour(link);
     }
     for (WatchedLink link : strangers.values()) {
       PeerId id = link.member().id();
@@ -118,13 +122,13 @@ final class Watch {
         strangers.remove(id);
       } else if (pressing(link) || link.refused()) {
         ask(link);
-        inspect(link);
+        accuser.inspectStranger(link);
       }
     }
   }
 
   private boolean pressing(WatchedLink link) {
-    return link.neededSince(self.nowMs() - (link.owesAnswer() ? NEED_LIFE_MS : ASK_NEEDED_FOR_MS));
+    return link.neededSince(self.nowMs() - (link.owesAnswer() ? Accuser.NEED_LIFE_MS : ASK_NEEDED_FOR_MS));
   }
 
   private void ask(WatchedLink link) {
@@ -134,45 +138,6 @@ final class Watch {
 
   private long periodTicks() {
     return Math.max(1, Math.ceilDiv(neighbours.size(), BEATS_PER_TICK));
-  }
-
-  private long overdueMs(WatchedLink link) {
-    if (link.owesAnswer() && link.everConfirmed()) {
-      long answerOverdueMs = lateMs(link.answerDueAtMs()) + NEEDED_HEAD_START_MS;
-      // Nothing is due from a stranger that was not asked.
-      boolean beats = neighbours.containsKey(link.member().id());
-      return beats ? Math.max(answerOverdueMs, lateMs(link.dueAtMs())) : answerOverdueMs;
-    }
-    return lateMs(link.dueAtMs());
-  }
-
-  private long lateMs(long dueAtMs) {
-    return self.nowMs() - Math.max(dueAtMs, strain.awakeSinceMs()) - strain.allowanceMs();
-  }
-
-  private void inspect(WatchedLink link) {
-    long nowMs = self.nowMs();
-    long overdueMs = overdueMs(link);
-    boolean needed = link.neededSince(nowMs - NEED_LIFE_MS) && link.owesAnswer();
-    if (link.refused() && nowMs - link.refusedAtMs() >= BYSTANDER_WAIT_MS) {
-      accuse(link, Evidence.REFUSED);
-    } else if (overdueMs < ACCUSE_AFTER_MS) {
-      // This also finds a chair that works, so that the accusation will lose no time.
-      if (overdueMs >= (needed ? NEEDED_HEAD_START_MS + TICK_MS / 2 : HAIL_AFTER_MS)) {
-        submit.accept(new Presence(self.id()));
-      }
-    } else if (needed) {
-      accuse(link, Evidence.NEEDED);
-    } else if (!link.accusedSince(nowMs - ACCUSE_AGAIN_MS)) {
-      accuse(link, Evidence.SILENT);
-    }
-  }
-
-  private void accuse(WatchedLink link, Evidence evidence) {
-    if (!self.is(State.SUSPECT)) {
-      link.accusedAt(self.nowMs());
-      submit.accept(new Accusation(self.id(), link.member().id(), self.epoch(), evidence));
-    }
   }
 
   private void beat(WatchedLink link, boolean wantAnswer) {
@@ -211,7 +176,7 @@ final class Watch {
     List<Member> observers = self.view().roster().neighbours(link.member().id());
     if (self.seated()
         || observers.stream().limit(FIRST_OBSERVERS).anyMatch(m -> m.id().equals(self.id()))) {
-      accuse(link, Evidence.REFUSED);
+      accuser.accuse(link, Evidence.REFUSED);
     }
   }
 
@@ -221,7 +186,7 @@ final class Watch {
     if (link != null) {
       link.neededAt(self.nowMs());
       if (!link.everConfirmed()) {
-        link.expectBy(self.nowMs() + URGENT_GRACE_MS);
+        link.expectBy(firstAnswerDueAtMs(id));
       }
     }
   }
@@ -232,9 +197,14 @@ final class Watch {
     if (member == null || neighbours.containsKey(id)) {
       return link;
     }
-    link = link == null ? new WatchedLink(member, self.nowMs() + URGENT_GRACE_MS) : link;
-    strangers.put(id, link, NEED_LIFE_MS + strain.allowanceMs());
+    link = link == null ? new WatchedLink(member, firstAnswerDueAtMs(id)) : link;
+    strangers.put(id, link, Accuser.NEED_LIFE_MS + strain.allowanceMs());
     return link;
+  }
+
+  /** A newcomer may be too busy with its first links and duties even to ask for time. */
+  private long firstAnswerDueAtMs(PeerId id) {
+    return Math.max(self.nowMs() + URGENT_GRACE_MS, requireNonNullElse(newcomers.get(id), 0L));
   }
 
   private @Nullable Member trusted(PeerId id) {

@@ -1,0 +1,88 @@
+package dev.allot.membership;
+
+import dev.allot.env.Address;
+import dev.allot.env.PeerId;
+import dev.allot.membership.MembershipMessage.Beat;
+import dev.allot.membership.Petition.Accusation;
+import dev.allot.membership.Petition.Evidence;
+import dev.allot.membership.Petition.Presence;
+import dev.allot.view.Member;
+import dev.allot.view.Member.State;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Decides when a watched member's silence has lasted too long, and reports it. */
+final class Accuser {
+  static final long NEED_LIFE_MS = 10_000;
+
+  private static final long HAIL_AFTER_MS = 750;
+  private static final long ACCUSE_AFTER_MS = 1750;
+
+  private static final long ACCUSE_AGAIN_MS = 450;
+
+  /** A needed member's answer counts as this much later, so it is accused after four ticks. */
+  private static final long NEEDED_HEAD_START_MS = 800;
+
+  /** Hundreds may see one refusal, and each report can cost a new link, so most wait this long. */
+  private static final long BYSTANDER_WAIT_MS = 300;
+
+  private final Self self;
+  private final Strain strain;
+  private final Consumer<Petition> submit;
+
+  Accuser(Self self, Strain strain, Consumer<Petition> submit) {
+    this.self = self;
+    this.strain = strain;
+    this.submit = submit;
+  }
+
+  void inspectNeighbour(WatchedLink link) {
+    inspect(link, Math.max(beatOverdueMs(link), answerOverdueMs(link)));
+  }
+
+  /** A stranger sends no beats of its own, so only its answers can be late. */
+  void inspectStranger(WatchedLink link) {
+    inspect(link, link.everConfirmed() ? answerOverdueMs(link) : beatOverdueMs(link));
+  }
+
+  long beatOverdueMs(WatchedLink link) {
+    return lateMs(link.dueAtMs());
+  }
+
+  private long answerOverdueMs(WatchedLink link) {
+    boolean awaited = link.owesAnswer() && link.everConfirmed();
+    return awaited ? lateMs(link.answerDueAtMs()) + NEEDED_HEAD_START_MS : 0;
+  }
+
+  private long lateMs(long dueAtMs) {
+    return self.nowMs() - Math.max(dueAtMs, strain.awakeSinceMs()) - strain.allowanceMs();
+  }
+
+  private void inspect(WatchedLink link, long overdueMs) {
+    long nowMs = self.nowMs();
+    boolean needed = link.neededSince(nowMs - NEED_LIFE_MS) && link.owesAnswer();
+    if (link.refused() && nowMs - link.refusedAtMs() >= BYSTANDER_WAIT_MS) {
+      accuse(link, Evidence.REFUSED);
+    } else if (overdueMs < ACCUSE_AFTER_MS) {
+      // This also finds a chair that works, so that the accusation will lose no time.
+      if (overdueMs >= (needed ? NEEDED_HEAD_START_MS + Watch.TICK_MS / 2 : HAIL_AFTER_MS)) {
+        submit.accept(new Presence(self.id()));
+      }
+    } else if (needed) {
+      accuse(link, Evidence.NEEDED);
+    } else if (!link.accusedSince(nowMs - ACCUSE_AGAIN_MS)) {
+      accuse(link, Evidence.SILENT);
+    }
+  }
+
+  void accuse(WatchedLink link, Evidence evidence) {
+    if (!self.is(State.SUSPECT)) {
+      link.accusedAt(self.nowMs());
+      submit.accept(new Accusation(self.id(), link.member().id(), self.epoch(), evidence));
+    }
+  }
+
+}
