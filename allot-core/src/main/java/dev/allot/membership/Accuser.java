@@ -1,18 +1,10 @@
 package dev.allot.membership;
 
-import dev.allot.env.Address;
-import dev.allot.env.PeerId;
-import dev.allot.membership.MembershipMessage.Beat;
 import dev.allot.membership.Petition.Accusation;
 import dev.allot.membership.Petition.Evidence;
 import dev.allot.membership.Petition.Presence;
-import dev.allot.view.Member;
 import dev.allot.view.Member.State;
-import java.util.LinkedHashMap;
-import java.util.List;
-import java.util.Map;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /** Decides when a watched member's silence has lasted too long, and reports it. */
 final class Accuser {
@@ -84,5 +76,4 @@ final class Accuser {
       submit.accept(new Accusation(self.id(), link.member().id(), self.epoch(), evidence));
     }
   }
-
 }

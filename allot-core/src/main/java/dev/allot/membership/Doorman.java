@@ -93,6 +93,12 @@ final class Doorman {
       reply(peer, new Dismissed());
       return;
     }
+    if (view.roster().incumbents(peer).stream().anyMatch(other -> isOriginalOf(peer, other))) {
+      String reason =
+          "A running member has the same data folder, or the one that it was copied from.";
+      reply(peer, new Referral(null, waitMs(), List.of(), reason));
+      return;
+    }
     if (!guests.put(peer.id(), peer, GUEST_LIFE_MS)) {
       // In a small pool the others are as busy, and trying them would only cost more new links.
       boolean small = view.members().size() < MAX_GUESTS;
@@ -108,6 +114,10 @@ final class Doorman {
     boolean wasRemoved = knock.pool() != 0 && incumbents.isEmpty();
     List<Member> witnesses = wasRemoved ? view.roster().neighbours(peer.id()) : List.of();
     reply(peer, new Invitation(view.epoch(), incumbents, witnesses, self.address()));
+  }
+
+  private boolean isOriginalOf(Member applicant, Member member) {
+    return !member.address().equals(applicant.address()) && self.view().trusts(member.id());
   }
 
   private long waitMs() {

@@ -22,9 +22,9 @@ final class Installer {
     boolean wasSeated = self.seated();
     boolean sameMembers = wasAdmitted && self.view().roster().equals(next.roster());
     if (wasAdmitted) {
- parts.watch.noteNewcomers(self.view(), steps);
- }
- self.hold(next);
+      parts.watch.noteNewcomers(self.view(), steps);
+    }
+    self.hold(next);
     self.observe(new ViewInstalled(next));
     if (wasSeated || self.seated()) {
       self.disk().setView(next, steps);

@@ -32,6 +32,7 @@ final class Joiner {
   private static final long RECOVER_AFTER_MS = 500;
   private static final long SIGHTING_LIFE_MS = 10_000;
 
+  private static final long EXPLAIN_AFTER_MS = 10_000;
   private static final int CONTACTS = 8;
 
   private final Self self;
@@ -65,6 +66,13 @@ final class Joiner {
     answered = true;
     // The disk's id must be durable before any view names it.
     self.disk().whenDurable(this::knock);
+    self.afterMs(EXPLAIN_AFTER_MS, this::explainWait);
+  }
+
+  private void explainWait() {
+    if (!self.admitted()) {
+      self.log(waitingFor());
+    }
   }
 
   private List<Address> contacts() {

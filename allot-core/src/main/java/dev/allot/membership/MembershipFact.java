@@ -8,6 +8,9 @@ public sealed interface MembershipFact {
   /** The peer now holds this view, as a member or not. */
   record ViewInstalled(AgreedView view) implements MembershipFact {}
 
+  /** This disk has synced the view of that epoch. */
+  record ViewStored(long epoch) implements MembershipFact {}
+
   /** A quorum has durably accepted this decree. */
   record DecreeChosen(Decree decree) implements MembershipFact {}
 

@@ -185,7 +185,7 @@ final class VoterDisk {
     long epoch = view == null ? 0 : view.epoch();
     long viewId = view == null ? 0 : view.id();
     Stored stored = new Stored(id, pool, contacts, epoch, viewId, tail, vote);
-    Write state = new Write(STATE_FILE, stored, () -> written(covered));
+    Write state = new Write(STATE_FILE, stored, () -> written(covered, epoch));
     if (viewFileBehind) {
       viewFileBehind = false;
       new Write(VIEW_FILE, requireNonNull(view), state::attempt).attempt();
@@ -194,7 +194,8 @@ final class VoterDisk {
     }
   }
 
-  private void written(long covered) {
+  private void written(long covered, long epoch) {
+    context.trace().observe(context.self(), new MembershipFact.ViewStored(epoch));
     durableChanges = covered;
     stalled = false;
     writing = changes > covered;

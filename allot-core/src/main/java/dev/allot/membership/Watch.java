@@ -1,14 +1,13 @@
 package dev.allot.membership;
 
 import static java.util.Objects.requireNonNullElse;
-import dev.allot.view.AgreedView;
-import dev.allot.view.Decree;
+
 import dev.allot.env.Address;
 import dev.allot.env.PeerId;
 import dev.allot.membership.MembershipMessage.Beat;
-import dev.allot.membership.Petition.Accusation;
 import dev.allot.membership.Petition.Evidence;
-import dev.allot.membership.Petition.Presence;
+import dev.allot.view.AgreedView;
+import dev.allot.view.Decree;
 import dev.allot.view.Member;
 import dev.allot.view.Member.State;
 import java.util.LinkedHashMap;
@@ -65,7 +64,7 @@ final class Watch {
     this.pulse = pulse;
     this.witnesses = witnesses;
     accuser = new Accuser(self, strain, submit);
- newcomers = new Expiring<>(self, MAX_NEWCOMERS);
+    newcomers = new Expiring<>(self, MAX_NEWCOMERS);
     strangers = new Expiring<>(self, MAX_STRANGERS);
   }
 
@@ -128,7 +127,8 @@ final class Watch {
   }
 
   private boolean pressing(WatchedLink link) {
-    return link.neededSince(self.nowMs() - (link.owesAnswer() ? Accuser.NEED_LIFE_MS : ASK_NEEDED_FOR_MS));
+    return link.neededSince(
+        self.nowMs() - (link.owesAnswer() ? Accuser.NEED_LIFE_MS : ASK_NEEDED_FOR_MS));
   }
 
   private void ask(WatchedLink link) {

@@ -1,24 +1,24 @@
 package dev.allot.replication;
 
-import java.util.BitSet;
-import java.util.function.Predicate;
 import dev.allot.env.PeerId;
 import dev.allot.view.Member;
 import dev.allot.view.ReplicaSet;
 import dev.allot.view.Seat;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Chooses replicas by rendezvous hashing with bounded load: of the peers that share the fewest
- * machines and zones with the rest of the set, and among those carry the least, and least nearby, the one whose disk
- * hashes highest with the shard.
+ * machines and zones with the rest of the set, and among those carry the least, and least nearby,
+ * the one whose disk hashes highest with the shard.
  */
 final class Placement {
   private static final int SAME_MACHINE = ReplicaSet.COPIES;
@@ -77,7 +77,7 @@ final class Placement {
     }
     drafts.forEach(draft -> count(draft, 1));
     shardCount = drafts.size();
- machineCount = machines.size();
+    machineCount = machines.size();
     zoneCount = zones.size();
     leastMachineLoad = fit.stream().mapToInt(node -> node.machine.load).min().orElse(0);
   }
@@ -125,7 +125,7 @@ final class Placement {
       Node best = unbeatable(leaving, rest) ? null : best(fit, draft.shard(), rest);
       boolean better = best != null && compare(best, leaving, rest) < 0;
       add(leaving, 1);
- if (better && ready.test(best)) {
+      if (better && ready.test(best)) {
         rest.add(best);
         seat(draft, rest);
         return true;
@@ -281,7 +281,7 @@ final class Placement {
       if (node != null) {
         add(node, change);
         node.copying += seat.whole() ? 0 : change;
- node.shards.set(draft.shard(), change > 0);
+        node.shards.set(draft.shard(), change > 0);
       }
     }
   }

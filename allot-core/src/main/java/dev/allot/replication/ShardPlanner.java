@@ -1,6 +1,5 @@
 package dev.allot.replication;
 
-import java.util.Comparator;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import dev.allot.env.PeerId;
@@ -9,6 +8,7 @@ import dev.allot.view.ReplicaSet;
 import dev.allot.view.ShardAmendment;
 import dev.allot.view.ShardTable;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -94,7 +94,8 @@ public final class ShardPlanner {
     new Ownership(drafts, movable()).introduce();
     // In order of reversed bits, so that a newcomer's shards are far apart and serve many lanes.
     movable().stream()
-        .sorted(Comparator.comparing(draft -> Integer.reverse(draft.shard()), Integer::compareUnsigned))
+        .sorted(
+            Comparator.comparing(draft -> Integer.reverse(draft.shard()), Integer::compareUnsigned))
         .forEach(placement::improveGently);
     Ownership ownership = new Ownership(drafts, movable());
     drafts.stream().filter(Draft::needsOwner).forEach(ownership::appoint);

@@ -93,6 +93,25 @@ class ShardPlannerTest {
   }
 
   @Test
+  void aNewcomerStartsWithOneSeatAndOwnsItNext() {
+    grow(7, 1, 1);
+    add(7, 1, 1);
+    PeerId newcomer = members.getLast().id();
+
+    step(List.of());
+    List<Integer> shards =
+        IntStream.range(0, SHARDS)
+            .filter(shard -> table.set(shard).seated(newcomer))
+            .boxed()
+            .toList();
+    assertThat(shards).hasSize(1);
+
+    step(List.of(new ShardAmendment.Whole(shards.getFirst(), epoch)));
+    assertThat(table.set(shards.getFirst()).owner()).isEqualTo(newcomer);
+    assertThat(sets().filter(set -> set.seated(newcomer))).hasSize(2);
+  }
+
+  @Test
   void aSetThatCannotBeFilledStaysAsItIs() {
     grow(3, 1, 1);
     mark(table.set(0).owner(), Member.State.SUSPECT);

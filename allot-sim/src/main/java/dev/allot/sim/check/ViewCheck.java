@@ -9,6 +9,7 @@ import dev.allot.view.Decree;
 import dev.allot.view.Member;
 import dev.allot.view.View;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -24,6 +25,8 @@ public final class ViewCheck implements Observer {
   private final TreeMap<Long, AgreedView> views = new TreeMap<>();
   private final Map<PeerId, Long> lastEpochAsMember = new HashMap<>();
 
+  private final Map<Machine, Long> storedEpochs = new HashMap<>();
+
   public ViewCheck(Consumer<View> onNewView) {
     this.onNewView = onNewView;
   }
@@ -36,6 +39,7 @@ public final class ViewCheck implements Observer {
       case MembershipFact.RecoveryForced(AgreedView view) ->
           chosen(machine, view.epoch(), view.id());
       case MembershipFact.ViewInstalled(AgreedView view) -> installed(machine, view);
+      case MembershipFact.ViewStored(long epoch) -> storedEpochs.merge(machine, epoch, Math::max);
       default -> {}
     }
   }
@@ -88,6 +92,13 @@ public final class ViewCheck implements Observer {
   /** The newest view that any peer has adopted. */
   public View latest() {
     return views.lastEntry().getValue();
+  }
+
+  /** The machines whose disks have ever synced the view of this epoch, or a later one. */
+  public List<Machine> keepersOf(long epoch) {
+    return storedEpochs.keySet().stream()
+        .filter(disk -> storedEpochs.getOrDefault(disk, 0L) >= epoch)
+        .toList();
   }
 
   public int fewestMembersSince(long epoch) {

@@ -8,7 +8,9 @@ import dev.allot.sim.world.Machine;
 import dev.allot.sim.world.Weather;
 import dev.allot.view.ReplicaSet;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
@@ -34,6 +36,7 @@ final class Faults {
   private final Targets targets;
   private final Dice dice;
   private final List<Backup> backups = new ArrayList<>();
+  private final Set<Machine> harmedDisks = new HashSet<>();
   private int disksLeftToLose;
   private int disksEmptied;
   private boolean machineLost;
@@ -55,6 +58,7 @@ final class Faults {
   void recovered() {
     disksLeftToLose = pool.hosts().size() < 5 ? 1 : 2;
     disksEmptied = 0;
+    harmedDisks.clear();
     machineLost = false;
     oldDiskUsed = false;
   }
@@ -62,6 +66,11 @@ final class Faults {
   /** One old disk and one empty one must heal unaided, unless the pool needs every voter. */
   boolean mayNeedOperator(int fewestMembers) {
     return machineLost || disksEmptied > (fewestMembers > ReplicaSet.COPIES ? 1 : 0);
+  }
+
+  /** Whether each of these had its disk emptied, damaged or rolled back since the last recovery. */
+  boolean harmedAll(List<Machine> machines) {
+    return harmedDisks.containsAll(machines);
   }
 
   boolean machineLost() {
@@ -191,6 +200,7 @@ final class Faults {
       return crash;
     }
     harm.accept(victim.machine().disk());
+    harmedDisks.add(victim.machine());
     return new Strike(how + " " + victim, crash.undo());
   }
 

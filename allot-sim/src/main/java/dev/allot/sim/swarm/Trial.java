@@ -140,7 +140,9 @@ public final class Trial {
     for (long waitedMs = 0; !pool.await(operator::poolIsWhole, OPERATOR_PATIENCE_MS); ) {
       waitedMs += OPERATOR_PATIENCE_MS;
       // The last view may have been lost with the only disk that had it. Then its makers must vote.
-      long fromEpoch = operator.poolIsStuckAt(stormEpoch - 1) ? stormEpoch - 1 : stormEpoch;
+      boolean viewLost =
+          faults.harmedAll(views.keepersOf(stormEpoch)) && operator.poolIsStuckAt(stormEpoch - 1);
+      long fromEpoch = viewLost ? stormEpoch - 1 : stormEpoch;
       boolean mayAsk = faults.mayNeedOperator(views.fewestMembersSince(fromEpoch));
       // Membership may need a word first, and then shards.
       if (waitedMs >= RECOVERY_MS + (mayAsk ? 2 * OPERATOR_PATIENCE_MS : 0)) {

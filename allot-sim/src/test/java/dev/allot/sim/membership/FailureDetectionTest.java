@@ -169,6 +169,22 @@ class FailureDetectionTest {
   }
 
   @Test
+  void aMemberThatOthersNeedIsSuspectInLittleOverASecond() {
+    Pool pool = Pool.running(11, 100);
+    Machine owner = pool.machine(40);
+    List<PeerId> needed = pool.ids(List.of(owner));
+    for (Machine replica : List.of(pool.machine(41), pool.machine(42))) {
+      replica.run(() -> pool.host(replica).keeper().need(needed.getFirst()));
+    }
+    pool.world.runForMs(500);
+
+    owner.powerOff();
+
+    assertThat(pool.withinMs(1400, () -> Pool.suspects(pool.latest(), needed))).isGreaterThan(950);
+    assertThat(pool.latest().voters()).hasSize(63);
+  }
+
+  @Test
   void aPoolOnSaturatedProcessorsRemovesNobody() {
     Pool pool = new Pool(9, 100);
     SplittableRandom random = pool.world.forkRandom();

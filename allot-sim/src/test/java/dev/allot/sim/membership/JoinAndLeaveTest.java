@@ -143,6 +143,7 @@ class JoinAndLeaveTest {
     pool.start(copy);
     pool.world.runForMs(20_000);
     assertThat(pool.agreement.removed()).isEmpty();
+    assertThat(pool.host(copy).keeper().waitingFor()).anyMatch(why -> why.contains("copied from"));
 
     pool.voter(3).crash();
     pool.settlesWithinMs(2000);

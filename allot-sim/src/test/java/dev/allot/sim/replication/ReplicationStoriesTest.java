@@ -6,8 +6,6 @@ import dev.allot.api.Reply;
 import dev.allot.env.Address;
 import dev.allot.env.Envelope;
 import dev.allot.env.Mutation;
-import dev.allot.env.PeerId;
-import dev.allot.replication.Replicas;
 import dev.allot.replication.ReplicationMessage;
 import dev.allot.replication.ShardFact;
 import dev.allot.replication.ShardMessage;
@@ -25,7 +23,6 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Hard cases, one at a time. The rig checks every opened log against all that was committed. */
@@ -284,117 +281,6 @@ class ReplicationStoriesTest {
   }
 
   @Test
-  void aDamagedOwnerNamesTheDamageAndHeals() {
-    Rig rig = Rig.founded(3, 1);
-    rig.loadForMs(50);
-    Machine owner = rig.machinesOf(0).getFirst();
-
-    owner.disk().damageStore();
-    rig.onLogs(0, Writer::checkContent);
-
-    assertThat(rig.open(0)).isFalse();
-    assertThat(rig.host(owner).replicas().waitingFor().getFirst()).contains("checksum mismatch");
-    rig.awaitHealthy(2000);
-    assertThat(rig.host(owner).replicas().waitingFor()).isEmpty();
-  }
-
-  @Test
-  void aFullDiskHandsItsDutiesOverAndTakesThemBackOnceItHasRoom() {
-    Rig rig = Rig.founded(4, 4);
-    Machine full = rig.machinesOf(0).getFirst();
-    PeerId id = rig.host(full).id();
-
-    full.disk().setFull(true);
-    rig.loadForMs(100);
-    rig.world().runForMs(30_000);
-    rig.awaitHealthy(1000);
-    assertThat(IntStream.range(0, 4)).noneMatch(shard -> rig.set(shard).seated(id));
-    assertThat(rig.host(full).replicas().waitingFor().getFirst()).contains("no space left");
-    assertThat(rowsOn(full)).isZero();
-
-    full.disk().setFull(false);
-    rig.world().runForMs(3000);
-    rig.awaitHealthy(1000);
-    assertThat(IntStream.range(0, 4).filter(shard -> rig.set(shard).seated(id))).hasSize(3);
-  }
-
-  @Test
-  void aDrainingPeerKeepsItsDataUntilItsSuccessorIsWhole() {
-    Rig rig = Rig.founded(4, 1);
-    rig.addBacklog(0, 20_000);
-    Machine leaving = rig.machinesOf(0).getFirst();
-    Replicas replicas = rig.host(leaving).replicas();
-
-    rig.views().mark(rig.host(leaving).id(), Member.State.DRAINING);
-    rig.world().runForMs(30);
-    assertThat(rig.machinesOf(0)).doesNotContain(leaving);
-    assertThat(replicas.handedOver()).isFalse();
-    assertThat(rowsOn(leaving)).isGreaterThan(20_000);
-
-    rig.awaitHealthy(2000);
-    assertThat(replicas.handedOver()).isTrue();
-    assertThat(rowsOn(leaving)).isZero();
-  }
-
-  @Test
-  void aReplicaThatHangsStopsNewWorkThoughItStillAnswers() {
-    Rig rig = Rig.founded(3, 1);
-
-    rig.machinesOf(0).get(1).disk().setSlowMs(3_600_000);
-    for (int round = 0; round < 70; round++) {
-      rig.onLogs(0, Writer::read);
-      rig.loadForMs(10);
-    }
-
-    assertThat(rig.open(0)).isFalse();
-  }
-
-  @ParameterizedTest
-  @CsvSource({"200, 1700", "3600000, 700"})
-  void aSlowOrHungDiskIsSwappedWithoutTheFailureDetector(long syncMs, long withinMs) {
-    Rig rig = Rig.founded(4, 1);
-    Machine hung = rig.machinesOf(0).get(1);
-
-    rig.world().runForMs(Rig.WARM_UP_MS);
-    hung.disk().setSlowMs(syncMs);
-    rig.loadForMs(withinMs);
-
-    assertThat(rig.machinesOf(0)).doesNotContain(hung);
-    rig.awaitHealthy(1000);
-    assertThat(rig.machinesOf(0)).doesNotContain(hung);
-  }
-
-  @Test
-  void aNewOwnerStopsWorkAtOnceForAHungDiskAndSwapsItWithinFiveSeconds() {
-    Rig rig = Rig.founded(4, 1);
-    Machine hung = rig.machinesOf(0).get(1);
-
-    hung.disk().setSlowMs(3_600_000);
-    rig.loadForMs(700);
-    assertThat(rig.open(0)).isFalse();
-
-    rig.awaitHealthy(4300);
-    assertThat(rig.machinesOf(0)).doesNotContain(hung);
-  }
-
-  @Test
-  void nobodyIsSwappedWhenEveryPeerHiccups() {
-    Rig rig = Rig.founded(5, 8);
-    long epoch = rig.views().current().epoch();
-    rig.load(20_000, 8, () -> true);
-
-    for (int hiccup = 0; hiccup < 60; hiccup++) {
-      Machine machine = rig.world().machines().get(rig.random().nextInt(5));
-      machine.pause();
-      rig.world().runForMs(rig.random().nextInt(1200));
-      machine.resume();
-      rig.world().runForMs(100);
-    }
-
-    assertThat(rig.views().current().epoch()).isEqualTo(epoch);
-  }
-
-  @Test
   void footprintsStayBounded() {
     Rig rig = Rig.founded(3, 1);
     rig.loadForMs(6000);
@@ -431,9 +317,5 @@ class ReplicationStoriesTest {
 
   private static List<Machine> storesOf(Rig rig) {
     return rig.world().machines().stream().filter(machine -> machine.disk().hasStore()).toList();
-  }
-
-  private static int rowsOn(Machine machine) {
-    return machine.disk().scan(new byte[0], new byte[] {-1}).size();
   }
 }

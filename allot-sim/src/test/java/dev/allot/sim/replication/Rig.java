@@ -222,4 +222,8 @@ final class Rig implements Observer {
       }
     }
   }
+
+  static int rowsOn(Machine machine) {
+    return machine.disk().scan(new byte[0], new byte[] {-1}).size();
+  }
 }

@@ -34,8 +34,8 @@ public enum Ordeal {
     Report report = simulation.run(_ -> {});
     List<String> shortfalls = ordeal.shortfalls(report);
     long hollow = report.accepted() - replicas.tasksOnEveryCopy();
-    if (hollow > 0) {
-      shortfalls.add(HOLLOW + " (" + hollow + ")");
+    if (hollow > 0 || replicas.unevenShards() > 0) {
+      shortfalls.add(HOLLOW + " (" + hollow + " tasks, " + replicas.unevenShards() + " shards)");
     }
     return figures(report) + "\nshortfalls: " + shortfalls;
   }

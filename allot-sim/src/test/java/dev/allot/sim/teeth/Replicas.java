@@ -8,8 +8,14 @@ import dev.allot.sim.world.Machine;
 import dev.allot.sim.world.Observer;
 import dev.allot.sim.world.World;
 import dev.allot.view.AgreedView;
+import dev.allot.view.ReplicaSet;
+import dev.allot.view.Seat;
 import dev.allot.view.ShardTable;
 import dev.allot.view.View;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,6 +24,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class Replicas implements Observer {
   private static final byte KEY_ROWS = 'K';
+
+  private static final byte END_OF_ROWS = -1;
 
   private final World world;
   private @Nullable View latest;
@@ -33,6 +41,29 @@ final class Replicas implements Observer {
         && (latest == null || view.epoch() > latest.epoch())) {
       latest = view;
     }
+  }
+
+  /** The shards that do not have the same rows on three different disks. */
+  long unevenShards() {
+    ShardTable shards = requireNonNull(latest).shards();
+    return IntStream.range(0, shards.count())
+        .filter(shard -> !sameOnThreeDisks(shard, shards.set(shard).seats()))
+        .count();
+  }
+
+  private boolean sameOnThreeDisks(int shard, List<Seat> seats) {
+    return seats.stream().map(Seat::disk).distinct().count() == ReplicaSet.COPIES
+        && seats.stream().map(seat -> rows(shard, seat)).distinct().count() == 1;
+  }
+
+  private List<ByteBuffer> rows(int shard, Seat seat) {
+    return requireNonNull(world.machineAt(seat.address()))
+        .disk()
+        .scan(new byte[] {0, (byte) shard}, new byte[] {0, (byte) shard, END_OF_ROWS})
+        .stream()
+        .flatMap(row -> Stream.of(row.key(), row.value()))
+        .map(ByteBuffer::wrap)
+        .toList();
   }
 
   /** The tasks whose keys are on the poorest copy of their shard. */

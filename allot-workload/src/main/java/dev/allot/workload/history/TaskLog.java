@@ -88,6 +88,10 @@ public final class TaskLog {
     abandonedAt.put(task, now);
   }
 
+  public long abandonedBefore(long micros) {
+    return abandonedAt.values().stream().filter(at -> at < micros).count();
+  }
+
   /** When the load stopped sending the task, or {@link #NEVER}. */
   public long answeredAt(int task) {
     return isAccepted(task) ? acceptedAt(task) : abandonedAt.getOrDefault(task, NEVER);

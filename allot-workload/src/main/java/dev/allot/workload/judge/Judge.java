@@ -234,6 +234,13 @@ public final class Judge {
     if (accepted == 0 && tasks.size() > 0) {
       findings.add(Promise.PROGRESS, "no task was accepted", () -> tasks.size() + " were sent");
     }
+    long givenUp = tasks.abandonedBefore(Workload.micros(workload.runS()));
+    if (givenUp > 0) {
+      notes.add(
+          givenUp
+              + " tasks were refused again and again, and given up for new ones; a client that"
+              + " kept their keys would have waited longer than the figures show");
+    }
     if (checks.unrecorded() > 0) {
       notes.add(
           checks.unrecorded()

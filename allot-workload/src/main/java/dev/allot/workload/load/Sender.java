@@ -183,7 +183,9 @@ final class Sender {
    */
   private boolean mayGiveUp(Batch batch, int task) {
     boolean holdsPlace =
-        batch.retryMs() == LONGEST_RETRY_MS && streamOf(task).arrival().outstanding() != null;
+        batch.retryMs() == LONGEST_RETRY_MS
+            && streamOf(task).arrival().outstanding() != null
+            && client.targets().mayHaveLostShard();
     return (closing || holdsPlace) && !batch.watched() && !maybeStored.get(task);
   }
 

@@ -17,6 +17,7 @@ import java.util.stream.IntStream;
 final class Targets {
   private static final long SHUN_MICROS = 2_000_000;
   private static final int DRAWS = 32;
+  private static final int COPIES = 3;
 
   private final Clock clock;
   private final SplittableRandom random;
@@ -55,6 +56,11 @@ final class Targets {
 
   boolean isSteady(int peer) {
     return !down.get(peer) && onLargerSide(peer);
+  }
+
+  /** Whether enough peers are stopped or cut off to hold all three copies of a shard. */
+  boolean mayHaveLostShard() {
+    return down.cardinality() + cutOff.cardinality() >= COPIES;
   }
 
   boolean networkIsSplit() {
