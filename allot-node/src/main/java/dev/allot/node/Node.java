@@ -1,6 +1,7 @@
 package dev.allot.node;
 
 import com.google.common.net.InetAddresses;
+import dev.allot.env.Address;
 import dev.allot.env.Environment;
 import dev.allot.env.PeerConfig;
 import dev.allot.node.api.Metrics;
@@ -84,11 +85,7 @@ public final class Node implements AutoCloseable {
       NodeConfig config, UnaryOperator<Environment> faults, Consumer<Throwable> crash)
       throws IOException {
     PeerConfig peerConfig = config.peerConfig();
-    if (InetAddresses.isInetAddress(peerConfig.listen().host())
-        && InetAddresses.forString(peerConfig.listen().host()).isAnyLocalAddress()) {
-      throw new IOException(
-          "other peers cannot dial " + peerConfig.listen() + "; name its address with --advertise");
-    }
+    checkDialable(peerConfig.listen());
     PoolKey key = PoolKey.load(config.key());
     DataFolder data = own(DataFolder.open(config.data(), log));
     NettyLoop loop = own(new NettyLoop(crash));
@@ -111,16 +108,16 @@ public final class Node implements AutoCloseable {
         CompletableFuture.supplyAsync(
                 () -> startPeer(peerConfig, faults.apply(world), network), loop)
             .join();
-    var standing = new Standing(peer, state, log);
-    loop.execute(() -> loop.closeEveryTurnWith(standing::refresh));
+    var snapshot = new PeerSnapshot(peer, state, log);
+    loop.execute(() -> loop.closeEveryTurnWith(snapshot::refresh));
     loop.execute(() -> new HeapKeeper(store).start(loop));
     var leaving = new Departure(peer, loop, log);
 
     Metrics metrics = metricsOf(network);
-    List<Route> routes = new ArrayList<>(Routes.all(metrics, standing::ready, leaving::drain));
+    List<Route> routes = new ArrayList<>(Routes.all(metrics, snapshot::ready, leaving::drain));
     routes.addAll(Page.routes());
     var pool = new PoolCalls(loop, peer.api());
-    var tokens = new Tokens(pool, key.operatorToken(), standing::adminTokenHash);
+    var tokens = new Tokens(pool, key.operatorToken(), snapshot::adminTokenHash);
     HttpServer http = own(new HttpServer(routes, tokens, metrics, log));
     var tls = HttpServer.tlsFor(config.http(), key.identity(), peerConfig.listen().host());
     String url = http.listen(config.http(), tls);
@@ -129,6 +126,14 @@ public final class Node implements AutoCloseable {
       runner.prepare();
     }
     return leaving;
+  }
+
+  private static void checkDialable(Address address) throws IOException {
+    if (InetAddresses.isInetAddress(address.host())
+        && InetAddresses.forString(address.host()).isAnyLocalAddress()) {
+      throw new IOException(
+          "other peers cannot dial " + address + "; name its address with --advertise");
+    }
   }
 
   private static Peer startPeer(PeerConfig config, Environment world, TlsNetwork network) {

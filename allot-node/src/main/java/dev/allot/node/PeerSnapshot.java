@@ -10,7 +10,7 @@ import dev.allot.view.View;
 import org.jspecify.annotations.Nullable;
 
 /** The peer's place in the pool, copied after every turn for the HTTP thread to read. */
-final class Standing {
+final class PeerSnapshot {
   private static final String TOKEN_FILE = "admin-token-hash";
 
   private final Peer peer;
@@ -18,7 +18,7 @@ final class Standing {
   private volatile boolean ready;
   private volatile @Nullable String adminTokenHash;
 
-  Standing(Peer peer, StateFile state, Log log) {
+  PeerSnapshot(Peer peer, StateFile state, Log log) {
     this.peer = peer;
     this.state = state;
     try {
