@@ -120,7 +120,7 @@ def at_most_once(history: History) -> Iterator[str]:
 def retries_are_used(history: History) -> Iterator[str]:
     for task in history.runs:
         retries = _retries(history.first_try(task["key"]).request)
-        if _attempts_begun(history, task) < retries + 1:
+        if retries and _attempts_begun(history, task) < retries + 1:
             yield f"a task with {retries} retries ended early: {task}"
 
 

@@ -20,7 +20,8 @@ class Clock:
             "FAKETIME_TIMESTAMP_FILE": str(self._file),
             "FAKETIME_CACHE_DURATION": "1",
             "FAKETIME_DONT_FAKE_MONOTONIC": str(int(not timers_too)),
-            "FAKETIME_FORCE_MONOTONIC_FIX": "0",
+            # Without this, a JVM's timed waits never end once its monotonic clock is false.
+            "FAKETIME_FORCE_MONOTONIC_FIX": str(int(timers_too)),
             "NO_FAKE_STAT": "1",
         }
 

@@ -33,8 +33,9 @@ class Pool:
         self.lane_file = folder / "lanes.json"
         self._strangers = itertools.count(101)
         self.urls = [peer.url for peer in self.peers]
-        # Peers list their secrets here, and this pool's are no business of the machine's others.
-        system("mount", "-t", "tmpfs", "tmpfs", "/var/tmp")
+        # Peers list their secrets in the first, and libfaketime keeps locks in the second.
+        for shared in ("/var/tmp", "/dev/shm"):
+            system("mount", "-t", "tmpfs", "tmpfs", shared)
 
     def found(self, tree: Json, founders: list[Peer]) -> None:
         """The other peers know only the founders, and join when they are started."""

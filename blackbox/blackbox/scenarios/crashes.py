@@ -4,11 +4,13 @@ import os
 from collections import Counter
 
 from blackbox.load import wait_until
+from blackbox.record import now
 from blackbox.rig import disk
 from blackbox.rig.peer import Peer
 from blackbox.rig.pool import HEAL_S
 from blackbox.scenarios.stage import Stage, scenario
 
+SATURATED_S = 30
 PROBED = [f"probe{number}" for number in range(24)]
 PROBED_TREE = {
     "lanes": {"bulk": {"weight": 24}} | {lane: {"weight": 4, "shards": 1} for lane in PROBED}
@@ -133,5 +135,7 @@ def saturated(stage: Stage) -> None:
     cpus = stage.rng.sample(sorted(os.sched_getaffinity(0)), 2)
     for peer in stage.pool.peers:
         peer.confine(cpus)
-    spin = f"taskset -c {cpus[0]},{cpus[1]} timeout 20 sh -c 'while :; do :; done'"
-    stage.finish(stage.store([stage.tasks.command("batch", 0, work=spin) for _ in range(36)]))
+    spin = f"""taskset -c {cpus[0]},{cpus[1]} sh -c 'while :; do :; done' &
+        while [ "$(date +%s)" -lt {now() + SATURATED_S:.0f} ]; do sleep 1; done"""
+    stage.store([stage.tasks.command("batch", 0, work=spin) for _ in range(36)])
+    stage.wait(SATURATED_S)
