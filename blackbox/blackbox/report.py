@@ -2,6 +2,7 @@
 
 from collections import Counter, defaultdict
 from pathlib import Path
+from statistics import median
 
 from blackbox import record
 from blackbox.checks import judge
@@ -50,4 +51,7 @@ def _figures(history: History) -> list[str]:
         figures.append(f"shares within {worst:.1%}")
     for death in history.marks("failover"):
         figures.append(f"failover in {max(failover_times(history, death).values()):.2f} s")
+        # A machine that is short of CPU misses the deadline too, and this tells the two apart.
+        before = [c.answered - c.sent for c in history.replies("/v1/peers") if c.sent < death.at]
+        figures.append(f"a trivial call before it in {median(before or [0]) * 1000:.0f} ms")
     return figures
