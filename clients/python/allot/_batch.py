@@ -27,16 +27,23 @@ def submit(transport: Transport, tasks: Iterable[TaskRequest]) -> list[Submissio
 
 
 class _Body(NamedTuple):
+    """A task as it is sent, with a random key if it was given none."""
+
+    given: TaskRequest
     key: str
     json: str
+
+    @staticmethod
+    def of(task: TaskRequest) -> "_Body":
+        key = secrets.token_hex(_KEY_BYTES) if task.key is None else task.key
+        return _Body(task, key, json.dumps(task.to_json() | {"key": key}))
 
 
 def _split(tasks: Iterable[TaskRequest]) -> Iterator[list[_Body]]:
     bodies: list[_Body] = []
     batch_bytes = 0
     for task in tasks:
-        key = secrets.token_hex(_KEY_BYTES) if task.key is None else task.key
-        body = _Body(key, json.dumps(task.to_json() | {"key": key}))
+        body = _Body.of(task)
         task_bytes = len(body.json)
         if bodies and (len(bodies) == _MAX_TASKS or batch_bytes + task_bytes > _MAX_BYTES):
             yield bodies
@@ -71,12 +78,23 @@ class _Batch:
                 # Only a status for each task says that a request which arrived stored nothing.
                 status: Status = "unknown" if reply.was_sent else "refused"
                 for index in unsettled:
-                    key = self.outcomes[index].key
+                    key = self._bodies[index].key
                     self._record(index, Submission(key, status, error=attempts.failure))
             unsettled = [i for i in unsettled if self.outcomes[i].status in ("refused", "unknown")]
             if not unsettled:
                 return True
+            for index in unsettled:
+                self._redraw_key_if_refused(index)
         return False
+
+    def _redraw_key_if_refused(self, index: int) -> None:
+        """A key picks one of the lane's shards, and that one may be out of reach for long.
+
+        A key that this client made up, and that nothing can have stored, is therefore replaced.
+        """
+        given = self._bodies[index].given
+        if given.key is None and self.outcomes[index].status == "refused":
+            self._bodies[index] = _Body.of(given)
 
     def _record(self, index: int, latest: Submission) -> None:
         # A refusal speaks for one request only: an earlier one may have stored the task.

@@ -13,13 +13,12 @@ from contextlib import suppress
 from dataclasses import dataclass
 from urllib.parse import SplitResult, urlsplit
 
-from allot._watch import Watch
+from allot._watch import PROBE_PERIOD_S, Waiter, Watch
 from allot.model import AllotError, Json
 
 _CONNECT_LIMIT_S = 3.0
 _REPLY_LIMIT_S = 15.0
 _FIRST_PROBE_AFTER_S = 0.3
-_PROBE_PERIOD_S = 1.0
 # A peer closes a connection after two idle minutes, and a firewall may forget it sooner.
 _IDLE_LIFE_S = 30.0
 
@@ -65,64 +64,59 @@ class Peer:
         self._tls = tls
         self._headers = {"Authorization": f"Bearer {token}", "Content-Type": "application/json"}
         self._idle: deque[_Idle] = deque()
-        self._probed_at = -_PROBE_PERIOD_S
+        self._watch = Watch()
         weakref.finalize(self, _close_all, self._idle)
 
     def send(self, request: Request) -> Reply:
         """Waits for the reply for as long as any peer may take."""
-        return self._exchange(request, _CONNECT_LIMIT_S, _REPLY_LIMIT_S + request.hold_s)
+        return self._exchange(request, _CONNECT_LIMIT_S, _REPLY_LIMIT_S, watched=False)
 
     def send_unless_silent(self, request: Request, probe_limit_s: float) -> Reply:
         """As `send`, but gives up on a peer that leaves a probe unanswered for that long."""
         if request.harmless_if_late:
-            reply_limit_s = _REPLY_LIMIT_S + request.hold_s
-            return self._exchange(request, probe_limit_s, reply_limit_s, probe_limit_s)
+            return self._exchange(request, probe_limit_s, _REPLY_LIMIT_S, watched=True)
         if self._is_silent(probe_limit_s):
             return self._no_reply(TimeoutError("timed out"), was_sent=False)
         return self.send(request)
 
+    def _is_silent(self, limit_s: float) -> bool:
+        return self._exchange(Request("GET", "/healthz"), limit_s, limit_s, watched=False).silent
+
     def _exchange(
-        self,
-        request: Request,
-        connect_limit_s: float,
-        reply_limit_s: float,
-        probe_limit_s: float | None = None,
+        self, request: Request, silence_limit_s: float, reply_limit_s: float, *, watched: bool
     ) -> Reply:
         try:
-            connection = self._take_idle() or self._connect(connect_limit_s)
+            connection = self._take_idle() or self._connect(silence_limit_s)
         except OSError as failure:
             return self._no_reply(failure, was_sent=False)
-        watch = Watch(connection.sock)
-        if probe_limit_s is not None:
-            first_s = _PROBE_PERIOD_S if request.hold_s else _FIRST_PROBE_AFTER_S
-            watch.start(first_s, _PROBE_PERIOD_S, lambda: self._fell_silent(probe_limit_s))
+        probe_at = time.monotonic() + (PROBE_PERIOD_S if request.hold_s else _FIRST_PROBE_AFTER_S)
+        waiter = Waiter(connection.sock, probe_at, lambda: self._is_silent(silence_limit_s))
+        watch = self._own_watch()
         reusable = False
         try:
-            connection.sock.settimeout(reply_limit_s)
+            if watched:
+                watch.add(waiter)
+            connection.sock.settimeout(reply_limit_s + request.hold_s)
             connection.request(request.method, request.target, request.body, self._headers)
             response = connection.getresponse()
             reply = _read(response, self._url)
             reusable = not response.will_close
             return reply
         except (OSError, http.client.HTTPException) as failure:
-            return self._no_reply(TimeoutError("timed out") if watch.cut else failure, True)
+            cause = TimeoutError("timed out") if waiter.cut else failure
+            return self._no_reply(cause, was_sent=True)
         finally:
-            watch.stop()
-            if reusable and not watch.cut:
+            watch.remove(waiter)
+            if reusable and not waiter.cut:
                 self._idle.append(_Idle(connection, time.monotonic(), os.getpid()))
             else:
                 connection.close()
 
-    def _fell_silent(self, limit_s: float) -> bool:
-        """The threads that wait for one peer share their probes."""
-        answered_just_now = time.monotonic() - self._probed_at < _FIRST_PROBE_AFTER_S
-        return not answered_just_now and self._is_silent(limit_s)
-
-    def _is_silent(self, limit_s: float) -> bool:
-        reply = self._exchange(Request("GET", "/healthz"), limit_s, limit_s)
-        if reply.status is not None:
-            self._probed_at = time.monotonic()
-        return reply.silent
+    def _own_watch(self) -> Watch:
+        """A forked process inherits a watch, but not its thread."""
+        if self._watch.process != os.getpid():
+            self._watch = Watch()
+        return self._watch
 
     def _connect(self, limit_s: float) -> http.client.HTTPConnection:
         connection = (

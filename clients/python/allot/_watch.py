@@ -1,38 +1,69 @@
-"""Frees a thread that waits on a socket whose peer has fallen silent."""
+"""Frees the threads that wait for a peer which has fallen silent."""
 
+import os
 import socket
 import threading
+import time
 from collections.abc import Callable
 from contextlib import suppress
+from dataclasses import dataclass
+
+PROBE_PERIOD_S = 1.0
+_TICK_S = 0.1
+
+
+@dataclass(eq=False)
+class Waiter:
+    """One exchange. Once it is removed from its watch, `cut` no longer changes."""
+
+    sock: socket.socket
+    probe_at: float
+    is_silent: Callable[[], bool]
+    cut: bool = False
 
 
 class Watch:
-    """Watches one exchange. Once `stop` has returned, `cut` no longer changes."""
+    """One thread probes for all who wait for a peer. It ends when the peer is no longer called.
 
-    def __init__(self, sock: socket.socket) -> None:
-        self._sock = sock
-        self._stopped = threading.Event()
+    A thread for each call would cost a wait for the scheduler, which is milliseconds under load.
+    """
+
+    def __init__(self) -> None:
+        self.process = os.getpid()
         self._lock = threading.Lock()
-        self.cut = False
+        self._waiters: set[Waiter] = set()
+        self._running = False
+        self._used = False
 
-    def start(self, first_s: float, period_s: float, is_silent: Callable[[], bool]) -> None:
-        arguments = (first_s, period_s, is_silent)
-        threading.Thread(target=self._run, args=arguments, name="allot-watch", daemon=True).start()
-
-    def stop(self) -> None:
+    def add(self, waiter: Waiter) -> None:
         with self._lock:
-            self._stopped.set()
+            if not self._running:
+                threading.Thread(target=self._run, name="allot-watch", daemon=True).start()
+            self._running = self._used = True
+            self._waiters.add(waiter)
 
-    def _run(self, wait_s: float, period_s: float, is_silent: Callable[[], bool]) -> None:
-        while not self._stopped.wait(wait_s):
-            if is_silent():
-                self._cut_off()
-                return
-            wait_s = period_s
+    def remove(self, waiter: Waiter) -> None:
+        with self._lock:
+            self._waiters.discard(waiter)
 
-    def _cut_off(self) -> None:
-        with self._lock, suppress(OSError):
-            if not self._stopped.is_set():
-                self.cut = True
-                # The method of a TLS socket would also change its state under the waiting thread.
-                socket.socket.shutdown(self._sock, socket.SHUT_RDWR)
+    def _run(self) -> None:
+        while True:
+            time.sleep(_TICK_S)
+            with self._lock:
+                if not (self._waiters or self._used):
+                    self._running = False
+                    return
+                self._used = False
+                due = [waiter for waiter in self._waiters if waiter.probe_at <= time.monotonic()]
+            if due:
+                self._settle(due, due[0].is_silent())
+
+    def _settle(self, probed: list[Waiter], silent: bool) -> None:
+        with self._lock:
+            for waiter in self._waiters.intersection(probed):
+                waiter.probe_at = time.monotonic() + PROBE_PERIOD_S
+                if silent:
+                    waiter.cut = True
+                    with suppress(OSError):
+                        # A TLS socket's own method would change its state under the waiting thread.
+                        socket.socket.shutdown(waiter.sock, socket.SHUT_RDWR)

@@ -45,6 +45,13 @@ class ResendingTest(unittest.TestCase):
         [outcome] = client.submit([TaskRequest("batch", sleep_ms=1)])
         self.assertEqual(outcome.status, "unknown")
 
+    def test_its_own_key_is_replaced_only_while_nothing_can_have_stored_it(self) -> None:
+        client = Client(self.serve("refused", "unknown", "refused", "duplicate"), "token")
+        tasks = [TaskRequest("batch", sleep_ms=1), TaskRequest("batch", sleep_ms=1, key="mine")]
+        made_up, _ = client.submit(tasks)
+        self.assertNotEqual(self.keys[0][0], made_up.key)
+        self.assertEqual(self.keys[1:], [[made_up.key, "mine"]] * 3)
+
     def test_refusals_alone_stay_refused(self) -> None:
         client = Client(self.serve("refused"), "token", patience_s=0.2)
         [outcome] = client.submit([TaskRequest("batch", sleep_ms=1)])
