@@ -58,6 +58,8 @@
       <plugin>
         <artifactId>maven-surefire-plugin</artifactId>
         <configuration>
+          <!-- These tests mostly wait for real pools, so a large machine runs several at once. -->
+          <forkCount>0.25C</forkCount>
           <systemPropertyVariables>
             <allot.home>${project.basedir}/..</allot.home>
           </systemPropertyVariables>

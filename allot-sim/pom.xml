@@ -21,4 +21,9 @@
       <version>${project.version}</version>
     </dependency>
   </dependencies>
+
+  <properties>
+    <!-- Simulations make garbage quickly, and no pause can disturb them. -->
+    <argLine>-XX:+UseParallelGC -XX:+UseCompactObjectHeaders</argLine>
+  </properties>
 </project>
