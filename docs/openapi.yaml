@@ -501,7 +501,10 @@ components:
         unreachable_shards:
           type: array
           items: {type: integer}
-          description: Shards that did not answer. An empty page without it means caught up.
+          description: Shards that were not heard out. An empty page without it means caught up.
+        more:
+          type: boolean
+          description: The page is empty only because passing over others' results took too long. Read on.
     Lanes:
       type: object
       additionalProperties: false

@@ -115,8 +115,8 @@ class Client:
     ) -> ResultPage:
         """One page of the finished tasks of a lane and those under it, or of all lanes."""
         page = self._get("/v1/results", wait_s, lane=lane, job=job, after=after)
-        tasks = [Task.from_json(task) for task in page["tasks"]]
-        return ResultPage(tasks, page["next"], page.get("unreachable_shards", ()))
+        page["tasks"] = [Task.from_json(task) for task in page["tasks"]]
+        return ResultPage(**known_fields(ResultPage, page))
 
     def follow(
         self, lane: str | None = None, after: str | None = None, *, job: str | None = None
@@ -133,7 +133,7 @@ class Client:
     def finished(self, lane: str | None = None, *, job: str | None = None) -> Iterator[Task]:
         """The tasks that have finished by now. If a shard is out of reach, it raises at the end."""
         after = None
-        while (page := self.results(lane, after, job=job)).tasks:
+        while (page := self.results(lane, after, job=job)).tasks or page.more:
             yield from page.tasks
             after = page.next
         if page.unreachable_shards:

@@ -116,11 +116,15 @@ class Task:
 
 @dataclass(frozen=True)
 class ResultPage:
-    """Finished tasks, and the cursor from which to read on."""
+    """Finished tasks, and the cursor from which to read on.
+
+    `more` says that the page is empty only because passing over others' results took too long.
+    """
 
     tasks: list[Task]
     next: str
     unreachable_shards: Sequence[int] = ()
+    more: bool = False
 
 
 @dataclass(frozen=True)

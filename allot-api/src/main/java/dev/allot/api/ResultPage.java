@@ -6,11 +6,22 @@ import org.jspecify.annotations.Nullable;
 /**
  * Finished tasks, and the cursor from which to read on.
  *
- * @param unreachableShards shards that were not heard for this page, if any; their results come
+ * @param unreachableShards shards that were not heard out for this page, if any; their results come
  *     later
+ * @param more true if the page is empty only because passing over other lanes' and jobs' results
+ *     took too long; read on
  */
-public record ResultPage(List<Task> tasks, String next, @Nullable List<Integer> unreachableShards) {
+public record ResultPage(List<Task> tasks, String next, @Nullable List<Integer> unreachableShards, @Nullable Boolean more) {
+  public ResultPage(List<Task> tasks, String next, @Nullable List<Integer> unreachableShards) {
+    this(tasks, next, unreachableShards, null);
+  }
+
   public ResultPage(List<Task> tasks, String next) {
     this(tasks, next, null);
+  }
+
+  /** Whether the shards in reach have nothing further for now. */
+  public boolean endsListing() {
+    return tasks.isEmpty() && !Boolean.TRUE.equals(more);
   }
 }

@@ -200,11 +200,11 @@ public final class AllotClient {
   }
 
   private static boolean hasCaughtUp(ResultPage page) {
-    if (page.tasks().isEmpty() && page.unreachableShards() != null) {
+    if (page.endsListing() && page.unreachableShards() != null) {
       throw new ApiException(
           ApiError.Code.UNAVAILABLE, "shards " + page.unreachableShards() + " did not answer");
     }
-    return page.tasks().isEmpty();
+    return page.endsListing();
   }
 
   private static String taskPath(String id) {

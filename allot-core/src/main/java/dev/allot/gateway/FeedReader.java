@@ -90,7 +90,11 @@ final class FeedReader {
     private final List<Task> tasks = new ArrayList<>();
     private final Set<PeerId> asked = new HashSet<>();
     private final BitSet heard = new BitSet();
-    private boolean moved;
+    
+/** The shards whose last answer left results to read. */
+private final BitSet behind = new BitSet();
+
+private boolean moved;
     private boolean answered;
 
     Page(String lane, @Nullable String job, long[] blocks, long waitMs, Reply<ResultPage> reply) {
@@ -171,6 +175,7 @@ final class FeedReader {
       }
       moved |= blocks[part.shard()] != part.nextBlock();
       blocks[part.shard()] = part.nextBlock();
+behind.set(part.shard(), part.more());
       for (ResultBlock.LanePart results : part.results()) {
         for (Task task : results.tasks()) {
           if (job == null || job.equals(task.job())) {
@@ -182,9 +187,8 @@ final class FeedReader {
 
     private void decide() {
       long elapsedMs = loop.nowMs() - startedAtMs;
-      // An empty page says that the reader has caught up, so others' results and slow owners don't
-      // end it.
-      boolean caughtUp = !moved && unheard().isEmpty();
+      // Other jobs' results and slow owners end an empty page only after a while.
+      boolean caughtUp = behind.isEmpty() && unheard().isEmpty();
       if (answered) {
         return;
       } else if (!tasks.isEmpty()) {
@@ -207,13 +211,16 @@ final class FeedReader {
       return IntStream.of(shards()).filter(shard -> !heard.get(shard)).sorted().boxed().toList();
     }
 
-    private void answer() {
-      List<Integer> unheard = unheard();
+    /** An empty page that names no shard says that the reader has caught up. */
+private void answer() {
+boolean cutShort = tasks.isEmpty() && !behind.isEmpty();
+if (cutShort) { heard.andNot(behind); }
+List<Integer> unheard = unheard();
       reply.ok(
           new ResultPage(
               tasks,
               Base64.getUrlEncoder().withoutPadding().encodeToString(Codec.PLAIN.encode(blocks)),
-              unheard.isEmpty() ? null : unheard));
+              unheard.isEmpty() ? null : unheard, cutShort ? true : null));
     }
 
     /** One question to every owner. It ends when all have answered, or when the rest are late. */

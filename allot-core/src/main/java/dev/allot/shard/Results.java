@@ -135,7 +135,7 @@ final class Results {
     long from = fromBlock == FeedPart.OLDEST ? state.firstBlock : fromBlock;
     boolean expired = from < state.firstBlock;
     if (expired || from >= committedUpTo) {
-      return new FeedPart(state.shard, from, List.of(), expired);
+      return new FeedPart(state.shard, from, List.of(), expired, false);
     }
     List<ResultBlock.LanePart> parts = new ArrayList<>();
     long next = from;
@@ -151,7 +151,7 @@ final class Results {
         }
       }
     }
-    return new FeedPart(state.shard, next, parts, false);
+    return new FeedPart(state.shard, next, parts, false, next < committedUpTo);
   }
 
   private Iterator<ResultBlock> committedBlocks(long from, int maxBytes) {

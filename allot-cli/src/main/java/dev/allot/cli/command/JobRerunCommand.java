@@ -51,13 +51,16 @@ final class JobRerunCommand extends Subcommand {
       throw usage("--as must differ from the job's own name");
     }
     AllotClient client = connection.open(host());
-    Job counts = JobWatcher.sum(job.partsToChange(client));
+    List<Job> parts = job.partsToChange(client);
+Job counts = JobWatcher.sum(parts);
     if (states.stream().allMatch(state -> counts.count(state) == 0)) {
       err().println("Nothing to run again: " + JobText.summary(counts) + ".");
       return OK;
     }
     String name = requireNonNullElse(newName, Rerun.nameAfter(job.name));
-    var source = new Rerun(() -> client.finished(job.lane, job.name), states, name);
+    // Naming the lane spares the pool a reading of every other lane's results.
+String lane = parts.size() == 1 ? parts.getFirst().lane() : job.lane;
+var source = new Rerun(() -> client.finished(lane, job.name), states, name);
     JobSender.Sent sent = JobSender.send(client, source, name, err());
     return sent.report(client, wait, out(), err()) ? OK : FAILED;
   }

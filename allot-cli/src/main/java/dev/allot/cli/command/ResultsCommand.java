@@ -58,7 +58,7 @@ public final class ResultsCommand extends Subcommand {
       if (out().checkError()) {
         return FAILED;
       }
-    } while (follow || !page.tasks().isEmpty());
+    } while (follow || !page.endsListing());
     err().println("To carry on from here: --after=" + cursor);
     if (page.unreachableShards() != null) {
       throw new CommandException(
