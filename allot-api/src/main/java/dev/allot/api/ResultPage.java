@@ -11,7 +11,11 @@ import org.jspecify.annotations.Nullable;
  * @param more true if the page is empty only because passing over other lanes' and jobs' results
  *     took too long; read on
  */
-public record ResultPage(List<Task> tasks, String next, @Nullable List<Integer> unreachableShards, @Nullable Boolean more) {
+public record ResultPage(
+    List<Task> tasks,
+    String next,
+    @Nullable List<Integer> unreachableShards,
+    @Nullable Boolean more) {
   public ResultPage(List<Task> tasks, String next, @Nullable List<Integer> unreachableShards) {
     this(tasks, next, unreachableShards, null);
   }

@@ -38,17 +38,22 @@ final class Errors {
     return ExitCode.SOFTWARE;
   }
 
-  /** The pool names a task by its place in the request, and a user who sent one has no use for that. */
-private static String withoutTaskIndex(String message) { return message.replace("tasks[0].", ""); }
+  /**
+   * The pool names a task by its place in the request, and a user who sent one has no use for that.
+   */
+  private static String withoutTaskIndex(String message) {
+    return message.replace("tasks[0].", "");
+  }
 
-private static String explain(Exception failure) throws Exception {
+  private static String explain(Exception failure) throws Exception {
     return switch (failure) {
       case UncheckedIOException e -> explain(requireNonNull(e.getCause()));
       case FileSystemException e -> e.getFile() + ": " + Failures.reason(e);
       case ApiException e when e.error().code() == ApiError.Code.UNAUTHORIZED ->
           e.getMessage() + " (check ALLOT_TOKEN)";
-      case ApiException _, CommandException _ -> withoutTaskIndex(String.valueOf(failure.getMessage()));
-case LocalPoolException _, IOException _ -> String.valueOf(failure.getMessage());
+      case ApiException _, CommandException _ ->
+          withoutTaskIndex(String.valueOf(failure.getMessage()));
+      case LocalPoolException _, IOException _ -> String.valueOf(failure.getMessage());
       default -> throw failure;
     };
   }

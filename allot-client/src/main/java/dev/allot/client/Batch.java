@@ -30,18 +30,19 @@ final class Batch {
   private record Reply(List<Submission> tasks) {}
 
   private final int firstIndex;
-  /** As the caller gave them, so some have no key. */
-private final List<TaskRequest> given;
 
-/** As they are sent. */
-private final List<TaskRequest> tasks;
+  /** As the caller gave them, so some have no key. */
+  private final List<TaskRequest> given;
+
+  /** As they are sent. */
+  private final List<TaskRequest> tasks;
 
   private final List<Submission> outcomes = new ArrayList<>();
 
   private Batch(int firstIndex, List<TaskRequest> given, List<TaskRequest> tasks) {
     this.firstIndex = firstIndex;
     this.given = given;
-this.tasks = new ArrayList<>(tasks);
+    this.tasks = new ArrayList<>(tasks);
     var unsent = new ApiError(ApiError.Code.UNAVAILABLE, "not sent");
     tasks.forEach(task -> outcomes.add(withoutId(task, Submission.Status.REFUSED, unsent)));
   }
@@ -56,7 +57,8 @@ this.tasks = new ArrayList<>(tasks);
       TaskRequest keyed = keyed(task);
       int bytes = sizeOf(keyed);
       if (!open.isEmpty() && (open.size() == MAX_TASKS || openBytes + bytes > MAX_BYTES)) {
-        batches.add(new Batch(firstIndex, tasks.subList(firstIndex, firstIndex + open.size()), open));
+        batches.add(
+            new Batch(firstIndex, tasks.subList(firstIndex, firstIndex + open.size()), open));
         firstIndex += open.size();
         open.clear();
         openBytes = 0;
@@ -101,8 +103,8 @@ this.tasks = new ArrayList<>(tasks);
         open.forEach(index -> record(index, withoutId(tasks.get(index), status, cause)));
       }
       open = unsettled();
-open.forEach(this::redrawKeyIfRefused);
-} while (!open.isEmpty() && attempts.prepareNext());
+      open.forEach(this::redrawKeyIfRefused);
+    } while (!open.isEmpty() && attempts.prepareNext());
     return open.isEmpty();
   }
 
@@ -134,16 +136,20 @@ open.forEach(this::redrawKeyIfRefused);
   }
 
   /**
- * A key picks one of the lane's shards, and that one may be out of reach for long. A key that this
- * client made up, and that nothing can have stored, is therefore replaced.
- */
-private void redrawKeyIfRefused(int index) {
-if (outcomes.get(index).status() == Submission.Status.REFUSED) { tasks.set(index, keyed(given.get(index))); }
-}
+   * A key picks one of the lane's shards, and that one may be out of reach for long. A key that
+   * this client made up, and that nothing can have stored, is therefore replaced.
+   */
+  private void redrawKeyIfRefused(int index) {
+    if (outcomes.get(index).status() == Submission.Status.REFUSED) {
+      tasks.set(index, keyed(given.get(index)));
+    }
+  }
 
-private static TaskRequest keyed(TaskRequest task) { return task.key() == null ? task.withKey(UUID.randomUUID().toString()) : task; }
+  private static TaskRequest keyed(TaskRequest task) {
+    return task.key() == null ? task.withKey(UUID.randomUUID().toString()) : task;
+  }
 
-private List<Integer> unsettled() {
+  private List<Integer> unsettled() {
     return IntStream.range(0, tasks.size())
         .filter(index -> !isFinal(outcomes.get(index)))
         .boxed()

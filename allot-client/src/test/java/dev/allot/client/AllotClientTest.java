@@ -49,16 +49,17 @@ class AllotClientTest {
   }
 
   @Test
-void replacesItsOwnKeyOnlyWhileNothingCanHaveStoredIt() throws IOException {
-try (var peer = new ScriptedPeer(all(REFUSED), all(UNKNOWN), all(REFUSED), all(DUPLICATE))) {
-Submission outcome = patient(peer).submit(UNKEYED);
+  void replacesItsOwnKeyOnlyWhileNothingCanHaveStoredIt() throws IOException {
+    try (var peer = new ScriptedPeer(all(REFUSED), all(UNKNOWN), all(REFUSED), all(DUPLICATE))) {
+      Submission outcome = patient(peer).submit(UNKEYED);
 
-assertThat(peer.keys().getFirst()).doesNotContain(outcome.key());
-assertThat(peer.keys().subList(1, 4)).containsOnly(List.of(outcome.key()));
-} }
+      assertThat(peer.keys().getFirst()).doesNotContain(outcome.key());
+      assertThat(peer.keys().subList(1, 4)).containsOnly(List.of(outcome.key()));
+    }
+  }
 
-@Test
-void aRefusalAfterALostOutcomeStaysUnknown() throws IOException {
+  @Test
+  void aRefusalAfterALostOutcomeStaysUnknown() throws IOException {
     try (var peer = new ScriptedPeer(HANG_UP, all(REFUSED))) {
       assertThat(impatient(peer).submit(UNKEYED).status()).isEqualTo(UNKNOWN);
     }

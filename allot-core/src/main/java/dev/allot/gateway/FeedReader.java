@@ -90,11 +90,11 @@ final class FeedReader {
     private final List<Task> tasks = new ArrayList<>();
     private final Set<PeerId> asked = new HashSet<>();
     private final BitSet heard = new BitSet();
-    
-/** The shards whose last answer left results to read. */
-private final BitSet behind = new BitSet();
 
-private boolean moved;
+    /** The shards whose last answer left results to read. */
+    private final BitSet behind = new BitSet();
+
+    private boolean moved;
     private boolean answered;
 
     Page(String lane, @Nullable String job, long[] blocks, long waitMs, Reply<ResultPage> reply) {
@@ -175,7 +175,7 @@ private boolean moved;
       }
       moved |= blocks[part.shard()] != part.nextBlock();
       blocks[part.shard()] = part.nextBlock();
-behind.set(part.shard(), part.more());
+      behind.set(part.shard(), part.more());
       for (ResultBlock.LanePart results : part.results()) {
         for (Task task : results.tasks()) {
           if (job == null || job.equals(task.job())) {
@@ -212,15 +212,18 @@ behind.set(part.shard(), part.more());
     }
 
     /** An empty page that names no shard says that the reader has caught up. */
-private void answer() {
-boolean cutShort = tasks.isEmpty() && !behind.isEmpty();
-if (cutShort) { heard.andNot(behind); }
-List<Integer> unheard = unheard();
+    private void answer() {
+      boolean cutShort = tasks.isEmpty() && !behind.isEmpty();
+      if (cutShort) {
+        heard.andNot(behind);
+      }
+      List<Integer> unheard = unheard();
       reply.ok(
           new ResultPage(
               tasks,
               Base64.getUrlEncoder().withoutPadding().encodeToString(Codec.PLAIN.encode(blocks)),
-              unheard.isEmpty() ? null : unheard, cutShort ? true : null));
+              unheard.isEmpty() ? null : unheard,
+              cutShort ? true : null));
     }
 
     /** One question to every owner. It ends when all have answered, or when the rest are late. */

@@ -8,7 +8,8 @@ import java.util.List;
  * @param expired the results asked for are no longer kept
  * @param more further results follow this stretch
  */
-public record FeedPart(int shard, long nextBlock, List<ResultBlock.LanePart> results, boolean expired, boolean more) {
+public record FeedPart(
+    int shard, long nextBlock, List<ResultBlock.LanePart> results, boolean expired, boolean more) {
   /** The position before every result that is kept. */
   public static final long OLDEST = 0;
 }

@@ -8,6 +8,7 @@ import dev.allot.cli.job.JobSender;
 import dev.allot.cli.job.JobSource;
 import dev.allot.cli.job.LineFile;
 import dev.allot.cli.job.LineSources;
+import dev.allot.cli.job.SentJob;
 import dev.allot.client.AllotClient;
 import java.io.IOException;
 import java.io.InputStream;
@@ -44,7 +45,7 @@ final class JobOptions {
     return Stream.of(array, eachLine, jsonLines).filter(Objects::nonNull).count();
   }
 
-  JobSender.Sent send(AllotClient client, TaskRequest template, Host host, PrintWriter err)
+  SentJob send(AllotClient client, TaskRequest template, Host host, PrintWriter err)
       throws IOException {
     if (array != null) {
       return JobSender.send(client, new ArraySource(array, template), template.job(), err);

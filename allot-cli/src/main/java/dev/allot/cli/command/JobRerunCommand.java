@@ -7,6 +7,7 @@ import dev.allot.api.Task;
 import dev.allot.cli.job.JobSender;
 import dev.allot.cli.job.JobWatcher;
 import dev.allot.cli.job.Rerun;
+import dev.allot.cli.job.SentJob;
 import dev.allot.cli.output.JobText;
 import dev.allot.client.AllotClient;
 import java.io.IOException;
@@ -52,16 +53,16 @@ final class JobRerunCommand extends Subcommand {
     }
     AllotClient client = connection.open(host());
     List<Job> parts = job.partsToChange(client);
-Job counts = JobWatcher.sum(parts);
+    Job counts = JobWatcher.sum(parts);
     if (states.stream().allMatch(state -> counts.count(state) == 0)) {
       err().println("Nothing to run again: " + JobText.summary(counts) + ".");
       return OK;
     }
     String name = requireNonNullElse(newName, Rerun.nameAfter(job.name));
     // Naming the lane spares the pool a reading of every other lane's results.
-String lane = parts.size() == 1 ? parts.getFirst().lane() : job.lane;
-var source = new Rerun(() -> client.finished(lane, job.name), states, name);
-    JobSender.Sent sent = JobSender.send(client, source, name, err());
+    String lane = parts.size() == 1 ? parts.getFirst().lane() : job.lane;
+    var source = new Rerun(() -> client.finished(lane, job.name), states, name);
+    SentJob sent = JobSender.send(client, source, name, err());
     return sent.report(client, wait, out(), err()) ? OK : FAILED;
   }
 }

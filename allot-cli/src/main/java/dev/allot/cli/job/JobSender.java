@@ -5,7 +5,6 @@ import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import dev.allot.api.ApiError;
 import dev.allot.api.ApiException;
-import dev.allot.api.Job;
 import dev.allot.api.Json;
 import dev.allot.api.Submission;
 import dev.allot.cli.output.Progress;
@@ -30,39 +29,6 @@ public final class JobSender {
   private static final Pattern TASK_INDEX = Pattern.compile("^tasks\\[(\\d+)][.:] ?");
   private static final ObjectMapper JSON = Json.builder().build();
 
-  /**
-   * A job that the pool holds in full.
-   *
-   * @param known tasks that it held already
-   */
-  public record Sent(String job, Set<String> lanes, long tasks, long known) {
-
-    /**
-     * Prints the job's name and waits for its end if asked to. Returns false if a task then did not
-     * succeed.
-     */
-    public boolean report(AllotClient client, boolean wait, PrintWriter out, PrintWriter err) {
-      out.println(job);
-      out.flush();
-      if (known == tasks) {
-        err.println(
-            "The pool has all of these tasks already. To run them anew, give the job a new name.");
-      } else {
-        String earlier = known == 0 ? "" : ", " + Text.count(known) + " of them earlier";
-        err.println(Text.count(tasks, "task") + " accepted" + earlier + ".");
-      }
-      return !wait || JobWatcher.await(() -> counts(client), err);
-    }
-
-    private Job counts(AllotClient client) {
-      String onlyLane = lanes.size() == 1 ? lanes.iterator().next() : null;
-      return JobWatcher.sum(
-          JobWatcher.find(client, onlyLane, job).stream()
-              .filter(part -> lanes.contains(part.lane()))
-              .toList());
-    }
-  }
-
   private final AllotClient client;
   private final JobSource source;
   private final Hasher fingerprint = Hashing.sha256().newHasher();
@@ -81,13 +47,13 @@ public final class JobSender {
   /**
    * A job with no name is named after its contents, so that the same command finds the same keys.
    */
-  public static Sent send(
+  public static SentJob send(
       AllotClient client, JobSource source, @Nullable String name, PrintWriter err)
       throws IOException {
     return new JobSender(client, source).send(name, err);
   }
 
-  private Sent send(@Nullable String name, PrintWriter err) throws IOException {
+  private SentJob send(@Nullable String name, PrintWriter err) throws IOException {
     source.forEach(this::survey);
     if (total == 0) {
       throw ApiException.invalid("the job has no tasks");
@@ -106,7 +72,7 @@ public final class JobSender {
           });
       flush(job);
     }
-    return new Sent(job, lanes, stored, known);
+    return new SentJob(job, lanes, stored, known);
   }
 
   private void survey(JobSource.Item item) {

@@ -50,9 +50,11 @@ public final class TaskText {
   /** The state, with the exit code and reason where they add something. */
   public static String outcome(Task task) {
     String state = Text.word(task.state());
-Result result = task.result();
-if (result != null && result.reason() != null && result.reason().startsWith(state)) { return result.reason(); }
-var words = new StringBuilder(state);
+    Result result = task.result();
+    if (result != null && result.reason() != null && result.reason().startsWith(state)) {
+      return result.reason();
+    }
+    var words = new StringBuilder(state);
     if (result != null && result.exitCode() != null && result.exitCode() != 0) {
       words.append(", exit code ").append(result.exitCode());
     }

@@ -1,15 +1,16 @@
 package dev.allot.sim.stories;
 
+import static dev.allot.sim.stories.Stage.lane;
+import static dev.allot.sim.stories.Stage.peers;
 import static org.assertj.core.api.Assertions.assertThat;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.Map;
+
 import dev.allot.api.ResultPage;
 import dev.allot.api.Task;
 import dev.allot.api.TaskRequest;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
-import static dev.allot.sim.stories.Stage.lane;
-import static dev.allot.sim.stories.Stage.peers;
 
 class FeedStoriesTest {
   private final Stage stage = new Stage(3, Map.of("a", lane(1)), peers(3, 16));
@@ -17,7 +18,8 @@ class FeedStoriesTest {
   @Test
   void aJobBehindManyOtherResultsIsListedWhole() {
     // A failed task's result keeps its request, which makes these results slow to pass over.
-    stage.submit(120, TaskRequest.builder("a").command(List.of("false")).stdin("x".repeat(140_000)).build());
+    stage.submit(
+        120, TaskRequest.builder("a").command(List.of("false")).stdin("x".repeat(140_000)).build());
     stage.world.runForMs(5_000);
     List<String> wanted = stage.submit(30, Stage.inJob("a", "late"));
     stage.world.runForMs(5_000);
@@ -28,7 +30,10 @@ class FeedStoriesTest {
       pages.add(read(pages.getLast().next()));
     }
 
-    assertThat(pages).flatMap(ResultPage::tasks).map(Task::id).containsExactlyInAnyOrderElementsOf(wanted);
+    assertThat(pages)
+        .flatMap(ResultPage::tasks)
+        .map(Task::id)
+        .containsExactlyInAnyOrderElementsOf(wanted);
     assertThat(pages.getLast().unreachableShards()).isNull();
     assertThat(pages.subList(0, pages.size() - 1))
         .filteredOn(page -> page.tasks().isEmpty())
