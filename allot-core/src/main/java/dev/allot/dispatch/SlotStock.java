@@ -1,5 +1,7 @@
 package dev.allot.dispatch;
 
+import dev.allot.routing.FailoverWatch;
+import java.util.function.Predicate;
 import static java.util.Objects.requireNonNull;
 
 import dev.allot.env.Context;
@@ -30,13 +32,13 @@ final class SlotStock {
   final FreeSlots ahead = new FreeSlots();
 
   private final Context context;
-  private final Router router;
+  private final Router router; private final FailoverWatch failovers;
   private final Map<PeerId, List<Slot>> outgoing = new LinkedHashMap<>();
   private List<OwnerMessage.OfferSlots> early = new ArrayList<>();
 
   SlotStock(Context context, Router router) {
     this.context = context;
-    this.router = router;
+    this.router = router; failovers = new FailoverWatch(router);
   }
 
   /** An offer from a later view may name a worker that this peer has yet to hear of. */
@@ -66,6 +68,10 @@ final class SlotStock {
   }
 
   void viewChanged() {
+    if (failovers.sawFailover()) {
+      // Between the time at which workers start to doubt their loans and that at which they end them.
+      context.loop().afterMs(2 * FailoverWatch.SPREAD_MS, () -> renew(_ -> true));
+    }
     firm.removeIf(slot -> !router.takesTasks(slot.worker()));
     List<OwnerMessage.OfferSlots> waiting = early;
     early = new ArrayList<>();
@@ -114,15 +120,17 @@ final class SlotStock {
           && nowMs - lender.loans().getFirst().sinceMs() > SEND_HOME_AFTER_MS) {
         pass(firm.take(lender).rested(), home);
       }
-      List<Long> serials =
-          lender.loans().stream()
-              .filter(loan -> loan.slot().hops() > 0 || nowMs - loan.sinceMs() >= RENEW_AFTER_MS)
-              .map(loan -> loan.slot().serial())
-              .toList();
+      }
+    renew(loan -> loan.slot().hops() > 0 || nowMs - loan.sinceMs() >= RENEW_AFTER_MS);
+    sendPassed();
+  }
+
+  private void renew(Predicate<FreeSlots.Loan> which) {
+    for (FreeSlots.Lender lender : firm.lenders()) {
+      List<Long> serials = lender.loans().stream().filter(which).map(loan -> loan.slot().serial()).toList();
       if (!serials.isEmpty()) {
         router.send(lender.peer().id(), new WorkerMessage.KeepSlots(serials));
       }
     }
-    sendPassed();
   }
 }

@@ -73,10 +73,11 @@ final class Loans {
         .removeIf(loan -> loan.sinceMicros() < oldest || !holderAnswers.test(loan.holder()));
   }
 
-  /** The firm loans, by the owner that was last known to have each. */
-  ListMultimap<PeerId, Long> serialsByHolder() {
+  /** Ends the firm loans made or last renewed before a time, and gives them by their last known holders. */
+  ListMultimap<PeerId, Long> endOlderThan(long oldestMicros) {
     ListMultimap<PeerId, Long> serials = LinkedListMultimap.create();
-    firm.forEach((serial, loan) -> serials.put(loan.holder(), serial));
+    firm.forEach((serial, loan) -> { if (loan.sinceMicros() < oldestMicros) { serials.put(loan.holder(), serial); } });
+ serials.values().forEach(firm::remove);
     return serials;
   }
 

@@ -1,5 +1,6 @@
 package dev.allot.worker;
 
+import dev.allot.routing.FailoverWatch;
 import dev.allot.env.Context;
 import dev.allot.env.PeerId;
 import dev.allot.env.Runner;
@@ -20,8 +21,6 @@ import java.util.function.BooleanSupplier;
 public final class Worker {
   private static final long TICK_MS = 500;
 
-  /** Time for the owners to hear of a view too, and stop passing slots to a dead one. */
-  private static final long VIEW_SPREAD_MS = 50;
 
   private final Context context;
   private final Runner runner;
@@ -54,23 +53,24 @@ public final class Worker {
 
   public void viewChanged() {
     if (failovers.sawFailover()) {
-      context.loop().afterMs(VIEW_SPREAD_MS, this::lendAfresh);
+      long knownToAllAtMicros = context.loop().nowMicros() + FailoverWatch.SPREAD_MS * 1000;
+ context.loop().afterMs(4 * FailoverWatch.SPREAD_MS, () -> endLoansNotRenewed(knownToAllAtMicros));
     }
     review();
   }
 
   /**
    * A failure swallows loans that seem to be with healthy owners: those passed on to the dead one,
-   * and those spent on claims that could not commit. Their slots would idle until the loans lapse.
+   * and those spent on claims that could not commit. Owners renew at once the loans that they do
+   * have, and the rest end now, or their slots would idle until they lapse.
    */
-  private void lendAfresh() {
+  private void endLoansNotRenewed(long sinceMicros) {
     loans
-        .serialsByHolder()
+        .endOlderThan(sinceMicros)
         .asMap()
         .forEach(
             (holder, serials) ->
                 router.send(holder, new OwnerMessage.VoidSlots(List.copyOf(serials))));
-    loans.recallAll();
     startHeld();
     offerFreeSlots();
   }
