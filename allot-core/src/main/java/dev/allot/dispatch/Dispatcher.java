@@ -38,7 +38,7 @@ public final class Dispatcher {
   private final Matcher matcher;
   private final Reporter reporter;
   private final Gossip gossip;
-  private final Borrower borrower;
+  private final SlotFetcher fetcher; private final LoanRequests requests;
   private boolean roundPending;
   private boolean ticking;
   private long choresAtMs;
@@ -56,7 +56,7 @@ public final class Dispatcher {
     matcher = new Matcher(context, board, stock, spares, permits);
     reporter = new Reporter(context, router, order, stock, spares, permits);
     gossip = new Gossip(context, router, board);
-    borrower = new Borrower(context, router, board, stock, spares, permits, reporter);
+    fetcher = new SlotFetcher(context, router, board, permits); requests = new LoanRequests(context, router, reporter);
     permits.follow(router.view().charter().lanes());
   }
 
@@ -190,7 +190,7 @@ public final class Dispatcher {
     matcher.match(waiting);
     shards.values().forEach(Shard::flush);
     roundPending = false;
-    borrower.afterRound(waiting);
+    int sparesShort = spares.shortfall(stock.firm.count()); fetcher.fetch(waiting, sparesShort); requests.update(Need.of(waiting, sparesShort));
   }
 
   private void tick(long elapsedMs) {
