@@ -1,6 +1,6 @@
 package dev.allot.dispatch;
 
-import dev.allot.routing.FailoverWatch;
+import dev.allot.routing.TermWatch;
 import java.util.function.Predicate;
 import static java.util.Objects.requireNonNull;
 
@@ -32,13 +32,13 @@ final class SlotStock {
   final FreeSlots ahead = new FreeSlots();
 
   private final Context context;
-  private final Router router; private final FailoverWatch failovers;
+  private final Router router; private final TermWatch terms;
   private final Map<PeerId, List<Slot>> outgoing = new LinkedHashMap<>();
   private List<OwnerMessage.OfferSlots> early = new ArrayList<>();
 
   SlotStock(Context context, Router router) {
     this.context = context;
-    this.router = router; failovers = new FailoverWatch(router);
+    this.router = router; terms = new TermWatch(router);
   }
 
   /** An offer from a later view may name a worker that this peer has yet to hear of. */
@@ -68,9 +68,9 @@ final class SlotStock {
   }
 
   void viewChanged() {
-    if (failovers.sawFailover()) {
+    if (terms.sawNewTerm()) {
       // Between the time at which workers start to doubt their loans and that at which they end them.
-      context.loop().afterMs(2 * FailoverWatch.SPREAD_MS, () -> renew(_ -> true));
+      context.loop().afterMs(2 * TermWatch.SPREAD_MS, () -> renew(_ -> true));
     }
     firm.removeIf(slot -> !router.takesTasks(slot.worker()));
     List<OwnerMessage.OfferSlots> waiting = early;

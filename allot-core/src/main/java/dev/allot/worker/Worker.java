@@ -1,6 +1,6 @@
 package dev.allot.worker;
 
-import dev.allot.routing.FailoverWatch;
+import dev.allot.routing.TermWatch;
 import dev.allot.env.Context;
 import dev.allot.env.PeerId;
 import dev.allot.env.Runner;
@@ -28,7 +28,7 @@ public final class Worker {
   private final BooleanSupplier inTouch;
   private final int slots;
   private final Loans loans;
-  private final FailoverWatch failovers;
+  private final TermWatch terms;
   private final ShardLinks links;
   private final HeldTasks held;
   private final LaunchHealth health;
@@ -44,7 +44,7 @@ public final class Worker {
     this.inTouch = inTouch;
     this.slots = slots;
     loans = new Loans(context.self(), context.loop());
-    failovers = new FailoverWatch(router);
+    terms = new TermWatch(router);
     links = new ShardLinks(context.loop(), router, this::offerFreeSlots);
     held = new HeldTasks(context.loop(), links);
     health = new LaunchHealth(context);
@@ -52,15 +52,15 @@ public final class Worker {
   }
 
   public void viewChanged() {
-    if (failovers.sawFailover()) {
-      long knownToAllAtMicros = context.loop().nowMicros() + FailoverWatch.SPREAD_MS * 1000;
- context.loop().afterMs(4 * FailoverWatch.SPREAD_MS, () -> endLoansNotRenewed(knownToAllAtMicros));
+    if (terms.sawNewTerm()) {
+      long knownToAllAtMicros = context.loop().nowMicros() + TermWatch.SPREAD_MS * 1000;
+ context.loop().afterMs(4 * TermWatch.SPREAD_MS, () -> endLoansNotRenewed(knownToAllAtMicros));
     }
     review();
   }
 
   /**
-   * A failure swallows loans that seem to be with healthy owners: those passed on to the dead one,
+   * A new term swallows loans that seem to be with healthy owners: those passed on to a dead one,
    * and those spent on claims that could not commit. Owners renew at once the loans that they do
    * have, and the rest end now, or their slots would idle until they lapse.
    */
