@@ -2,6 +2,7 @@ package dev.allot.dispatch;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.errorprone.annotations.FormatMethod;
 import dev.allot.api.Explanation;
 import dev.allot.api.Task;
 import dev.allot.fair.Urgency;
@@ -96,7 +97,7 @@ final class Explainer {
         eligible);
   }
 
-  @com.google.errorprone.annotations.FormatMethod
+  @FormatMethod
   private static Explanation say(Explanation.Cause cause, String format, Object... values) {
     return new Explanation(cause, String.format(Locale.ROOT, format, values));
   }

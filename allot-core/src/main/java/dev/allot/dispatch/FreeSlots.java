@@ -1,5 +1,6 @@
 package dev.allot.dispatch;
 
+import com.google.common.collect.Iterables;
 import dev.allot.task.Shape;
 import dev.allot.task.Slot;
 import dev.allot.view.Member;
@@ -65,7 +66,7 @@ final class FreeSlots {
   @Nullable Lender find(Shape shape, long point) {
     Lender best = null;
     for (Lender lender :
-        com.google.common.collect.Iterables.concat(
+        Iterables.concat(
             ring.tailMap(point, true).values(), ring.headMap(point, false).values())) {
       if (shape.fits(lender.peer())
           && (best == null || misfit(lender, shape) < misfit(best, shape))) {

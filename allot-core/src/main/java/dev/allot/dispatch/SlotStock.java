@@ -1,5 +1,6 @@
 package dev.allot.dispatch;
 
+import dev.allot.task.Shape;
 import dev.allot.routing.TermWatch;
 import java.util.function.Predicate;
 import static java.util.Objects.requireNonNull;
@@ -76,6 +77,21 @@ final class SlotStock {
     List<OwnerMessage.OfferSlots> waiting = early;
     early = new ArrayList<>();
     waiting.forEach(this::add);
+  }
+
+  /** A worker that always holds its next tasks frees no slot, unless a place in line is kept. */
+  void makeFirmUpTo(int count) {
+    while (firm.count() < count && ahead.count() > 0) {
+      FreeSlots.Lender lender = requireNonNull(ahead.find(Shape.PLAIN, context.random().nextLong()));
+      Slot slot = makeFirm(ahead.take(lender));
+      firm.add(lender.peer(), new FreeSlots.Loan(slot, context.loop().nowMs()));
+    }
+  }
+
+  /** Turns a place in line into the worker's next free slot. */
+  Slot makeFirm(Slot place) {
+    router.send(place.worker(), new WorkerMessage.KeepSlots(List.of(place.serial())));
+    return new Slot(place.worker(), place.serial(), false, 0);
   }
 
   boolean any() {

@@ -7,7 +7,7 @@ import java.util.Deque;
 import java.util.Iterator;
 import java.util.function.Predicate;
 
-/** Claims that wait at their worker for slots, in the order in which they came. */
+/** Claims that wait at their worker for slots. */
 final class HeldTasks {
   /** A task of one slot is held this long, and then given back. */
   private static final long HOLD_MS = 100;
@@ -39,8 +39,8 @@ final class HeldTasks {
     return line.removeFirst();
   }
 
-  void add(Execution execution) {
-    line.add(execution);
+  /** A task that was promised a free slot goes first. */
+ void add(Execution execution, boolean promised) { if (promised) { line.addFirst(execution); } else { line.addLast(execution); }
     watch();
   }
 

@@ -20,7 +20,14 @@ final class Loans {
   private static final long MAX_ROUND_TRIP_MICROS = 60_000;
 
   private static final double RATE_WINDOW_MICROS = 100_000;
-  private static final double AHEAD_MARGIN = 1.5;
+  private static final double ROUND_TRIP_SMOOTHING = 1.0 / 16;
+ private static final double AHEAD_MARGIN = 1.5;
+
+ /** Tasks in hand bridge a stall this long, such as an owner's pause or a slow sync. */
+ private static final double STALL_MICROS = 20_000;
+
+  /** With fewer recent ends than this, the next one is too far off to hold a task for. */
+  private static final int MIN_RECENT_ENDS = 8;
 
   private final PeerId self;
   private final Loop loop;
@@ -48,23 +55,26 @@ final class Loans {
     return new Slot(self, nextSerial++, early, 0);
   }
 
-  /** Ends a loan that a task has come for. */
-  void redeem(long serial) {
-    Loan loan = firm.remove(serial);
-    if (loan == null) {
+  /** Ends a loan that a task has come for, and answers whether it was firm. */
+ boolean redeem(long serial) { Loan loan = firm.remove(serial); boolean wasFirm = loan != null; if (!wasFirm) {
       loan = ahead.remove(serial);
     }
     if (loan != null && !loan.renewed()) {
       long ageMicros = loop.nowMicros() - loan.sinceMicros();
       if (ageMicros < MAX_ROUND_TRIP_MICROS) {
-        roundTripMicros += (ageMicros - roundTripMicros) / 16;
-      }
-    }
+        roundTripMicros += (ageMicros - roundTripMicros) * ROUND_TRIP_SMOOTHING; } } return wasFirm;
   }
 
-  /** Answers false if the loan has lapsed. */
+  /**
+   * Answers false if the loan has lapsed. A place in line becomes a firm loan, of the next slot to
+   * come free.
+   */
   boolean renew(long serial, PeerId holder) {
-    return firm.replace(serial, new Loan(holder, loop.nowMicros(), true)) != null;
+    boolean live = firm.containsKey(serial) || ahead.remove(serial) != null;
+    if (live) {
+      firm.put(serial, new Loan(holder, loop.nowMicros(), true));
+    }
+    return live;
   }
 
   void lapse(Predicate<PeerId> holderAnswers) {
@@ -101,11 +111,10 @@ final class Loans {
     while (!ahead.isEmpty() && ahead.firstEntry().getValue().sinceMicros() < oldest) {
       ahead.pollFirstEntry();
     }
-    // With few recent ends, the next one is too far off to hold a task for.
-    if (recentEnds < 8) {
+    if (recentEnds < MIN_RECENT_ENDS) {
       return false;
     }
-    double endsInRoundTrip = recentEnds * roundTripMicros / RATE_WINDOW_MICROS;
-    return ahead.size() + tasksHeld < Math.round(AHEAD_MARGIN * endsInRoundTrip);
+    double coveredMicros = AHEAD_MARGIN * roundTripMicros + STALL_MICROS;
+ return ahead.size() + tasksHeld < Math.round(recentEnds * coveredMicros / RATE_WINDOW_MICROS);
   }
 }

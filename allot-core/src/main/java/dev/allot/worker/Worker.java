@@ -133,7 +133,7 @@ public final class Worker {
     if (link.knows(assignment.claim())) {
       return;
     }
-    assignment.loans().forEach(loans::redeem);
+    boolean promised = false; for (long serial : assignment.loans()) { promised |= loans.redeem(serial); }
     if (!link.advanceTo(assignment.claim()) || !takesWork() || held.gathering()) {
       links.giveBack(link, assignment.task(), assignment.claim());
       return;
@@ -148,7 +148,7 @@ public final class Worker {
     if (execution.slots() <= unlentSlots()) {
       start(execution);
     } else {
-      held.add(execution);
+      held.add(execution, promised);
     }
   }
 
@@ -212,7 +212,7 @@ public final class Worker {
   }
 
   private void offerFreeSlots() {
-    if (unlentSlots() == 0 || held.count() > 0 || !takesWork()) {
+    if (unlentSlots() <= 0 || held.count() > 0 || !takesWork()) {
       return;
     }
     PeerId home = router.homeOf(context.self());
@@ -236,7 +236,8 @@ public final class Worker {
     return !draining && !health.setAside() && inTouch.getAsBoolean();
   }
 
-  private int unlentSlots() {
+  /** Negative while a slot is promised that has yet to come free. */
+ private int unlentSlots() {
     return slots - busySlots - loans.firmCount();
   }
 }
