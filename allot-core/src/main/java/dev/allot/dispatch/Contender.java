@@ -27,7 +27,8 @@ final class Contender {
 
   private static final double MAX_SKEW = 1.6;
 
-  final Shard shard;
+  
+ final Shard shard;
   final Holder holder;
   final LaneClock clock;
 
@@ -36,7 +37,9 @@ final class Contender {
 
   boolean paused;
   Standing standing = new Standing(Urgency.BORROW, 0);
-  long waitingSlots;
+  /** The slots that it could start now: none if it is paused or held back. */
+ long waitingSlots;
+
 
   /** Its part of the lane's share. */
   double rate;
@@ -67,10 +70,11 @@ final class Contender {
 
   /** Call it once the lane's clock has advanced on a board that has this holder's latest report. */
   void tick(long nowMs, long elapsedMs) {
-    othersDemand = Math.max(0, clock.demand() - reportedDemand);
+    holder.transit().advance(elapsedMs, holder.runningSlots());
+othersDemand = Math.max(0, clock.demand() - reportedDemand);
     if (reportedDemand > 0) {
       holder.accrueDue(
-          clock.share() * elapsedMs * reportedDemand / (reportedDemand + othersDemand));
+          clock.serviceShare() * elapsedMs * reportedDemand / (reportedDemand + othersDemand));
     }
     refresh(nowMs);
   }
@@ -86,16 +90,18 @@ final class Contender {
     long laneDemand = running + waitingSlots + othersDemand;
     boolean underShare = laneDemand <= clock.rate();
     double part = partOf(running + waitingSlots, underShare);
-    target = clock.target() * part;
+    boolean congested = holder.transit().congested(); double laneTarget = clock.target(congested); target = laneTarget * part;
     rate = clock.rate() * part;
     overShareAtMs = underShare ? overShareAtMs : nowMs;
     boolean prompt = waitingSlots <= MAX_PROMPT_SLOTS && nowMs - overShareAtMs >= PROMPT_AFTER_MS;
     double whole =
-        underShare || clock.roundsUp(shard.id(), running, running + waitingSlots)
-            ? Math.ceil(target)
+        underShare || clock.roundsUp(shard.id(), running, running + waitingSlots, laneTarget) ? Math.ceil(target)
             : Math.floor(target);
     holder.purse().holdDeposits(Math.clamp((long) whole - running, 0, waitingSlots));
     standing = Standing.of(running, target, rate, holder.purse().deposits() > 0, prompt);
+ if (standing.urgency() == Urgency.BORROW && congested && clock.aheadOfAnother()) {
+ // The slot may be free, but the task would take the peers' time from a lane that is behind.
+ waitingSlots = 0; }
   }
 
   /**

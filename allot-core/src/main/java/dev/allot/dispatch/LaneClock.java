@@ -14,7 +14,10 @@ final class LaneClock {
   /** Taking slots that nobody wanted costs a lane nothing, unless it keeps them for this long. */
   private static final long GRACE_MS = 60_000;
 
-  private final int lane;
+  /** Congested tasks are short, and their turnover uneven, so a lag is settled this much sooner. */
+ private static final double CONGESTED_GAIN = 2.5;
+
+ private final int lane;
   private final Lag lag;
   private final List<Integer> shards;
   private final ShardLoad.@Nullable LaneLoad[] holders;
@@ -39,14 +42,15 @@ final class LaneClock {
   void advance(PoolLoad next, Board board, long nowMs, long elapsedMs) {
     load = next;
     rate = Double.NaN;
-    double serviceMs = newService(board, nowMs);
+    // Rates are in claimed slots, so service is brought to the same measure.
+ double serviceMs = newService(board, nowMs) / load.efficiency();
     if (demand() == 0 && Math.abs(lag.ms()) < 1) {
       graceMs = load.full() ? 0 : GRACE_MS;
       return;
     }
     double dueMs = rate() * elapsedMs * (1 - load.driftMs(lane) / DRIFT_FADES_MS);
     lag.approach(load.lagMs(lane, lag.ms()), elapsedMs);
-    lag.advance(elapsedMs, dueMs, serviceMs, rate(), demand() > rate());
+    lag.advance(elapsedMs, dueMs, serviceMs, rate(), demand() > rate() * load.efficiency());
     if (!load.full()) {
       graceMs = GRACE_MS;
     } else {
@@ -68,8 +72,9 @@ final class LaneClock {
   }
 
   /** The slots that the lane's float and lag pay for. */
-  double target() {
-    return Standing.target(rate(), lag.ms() - rate() * load.driftMs(lane));
+  double target(boolean congested) {
+ double lagMs = lag.ms() - rate() * load.driftMs(lane);
+ return Standing.target(rate(), congested ? CONGESTED_GAIN * lagMs : lagMs);
   }
 
   /**
@@ -77,7 +82,7 @@ final class LaneClock {
    * this holder among those furthest below their parts. If all rounded up, a small lane would now
    * and then start several long tasks too many, and no preemption could undo that.
    */
-  boolean roundsUp(int shard, long running, long demand) {
+  boolean roundsUp(int shard, long running, long demand, double target) {
     long laneRunning = running;
     long laneDemand = demand;
     for (int i = 0; i < holders.length; i++) {
@@ -87,20 +92,17 @@ final class LaneClock {
         laneDemand += other.running() + other.waiting();
       }
     }
-    double perTask = target() / laneDemand;
+    double perTask = target / laneDemand;
     double ownShortfall = perTask * demand - running;
     int ahead = 0;
     for (int i = 0; i < holders.length; i++) {
       ShardLoad.LaneLoad other = holders[i];
       if (other != null && shards.get(i) != shard && other.waiting() > 0) {
         double shortfall = perTask * (other.running() + other.waiting()) - other.running();
-        ahead +=
-            shortfall > ownShortfall || (shortfall == ownShortfall && shards.get(i) < shard)
-                ? 1
-                : 0;
+        if (shortfall > ownShortfall || (shortfall == ownShortfall && shards.get(i) < shard)) { ahead++; }
       }
     }
-    return laneRunning + ahead < target();
+    return laneRunning + ahead < target;
   }
 
   int holderCount() {
@@ -111,8 +113,11 @@ final class LaneClock {
     return load.running(lane) + load.waiting(lane);
   }
 
-  double share() {
-    return load.share(lane);
+  /** The lane's share, in slots that really run. */
+ double serviceShare() { return load.share(lane) * load.efficiency(); }
+
+  boolean aheadOfAnother() {
+    return load.aheadOfAnother(lane);
   }
 
   long lagMs() {
@@ -132,7 +137,7 @@ final class LaneClock {
       holders[i] = holder;
       if (posted != null && holder != null) {
         double serviceMs =
-            (double) (holder.serviceMs() + holder.running() * (nowMs - posted.heardAtMs));
+            holder.serviceMs() + holder.running() * load.efficiency() * (nowMs - posted.heardAtMs);
         added += Double.isNaN(serviceSeenMs[i]) ? 0 : serviceMs - serviceSeenMs[i];
         serviceSeenMs[i] = serviceMs;
       }

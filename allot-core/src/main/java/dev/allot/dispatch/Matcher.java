@@ -1,5 +1,6 @@
 package dev.allot.dispatch;
 
+import java.util.function.Predicate;
 import static java.util.Objects.requireNonNull;
 
 import dev.allot.env.Context;
@@ -19,7 +20,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class Matcher {
 
-  private final Context context;
+  /** A slot that is passed on joins another queue, so under congestion only a prompt lane gets it. */
+ private static final Standing CONGESTED = new Standing(Urgency.OWED, Double.NEGATIVE_INFINITY);
+ 
+ private final Context context;
   private final Takers takers;
   private final SlotStock stock;
   private final Spares spares;
@@ -36,9 +40,10 @@ final class Matcher {
   }
 
   void match(List<Contender> waiting) {
+ stock.makeFirmUpTo(spares.keep());
     while (stock.any()) {
       Local local = bestLocal(waiting);
-      Takers.Taker taker = takerAheadOf(local == null ? null : local.contender().standing);
+      Takers.Taker taker = takerAheadOf(local == null ? null : local.contender());
       if (taker != null) {
         pass(taker);
       } else if (local != null) {
@@ -78,7 +83,7 @@ final class Matcher {
     for (TaskQueue queue : contender.holder.queues()) {
       if (queue.startable() && (best == null || queue.before(best.queue()))) {
         Shape shape = queue.key().shape();
-        FreeSlots source = sourceFor(shape, contender.standing.urgency() == Urgency.PROMPT, true);
+        FreeSlots source = sourceFor(shape, contender.standing.urgency() == Urgency.PROMPT);
         if (source != null
             && contender.shard.canFund(queue)
             && permits.allow(contender, shape.slots())) {
@@ -89,16 +94,16 @@ final class Matcher {
     return best;
   }
 
-  private @Nullable FreeSlots sourceFor(Shape shape, boolean mayTakeSpare, boolean mayBeAhead) {
+  private @Nullable FreeSlots sourceFor(Shape shape, boolean mayTakeSpare) {
     if (stock.firm.count() > (mayTakeSpare ? 0 : spares.keep()) && stock.firm.anyFits(shape)) {
       return stock.firm;
     }
-    return mayBeAhead && stock.ahead.count() > 0 && stock.ahead.anyFits(shape) ? stock.ahead : null;
+    return stock.ahead.count() > 0 && stock.ahead.anyFits(shape) ? stock.ahead : null;
   }
 
   private void pass(Takers.Taker taker) {
     Shape shape = taker.want().shape();
-    FreeSlots source = requireNonNull(sourceFor(taker.want()));
+    FreeSlots source = requireNonNull(sourceFor(shape, false));
     FreeSlots.Lender lender = requireNonNull(source.find(shape, taker.owner().bits()));
     for (int i = 0; i < shape.slots() && !lender.loans().isEmpty(); i++) {
       stock.pass(source.take(lender), taker.owner());
@@ -106,17 +111,21 @@ final class Matcher {
     }
   }
 
-  private @Nullable FreeSlots sourceFor(Want want) {
-    return sourceFor(want.shape(), false, want.standing().urgency() != Urgency.SPARE);
-  }
+  
 
-  private Takers.@Nullable Taker takerAheadOf(@Nullable Standing local) {
-    FreeSlots source = sourceFor(Shape.PLAIN, false, true);
-    if (source == null || (local != null && local.urgency() == Urgency.PROMPT)) {
+  private Takers.@Nullable Taker takerAheadOf(@Nullable Contender local) {
+    FreeSlots source = sourceFor(Shape.PLAIN, false);
+    Standing standing = local == null ? null : standingToKeep(local);
+    if (source == null || (standing != null && standing.urgency() == Urgency.PROMPT)) {
       return null;
     }
-    return takers.aheadOf(local, source.hops(), want -> sourceFor(want) != null);
-  }
+    return takers.aheadOf(standing, source.hops(), want -> sourceFor(want.shape(), false) != null); }
+
+ private static Standing standingToKeep(Contender local) {
+   Urgency urgency = local.standing.urgency();
+   boolean eligible = urgency == Urgency.OWED || urgency == Urgency.ELIGIBLE;
+   return eligible && local.holder.transit().congested() ? CONGESTED : local.standing;
+ }
 
   private void start(Local local) {
     Contender contender = local.contender();
@@ -127,9 +136,9 @@ final class Matcher {
       slots.add(local.source().take(lender));
     }
     if (contender.standing.urgency() == Urgency.PROMPT) {
-      spares.promptTaskStarted();
+      spares.promptTaskStarted(); slots.replaceAll(slot -> slot.ahead() && spares.keep() > 0 ? stock.makeFirm(slot) : slot);
     }
-    contender.shard.grant(local.queue(), slots);
+    contender.shard.grant(local.queue(), slots); stock.makeFirmUpTo(spares.keep());
     contender.refresh(context.loop().nowMs());
   }
 }

@@ -60,7 +60,10 @@ final class Reporter {
   private ShardLoad loadOf(Shard shard) {
     long nowMs = context.loop().nowMs();
     List<ShardLoad.LaneLoad> lanes = new ArrayList<>();
-    for (Contender contender : order.of(shard)) {
+    double claimedSlots = 0; double transitSlots = 0;
+for (Contender contender : order.of(shard)) {
+ claimedSlots += contender.holder.transit().claimedSlots();
+ transitSlots += contender.holder.transit().congestedSlots();
       ShardLoad.LaneLoad load = contender.report(nowMs);
       if (load != null) {
         lanes.add(load);
@@ -72,7 +75,7 @@ final class Reporter {
         shard.id(),
         freeMs,
         mintedMs,
-        order.neededSlots(shard),
+        order.neededSlots(shard), (float) claimedSlots, (float) transitSlots,
         lanes,
         permits.wants(shard),
         router.view().charter().lanes().version());

@@ -10,6 +10,8 @@ import java.util.List;
  * @param freeMs its undelegated units
  * @param mintedMs all that it had been minted when it reported
  * @param neededSlots the slots that it runs or is about to
+ * @param claimedSlots the mean that its claims have held lately
+ * @param transitSlots of those, the mean that congestion kept on their way to or from a worker
  * @param lanesVersion the version of the tree, and so of the caps, that it follows
  * @param lanes those with work, or that had some a moment ago
  */
@@ -17,8 +19,7 @@ public record ShardLoad(
     int shard,
     long freeMs,
     long mintedMs,
-    long neededSlots,
-    List<LaneLoad> lanes,
+    long neededSlots, float claimedSlots, float transitSlots, List<LaneLoad> lanes,
     List<PermitWant> permitWants,
     long lanesVersion) {
 

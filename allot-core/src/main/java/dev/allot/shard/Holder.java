@@ -1,5 +1,6 @@
 package dev.allot.shard;
 
+import dev.allot.fair.Transit;
 import dev.allot.ledger.Purse;
 import java.util.ArrayList;
 import java.util.List;
@@ -10,6 +11,7 @@ public final class Holder {
   private final Purse purse;
   final List<TaskQueue> queues = new ArrayList<>();
   final StartWaits waits = new StartWaits();
+ private final Transit transit = new Transit();
 
   /** Slots of claims that are with workers. */
   long runningSlots;
@@ -35,6 +37,10 @@ public final class Holder {
 
   public Purse purse() {
     return purse;
+  }
+
+  public Transit transit() {
+    return transit;
   }
 
   public List<TaskQueue> queues() {
