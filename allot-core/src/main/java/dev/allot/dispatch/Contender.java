@@ -26,6 +26,7 @@ final class Contender {
   private static final long PROMPT_AFTER_MS = 3_000;
 
   private static final double MAX_SKEW = 1.6;
+ private static final double DEMAND_KEPT_PER_TICK = 0.93;
 
   
  final Shard shard;
@@ -146,6 +147,10 @@ othersDemand = Math.max(0, clock.demand() - reportedDemand);
 
   ShardLoad.@Nullable LaneLoad report(long nowMs) {
     long waiting = holder.waitingSlots();
+    if (holder.transit().congested()) {
+      // Tasks that are queued on their way here are demand too, so a gap in them is bridged.
+      waiting = Math.max(waiting, (long) (reportedDemand * DEMAND_KEPT_PER_TICK) - holder.servingSlots());
+    }
     reportedDemand = holder.servingSlots() + waiting;
     if (reportedDemand > 0 || holder.serviceMs() != reportedServiceMs) {
       busyAtMs = nowMs;

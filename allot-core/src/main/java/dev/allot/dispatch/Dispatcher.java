@@ -190,7 +190,7 @@ public final class Dispatcher {
     matcher.match(waiting);
     shards.values().forEach(Shard::flush);
     roundPending = false;
-    int sparesShort = spares.shortfall(stock.firm.count()); fetcher.fetch(waiting, sparesShort); requests.update(Need.of(waiting, sparesShort));
+    int sparesShort = spares.shortfall(stock.firm.count()); fetcher.fetch(waiting, sparesShort); Need need = Need.of(waiting, sparesShort); requests.update(need); if (need.promptSlots() > 0) { spares.promptTaskWaits(); }
   }
 
   private void tick(long elapsedMs) {

@@ -75,7 +75,7 @@ for (Contender contender : order.of(shard)) {
         shard.id(),
         freeMs,
         mintedMs,
-        order.neededSlots(shard), (float) claimedSlots, (float) transitSlots,
+        order.neededSlots(shard), claimedSlots, (float) transitSlots,
         lanes,
         permits.wants(shard),
         router.view().charter().lanes().version());

@@ -16,7 +16,12 @@ final class Spares {
   private static final double REFILL_MS = 250;
   private static final double RATE_WINDOW_MS = 10_000;
 
-  private final PeerId self;
+  /** One prompt task keeps spares here for 12 s. */
+ private static final double MIN_RECENT_STARTS = 0.3;
+
+ private static final double REFILL_BELOW_PART = 2.0 / 3;
+
+ private final PeerId self;
   private double recentStarts;
   private int keep;
 
@@ -29,7 +34,7 @@ final class Spares {
   }
 
   boolean active() {
-    return recentStarts > 0.3;
+    return recentStarts > MIN_RECENT_STARTS;
   }
 
   /**
@@ -37,11 +42,16 @@ final class Spares {
    * be.
    */
   int shortfall(int free) {
-    return free * 3 < keep * 2 ? keep - free : 0;
+    return free < keep * REFILL_BELOW_PART ? keep - free : 0;
   }
 
   void promptTaskStarted() {
     recentStarts++;
+  }
+
+  /** If running tasks end in waves, its lane may have too many waiting to be prompt at the next. */
+ void promptTaskWaits() {
+    recentStarts = Math.max(recentStarts, 1);
   }
 
   void tick(long elapsedMs, Board board, int poolSlots) {

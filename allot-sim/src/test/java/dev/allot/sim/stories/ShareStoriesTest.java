@@ -35,7 +35,22 @@ class ShareStoriesTest {
   }
 
   @Test
-  void aCappedGroupReachesItsCapAndTheRestOfItsShareGoesToOthers() {
+  void aTrickleGetsSpareSlotsWhenTheOtherTasksEndInWaves() {
+    Stage stage = new Stage(SHARDS, Map.of("array", lane(1), "quick", lane(1)), peers(5, 100));
+    stage.submit(6_000, sleep("array", 2_000));
+    for (int i = 0; i < 300; i++) {
+      stage.submit(1, sleep("quick", 5));
+      stage.world.runForMs(18);
+    }
+
+    for (int i = 0; i < 100; i++) {
+      String id = stage.submit(1, sleep("quick", 5)).getFirst();
+      stage.world.runForMs(18);
+      assertThat(stage.runs(run -> run.id().equals(id))).hasSize(1);
+    }
+  }
+
+  @Test void aCappedGroupReachesItsCapAndTheRestOfItsShareGoesToOthers() {
     var group =
         new Lanes.Node(10, 12, null, null, new TreeMap<>(Map.of("x", lane(2), "y", lane(1))));
     Stage stage = new Stage(SHARDS, Map.of("group", group, "other", lane(1)), peers(6, 8));
