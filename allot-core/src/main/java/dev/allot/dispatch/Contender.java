@@ -26,10 +26,9 @@ final class Contender {
   private static final long PROMPT_AFTER_MS = 3_000;
 
   private static final double MAX_SKEW = 1.6;
- private static final double DEMAND_KEPT_PER_TICK = 0.93;
+  private static final double DEMAND_KEPT_PER_TICK = 0.93;
 
-  
- final Shard shard;
+  final Shard shard;
   final Holder holder;
   final LaneClock clock;
 
@@ -38,9 +37,9 @@ final class Contender {
 
   boolean paused;
   Standing standing = new Standing(Urgency.BORROW, 0);
-  /** The slots that it could start now: none if it is paused or held back. */
- long waitingSlots;
 
+  /** The slots that it could start now: none if it is paused or held back. */
+  long waitingSlots;
 
   /** Its part of the lane's share. */
   double rate;
@@ -72,7 +71,7 @@ final class Contender {
   /** Call it once the lane's clock has advanced on a board that has this holder's latest report. */
   void tick(long nowMs, long elapsedMs) {
     holder.transit().advance(elapsedMs, holder.runningSlots());
-othersDemand = Math.max(0, clock.demand() - reportedDemand);
+    othersDemand = Math.max(0, clock.demand() - reportedDemand);
     if (reportedDemand > 0) {
       holder.accrueDue(
           clock.serviceShare() * elapsedMs * reportedDemand / (reportedDemand + othersDemand));
@@ -91,18 +90,22 @@ othersDemand = Math.max(0, clock.demand() - reportedDemand);
     long laneDemand = running + waitingSlots + othersDemand;
     boolean underShare = laneDemand <= clock.rate();
     double part = partOf(running + waitingSlots, underShare);
-    boolean congested = holder.transit().congested(); double laneTarget = clock.target(congested); target = laneTarget * part;
+    boolean congested = holder.transit().congested();
+    double laneTarget = clock.target(congested);
+    target = laneTarget * part;
     rate = clock.rate() * part;
     overShareAtMs = underShare ? overShareAtMs : nowMs;
     boolean prompt = waitingSlots <= MAX_PROMPT_SLOTS && nowMs - overShareAtMs >= PROMPT_AFTER_MS;
     double whole =
-        underShare || clock.roundsUp(shard.id(), running, running + waitingSlots, laneTarget) ? Math.ceil(target)
+        underShare || clock.roundsUp(shard.id(), running, running + waitingSlots, laneTarget)
+            ? Math.ceil(target)
             : Math.floor(target);
     holder.purse().holdDeposits(Math.clamp((long) whole - running, 0, waitingSlots));
     standing = Standing.of(running, target, rate, holder.purse().deposits() > 0, prompt);
- if (standing.urgency() == Urgency.BORROW && congested && clock.aheadOfAnother()) {
- // The slot may be free, but the task would take the peers' time from a lane that is behind.
- waitingSlots = 0; }
+    if (standing.urgency() == Urgency.BORROW && congested && clock.aheadOfAnother()) {
+      // The slot may be free, but the task would take the peers' time from a lane that is behind.
+      waitingSlots = 0;
+    }
   }
 
   /**
@@ -149,7 +152,8 @@ othersDemand = Math.max(0, clock.demand() - reportedDemand);
     long waiting = holder.waitingSlots();
     if (holder.transit().congested()) {
       // Tasks that are queued on their way here are demand too, so a gap in them is bridged.
-      waiting = Math.max(waiting, (long) (reportedDemand * DEMAND_KEPT_PER_TICK) - holder.servingSlots());
+      waiting =
+          Math.max(waiting, (long) (reportedDemand * DEMAND_KEPT_PER_TICK) - holder.servingSlots());
     }
     reportedDemand = holder.servingSlots() + waiting;
     if (reportedDemand > 0 || holder.serviceMs() != reportedServiceMs) {

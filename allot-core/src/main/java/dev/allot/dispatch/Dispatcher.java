@@ -38,7 +38,8 @@ public final class Dispatcher {
   private final Matcher matcher;
   private final Reporter reporter;
   private final Gossip gossip;
-  private final SlotFetcher fetcher; private final LoanRequests requests;
+  private final SlotFetcher fetcher;
+  private final LoanRequests requests;
   private boolean roundPending;
   private boolean ticking;
   private long choresAtMs;
@@ -56,7 +57,8 @@ public final class Dispatcher {
     matcher = new Matcher(context, board, stock, spares, permits);
     reporter = new Reporter(context, router, order, stock, spares, permits);
     gossip = new Gossip(context, router, board);
-    fetcher = new SlotFetcher(context, router, board, permits); requests = new LoanRequests(context, router, reporter);
+    fetcher = new SlotFetcher(context, router, board, permits);
+    requests = new LoanRequests(context, router, reporter);
     permits.follow(router.view().charter().lanes());
   }
 
@@ -190,7 +192,13 @@ public final class Dispatcher {
     matcher.match(waiting);
     shards.values().forEach(Shard::flush);
     roundPending = false;
-    int sparesShort = spares.shortfall(stock.firm.count()); fetcher.fetch(waiting, sparesShort); Need need = Need.of(waiting, sparesShort); requests.update(need); if (need.promptSlots() > 0) { spares.promptTaskWaits(); }
+    int sparesShort = spares.shortfall(stock.firm.count());
+    fetcher.fetch(waiting, sparesShort);
+    Need need = Need.of(waiting, sparesShort);
+    requests.update(need);
+    if (need.promptSlots() > 0) {
+      spares.promptTaskWaits();
+    }
   }
 
   private void tick(long elapsedMs) {

@@ -86,7 +86,10 @@ final class FairOrder {
       boolean writable = shard.writable();
       for (Contender contender : of(shard)) {
         if (writable && contender.holder.waitingTasks() > 0 && !contender.paused) {
-          contender.refresh(loop.nowMs()); if (contender.waitingSlots > 0) { waiting.add(contender); }
+          contender.refresh(loop.nowMs());
+          if (contender.waitingSlots > 0) {
+            waiting.add(contender);
+          }
         }
       }
     }

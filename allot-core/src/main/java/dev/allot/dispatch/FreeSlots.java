@@ -66,8 +66,7 @@ final class FreeSlots {
   @Nullable Lender find(Shape shape, long point) {
     Lender best = null;
     for (Lender lender :
-        Iterables.concat(
-            ring.tailMap(point, true).values(), ring.headMap(point, false).values())) {
+        Iterables.concat(ring.tailMap(point, true).values(), ring.headMap(point, false).values())) {
       if (shape.fits(lender.peer())
           && (best == null || misfit(lender, shape) < misfit(best, shape))) {
         best = lender;

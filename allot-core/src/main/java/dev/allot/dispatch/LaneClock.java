@@ -15,9 +15,9 @@ final class LaneClock {
   private static final long GRACE_MS = 60_000;
 
   /** Congested tasks are short, and their turnover uneven, so a lag is settled this much sooner. */
- private static final double CONGESTED_GAIN = 2.5;
+  private static final double CONGESTED_GAIN = 2.5;
 
- private final int lane;
+  private final int lane;
   private final Lag lag;
   private final List<Integer> shards;
   private final ShardLoad.@Nullable LaneLoad[] holders;
@@ -43,7 +43,7 @@ final class LaneClock {
     load = next;
     rate = Double.NaN;
     // Rates are in claimed slots, so service is brought to the same measure.
- double serviceMs = newService(board, nowMs) / load.efficiency();
+    double serviceMs = newService(board, nowMs) / load.efficiency();
     if (demand() == 0 && Math.abs(lag.ms()) < 1) {
       graceMs = load.full() ? 0 : GRACE_MS;
       return;
@@ -73,8 +73,8 @@ final class LaneClock {
 
   /** The slots that the lane's float and lag pay for. */
   double target(boolean congested) {
- double lagMs = lag.ms() - rate() * load.driftMs(lane);
- return Standing.target(rate(), congested ? CONGESTED_GAIN * lagMs : lagMs);
+    double lagMs = lag.ms() - rate() * load.driftMs(lane);
+    return Standing.target(rate(), congested ? CONGESTED_GAIN * lagMs : lagMs);
   }
 
   /**
@@ -99,7 +99,9 @@ final class LaneClock {
       ShardLoad.LaneLoad other = holders[i];
       if (other != null && shards.get(i) != shard && other.waiting() > 0) {
         double shortfall = perTask * (other.running() + other.waiting()) - other.running();
-        if (shortfall > ownShortfall || (shortfall == ownShortfall && shards.get(i) < shard)) { ahead++; }
+        if (shortfall > ownShortfall || (shortfall == ownShortfall && shards.get(i) < shard)) {
+          ahead++;
+        }
       }
     }
     return laneRunning + ahead < target;
@@ -114,7 +116,9 @@ final class LaneClock {
   }
 
   /** The lane's share, in slots that really run. */
- double serviceShare() { return load.share(lane) * load.efficiency(); }
+  double serviceShare() {
+    return load.share(lane) * load.efficiency();
+  }
 
   boolean aheadOfAnother() {
     return load.aheadOfAnother(lane);

@@ -1,11 +1,12 @@
 package dev.allot.dispatch;
 
-import java.util.ArrayList;
-import java.util.Collections;
 import dev.allot.env.Context;
-import java.util.List;
 import dev.allot.env.PeerId;
 import dev.allot.routing.Router;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+
 /** Tells other owners of a sharp change in this one's need, ahead of its next report. */
 final class LoanRequests {
   private static final long URGENT_GAP_MS = 20;

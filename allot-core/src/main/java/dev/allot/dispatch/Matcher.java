@@ -1,6 +1,5 @@
 package dev.allot.dispatch;
 
-import java.util.function.Predicate;
 import static java.util.Objects.requireNonNull;
 
 import dev.allot.env.Context;
@@ -20,10 +19,12 @@ import org.jspecify.annotations.Nullable;
  */
 final class Matcher {
 
-  /** A slot that is passed on joins another queue, so under congestion only a prompt lane gets it. */
- private static final Standing CONGESTED = new Standing(Urgency.OWED, Double.NEGATIVE_INFINITY);
- 
- private final Context context;
+  /**
+   * A slot that is passed on joins another queue, so under congestion only a prompt lane gets it.
+   */
+  private static final Standing CONGESTED = new Standing(Urgency.OWED, Double.NEGATIVE_INFINITY);
+
+  private final Context context;
   private final Takers takers;
   private final SlotStock stock;
   private final Spares spares;
@@ -40,7 +41,7 @@ final class Matcher {
   }
 
   void match(List<Contender> waiting) {
- stock.makeFirmUpTo(spares.keep());
+    stock.makeFirmUpTo(spares.keep());
     while (stock.any()) {
       Local local = bestLocal(waiting);
       Takers.Taker taker = takerAheadOf(local == null ? null : local.contender());
@@ -111,21 +112,20 @@ final class Matcher {
     }
   }
 
-  
-
   private Takers.@Nullable Taker takerAheadOf(@Nullable Contender local) {
     FreeSlots source = sourceFor(Shape.PLAIN, false);
     Standing standing = local == null ? null : standingToKeep(local);
     if (source == null || (standing != null && standing.urgency() == Urgency.PROMPT)) {
       return null;
     }
-    return takers.aheadOf(standing, source.hops(), want -> sourceFor(want.shape(), false) != null); }
+    return takers.aheadOf(standing, source.hops(), want -> sourceFor(want.shape(), false) != null);
+  }
 
- private static Standing standingToKeep(Contender local) {
-   Urgency urgency = local.standing.urgency();
-   boolean eligible = urgency == Urgency.OWED || urgency == Urgency.ELIGIBLE;
-   return eligible && local.holder.transit().congested() ? CONGESTED : local.standing;
- }
+  private static Standing standingToKeep(Contender local) {
+    Urgency urgency = local.standing.urgency();
+    boolean eligible = urgency == Urgency.OWED || urgency == Urgency.ELIGIBLE;
+    return eligible && local.holder.transit().congested() ? CONGESTED : local.standing;
+  }
 
   private void start(Local local) {
     Contender contender = local.contender();
@@ -136,9 +136,11 @@ final class Matcher {
       slots.add(local.source().take(lender));
     }
     if (contender.standing.urgency() == Urgency.PROMPT) {
-      spares.promptTaskStarted(); slots.replaceAll(slot -> slot.ahead() && spares.keep() > 0 ? stock.makeFirm(slot) : slot);
+      spares.promptTaskStarted();
+      slots.replaceAll(slot -> slot.ahead() && spares.keep() > 0 ? stock.makeFirm(slot) : slot);
     }
-    contender.shard.grant(local.queue(), slots); stock.makeFirmUpTo(spares.keep());
+    contender.shard.grant(local.queue(), slots);
+    stock.makeFirmUpTo(spares.keep());
     contender.refresh(context.loop().nowMs());
   }
 }

@@ -1,6 +1,7 @@
 package dev.allot.dispatch;
 
 import java.util.List;
+
 /**
  * The outline of what an owner lacks. Others should hear at once when it changes sharply.
  *

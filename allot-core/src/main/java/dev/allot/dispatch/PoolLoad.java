@@ -1,15 +1,15 @@
 package dev.allot.dispatch;
 
-import java.util.Arrays;
+import dev.allot.fair.Shares;
 import dev.allot.lane.Lane;
 import dev.allot.lane.LaneTree;
+import java.util.Arrays;
 import java.util.List;
-import dev.allot.fair.Shares;
+
 /**
  * The whole pool's load at one moment, summed from the board, and the shares that follow from it.
  */
 public final class PoolLoad {
-  
 
   private static final double MIN_EFFICIENCY = 0.1;
 

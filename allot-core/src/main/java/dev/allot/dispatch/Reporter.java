@@ -60,10 +60,11 @@ final class Reporter {
   private ShardLoad loadOf(Shard shard) {
     long nowMs = context.loop().nowMs();
     List<ShardLoad.LaneLoad> lanes = new ArrayList<>();
-    double claimedSlots = 0; double transitSlots = 0;
-for (Contender contender : order.of(shard)) {
- claimedSlots += contender.holder.transit().claimedSlots();
- transitSlots += contender.holder.transit().congestedSlots();
+    double claimedSlots = 0;
+    double transitSlots = 0;
+    for (Contender contender : order.of(shard)) {
+      claimedSlots += contender.holder.transit().claimedSlots();
+      transitSlots += contender.holder.transit().congestedSlots();
       ShardLoad.LaneLoad load = contender.report(nowMs);
       if (load != null) {
         lanes.add(load);
@@ -75,7 +76,9 @@ for (Contender contender : order.of(shard)) {
         shard.id(),
         freeMs,
         mintedMs,
-        order.neededSlots(shard), claimedSlots, (float) transitSlots,
+        order.neededSlots(shard),
+        claimedSlots,
+        (float) transitSlots,
         lanes,
         permits.wants(shard),
         router.view().charter().lanes().version());

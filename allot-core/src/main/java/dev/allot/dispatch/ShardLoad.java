@@ -19,7 +19,10 @@ public record ShardLoad(
     int shard,
     long freeMs,
     long mintedMs,
-    long neededSlots, double claimedSlots, double transitSlots, List<LaneLoad> lanes,
+    long neededSlots,
+    double claimedSlots,
+    double transitSlots,
+    List<LaneLoad> lanes,
     List<PermitWant> permitWants,
     long lanesVersion) {
 

@@ -1,15 +1,16 @@
 package dev.allot.dispatch;
 
+import dev.allot.env.Context;
+import dev.allot.env.PeerId;
+import dev.allot.fair.Urgency;
+import dev.allot.routing.Router;
+import dev.allot.shard.TaskQueue;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
-import dev.allot.env.Context;
 import java.util.List;
-import dev.allot.env.PeerId;
 import java.util.function.Predicate;
-import dev.allot.routing.Router;
-import dev.allot.shard.TaskQueue;
-import dev.allot.fair.Urgency;
+
 /** Asks owners that have reported free slots for those that a round of dispatch lacked. */
 final class SlotFetcher {
   private static final long ASK_GAP_MICROS = 2_000;

@@ -1,14 +1,13 @@
 package dev.allot.dispatch;
 
-import dev.allot.task.Shape;
-import dev.allot.routing.TermWatch;
-import java.util.function.Predicate;
 import static java.util.Objects.requireNonNull;
 
 import dev.allot.env.Context;
 import dev.allot.env.PeerId;
 import dev.allot.routing.Router;
+import dev.allot.routing.TermWatch;
 import dev.allot.task.OwnerMessage;
+import dev.allot.task.Shape;
 import dev.allot.task.Slot;
 import dev.allot.task.WorkerMessage;
 import dev.allot.view.Member;
@@ -18,6 +17,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /** This owner's free slots: taking them in, keeping their loans alive, and passing them on. */
 final class SlotStock {
@@ -33,13 +33,15 @@ final class SlotStock {
   final FreeSlots ahead = new FreeSlots();
 
   private final Context context;
-  private final Router router; private final TermWatch terms;
+  private final Router router;
+  private final TermWatch terms;
   private final Map<PeerId, List<Slot>> outgoing = new LinkedHashMap<>();
   private List<OwnerMessage.OfferSlots> early = new ArrayList<>();
 
   SlotStock(Context context, Router router) {
     this.context = context;
-    this.router = router; terms = new TermWatch(router);
+    this.router = router;
+    terms = new TermWatch(router);
   }
 
   /** An offer from a later view may name a worker that this peer has yet to hear of. */
@@ -70,7 +72,8 @@ final class SlotStock {
 
   void viewChanged() {
     if (terms.sawNewTerm()) {
-      // Between the time at which workers start to doubt their loans and that at which they end them.
+      // Between the time at which workers start to doubt their loans and that at which they end
+      // them.
       context.loop().afterMs(2 * TermWatch.SPREAD_MS, () -> renew(_ -> true));
     }
     firm.removeIf(slot -> !router.takesTasks(slot.worker()));
@@ -82,7 +85,8 @@ final class SlotStock {
   /** A worker that always holds its next tasks frees no slot, unless a place in line is kept. */
   void makeFirmUpTo(int count) {
     while (firm.count() < count && ahead.count() > 0) {
-      FreeSlots.Lender lender = requireNonNull(ahead.find(Shape.PLAIN, context.random().nextLong()));
+      FreeSlots.Lender lender =
+          requireNonNull(ahead.find(Shape.PLAIN, context.random().nextLong()));
       Slot slot = makeFirm(ahead.take(lender));
       firm.add(lender.peer(), new FreeSlots.Loan(slot, context.loop().nowMs()));
     }
@@ -136,14 +140,15 @@ final class SlotStock {
           && nowMs - lender.loans().getFirst().sinceMs() > SEND_HOME_AFTER_MS) {
         pass(firm.take(lender).rested(), home);
       }
-      }
+    }
     renew(loan -> loan.slot().hops() > 0 || nowMs - loan.sinceMs() >= RENEW_AFTER_MS);
     sendPassed();
   }
 
   private void renew(Predicate<FreeSlots.Loan> which) {
     for (FreeSlots.Lender lender : firm.lenders()) {
-      List<Long> serials = lender.loans().stream().filter(which).map(loan -> loan.slot().serial()).toList();
+      List<Long> serials =
+          lender.loans().stream().filter(which).map(loan -> loan.slot().serial()).toList();
       if (!serials.isEmpty()) {
         router.send(lender.peer().id(), new WorkerMessage.KeepSlots(serials));
       }

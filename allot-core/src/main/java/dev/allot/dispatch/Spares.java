@@ -17,11 +17,11 @@ final class Spares {
   private static final double RATE_WINDOW_MS = 10_000;
 
   /** One prompt task keeps spares here for 12 s. */
- private static final double MIN_RECENT_STARTS = 0.3;
+  private static final double MIN_RECENT_STARTS = 0.3;
 
- private static final double REFILL_BELOW_PART = 2.0 / 3;
+  private static final double REFILL_BELOW_PART = 2.0 / 3;
 
- private final PeerId self;
+  private final PeerId self;
   private double recentStarts;
   private int keep;
 
@@ -50,7 +50,7 @@ final class Spares {
   }
 
   /** If running tasks end in waves, its lane may have too many waiting to be prompt at the next. */
- void promptTaskWaits() {
+  void promptTaskWaits() {
     recentStarts = Math.max(recentStarts, 1);
   }
 

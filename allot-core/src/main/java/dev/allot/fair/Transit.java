@@ -51,8 +51,11 @@ public final class Transit {
     return claimedSlots;
   }
 
-  /** Of those, the mean that were in transit, if it is congested. A wide task counts as one slot. */
-  public double congestedSlots() { return congested() ? Math.min(slots, claimedSlots) : 0;
+  /**
+   * Of those, the mean that were in transit, if it is congested. A wide task counts as one slot.
+   */
+  public double congestedSlots() {
+    return congested() ? Math.min(slots, claimedSlots) : 0;
   }
 
   /** Whether more claims would mostly lengthen the queues inside the peers. */

@@ -1,7 +1,8 @@
 package dev.allot.routing;
 
-import java.util.stream.IntStream;
 import dev.allot.view.ShardTable;
+import java.util.stream.IntStream;
+
 /**
  * Tells the views in which some shard starts a new term, after a failure or by plan. Either may
  * swallow loans of slots, so owners and workers then go over theirs.

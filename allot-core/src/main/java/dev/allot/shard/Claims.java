@@ -203,7 +203,12 @@ final class Claims {
     OpenTask task = taskOf(claim);
     boolean ran = outcome.kind() == Outcome.Kind.RAN;
     long chargeMs = ran ? outcome.meteredMs() : 0;
-    state.queueOf(claim.task()).holder.transit().runEnded(loop.wallMs() - claim.grantedAtMs(), outcome.finishedAtMs() - outcome.startedAtMs());
+    state
+        .queueOf(claim.task())
+        .holder
+        .transit()
+        .runEnded(
+            loop.wallMs() - claim.grantedAtMs(), outcome.finishedAtMs() - outcome.startedAtMs());
     if (outcome.kind() == Outcome.Kind.NOT_LAUNCHED
         && claim.workerTriedBefore()
         && claim.attempts().size() < MAX_LAUNCHES) {

@@ -11,7 +11,7 @@ public final class Holder {
   private final Purse purse;
   final List<TaskQueue> queues = new ArrayList<>();
   final StartWaits waits = new StartWaits();
- private final Transit transit = new Transit();
+  private final Transit transit = new Transit();
 
   /** Slots of claims that are with workers. */
   long runningSlots;

@@ -40,7 +40,12 @@ final class HeldTasks {
   }
 
   /** A task that was promised a free slot goes first. */
- void add(Execution execution, boolean promised) { if (promised) { line.addFirst(execution); } else { line.addLast(execution); }
+  void add(Execution execution, boolean promised) {
+    if (promised) {
+      line.addFirst(execution);
+    } else {
+      line.addLast(execution);
+    }
     watch();
   }
 

@@ -21,13 +21,16 @@ final class Loans {
 
   private static final double RATE_WINDOW_MICROS = 100_000;
   private static final double ROUND_TRIP_SMOOTHING = 1.0 / 16;
- private static final double AHEAD_MARGIN = 1.5;
+  private static final double AHEAD_MARGIN = 1.5;
 
- /** Tasks in hand bridge a stall this long, such as an owner's pause or a slow sync. */
- private static final double STALL_MICROS = 20_000;
+  /** Tasks in hand bridge a stall this long, such as an owner's pause or a slow sync. */
+  private static final double STALL_MICROS = 20_000;
 
   /** With fewer recent ends than this, the next one is too far off to hold a task for. */
   private static final int MIN_RECENT_ENDS = 8;
+
+  /** Longer tasks lose little to a round trip, and many that end together foretell no more ends. */
+  private static final long MAX_SHORT_RUN_MS = 400;
 
   private final PeerId self;
   private final Loop loop;
@@ -56,13 +59,19 @@ final class Loans {
   }
 
   /** Ends a loan that a task has come for, and answers whether it was firm. */
- boolean redeem(long serial) { Loan loan = firm.remove(serial); boolean wasFirm = loan != null; if (!wasFirm) {
+  boolean redeem(long serial) {
+    Loan loan = firm.remove(serial);
+    boolean wasFirm = loan != null;
+    if (!wasFirm) {
       loan = ahead.remove(serial);
     }
     if (loan != null && !loan.renewed()) {
       long ageMicros = loop.nowMicros() - loan.sinceMicros();
       if (ageMicros < MAX_ROUND_TRIP_MICROS) {
-        roundTripMicros += (ageMicros - roundTripMicros) * ROUND_TRIP_SMOOTHING; } } return wasFirm;
+        roundTripMicros += (ageMicros - roundTripMicros) * ROUND_TRIP_SMOOTHING;
+      }
+    }
+    return wasFirm;
   }
 
   /**
@@ -83,11 +92,19 @@ final class Loans {
         .removeIf(loan -> loan.sinceMicros() < oldest || !holderAnswers.test(loan.holder()));
   }
 
-  /** Ends the firm loans made or last renewed before a time, and gives them by their last known holders. */
+  /**
+   * Ends the firm loans made or last renewed before a time, and gives them by their last known
+   * holders.
+   */
   ListMultimap<PeerId, Long> endOlderThan(long oldestMicros) {
     ListMultimap<PeerId, Long> serials = LinkedListMultimap.create();
-    firm.forEach((serial, loan) -> { if (loan.sinceMicros() < oldestMicros) { serials.put(loan.holder(), serial); } });
- serials.values().forEach(firm::remove);
+    firm.forEach(
+        (serial, loan) -> {
+          if (loan.sinceMicros() < oldestMicros) {
+            serials.put(loan.holder(), serial);
+          }
+        });
+    serials.values().forEach(firm::remove);
     return serials;
   }
 
@@ -96,9 +113,10 @@ final class Loans {
     ahead.clear();
   }
 
-  void runEnded() {
+  void runEnded(long ranMs) {
     long now = loop.nowMicros();
-    recentEnds = recentEnds * StrictMath.exp((lastEndMicros - now) / RATE_WINDOW_MICROS) + 1;
+    int ends = ranMs <= MAX_SHORT_RUN_MS ? 1 : 0;
+    recentEnds = recentEnds * StrictMath.exp((lastEndMicros - now) / RATE_WINDOW_MICROS) + ends;
     lastEndMicros = now;
   }
 
@@ -115,6 +133,6 @@ final class Loans {
       return false;
     }
     double coveredMicros = AHEAD_MARGIN * roundTripMicros + STALL_MICROS;
- return ahead.size() + tasksHeld < Math.round(recentEnds * coveredMicros / RATE_WINDOW_MICROS);
+    return ahead.size() + tasksHeld < Math.round(recentEnds * coveredMicros / RATE_WINDOW_MICROS);
   }
 }

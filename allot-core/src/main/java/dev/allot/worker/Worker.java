@@ -1,10 +1,10 @@
 package dev.allot.worker;
 
-import dev.allot.routing.TermWatch;
 import dev.allot.env.Context;
 import dev.allot.env.PeerId;
 import dev.allot.env.Runner;
 import dev.allot.routing.Router;
+import dev.allot.routing.TermWatch;
 import dev.allot.task.Assignment;
 import dev.allot.task.Outcome;
 import dev.allot.task.OwnerMessage;
@@ -20,7 +20,6 @@ import java.util.function.BooleanSupplier;
  */
 public final class Worker {
   private static final long TICK_MS = 500;
-
 
   private final Context context;
   private final Runner runner;
@@ -54,7 +53,7 @@ public final class Worker {
   public void viewChanged() {
     if (terms.sawNewTerm()) {
       long knownToAllAtMicros = context.loop().nowMicros() + TermWatch.SPREAD_MS * 1000;
- context.loop().afterMs(4 * TermWatch.SPREAD_MS, () -> endLoansNotRenewed(knownToAllAtMicros));
+      context.loop().afterMs(4 * TermWatch.SPREAD_MS, () -> endLoansNotRenewed(knownToAllAtMicros));
     }
     review();
   }
@@ -133,7 +132,10 @@ public final class Worker {
     if (link.knows(assignment.claim())) {
       return;
     }
-    boolean promised = false; for (long serial : assignment.loans()) { promised |= loans.redeem(serial); }
+    boolean promised = false;
+    for (long serial : assignment.loans()) {
+      promised |= loans.redeem(serial);
+    }
     if (!link.advanceTo(assignment.claim()) || !takesWork() || held.gathering()) {
       links.giveBack(link, assignment.task(), assignment.claim());
       return;
@@ -185,7 +187,7 @@ public final class Worker {
     ShardLink link = links.to(execution.shard);
     links.finish(link, outcome);
     noteHealth(execution, outcome);
-    loans.runEnded();
+    loans.runEnded(outcome.meteredMs() / execution.slots());
     startHeld();
     if (takesWork() && !held.gathering()) {
       lendBack(link);
@@ -237,7 +239,7 @@ public final class Worker {
   }
 
   /** Negative while a slot is promised that has yet to come free. */
- private int unlentSlots() {
+  private int unlentSlots() {
     return slots - busySlots - loans.firmCount();
   }
 }

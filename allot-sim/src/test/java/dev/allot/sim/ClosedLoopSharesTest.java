@@ -1,11 +1,13 @@
 package dev.allot.sim;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
+
 import dev.allot.workload.format.WorkloadFile;
 import dev.allot.workload.report.LaneShare;
 import dev.allot.workload.report.Report;
-import static org.assertj.core.api.Assertions.assertThat;
 import org.junit.jupiter.api.Test;
+
 /** Shares of teams that send a task only when they have read a result, so that delay costs them. */
 class ClosedLoopSharesTest {
   private static final String THIN_LANES =

@@ -50,7 +50,8 @@ class ShareStoriesTest {
     }
   }
 
-  @Test void aCappedGroupReachesItsCapAndTheRestOfItsShareGoesToOthers() {
+  @Test
+  void aCappedGroupReachesItsCapAndTheRestOfItsShareGoesToOthers() {
     var group =
         new Lanes.Node(10, 12, null, null, new TreeMap<>(Map.of("x", lane(2), "y", lane(1))));
     Stage stage = new Stage(SHARDS, Map.of("group", group, "other", lane(1)), peers(6, 8));

@@ -12,7 +12,8 @@ enum Defence {
   DIRECT_LOAN_REQUESTS(
       Ordeal.STALE_DEMAND,
       Ordeal.SHARES,
-      new Patch("dispatch/LoanRequests", "hearers.forEach(owner -> router.send(owner, request));", "")),
+      new Patch(
+          "dispatch/LoanRequests", "hearers.forEach(owner -> router.send(owner, request));", "")),
   RECLAIM(
       Ordeal.STRANDED_BUDGET,
       Ordeal.STRANDED,
