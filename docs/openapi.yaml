@@ -475,7 +475,9 @@ components:
         lane: {type: string}
         state: {enum: [waiting, running, succeeded, failed, cancelled, lost]}
         accepted_at_ms: {type: integer}
-        attempts: {type: integer}
+        attempts:
+          type: integer
+          description: A claim that a peer hands back unstarted is no attempt, so a running task can return to waiting with one fewer.
         result: {$ref: "#/components/schemas/Result"}
         peers: {type: array, items: {type: string}, description: The peer of each attempt.}
         request: {$ref: "#/components/schemas/TaskRequest", description: Kept if it did not succeed.}

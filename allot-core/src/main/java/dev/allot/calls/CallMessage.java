@@ -2,6 +2,7 @@ package dev.allot.calls;
 
 import dev.allot.env.Message;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The messages of calls. */
 public sealed interface CallMessage extends Message {
@@ -9,7 +10,8 @@ public sealed interface CallMessage extends Message {
   record Call(long id, long epoch, int shard, Request request) implements CallMessage {}
 
   /** Reads on in the results of all the shards that one owner has. */
-  record ReadFeed(long id, String lane, List<FeedPosition> positions, int maxBytesEach)
+  record ReadFeed(
+      long id, String lane, @Nullable String job, List<FeedPosition> positions, int maxBytesEach)
       implements CallMessage {}
 
   /** Asks a worker for a piece of an attempt's output. */

@@ -66,7 +66,9 @@ public final class Desk {
     for (CallMessage.FeedPosition position : read.positions()) {
       Shard shard = dispatcher.shard(position.shard());
       FeedPart part =
-          shard == null ? null : shard.readFeed(position.block(), read.lane(), read.maxBytesEach());
+          shard == null
+              ? null
+              : shard.readFeed(position.block(), read.lane(), read.job(), read.maxBytesEach());
       if (part == null) {
         notOwned.add(position.shard());
       } else if (part.expired() || part.nextBlock() != position.block()) {

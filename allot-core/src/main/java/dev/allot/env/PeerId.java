@@ -3,7 +3,9 @@ package dev.allot.env;
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.annotation.JsonValue;
+import com.google.common.hash.Hashing;
 import java.util.HexFormat;
+import java.util.random.RandomGenerator;
 
 /** Names one incarnation of a peer. It is drawn at random and never used again. */
 @JsonFormat(shape = JsonFormat.Shape.SCALAR)
@@ -11,8 +13,30 @@ public record PeerId(@JsonValue long bits) implements Comparable<PeerId> {
   /** Addresses whichever incarnation listens at an address. */
   public static final PeerId ANY = new PeerId(0);
 
+  private static final long PLACE_MASK = (1L << 23) - 1;
+
   @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
   public PeerId {}
+
+  /** A new id, all of whose bits look random, that still tells where the peer listens. */
+  public static PeerId draw(RandomGenerator random, Address listen) {
+    long high = random.nextLong(PLACE_MASK + 1, Long.MAX_VALUE) & ~PLACE_MASK;
+    long place = Hashing.murmur3_128().hashUnencodedChars(listen.toString()).asLong();
+    return new PeerId(high | ((place ^ scramble(high)) & PLACE_MASK));
+  }
+
+  /** True for two lives of one peer, and by chance for one other pair in eight million. */
+  public boolean mayShareDiskWith(PeerId other) {
+    return place() == other.place();
+  }
+
+  private long place() {
+    return (bits ^ scramble(bits & ~PLACE_MASK)) & PLACE_MASK;
+  }
+
+  private static long scramble(long high) {
+    return (high * 0x9e3779b97f4a7c15L) >>> Integer.SIZE;
+  }
 
   @Override
   public int compareTo(PeerId other) {

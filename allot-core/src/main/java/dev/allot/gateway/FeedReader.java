@@ -19,9 +19,11 @@ import dev.allot.routing.Router;
 import dev.allot.shard.FeedPart;
 import dev.allot.shard.ResultBlock;
 import java.io.UncheckedIOException;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.BitSet;
+import java.util.Deque;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -46,6 +48,7 @@ final class FeedReader {
   private static final long MIN_PERIOD_MS = 10;
 
   private static final long MAX_PERIOD_MS = 200;
+  private static final int BYTES_DECODED_PER_TURN = 64 << 10;
   private static final int LARGE_PAGE = 1_000;
 
   private final Loop loop;
@@ -94,6 +97,7 @@ final class FeedReader {
     /** The shards whose last answer left results to read. */
     private final BitSet behind = new BitSet();
 
+    private final Deque<ResultBlock.LanePart> undecoded = new ArrayDeque<>();
     private boolean moved;
     private boolean answered;
 
@@ -107,6 +111,7 @@ final class FeedReader {
 
     void poll() {
       moved = false;
+
       Map<PeerId, List<CallMessage.FeedPosition>> byOwner = new LinkedHashMap<>();
       int[] shards = shards();
       for (int shard : shards) {
@@ -127,6 +132,7 @@ final class FeedReader {
                     new CallMessage.ReadFeed(
                         id,
                         lane,
+                        job,
                         positions,
                         Math.min(MAX_BYTES_PER_SHARD, PAGE_BYTES / shards.length)),
                 OWNER_TIMEOUT_MS,
@@ -173,15 +179,27 @@ final class FeedReader {
                 "after: the results at this cursor are no longer kept"));
         return;
       }
-      moved |= blocks[part.shard()] != part.nextBlock();
+      moved = true;
       blocks[part.shard()] = part.nextBlock();
       behind.set(part.shard(), part.more());
-      for (ResultBlock.LanePart results : part.results()) {
+      undecoded.addAll(part.results());
+    }
+
+    /** A full page takes a tenth of a second to decode, which tasks must not wait for. */
+    private void decodeAndDecide() {
+      for (int bytes = 0; bytes < BYTES_DECODED_PER_TURN && !undecoded.isEmpty(); ) {
+        ResultBlock.LanePart results = undecoded.removeFirst();
+        bytes += results.encoded().length;
         for (Task task : results.tasks()) {
           if (job == null || job.equals(task.job())) {
             tasks.add(task);
           }
         }
+      }
+      if (undecoded.isEmpty()) {
+        decide();
+      } else {
+        loop.afterMicros(0, this::decodeAndDecide);
       }
     }
 
@@ -200,7 +218,7 @@ final class FeedReader {
         answer();
       } else {
         loop.afterMs(
-            moved && elapsedMs >= waitMs
+            moved && !behind.isEmpty()
                 ? 0
                 : Math.clamp(moved ? 0 : elapsedMs / 2, MIN_PERIOD_MS, MAX_PERIOD_MS),
             this::poll);
@@ -240,7 +258,7 @@ final class FeedReader {
         timeout.cancel();
         if (!ended) {
           ended = true;
-          decide();
+          decodeAndDecide();
         }
       }
     }

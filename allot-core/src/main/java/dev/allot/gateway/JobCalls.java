@@ -1,6 +1,5 @@
 package dev.allot.gateway;
 
-import com.google.common.collect.Lists;
 import dev.allot.api.ApiError;
 import dev.allot.api.ApiException;
 import dev.allot.api.Job;
@@ -21,8 +20,6 @@ import org.jspecify.annotations.Nullable;
 /** Counts and cancels the tasks of jobs. */
 final class JobCalls {
   private static final long CANCEL_HOLD_MS = 20_000;
-  private static final int LANES_PER_QUESTION = 16;
-  private static final int MAX_JOBS_LISTED = 200_000;
 
   private final Loop loop;
   private final Caller caller;
@@ -43,11 +40,8 @@ final class JobCalls {
     List<Gather.Question> questions = new ArrayList<>();
     Gather.byShard(leaves)
         .forEach(
-            (shard, lanes) -> {
-              for (List<Integer> some : Lists.partition(lanes, LANES_PER_QUESTION)) {
-                questions.add(new Gather.Question(shard, new Request.CountJobs(some, job)));
-              }
-            });
+            (shard, lanes) ->
+                questions.add(new Gather.Question(shard, new Request.CountJobs(lanes, job))));
     Sums sums = new Sums(job == null, reply);
     new Gather<>(caller, Response.Jobs.class, sums::add).inTurn(loop, questions, sums::answer);
   }
@@ -98,7 +92,7 @@ final class JobCalls {
 
     void add(Response.Jobs answer) {
       tooMany |= everyJob && answer.jobs().size() > Tasks.MAX_JOBS_LISTED;
-      tooMany |= byName.size() > MAX_JOBS_LISTED;
+
       if (!tooMany) {
         answer.jobs().forEach(job -> byName.merge(job.lane() + " " + job.job(), job, Job::plus));
       }

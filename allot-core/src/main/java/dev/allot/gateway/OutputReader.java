@@ -14,6 +14,7 @@ import dev.allot.calls.Response;
 import dev.allot.env.PeerId;
 import dev.allot.env.Runner;
 import dev.allot.routing.Router;
+import dev.allot.view.Member;
 import java.util.HexFormat;
 import org.jspecify.annotations.Nullable;
 
@@ -55,8 +56,8 @@ final class OutputReader {
         task.peers() != null
             ? task.peers().get(attempt - 1)
             : requireNonNull(requireNonNull(task.result()).peer());
-    PeerId worker = new PeerId(HexFormat.fromHexDigitsToLong(ranOn));
-    if (router.view().member(worker) == null) {
+    PeerId worker = presentLifeOf(new PeerId(HexFormat.fromHexDigitsToLong(ranOn)));
+    if (worker == null) {
       answerWithoutWorker(task, attempt, offset, reply);
       return;
     }
@@ -77,6 +78,18 @@ final class OutputReader {
             answerWithoutWorker(task, attempt, offset, reply);
           }
         });
+  }
+
+  /** A restarted peer has a new id, and the output that it kept before. */
+  private @Nullable PeerId presentLifeOf(PeerId worker) {
+    if (router.answers(worker)) {
+      return worker;
+    }
+    return router.view().members().stream()
+        .map(Member::id)
+        .filter(id -> id.mayShareDiskWith(worker) && router.answers(id))
+        .findFirst()
+        .orElse(router.view().member(worker) == null ? null : worker);
   }
 
   /** The result's tail is all that is left once the worker's copy is gone. */

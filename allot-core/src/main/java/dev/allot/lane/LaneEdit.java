@@ -6,6 +6,7 @@ import dev.allot.api.Lanes;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
+import java.util.DoubleSummaryStatistics;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -95,18 +96,29 @@ final class LaneEdit {
   /** Consecutive shards, as those have different owners. */
   private List<Integer> quietestShards(Lanes.Node node) {
     int count = Math.min(requireNonNullElse(node.shards(), DEFAULT_SHARDS), shardLoad.length);
-    return IntStream.range(0, shardLoad.length)
-        .mapToObj(first -> shardsFrom(first, count))
-        .min(Comparator.comparingDouble(this::loadOf))
-        .orElseThrow();
+    int quietest = 0;
+    double leastLoad = Double.POSITIVE_INFINITY;
+    for (int first = 0; first < shardLoad.length; first++) {
+      double load = loadFrom(first, count);
+      if (load < leastLoad) {
+        quietest = first;
+        leastLoad = load;
+      }
+    }
+    return shardsFrom(quietest, count);
   }
 
   private List<Integer> shardsFrom(int first, int count) {
     return IntStream.range(first, first + count).mapToObj(i -> i % shardLoad.length).toList();
   }
 
-  private double loadOf(List<Integer> shards) {
-    return shards.stream().mapToDouble(shard -> shardLoad[shard]).sum();
+  /** Rounds as it always has, as a replayed decree must place its lanes on the same shards. */
+  private double loadFrom(int first, int count) {
+    DoubleSummaryStatistics load = new DoubleSummaryStatistics();
+    for (int shard = first; shard < first + count; shard++) {
+      load.accept(shardLoad[shard % shardLoad.length]);
+    }
+    return load.getSum();
   }
 
   /** A closed lane is never paused: nobody could resume it, and its tasks would wait for good. */

@@ -39,7 +39,7 @@ final class Incarnation implements Membership.Listener, ShardLog.Listener {
     runner = world.runner();
     scope = new Scope(world.loop());
     ScopedDisk disk = new ScopedDisk(world.store(), world.stateFile(), scope);
-    PeerId id = new PeerId(world.random().nextLong(1, Long.MAX_VALUE));
+    PeerId id = PeerId.draw(world.random(), config.listen());
     context = new Context(id, scope, world.network(), disk, disk, world.random(), world.trace());
     membership = new ViewKeeper(context, config, this);
     replication = new Replicas(context, membership, this);

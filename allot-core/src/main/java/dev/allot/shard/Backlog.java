@@ -5,10 +5,10 @@ import static java.util.Objects.requireNonNull;
 import dev.allot.api.Submission;
 import dev.allot.api.TaskRequest;
 import dev.allot.codec.Codec;
+import dev.allot.env.Store;
 import dev.allot.lane.Lane;
 import dev.allot.task.TaskRef;
 import dev.allot.task.TaskRules;
-import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -63,17 +63,15 @@ final class Backlog {
         : load(queue.returned.iterator().next());
   }
 
-  /**
-   * The queues of one job, or of all if it is null. Past the most that are listed, of only some.
-   */
-  List<QueueRow> queuesOf(int lane, @Nullable String job) {
-    List<QueueRow> rows = new ArrayList<>(shelved(lane, job));
-    for (TaskQueue queue : state.holder(lane).queues) {
-      if (job == null || job.equals(queue.key().job())) {
-        rows.add(queue.row());
-      }
-    }
-    return rows;
+  /** The first lane from this one on that has a shelved queue, or else the largest int. */
+  int firstShelvedLaneFrom(int lane) {
+    flush.run();
+    List<Store.Row> rows =
+        batch.scan(
+            Rows.queue(lane, "", Integer.MAX_VALUE), Rows.afterQueuesOf(Integer.MAX_VALUE), 1, 1);
+    return rows.isEmpty()
+        ? Integer.MAX_VALUE
+        : Codec.PLAIN.decode(rows.getFirst().value(), QueueRow.class).key().lane();
   }
 
   /** Moves queues that have long been empty out of memory. */
@@ -125,10 +123,11 @@ final class Backlog {
         return state.addQueue(row);
       }
     }
-    return state.addQueue(new QueueRow(state.nextQueue++, key, 0, 0, 0, 0, 0, 0, 0, 0));
+    return state.addQueue(QueueRow.empty(state.nextQueue++, key));
   }
 
-  private List<QueueRow> shelved(int lane, @Nullable String job) {
+  /** Those of one job, or of all if it is null. Past the most that are listed, only some. */
+  List<QueueRow> shelved(int lane, @Nullable String job) {
     byte[] from = job == null ? Rows.queue(lane, "", Integer.MAX_VALUE) : Rows.queue(lane, job, 0);
     byte[] to = job == null ? Rows.afterQueuesOf(lane) : Rows.queue(lane, job, Integer.MAX_VALUE);
     flush.run();

@@ -61,6 +61,10 @@ final class Batch {
     }
   }
 
+  boolean writable() {
+    return log.writable() && !lost;
+  }
+
   boolean lost() {
     return lost;
   }

@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +33,7 @@ final class Results {
 
   private final ShardState state;
   private final Batch batch;
+  private final JobRows jobs;
   private final Map<TaskRef, List<Consumer<Task>>> watchers = new HashMap<>();
   private final Map<Integer, List<Task>> open = new LinkedHashMap<>();
   private final NavigableMap<Long, ResultBlock> recent = new TreeMap<>();
@@ -41,7 +43,8 @@ final class Results {
   private int recentBytes;
   private long committedUpTo;
 
-  Results(ShardState state, Batch batch) {
+  Results(ShardState state, Batch batch, JobRows jobs) {
+    this.jobs = jobs;
     this.state = state;
     this.batch = batch;
     committedUpTo = state.nextBlock;
@@ -131,12 +134,24 @@ final class Results {
   }
 
   /** Committed blocks never change, so even an owner that has been replaced answers rightly. */
-  FeedPart read(long fromBlock, String subtree, int maxBytes) {
+  FeedPart read(long fromBlock, String subtree, @Nullable String job, int maxBytes) {
     long from = fromBlock == FeedPart.OLDEST ? state.firstBlock : fromBlock;
     boolean expired = from < state.firstBlock;
     if (expired || from >= committedUpTo) {
       return new FeedPart(state.shard, from, List.of(), expired, false);
     }
+    // A reader who is far behind need not go through the week's other jobs.
+    JobRows.Span span = job == null || recent.containsKey(from) ? null : jobs.spanOf(subtree, job);
+    if (span == null) {
+      return read(from, lane -> Lane.within(state.lanes.get(lane).path(), subtree), maxBytes);
+    }
+    if (from >= span.toBlock() || span.fromBlock() >= committedUpTo) {
+      return new FeedPart(state.shard, committedUpTo, List.of(), false, false);
+    }
+    return read(Math.max(from, span.fromBlock()), span.lanes()::contains, maxBytes);
+  }
+
+  private FeedPart read(long from, IntPredicate wantedLane, int maxBytes) {
     List<ResultBlock.LanePart> parts = new ArrayList<>();
     long next = from;
     int bytes = 0;
@@ -146,7 +161,7 @@ final class Results {
       ResultBlock block = blocks.next();
       bytes += block.bytes();
       for (ResultBlock.LanePart part : block.lanes()) {
-        if (Lane.within(state.lanes.get(part.lane()).path(), subtree)) {
+        if (wantedLane.test(part.lane())) {
           parts.add(part);
         }
       }

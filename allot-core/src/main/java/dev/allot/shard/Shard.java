@@ -17,6 +17,7 @@ import dev.allot.view.View;
 import java.util.Collection;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A shard that this peer owns, for one term. Changes take effect in memory at once and go into one
@@ -59,10 +60,11 @@ public final class Shard {
     journal = new Journal(batch);
     state = new ShardState(id, log.term(), router.view().charter().lanes(), journal.read());
     backlog = new Backlog(state, batch, this::flush);
-    results = new Results(state, batch);
+    JobRows jobs = new JobRows(state, batch, backlog);
+    results = new Results(state, batch, jobs);
     outbox = new Outbox(id, batch, router);
     claims = new Claims(state, backlog, results, outbox, loop);
-    tasks = new Tasks(state, batch, backlog, claims, results, loop);
+    tasks = new Tasks(state, batch, backlog, jobs, claims, results, loop);
     history = new History(state, batch, loop.wallMs());
     dials = new Dials(state, claims, this::writable, loop);
     tickedAtMs = loop.nowMs();
@@ -97,7 +99,7 @@ public final class Shard {
 
   /** Whether a new task could be stored on three disks now. */
   public boolean writable() {
-    return log.writable() && !batch.lost();
+    return batch.writable();
   }
 
   /** Runs calls on {@link #tasks}, which are cut short if the disk fails under them. */
@@ -159,8 +161,8 @@ public final class Shard {
     return state.books.transfersOut();
   }
 
-  public FeedPart readFeed(long fromBlock, String subtree, int maxBytes) {
-    return results.read(fromBlock, subtree, maxBytes);
+  public FeedPart readFeed(long fromBlock, String subtree, @Nullable String job, int maxBytes) {
+    return results.read(fromBlock, subtree, job, maxBytes);
   }
 
   public List<LaneUsage> usageBetween(List<Long> wallMs) {

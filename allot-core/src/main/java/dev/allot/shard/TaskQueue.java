@@ -11,6 +11,7 @@ import java.util.Deque;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Tasks of one {@link QueueKey}, in order of arrival. Only its first few are ever on the heap. */
 public final class TaskQueue {
@@ -41,6 +42,7 @@ public final class TaskQueue {
   private long cancelled;
   private long lost;
   private long lastBlock;
+  private @Nullable Long firstBlock;
   private long oldestMs;
 
   private record Cached(OpenTask task, int bytes) {}
@@ -58,6 +60,7 @@ public final class TaskQueue {
     cancelled = row.cancelled();
     lost = row.lost();
     lastBlock = row.lastBlock();
+    firstBlock = row.firstBlock();
   }
 
   public QueueKey key() {
@@ -90,7 +93,7 @@ public final class TaskQueue {
 
   QueueRow row() {
     return new QueueRow(
-        id, key, head, tail, running, succeeded, failed, cancelled, lost, lastBlock);
+        id, key, head, tail, running, succeeded, failed, cancelled, lost, lastBlock, firstBlock);
   }
 
   TaskRef append(TaskRequest request, long nowMs, Batch batch) {
@@ -141,6 +144,9 @@ public final class TaskQueue {
       case CANCELLED -> cancelled++;
       case LOST -> lost++;
       case WAITING, RUNNING -> throw new IllegalArgumentException(state + " is not final");
+    }
+    if (lastBlock == 0) {
+      firstBlock = block;
     }
     lastBlock = block;
   }

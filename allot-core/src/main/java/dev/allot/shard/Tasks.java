@@ -2,11 +2,13 @@ package dev.allot.shard;
 
 import static java.util.Objects.requireNonNullElse;
 
+import com.google.common.collect.Lists;
 import dev.allot.api.Job;
 import dev.allot.api.Task;
 import dev.allot.env.Loop;
 import dev.allot.task.TaskRef;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -18,17 +20,28 @@ public final class Tasks {
   /** A shard's list of all jobs is whole only if it is no longer than this. */
   public static final int MAX_JOBS_LISTED = 10_000;
 
+  private static final int LANES_PER_TURN = 32;
+
   private final ShardState state;
   private final Batch batch;
   private final Backlog backlog;
+  private final JobRows jobs;
   private final Cancellations cancellations;
   private final Results results;
   private final Loop loop;
 
-  Tasks(ShardState state, Batch batch, Backlog backlog, Claims claims, Results results, Loop loop) {
+  Tasks(
+      ShardState state,
+      Batch batch,
+      Backlog backlog,
+      JobRows jobs,
+      Claims claims,
+      Results results,
+      Loop loop) {
     this.state = state;
     this.batch = batch;
     this.backlog = backlog;
+    this.jobs = jobs;
     cancellations = new Cancellations(state, batch, backlog, claims, results, loop);
     this.results = results;
     this.loop = loop;
@@ -70,13 +83,24 @@ public final class Tasks {
 
   /** Counts one job of these lanes, or each of their jobs if {@code job} is null. */
   public void countJobs(List<Integer> lanes, @Nullable String job, Consumer<List<Job>> reply) {
-    List<Job> jobs =
-        lanes.stream()
-            .flatMap(lane -> backlog.queuesOf(lane, job).stream())
-            .filter(row -> !row.key().job().isEmpty())
-            .map(row -> row.toJob(state.lanes.get(row.key().lane()).path()))
-            .toList();
-    batch.afterCommit(() -> reply.accept(jobs));
+    countOn(Lists.partition(lanes, LANES_PER_TURN).iterator(), job, new ArrayList<>(), reply);
+  }
+
+  private void countOn(
+      Iterator<List<Integer>> lanes,
+      @Nullable String job,
+      List<Job> counts,
+      Consumer<List<Job>> reply) {
+    if (!lanes.hasNext() || (job == null && counts.size() > MAX_JOBS_LISTED)) {
+      batch.afterCommit(() -> reply.accept(counts));
+      return;
+    }
+    for (QueueRow row : jobs.of(lanes.next(), job)) {
+      if (!row.key().job().isEmpty()) {
+        counts.add(row.toJob(state.lanes.get(row.key().lane()).path()));
+      }
+    }
+    loop.afterMicros(0, () -> batch.guarded(() -> countOn(lanes, job, counts, reply)));
   }
 
   public void cancelJob(int lane, String job, Consumer<List<Job>> reply) {

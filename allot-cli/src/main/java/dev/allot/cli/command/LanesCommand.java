@@ -6,7 +6,8 @@ import dev.allot.cli.output.LaneShares;
 import dev.allot.cli.output.Table;
 import dev.allot.cli.output.Text;
 import dev.allot.client.AllotClient;
-import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import picocli.CommandLine.Command;
 
 @Command(
@@ -21,12 +22,12 @@ public final class LanesCommand extends ReportCommand<Lanes> {
 
   @Override
   void print(Lanes lanes, AllotClient client) {
-    List<PoolStatus.Lane> loads = client.status().lanes();
+    NavigableMap<String, PoolStatus.Lane> loads = new TreeMap<>();
+    client.status().lanes().forEach(load -> loads.put(load.lane() + "/", load));
     var table = new Table("LANE", ">WEIGHT", ">SHARE", ">CAP", ">DUE", ">RUNNING", ">WAITING", "");
     for (LaneShares.Share share : LaneShares.of(lanes).values()) {
-      String prefix = share.path() + "/";
-      List<PoolStatus.Lane> leaves =
-          loads.stream().filter(load -> (load.lane() + "/").startsWith(prefix)).toList();
+      // '0' is the character after '/'.
+      var leaves = loads.subMap(share.path() + "/", share.path() + "0").values();
       table.add(
           share.path(),
           Text.weight(share.node().weight()),

@@ -21,6 +21,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Holds every answer that a client gets to the answers before it, the runs and the disks. */
 public final class TaskCheck {
+  /** Its results are also read by themselves, for which shards pass over other blocks. */
+  public static final String FOLLOWED_JOB = "job1";
+
   private static final int COPIES = 3;
 
   private final Copies copies;
@@ -108,6 +111,14 @@ public final class TaskCheck {
         error.code() == ApiError.Code.UNAVAILABLE, "asking for %s gave %s", story, error);
   }
 
+  /** The feed of {@link #FOLLOWED_JOB} has yielded the task. */
+  public void fedByJob(Task task) {
+    TaskStory story = exists(task.key(), task.id());
+    ONE_RESULT.require(FOLLOWED_JOB.equals(task.job()), "%s is in another job's feed", story);
+    ONE_RESULT.require(!story.inJobFeed, "%s is in its job's feed twice", story);
+    story.inJobFeed = true;
+  }
+
   /** A read or a cancel has returned the task. */
   public void seen(Task task, @Nullable Task outcomeWhenAsked) {
     TaskStory story = exists(task.key(), task.id());
@@ -190,7 +201,9 @@ public final class TaskCheck {
 
   /** The tasks that may be stored, and that the feed has not yielded. */
   public List<TaskStory> unfinished() {
-    return byKey.values().stream().filter(story -> story.expected() && !story.inFeed).toList();
+    return byKey.values().stream()
+        .filter(story -> story.expected() && !story.inEveryFeed())
+        .toList();
   }
 
   /** Every result that a client has seen. */

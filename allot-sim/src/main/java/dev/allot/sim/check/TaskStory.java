@@ -20,6 +20,7 @@ public final class TaskStory {
   boolean acknowledged;
   boolean cancelAsked;
   boolean inFeed;
+  boolean inJobFeed;
   boolean laneIsGone;
 
   TaskStory(TaskRequest request) {
@@ -52,6 +53,10 @@ public final class TaskStory {
   /** False if every send so far was refused. */
   public boolean mayBeStored() {
     return sendsNotRefused > 0;
+  }
+
+  boolean inEveryFeed() {
+    return inFeed && (inJobFeed || !TaskCheck.FOLLOWED_JOB.equals(request.job()));
   }
 
   /** Whether its sender has reason to expect a result. */

@@ -3,9 +3,10 @@ package dev.allot.sim.swarm;
 import dev.allot.api.ApiError;
 import dev.allot.api.Reply;
 import dev.allot.api.ResultPage;
+import dev.allot.api.Task;
 import dev.allot.sim.check.Promise;
-import dev.allot.sim.check.TaskCheck;
 import dev.allot.sim.pool.SimulatedPool;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Follows the result feed, asking a different peer for each page. */
@@ -14,14 +15,17 @@ final class FeedReader {
   private static final long GIVE_UP_MS = 4000;
 
   private final SimulatedPool pool;
-  private final TaskCheck check;
+  private final @Nullable String job;
+  private final Consumer<Task> onResult;
   private final Dice dice;
   private @Nullable String cursor;
   private int currentCall;
 
-  FeedReader(SimulatedPool pool, TaskCheck check) {
+  /** Reads one job, or everything if it is null. */
+  FeedReader(SimulatedPool pool, @Nullable String job, Consumer<Task> onResult) {
     this.pool = pool;
-    this.check = check;
+    this.job = job;
+    this.onResult = onResult;
     this.dice = new Dice(pool.world().forkRandom());
   }
 
@@ -29,13 +33,14 @@ final class FeedReader {
     int call = currentCall;
     String after = cursor;
     Reply<ResultPage> answer = Reply.of(page -> take(call, page), error -> failed(call, error));
-    dice.oneOf(pool.hosts()).call((api, reply) -> api.results(null, after, WAIT_MS, reply), answer);
+    dice.oneOf(pool.hosts())
+        .call((api, reply) -> api.results(null, job, after, WAIT_MS, reply), answer);
     pool.world().afterMs(GIVE_UP_MS, () -> readOn(call));
   }
 
   private void take(int call, ResultPage page) {
     if (call == currentCall) {
-      page.tasks().forEach(check::fed);
+      page.tasks().forEach(onResult);
       cursor = page.next();
       readOn(call);
     }

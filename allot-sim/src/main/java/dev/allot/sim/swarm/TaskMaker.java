@@ -13,7 +13,7 @@ import java.util.Set;
 
 /** Draws tasks of every kind, as long as the pool could clear its backlog in a few seconds. */
 final class TaskMaker {
-  static final List<String> JOBS = List.of("job1", "job2");
+  static final List<String> JOBS = List.of(TaskCheck.FOLLOWED_JOB, "job2");
 
   private static final double LONGEST_BACKLOG_MS = 4000;
   private static final int MOST_UNANSWERED = 20;

@@ -120,7 +120,8 @@ public final class Trial {
     scenario.peers().forEach(pool::add);
     pool.form(scenario.lanes().toTree(), scenario.shards());
     PROGRESS.require(pool.await(operator::poolIsWhole, RECOVERY_MS), "a new pool is not whole");
-    new FeedReader(pool, tasks).read();
+    new FeedReader(pool, null, tasks::fed).read();
+    new FeedReader(pool, TaskCheck.FOLLOWED_JOB, tasks::fedByJob).read();
     teams.act();
     for (int storm = 0; storm < scenario.storms(); storm++) {
       faults.recovered();

@@ -7,10 +7,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.collect.Lists;
 import dev.allot.api.ApiError;
 import dev.allot.api.Job;
+import dev.allot.api.ResultPage;
 import dev.allot.api.TaskRequest;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 class JobStoriesTest {
@@ -25,6 +28,36 @@ class JobStoriesTest {
     runJobs(1_500, 10_250);
     Stage.assertFails(() -> stage.jobs(null), ApiError.Code.TOO_LARGE);
     assertThat(stage.jobs("job999")).map(Job::succeeded).containsExactly(1L);
+  }
+
+  @Test
+  void aJobsResultsAreAllFoundAmongManyOthers() {
+    List<String> ids = new ArrayList<>();
+    for (int round = 0; round < 3; round++) {
+      stage.submit(4_000, Stage.inJob("a", "large"));
+      stage.world.runForMs(2_000);
+      if (round < 2) {
+        ids.addAll(stage.submit(5, Stage.inJob("a", "small")));
+      }
+    }
+    assertThat(resultsOf("small")).containsExactlyInAnyOrderElementsOf(ids);
+
+    stage.world.runForMs(45_000);
+
+    assertThat(resultsOf("small")).containsExactlyInAnyOrderElementsOf(ids);
+    assertThat(resultsOf("none")).isEmpty();
+  }
+
+  private List<String> resultsOf(String job) {
+    List<String> ids = new ArrayList<>();
+    for (ResultPage page = page(job, null); !page.endsListing(); page = page(job, page.next())) {
+      page.tasks().forEach(task -> ids.add(task.id()));
+    }
+    return ids;
+  }
+
+  private ResultPage page(String job, @Nullable String after) {
+    return stage.call((api, reply) -> api.results(null, job, after, 0, reply));
   }
 
   private void runJobs(int from, int to) {
