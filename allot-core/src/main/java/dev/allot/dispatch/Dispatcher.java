@@ -190,7 +190,7 @@ public final class Dispatcher {
       shards.values().forEach(permits::passOn);
     }
     matcher.match(waiting);
-    shards.values().forEach(Shard::flush);
+    shards.values().forEach(Shard::flushIfDue);
     roundPending = false;
     int sparesShort = spares.shortfall(stock.firm.count());
     fetcher.fetch(waiting, sparesShort);

@@ -19,7 +19,7 @@ public record Change(byte[] key, byte @Nullable [] before, byte @Nullable [] aft
     return new Mutation(key, before, null);
   }
 
-  int bytes() {
+  public int bytes() {
     return Outbox.bytesOf(key, after) + (before == null ? 0 : before.length);
   }
 }

@@ -15,19 +15,27 @@ import org.jspecify.annotations.Nullable;
 
 /** The writes that the shard will append next, and what must wait until they are committed. */
 final class Batch {
+  /** Past this many, work gathers in the open batch. Only a shard that is busy gets that far. */
+  private static final int MAX_UNCOMMITTED = 2;
+
+  private static final int MAX_GATHERED_BYTES = 256 << 10;
+
   private final ShardLog log;
-  private final Runnable onFirstUse;
+  private final Runnable onDue;
   private final Map<ByteBuffer, Change> latest = new HashMap<>();
   private List<Change> changes = new ArrayList<>();
   private List<Runnable> onCommit = new ArrayList<>();
+  private int bytes;
+  private int uncommitted;
   private boolean used;
   private boolean lost;
 
   private static final class LogLost extends RuntimeException {}
 
-  Batch(ShardLog log, Runnable onFirstUse) {
+  /** {@code onDue} is told when the batch may have become {@link #due}. */
+  Batch(ShardLog log, Runnable onDue) {
     this.log = log;
-    this.onFirstUse = onFirstUse;
+    this.onDue = onDue;
   }
 
   <T> @Nullable T get(byte[] key, Class<T> type) {
@@ -106,14 +114,19 @@ final class Batch {
 
   /** Makes sure that the batch is appended, for changes that only the journal will carry. */
   void use() {
-    if (!used) {
-      used = true;
-      onFirstUse.run();
+    used = true;
+    if (due()) {
+      onDue.run();
     }
   }
 
   boolean used() {
     return used;
+  }
+
+  /** Whether it should be appended in this turn. */
+  boolean due() {
+    return used && (uncommitted < MAX_UNCOMMITTED || bytes >= MAX_GATHERED_BYTES);
   }
 
   void append() {
@@ -122,8 +135,18 @@ final class Batch {
     changes = new ArrayList<>();
     onCommit = new ArrayList<>();
     latest.clear();
+    bytes = 0;
     used = false;
-    log.append(writes, () -> actions.forEach(this::guarded));
+    uncommitted++;
+    log.append(writes, () -> committed(actions));
+  }
+
+  private void committed(List<Runnable> actions) {
+    uncommitted--;
+    actions.forEach(this::guarded);
+    if (due()) {
+      onDue.run();
+    }
   }
 
   private byte @Nullable [] read(byte[] key) {
@@ -139,6 +162,7 @@ final class Batch {
 
   private void add(Change change) {
     changes.add(change);
+    bytes += change.bytes();
     latest.put(ByteBuffer.wrap(change.key()), change);
     use();
   }

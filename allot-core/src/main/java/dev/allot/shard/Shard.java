@@ -48,7 +48,7 @@ public final class Shard {
   private long savedFirstBlock;
 
   /**
-   * Loads the shard from its log. {@code onChange} asks for a {@link #flush} before the turn ends.
+   * Loads the shard from its log. {@code onChange} asks for a {@link #flushIfDue} in this turn.
    */
   public Shard(int id, ShardLog log, Context context, Router router, Runnable onChange) {
     this.id = id;
@@ -203,8 +203,14 @@ public final class Shard {
     }
   }
 
-  /** Appends the open batch, if anything waits for it. */
-  public void flush() {
+  /** Appends the open batch, unless it had better wait for an earlier one to commit. */
+  public void flushIfDue() {
+    if (batch.due()) {
+      flush();
+    }
+  }
+
+  private void flush() {
     if (!batch.used() || batch.lost()) {
       return;
     }
