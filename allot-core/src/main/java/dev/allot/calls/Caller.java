@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Makes calls, and repeats those to a shard across changes of its owner until a deadline. */
@@ -25,7 +26,6 @@ public final class Caller {
 
   private static final long ATTEMPT_MS = 1_500;
   private static final long MAX_PAUSE_MS = 200;
-  private static final int COPIES = 3;
 
   private final Loop loop;
   private final Router router;
@@ -73,7 +73,7 @@ public final class Caller {
   /** Sends one message, built for a new id, and takes its answer or, after the timeout, null. */
   public void ask(
       PeerId peer,
-      java.util.function.LongFunction<CallMessage> message,
+      LongFunction<CallMessage> message,
       long timeoutMs,
       Consumer<@Nullable Response> onAnswer) {
     long id = nextId++;
@@ -111,9 +111,9 @@ public final class Caller {
     tooFewPeers =
         view.members().stream()
                 .filter(peer -> peer.state() != Member.State.SUSPECT)
-                .limit(COPIES)
+                .limit(ReplicaSet.COPIES)
                 .count()
-            < COPIES;
+            < ReplicaSet.COPIES;
   }
 
   /** One request, through all of its attempts. */

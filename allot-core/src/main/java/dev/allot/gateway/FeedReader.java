@@ -1,27 +1,20 @@
 package dev.allot.gateway;
 
-import static com.google.common.base.Preconditions.checkArgument;
-
-import com.google.common.primitives.Longs;
 import dev.allot.api.ApiError;
-import dev.allot.api.ApiException;
 import dev.allot.api.Reply;
 import dev.allot.api.ResultPage;
 import dev.allot.api.Task;
 import dev.allot.calls.CallMessage;
 import dev.allot.calls.Caller;
 import dev.allot.calls.Response;
-import dev.allot.codec.Codec;
 import dev.allot.env.Countdown;
 import dev.allot.env.Loop;
 import dev.allot.env.PeerId;
 import dev.allot.routing.Router;
 import dev.allot.shard.FeedPart;
 import dev.allot.shard.ResultBlock;
-import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Base64;
 import java.util.BitSet;
 import java.util.Deque;
 import java.util.HashSet;
@@ -32,10 +25,7 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Follows the results of many shards as one feed. A cursor is the next block of each shard, so it
- * means the same at every peer and through every failover.
- */
+/** Follows the results of many shards as one feed. */
 final class FeedReader {
   private static final int PAGE_BYTES = 6 << 20;
   private static final int MAX_BYTES_PER_SHARD = 256 << 10;
@@ -68,18 +58,8 @@ final class FeedReader {
       long waitMs,
       Reply<ResultPage> reply) {
     int count = router.view().shards().count();
-    new Page(lane, job, after == null ? new long[count] : parse(after, count), waitMs, reply)
-        .poll();
-  }
-
-  private static long[] parse(String cursor, int shards) {
-    try {
-      long[] blocks = Codec.PLAIN.decode(Base64.getUrlDecoder().decode(cursor), long[].class);
-      checkArgument(blocks != null && blocks.length == shards && Longs.min(blocks) >= 0);
-      return blocks;
-    } catch (IllegalArgumentException | UncheckedIOException e) {
-      throw ApiException.invalid("after: not a cursor of this pool");
-    }
+    long[] blocks = after == null ? new long[count] : FeedCursor.parse(after, count);
+    new Page(lane, job, blocks, waitMs, reply).poll();
   }
 
   /** One reply in the making. */
@@ -239,7 +219,7 @@ final class FeedReader {
       reply.ok(
           new ResultPage(
               tasks,
-              Base64.getUrlEncoder().withoutPadding().encodeToString(Codec.PLAIN.encode(blocks)),
+              FeedCursor.of(blocks),
               unheard.isEmpty() ? null : unheard,
               cutShort ? true : null));
     }

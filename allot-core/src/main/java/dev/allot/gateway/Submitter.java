@@ -32,9 +32,9 @@ import org.jspecify.annotations.Nullable;
 /** Checks submitted tasks, sends each to its shard, and says truthfully what became of it. */
 final class Submitter {
   /** A large submission goes in pieces, one after another, so that others' tasks get in between. */
-  private static final int MAX_TASKS_PER_CALL = 250;
+  private static final int MAX_TASKS_PER_PIECE = 250;
 
-  private static final int MAX_CHARS_PER_CALL = 256 << 10;
+  private static final int MAX_CHARS_PER_PIECE = 256 << 10;
 
   private static final int MAX_KEY_DRAWS = 64;
 
@@ -166,7 +166,7 @@ final class Submitter {
   private static List<Item> takePiece(Deque<Item> left) {
     List<Item> piece = new ArrayList<>();
     for (int chars = 0;
-        !left.isEmpty() && piece.size() < MAX_TASKS_PER_CALL && chars < MAX_CHARS_PER_CALL; ) {
+        !left.isEmpty() && piece.size() < MAX_TASKS_PER_PIECE && chars < MAX_CHARS_PER_PIECE; ) {
       piece.add(left.removeFirst());
       chars += TaskRules.size(piece.getLast().task().request());
     }

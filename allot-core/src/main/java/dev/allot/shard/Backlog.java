@@ -52,9 +52,8 @@ final class Backlog {
 
   /** Reads a task that must have no result yet. */
   OpenTask load(TaskRef task) {
-    TaskRow row = batch.require(Rows.task(task), TaskRow.class);
-    return new OpenTask(
-        task, requireNonNull(row.request(), "the task has a result"), row.acceptedAtMs());
+    byte[] row = batch.require(Rows.task(task));
+    return requireNonNull(OpenTask.read(task, row), "the task has a result");
   }
 
   OpenTask take(TaskQueue queue) {

@@ -44,8 +44,8 @@ final class Batch {
   }
 
   /** Reads a row that the shard's state says is there. */
-  <T> T require(byte[] key, Class<T> type) {
-    T value = get(key, type);
+  byte[] require(byte[] key) {
+    byte[] value = read(key);
     if (value == null) {
       throw rowMissing();
     }
@@ -82,19 +82,21 @@ final class Batch {
     return log.scan(from, to, maxRows, maxBytes);
   }
 
-  /** Returns the size of the stored value. It costs a read, of what it overwrites. */
-  int put(byte[] key, Object value) {
-    return put(key, read(key), value);
+  /** It costs a read, of what it overwrites. */
+  void put(byte[] key, Object value) {
+    replace(key, read(key), value);
   }
 
-  /** As {@link #put}, without the read, for a key that has no row. */
-  int insert(byte[] key, Object value) {
-    return put(key, null, value);
+  /** As {@link #put}, without the read, for a key that has no row. Returns what is stored. */
+  byte[] insert(byte[] key, Object value) {
+    return replace(key, null, value);
   }
 
-  /** As {@link #put}, without the read, for a row that holds {@code old}. */
-  void replace(byte[] key, Object old, Object value) {
-    put(key, Codec.PLAIN.encode(old), value);
+  /** As {@link #insert}, for a row that holds {@code before}. */
+  byte[] replace(byte[] key, byte @Nullable [] before, Object value) {
+    byte[] after = Codec.PLAIN.encode(value);
+    add(new Change(key, before, after));
+    return after;
   }
 
   void delete(byte[] key) {
@@ -149,15 +151,9 @@ final class Batch {
     }
   }
 
-  private byte @Nullable [] read(byte[] key) {
+  byte @Nullable [] read(byte[] key) {
     Change pending = latest.get(ByteBuffer.wrap(key));
     return pending == null ? log.get(key) : pending.after();
-  }
-
-  private int put(byte[] key, byte @Nullable [] before, Object value) {
-    byte[] after = Codec.PLAIN.encode(value);
-    add(new Change(key, before, after));
-    return after.length;
   }
 
   private void add(Change change) {

@@ -31,14 +31,6 @@ final class Claims {
    */
   private static final long CHECK_AFTER_MS = 1_000;
 
-  private static final int MAX_PEER_FAULTS = 3;
-
-  /**
-   * On a full pool a broken peer has the only free slots, and draws the same task again and again.
-   * That counts as one fault, up to this many attempts, which take it three hours.
-   */
-  private static final int MAX_LAUNCHES = 200;
-
   private final ShardState state;
   private final Backlog backlog;
   private final Results results;
@@ -197,54 +189,39 @@ final class Claims {
     if (claim.stopping()) {
       return end(claim, 0, null);
     }
-    if (outcome.kind() == Outcome.Kind.GIVEN_BACK) {
-      return end(claim, 0, claim.givenBack());
-    }
     OpenTask task = taskOf(claim);
-    boolean ran = outcome.kind() == Outcome.Kind.RAN;
-    long chargeMs = ran ? outcome.meteredMs() : 0;
-    state
-        .queueOf(claim.task())
-        .holder
-        .transit()
-        .runEnded(
-            loop.wallMs() - claim.grantedAtMs(), outcome.finishedAtMs() - outcome.startedAtMs());
-    if (outcome.kind() == Outcome.Kind.NOT_LAUNCHED
-        && claim.workerTriedBefore()
-        && claim.attempts().size() < MAX_LAUNCHES) {
-      return end(claim, 0, claim.blameless());
+    if (outcome.kind() != Outcome.Kind.GIVEN_BACK) {
+      long claimedMs = loop.wallMs() - claim.grantedAtMs();
+      long ranMs = outcome.finishedAtMs() - outcome.startedAtMs();
+      state.queueOf(claim.task()).holder.transit().runEnded(claimedMs, ranMs);
     }
-    boolean mayMove = outcome.kind() == Outcome.Kind.NOT_LAUNCHED || !atMostOnce(task);
-    if (!ran && mayMove && claim.peerFaults() + 1 < MAX_PEER_FAULTS) {
-      return end(claim, 0, claim.peerFault());
-    }
-    Task.State ending = outcome.ending();
-    if (ran
-        && ending == Task.State.FAILED
-        && claim.failures() < requireNonNullElse(task.request().retries(), 0)) {
-      return end(claim, chargeMs, claim.failed(chargeMs));
-    }
-    if (!end(claim, chargeMs, null)) {
+    long chargeMs = outcome.kind() == Outcome.Kind.RAN ? outcome.meteredMs() : 0;
+    Claim again = Retries.after(claim, outcome, task.request());
+    if (!end(claim, chargeMs, again)) {
       return false;
     }
-    Result result =
-        new Result(
-            ending == Task.State.CANCELLED ? null : Integer.valueOf(outcome.exitCode()),
-            outcome.output(),
-            String.valueOf(claim.worker()),
-            claim.attempts().size(),
-            outcome.startedAtMs(),
-            outcome.finishedAtMs(),
-            claim.chargedMs() + chargeMs,
-            outcome.reason());
-    results.finish(task, ending, claim.attempts(), result);
+    if (again == null) {
+      results.finish(task, outcome.ending(), claim.attempts(), resultOf(claim, outcome, chargeMs));
+    }
     return true;
+  }
+
+  private static Result resultOf(Claim claim, Outcome outcome, long chargeMs) {
+    return new Result(
+        outcome.ending() == Task.State.CANCELLED ? null : Integer.valueOf(outcome.exitCode()),
+        outcome.output(),
+        String.valueOf(claim.worker()),
+        claim.attempts().size(),
+        outcome.startedAtMs(),
+        outcome.finishedAtMs(),
+        claim.chargedMs() + chargeMs,
+        outcome.reason());
   }
 
   private void reclaim(Claim claim) {
     state.reclaimedInTerm++;
     OpenTask task = claim.stopping() ? null : taskOf(claim);
-    boolean again = task != null && !atMostOnce(task);
+    boolean again = task != null && !Retries.atMostOnce(task.request());
     end(claim, 0, again ? claim.blameless() : null);
     if (task != null && !again) {
       results.finish(
@@ -304,9 +281,5 @@ final class Claims {
   private OpenTask taskOf(Claim claim) {
     OpenTask cached = requests.get(claim.task());
     return cached != null ? cached : backlog.load(claim.task());
-  }
-
-  private static boolean atMostOnce(OpenTask task) {
-    return Boolean.TRUE.equals(task.request().atMostOnce());
   }
 }

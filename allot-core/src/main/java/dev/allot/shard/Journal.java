@@ -16,8 +16,12 @@ final class Journal {
   private static final int ROWS_PER_READ = 512;
 
   private final Batch batch;
+
+  /** The rows written in this term, by place, which saves reading them to overwrite them. */
+  private final List<byte[]> written = new ArrayList<>();
+
   private long sequence;
-  private long place;
+  private int place;
   private long bytesUntilSnapshot;
 
   Journal(Batch batch) {
@@ -54,12 +58,22 @@ final class Journal {
   ShardRecord write(ShardState state) {
     ShardRecord changes = state.takeChanges(++sequence);
     if (bytesUntilSnapshot > 0) {
-      bytesUntilSnapshot -= batch.put(Rows.journal(++place), changes);
+      bytesUntilSnapshot -= store(++place, changes);
       return changes;
     }
     place = 0;
-    long bytes = batch.put(Rows.journal(place), state.snapshot(sequence));
+    long bytes = store(place, state.snapshot(sequence));
     bytesUntilSnapshot = Math.max(MIN_BYTES_BETWEEN_SNAPSHOTS, SNAPSHOTS_WORTH_BETWEEN * bytes);
     return changes;
+  }
+
+  private int store(int at, ShardRecord entry) {
+    byte[] key = Rows.journal(at);
+    if (at == written.size()) {
+      written.add(batch.replace(key, batch.read(key), entry));
+    } else {
+      written.set(at, batch.replace(key, written.get(at), entry));
+    }
+    return written.get(at).length;
   }
 }

@@ -1,7 +1,22 @@
 package dev.allot.shard;
 
 import dev.allot.api.TaskRequest;
+import dev.allot.codec.Codec;
 import dev.allot.task.TaskRef;
+import org.jspecify.annotations.Nullable;
 
-/** A task that has no result yet. */
-record OpenTask(TaskRef ref, TaskRequest request, long acceptedAtMs) {}
+/**
+ * A task that has no result yet.
+ *
+ * @param row as it is stored, which the batch that finishes the task must be able to put back
+ */
+@SuppressWarnings("ArrayRecordComponent") // Never compared.
+record OpenTask(TaskRef ref, TaskRequest request, long acceptedAtMs, byte[] row) {
+  /** Null if the row is that of a finished task. */
+  static @Nullable OpenTask read(TaskRef ref, byte[] row) {
+    TaskRow stored = Codec.PLAIN.decode(row, TaskRow.class);
+    return stored.request() == null
+        ? null
+        : new OpenTask(ref, stored.request(), stored.acceptedAtMs(), row);
+  }
+}

@@ -74,10 +74,7 @@ final class Results {
   void finish(OpenTask task, Task.State finalState, List<PeerId> attempts, Result result) {
     TaskQueue queue = state.queueOf(task.ref());
     Task finished = describe(task, finalState, attempts, result);
-    batch.replace(
-        Rows.task(task.ref()),
-        new TaskRow(task.request(), task.acceptedAtMs(), 0),
-        new TaskRow(null, 0, state.nextBlock));
+    batch.replace(Rows.task(task.ref()), task.row(), new TaskRow(null, 0, state.nextBlock));
     queue.finished(finalState, state.nextBlock);
     state.changed(queue);
     open.computeIfAbsent(queue.key().lane(), _ -> new ArrayList<>()).add(finished);
@@ -112,7 +109,10 @@ final class Results {
     Stream<List<Task>> lanes =
         block == state.nextBlock
             ? open.values().stream()
-            : batch.require(Rows.results(block), ResultBlock.class).lanes().stream()
+            : Codec.PLAIN
+                .decode(batch.require(Rows.results(block)), ResultBlock.class)
+                .lanes()
+                .stream()
                 .map(ResultBlock.LanePart::tasks);
     String id = new TaskId(state.shard, task).toString();
     return lanes

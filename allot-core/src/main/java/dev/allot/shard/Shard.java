@@ -47,9 +47,7 @@ public final class Shard {
   private long savedAtAgeMs;
   private long savedFirstBlock;
 
-  /**
-   * Loads the shard from its log. {@code onChange} asks for a {@link #flushIfDue} in this turn.
-   */
+  /** Loads the shard from its log. {@code onChange} asks for a {@link #flushIfDue} in this turn. */
   public Shard(int id, ShardLog log, Context context, Router router, Runnable onChange) {
     this.id = id;
     this.log = log;

@@ -3,7 +3,6 @@ package dev.allot.shard;
 import com.google.common.hash.Hashing;
 import dev.allot.api.Task;
 import dev.allot.api.TaskRequest;
-import dev.allot.codec.Codec;
 import dev.allot.env.Store;
 import dev.allot.task.TaskRef;
 import java.util.ArrayDeque;
@@ -32,7 +31,7 @@ public final class TaskQueue {
   long usedAtMs;
 
   private final QueueKey key;
-  private final Deque<Cached> front = new ArrayDeque<>();
+  private final Deque<OpenTask> front = new ArrayDeque<>();
   private int cachedBytes;
   private long cachedUpTo;
   private long head;
@@ -44,8 +43,6 @@ public final class TaskQueue {
   private long lastBlock;
   private @Nullable Long firstBlock;
   private long oldestMs;
-
-  private record Cached(OpenTask task, int bytes) {}
 
   /** Its running count is left for the claims to restore. */
   TaskQueue(QueueRow row, Holder holder) {
@@ -101,9 +98,9 @@ public final class TaskQueue {
       oldestMs = nowMs;
     }
     TaskRef ref = new TaskRef(id, tail++);
-    int bytes = batch.insert(Rows.task(ref), new TaskRow(request, nowMs, 0));
+    byte[] row = batch.insert(Rows.task(ref), new TaskRow(request, nowMs, 0));
     if (cachedUpTo == ref.index() && cachedBytes < MAX_CACHED_BYTES) {
-      cache(new OpenTask(ref, request, nowMs), bytes);
+      cache(new OpenTask(ref, request, nowMs, row));
       cachedUpTo = tail;
     }
     return ref;
@@ -122,18 +119,18 @@ public final class TaskQueue {
       flush.run();
       load(batch);
     }
-    Cached first = front.removeFirst();
-    cachedBytes -= first.bytes();
-    head = first.task().ref().index() + 1;
-    oldestMs = first.task().acceptedAtMs();
-    return first.task();
+    OpenTask first = front.removeFirst();
+    cachedBytes -= first.row().length;
+    head = first.ref().index() + 1;
+    oldestMs = first.acceptedAtMs();
+    return first;
   }
 
   /** Forgets a task that was cancelled in its place. */
   void drop(TaskRef task) {
     if (task.index() >= head && task.index() < cachedUpTo) {
-      front.removeIf(cached -> cached.task().ref().equals(task));
-      cachedBytes = front.stream().mapToInt(Cached::bytes).sum();
+      front.removeIf(cached -> cached.ref().equals(task));
+      cachedBytes = front.stream().mapToInt(cached -> cached.row().length).sum();
     }
   }
 
@@ -160,16 +157,15 @@ public final class TaskQueue {
             MAX_CACHED_BYTES);
     cachedUpTo = rows.isEmpty() ? tail : Rows.numberOf(rows.getLast().key()) + 1;
     for (Store.Row row : rows) {
-      TaskRow stored = Codec.PLAIN.decode(row.value(), TaskRow.class);
-      if (stored.request() != null) {
-        TaskRef ref = new TaskRef(id, Rows.numberOf(row.key()));
-        cache(new OpenTask(ref, stored.request(), stored.acceptedAtMs()), row.value().length);
+      OpenTask task = OpenTask.read(new TaskRef(id, Rows.numberOf(row.key())), row.value());
+      if (task != null) {
+        cache(task);
       }
     }
   }
 
-  private void cache(OpenTask task, int bytes) {
-    front.add(new Cached(task, bytes));
-    cachedBytes += bytes;
+  private void cache(OpenTask task) {
+    front.add(task);
+    cachedBytes += task.row().length;
   }
 }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 import com.google.common.collect.Lists;
 import dev.allot.api.Job;
 import dev.allot.api.Task;
+import dev.allot.codec.Codec;
 import dev.allot.env.Loop;
 import dev.allot.task.TaskRef;
 import java.util.ArrayList;
@@ -125,17 +126,17 @@ public final class Tasks {
 
   /** What the shard knows of a task now, committed or not. */
   public @Nullable Task find(TaskRef ref) {
-    TaskRow row = batch.get(Rows.task(ref), TaskRow.class);
+    byte[] row = batch.read(Rows.task(ref));
     if (row == null) {
       return null;
     }
-    if (row.request() == null) {
-      return results.find(ref, row.resultBlock());
+    OpenTask open = OpenTask.read(ref, row);
+    if (open == null) {
+      return results.find(ref, Codec.PLAIN.decode(row, TaskRow.class).resultBlock());
     }
     Claim claim = requireNonNullElse(state.claims.get(ref), Claim.first(ref));
     Task.State taskState = claim.worker() == null ? Task.State.WAITING : Task.State.RUNNING;
-    return results.describe(
-        new OpenTask(ref, row.request(), row.acceptedAtMs()), taskState, claim.attempts(), null);
+    return results.describe(open, taskState, claim.attempts(), null);
   }
 
   /** Waits for one task's result, for a limited time. */

@@ -26,7 +26,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Submitting tasks and reading what became of them. */
 final class TaskRoutes {
-  private static final int MAX_TASKS = 10_000;
 
   /** A longer wait is cut to this, so that calls whose clients have gone do not pile up. */
   private static final long MAX_WAIT_MS = TimeUnit.MINUTES.toMillis(5);
@@ -58,10 +57,7 @@ final class TaskRoutes {
 
   private static CompletableFuture<Response> submit(Request request) {
     List<TaskRequest> tasks = Request.required(request.json(Batch.class).tasks(), "tasks");
-    if (tasks.size() > MAX_TASKS) {
-      throw ApiException.invalid(
-          "tasks: a request takes at most %d, not %d".formatted(MAX_TASKS, tasks.size()));
-    }
+
     for (int i = 0; i < tasks.size(); i++) {
       if (tasks.get(i).lane() == null) {
         throw ApiException.invalid("tasks[" + i + "].lane: missing");

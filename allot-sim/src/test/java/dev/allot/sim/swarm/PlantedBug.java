@@ -28,11 +28,7 @@ enum PlantedBug {
       "report.member().id().equals(seat.id())",
       "report.member().disk() == seat.disk()",
       Promise.DURABILITY),
-  MISSTATE_AN_OLD_ROW(
-      "shard/Batch",
-      "put(key, Codec.PLAIN.encode(old), value);",
-      "put(key, null, value);",
-      Promise.DURABILITY),
+  MISSTATE_AN_OLD_ROW("shard/Results", "task.row(),", "null,", Promise.DURABILITY),
   RECLAIM_FROM_A_SUSPECT(
       "shard/Claims",
       "view.member(claim.worker()) == null",
