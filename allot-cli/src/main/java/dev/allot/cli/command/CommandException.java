@@ -2,7 +2,7 @@ package dev.allot.cli.command;
 
 /** A command cannot do as asked. The message is for the user. */
 public final class CommandException extends RuntimeException {
-  CommandException(String message) {
+  public CommandException(String message) {
     super(message);
   }
 }

@@ -20,12 +20,12 @@ import picocli.CommandLine.Option;
  * How a command finds its pool: by options, else the environment, else the pool of {@code allot
  * up}.
  */
-final class Connection {
+public final class Connection {
   @Option(
       names = "--url",
       paramLabel = "URL,...",
       description = "Peers to call. Default: ALLOT_URL, or the pool of `allot up`.")
-  @Nullable String url;
+  public @Nullable String url;
 
   @Option(
       names = "--patience",
@@ -33,12 +33,12 @@ final class Connection {
       description = "How long to keep trying while the pool cannot serve. Default: 30s.")
   Duration patience = ClientConfig.DEFAULT_PATIENCE;
 
-  AllotClient open(Host host) throws IOException {
+  public AllotClient open(Host host) throws IOException {
     return open(host, null);
   }
 
   /** With the pool key, the command acts as the operator and needs neither token nor CA file. */
-  AllotClient open(Host host, @Nullable Path keyFile) throws IOException {
+  public AllotClient open(Host host, @Nullable Path keyFile) throws IOException {
     try {
       return new AllotClient(config(host, keyFile));
     } catch (IllegalArgumentException e) {
@@ -46,7 +46,7 @@ final class Connection {
     }
   }
 
-  ClientConfig config(Host host, @Nullable Path keyFile) throws IOException {
+  public ClientConfig config(Host host, @Nullable Path keyFile) throws IOException {
     var local = new LocalPools(host);
     List<URI> urls =
         Optional.ofNullable(url)

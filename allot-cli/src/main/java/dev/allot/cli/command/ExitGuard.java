@@ -3,10 +3,10 @@ package dev.allot.cli.command;
 import com.google.common.util.concurrent.Uninterruptibles;
 
 /** Cleans up if the process is told to end, as by Ctrl-C, while the guard is open. */
-final class ExitGuard implements AutoCloseable {
+public final class ExitGuard implements AutoCloseable {
   private final Thread hook;
 
-  ExitGuard(Runnable cleanUp) {
+  public ExitGuard(Runnable cleanUp) {
     hook = new Thread(cleanUp, "clean-up");
     Runtime.getRuntime().addShutdownHook(hook);
   }

@@ -12,11 +12,11 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Where the pools of {@code allot up} live, and which of them client commands use. */
-final class LocalPools {
+public final class LocalPools {
   private final Path stateDir;
   private @Nullable LocalPool current;
 
-  LocalPools(Host host) {
+  public LocalPools(Host host) {
     String home = host.variable("HOME").orElse(System.getProperty("user.home"));
     stateDir =
         host.variable("XDG_STATE_HOME")
@@ -26,12 +26,12 @@ final class LocalPools {
   }
 
   /** A pool has a folder of its own inside {@code --dir}, as tasks must not see into it. */
-  Path folderIn(@Nullable Path dir) {
+  public Path folderIn(@Nullable Path dir) {
     return requireNonNullElse(dir, stateDir).toAbsolutePath().normalize().resolve("pool");
   }
 
   /** The pool that was started last, if it still exists. */
-  Optional<LocalPool> current() {
+  public Optional<LocalPool> current() {
     if (current == null) {
       Path folder =
           Stream.of(pointer(), folderIn(null)).filter(LocalPool::existsIn).findFirst().orElse(null);
@@ -40,13 +40,13 @@ final class LocalPools {
     return Optional.ofNullable(current);
   }
 
-  void makeCurrent(LocalPool pool) throws IOException {
+  public void makeCurrent(LocalPool pool) throws IOException {
     Files.createDirectories(stateDir);
     Files.deleteIfExists(pointer());
     Files.createSymbolicLink(pointer(), pool.dir());
   }
 
-  void forgetIfGone() throws IOException {
+  public void forgetIfGone() throws IOException {
     if (!LocalPool.existsIn(pointer())) {
       Files.deleteIfExists(pointer());
     }

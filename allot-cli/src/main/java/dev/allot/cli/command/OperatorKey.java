@@ -5,10 +5,10 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** Lets an operator act with the pool key, which works even when the pool cannot check tokens. */
-final class OperatorKey {
+public final class OperatorKey {
   @Option(
       names = "--key",
       paramLabel = "FILE",
       description = "The pool key, in place of ALLOT_TOKEN and ALLOT_CA.")
-  @Nullable Path file;
+  public @Nullable Path file;
 }

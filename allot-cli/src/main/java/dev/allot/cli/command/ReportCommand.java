@@ -6,17 +6,17 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** A command that asks the pool one thing, and prints it for people or as JSON. */
-abstract class ReportCommand<T> extends Subcommand {
+public abstract class ReportCommand<T> extends Subcommand {
   @Option(names = "--json", description = "Print JSON, as the HTTP interface does.")
-  boolean json;
+  protected boolean json;
 
-  @Mixin final Connection connection = new Connection();
+  @Mixin protected final Connection connection = new Connection();
 
-  abstract T fetch(AllotClient client);
+  protected abstract T fetch(AllotClient client);
 
-  abstract void print(T report, AllotClient client);
+  protected abstract void print(T report, AllotClient client);
 
-  AllotClient connect() throws IOException {
+  protected AllotClient connect() throws IOException {
     return connection.open(host());
   }
 

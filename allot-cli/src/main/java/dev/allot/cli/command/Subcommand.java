@@ -13,29 +13,29 @@ import picocli.CommandLine.Spec;
 /** A command of {@code allot}. Results go to standard output, and all else to standard error. */
 @Command(sortOptions = false, abbreviateSynopsis = true)
 public abstract class Subcommand implements Callable<Integer> {
-  static final int OK = 0;
-  static final int FAILED = 1;
+  protected static final int OK = 0;
+  protected static final int FAILED = 1;
 
-  @Spec CommandSpec spec;
+  @Spec protected CommandSpec spec;
 
-  final Host host() {
+  protected final Host host() {
     return (Host) spec.root().userObject();
   }
 
-  final PrintWriter out() {
+  protected final PrintWriter out() {
     return spec.commandLine().getOut();
   }
 
-  final PrintWriter err() {
+  protected final PrintWriter err() {
     return spec.commandLine().getErr();
   }
 
   /** Prints a value on one line, as the HTTP interface spells it. */
-  final void printJson(Object value) throws IOException {
+  protected final void printJson(Object value) throws IOException {
     out().println(JsonOutput.MAPPER.writeValueAsString(value));
   }
 
-  final ParameterException usage(String message) {
+  protected final ParameterException usage(String message) {
     return new ParameterException(spec.commandLine(), message);
   }
 

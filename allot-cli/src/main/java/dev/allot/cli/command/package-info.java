@@ -1,2 +1,2 @@
-/** One class for each command, and the options that they share. */
+/** What all commands share. The commands are in the packages below, by who uses them. */
 package dev.allot.cli.command;

@@ -1,0 +1,25 @@
+package dev.allot.cli.command.local;
+
+import dev.allot.bench.pool.LocalPool;
+import dev.allot.bench.pool.PoolOptions;
+import dev.allot.cli.command.ExitGuard;
+import dev.allot.cli.command.Subcommand;
+import dev.allot.cli.demo.Demo;
+import java.io.IOException;
+import java.nio.file.Files;
+import picocli.CommandLine.Command;
+
+@Command(
+    name = "demo",
+    description = "Run two teams' work through a crash on a local pool, then audit it.")
+public final class DemoCommand extends Subcommand {
+  @Override
+  public Integer call() throws IOException {
+    LocalPool pool = LocalPool.create(Files.createTempDirectory("allot-demo"), PoolOptions.DEFAULT);
+    try (var _ = new ExitGuard(pool::destroy)) {
+      return new Demo(pool, out(), err()).run() ? OK : FAILED;
+    } finally {
+      pool.destroy();
+    }
+  }
+}

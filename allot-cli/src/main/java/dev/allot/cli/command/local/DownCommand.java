@@ -1,0 +1,38 @@
+package dev.allot.cli.command.local;
+
+import dev.allot.bench.pool.LocalPool;
+import dev.allot.cli.command.LocalPools;
+import dev.allot.cli.command.Subcommand;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "down",
+    description = "Stop the pool of `allot up`, and delete its tasks and files.")
+public final class DownCommand extends Subcommand {
+  @Option(
+      names = "--dir",
+      paramLabel = "DIR",
+      description = "The --dir of `allot up`. Default: the pool started last.")
+  @Nullable Path dir;
+
+  @Override
+  public Integer call() throws IOException {
+    var pools = new LocalPools(host());
+    Optional<LocalPool> pool =
+        dir == null
+            ? pools.current()
+            : Optional.of(pools.folderIn(dir)).filter(LocalPool::existsIn).map(LocalPool::open);
+    pool.ifPresent(LocalPool::destroy);
+    pools.forgetIfGone();
+    err()
+        .println(
+            pool.map(gone -> "Stopped and removed the pool in " + gone.dir() + ".")
+                .orElse("No local pool is up."));
+    return OK;
+  }
+}

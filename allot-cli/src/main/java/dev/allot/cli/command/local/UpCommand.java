@@ -1,0 +1,143 @@
+package dev.allot.cli.command.local;
+
+import dev.allot.api.Lanes;
+import dev.allot.bench.pool.LocalPeer;
+import dev.allot.bench.pool.LocalPool;
+import dev.allot.bench.pool.PeerSpec;
+import dev.allot.bench.pool.PoolOptions;
+import dev.allot.cli.command.CommandException;
+import dev.allot.cli.command.ExitGuard;
+import dev.allot.cli.command.LocalPools;
+import dev.allot.cli.command.Subcommand;
+import dev.allot.cli.input.LaneFile;
+import dev.allot.cli.output.LaneShares;
+import dev.allot.cli.output.Text;
+import dev.allot.client.AllotClient;
+import dev.allot.client.ClientConfig;
+import dev.allot.node.exec.Isolation;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(name = "up", description = "Start a pool on this machine, one process a peer.")
+public final class UpCommand extends Subcommand {
+  private static final int MAX_PEERS = 1_000;
+  private static final String NO_ISOLATION = "--no-isolation";
+
+  /** The tree of the examples in the docs. */
+  private static final Lanes DEFAULT_LANES =
+      new Lanes(
+          Map.of(
+              "interactive", Lanes.Node.of(3),
+              "batch", Lanes.Node.of(1)));
+
+  @Option(names = "--peers", paramLabel = "N", description = "Peers, 3 or more. Default: 5.")
+  int peers = 5;
+
+  @Option(names = "--slots", paramLabel = "N", description = "Slots of each peer. Default: 4.")
+  int slots = 4;
+
+  @Option(
+      names = "--lanes",
+      paramLabel = "FILE",
+      description = "The weight tree. Default: interactive and batch at 3:1.")
+  @Nullable Path lanesFile;
+
+  @Option(
+      names = "--dir",
+      paramLabel = "DIR",
+      description = "Keep the pool in DIR/pool. Default: ~/.local/state/allot.")
+  @Nullable Path dir;
+
+  @Parameters(
+      paramLabel = "PEER_OPTION",
+      description = "After `--`: more options for every peer, such as --label gpu.")
+  List<String> peerArguments = new ArrayList<>();
+
+  @Override
+  public Integer call() throws IOException {
+    var pools = new LocalPools(host());
+    Path folder = pools.folderIn(dir);
+    LocalPool pool = LocalPool.existsIn(folder) ? resume(LocalPool.open(folder)) : found(folder);
+    pools.makeCurrent(pool);
+
+    String lane =
+        LaneShares.of(new AllotClient(new ClientConfig(pool.urls(), pool.token())).lanes())
+            .values()
+            .stream()
+            .filter(LaneShares.Share::isLeaf)
+            .map(LaneShares.Share::path)
+            .findFirst()
+            .orElseThrow();
+    err().println(Text.count(pool.peers().size(), "peer") + " are up, in " + folder + ". Try:");
+    err().println("  allot submit --lane " + lane + " --wait -- echo hello");
+    err().println("`allot down` removes the pool. Programs other than allot need:");
+    out()
+        .println(
+            "export ALLOT_URL="
+                + pool.urls().stream().map(URI::toString).collect(Collectors.joining(",")));
+    out().println("export ALLOT_TOKEN=" + pool.token());
+    return OK;
+  }
+
+  private LocalPool found(Path folder) throws IOException {
+    if (peers > MAX_PEERS || peers < LocalPool.FOUNDERS) {
+      throw usage(
+          "--peers must be from "
+              + LocalPool.FOUNDERS
+              + " to "
+              + MAX_PEERS
+              + ", as each task is stored on 3");
+    }
+    if (slots < 0) {
+      throw usage("--slots must not be negative");
+    }
+    Lanes lanes = lanesFile == null ? DEFAULT_LANES : LaneFile.read(lanesFile);
+    if (!peerArguments.contains(NO_ISOLATION)) {
+      warnIfCommandsWillBeRefused();
+    }
+    LocalPool pool = LocalPool.create(folder, new PoolOptions(List.of(), peerArguments, true));
+    try (var _ = new ExitGuard(pool::destroy)) {
+      pool.found(lanes, Collections.nCopies(peers, PeerSpec.withSlots(slots)));
+      return pool;
+    } catch (RuntimeException e) {
+      pool.destroy();
+      throw e;
+    }
+  }
+
+  private void warnIfCommandsWillBeRefused() {
+    try {
+      var _ = Isolation.best();
+    } catch (IOException e) {
+      err().println("This host will run --sleep tasks and refuse commands, as " + e.getMessage());
+      err().println("For that: allot down; allot up -- " + NO_ISOLATION);
+    }
+  }
+
+  /** Starts the peers that are down, as after a reboot, on their own data. */
+  private LocalPool resume(LocalPool pool) {
+    boolean reshaped =
+        !peerArguments.isEmpty()
+            || Stream.of("--peers", "--slots", "--lanes")
+                .anyMatch(spec.commandLine().getParseResult()::hasMatchedOption);
+    if (reshaped || pool.token().isEmpty()) {
+      throw new CommandException(
+          pool.dir()
+              + " holds a pool already; `allot down` removes it, and `allot up` with no settings restarts it");
+    }
+    pool.peers().stream().filter(peer -> !peer.isAlive()).forEach(LocalPeer::start);
+    pool.peers().forEach(LocalPeer::awaitReady);
+    return pool;
+  }
+}

@@ -1,0 +1,132 @@
+package dev.allot.cli.command.measure;
+
+import dev.allot.bench.ForeignBench;
+import dev.allot.bench.LocalBench;
+import dev.allot.bench.SavedRun;
+import dev.allot.bench.fault.Firewall;
+import dev.allot.cli.command.Connection;
+import dev.allot.cli.command.ExitGuard;
+import dev.allot.cli.output.StatusLine;
+import dev.allot.cli.output.Text;
+import dev.allot.workload.format.Workload;
+import dev.allot.workload.format.WorkloadFile;
+import dev.allot.workload.report.Report;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "bench",
+    description = "Run a workload file on real peer processes, and check the promises.")
+public final class BenchCommand extends WorkloadCommand {
+  @Parameters(paramLabel = "FILE", description = "The workload.")
+  Path file;
+
+  @Option(names = "--seed", paramLabel = "N", description = "In place of the file's seed.")
+  @Nullable Long seed;
+
+  @Option(
+      names = "--dir",
+      paramLabel = "DIR",
+      description = "Keep the peers' logs, data and run records in this new folder.")
+  @Nullable Path dir;
+
+  @Option(
+      names = "--peer-jvm-flag",
+      paramLabel = "FLAG",
+      description = "One more JVM flag for every peer.")
+  List<String> jvmFlags = new ArrayList<>();
+
+  @Option(
+      names = "--url",
+      paramLabel = "URL,...",
+      description = "Load these running peers, and start none. Needs --history.")
+  @Nullable String urls;
+
+  @Option(names = "--url-file", paramLabel = "FILE", description = "The same, one URL a line.")
+  @Nullable Path urlFile;
+
+  @Option(
+      names = "--history",
+      paramLabel = "FILE",
+      description = "Where to save what the load saw of running peers, for `allot bench-judge`.")
+  @Nullable Path history;
+
+  @Option(
+      names = "--key",
+      paramLabel = "FILE",
+      description = "The running pool's key, in place of ALLOT_TOKEN and ALLOT_CA.")
+  @Nullable Path key;
+
+  @Option(
+      names = "--set-lanes",
+      description = "Replace the running pool's lanes with the workload's.")
+  boolean setLanes;
+
+  @Override
+  public Integer call() throws IOException {
+    Workload written = WorkloadFile.read(file);
+    Workload workload = seed == null ? written : written.withSeed(seed);
+    if (urls != null || urlFile != null) {
+      return loadRunningPool(workload);
+    }
+    if (history != null || key != null || setLanes) {
+      throw usage("--history, --key and --set-lanes go with --url or --url-file");
+    }
+    if (LocalBench.needsOwnNetwork(workload) && !Firewall.inOwnNamespace()) {
+      return Firewall.runInOwnNamespace(ownCommandLine());
+    }
+    Report report;
+    try (var bench = new LocalBench(workload, dir, jvmFlags);
+        var _ = new ExitGuard(bench::close);
+        var status = new StatusLine(err())) {
+      report = bench.run(status::show);
+    }
+    return print(report);
+  }
+
+  private int loadRunningPool(Workload workload) throws IOException {
+    if (history == null
+        || dir != null
+        || !jvmFlags.isEmpty()
+        || (urls != null && urlFile != null)) {
+      throw usage(
+          "give --history and one of --url and --url-file, with no --dir or --peer-jvm-flag");
+    }
+    Connection connection = new Connection();
+    connection.url =
+        urlFile == null ? urls : Files.readString(urlFile).replaceAll("[\\s\\uFEFF]+", ",");
+    // A history that cannot be written should be found out before the run, not after it.
+    Files.newOutputStream(history, StandardOpenOption.CREATE, StandardOpenOption.APPEND).close();
+    SavedRun saved;
+    try (var status = new StatusLine(err())) {
+      saved = ForeignBench.run(workload, connection.config(host(), key), setLanes, status::show);
+    }
+    saved.write(history);
+    saved.history().failures().forEach(why -> err().println("allot: " + Text.printableLines(why)));
+    err()
+        .println(
+            "Gather the peers' --record-runs files, then: allot bench-judge "
+                + history
+                + " FILE...");
+    return saved.history().failures().isEmpty() ? OK : FAILED;
+  }
+
+  private List<String> ownCommandLine() {
+    List<String> command = new ArrayList<>();
+    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    command.addAll(ManagementFactory.getRuntimeMXBean().getInputArguments());
+    command.addAll(List.of("-cp", System.getProperty("java.class.path")));
+    command.add(spec.root().userObject().getClass().getName());
+    command.addAll(spec.root().commandLine().getParseResult().originalArgs());
+    return command;
+  }
+}

@@ -1,0 +1,164 @@
+package dev.allot.cli.command.operate;
+
+import com.google.common.net.HostAndPort;
+import dev.allot.bench.fault.Tampering;
+import dev.allot.cli.command.Subcommand;
+import dev.allot.env.Address;
+import dev.allot.node.Node;
+import dev.allot.node.NodeConfig;
+import dev.allot.node.exec.TaskUsers;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ITypeConverter;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.TypeConversionException;
+
+@Command(
+    name = "peer",
+    description = "Run one peer, in the foreground. The same line starts and restarts it.")
+public final class PeerCommand extends Subcommand {
+  private static final String ADDRESS = "HOST:PORT";
+
+  @Option(names = "--key", paramLabel = "FILE", required = true, description = "The pool key.")
+  Path key;
+
+  @Option(
+      names = "--data",
+      paramLabel = "DIR",
+      required = true,
+      description = "The folder for all that the peer keeps.")
+  Path data;
+
+  @Option(
+      names = "--listen",
+      paramLabel = ADDRESS,
+      required = true,
+      converter = Addresses.class,
+      description = "Where it listens for peers.")
+  Address listen;
+
+  @Option(
+      names = "--advertise",
+      paramLabel = ADDRESS,
+      converter = Addresses.class,
+      description = "What other peers dial. Default: --listen.")
+  @Nullable Address advertise;
+
+  @Option(
+      names = "--http",
+      paramLabel = ADDRESS,
+      required = true,
+      converter = Addresses.class,
+      description = "Where it serves clients: HTTP on loopback, HTTPS elsewhere.")
+  Address http;
+
+  @Option(
+      names = "--join",
+      paramLabel = ADDRESS,
+      required = true,
+      split = ",",
+      converter = Addresses.class,
+      description = "The --listen of some peers, perhaps its own too.")
+  List<Address> join;
+
+  @Option(
+      names = "--slots",
+      paramLabel = "N",
+      description = "Tasks that it runs at once. Default: its cores.")
+  @Nullable Integer slots;
+
+  @Option(
+      names = "--label",
+      paramLabel = "LABEL",
+      split = ",",
+      description = "Something that tasks may need, such as gpu.")
+  List<String> labels = new ArrayList<>();
+
+  @Option(
+      names = "--zone",
+      paramLabel = "ZONE",
+      description = "Its rack or zone. Copies spread over zones.")
+  String zone = "";
+
+  @Option(
+      names = "--grace",
+      paramLabel = "TIME",
+      description = "How long running tasks get after SIGTERM. Default: 60s.")
+  Duration grace = Duration.ofSeconds(60);
+
+  @Option(
+      names = "--hide",
+      paramLabel = "PATH",
+      description = "Something else that tasks must not read, besides --key and --data.")
+  List<Path> hide = new ArrayList<>();
+
+  @Option(
+      names = "--no-isolation",
+      description = "Let tasks see and signal all that their user can. Only for trusted teams.")
+  boolean noIsolation;
+
+  @Option(
+      names = "--task-user",
+      paramLabel = "[LANE=]NAME",
+      description =
+          "The account of all tasks, or of those under LANE, if the peer is root. Default: nobody.")
+  List<String> taskUsers = new ArrayList<>();
+
+  @Option(
+      names = "--record-runs",
+      paramLabel = "FILE",
+      description = "Append each run's start and end, for benchmarks.")
+  @Nullable Path recordRuns;
+
+  /** How `allot bench` lags this peer's gossip and moves its clock. */
+  @Option(names = "--tampering", hidden = true)
+  @Nullable Path tampering;
+
+  @Override
+  public Integer call() throws IOException {
+    int slotCount = slots == null ? Runtime.getRuntime().availableProcessors() : slots;
+    if (slotCount < 0) {
+      throw usage("--slots must not be negative");
+    }
+    var config =
+        new NodeConfig(
+            key,
+            data,
+            listen,
+            advertise,
+            http,
+            join,
+            slotCount,
+            labels,
+            zone,
+            grace,
+            hide,
+            !noIsolation,
+            TaskUsers.parse(taskUsers),
+            recordRuns);
+    Path faults = tampering;
+    Node.run(config, real -> faults == null ? real : Tampering.wrap(real, faults));
+    return 0;
+  }
+
+  static final class Addresses implements ITypeConverter<Address> {
+    @Override
+    public Address convert(String text) {
+      try {
+        var parsed = HostAndPort.fromString(text.strip()).requireBracketsForIPv6();
+        if (parsed.hasPort() && parsed.getPort() > 0 && !parsed.getHost().isEmpty()) {
+          return new Address(parsed.getHost(), parsed.getPort());
+        }
+      } catch (IllegalArgumentException e) {
+        // Reported below, in the same words as a missing port.
+      }
+      throw new TypeConversionException(
+          "'" + text + "' is not HOST:PORT, with a port from 1 to 65535");
+    }
+  }
+}

@@ -1,0 +1,2 @@
+/** An operator's commands: keys and tokens, running peers, founding and repairs. */
+package dev.allot.cli.command.operate;

@@ -1,0 +1,44 @@
+package dev.allot.cli.command.pool;
+
+import dev.allot.api.Lanes;
+import dev.allot.api.PoolStatus;
+import dev.allot.cli.command.ReportCommand;
+import dev.allot.cli.output.LaneShares;
+import dev.allot.cli.output.Table;
+import dev.allot.cli.output.Text;
+import dev.allot.client.AllotClient;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import picocli.CommandLine.Command;
+
+@Command(
+    name = "lanes",
+    description = "Show the weight tree, or change it with `lanes apply`.",
+    subcommands = LanesApplyCommand.class)
+public final class LanesCommand extends ReportCommand<Lanes> {
+  @Override
+  protected Lanes fetch(AllotClient client) {
+    return client.lanes();
+  }
+
+  @Override
+  protected void print(Lanes lanes, AllotClient client) {
+    NavigableMap<String, PoolStatus.Lane> loads = new TreeMap<>();
+    client.status().lanes().forEach(load -> loads.put(load.lane() + "/", load));
+    var table = new Table("LANE", ">WEIGHT", ">SHARE", ">CAP", ">DUE", ">RUNNING", ">WAITING", "");
+    for (LaneShares.Share share : LaneShares.of(lanes).values()) {
+      // '0' is the character after '/'.
+      var leaves = loads.subMap(share.path() + "/", share.path() + "0").values();
+      table.add(
+          share.path(),
+          Text.weight(share.node().weight()),
+          Text.percent(share.fraction()),
+          share.node().cap(),
+          Text.decimal(leaves.stream().mapToDouble(PoolStatus.Lane::due).sum()),
+          Text.count(leaves.stream().mapToLong(PoolStatus.Lane::running).sum()),
+          Text.count(leaves.stream().mapToLong(PoolStatus.Lane::waiting).sum()),
+          share.isPaused() ? "paused" : "");
+    }
+    table.print(out());
+  }
+}

@@ -1,0 +1,30 @@
+package dev.allot.cli.command.pool;
+
+import dev.allot.api.Peers;
+import dev.allot.cli.command.ReportCommand;
+import dev.allot.cli.output.Table;
+import dev.allot.client.AllotClient;
+import picocli.CommandLine.Command;
+
+@Command(name = "peers", description = "List the members of the pool.")
+public final class PeersCommand extends ReportCommand<Peers> {
+  @Override
+  protected Peers fetch(AllotClient client) {
+    return client.peers();
+  }
+
+  @Override
+  protected void print(Peers peers, AllotClient client) {
+    var table = new Table("ID", "ADDRESS", "STATE", ">SLOTS", "ZONE", "LABELS");
+    for (Peers.Peer peer : peers.peers()) {
+      table.add(
+          peer.id(),
+          peer.address(),
+          peer.state(),
+          peer.slots(),
+          peer.zone(),
+          String.join(",", peer.labels()));
+    }
+    table.print(out());
+  }
+}

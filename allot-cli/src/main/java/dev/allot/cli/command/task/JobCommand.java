@@ -1,0 +1,110 @@
+package dev.allot.cli.command.task;
+
+import dev.allot.api.Job;
+import dev.allot.cli.command.Connection;
+import dev.allot.cli.command.ReportCommand;
+import dev.allot.cli.command.Subcommand;
+import dev.allot.cli.job.JobWatcher;
+import dev.allot.cli.output.JobText;
+import dev.allot.cli.output.Text;
+import dev.allot.client.AllotClient;
+import java.io.IOException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "job",
+    description = "List, wait for, watch, cancel and rerun jobs.",
+    subcommands = {
+      JobCommand.Listing.class,
+      JobCommand.Wait.class,
+      JobCommand.Watch.class,
+      JobCommand.Cancel.class,
+      JobRerunCommand.class
+    })
+public final class JobCommand extends Subcommand {
+  @Override
+  public Integer call() {
+    throw usage("say what to do: list, wait, watch, cancel or rerun");
+  }
+
+  @Command(name = "list", description = "Count each job's tasks by state.")
+  static final class Listing extends ReportCommand<List<Job>> {
+    @Parameters(paramLabel = "NAME", arity = "0..1", description = "Only this job.")
+    @Nullable String name;
+
+    @Option(
+        names = "--lane",
+        paramLabel = "LANE",
+        description = "Only this lane and those under it.")
+    @Nullable String lane;
+
+    @Override
+    protected List<Job> fetch(AllotClient client) {
+      return name == null ? client.jobs(lane, null) : JobWatcher.find(client, lane, name);
+    }
+
+    @Override
+    protected void print(List<Job> jobs, AllotClient client) {
+      JobText.print(jobs, out());
+    }
+  }
+
+  @Command(name = "wait", description = "Wait for a job to end. Fails unless every task succeeded.")
+  static final class Wait extends Subcommand {
+    @Mixin final NamedJob job = new NamedJob();
+    @Mixin final Connection connection = new Connection();
+
+    @Override
+    public Integer call() throws IOException {
+      AllotClient client = connection.open(host());
+      return JobWatcher.await(() -> job.counts(client), err()) ? OK : FAILED;
+    }
+  }
+
+  @Command(
+      name = "watch",
+      description = "Print a job's counts whenever they change, until it ends.")
+  static final class Watch extends Subcommand {
+    @Mixin final NamedJob job = new NamedJob();
+    @Mixin final Connection connection = new Connection();
+    private String shown = "";
+
+    @Override
+    public Integer call() throws IOException {
+      AllotClient client = connection.open(host());
+      JobWatcher.watch(() -> job.counts(client), this::show);
+      return OK;
+    }
+
+    private void show(Job counts) {
+      String summary = JobText.summary(counts);
+      if (!summary.equals(shown)) {
+        shown = summary;
+        out().println(Text.time(System.currentTimeMillis()) + "  " + summary);
+        out().flush();
+      }
+    }
+  }
+
+  @Command(name = "cancel", description = "Cancel the tasks of a job that have not finished.")
+  static final class Cancel extends ReportCommand<List<Job>> {
+    @Mixin final NamedJob job = new NamedJob();
+
+    @Override
+    protected List<Job> fetch(AllotClient client) {
+      return job.partsToChange(client).stream()
+          .flatMap(part -> client.cancelJob(part.lane(), part.job()).stream())
+          .toList();
+    }
+
+    @Override
+    protected void print(List<Job> jobs, AllotClient client) {
+      JobText.print(jobs, out());
+    }
+  }
+}

@@ -1,0 +1,64 @@
+package dev.allot.cli.command.task;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.allot.api.TaskRequest;
+import dev.allot.cli.command.Host;
+import dev.allot.cli.job.ArraySource;
+import dev.allot.cli.job.JobSender;
+import dev.allot.cli.job.JobSource;
+import dev.allot.cli.job.LineFile;
+import dev.allot.cli.job.LineSources;
+import dev.allot.cli.job.SentJob;
+import dev.allot.client.AllotClient;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.PrintWriter;
+import java.nio.file.Path;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The options that turn one submission into a job. At most one is given. */
+final class JobOptions {
+  @Option(
+      names = "--array",
+      paramLabel = "RANGES",
+      description =
+          "A task for each index, as in 0-999. The index replaces {}, and is in ALLOT_ITEM.")
+  @Nullable String array;
+
+  @Option(
+      names = "--each-line",
+      paramLabel = "FILE",
+      description =
+          "A task for each line. The line replaces {} or goes last, and is in ALLOT_ITEM.")
+  @Nullable Path eachLine;
+
+  @Option(
+      names = "--json-lines",
+      paramLabel = "FILE",
+      description = "A task on each line, as JSON. The options are its defaults.")
+  @Nullable Path jsonLines;
+
+  long given() {
+    return Stream.of(array, eachLine, jsonLines).filter(Objects::nonNull).count();
+  }
+
+  SentJob send(AllotClient client, TaskRequest template, Host host, PrintWriter err)
+      throws IOException {
+    if (array != null) {
+      return JobSender.send(client, new ArraySource(array, template), template.job(), err);
+    }
+    Path path = requireNonNull(eachLine != null ? eachLine : jsonLines);
+    try (InputStream in = host.open(path);
+        var file = new LineFile(path.toString(), in)) {
+      JobSource source =
+          eachLine != null
+              ? LineSources.eachLine(file, template)
+              : LineSources.jsonLines(file, template);
+      return JobSender.send(client, source, template.job(), err);
+    }
+  }
+}

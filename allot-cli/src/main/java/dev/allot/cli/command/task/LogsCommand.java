@@ -1,0 +1,80 @@
+package dev.allot.cli.command.task;
+
+import dev.allot.api.ApiError;
+import dev.allot.api.ApiException;
+import dev.allot.api.Task;
+import dev.allot.cli.command.Connection;
+import dev.allot.cli.command.Subcommand;
+import dev.allot.cli.output.Text;
+import dev.allot.client.AllotClient;
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(name = "logs", description = "Print what a task has printed.")
+public final class LogsCommand extends Subcommand {
+  @Parameters(paramLabel = "ID", description = "The task.")
+  String id;
+
+  @Option(
+      names = {"-f", "--follow"},
+      description = "Go on until the task has a result, through any further attempts.")
+  boolean follow;
+
+  @Option(
+      names = "--attempt",
+      paramLabel = "N",
+      description = "Only this attempt, counted from 1. Default: the latest.")
+  @Nullable Integer attempt;
+
+  @Mixin final Connection connection = new Connection();
+
+  @Override
+  public Integer call() throws IOException {
+    AllotClient client = connection.open(host());
+    var copier = new OutputCopier(client, host().output(), err());
+    if (attempt != null) {
+      copier.copy(id, attempt, follow);
+      return OK;
+    }
+    Task task = client.task(id);
+    if (follow) {
+      followAttempts(client, copier, task);
+    } else if (task.attempts() > 0) {
+      copier.copy(id, task.attempts(), false);
+    } else {
+      err().println("The task has not started; it is " + Text.word(task.state()) + ".");
+    }
+    return OK;
+  }
+
+  private void followAttempts(AllotClient client, OutputCopier copier, Task first)
+      throws IOException {
+    int firstShown = Math.max(1, first.attempts());
+    int next = firstShown;
+    for (Task task = first;
+        next <= task.attempts() || task.result() == null;
+        task = client.task(id, OutputCopier.POLL_INTERVAL)) {
+      for (; next <= task.attempts(); next++) {
+        if (next > firstShown) {
+          err().println("[allot: attempt " + next + "]");
+        }
+        followAttempt(copier, next);
+      }
+    }
+  }
+
+  private void followAttempt(OutputCopier copier, int number) throws IOException {
+    try {
+      copier.copy(id, number, true);
+    } catch (ApiException e) {
+      if (e.error().code() != ApiError.Code.NOT_FOUND) {
+        throw e;
+      }
+      err().println("[allot: " + e.getMessage() + "]");
+    }
+  }
+}

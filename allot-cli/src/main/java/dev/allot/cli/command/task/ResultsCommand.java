@@ -1,0 +1,85 @@
+package dev.allot.cli.command.task;
+
+import dev.allot.api.ResultPage;
+import dev.allot.api.Task;
+import dev.allot.cli.command.CommandException;
+import dev.allot.cli.command.Connection;
+import dev.allot.cli.command.Subcommand;
+import dev.allot.cli.output.TaskText;
+import dev.allot.client.AllotClient;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(name = "results", description = "List finished tasks, each once.")
+public final class ResultsCommand extends Subcommand {
+  private static final Duration FOLLOW_POLL = Duration.ofSeconds(5);
+
+  @Option(names = "--lane", paramLabel = "LANE", description = "Only this lane and those under it.")
+  @Nullable String lane;
+
+  @Option(names = "--job", paramLabel = "NAME", description = "Only this job.")
+  @Nullable String job;
+
+  @Option(
+      names = "--state",
+      paramLabel = "STATE",
+      split = ",",
+      description = "Only these, such as failed,lost.")
+  List<Task.State> states = new ArrayList<>();
+
+  @Option(
+      names = "--after",
+      paramLabel = "CURSOR",
+      description = "Carry on from where an earlier listing ended.")
+  @Nullable String after;
+
+  @Option(
+      names = {"-f", "--follow"},
+      description = "Keep printing results as they come.")
+  boolean follow;
+
+  @Option(names = "--json", description = "Print each task as one line of JSON.")
+  boolean json;
+
+  @Mixin final Connection connection = new Connection();
+
+  @Override
+  public Integer call() throws IOException {
+    AllotClient client = connection.open(host());
+    String cursor = after;
+    ResultPage page;
+    do {
+      page = client.results(lane, job, cursor, follow ? FOLLOW_POLL : Duration.ZERO);
+      print(page.tasks());
+      cursor = page.next();
+      if (out().checkError()) {
+        return FAILED;
+      }
+    } while (follow || !page.endsListing());
+    err().println("To carry on from here: --after=" + cursor);
+    if (page.unreachableShards() != null) {
+      throw new CommandException(
+          "the listing is not whole, as shards " + page.unreachableShards() + " did not answer");
+    }
+    return OK;
+  }
+
+  private void print(List<Task> tasks) throws IOException {
+    for (Task task : tasks) {
+      if (!states.isEmpty() && !states.contains(task.state())) {
+        continue;
+      }
+      if (json) {
+        printJson(task);
+      } else {
+        out().println(TaskText.line(task));
+      }
+    }
+  }
+}

@@ -1,0 +1,28 @@
+package dev.allot.cli.command.task;
+
+import dev.allot.api.Task;
+import dev.allot.cli.command.ReportCommand;
+import dev.allot.cli.output.TaskText;
+import dev.allot.client.AllotClient;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(name = "task", description = "Show a task, with its result if it has one.")
+public final class TaskCommand extends ReportCommand<Task> {
+  @Parameters(paramLabel = "ID", description = "What `allot submit` printed.")
+  String id;
+
+  @Option(names = "--wait", description = "Wait until it has a result.")
+  boolean wait;
+
+  @Override
+  protected Task fetch(AllotClient client) {
+    return wait ? client.await(id) : client.task(id);
+  }
+
+  @Override
+  protected void print(Task task, AllotClient client) {
+    TaskText.print(task, out());
+  }
+}

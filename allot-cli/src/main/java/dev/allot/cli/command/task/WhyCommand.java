@@ -1,0 +1,24 @@
+package dev.allot.cli.command.task;
+
+import dev.allot.api.Explanation;
+import dev.allot.cli.command.ReportCommand;
+import dev.allot.cli.output.Text;
+import dev.allot.client.AllotClient;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Parameters;
+
+@Command(name = "why", description = "Say in a sentence why a task waits.")
+public final class WhyCommand extends ReportCommand<Explanation> {
+  @Parameters(paramLabel = "ID", description = "The task.")
+  String id;
+
+  @Override
+  protected Explanation fetch(AllotClient client) {
+    return client.why(id);
+  }
+
+  @Override
+  protected void print(Explanation explanation, AllotClient client) {
+    out().println(Text.printable(explanation.message()));
+  }
+}
