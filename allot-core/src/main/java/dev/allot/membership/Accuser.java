@@ -50,7 +50,7 @@ final class Accuser {
   }
 
   private long lateMs(long dueAtMs) {
-    return self.nowMs() - Math.max(dueAtMs, strain.awakeSinceMs()) - strain.allowanceMs();
+    return self.nowMs() - Math.max(dueAtMs, strain.awakeSinceMs()) - strain.patienceMs();
   }
 
   private void inspect(WatchedLink link, long overdueMs) {

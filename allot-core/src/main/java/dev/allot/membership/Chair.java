@@ -192,6 +192,8 @@ final class Chair implements Election.Question {
       switch (request) {
         case Plea plea -> judge.weigh(plea, draft);
         case Resignation(PeerId member) -> draft.remove(member);
+        case Amend(ShardAmendment.Bench bench)
+            when !bench.broken() && judge.sheltered(bench.replica()) -> {}
         case Amend(Amendment amendment) -> draft.amend(amendment);
         default -> throw new IllegalStateException("not a request: " + request);
       }

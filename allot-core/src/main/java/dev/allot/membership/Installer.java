@@ -22,7 +22,7 @@ final class Installer {
     boolean wasSeated = self.seated();
     boolean sameMembers = wasAdmitted && self.view().roster().equals(next.roster());
     if (wasAdmitted) {
-      parts.watch.noteNewcomers(self.view(), steps);
+      parts.watch.noteArrivals(self.view(), steps);
     }
     self.hold(next);
     self.observe(new ViewInstalled(next));

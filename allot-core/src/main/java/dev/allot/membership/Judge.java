@@ -30,6 +30,9 @@ final class Judge {
   /** With the 2 s that suspicion takes, this is 15 s of silence. */
   private static final long REMOVE_AFTER_MS = 13_000;
 
+  private static final long PARDON_AFTER_MS = 5000;
+  private static final long PARDON_MEMORY_MS = 60_000;
+
   private static final long ACCUSATION_LIFE_MS = 1000;
   private static final long PRESENCE_LIFE_MS = 1500;
 
@@ -60,7 +63,9 @@ final class Judge {
   private record Suspicion(long epoch, long sinceClockMs) {}
 
   private final Self self;
+  private final Strain strain;
   private final Witnesses witnesses;
+  private final Expiring<PeerId, Long> pardons;
   private final Expiring<PeerId, Boolean> present;
   private final Expiring<Dispute, Charge> charges;
   private final Expiring<PeerId, Long> restoredInEpoch;
@@ -79,7 +84,9 @@ final class Judge {
   private long calmAtMs;
   private boolean manyAccused;
 
-  Judge(Self self, Witnesses witnesses) {
+  Judge(Self self, Strain strain, Witnesses witnesses) {
+    this.strain = strain;
+    pardons = new Expiring<>(self, MAX_REMEMBERED);
     this.self = self;
     this.witnesses = witnesses;
     present = new Expiring<>(self, MAX_REMEMBERED);
@@ -157,7 +164,9 @@ final class Judge {
         disputes.merge(accusation.accuser(), 1, Integer::sum);
       }
     }
-    manyAccused = bySubject.size() > MANY_ACCUSED;
+    manyAccused =
+        bySubject.values().stream().filter(against -> ageMs(against) < LONGEST_DISPUTE_MS).count()
+            > MANY_ACCUSED;
     List<PeerId> subjects = new ArrayList<>(bySubject.keySet());
     subjects.sort(
         Comparator.comparing(present::has)
@@ -172,7 +181,9 @@ final class Judge {
       if (standing.size() == 1 && (!onlySilent || self.view().roster().trusted() <= 2)) {
         weighLone(standing.getFirst(), draft);
       } else if (!standing.isEmpty()
-          && (!onlySilent || silenceSuffices(subject, standing, bySubject.keySet()))) {
+          && (onlySilent
+              ? silenceSuffices(subject, standing, bySubject.keySet())
+              : !sheltered(subject))) {
         opponents.remove(subject);
         draft.mark(subject, State.SUSPECT);
         calmAtMs = present.has(subject) ? calmAtMs : self.nowMs() + CALM_MS;
@@ -180,9 +191,17 @@ final class Judge {
     }
   }
 
+  /**
+   * While a cut spreads, its far side still outvotes single members of this one. Shards that were
+   * taken from those would move across, and be out of reach until the healing.
+   */
+  boolean sheltered(PeerId member) {
+    return manyAccused && present.has(member);
+  }
+
   /** Weighs the word of neighbours, who can work without the subject. */
   private boolean silenceSuffices(PeerId subject, List<Charge> standing, Set<PeerId> accused) {
-    long ageMs = self.nowMs() - standing.stream().mapToLong(Charge::sinceMs).min().orElseThrow();
+    long ageMs = ageMs(standing);
     boolean lone = standing.size() == 1;
     if (present.has(subject)) {
       // One broken link between neighbours harms nothing.
@@ -196,6 +215,10 @@ final class Judge {
       return true;
     }
     return manyAccused ? ageMs >= DEFENCE_WAIT_MS : !lone || ageMs >= LONE_WAIT_MS;
+  }
+
+  private long ageMs(List<Charge> against) {
+    return self.nowMs() - against.stream().mapToLong(Charge::sinceMs).min().orElseThrow();
   }
 
   private boolean counts(Accusation accusation, Draft draft) {
@@ -217,6 +240,9 @@ final class Judge {
       return;
     } else if (self.view().roster().trusted() <= 2) {
       decideQuarrel(subject, accuser, draft);
+    } else if (manyAccused || !present.has(subject)) {
+      // A member that was only slow has no quarrel with anyone, and must not be removed for one.
+      draft.mark(subject, State.SUSPECT);
     } else if (quarrelsOf(accuser) > quarrelsOf(subject)) {
       decideQuarrel(accuser, subject, draft);
     } else {
@@ -240,7 +266,7 @@ final class Judge {
     } else if (suspicion != null
         && plea.epoch() >= suspicion.epoch()
         && quarrelsOf(plea.member()) < MAX_QUARRELS
-        && fitAgain(plea)) {
+        && (fitAgain(plea) || pardon(plea.member(), suspicion))) {
       draft.mark(plea.member(), plea.state());
     }
   }
@@ -251,6 +277,22 @@ final class Judge {
    */
   private boolean fitAgain(Plea plea) {
     return plea.steady() || manyAccused || self.is(State.SUSPECT);
+  }
+
+  /**
+   * A suspect that still pleads may be only too starved for steady links. It is believed once, and
+   * only in a pool that has lately been slow, as a peer behind a partial cut pleads too.
+   */
+  private boolean pardon(PeerId member, Suspicion suspicion) {
+    Long pardonedIn = pardons.get(member);
+    boolean due =
+        strain.wary()
+            && clockMs - suspicion.sinceClockMs() >= PARDON_AFTER_MS
+            && (pardonedIn == null || pardonedIn == suspicion.epoch());
+    if (due) {
+      pardons.put(member, suspicion.epoch(), PARDON_MEMORY_MS);
+    }
+    return due;
   }
 
   boolean anyOverdue() {

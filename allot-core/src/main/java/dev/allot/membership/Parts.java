@@ -29,7 +29,7 @@ final class Parts {
     feed = new ViewFeed(self, watch::neighbours, install);
     joiner = new Joiner(self);
     acceptor = new Acceptor(self, feed, joiner);
-    judge = new Judge(self, witnesses);
+    judge = new Judge(self, strain, witnesses);
     chair = new Chair(self, judge, feed, joiner);
     courier = new Courier(self, chair, strain);
     doorman = new Doorman(self, joiner, courier::submit, chair::waitingFor);

@@ -77,11 +77,16 @@ final class Watch {
     warmAtMs = self.nowMs() + WARM_UP_MS;
   }
 
-  void noteNewcomers(AgreedView before, List<Decree> steps) {
-    steps.stream()
-        .flatMap(step -> step.members().stream())
-        .filter(member -> before.member(member.id()) == null)
-        .forEach(member -> newcomers.put(member.id(), self.nowMs() + WARM_UP_MS, WARM_UP_MS));
+  void noteArrivals(AgreedView before, List<Decree> steps) {
+    for (Decree step : steps) {
+      for (Member member : step.members()) {
+        if (before.member(member.id()) == null) {
+          newcomers.put(member.id(), self.nowMs() + WARM_UP_MS, WARM_UP_MS);
+        } else if (!before.trusts(member.id()) && member.state() != State.SUSPECT) {
+          strain.suspectRestored();
+        }
+      }
+    }
   }
 
   void membersChanged() {
@@ -155,6 +160,9 @@ final class Watch {
   void receive(PeerId from, Beat beat) {
     WatchedLink link = linkTo(from);
     if (link != null) {
+      if (beat.heldMs() == 0 && link.everConfirmed() && trusted(from) != null) {
+        strain.answerTookMs(self.nowMs() - Math.max(beat.echoMs(), strain.awakeSinceMs()));
+      }
       link.receive(beat, self.nowMs());
     }
     if (beat.heldMs() >= 0 && beat.epoch() == self.epoch()) {
@@ -198,7 +206,7 @@ final class Watch {
       return link;
     }
     link = link == null ? new WatchedLink(member, firstAnswerDueAtMs(id)) : link;
-    strangers.put(id, link, Accuser.NEED_LIFE_MS + strain.allowanceMs());
+    strangers.put(id, link, Accuser.NEED_LIFE_MS + strain.patienceMs());
     return link;
   }
 
@@ -218,7 +226,7 @@ final class Watch {
   }
 
   boolean steady() {
-    long sinceMs = self.nowMs() - STEADY_WITHIN_MS - strain.allowanceMs();
+    long sinceMs = self.nowMs() - STEADY_WITHIN_MS - strain.patienceMs();
     long answering = neighbours.values().stream().filter(l -> l.confirmedSince(sinceMs)).count();
     return enough(answering, neighbours.size());
   }
