@@ -15,6 +15,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 
 /**
@@ -33,6 +34,8 @@ public final class NettyLoop implements Loop, Executor, AutoCloseable {
   private final List<Runnable> closers = new ArrayList<>();
   private final Consumer<Throwable> onFailure;
   private boolean turnOpen;
+  private long shortestTurnMicros;
+  private long turnEndedMicros;
   private volatile boolean stopped;
 
   /** After an action throws, {@code onFailure} is told and no other action ever runs. */
@@ -72,6 +75,11 @@ public final class NettyLoop implements Loop, Executor, AutoCloseable {
     closers.add(closer);
   }
 
+  /** A quicker turn ends with a rest, in which work gathers for the next. Call it on the loop. */
+  public void setShortestTurnMicros(long micros) {
+    shortestTurnMicros = micros;
+  }
+
   /** Hands work to the loop from any thread. */
   @Override
   public void execute(Runnable action) {
@@ -105,6 +113,14 @@ public final class NettyLoop implements Loop, Executor, AutoCloseable {
       closers.forEach(this::guard);
     } while (!endOfTurn.isEmpty());
     turnOpen = false;
+    restUntilTurnIsLongEnough();
+  }
+
+  private void restUntilTurnIsLongEnough() {
+    if (shortestTurnMicros > 0) {
+      LockSupport.parkNanos(1000 * (turnEndedMicros + shortestTurnMicros - nowMicros()));
+      turnEndedMicros = nowMicros();
+    }
   }
 
   private void guard(Runnable action) {

@@ -36,6 +36,7 @@ public final class TlsNetwork implements Network, AutoCloseable {
   private final Log log;
   private final LinkLimits limits;
   private final Sockets sockets;
+  private final Pacer pacer = new Pacer();
   private final Events events = new Events();
   private final Map<Address, Link> links = new HashMap<>();
   private final Deque<Link> toFlush = new ArrayDeque<>();
@@ -143,9 +144,12 @@ public final class TlsNetwork implements Network, AutoCloseable {
   }
 
   private void flush() {
+    long fromMicros = loop.nowMicros();
     while (!toFlush.isEmpty()) {
       toFlush.remove().flush();
     }
+    loop.setShortestTurnMicros(
+        pacer.wrote(fromMicros, loop.nowMicros(), sentBytes.get(), links.size()));
   }
 
   void dial(Address to) {
