@@ -24,6 +24,9 @@ final class Matcher {
    */
   private static final Standing CONGESTED = new Standing(Urgency.OWED, Double.NEGATIVE_INFINITY);
 
+  /** Slots scattered one by one would each cost a message, and so would their tasks and results. */
+  private static final int MAX_PASSED_A_DRAW = 32;
+
   private final Context context;
   private final Takers takers;
   private final SlotStock stock;
@@ -46,7 +49,7 @@ final class Matcher {
       Local local = bestLocal(waiting);
       Takers.Taker taker = takerAheadOf(local == null ? null : local.contender());
       if (taker != null) {
-        pass(taker);
+        passMany(taker);
       } else if (local != null) {
         start(local);
       } else {
@@ -100,6 +103,15 @@ final class Matcher {
       return stock.firm;
     }
     return stock.ahead.count() > 0 && stock.ahead.anyFits(shape) ? stock.ahead : null;
+  }
+
+  private void passMany(Takers.Taker taker) {
+    int passed = 0;
+    do {
+      pass(taker);
+    } while (++passed < MAX_PASSED_A_DRAW
+        && taker.unmet() > 0
+        && sourceFor(taker.want().shape(), false) != null);
   }
 
   private void pass(Takers.Taker taker) {
