@@ -90,13 +90,13 @@ export function summary({ lanes, shards, slots, peers, epoch }) {
     tile(
       "Backlog",
       amount(sum(backlogged.map((lane) => lane.waiting))),
-      `slots asked for, in ${amount(backlogged.length)} of ${counted(lanes.length, "lane")}`,
+      `tasks wait, in ${amount(backlogged.length)} of ${counted(lanes.length, "lane")}`,
     ),
     tile("Peers", amount(peers), `at epoch ${amount(epoch)}`),
     tile(
       "Shards serving",
       `${amount(shards.length - down)} of ${amount(shards.length)}`,
-      down > 0 ? `tasks wait on ${amount(down)}` : "none is stuck",
+      down > 0 ? `${amount(down)} stuck` : "none is stuck",
       down > 0 ? "bad" : "",
     ),
   );
