@@ -25,7 +25,7 @@ public final class Tasks {
 
   private final ShardState state;
   private final Batch batch;
-  private final Backlog backlog;
+  private final Intake intake;
   private final JobRows jobs;
   private final Cancellations cancellations;
   private final Results results;
@@ -41,7 +41,7 @@ public final class Tasks {
       Loop loop) {
     this.state = state;
     this.batch = batch;
-    this.backlog = backlog;
+    intake = new Intake(batch, backlog, loop);
     this.jobs = jobs;
     cancellations = new Cancellations(state, batch, backlog, claims, results, loop);
     this.results = results;
@@ -49,10 +49,7 @@ public final class Tasks {
   }
 
   public void submit(List<NewTask> tasks, Consumer<List<Admitted>> reply) {
-    long nowMs = loop.wallMs();
-    List<Admitted> answers = new ArrayList<>(tasks.size());
-    tasks.forEach(task -> answers.add(backlog.admit(task, nowMs)));
-    batch.afterCommit(() -> reply.accept(answers));
+    intake.submit(tasks, reply);
   }
 
   /** Answers when the task has a result or the wait is over; with null if there is no such task. */

@@ -13,6 +13,9 @@ import java.util.Set;
 
 /** Draws tasks of every kind, as long as the pool could clear its backlog in a few seconds. */
 final class TaskMaker {
+  /** Enough to make its lane's next tasks wait at the shard until it is committed. */
+  private static final String LARGE_INPUT = "x".repeat(255 << 10);
+
   static final List<String> JOBS = List.of(TaskCheck.FOLLOWED_JOB, "job2");
 
   private static final double LONGEST_BACKLOG_MS = 4000;
@@ -73,6 +76,7 @@ final class TaskMaker {
         .needs(fits == null || fits.labels().isEmpty() ? null : fits.labels())
         .retries(!atMostOnce && dice.chance(0.2) ? dice.between(1, 2) : null)
         .atMostOnce(atMostOnce ? true : null)
+        .stdin(dice.chance(0.002) ? LARGE_INPUT : null)
         .job(dice.chance(0.2) ? dice.oneOf(JOBS) : null)
         .build();
   }

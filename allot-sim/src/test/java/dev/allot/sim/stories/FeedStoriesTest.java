@@ -13,15 +13,15 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class FeedStoriesTest {
-  private final Stage stage = new Stage(3, Map.of("a", lane(1)), peers(3, 16));
+  private final Stage stage = new Stage(3, Map.of("a", lane(1), "b", lane(1)), peers(3, 16));
 
   @Test
-  void aJobBehindManyOtherResultsIsListedWhole() {
+  void aLaneBehindManyOtherResultsIsListedWhole() {
     // A failed task's result keeps its request, which makes these results slow to pass over.
     stage.submit(
         120, TaskRequest.builder("a").command(List.of("false")).stdin("x".repeat(140_000)).build());
     stage.world.runForMs(5_000);
-    List<String> wanted = stage.submit(30, Stage.inJob("a", "late"));
+    List<String> wanted = stage.submit(30, Stage.sleep("b", 10));
     stage.world.runForMs(5_000);
     stage.world.network().setExtraDelayMicros(150_000);
 
@@ -42,6 +42,6 @@ class FeedStoriesTest {
   }
 
   private ResultPage read(String after) {
-    return stage.call((api, reply) -> api.results("a", "late", after, 0, reply));
+    return stage.call((api, reply) -> api.results("b", null, after, 0, reply));
   }
 }
