@@ -1,5 +1,7 @@
 package dev.allot.routing;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.hash.Hashing;
 import dev.allot.env.Context;
 import dev.allot.env.Message;
@@ -20,6 +22,9 @@ public final class Router {
    */
   private static final int MAX_HOPS = 2;
 
+  /** Well within the time for which the network keeps an unused link. */
+  private static final long WARM_MS = 20_000;
+
   private final Context context;
   private final BiConsumer<PeerId, Message> local;
   private final Set<PeerId> owners = new LinkedHashSet<>();
@@ -30,6 +35,8 @@ public final class Router {
     this.local = local;
     this.view = view;
     findOwners();
+    warmLinks();
+    context.loop().everyMs(WARM_MS, this::warmLinks);
   }
 
   public void viewChanged(View next) {
@@ -37,6 +44,7 @@ public final class Router {
     view = next;
     if (moved) {
       findOwners();
+      warmLinks();
     }
   }
 
@@ -118,6 +126,15 @@ public final class Router {
     if (member != null) {
       context.send(member.address(), to, message);
     }
+  }
+
+  /** A handshake costs more than a whole start, so no task should be the first to need a link. */
+  private void warmLinks() {
+    owners.stream()
+        .map(this::nextHop)
+        .distinct()
+        .filter(peer -> !peer.equals(context.self()) && answers(peer))
+        .forEach(peer -> context.network().warm(requireNonNull(view.member(peer)).address()));
   }
 
   private void findOwners() {
