@@ -21,6 +21,12 @@ final class Board {
   private final Map<PeerId, Notice> notices = new LinkedHashMap<>();
   private final @Nullable Posted[] shards;
 
+  /** This owner's own reports, as they come back from a relay. */
+  private final Map<Integer, Posted> echoes = new LinkedHashMap<>();
+
+  private long echoSequence;
+
+
   /** One owner's report. Counts go down as this peer acts on them, so it does not act twice. */
   static final class Notice {
     final PeerId owner;
@@ -99,6 +105,14 @@ final class Board {
     }
   }
 
+  void postEcho(DispatchMessage.LoadReport report, long ageMs) {
+    if (report.sequence() > echoSequence) {
+      echoSequence = report.sequence();
+      echoes.clear();
+      report.shards().forEach(load -> echoes.put(load.shard(), new Posted(load, loop.nowMs() - ageMs)));
+    }
+  }
+
   void viewChanged() {
     notices.keySet().removeIf(owner -> !router.answers(owner) || !router.owners().contains(owner));
   }
@@ -106,6 +120,7 @@ final class Board {
   void forgetStale() {
     long oldest = loop.nowMs() - FRESH_MS;
     notices.values().removeIf(notice -> notice.heardAtMs < oldest);
+ echoes.values().removeIf(echo -> echo.heardAtMs < oldest);
     for (int shard = 0; shard < shards.length; shard++) {
       Posted posted = shards[shard];
       if (posted != null && posted.heardAtMs < oldest) {
@@ -120,6 +135,20 @@ final class Board {
 
   @Nullable Posted shard(int shard) {
     return shards[shard];
+  }
+
+  /**
+   * A shard's report as the other owners have it. Shares are reckoned from these. A lane that is
+   * seen to wake and drain sooner on one shard than on the rest would get that shard's service free.
+   */
+  @Nullable Posted asHeard(int shard) {
+    return echoes.getOrDefault(shard, shards[shard]);
+  }
+
+  List<Posted> allAsHeard() {
+    List<Posted> known = shards();
+    known.replaceAll(posted -> echoes.getOrDefault(posted.load.shard(), posted));
+    return known;
   }
 
   List<Posted> shards() {

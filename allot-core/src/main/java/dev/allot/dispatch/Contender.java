@@ -68,10 +68,10 @@ final class Contender {
     paused = lineage.stream().anyMatch(Lane::paused);
   }
 
-  /** Call it once the lane's clock has advanced on a board that has this holder's latest report. */
+  /** Call it once the lane's clock has advanced. */
   void tick(long nowMs, long elapsedMs) {
     holder.transit().advance(elapsedMs, holder.runningSlots());
-    othersDemand = Math.max(0, clock.demand() - reportedDemand);
+othersDemand = clock.demandBesides(shard.id());
     if (reportedDemand > 0) {
       holder.accrueDue(
           clock.serviceShare() * elapsedMs * reportedDemand / (reportedDemand + othersDemand));

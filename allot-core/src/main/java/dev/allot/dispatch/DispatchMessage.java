@@ -24,7 +24,7 @@ public sealed interface DispatchMessage extends Message {
       List<ShardLoad> shards)
       implements DispatchMessage, Message.Gossip {}
 
-  /** Asks a relay for the other owners' latest reports. */
+  /** Asks a relay for the latest reports that it has heard. */
   record AskForReports() implements DispatchMessage {}
 
   /** A relay's answer. A workload's {@code gossip_lag} has delayed each report on its way there. */

@@ -143,9 +143,7 @@ public final class Dispatcher {
       }
       case DispatchMessage.AskForReports _ -> gossip.answer(from);
       case DispatchMessage.Reports relayed -> {
-        relayed
-            .reports()
-            .forEach(heard -> board.post(heard.owner(), heard.report(), heard.ageMs()));
+        gossip.receive(relayed);
         heardOfWants();
       }
       case DispatchMessage.RequestLoans request -> {

@@ -36,23 +36,30 @@ final class Gossip {
       return;
     }
     sentAtMs = context.loop().nowMs();
-    List<PeerId> relays = router.owners().stream().filter(router::answers).limit(RELAYS).toList();
-    for (PeerId relay : relays) {
-      if (!relay.equals(context.self())) {
-        router.send(relay, report);
-      }
-    }
-    if (!relays.isEmpty() && !relays.contains(context.self())) {
+    List<PeerId> relays = router.owners().stream().filter(router::answers).limit(RELAYS).filter(relay -> !relay.equals(context.self())).toList();
+    relays.forEach(relay -> router.send(relay, report));
+    if (!relays.isEmpty()) {
       turn = (turn + 1) % relays.size();
       router.send(relays.get(turn), new DispatchMessage.AskForReports());
     }
   }
 
+  void receive(DispatchMessage.Reports relayed) {
+    for (DispatchMessage.Reports.Heard heard : relayed.reports()) {
+      if (heard.owner().equals(context.self())) {
+        board.postEcho(heard.report(), heard.ageMs());
+      } else {
+        board.post(heard.owner(), heard.report(), heard.ageMs());
+      }
+    }
+  }
+
+  /** Passes on only what it has heard, so that all the reports in an answer are about as late. */
   void answer(PeerId asker) {
     long nowMs = context.loop().nowMs();
     List<DispatchMessage.Reports.Heard> reports = new ArrayList<>();
     for (Board.Notice notice : board.notices()) {
-      if (!notice.owner.equals(asker)) {
+      if (!notice.owner.equals(context.self())) {
         reports.add(
             new DispatchMessage.Reports.Heard(
                 notice.owner, nowMs - notice.heardAtMs, notice.report));

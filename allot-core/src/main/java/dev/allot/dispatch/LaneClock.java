@@ -8,8 +8,11 @@ import org.jspecify.annotations.Nullable;
 
 /** One lane's virtual time at this owner: its rate, and its lag over all of its holders. */
 final class LaneClock {
-  /** Slower than gossip may be late, or the correction would swing. */
-  private static final double DRIFT_FADES_MS = 5_000;
+  /**
+   * Much slower than lanes wake and sleep. The drift swings with them, as do their siblings' rates,
+   * and a quick correction would favour those siblings.
+   */
+  private static final double DRIFT_FADES_MS = 25_000;
 
   /** Taking slots that nobody wanted costs a lane nothing, unless it keeps them for this long. */
   private static final long GRACE_MS = 60_000;
@@ -17,7 +20,10 @@ final class LaneClock {
   /** Congested tasks are short, and their turnover uneven, so a lag is settled this much sooner. */
   private static final double CONGESTED_GAIN = 2.5;
 
-  private final int lane;
+  /** For this long after the pool fills, a lane may hold more, and be due less, than is known. */
+ private static final long NEWS_SETTLES_MS = 5_000;
+
+ private final int lane;
   private final Lag lag;
   private final List<Integer> shards;
   private final ShardLoad.@Nullable LaneLoad[] holders;
@@ -32,8 +38,7 @@ final class LaneClock {
     this.lane = lane;
     this.load = load;
     lag = new Lag(load.lagMs(lane, 0));
-    graceMs = load.full() ? 0 : GRACE_MS;
-    shards = load.tree().get(lane).shards();
+    graceMs = load.full() && lag.ms() != 0 ? 0 : GRACE_MS; shards = load.tree().get(lane).shards();
     holders = new ShardLoad.LaneLoad[shards.size()];
     serviceSeenMs = new double[shards.size()];
     Arrays.fill(serviceSeenMs, Double.NaN);
@@ -45,8 +50,7 @@ final class LaneClock {
     // Rates are in claimed slots, so service is brought to the same measure.
     double serviceMs = newService(board, nowMs) / load.efficiency();
     if (demand() == 0 && Math.abs(lag.ms()) < 1) {
-      graceMs = load.full() ? 0 : GRACE_MS;
-      return;
+      graceMs = load.full() ? Math.max(0, graceMs - elapsedMs) : GRACE_MS; return;
     }
     double dueMs = rate() * elapsedMs * (1 - load.driftMs(lane) / DRIFT_FADES_MS);
     lag.approach(load.lagMs(lane, lag.ms()), elapsedMs);
@@ -56,7 +60,8 @@ final class LaneClock {
     } else {
       // Within the margin a lane may keep borrowed slots, and only debt would stop it.
       boolean stillOver = load.running(lane) > rate() * (1 + Standing.MARGIN) + 1;
-      graceMs = stillOver ? graceMs - elapsedMs : 0;
+      boolean newsMayBeOld = graceMs > GRACE_MS - NEWS_SETTLES_MS;
+ graceMs = stillOver || newsMayBeOld ? graceMs - elapsedMs : 0;
     }
     if (graceMs > 0) {
       lag.forgiveDebt();
@@ -107,6 +112,12 @@ final class LaneClock {
     return laneRunning + ahead < target;
   }
 
+  long demandBesides(int shard) {
+    int index = shards.indexOf(shard);
+    ShardLoad.LaneLoad own = index < 0 ? null : holders[index];
+    return Math.max(0, demand() - (own == null ? 0 : own.running() + own.waiting()));
+  }
+
   int holderCount() {
     return holders.length;
   }
@@ -136,7 +147,7 @@ final class LaneClock {
   private double newService(Board board, long nowMs) {
     double added = 0;
     for (int i = 0; i < holders.length; i++) {
-      Board.Posted posted = board.shard(shards.get(i));
+      Board.Posted posted = board.asHeard(shards.get(i));
       ShardLoad.LaneLoad holder = posted == null ? null : find(posted.load.lanes());
       holders[i] = holder;
       if (posted != null && holder != null) {

@@ -16,7 +16,7 @@ record Need(boolean any, boolean urgent, long promptSlots, long owedSlots) {
   private static final int SHARP_FACTOR = 3;
   private static final int SHARP_SLOTS = 4;
   private static final int FEWEST_HEARERS = 6;
-  private static final int HEARERS_PER_OWED_SLOT = 2;
+  private static final int HEARERS_PER_OWED_SLOT = 4;
 
   static Need of(List<Contender> waiting, int sparesShort) {
     boolean any = sparesShort > 0;

@@ -51,7 +51,7 @@ public final class PoolLoad {
 
   PoolLoad(LaneTree tree, Board board) {
     this.tree = tree;
-    List<Board.Posted> shards = board.shards();
+    List<Board.Posted> shards = board.allAsHeard();
     totals = sumByLane(tree, shards);
     efficiency = efficiencyOf(shards);
 
