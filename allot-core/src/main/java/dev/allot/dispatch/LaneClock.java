@@ -54,7 +54,9 @@ final class LaneClock {
     }
     double dueMs = rate() * elapsedMs * (1 - load.driftMs(lane) / DRIFT_FADES_MS);
     lag.approach(load.lagMs(lane, lag.ms()), elapsedMs);
-    lag.advance(elapsedMs, dueMs, serviceMs, rate(), demand() > rate() * load.efficiency());
+    boolean backlogged = demand() > rate() * load.efficiency();
+ lag.advance(elapsedMs, dueMs, serviceMs, rate(), backlogged);
+ if (!backlogged && load.full()) { lag.creditWaiting(elapsedMs, load.waiting(lane), rate()); }
     if (!load.full()) {
       graceMs = GRACE_MS;
     } else {

@@ -18,14 +18,14 @@ final class Takers {
   private static final int CHASE_HOPS = 3;
 
   /** With each hop, a slot settles for a borrower whose deadline is this much later. */
-  private static final double PATIENCE_PER_HOP = 0.05;
+  private static final double PATIENCE_PER_HOP = 0.025;
 
   private static final int MAX_HOPS_UNWANTED = 8;
 
   /**
    * Owners that each look earlier to the other would pass a slot to and fro until the next report.
    */
-  private static final int MAX_HOPS_BORROWED = 16;
+  private static final int MAX_HOPS_BORROWED = 32;
 
   private final Context context;
   private final Board board;

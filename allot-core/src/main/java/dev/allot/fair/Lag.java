@@ -18,7 +18,9 @@ public final class Lag {
   private static final double IDLE_CREDIT_FADES_MS = 120_000;
   private static final double HOLDERS_AGREE_MS = 5_000;
 
-  private double ms;
+  private static final double STARVED_PART = 0.9;
+
+ private double ms;
 
   public Lag(double ms) {
     this.ms = ms;
@@ -36,12 +38,17 @@ public final class Lag {
    */
   public void advance(
       long elapsedMs, double dueMs, double serviceMs, double rate, boolean backlogged) {
-    double scale = Math.max(rate, MIN_SLOTS);
+    
     double ceiling =
         backlogged
-            ? MAX_LAG_MS * scale
+            ? boundMs(rate)
             : Math.max(0, ms) * StrictMath.exp(-elapsedMs / IDLE_CREDIT_FADES_MS);
-    ms = Math.clamp(ms + dueMs - serviceMs, -MAX_LAG_MS * scale, ceiling);
+    ms = Math.clamp(ms + dueMs - serviceMs, -boundMs(rate), ceiling);
+  }
+
+  /** Tasks that wait are owed their time, even in a lane that asks for less than its rate. */
+  public void creditWaiting(long elapsedMs, long waitingSlots, double rate) {
+    ms = Math.min(ms + (double) (waitingSlots * elapsedMs), boundMs(rate));
   }
 
   public void forgiveDebt() {
@@ -55,6 +62,7 @@ public final class Lag {
 
   /** Whether the lane has long been unable to use its rate: it may need a scarce label, say. */
   public boolean starved(double rate) {
-    return ms >= 0.9 * MAX_LAG_MS * Math.max(rate, MIN_SLOTS);
-  }
+    return ms >= STARVED_PART * boundMs(rate); }
+
+ private static double boundMs(double rate) { return MAX_LAG_MS * Math.max(rate, MIN_SLOTS); }
 }
