@@ -26,7 +26,6 @@ final class Board {
 
   private long echoSequence;
 
-
   /** One owner's report. Counts go down as this peer acts on them, so it does not act twice. */
   static final class Notice {
     final PeerId owner;
@@ -109,7 +108,9 @@ final class Board {
     if (report.sequence() > echoSequence) {
       echoSequence = report.sequence();
       echoes.clear();
-      report.shards().forEach(load -> echoes.put(load.shard(), new Posted(load, loop.nowMs() - ageMs)));
+      report
+          .shards()
+          .forEach(load -> echoes.put(load.shard(), new Posted(load, loop.nowMs() - ageMs)));
     }
   }
 
@@ -120,7 +121,7 @@ final class Board {
   void forgetStale() {
     long oldest = loop.nowMs() - FRESH_MS;
     notices.values().removeIf(notice -> notice.heardAtMs < oldest);
- echoes.values().removeIf(echo -> echo.heardAtMs < oldest);
+    echoes.values().removeIf(echo -> echo.heardAtMs < oldest);
     for (int shard = 0; shard < shards.length; shard++) {
       Posted posted = shards[shard];
       if (posted != null && posted.heardAtMs < oldest) {
@@ -139,7 +140,8 @@ final class Board {
 
   /**
    * A shard's report as the other owners have it. Shares are reckoned from these. A lane that is
-   * seen to wake and drain sooner on one shard than on the rest would get that shard's service free.
+   * seen to wake and drain sooner on one shard than on the rest would get that shard's service
+   * free.
    */
   @Nullable Posted asHeard(int shard) {
     return echoes.getOrDefault(shard, shards[shard]);

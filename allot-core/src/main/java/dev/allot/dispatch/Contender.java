@@ -31,6 +31,7 @@ final class Contender {
   final Shard shard;
   final Holder holder;
   final LaneClock clock;
+  private final Rush rush;
 
   /** The capped lanes above and including this one. */
   List<Lane> caps = List.of();
@@ -52,7 +53,8 @@ final class Contender {
   private long busyAtMs;
   private long overShareAtMs;
 
-  Contender(Shard shard, Holder holder, LaneClock clock, LaneTree tree, long nowMs) {
+  Contender(Shard shard, Holder holder, LaneClock clock, Rush rush, LaneTree tree, long nowMs) {
+    this.rush = rush;
     this.shard = shard;
     this.holder = holder;
     this.clock = clock;
@@ -71,7 +73,7 @@ final class Contender {
   /** Call it once the lane's clock has advanced. */
   void tick(long nowMs, long elapsedMs) {
     holder.transit().advance(elapsedMs, holder.runningSlots());
-othersDemand = clock.demandBesides(shard.id());
+    othersDemand = clock.demandBesides(shard.id());
     if (reportedDemand > 0) {
       holder.accrueDue(
           clock.serviceShare() * elapsedMs * reportedDemand / (reportedDemand + othersDemand));
@@ -102,8 +104,9 @@ othersDemand = clock.demandBesides(shard.id());
             : Math.floor(target);
     holder.purse().holdDeposits(Math.clamp((long) whole - running, 0, waitingSlots));
     standing = Standing.of(running, target, rate, holder.purse().deposits() > 0, prompt);
-    if (standing.urgency() == Urgency.BORROW && congested && clock.aheadOfAnother()) {
-      // The slot may be free, but the task would take the peers' time from a lane that is behind.
+    // A slot may be free, but the task would take the peers' time from a lane that is behind.
+    boolean givesWay = standing.urgency() == Urgency.BORROW && congested && clock.aheadOfAnother();
+    if (givesWay || running * clock.holderCount() > rush.limit(holder.lane())) {
       waitingSlots = 0;
     }
   }

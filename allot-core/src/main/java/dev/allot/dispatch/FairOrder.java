@@ -20,7 +20,9 @@ final class FairOrder {
   private final Board board;
   private final Map<Integer, LaneClock> clocks = new LinkedHashMap<>();
   private final Map<Shard, List<Contender>> contenders = new LinkedHashMap<>();
+  private final Rush rush = new Rush();
   private PoolLoad load;
+  private int poolSlots;
   private long tickedAtMs;
   private int widestPeerSlots;
 
@@ -29,6 +31,7 @@ final class FairOrder {
     this.board = board;
     load = new PoolLoad(view.charter().lanes(), board);
     widestPeerSlots = widestPeerSlots(view);
+    poolSlots = view.slots();
     tickedAtMs = loop.nowMs();
   }
 
@@ -48,9 +51,11 @@ final class FairOrder {
 
   void viewChanged(View view) {
     widestPeerSlots = widestPeerSlots(view);
+    poolSlots = view.slots();
     LaneTree tree = view.charter().lanes();
     if (tree.version() != load.tree().version()) {
       load = new PoolLoad(tree, board);
+      rush.end();
       contenders.values().forEach(list -> list.forEach(contender -> contender.follow(tree)));
     }
   }
@@ -69,7 +74,7 @@ final class FairOrder {
     if (known.size() < shard.holders().size()) {
       for (Holder holder : shard.holders().stream().skip(known.size()).toList()) {
         LaneClock clock = clocks.computeIfAbsent(holder.lane(), lane -> new LaneClock(lane, load));
-        known.add(new Contender(shard, holder, clock, load.tree(), loop.nowMs()));
+        known.add(new Contender(shard, holder, clock, rush, load.tree(), loop.nowMs()));
       }
     }
     return known;
@@ -86,13 +91,13 @@ final class FairOrder {
       boolean writable = shard.writable();
       for (Contender contender : of(shard)) {
         if (writable && contender.holder.waitingTasks() > 0 && !contender.paused) {
-          contender.refresh(loop.nowMs());
-          if (contender.waitingSlots > 0) {
-            waiting.add(contender);
-          }
+          rush.notice(contender.holder.lane(), load, poolSlots, loop.nowMs());
+          waiting.add(contender);
         }
       }
     }
+    waiting.forEach(contender -> contender.refresh(loop.nowMs()));
+    waiting.removeIf(contender -> contender.waitingSlots == 0);
     return waiting;
   }
 
@@ -102,6 +107,7 @@ final class FairOrder {
     long elapsedMs = nowMs - tickedAtMs;
     tickedAtMs = nowMs;
     load = new PoolLoad(load.tree(), board);
+    rush.tick(nowMs);
     BitSet held = new BitSet();
     contenders
         .values()

@@ -36,7 +36,12 @@ final class Gossip {
       return;
     }
     sentAtMs = context.loop().nowMs();
-    List<PeerId> relays = router.owners().stream().filter(router::answers).limit(RELAYS).filter(relay -> !relay.equals(context.self())).toList();
+    List<PeerId> relays =
+        router.owners().stream()
+            .filter(router::answers)
+            .limit(RELAYS)
+            .filter(relay -> !relay.equals(context.self()))
+            .toList();
     relays.forEach(relay -> router.send(relay, report));
     if (!relays.isEmpty()) {
       turn = (turn + 1) % relays.size();

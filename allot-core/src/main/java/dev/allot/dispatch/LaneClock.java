@@ -21,9 +21,9 @@ final class LaneClock {
   private static final double CONGESTED_GAIN = 2.5;
 
   /** For this long after the pool fills, a lane may hold more, and be due less, than is known. */
- private static final long NEWS_SETTLES_MS = 5_000;
+  private static final long NEWS_SETTLES_MS = 5_000;
 
- private final int lane;
+  private final int lane;
   private final Lag lag;
   private final List<Integer> shards;
   private final ShardLoad.@Nullable LaneLoad[] holders;
@@ -38,7 +38,8 @@ final class LaneClock {
     this.lane = lane;
     this.load = load;
     lag = new Lag(load.lagMs(lane, 0));
-    graceMs = load.full() && lag.ms() != 0 ? 0 : GRACE_MS; shards = load.tree().get(lane).shards();
+    graceMs = load.full() && lag.ms() != 0 ? 0 : GRACE_MS;
+    shards = load.tree().get(lane).shards();
     holders = new ShardLoad.LaneLoad[shards.size()];
     serviceSeenMs = new double[shards.size()];
     Arrays.fill(serviceSeenMs, Double.NaN);
@@ -50,20 +51,23 @@ final class LaneClock {
     // Rates are in claimed slots, so service is brought to the same measure.
     double serviceMs = newService(board, nowMs) / load.efficiency();
     if (demand() == 0 && Math.abs(lag.ms()) < 1) {
-      graceMs = load.full() ? Math.max(0, graceMs - elapsedMs) : GRACE_MS; return;
+      graceMs = load.full() ? Math.max(0, graceMs - elapsedMs) : GRACE_MS;
+      return;
     }
     double dueMs = rate() * elapsedMs * (1 - load.driftMs(lane) / DRIFT_FADES_MS);
     lag.approach(load.lagMs(lane, lag.ms()), elapsedMs);
     boolean backlogged = demand() > rate() * load.efficiency();
- lag.advance(elapsedMs, dueMs, serviceMs, rate(), backlogged);
- if (!backlogged && load.full()) { lag.creditWaiting(elapsedMs, load.waiting(lane), rate()); }
+    lag.advance(elapsedMs, dueMs, serviceMs, rate(), backlogged);
+    if (!backlogged && load.full()) {
+      lag.creditWaiting(elapsedMs, load.waiting(lane), rate());
+    }
     if (!load.full()) {
       graceMs = GRACE_MS;
     } else {
       // Within the margin a lane may keep borrowed slots, and only debt would stop it.
       boolean stillOver = load.running(lane) > rate() * (1 + Standing.MARGIN) + 1;
       boolean newsMayBeOld = graceMs > GRACE_MS - NEWS_SETTLES_MS;
- graceMs = stillOver || newsMayBeOld ? graceMs - elapsedMs : 0;
+      graceMs = stillOver || newsMayBeOld ? graceMs - elapsedMs : 0;
     }
     if (graceMs > 0) {
       lag.forgiveDebt();

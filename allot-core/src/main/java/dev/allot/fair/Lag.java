@@ -20,7 +20,7 @@ public final class Lag {
 
   private static final double STARVED_PART = 0.9;
 
- private double ms;
+  private double ms;
 
   public Lag(double ms) {
     this.ms = ms;
@@ -38,7 +38,7 @@ public final class Lag {
    */
   public void advance(
       long elapsedMs, double dueMs, double serviceMs, double rate, boolean backlogged) {
-    
+
     double ceiling =
         backlogged
             ? boundMs(rate)
@@ -62,7 +62,10 @@ public final class Lag {
 
   /** Whether the lane has long been unable to use its rate: it may need a scarce label, say. */
   public boolean starved(double rate) {
-    return ms >= STARVED_PART * boundMs(rate); }
+    return ms >= STARVED_PART * boundMs(rate);
+  }
 
- private static double boundMs(double rate) { return MAX_LAG_MS * Math.max(rate, MIN_SLOTS); }
+  private static double boundMs(double rate) {
+    return MAX_LAG_MS * Math.max(rate, MIN_SLOTS);
+  }
 }

@@ -10,7 +10,9 @@ import static org.assertj.core.api.Assertions.withinPercentage;
 
 import dev.allot.api.Explanation;
 import dev.allot.api.Lanes;
+import dev.allot.api.TaskRequest;
 import dev.allot.api.Usage;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -48,6 +50,21 @@ class ShareStoriesTest {
       stage.world.runForMs(18);
       assertThat(stage.runs(run -> run.id().equals(id))).hasSize(1);
     }
+  }
+
+  @Test
+  void lanesThatWakeTogetherOnAnIdlePoolTakeOnlyTheirShares() {
+    Stage stage = new Stage(4, Map.of("big", lane(9), "small", lane(1)), peers(5, 16));
+    List<TaskRequest> tasks = new ArrayList<>();
+    for (int i = 0; i < 200; i++) {
+      tasks.add(sleep("small", 600_000).withKey("small" + i));
+      tasks.add(sleep("big", 600_000).withKey("big" + i));
+    }
+    stage.submit(tasks);
+    stage.world.runForMs(5_000);
+
+    assertThat(stage.runs(_ -> true)).hasSize(80);
+    assertThat(stage.slotsUsed(1_000, "small")).isBetween(6.0, 12.0);
   }
 
   @Test
