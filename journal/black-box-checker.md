@@ -16,6 +16,18 @@ and the manual alone.
 | Any crash or removal in the task's life excuses a second start | Kept for synthetic tasks, which leave no trace. Under many faults it excuses nearly everything. |
 | A host name for each peer, which its commands write to a file | Chosen. It costs one UTS namespace a peer, and ties each start to the very peer that must have been lost. |
 
+## Reaching what seemed out of reach
+
+Three promises had been listed as impossible to check from outside.
+
+| promise | options | outcome |
+| --- | --- | --- |
+| A task is synced before it is acknowledged. | SIGKILL leaves the page cache. Shutting a file system down by `ioctl` was only reasoned about: on a wrong descriptor it stops the machine's own. Chosen: each peer has ext4 in a file, and restarts on a copy of that file taken before the unmount. | It passes. With `eatmydata` preloaded into the peers, 62 accepted tasks had no result and the pool did not come back. |
+| Results expire after 7 days. | A time namespace fixes its offset at the start, so it ages nothing; only reasoned about. Chosen: libfaketime moves every peer's monotonic clock by a day at a time. | Results were there on day 6 and gone on day 7. |
+| No promise rests on a clock. | The same library. Tasks get a clean environment, so their side effects keep the true time. | Dates that jump by -400 to +30 days, and timers that leap by up to 60 s, broke nothing. Checks that compare peers' own stamps are off in those runs. |
+
+The checks of isolation were tried against `--no-isolation`: 24 of 24 commands saw the peers' processes, and 5 children outlived their tasks.
+
 ## What it found
 
 On a shared 32-core machine with a load average of 40 to 200, which matters for the times.
@@ -26,7 +38,9 @@ On a shared 32-core machine with a load average of 40 to 200, which matters for 
 | A peer on the small side of a split held submissions rather than refusing them. | No reply in 4 s, still 12 s into the split. Later builds refuse. |
 | A lane took more than its `max_waiting`. | 52 of 50. |
 | An at-most-once command that a full disk kept from starting was recorded as failed. | Exit code 126, with no side effect. |
-| Failover after a silent death takes about the whole 3 s allowed. | 3.03 s and 3.25 s, of which 2.2 s and 2.7 s passed before suspicion. |
+| Failover after a silent death takes about the whole 3 s allowed. | 3.03 s and 3.25 s, of which 2.2 s and 2.7 s passed before suspicion. With quicker detection, 2.14 s. |
+| The usage report lost what a shard had served before its owner changed. | After a rolling restart, 357 of a lane's 88,858 slot-ms. The simulator's story of a change of owner passed. Fixed. |
+| A read could show a task `running` in attempt 1, and a later one `waiting` with no attempt. | In 3 of 52 scenarios, where a worker handed its claim back. No attempt number started twice. |
 
 ## Where the checker was wrong
 
@@ -38,3 +52,9 @@ On a shared 32-core machine with a load average of 40 to 200, which matters for 
   commands by side effects alone, whenever a disk was full, was too loose: it excused any extra attempt at any peer, and three planted
   violations passed. It also missed the at-most-once check, which failed on commands that had started once. An attempt is now left out
   only if it went to the full peer and left no side effect.
+  The excuse still lasted for ever after the disk filled. It now ends for tasks that are sent after the disk is freed.
+- **A false clock that stopped the JVM.** Under libfaketime with a false monotonic clock, commands stayed `running` and never started:
+  in 5 of 24 new pools, and in none of 24 without it. A test program showed that no timed wait ever ended. `FAKETIME_FORCE_MONOTONIC_FIX` cures that.
+- **A demand that nobody had promised.** `saturated` first gave 36 commands 20 s of spinning each, on two CPUs, and 60 s to finish. Nobody was removed,
+  but starts trickled and the wait ran out. The load is as heavy now, and ends at one moment for all.
+- **A group's spending includes its children's.** That showed only when a lane that had tasks of its own was given a child.
