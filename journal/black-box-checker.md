@@ -40,7 +40,8 @@ On a shared 32-core machine with a load average of 40 to 200, which matters for 
 | An at-most-once command that a full disk kept from starting was recorded as failed. | Exit code 126, with no side effect. |
 | Failover after a silent death takes about the whole 3 s allowed. | 3.03 s and 3.25 s, of which 2.2 s and 2.7 s passed before suspicion. With quicker detection, 2.14 s. |
 | The usage report lost what a shard had served before its owner changed. | After a rolling restart, 357 of a lane's 88,858 slot-ms. The simulator's story of a change of owner passed. Fixed. |
-| A read could show a task `running` in attempt 1, and a later one `waiting` with no attempt. | In 3 of 52 scenarios, where a worker handed its claim back. No attempt number started twice. |
+| A read could show a task `running` in attempt 1, and a later one `waiting` with no attempt. | In 3 of 52 scenarios, where a worker handed its claim back. No attempt number started twice. It is the design, which the manual now states, and the check allows it only while that attempt has not started. |
+| A peer with a zeroed table opened its store, turned ready, and named the damage only when two other peers were destroyed. | 1 run of 3. Nothing was lost. |
 
 ## Where the checker was wrong
 

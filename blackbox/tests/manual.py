@@ -283,3 +283,18 @@ def revoked_token_works(s: Sample) -> None:
 @allowed
 def own_task(s: Sample) -> None:
     _team_reads(s, "a", "/v1/tasks/t1", s.task)
+
+
+def _steps_back(s: Sample, at: float) -> None:
+    s.call(at, "GET /v1/tasks/t1", unfinished(s.task, "running", 1))
+    s.call(at + 0.2, "GET /v1/tasks/t1", unfinished(s.task, "waiting", 0))
+
+
+@allowed
+def claim_handed_back_unstarted(s: Sample) -> None:
+    _steps_back(s, 1.2)
+
+
+@breaks("reads_never_go_back")
+def started_attempt_is_forgotten(s: Sample) -> None:
+    _steps_back(s, 2.2)

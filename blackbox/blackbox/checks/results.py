@@ -64,13 +64,26 @@ def _progress(sighting: Sighting) -> float:
     return float(task["attempts"]) + (0.5 if task["state"] == "waiting" else 0)
 
 
+def _was_handed_back(history: History, earlier: Sighting, later: Sighting) -> bool:
+    """A claim that had not started by the later read is no attempt, and may be taken back."""
+    task, attempt = earlier.task, earlier.task["attempts"]
+    one_back = later.task["attempts"] == attempt - 1 and later.task["state"] == "waiting"
+    starts = [s.at for s in history.starts.get(task["key"], []) if s.attempt == attempt]
+    result = history.finished.get(task["id"], {}).get("result", {})
+    if result.get("attempt") == attempt and "started_at_ms" in result and history.true_clocks:
+        starts.append(result["started_at_ms"] / 1000)
+    unstarted = all(at > later.call.sent for at in starts)
+    return task["state"] == "running" and one_back and unstarted
+
+
 def reads_never_go_back(history: History) -> Iterator[str]:
     def show(s: Sighting) -> str:
         return f"{s.task['state']} with {s.task['attempts']} attempts ({history.cite(s.call)})"
 
     for id, sightings in history.sightings.items():
         for earlier, later in regressions(sightings, lambda s: s.call, _progress):
-            yield f"task {id} was {show(earlier)}, and then {show(later)}"
+            if not _was_handed_back(history, earlier, later):
+                yield f"task {id} was {show(earlier)}, and then {show(later)}"
 
 
 def feed_exactly_once(history: History) -> Iterator[str]:
