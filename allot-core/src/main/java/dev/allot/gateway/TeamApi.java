@@ -2,6 +2,7 @@ package dev.allot.gateway;
 
 import static java.util.Objects.requireNonNullElse;
 
+import com.google.common.collect.Maps;
 import dev.allot.api.ApiError;
 import dev.allot.api.Explanation;
 import dev.allot.api.Job;
@@ -23,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** What a team's token allows: its own lanes' tasks, and a look at the pool as a whole. */
@@ -102,28 +104,12 @@ public final class TeamApi implements PoolApi {
 
   @Override
   public void usage(long sinceMs, int steps, Reply<Usage> reply) {
-    pool.usage(
-        sinceMs,
-        steps,
-        Reply.of(
-            usage -> {
-              List<Usage.Lane> own =
-                  usage.lanes().stream().filter(lane -> Lane.within(lane.lane(), subtree)).toList();
-              reply.ok(new Usage(usage.fromMs(), usage.stepMs(), own, usage.unreachableShards()));
-            },
-            reply::fail));
+    pool.usage(sinceMs, steps, reply.mapping(this::ownUsage));
   }
 
   @Override
   public void waits(Reply<Waits> reply) {
-    pool.waits(
-        Reply.of(
-            waits -> {
-              List<Waits.Lane> own =
-                  waits.lanes().stream().filter(lane -> Lane.within(lane.lane(), subtree)).toList();
-              reply.ok(new Waits(own, waits.unreachableShards()));
-            },
-            reply::fail));
+    pool.waits(reply.mapping(this::ownWaits));
   }
 
   @Override
@@ -133,44 +119,12 @@ public final class TeamApi implements PoolApi {
 
   @Override
   public void ledger(Reply<LedgerReport> reply) {
-    pool.ledger(
-        Reply.of(
-            report -> {
-              Map<String, LedgerReport.Lane> own = new TreeMap<>(report.lanes());
-              own.keySet().removeIf(lane -> !Lane.within(lane, subtree));
-              reply.ok(
-                  new LedgerReport(
-                      report.mintedMs(),
-                      report.spentMs(),
-                      report.heldMs(),
-                      own,
-                      report.holders(),
-                      report.unreachableShards()));
-            },
-            reply::fail));
+    pool.ledger(reply.mapping(this::ownLedger));
   }
 
   @Override
   public void status(Reply<PoolStatus> reply) {
-    pool.status(
-        Reply.of(
-            status -> {
-              List<PoolStatus.Lane> own =
-                  status.lanes().stream()
-                      .filter(lane -> Lane.within(lane.lane(), subtree))
-                      .toList();
-              reply.ok(
-                  new PoolStatus(
-                      status.peer(),
-                      status.ready(),
-                      status.epoch(),
-                      status.peers(),
-                      status.slots(),
-                      own,
-                      status.shards(),
-                      status.waitingFor()));
-            },
-            reply::fail));
+    pool.status(reply.mapping(this::ownStatus));
   }
 
   @Override
@@ -221,6 +175,39 @@ public final class TeamApi implements PoolApi {
   @Override
   public void forceRecovery(@Nullable Integer shard, boolean confirmed, Reply<String> reply) {
     adminOnly(reply);
+  }
+
+  private Usage ownUsage(Usage all) {
+    return new Usage(
+        all.fromMs(), all.stepMs(), own(all.lanes(), Usage.Lane::lane), all.unreachableShards());
+  }
+
+  private Waits ownWaits(Waits all) {
+    return new Waits(own(all.lanes(), Waits.Lane::lane), all.unreachableShards());
+  }
+
+  private LedgerReport ownLedger(LedgerReport all) {
+    Map<String, LedgerReport.Lane> own =
+        new TreeMap<>(Maps.filterKeys(all.lanes(), lane -> Lane.within(lane, subtree)));
+    return new LedgerReport(
+        all.mintedMs(), all.spentMs(), all.heldMs(), own, all.holders(), all.unreachableShards());
+  }
+
+  private PoolStatus ownStatus(PoolStatus all) {
+    List<PoolStatus.Lane> own = own(all.lanes(), PoolStatus.Lane::lane);
+    return new PoolStatus(
+        all.peer(),
+        all.ready(),
+        all.epoch(),
+        all.peers(),
+        all.slots(),
+        own,
+        all.shards(),
+        all.waitingFor());
+  }
+
+  private <T> List<T> own(List<T> entries, Function<T, String> laneOf) {
+    return entries.stream().filter(entry -> Lane.within(laneOf.apply(entry), subtree)).toList();
   }
 
   private void ifOwn(String id, Reply<?> reply, Consumer<Task> action) {

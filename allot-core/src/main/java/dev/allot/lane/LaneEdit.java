@@ -52,7 +52,7 @@ final class LaneEdit {
     double weights = nodes.values().stream().mapToDouble(Lanes.Node::weight).sum();
     for (Map.Entry<String, Lanes.Node> entry : nodes.entrySet()) {
       Lanes.Node node = entry.getValue();
-      Map<String, Lanes.Node> children = requireNonNullElse(node.lanes(), Map.of());
+      Map<String, Lanes.Node> children = node.children();
       String path = LaneRules.join(parent.path(), entry.getKey());
       Lane old = known.get(new Identity(path, children.isEmpty()));
       int id = old == null ? lanes.size() : old.id();
@@ -84,7 +84,7 @@ final class LaneEdit {
             true);
     if (old == null) {
       lanes.add(lane);
-      known.put(new Identity(lane.path(), node.lanes() == null || node.lanes().isEmpty()), lane);
+      known.put(new Identity(lane.path(), node.isLeaf()), lane);
     } else {
       lanes.set(lane.id(), lane);
     }

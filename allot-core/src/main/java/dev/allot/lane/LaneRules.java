@@ -1,7 +1,6 @@
 package dev.allot.lane;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.Objects.requireNonNullElse;
 
 import dev.allot.api.ApiException;
 import dev.allot.api.Lanes;
@@ -52,7 +51,7 @@ final class LaneRules {
                   + shards
                   + ", as when the lane was first made, since its keys are placed by it;"
                   + " for another number, make a lane with a new name");
-          checkShardsKept(requireNonNullElse(node.lanes(), Map.of()), path, tree, shardCount);
+          checkShardsKept(node.children(), path, tree, shardCount);
         });
   }
 
@@ -72,9 +71,7 @@ final class LaneRules {
           require(depth <= MAX_DEPTH, path, "lanes nest at most " + MAX_DEPTH + " deep");
           require(++count <= MAX_LANES, path, "a tree has at most " + MAX_LANES + " lanes");
           checkNode(path, node);
-          if (node.lanes() != null) {
-            check(node.lanes(), path, depth + 1);
-          }
+          check(node.children(), path, depth + 1);
         });
   }
 
@@ -95,9 +92,8 @@ final class LaneRules {
         node.maxWaiting() == null || node.maxWaiting() >= 1,
         path,
         "max_waiting must be at least 1");
-    boolean leaf = node.lanes() == null || node.lanes().isEmpty();
     require(
-        leaf || (node.shards() == null && node.maxWaiting() == null),
+        node.isLeaf() || (node.shards() == null && node.maxWaiting() == null),
         path,
         "shards and max_waiting apply only to a lane with no lanes under it");
   }

@@ -36,6 +36,33 @@ public final class TaskRules {
     if (task.lane() == null || task.lane().isEmpty()) {
       return "lane: is required";
     }
+    return firstOf(
+        textProblem(task),
+        nameProblem("key", task.key()),
+        nameProblem("job", task.job()),
+        rangeProblem("sleep_ms", task.sleepMs(), 0, MAX_MS),
+        rangeProblem("time_limit_ms", task.timeLimitMs(), 1, MAX_MS),
+        rangeProblem("slots", task.slots(), 1, MAX_SLOTS),
+        retriesProblem(task));
+  }
+
+  private static @Nullable String firstOf(@Nullable String... problems) {
+    for (String problem : problems) {
+      if (problem != null) {
+        return problem;
+      }
+    }
+    return null;
+  }
+
+  private static @Nullable String retriesProblem(TaskRequest task) {
+    if (Boolean.TRUE.equals(task.atMostOnce()) && requireNonNullElse(task.retries(), 0) > 0) {
+      return "retries: a task that runs at most once cannot be retried";
+    }
+    return rangeProblem("retries", task.retries(), 0, MAX_RETRIES);
+  }
+
+  private static @Nullable String textProblem(TaskRequest task) {
     if ((task.command() == null) == (task.sleepMs() == null)) {
       return "command: give either command or sleep_ms";
     }
@@ -66,19 +93,7 @@ public final class TaskRules {
           + " characters, and the limit is "
           + MAX_CHARS;
     }
-    String problem = nameProblem("key", task.key());
-    problem = problem != null ? problem : nameProblem("job", task.job());
-    problem = problem != null ? problem : rangeProblem("sleep_ms", task.sleepMs(), 0, MAX_MS);
-    problem =
-        problem != null ? problem : rangeProblem("time_limit_ms", task.timeLimitMs(), 1, MAX_MS);
-    problem = problem != null ? problem : rangeProblem("slots", task.slots(), 1, MAX_SLOTS);
-    problem = problem != null ? problem : rangeProblem("retries", task.retries(), 0, MAX_RETRIES);
-    if (problem == null
-        && Boolean.TRUE.equals(task.atMostOnce())
-        && requireNonNullElse(task.retries(), 0) > 0) {
-      return "retries: a task that runs at most once cannot be retried";
-    }
-    return problem;
+    return null;
   }
 
   /** The characters of the parts that can be large. */

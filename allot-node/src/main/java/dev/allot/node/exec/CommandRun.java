@@ -58,11 +58,6 @@ final class CommandRun implements Runner.Run {
 
   /** Blocks until no process of the run is left. Throws if the peer, not the task, is at fault. */
   Runner.Exit execute(CellPool cells) throws IOException {
-    String problem = TaskScript.problem(launch.request());
-    if (problem != null) {
-      note(problem);
-      return exit(TaskScript.CANNOT_RUN);
-    }
     CellPool.Tenant tenant =
         new CellPool.Tenant(launch.request().lane(), launch.request().slotsOrDefault());
     Cell taken = cells.take(tenant);

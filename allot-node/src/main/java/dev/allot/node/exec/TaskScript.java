@@ -12,7 +12,6 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
 
 /** Writes the script that becomes a task's command. It runs after all privilege is given up. */
 final class TaskScript {
@@ -20,24 +19,6 @@ final class TaskScript {
   private static final Pattern SHELL_NAME = Pattern.compile("[A-Za-z_][A-Za-z0-9_]*");
 
   private TaskScript() {}
-
-  /** Says why no process can be given this request, or null if one can. */
-  static @Nullable String problem(TaskRequest request) {
-    if (request.command() == null || request.command().isEmpty()) {
-      return "the command is empty";
-    }
-    List<String> texts = new ArrayList<>(request.command());
-    texts.add(requireNonNullElse(request.cwd(), ""));
-    texts.add(requireNonNullElse(request.key(), ""));
-    for (Map.Entry<String, String> variable : ownEnvironment(request).entrySet()) {
-      if (variable.getKey().isEmpty() || variable.getKey().contains("=")) {
-        return "not a name for an environment variable: " + quote(variable.getKey());
-      }
-      texts.add(variable.getKey() + variable.getValue());
-    }
-    boolean hasNul = texts.stream().anyMatch(text -> text.contains("\0"));
-    return hasNul ? "the command, key, folder and environment cannot hold a NUL character" : null;
-  }
 
   static String of(Runner.Launch launch, String user, Path scratch, Path input) {
     List<String> command = requireNonNull(launch.request().command());

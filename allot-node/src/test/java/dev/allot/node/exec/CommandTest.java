@@ -98,8 +98,6 @@ class CommandTest extends RunnerCase {
         request(List.of("true"), null, "/no/such", null),
         "cannot enter the working folder: /no/such");
     assertTaskFails(request(List.of("/etc/passwd"), null, null, null), "Permission denied");
-    assertTaskFails(request(List.of("echo", "a\0b"), null, null, null), "NUL");
-    assertTaskFails(request(List.of("true"), Map.of("a=b", ""), null, null), "'a=b'");
     assertTaskFails(
         request(List.of("/bin/true", "x".repeat(4 << 20)), null, null, null), "too long");
   }

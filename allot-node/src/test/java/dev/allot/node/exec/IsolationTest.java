@@ -91,6 +91,12 @@ class IsolationTest extends RunnerCase {
     String everyWay = "cat \"$2/file\" /proc/$1/cwd/file /proc/$1/environ \"$3\"/tasks/output/*";
     assertThat(peer.sh(everyWay, otherPid, scratch, peer.data).output())
         .doesNotContain("SECRET", "ALLOT_LANE=b");
+    if (isolation() == Isolation.NAMESPACES) {
+      assertThat(
+              peer.sh("kill -0 $1 || kill -0 $2", ProcessHandle.current().pid(), otherPid).output())
+          .containsSubsequence("No such process", "No such process");
+      assertThat(peer.sh("cat /proc/[0-9]*/cmdline").output()).doesNotContain(seconds);
+    }
     assertThat(other.exit()).isNotDone();
   }
 

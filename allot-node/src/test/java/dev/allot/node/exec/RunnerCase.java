@@ -1,9 +1,11 @@
 package dev.allot.node.exec;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Timeout;
@@ -24,10 +26,21 @@ abstract class RunnerCase {
 
   @BeforeEach
   void openRunner() throws IOException {
-    assumeTrue(isolation().problem() == null, "this host lacks " + isolation());
+    assumeTrue(hostHas(isolation()), "this host lacks " + isolation());
+    assertThat(isolation().problem()).isNull();
     Folders.create(folder, "rwxr-xr-x");
     peer = new TestRunner(folder.resolve("pool/peer"), isolation());
     Folders.create(folder.resolve("pool"), "rwxr-xr-x");
+  }
+
+  /** Asks the host itself, so that a broken probe in the product cannot skip every test. */
+  private static boolean hostHas(Isolation isolation) throws IOException {
+    String userNamespace = TaskUser.peerUid() == TaskUser.ROOT_UID ? "" : "--map-current-user";
+    String probe =
+        isolation == Isolation.NAMESPACES
+            ? "unshare $1 --pid --fork --mount-proc true"
+            : "perl -e 'exit(syscall(444, 0, 0, 1) < 6)'";
+    return Shell.run(probe + " && echo yes || :", List.of(userNamespace)).equals("yes");
   }
 
   @AfterEach
