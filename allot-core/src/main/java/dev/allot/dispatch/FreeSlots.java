@@ -20,8 +20,12 @@ final class FreeSlots {
   /** A slot, and when it came. */
   record Loan(Slot slot, long sinceMs) {}
 
-  /** A worker with at least one slot here. */
-  record Lender(Member peer, Deque<Loan> loans) {
+  /**
+   * A worker with at least one slot here.
+   *
+   * @param cold it has just joined, and is slow to start a task
+   */
+  record Lender(Member peer, boolean cold, Deque<Loan> loans) {
     Slot first() {
       return loans.getFirst().slot();
     }
@@ -35,8 +39,8 @@ final class FreeSlots {
     return ring.values();
   }
 
-  void add(Member peer, Loan loan) {
-    ring.computeIfAbsent(peer.id().bits(), _ -> new Lender(peer, new ArrayDeque<>()))
+  void add(Member peer, boolean cold, Loan loan) {
+    ring.computeIfAbsent(peer.id().bits(), _ -> new Lender(peer, cold, new ArrayDeque<>()))
         .loans()
         .add(loan);
     count++;
@@ -64,15 +68,22 @@ final class FreeSlots {
    * labels that the task does not need, is taken only if there is no other.
    */
   @Nullable Lender find(Shape shape, long point) {
+    return find(shape, point, _ -> true);
+  }
+
+  /** The same, but among workers that fit equally well, one that is {@code preferred}. */
+  @Nullable Lender find(Shape shape, long point, Predicate<Lender> preferred) {
     Lender best = null;
+    int leastMisfit = Integer.MAX_VALUE;
     for (Lender lender :
         Iterables.concat(ring.tailMap(point, true).values(), ring.headMap(point, false).values())) {
-      if (shape.fits(lender.peer())
-          && (best == null || misfit(lender, shape) < misfit(best, shape))) {
+      int misfit = 2 * misfit(lender, shape) + (preferred.test(lender) ? 0 : 1);
+      if (misfit < leastMisfit && shape.fits(lender.peer())) {
         best = lender;
-        if (misfit(best, shape) == 0) {
-          break;
-        }
+        leastMisfit = misfit;
+      }
+      if (leastMisfit == 0) {
+        break;
       }
     }
     return best;

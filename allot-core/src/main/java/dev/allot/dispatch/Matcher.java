@@ -142,12 +142,15 @@ final class Matcher {
   private void start(Local local) {
     Contender contender = local.contender();
     Shape shape = local.queue().key().shape();
-    FreeSlots.Lender lender = requireNonNull(local.source().find(shape, local.queue().ringPoint()));
+    boolean prompt = contender.standing.urgency() == Urgency.PROMPT;
+    FreeSlots.Lender lender =
+        requireNonNull(
+            local.source().find(shape, local.queue().ringPoint(), stock.suiting(prompt)));
     List<Slot> slots = new ArrayList<>(1);
     while (slots.size() < shape.slots() && !lender.loans().isEmpty()) {
       slots.add(local.source().take(lender));
     }
-    if (contender.standing.urgency() == Urgency.PROMPT) {
+    if (prompt) {
       spares.promptTaskStarted();
       slots.replaceAll(slot -> slot.ahead() && spares.keep() > 0 ? stock.makeFirm(slot) : slot);
     }

@@ -35,6 +35,7 @@ final class SlotStock {
   private final Context context;
   private final Router router;
   private final TermWatch terms;
+  private final Newcomers newcomers;
   private final Map<PeerId, List<Slot>> outgoing = new LinkedHashMap<>();
   private List<OwnerMessage.OfferSlots> early = new ArrayList<>();
 
@@ -42,6 +43,7 @@ final class SlotStock {
     this.context = context;
     this.router = router;
     terms = new TermWatch(router);
+    newcomers = new Newcomers(context.loop(), router.view());
   }
 
   /** An offer from a later view may name a worker that this peer has yet to hear of. */
@@ -60,7 +62,8 @@ final class SlotStock {
     for (Slot slot : slots) {
       if (router.takesTasks(slot.worker())) {
         Member worker = requireNonNull(router.view().member(slot.worker()));
-        (slot.ahead() ? ahead : firm).add(worker, new FreeSlots.Loan(slot, nowMs));
+        (slot.ahead() ? ahead : firm)
+            .add(worker, newcomers.cold(worker.id()), new FreeSlots.Loan(slot, nowMs));
       }
     }
   }
@@ -71,6 +74,7 @@ final class SlotStock {
   }
 
   void viewChanged() {
+    newcomers.viewChanged(router.view(), router.owners().contains(context.self()));
     if (terms.sawNewTerm()) {
       // Between the time at which workers start to doubt their loans and that at which they end
       // them.
@@ -88,7 +92,7 @@ final class SlotStock {
       FreeSlots.Lender lender =
           requireNonNull(ahead.find(Shape.PLAIN, context.random().nextLong()));
       Slot slot = makeFirm(ahead.take(lender));
-      firm.add(lender.peer(), new FreeSlots.Loan(slot, context.loop().nowMs()));
+      firm.add(lender.peer(), lender.cold(), new FreeSlots.Loan(slot, context.loop().nowMs()));
     }
   }
 
@@ -96,6 +100,11 @@ final class SlotStock {
   Slot makeFirm(Slot place) {
     router.send(place.worker(), new WorkerMessage.KeepSlots(List.of(place.serial())));
     return new Slot(place.worker(), place.serial(), false, 0);
+  }
+
+  /** Tasks that can wait use up cold workers' slots, which leaves warm ones as the spares. */
+  Predicate<FreeSlots.Lender> suiting(boolean prompt) {
+    return newcomers.any() ? lender -> lender.cold() != prompt : _ -> true;
   }
 
   boolean any() {
