@@ -51,6 +51,7 @@ final class Chair implements Election.Question {
 
   private final Self self;
   private final Judge judge;
+  private final Probation probation;
   private final ViewFeed feed;
   private final Joiner joiner;
   private final Census census;
@@ -66,9 +67,10 @@ final class Chair implements Election.Question {
 
   private long draftId;
 
-  Chair(Self self, Judge judge, ViewFeed feed, Joiner joiner) {
+  Chair(Self self, Judge judge, Probation probation, ViewFeed feed, Joiner joiner) {
     this.self = self;
     this.judge = judge;
+ this.probation = probation;
     this.feed = feed;
     this.joiner = joiner;
     census = new Census(self, this::settle);
@@ -190,7 +192,7 @@ final class Chair implements Election.Question {
     weighed = requests.values();
     for (Petition request : weighed) {
       switch (request) {
-        case Plea plea -> judge.weigh(plea, draft);
+        case Plea plea -> probation.weigh(plea, judge.manyAccused(), draft);
         case Resignation(PeerId member) -> draft.remove(member);
         case Amend(ShardAmendment.Bench bench)
             when !bench.broken() && judge.sheltered(bench.replica()) -> {}
@@ -202,7 +204,7 @@ final class Chair implements Election.Question {
     Stream.concat(fromVoters.stream(), applications.values().reversed().stream())
         .filter(application -> !looksCopied(application.member(), draft))
         .forEach(draft::admit);
-    judge.removeOverdue(draft);
+    probation.removeOverdue(draft);
     draftId = self.random().nextLong();
     Decree decree = draft.finish(draftId);
     if (decree == null) {

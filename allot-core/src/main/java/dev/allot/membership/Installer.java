@@ -30,7 +30,7 @@ final class Installer {
       self.disk().setView(next, steps);
     }
     parts.operator.viewChanged();
-    parts.judge.viewChanged();
+    parts.probation.viewChanged();
     parts.chair.viewChanged();
     if (wasAdmitted && !self.admitted()) {
       end("epoch " + next.epoch() + " leaves this incarnation out");

@@ -1,5 +1,6 @@
 package dev.allot.membership;
 
+import java.util.Collections;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -20,19 +21,13 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * A voter's opinion on who is suspect, who is fit again, and whose time is up.
+ * A voter's opinion on who should become a suspect.
  *
  * <p>Two accusers make a suspect, or one refused connection. Across a cut each side accuses the
  * other. So those that nobody hears go first, and what they said then no longer counts. Members
  * that still reach the voters are judged only once that has settled, those in most disputes first.
  */
 final class Judge {
-  /** With the 2 s that suspicion takes, this is 15 s of silence. */
-  private static final long REMOVE_AFTER_MS = 13_000;
-
-  private static final long PARDON_AFTER_MS = 5000;
-  private static final long PARDON_MEMORY_MS = 60_000;
-
   private static final long ACCUSATION_LIFE_MS = 1000;
   private static final long PRESENCE_LIFE_MS = 1500;
 
@@ -50,85 +45,35 @@ final class Judge {
 
   private static final long LONGEST_DISPUTE_MS = 40_000;
 
-  /** A member that loses this many quarrels in a row is not restored, and so is removed. */
-  private static final int MAX_QUARRELS = 3;
-
-  private static final long MEMORY_MS = 120_000;
   private static final int MAX_REMEMBERED = 65_536;
 
   private record Dispute(PeerId accuser, PeerId subject) {}
 
   private record Charge(Accusation accusation, long sinceMs) {}
 
-  private record Suspicion(long epoch, long sinceClockMs) {}
-
   private final Self self;
-  private final Strain strain;
   private final Witnesses witnesses;
-  private final Expiring<PeerId, Long> pardons;
+  private final Probation probation;
   private final Expiring<PeerId, Boolean> present;
   private final Expiring<Dispute, Charge> charges;
-  private final Expiring<PeerId, Long> restoredInEpoch;
-
-  /** For a member that one other's word alone made suspect: that other. */
-  private final Expiring<PeerId, PeerId> opponents;
-
-  /** How often each member was party to a dispute in which both turned out to be alive. */
-  private final Expiring<PeerId, Integer> quarrels;
-
-  private Map<PeerId, Suspicion> suspicions = new LinkedHashMap<>();
-
-  /** Runs only while a suspect could have been heard: this peer is awake and hears a majority. */
-  private long clockMs;
 
   private long calmAtMs;
   private boolean manyAccused;
 
-  Judge(Self self, Strain strain, Witnesses witnesses) {
-    this.strain = strain;
-    pardons = new Expiring<>(self, MAX_REMEMBERED);
+  Judge(Self self, Witnesses witnesses, Probation probation) {
     this.self = self;
     this.witnesses = witnesses;
+    this.probation = probation;
     present = new Expiring<>(self, MAX_REMEMBERED);
     charges = new Expiring<>(self, MAX_REMEMBERED);
-    restoredInEpoch = new Expiring<>(self, MAX_REMEMBERED);
-    opponents = new Expiring<>(self, MAX_REMEMBERED);
-    quarrels = new Expiring<>(self, MAX_REMEMBERED);
   }
 
-  void advanceClock(long elapsedMs) {
-    clockMs += elapsedMs;
-  }
-
-  void viewChanged() {
-    Map<PeerId, Suspicion> before = suspicions;
-    suspicions = new LinkedHashMap<>();
-    if (!self.seated()) {
-      return;
-    }
-    for (Member suspect : self.view().roster().suspects()) {
-      Suspicion known = before.remove(suspect.id());
-      suspicions.put(suspect.id(), known != null ? known : new Suspicion(self.epoch(), clockMs));
-    }
-    before.keySet().stream().filter(id -> self.view().member(id) != null).forEach(this::restored);
-  }
-
-  private void restored(PeerId member) {
-    restoredInEpoch.put(member, self.epoch(), MEMORY_MS);
-    PeerId opponent = opponents.get(member);
-    if (opponent != null) {
-      opponents.remove(member);
-      quarrels.put(member, quarrelsOf(member) + 1, MEMORY_MS);
-      quarrels.put(opponent, quarrelsOf(opponent) + 1, MEMORY_MS);
-    }
-  }
-
-  private int quarrelsOf(PeerId member) {
-    return requireNonNullElse(quarrels.get(member), 0);
+  /** Whether a large failure is under way, as of the last draft. */
+  boolean manyAccused() {
+    return manyAccused;
   }
 
   void notePresent(PeerId member) {
-
     present.put(member, true, manyAccused ? SLOW_PRESENCE_LIFE_MS : PRESENCE_LIFE_MS);
   }
 
@@ -176,17 +121,31 @@ final class Judge {
           requireNonNull(bySubject.get(subject)).stream()
               .filter(charge -> counts(charge.accusation(), draft))
               .toList();
-      boolean onlySilent =
-          standing.stream().allMatch(charge -> charge.accusation().evidence() == Evidence.SILENT);
-      if (standing.size() == 1 && (!onlySilent || self.view().roster().trusted() <= 2)) {
-        weighLone(standing.getFirst(), draft);
-      } else if (!standing.isEmpty()
-          && (onlySilent
-              ? silenceSuffices(subject, standing, bySubject.keySet())
-              : !sheltered(subject))) {
-        opponents.remove(subject);
-        draft.mark(subject, State.SUSPECT);
-        calmAtMs = present.has(subject) ? calmAtMs : self.nowMs() + CALM_MS;
+      if (!standing.isEmpty()) {
+        weigh(subject, standing, bySubject.keySet(), draft);
+      }
+    }
+  }
+
+  private void weigh(PeerId subject, List<Charge> standing, Set<PeerId> accused, Draft draft) {
+    Evidence strongest =
+        Collections.max(standing.stream().map(charge -> charge.accusation().evidence()).toList());
+    boolean lastTwo = self.view().roster().trusted() <= 2;
+    if (standing.size() == 1 && (strongest != Evidence.SILENT || lastTwo)) {
+      weighLone(standing.getFirst(), draft);
+      return;
+    }
+    boolean suffices =
+        switch (strongest) {
+          case SILENT -> silenceSuffices(subject, standing, accused);
+          case NEEDED -> !sheltered(subject);
+          case REFUSED -> true;
+        };
+    if (suffices) {
+      probation.noteNoQuarrel(subject);
+      draft.mark(subject, State.SUSPECT);
+      if (!present.has(subject)) {
+        calmAtMs = self.nowMs() + CALM_MS;
       }
     }
   }
@@ -226,7 +185,7 @@ final class Judge {
         .allMatch(
             party ->
                 draft.trusts(party)
-                    && accusation.epoch() >= requireNonNullElse(restoredInEpoch.get(party), 0L));
+                    && accusation.epoch() >= probation.restoredIn(party));
   }
 
   private void weighLone(Charge charge, Draft draft) {
@@ -234,7 +193,7 @@ final class Judge {
     PeerId subject = charge.accusation().subject();
     Evidence evidence = charge.accusation().evidence();
     // A firewall can refuse connections too, so an accuser that was wrong before must wait.
-    if (evidence == Evidence.REFUSED && quarrelsOf(accuser) == 0) {
+    if (evidence == Evidence.REFUSED && probation.quarrelsOf(accuser) == 0) {
       decideQuarrel(subject, accuser, draft);
     } else if (self.nowMs() - charge.sinceMs() < LONE_WAIT_MS) {
       return;
@@ -243,7 +202,7 @@ final class Judge {
     } else if (manyAccused || !present.has(subject)) {
       // A member that was only slow has no quarrel with anyone, and must not be removed for one.
       draft.mark(subject, State.SUSPECT);
-    } else if (quarrelsOf(accuser) > quarrelsOf(subject)) {
+    } else if (probation.quarrelsOf(accuser) > probation.quarrelsOf(subject)) {
       decideQuarrel(accuser, subject, draft);
     } else {
       decideQuarrel(subject, accuser, draft);
@@ -251,65 +210,8 @@ final class Judge {
   }
 
   private void decideQuarrel(PeerId loser, PeerId winner, Draft draft) {
-    opponents.put(loser, winner, MEMORY_MS);
+    probation.noteQuarrel(loser, winner);
     draft.mark(loser, State.SUSPECT);
   }
 
-  /** Grants a member's wish to drain, or a suspect's to be restored. */
-  void weigh(Plea plea, Draft draft) {
-    Member member = draft.member(plea.member());
-    Suspicion suspicion = suspicions.get(plea.member());
-    if (member == null || member.state() != State.SUSPECT) {
-      if (plea.state() == State.DRAINING) {
-        draft.mark(plea.member(), State.DRAINING);
-      }
-    } else if (suspicion != null
-        && plea.epoch() >= suspicion.epoch()
-        && quarrelsOf(plea.member()) < MAX_QUARRELS
-        && (fitAgain(plea) || pardon(plea.member(), suspicion))) {
-      draft.mark(plea.member(), plea.state());
-    }
-  }
-
-  /**
-   * While many are accused, few have steady links, and to reach the voters is enough. A suspect
-   * chairs only if no trusted voter answers, and then the suspects are the pool.
-   */
-  private boolean fitAgain(Plea plea) {
-    return plea.steady() || manyAccused || self.is(State.SUSPECT);
-  }
-
-  /**
-   * A suspect that still pleads may be only too starved for steady links. It is believed once, and
-   * only in a pool that has lately been slow, as a peer behind a partial cut pleads too.
-   */
-  private boolean pardon(PeerId member, Suspicion suspicion) {
-    Long pardonedIn = pardons.get(member);
-    boolean due =
-        strain.wary()
-            && clockMs - suspicion.sinceClockMs() >= PARDON_AFTER_MS
-            && (pardonedIn == null || pardonedIn == suspicion.epoch());
-    if (due) {
-      pardons.put(member, suspicion.epoch(), PARDON_MEMORY_MS);
-    }
-    return due;
-  }
-
-  boolean anyOverdue() {
-    return !suspicions.isEmpty() && suspicions.values().stream().anyMatch(this::overdue);
-  }
-
-  private boolean overdue(Suspicion suspicion) {
-    return clockMs - suspicion.sinceClockMs() >= REMOVE_AFTER_MS && !self.is(State.SUSPECT);
-  }
-
-  void removeOverdue(Draft draft) {
-    suspicions.forEach(
-        (id, suspicion) -> {
-          Member member = draft.member(id);
-          if (overdue(suspicion) && member != null && member.state() == State.SUSPECT) {
-            draft.remove(id);
-          }
-        });
-  }
 }

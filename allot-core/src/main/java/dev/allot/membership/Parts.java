@@ -14,7 +14,7 @@ final class Parts {
   final ViewFeed feed;
   final Joiner joiner;
   final Acceptor acceptor;
-  final Judge judge;
+  final Probation probation;
   final Chair chair;
   final Courier courier;
   final Doorman doorman;
@@ -29,8 +29,9 @@ final class Parts {
     feed = new ViewFeed(self, watch::neighbours, install);
     joiner = new Joiner(self);
     acceptor = new Acceptor(self, feed, joiner);
-    judge = new Judge(self, strain, witnesses);
-    chair = new Chair(self, judge, feed, joiner);
+    probation = new Probation(self, strain);
+ Judge judge = new Judge(self, witnesses, probation);
+ chair = new Chair(self, judge, probation, feed, joiner);
     courier = new Courier(self, chair, strain);
     doorman = new Doorman(self, joiner, courier::submit, chair::waitingFor);
     standing = new OwnStanding(self, watch, pulse, courier, feed);

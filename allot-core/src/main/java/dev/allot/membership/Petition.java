@@ -17,7 +17,7 @@ public sealed interface Petition {
   /** A member that cannot reach some other says that it is there itself, before it is accused. */
   record Presence(PeerId member) implements Petition {}
 
-  /** What an accusation rests on. */
+  /** What an accusation rests on, weakest first. */
   enum Evidence {
     /** A neighbour's beats have stopped. */
     SILENT,

@@ -43,7 +43,7 @@ public final class ViewKeeper implements Membership {
     AgreedView stored = self.disk().view();
     if (stored != null) {
       self.hold(stored);
-      parts.judge.viewChanged();
+      parts.probation.viewChanged();
     }
     parts.joiner.start();
     tickedAtMs = self.nowMs();
@@ -66,9 +66,9 @@ public final class ViewKeeper implements Membership {
     parts.watch.tick();
     parts.standing.tick();
     if (!parts.standing.adrift()) {
-      parts.judge.advanceClock(Math.min(elapsedMs, 2 * Watch.TICK_MS));
+      parts.probation.advanceClock(Math.min(elapsedMs, 2 * Watch.TICK_MS));
     }
-    if (parts.judge.anyOverdue()) {
+    if (parts.probation.anyOverdue()) {
       parts.courier.hail();
     }
     if (++ticks % CHORE_TICKS == 0 && parts.chair.keepLinksWarm()) {

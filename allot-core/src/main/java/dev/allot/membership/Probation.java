@@ -1,0 +1,163 @@
+package dev.allot.membership;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+import dev.allot.env.PeerId;
+import dev.allot.membership.Petition.Accusation;
+import dev.allot.membership.Petition.Evidence;
+import dev.allot.membership.Petition.Plea;
+import dev.allot.view.Member;
+import dev.allot.view.Member.State;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** A voter's opinion on the suspects: who is fit again, and whose time is up. */
+final class Probation {
+  /** With the 2 s that suspicion takes, this is 15 s of silence. */
+  private static final long REMOVE_AFTER_MS = 13_000;
+
+  private static final long PARDON_AFTER_MS = 5000;
+  private static final long PARDON_MEMORY_MS = 60_000;
+
+  /** A member that loses this many quarrels in a row is not restored, and so is removed. */
+  private static final int MAX_QUARRELS = 3;
+
+  private static final long MEMORY_MS = 120_000;
+  private static final int MAX_REMEMBERED = 65_536;
+
+  private record Suspicion(long epoch, long sinceClockMs) {}
+
+  private final Self self;
+  private final Strain strain;
+  private final Expiring<PeerId, Long> pardons;
+  private final Expiring<PeerId, Long> restoredInEpoch;
+
+  /** For a member that one other's word alone made suspect: that other. */
+  private final Expiring<PeerId, PeerId> opponents;
+
+  /** How often each member was party to a dispute in which both turned out to be alive. */
+  private final Expiring<PeerId, Integer> quarrels;
+
+  private Map<PeerId, Suspicion> suspicions = new LinkedHashMap<>();
+
+  /** Runs only while a suspect could have been heard: this peer is awake and hears a majority. */
+  private long clockMs;
+
+  Probation(Self self, Strain strain) {
+    this.self = self;
+    this.strain = strain;
+    pardons = new Expiring<>(self, MAX_REMEMBERED);
+    restoredInEpoch = new Expiring<>(self, MAX_REMEMBERED);
+    opponents = new Expiring<>(self, MAX_REMEMBERED);
+    quarrels = new Expiring<>(self, MAX_REMEMBERED);
+  }
+
+  void advanceClock(long elapsedMs) {
+    clockMs += elapsedMs;
+  }
+
+  void viewChanged() {
+    Map<PeerId, Suspicion> before = suspicions;
+    suspicions = new LinkedHashMap<>();
+    if (!self.seated()) {
+      return;
+    }
+    for (Member suspect : self.view().roster().suspects()) {
+      Suspicion known = before.remove(suspect.id());
+      suspicions.put(suspect.id(), known != null ? known : new Suspicion(self.epoch(), clockMs));
+    }
+    before.keySet().stream().filter(id -> self.view().member(id) != null).forEach(this::restored);
+  }
+
+  private void restored(PeerId member) {
+    restoredInEpoch.put(member, self.epoch(), MEMORY_MS);
+    PeerId opponent = opponents.get(member);
+    if (opponent != null) {
+      opponents.remove(member);
+      quarrels.put(member, quarrelsOf(member) + 1, MEMORY_MS);
+      quarrels.put(opponent, quarrelsOf(opponent) + 1, MEMORY_MS);
+    }
+  }
+
+  int quarrelsOf(PeerId member) {
+    return requireNonNullElse(quarrels.get(member), 0);
+  }
+
+  /** Zero unless the member has lately been a suspect. */
+  long restoredIn(PeerId member) {
+    return requireNonNullElse(restoredInEpoch.get(member), 0L);
+  }
+
+  void noteQuarrel(PeerId loser, PeerId winner) {
+    opponents.put(loser, winner, MEMORY_MS);
+  }
+
+  void noteNoQuarrel(PeerId suspect) {
+    opponents.remove(suspect);
+  }
+
+  /** Grants a member's wish to drain, or a suspect's to be restored. */
+  void weigh(Plea plea, boolean manyAccused, Draft draft) {
+    Member member = draft.member(plea.member());
+    Suspicion suspicion = suspicions.get(plea.member());
+    if (member == null || member.state() != State.SUSPECT) {
+      if (plea.state() == State.DRAINING) {
+        draft.mark(plea.member(), State.DRAINING);
+      }
+    } else if (suspicion != null
+        && plea.epoch() >= suspicion.epoch()
+        && quarrelsOf(plea.member()) < MAX_QUARRELS
+        && (fitAgain(plea, manyAccused) || pardon(plea.member(), suspicion))) {
+      draft.mark(plea.member(), plea.state());
+    }
+  }
+
+  /**
+   * While many are accused, few have steady links, and to reach the voters is enough. A suspect
+   * chairs only if no trusted voter answers, and then the suspects are the pool.
+   */
+  private boolean fitAgain(Plea plea, boolean manyAccused) {
+    return plea.steady() || manyAccused || self.is(State.SUSPECT);
+  }
+
+  /**
+   * A suspect that still pleads may be only too starved for steady links. It is believed once, and
+   * only in a pool that has lately been slow, as a peer behind a partial cut pleads too.
+   */
+  private boolean pardon(PeerId member, Suspicion suspicion) {
+    Long pardonedIn = pardons.get(member);
+    boolean due =
+        strain.wary()
+            && clockMs - suspicion.sinceClockMs() >= PARDON_AFTER_MS
+            && (pardonedIn == null || pardonedIn == suspicion.epoch());
+    if (due) {
+      pardons.put(member, suspicion.epoch(), PARDON_MEMORY_MS);
+    }
+    return due;
+  }
+
+  boolean anyOverdue() {
+    return !suspicions.isEmpty() && suspicions.values().stream().anyMatch(this::overdue);
+  }
+
+  private boolean overdue(Suspicion suspicion) {
+    return clockMs - suspicion.sinceClockMs() >= REMOVE_AFTER_MS && !self.is(State.SUSPECT);
+  }
+
+  void removeOverdue(Draft draft) {
+    suspicions.forEach(
+        (id, suspicion) -> {
+          Member member = draft.member(id);
+          if (overdue(suspicion) && member != null && member.state() == State.SUSPECT) {
+            draft.remove(id);
+          }
+        });
+  }
+}
