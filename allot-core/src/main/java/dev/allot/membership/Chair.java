@@ -70,7 +70,7 @@ final class Chair implements Election.Question {
   Chair(Self self, Judge judge, Probation probation, ViewFeed feed, Joiner joiner) {
     this.self = self;
     this.judge = judge;
- this.probation = probation;
+    this.probation = probation;
     this.feed = feed;
     this.joiner = joiner;
     census = new Census(self, this::settle);

@@ -1,16 +1,13 @@
 package dev.allot.membership;
 
-import java.util.Collections;
 import static java.util.Objects.requireNonNull;
-import static java.util.Objects.requireNonNullElse;
 
 import dev.allot.env.PeerId;
 import dev.allot.membership.Petition.Accusation;
 import dev.allot.membership.Petition.Evidence;
-import dev.allot.membership.Petition.Plea;
-import dev.allot.view.Member;
 import dev.allot.view.Member.State;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -109,9 +106,13 @@ final class Judge {
         disputes.merge(accusation.accuser(), 1, Integer::sum);
       }
     }
+    boolean manyBefore = manyAccused;
     manyAccused =
         bySubject.values().stream().filter(against -> ageMs(against) < LONGEST_DISPUTE_MS).count()
             > MANY_ACCUSED;
+    if (manyAccused && !manyBefore) {
+      calmAtMs = self.nowMs() + CALM_MS;
+    }
     List<PeerId> subjects = new ArrayList<>(bySubject.keySet());
     subjects.sort(
         Comparator.comparing(present::has)
@@ -130,18 +131,19 @@ final class Judge {
   private void weigh(PeerId subject, List<Charge> standing, Set<PeerId> accused, Draft draft) {
     Evidence strongest =
         Collections.max(standing.stream().map(charge -> charge.accusation().evidence()).toList());
+    if (strongest != Evidence.REFUSED && sheltered(subject)) {
+      // The far side of a cut is the smaller one, so most of a far member's witnesses accuse it.
+      if (standing.size() > 1 && witnesses.mostAreLostOr(subject, accusers(standing)::contains)) {
+        draft.mark(subject, State.SUSPECT);
+      }
+      return;
+    }
     boolean lastTwo = self.view().roster().trusted() <= 2;
     if (standing.size() == 1 && (strongest != Evidence.SILENT || lastTwo)) {
       weighLone(standing.getFirst(), draft);
       return;
     }
-    boolean suffices =
-        switch (strongest) {
-          case SILENT -> silenceSuffices(subject, standing, accused);
-          case NEEDED -> !sheltered(subject);
-          case REFUSED -> true;
-        };
-    if (suffices) {
+    if (strongest != Evidence.SILENT || silenceSuffices(subject, standing, accused)) {
       probation.noteNoQuarrel(subject);
       draft.mark(subject, State.SUSPECT);
       if (!present.has(subject)) {
@@ -155,7 +157,7 @@ final class Judge {
    * taken from those would move across, and be out of reach until the healing.
    */
   boolean sheltered(PeerId member) {
-    return manyAccused && present.has(member);
+    return manyAccused && present.has(member) && self.nowMs() < calmAtMs;
   }
 
   /** Weighs the word of neighbours, who can work without the subject. */
@@ -166,14 +168,19 @@ final class Judge {
       // One broken link between neighbours harms nothing.
       return !lone && ageMs >= (self.nowMs() >= calmAtMs ? CALM_MS : LONGEST_DISPUTE_MS);
     }
-    Set<PeerId> accusers =
-        standing.stream().map(charge -> charge.accusation().accuser()).collect(Collectors.toSet());
+    Set<PeerId> accusers = accusers(standing);
     // A witness that has fallen silent itself can clear nobody.
     if (witnesses.mostAreLostOr(
         subject, id -> accusers.contains(id) || (accused.contains(id) && !present.has(id)))) {
       return true;
     }
     return manyAccused ? ageMs >= DEFENCE_WAIT_MS : !lone || ageMs >= LONE_WAIT_MS;
+  }
+
+  private static Set<PeerId> accusers(List<Charge> against) {
+    return against.stream()
+        .map(charge -> charge.accusation().accuser())
+        .collect(Collectors.toSet());
   }
 
   private long ageMs(List<Charge> against) {
@@ -183,9 +190,7 @@ final class Judge {
   private boolean counts(Accusation accusation, Draft draft) {
     return Stream.of(accusation.accuser(), accusation.subject())
         .allMatch(
-            party ->
-                draft.trusts(party)
-                    && accusation.epoch() >= probation.restoredIn(party));
+            party -> draft.trusts(party) && accusation.epoch() >= probation.restoredIn(party));
   }
 
   private void weighLone(Charge charge, Draft draft) {
@@ -199,7 +204,7 @@ final class Judge {
       return;
     } else if (self.view().roster().trusted() <= 2) {
       decideQuarrel(subject, accuser, draft);
-    } else if (manyAccused || !present.has(subject)) {
+    } else if (!present.has(subject)) {
       // A member that was only slow has no quarrel with anyone, and must not be removed for one.
       draft.mark(subject, State.SUSPECT);
     } else if (probation.quarrelsOf(accuser) > probation.quarrelsOf(subject)) {
@@ -213,5 +218,4 @@ final class Judge {
     probation.noteQuarrel(loser, winner);
     draft.mark(loser, State.SUSPECT);
   }
-
 }

@@ -102,7 +102,8 @@ final class OwnStanding {
     }
     State wanted = draining ? State.DRAINING : State.UP;
     if (suspect || (draining && !self.is(wanted))) {
-      courier.submit(new Plea(self.id(), self.epoch(), wanted, now - unsteadyAtMs >= holdMs));
+      boolean steady = now - unsteadyAtMs >= holdMs;
+      courier.submit(new Plea(self.id(), self.epoch(), wanted, steady, watch.heardByMost()));
     }
     if (adrift() && now >= nextSearchAtMs) {
       nextSearchAtMs = now + SEARCH_EVERY_MS;

@@ -30,8 +30,8 @@ final class Parts {
     joiner = new Joiner(self);
     acceptor = new Acceptor(self, feed, joiner);
     probation = new Probation(self, strain);
- Judge judge = new Judge(self, witnesses, probation);
- chair = new Chair(self, judge, probation, feed, joiner);
+    Judge judge = new Judge(self, witnesses, probation);
+    chair = new Chair(self, judge, probation, feed, joiner);
     courier = new Courier(self, chair, strain);
     doorman = new Doorman(self, joiner, courier::submit, chair::waitingFor);
     standing = new OwnStanding(self, watch, pulse, courier, feed);

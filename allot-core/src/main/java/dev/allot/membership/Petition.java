@@ -40,8 +40,10 @@ public sealed interface Petition {
    * A member asks for a state other than the one that it has in that epoch.
    *
    * @param steady its neighbours have been answering it
+   * @param heardByMost at least more than half of them do
    */
-  record Plea(PeerId member, long epoch, Member.State state, boolean steady) implements Petition {}
+  record Plea(PeerId member, long epoch, Member.State state, boolean steady, boolean heardByMost)
+      implements Petition {}
 
   /** A member asks to be removed. */
   record Resignation(PeerId member) implements Petition {}

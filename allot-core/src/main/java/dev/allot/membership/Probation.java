@@ -1,22 +1,13 @@
 package dev.allot.membership;
 
-import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
+
 import dev.allot.env.PeerId;
-import dev.allot.membership.Petition.Accusation;
-import dev.allot.membership.Petition.Evidence;
 import dev.allot.membership.Petition.Plea;
 import dev.allot.view.Member;
 import dev.allot.view.Member.State;
-import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /** A voter's opinion on the suspects: who is fit again, and whose time is up. */
 final class Probation {
@@ -120,11 +111,11 @@ final class Probation {
   }
 
   /**
-   * While many are accused, few have steady links, and to reach the voters is enough. A suspect
-   * chairs only if no trusted voter answers, and then the suspects are the pool.
+   * While many are accused, few have steady links, and most of them are enough. A suspect chairs
+   * only if no trusted voter answers, and then the suspects are the pool.
    */
   private boolean fitAgain(Plea plea, boolean manyAccused) {
-    return plea.steady() || manyAccused || self.is(State.SUSPECT);
+    return plea.steady() || (manyAccused && plea.heardByMost()) || self.is(State.SUSPECT);
   }
 
   /**

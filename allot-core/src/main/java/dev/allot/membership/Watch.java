@@ -226,9 +226,16 @@ final class Watch {
   }
 
   boolean steady() {
+    return enough(answering(), neighbours.size());
+  }
+
+  boolean heardByMost() {
+    return 2 * answering() > neighbours.size();
+  }
+
+  private long answering() {
     long sinceMs = self.nowMs() - STEADY_WITHIN_MS - strain.patienceMs();
-    long answering = neighbours.values().stream().filter(l -> l.confirmedSince(sinceMs)).count();
-    return enough(answering, neighbours.size());
+    return neighbours.values().stream().filter(link -> link.confirmedSince(sinceMs)).count();
   }
 
   /** Whether a peer that reaches this many of its neighbours would stay clear of two accusers. */
