@@ -54,10 +54,10 @@ final class Contender {
   private long overShareAtMs;
 
   Contender(Shard shard, Holder holder, LaneClock clock, Rush rush, LaneTree tree, long nowMs) {
-    this.rush = rush;
     this.shard = shard;
     this.holder = holder;
     this.clock = clock;
+    this.rush = rush;
     othersDemand = clock.demand();
     busyAtMs = nowMs;
     overShareAtMs = nowMs - PROMPT_AFTER_MS;
@@ -104,11 +104,16 @@ final class Contender {
             : Math.floor(target);
     holder.purse().holdDeposits(Math.clamp((long) whole - running, 0, waitingSlots));
     standing = Standing.of(running, target, rate, holder.purse().deposits() > 0, prompt);
-    // A slot may be free, but the task would take the peers' time from a lane that is behind.
-    boolean givesWay = standing.urgency() == Urgency.BORROW && congested && clock.aheadOfAnother();
-    if (givesWay || running * clock.holderCount() > rush.limit(holder.lane())) {
+    if (heldBack(running, congested)) {
       waitingSlots = 0;
     }
+  }
+
+  /** Whether its next task must wait, though a slot may be free. */
+  private boolean heldBack(long running, boolean congested) {
+    boolean takesOthersTime =
+        congested && standing.urgency() == Urgency.BORROW && clock.aheadOfAnother();
+    return takesOthersTime || running * clock.holderCount() > rush.limit(holder.lane());
   }
 
   /**

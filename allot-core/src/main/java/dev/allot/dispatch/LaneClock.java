@@ -61,6 +61,10 @@ final class LaneClock {
     if (!backlogged && load.full()) {
       lag.creditWaiting(elapsedMs, load.waiting(lane), rate());
     }
+    spendGrace(elapsedMs);
+  }
+
+  private void spendGrace(long elapsedMs) {
     if (!load.full()) {
       graceMs = GRACE_MS;
     } else {

@@ -3,7 +3,6 @@ package dev.allot.dispatch;
 import dev.allot.env.Context;
 import dev.allot.fair.Standing;
 import dev.allot.fair.Urgency;
-import dev.allot.ledger.Currency;
 import dev.allot.routing.Router;
 import dev.allot.shard.Shard;
 import dev.allot.shard.TaskQueue;
@@ -70,11 +69,11 @@ final class Reporter {
         lanes.add(load);
       }
     }
-    long freeMs = shard.books().balance(Currency.SLOT_TIME) - shard.arrearsMs();
+
     long mintedMs = router.view().charter().mint().mintedMs().get(shard.id());
     return new ShardLoad(
         shard.id(),
-        freeMs,
+        shard.freeMs(),
         mintedMs,
         order.neededSlots(shard),
         claimedSlots,

@@ -75,10 +75,7 @@ final class Treasury {
   }
 
   void give(Shard donor, long neededSlots, DispatchMessage.AskForFunds request) {
-    long units =
-        Math.min(
-            request.units(),
-            surplus(donor.books().balance(Currency.SLOT_TIME) - donor.arrearsMs(), neededSlots));
+    long units = Math.min(request.units(), surplus(donor.freeMs(), neededSlots));
     if (units > 0 && donor.writable()) {
       transfers.pay(donor, Currency.SLOT_TIME, request.shard(), units);
     }

@@ -127,8 +127,9 @@ public final class Shard {
         && queue.holder.purse().canRaise(queue.key().shape().slots() * Purse.DEPOSIT_MS);
   }
 
-  public long arrearsMs() {
-    return claims.arrearsMs();
+  /** The root's slot-time, less what waiting results will be charged. */
+  public long freeMs() {
+    return state.books.balance(Currency.SLOT_TIME) - claims.arrearsMs();
   }
 
   public void grant(TaskQueue queue, List<Slot> slots) {

@@ -41,7 +41,7 @@ class ClosedLoopSharesTest {
     Report report = Simulation.run(WorkloadFile.parse(THIN_LANES));
 
     assertThat(report.violations()).isEmpty();
-    assertThat(report.lanes()).allMatch(lane -> Math.abs(lane.error()) < 0.05);
+    assertThat(report.lanes()).allMatch(lane -> Math.abs(lane.error()) < 0.05 && lane.backlogged());
     assertThat(report.figures().utilisation()).isGreaterThan(0.95);
   }
 
