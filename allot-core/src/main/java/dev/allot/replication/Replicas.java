@@ -194,6 +194,7 @@ public final class Replicas implements Replication {
           fitness.probe(disk, epoch, () -> holdings.forEach(Holding::diskLost), this::advance);
         });
     if (ticks % PROPOSAL_TICKS == 0) {
+      disk.guard(() -> fitness.check(disk));
       proposeAboutOwnDisk();
       makeRoom();
     }

@@ -10,12 +10,15 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.rocksdb.LiveFileMetaData;
 import org.rocksdb.NativeLibraryLoader;
+import org.rocksdb.Options;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
 import org.rocksdb.Slice;
+import org.rocksdb.SstFileReader;
 import org.rocksdb.Status;
 import org.rocksdb.WriteBatch;
 import org.rocksdb.WriteOptions;
@@ -135,6 +138,26 @@ final class Database implements AutoCloseable {
       synced.set(written);
     }
     return true;
+  }
+
+  /** The files of rows that are in use. There are none once it is closed. */
+  synchronized List<Path> tables() {
+    List<LiveFileMetaData> files = closed ? List.of() : db.getLiveFilesMetaData();
+    return files.stream().map(file -> Path.of(file.path(), file.fileName())).toList();
+  }
+
+  /** Checks a whole table against its checksums. It uses nothing that closing frees. */
+  void verify(Path table) {
+    try (var plain = new Options();
+        var reader = new SstFileReader(plain)) {
+      reader.open(table.toString());
+      reader.verifyChecksum();
+    } catch (RocksDBException e) {
+      // A table may have been merged away meanwhile, and a passing error is not damage.
+      if (failure(e).damaged() && tables().contains(table)) {
+        throw failure(e);
+      }
+    }
   }
 
   private DiskException failure(RocksDBException e) {

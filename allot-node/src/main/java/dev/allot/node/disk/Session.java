@@ -17,6 +17,7 @@ final class Session {
   private final NettyLoop loop;
   private final Executor syncer;
   private final Log log;
+  private final Scrub scrub;
 
   private volatile @Nullable DiskException failure;
   private boolean closed;
@@ -33,6 +34,8 @@ final class Session {
     this.loop = loop;
     this.syncer = syncer;
     this.log = log;
+    scrub = new Scrub(database, loop, damage -> failure = damage);
+    scrub.start();
   }
 
   /** After a failed write RocksDB takes no other, and after a failed sync a success is a lie. */
@@ -70,6 +73,7 @@ final class Session {
   /** Unsynced writes may be lost, as in a crash. */
   void close() {
     closed = true;
+    scrub.stop();
     behind.discard();
     database.close();
   }

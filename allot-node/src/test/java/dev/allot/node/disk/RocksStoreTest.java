@@ -199,6 +199,30 @@ class RocksStoreTest {
     expectDamage(harm, "*.sst");
   }
 
+  @Test
+  void damageIsFoundInRowsThatNobodyReads() throws Exception {
+    fill();
+    reopen();
+    test.run(store::close);
+    try (var tables = Files.newDirectoryStream(data.resolve("store"), "*.sst")) {
+      for (Path table : tables) {
+        Harm.HOLED.applyTo(table);
+      }
+    }
+    open();
+
+    TestLoop.eventually(() -> test.call(this::readingElsewhereFindsDamage));
+  }
+
+  private boolean readingElsewhereFindsDamage() {
+    try {
+      assertThat(store.get(END)).isNull();
+      return false;
+    } catch (DiskException e) {
+      return e.damaged();
+    }
+  }
+
   @ParameterizedTest
   @EnumSource(Harm.class)
   void aHarmedIndexOfFilesIsReported(Harm harm) throws Exception {
