@@ -88,13 +88,7 @@ final class Submitter {
   }
 
   private static void check(List<TaskRequest> tasks) {
-    if (tasks.size() > TaskRules.MAX_TASKS_PER_CALL) {
-      throw ApiException.invalid(
-          "tasks: at most "
-              + TaskRules.MAX_TASKS_PER_CALL
-              + " in one request, not "
-              + tasks.size());
-    }
+    TaskRules.checkCount(tasks.size());
     for (int i = 0; i < tasks.size(); i++) {
       String problem = TaskRules.problem(tasks.get(i));
       if (problem != null) {

@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNullElse;
 import com.google.common.base.CharMatcher;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
+import dev.allot.api.ApiException;
 import dev.allot.api.TaskRequest;
 import java.time.Duration;
 import java.util.Collection;
@@ -28,6 +29,14 @@ public final class TaskRules {
   private static final CharMatcher ASCII = CharMatcher.ascii();
 
   private TaskRules() {}
+
+  /** Throws {@link ApiException} if one request may not hold this many tasks. */
+  public static void checkCount(int tasks) {
+    if (tasks > MAX_TASKS_PER_CALL) {
+      throw ApiException.invalid(
+          "tasks: a request takes at most %d, not %d".formatted(MAX_TASKS_PER_CALL, tasks));
+    }
+  }
 
   /**
    * The cause, starting with the field, or null if the task is valid. Its lane is not looked up.

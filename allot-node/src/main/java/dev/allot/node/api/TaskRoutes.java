@@ -17,6 +17,7 @@ import dev.allot.node.http.Access;
 import dev.allot.node.http.Request;
 import dev.allot.node.http.Response;
 import dev.allot.node.http.Route;
+import dev.allot.task.TaskRules;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -57,6 +58,7 @@ final class TaskRoutes {
 
   private static CompletableFuture<Response> submit(Request request) {
     List<TaskRequest> tasks = Request.required(request.json(Batch.class).tasks(), "tasks");
+    TaskRules.checkCount(tasks.size());
 
     for (int i = 0; i < tasks.size(); i++) {
       if (tasks.get(i).lane() == null) {
