@@ -110,7 +110,6 @@ public final class Node implements AutoCloseable {
             .join();
     var snapshot = new PeerSnapshot(peer, state, log);
     loop.execute(() -> loop.closeEveryTurnWith(snapshot::refresh));
-    loop.execute(() -> new HeapKeeper(store).start(loop));
     var leaving = new Departure(peer, loop, log);
 
     Metrics metrics = metricsOf(network);
