@@ -14,6 +14,9 @@ so both start through the same script.
 **The price** is a whole build after every edit: 6 s when the project was small and the machine idle, and 14 s later with
 more code and a busy machine.
 
+[Training the JVM](cold-peers.md) adds about 20 s. It is a step of its own after the build, so that the simulator, which
+gains nothing from it, need not wait.
+
 **Tried.** Six launchers at once made one build. A copy with no `.git` ran in a namespace with no network. With the
 system's JDKs hidden, it installed one through micromamba and built in 28 s; with micromamba hidden too, it printed the
 line to run. That line itself has not been run.
