@@ -51,7 +51,7 @@ Instead each beat carries a byte for each voter: how long ago it was heard, by a
 - **An adaptive timeout never forgot** (swarm seed 847). One receipt that had waited out a pause set the timeout to its 4 s ceiling, and it only fell with further receipts, of which an idle pool has none.
   Later, passing two dead voters took 8 s. The measurement now lapses after 5 s.
 - **A peer that fails with nearly all its neighbours has no second accuser.** The proposer probes it itself, or the rings close and give it new neighbours. Either takes about 3 s more,
-  which shows when a third of 4,000 peers is cut off. Shortening a new link's grace would help, at the risk that one false suspicion on a starved pool sets off the next. It is left as it is.
+  which shows when a third of 4,000 peers is cut off. Shortening a new link's grace would help, at the risk that one false suspicion on a starved pool sets off the next. The next sections cut the first case to 2.2 to 2.9 s.
 
 ## Where a silent failover's time went
 
@@ -67,8 +67,61 @@ The survivors' slots had been passed on to the dead owner, or spent on claims th
 
 The second was not enough, presumably because slots go on being passed to the dead owner until it is suspect. The third costs each worker with a free slot about two messages for each such view. No timeout changed, so a starved pool is as safe from suspicion as before.
 
-Real processes have yet to confirm the gain. The only runs since were at a load average of 140 to 230 on 32 cores, where strained peers give each other longer: the owner was suspect after 2.3 to 3.3 s,
-and 1 run of 12 served within 3 s (2.8 to 4.6 s).
+On real processes that was not enough: `blackbox/run owner-vanishes` took 2.56 to 3.20 s, nearly all of it detection.
+
+## A shorter limit, only where it matters
+
+Replicas notice an owner's silence at most 250 ms before its ring neighbours do, so other witnesses alone gain little. What they add is the knowledge that the silence is costing something.
+A replica that has had traffic in the last second now asks its owner at every tick, and accuses it after 1 s. Idle peers and plain workers keep 2 s, and send nothing more.
+Lowering the limit for all, and letting replicas bench their owner, were only reasoned about. Five real runs, at a load average of 19 to 84 on 32 cores: 1.39, 1.56, 1.63, 1.70 and 1.53 s.
+
+The price showed on starved machines. 20 real peers on 2 cores, false suspicions in each run:
+
+| | With the ahead-of-time cache | Without |
+| --- | --- | --- |
+| Before | | 11 |
+| The shorter limit | 12 | 18 |
+| And a newcomer's seats [double](shard-placement.md) | 5, 1, 1, 4 | 7 |
+| **And its first answer may take 3 s** | 1, 2, 0 | 2 |
+
+We had meant to remember a peer's early stalls for longer. The logs of its timer said otherwise: nearly every false suspicion came 1.5 to 2.2 s after an admission, often with no long stall, before the first link to the newcomer had opened.
+
+200 real peers on 32 one-core machines, before the last row, did worse: about 170 views of suspecting and restoring in 45 s, and three healthy peers of one machine removed. The logs do not say which rule removed them. Two could have:
+a slow peer lost "quarrels" to lone accusers, and its links were never steady enough. Both were changed, and each restored suspect or slow answer now makes a peer wait longer before it accuses.
+With 14 peers on one core neither build suspected anyone, so that run says nothing about the gain.
+
+## A third of 4,000, on busy machines
+
+The [real split](real-machines.md) took over 10 s to suspect, and hundreds of healthy peers with it. The simulator showed both once it charged for handshakes and views, and let the cut spread (`SlowSplit`). They had different causes.
+
+**Slowness came from impatience.** A peer gave a voter 200 ms. With 2,600 peers dialling at once that was too short, so each went on to the next voter, until all voters did nothing but handshakes.
+The wait now grows with the pool, each peer has its own order of voters, and the two chairs come last.
+
+**Healthy suspects came from symmetry.** A machine that the cut has reached has lost a third of its links, while its far neighbours still reach the voters and accuse it. Now a peer that misses a neighbour first says that it is there,
+and those who are heard are judged last.
+
+| The cut spreads over, and links take up to | All suspect, before and after | Healthy suspected | Healthy frozen |
+| --- | --- | --- | --- |
+| 0 s, 10 ms | 17.4 s, 3.3 s | 17, 0 | 2,667, 0 |
+| 0 s, 2 s | 18.7 s, 5.5 s | 36, 0 | 2,667, 0 |
+| 20 s, 10 ms | -3.1 s, 9.7 s | 538, 49 | 210, 0 |
+| 20 s, 2 s | -1.5 s, 11.3 s | 386, 49 | 287, 0 |
+
+Trusting a peer's word for 6 s instead of 2 cut the healthy suspects from 159 to 48, but 9 were removed: their far neighbours lingered, so their links were never steady. While many are accused, most of the links now suffice.
+
+With shards and load on top (`larkspur.json`, links of up to 1 s; the harness was not kept), a sudden cut had left 9 shards serving for 16 s, with starts falling to 3 in 2 s. Now 63 serve after 6 s.
+
+**A spreading cut got better and worse.** Two seeds each; the draws differ between builds.
+
+| | Healthy suspected | Healthy removed | Shards lost beyond those wholly on the far side |
+| --- | --- | --- | --- |
+| Before | 502, 538 | 1, 49 | -1, -1 |
+| Those heard are judged last | 190, 851 | 2, 0 | 7, 3 |
+| They also keep their shards against two accusers | 104, 187 | 0, 0 | 7, 5 |
+| **And against one, unless most neighbours accuse them** | 144, 291 | 0, 0 | 4, 3 |
+
+Far peers now stay trusted for longer, so they are picked as replacements, and a set that is shuffled often enough ends up wholly on one side. That is our reading, and we did not trace it. A replica is still benched after 0.5 s, before its word can arrive.
+Ignoring benches while a cut spreads is the next thing to try.
 
 ## Not done: removing a killed peer early
 

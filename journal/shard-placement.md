@@ -10,7 +10,7 @@ Plain rendezvous hashing, with or without a load cap, was only reasoned about. I
 large pool joins keep taking seats from peers that were doing well. The planner is sticky instead: the hash only breaks ties among the least crowded and least loaded peers, and a healthy seat moves only
 to a strictly better place. Each move lowers a sum, so the planner comes to rest. The price is that placement depends on history, which is harmless because the view carries it.
 
-A planned move swaps one replica of a whole set, so growth takes 4 or 5 views at every size tried. A join moves nothing from 400 peers on.
+A planned move swaps one replica of a whole set, so growth takes 4 to 9 views. A join moves nothing from 400 peers on.
 
 ## Owners
 
@@ -24,6 +24,32 @@ It now counts owners in each window of four.
 
 Searching all members for each of 192 seats took 13 ms a view at 4,000 members and 38 ms at 10,000. A seat that is provably as good as any now skips the search: 0.8 and 1.3 ms, on a shared machine.
 
+## The return of a peer cost more than its death
+
+With a peer killed every 10 s, acknowledgements waited up to 0.85 s, against 6 ms simulated. We expected new TLS links or the voters' syncs. A build that logged each step, on 8 real peers on one 8-core machine, showed neither:
+
+| From the first refused connection | Typical |
+| --- | --- |
+| View chosen | 10 to 20 ms |
+| Half of the dead peer's 24 shards serve | 60 to 100 ms |
+| All of them | 100 to 170 ms; 370 ms the first time |
+| **From the view that admits its successor** until that one's 26 to 36 shards serve | 580 ms |
+
+The planner gave the cold process half of all shards in one view. It now gets one seat, owns that shard next, and doubles its seats from there. Owners are evened out once, when no set is copying.
+The main job with a kill every 10 s, one run each, on one 8-core machine:
+
+| p99 start wait | 8 peers | 16 peers |
+| --- | --- | --- |
+| No faults | 7.4 ms | 7.3 ms |
+| All at once, without the ahead-of-time cache | 531 ms | |
+| All at once | 240 ms | 272 ms |
+| **Doubling** | 60 and 67 ms | 59 ms |
+
+That is still far from twice the healthy figure. Each move stops its shard for 30 to 60 ms, while the newcomer's compiler competes for the cores.
+
+Doubling first made lanes' owners clash more, since a newcomer took the lowest-numbered shards, side by side. Looking into that showed that the test of clashes had been passing by luck: at 32 peers the old planner left a lane with
+only three owners in 28 of 40 draws. Visiting shards in order of reversed bits, and preferring a peer with no seat nearby, brought that to 1 of 40.
+
 ## Still weak
 
-Small pools move more than they must. A peer of 8 holds 24 seats, but its leaving starts 37 terms and a join 44, because owners are evened out in later views.
+Small pools move more than they must. A peer of 8 holds 24 seats, but its leaving starts 35 terms and a join 49, because owners are evened out in later views.

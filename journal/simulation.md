@@ -64,8 +64,10 @@ Seeds name runs of the code of the time. Replayed on later code, they are differ
 Seeds 1 to 100,000 ran on 0935487, with 3.3 million faults and 16.5 million results. None broke a safety check. Two failed on progress:
 
 - **54986.** Peers with different views each took the other for a slot's home, and a network that repeats messages multiplied the slot at every hop. It now lapses after 4 hops and not 16 (45e22e4), which passes that seed on that commit.
-- **15199**, still failing. The power is cut 0.2 ms after the view that takes a pool from three peers to four, and then a voter's disk is wiped. The peers wait for an operator and say why, as a pool of three must.
-  The trial counts the pool as four, and does not act as the operator. Whether the trial or the recovery should change is not settled.
+- **15199.** The power is cut 0.2 ms after the view that takes a pool from three peers to four, and then the only disk that has that view is wiped. The three voters of the view before must recover, with one disk empty.
+  We considered counting the empty disk as heard, as replication does. But if one of the other two were old, and the third had missed a view, an epoch would be decided twice without a word. So the peers are right to wait for an operator,
+  and the trial was wrong to count four. Its first correction believed the peers' status, which would also have excused peers that forgot a view. It now checks that every disk that synced the view was harmed,
+  and that a status asks for `allot recover`. `RecoveryTest` holds the story.
 
 ## Cost
 

@@ -26,8 +26,7 @@ All figures are simulated: 400 peers, 12 minutes, the file's own seed, one run e
 
 ## What the workloads also showed
 
-- In `split` as shipped, one lane neither accepted nor started a task for 87 s. The likely cause is a shard with all three replicas on the smaller side:
-  a closed loop resends the keys that it refuses, until those are all that it has. That was not confirmed.
+- In `split` as shipped, one lane neither accepted nor started a task for 87 s. The cause is in [lost-shard.md](lost-shard.md).
 - A run repeated after a clean leave is counted under `repeat_runs.left`, and is no violation, since the peer was removed. Only `Teeth` fails on it.
 
 ## Checks that were too kind
