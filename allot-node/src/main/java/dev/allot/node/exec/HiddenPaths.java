@@ -35,13 +35,18 @@ final class HiddenPaths {
   void publish() throws IOException {
     Path registry = Folders.claim(registry(), "rwx------");
     for (Path path : own) {
-      String name = Hashing.sha256().hashString(path.toString(), UTF_8).toString();
+
       try {
-        Files.createSymbolicLink(registry.resolve(name), path);
+        Files.createSymbolicLink(registry.resolve(nameOf(path)), path);
       } catch (FileAlreadyExistsException _) {
         // Listed by an earlier start, or by a neighbour with the same key.
       }
     }
+  }
+
+  /** A file name that stands for the path. */
+  static String nameOf(Path path) {
+    return Hashing.sha256().hashString(path.toString(), UTF_8).toString();
   }
 
   /** The listed paths that exist. Links to the others are dropped. */

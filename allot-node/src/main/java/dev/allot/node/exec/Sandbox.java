@@ -73,22 +73,14 @@ final class Sandbox implements AutoCloseable {
     if (isolation != Isolation.NONE) {
       hidden.publish();
     }
-    removeOldCells(folder);
+
     cellScript =
         Folders.replace(
             folder.resolve(isolation.script()),
             Resources.toString(Resources.getResource(Sandbox.class, isolation.script()), UTF_8),
             "r--------");
     blank = Folders.replace(folder.resolve("blank"), "", "---------");
-    // Without mounts, tasks need a way to their folders that avoids the peer's data.
-    cells =
-        switch (isolation) {
-          case NAMESPACES -> Files.createTempDirectory(folder, CELLS_PREFIX);
-          case LANDLOCK ->
-              Files.createTempDirectory(
-                  Folders.claim(landlockCells(), CellFiles.MODE), CELLS_PREFIX);
-          case NONE -> Files.createTempDirectory(CELLS_PREFIX);
-        };
+    cells = createCellsFolder(folder, isolation);
     Folders.create(cells, CellFiles.MODE);
     memory = createMemoryGroup(log);
     slotBytes = memory == null ? 0 : slotBytes(config.slots());
@@ -100,13 +92,21 @@ final class Sandbox implements AutoCloseable {
     return Path.of(HiddenPaths.registry() + "-cells");
   }
 
-  /** Removes what a power cut left, or what the last start's janitor is still removing. */
-  private static void removeOldCells(Path folder) throws IOException {
-    for (Path entry : Folders.list(folder)) {
-      if (entry.getFileName().toString().startsWith(CELLS_PREFIX)) {
+  /** Without mounts, tasks need a way to their folders that avoids the peer's data. */
+  private static Path createCellsFolder(Path own, Isolation isolation) throws IOException {
+    if (isolation == Isolation.NONE) {
+      return Files.createTempDirectory(CELLS_PREFIX);
+    }
+    boolean shared = isolation == Isolation.LANDLOCK;
+    Path parent = shared ? Folders.claim(landlockCells(), CellFiles.MODE) : own;
+    String prefix = shared ? HiddenPaths.nameOf(own) + "-" : CELLS_PREFIX;
+    // What a power cut left, or what the last start's janitor is still removing.
+    for (Path entry : Folders.list(parent)) {
+      if (entry.getFileName().toString().startsWith(prefix)) {
         Folders.wipe(entry);
       }
     }
+    return Files.createTempDirectory(parent, prefix);
   }
 
   private static @Nullable MemoryGroup createMemoryGroup(Log log) {
