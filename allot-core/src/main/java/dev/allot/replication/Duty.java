@@ -20,6 +20,7 @@ final class Duty {
   private final Term term;
   private final Copy copy;
   private final Mender mender;
+  private final PatchRepeats patchRepeats = new PatchRepeats();
   private @Nullable Recovery recovery;
   private @Nullable OwnedLog log;
   private @Nullable Follower follower;
@@ -122,7 +123,9 @@ final class Duty {
     if (log != null) {
       log.askedForPatch(asker, request.from());
     }
-    Source.sendPatch(term, copy, asker, request);
+    if (Source.canPatch(copy, request) && patchRepeats.shouldAnswer(asker, request.request())) {
+      Source.sendPatch(term, copy, asker, request);
+    }
   }
 
   private void repaired() {

@@ -20,12 +20,13 @@ final class Source {
 
   private Source() {}
 
-  static void sendPatch(Term term, Copy copy, PeerId asker, ShardMessage.FetchPatch request) {
+  static boolean canPatch(Copy copy, ShardMessage.FetchPatch request) {
     CopyState state = copy.state();
     boolean stillThere = state.exact() && state.position().equals(request.to());
-    if (!stillThere || request.from() < state.lineage().floor().index()) {
-      return;
-    }
+    return stillThere && request.from() >= state.lineage().floor().index();
+  }
+
+  static void sendPatch(Term term, Copy copy, PeerId asker, ShardMessage.FetchPatch request) {
     List<Footprint> footprints = new ArrayList<>();
     List<Mutation> rows = new ArrayList<>();
     Set<ByteBuffer> read = new HashSet<>();
