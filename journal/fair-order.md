@@ -63,6 +63,42 @@ That is a reading of the workload that flatters us. With those requests 2 s late
 
 The price is traffic: under that workload owners send about 20,000 requests a second in all, as many as their load reports. On steady loads it is 400 to 3,700.
 
+### Two biases that half cancelled
+
+These runs have 64 peers and a 150 s window, in which the ideal scheduler is 2% off. So the table gives the root mean square over the steady lanes, and the mean error of two groups. Seeds 1, 2 and 7, where run:
+
+| Step | RMS | Steady `ads` lanes | On/off lanes |
+| --- | --- | --- | --- |
+| Before (c36c841) | 1.9, 1.9% | +2.4, +1.6% | +2.4, +2.6% |
+| Common lag fades in 25 s, not 5 | 1.8, 2.2, 1.7% | +0.5, −0.5, −0.5% | +3.7, +3.8, +4.1% |
+| An owner's own report is as late as the others' (d59c932) | 1.0, 1.1, 1.4% | +1.3, +1.2, +2.5% | −2.0, −2.3, −3.3% |
+| **Waiting tasks earn credit; a borrowed slot has 32 hops, not 16** (b71ac92) | 1.0, 0.8, 0.8% | +0.3, +1.2, +1.6% | −0.7, −0.9, −1.3% |
+
+I first blamed the bound on debt, but a trace showed the lag far inside it. It showed the common lag swinging by a second, against the rates of the `ads` lanes, whose large siblings come and go.
+Mending that bared the second bias: an owner saw its own holder wake 2 s before the rest, took the lane for content, and charged it nothing. The third row also has a wider audience for requests and a longer least grace.
+
+On the whole file, 400 peers for 10 minutes, a2b3e8f is 0.94, 0.95 and 0.72% off on those seeds, and the ideal 0.91, 0.90 and 0.85%. Ten seeds of 9f44350 had given 2.1 to 3.5%.
+
+With 10 ms added to every hop, the worst error went from 5.5 to 3.4%. Utilisation is then 95%, before and after: slots idle in transit. Cutting the hops to four won 0.15% of it, and put a small lane 43% over.
+
+## Lanes that wake together
+
+On separate machines a lane due 4.9 slots was 37% off. The simulator gave 32% with one seed of `larkspur-400`'s lanes on 64 peers. The lane had started 23 tasks in the first half second, when it took the idle pool for its own, and still ran ten of them two minutes later.
+
+Limiting every lane that wakes on an idle pool would delay every lone burst, and was not built. The limit applies when an owner sees two lanes wake and knows of no load at all (a2b3e8f).
+
+| Worst error, and among lanes due 20 slots | e4617b5 | a2b3e8f |
+| --- | --- | --- |
+| `larkspur-400`'s lanes on 64 peers, 10 minutes, seeds 1, 2, 4 | 13.0, 2.5, 2.5%; 1.1, 0.1, 2.2% | 1.9, 1.5, 1.3%; 0.2, 0.2, 0.1% |
+| `main-job`, seeds 1, 2, 3 | 4.4, 2.9, 3.7%; 0.8, 0.4, 0.8% | 1.2, 0.6, 1.0%; 0.4, 0.1, 0.3% |
+
+Seed 1 was still 13.1% off one commit earlier. The first lane to reach an owner is not limited, nor is a rush on a pool that has some load, nor lanes too few to share an owner.
+`changing-lengths.json` is that last case: if its lane of long tasks wins the start, it is still repaying in the window. Four seeds gave 2.95, 0.13, 0.06 and 0.05%, and 2.49, 1.37, 0.08 and 2.51% at e4617b5.
+
+## Bursts
+
+`bursts.json` stays at 1.5%, against the ideal's 0.6%. The steady lanes get what the bursts miss while they ramp up. Credit for a burst's tail took it only from 1.6 to 1.5%.
+
 ## Tasks at a dead worker
 
 On real processes `smoke.json` was 3.8, 4.8 and 8.5% off. Its killed peer's tasks counted as service until the removal 12 s later, and were then refunded near the end of a 35 s window.
@@ -81,8 +117,8 @@ One seed each, and the differences are within what seeds give. Four stays: one s
 ## A slow feed looked like unfairness
 
 To spare one-core machines, 12b4ec2 gave a follower of the feed one page every 3 ms for each owner: 192 ms on a large pool. `thin-lanes.json` went from under 1% to 56% off, and no test in the suite noticed.
-Its clients keep 1.5 times their share unfinished, so lanes of short tasks ran dry while their results sat unread. 5a4bc7f takes the pacing out: 0.12%.
-Still open: what those lanes left was spread badly, with a few small lanes at one and a half times their due.
+Its clients keep 1.5 times their share unfinished, so lanes of short tasks ran dry while their results sat unread. 5a4bc7f takes the pacing out: 0.12%. `ClosedLoopSharesTest` now fails if the pacing is put back.
+What those lanes left was spread badly, with a few small lanes at one and a half times their due. A borrowed slot has since been given twice the hops, but that case was not run again.
 
 ## Lowering a cap
 

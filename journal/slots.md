@@ -1,6 +1,6 @@
 # Getting a slot to the right task
 
-All figures are simulated.
+Figures are simulated unless they say otherwise.
 
 ## Problem
 
@@ -19,10 +19,30 @@ Asking is the fallback when an owner's spares are gone, so setting the spares to
 
 The plan said 0.5% of the slots. That is 16 for the 12 shards of three watched lanes, and with half a task running on each, a Poisson count says that three at once happens 1.4% of the time. So each owner keeps up to four, within 1.2% of the pool.
 At 3,200 slots that costs 1.2% of utilisation, and at 32,000 0.15%. The table says that the count was too gloomy, as it ignored the fallback: 0.5% is as quick.
-1.2% stays for now, since a real hop costs more than a simulated one and 0.5% has not been timed on real processes. It should be.
+On real processes, with the main job's slots on 10 peers and 8 cores, 0.5% gave a p99 of 7.2 and 10.6 ms at 99.5% utilisation, and 1.2% gave 7.6 and 10.8 ms at 98.9%.
+1.2% stays all the same. Both meet the goal for utilisation, a pool of 84 to 199 slots would have no spare at 0.5%, and with more owners or slower hops the fallback costs more, which was not measured.
 
 **Wrong guess: any lane under its share may take a spare.** The first and last tasks of a burst qualify, and emptied the spares: `bursts.json` had a p99 of 182 ms.
 A lane must now have been under its share for 3 s, with at most 16 slots waiting at that holder (75f477e): 4.1 ms.
+
+**Waves.** When equal tasks of 2 s all ended together, a trickle beside them waited 560 ms at the median on real processes. It had more than 16 waiting at each wave, so no prompt task ever started, and only a start made an owner keep spares. A prompt task that waits now does too (c36c841).
+The story still failed. Each wave looked like a high rate of ends, and the tasks that workers fetched ahead for it took the slots that the spares came back to. Only short runs count toward that rate now (b7073da).
+
+## Loans and a change of term
+
+On real processes `smoke.json` ran at either 86 to 88% or 94%. A plot of busy slots showed a hole of 3 s, the time in which a loan lapses, and not at the kill: it came when the peer returned and shards moved back to it.
+A closing shard drops the claims that it has not sent, and on 40 slots those can be nearly all. Workers recalled their loans only after a failure, because a recall emptied every owner's spares. The simulator's moves are too quick to show it.
+
+Now owners renew what they hold after any change of term, and workers end only the rest (c57e800, ad19c24). On one 8-core machine, two runs at a time:
+
+| `smoke.json`, utilisation | |
+| --- | --- |
+| Before | 94.4, 84.5, 90.6% |
+| With this change alone | 92.7, 91.9%, and no hole |
+| At b71ac92, with other work on failover | 94.5, 95.5, 94.3, 95.2, 94.3, 95.1% |
+
+Keeping the spares also helps while peers are killed. With the main job on 10 real peers and a kill every 10 s, the p99 start wait was 56 ms with the renewals and 90 ms without, one run each, against 8 to 11 ms with no kills.
+There each kill takes a replica from 30% of the shards, so most of what remains is probably the failover itself.
 
 ## Where an unwanted slot goes
 
@@ -35,6 +55,19 @@ Now a slot stops chasing after three hops, and a borrower that is far ahead pass
 
 A 50 ms task leaves its slot idle for a round trip and a commit. The owner cannot know which tasks are short, but the worker knows how fast its tasks end.
 It lends places in line by Little's law: ends a second, times the measured round trip, times 1.5. With long tasks that is none, so nothing needs to be configured. `one-lane.json` runs at 96.5% utilisation with it, and 93.6% without (b233fd7).
+
+On real processes that was not enough, as a round trip varies. With 8 peers of 100 slots on 8 cores, one run each, read from the last 10 s, when the JVMs were warm:
+
+| | Busy slots of 800, in most half seconds |
+| --- | --- |
+| 1.5 round trips | 720 to 770 |
+| That, and an arriving task may take a slot that was just lent | 745 to 780 |
+| **1.5 round trips and 20 ms** (8c67174) | 775 to 796 |
+| Both | 780 to 800 |
+
+Over the whole 30 s all four were at 81 to 83%, since the first 10 s go to compiling. Taking back lent slots was dropped as not worth its code.
+
+A line that is never empty frees no slot. With a watched lane beside such a flood, the p99 start wait went from 4.7 to 45 ms. Letting an owner turn a place in line into a spare gave 36 ms, and starting such tasks first 6.1 ms.
 
 ## Links
 
