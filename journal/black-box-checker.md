@@ -42,6 +42,7 @@ On a shared 32-core machine with a load average of 40 to 200, which matters for 
 | The usage report lost what a shard had served before its owner changed. | After a rolling restart, 357 of a lane's 88,858 slot-ms. The simulator's story of a change of owner passed. Fixed. |
 | A read could show a task `running` in attempt 1, and a later one `waiting` with no attempt. | In 3 of 52 scenarios, where a worker handed its claim back. No attempt number started twice. It is the design, which the manual now states, and the check allows it only while that attempt has not started. |
 | A peer with a zeroed table opened its store, turned ready, and named the damage only when two other peers were destroyed. | 1 run of 3. Nothing was lost. |
+| A peer on a copy of a live member's folder was admitted, and the two removed each other in turn. | 6 of 18 runs, on three builds. The first three runs had passed, so it was first taken for a regression. |
 
 ## Where the checker was wrong
 

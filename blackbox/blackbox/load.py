@@ -10,7 +10,7 @@ from dataclasses import replace
 
 from blackbox.client import Client, outcomes
 from blackbox.record import Call, Json, now
-from blackbox.tasks import Tasks, is_under
+from blackbox.tasks import Tasks, is_in_feed, is_under
 
 MOST_UNFINISHED = 1500
 AUDITOR = "final-audit"
@@ -55,10 +55,10 @@ class Crew:
 class Follower:
     """Follows the result feed with one cursor, through a random peer each time."""
 
-    def __init__(self, urls: list[str], lane: str = "") -> None:
+    def __init__(self, urls: list[str], wanted: dict[str, str]) -> None:
         self._urls = urls
-        self._query = {"wait": "200ms"} | ({"lane": lane} if lane else {})
-        self.lane = lane
+        self._query = {"wait": "200ms"} | wanted
+        self.wanted = wanted
         self.seen: set[str] = set()
 
     def step(self, client: Client, rng: random.Random) -> None:
@@ -86,8 +86,9 @@ class Load:
 
     def watch(self, lanes: list[str]) -> None:
         """Starts the clients that only observe, and the one that settles unknown outcomes."""
-        self.follow("feed", "")
-        self.follow("feed-of-lane", lanes[-1].split("/")[0])
+        self.follow("feed")
+        self.follow("feed-of-lane", lane=lanes[-1].split("/")[0])
+        self.follow("feed-of-job", job=self.tasks.jobs[0])
         self.watchers.add("resender", 0.05, self._resend)
         self.watchers.add("auditor", 0.7, self._audit)
         for index, url in enumerate(self.urls):
@@ -121,8 +122,8 @@ class Load:
             self._stored = {id: r for id, r in self._stored.items() if r["lane"] not in lanes}
             self._recent.clear()
 
-    def follow(self, name: str, lane: str) -> None:
-        self._followers.append(Follower(self.urls, lane))
+    def follow(self, name: str, **wanted: str) -> None:
+        self._followers.append(Follower(self.urls, wanted))
         self.watchers.add(name, 0.05, self._followers[-1].step)
 
     def send(self, client: Client, url: str, requests: list[Json]) -> Call:
@@ -151,7 +152,7 @@ class Load:
 
     def is_settled(self) -> bool:
         return self.is_sure() and not any(
-            id not in follower.seen and is_under(request["lane"], follower.lane)
+            id not in follower.seen and is_in_feed(request, follower.wanted)
             for id, request in self.stored().items()
             for follower in self._followers
         )
@@ -159,7 +160,8 @@ class Load:
     def finish(self, limit_s: float) -> None:
         """Stops sending, waits for every result, and takes the closing reads and audits."""
         self.senders.stop()
-        self.follow("feed-replay", "")
+        self.follow("feed-replay")
+        self.follow("feed-replay-of-job", job=self.tasks.jobs[1])
         self.client.recorder.expect(
             "recovery", wait_until(self.is_settled, limit_s), f"all work ends within {limit_s} s"
         )

@@ -28,6 +28,7 @@ class Tasks:
 
     def __init__(self, prefix: str, effects_file: Path | None) -> None:
         self.prefix = prefix
+        self.jobs = [f"{prefix}job{number}" for number in range(3)]
         self._effects_file = effects_file
         self._numbers = itertools.count()
 
@@ -54,7 +55,7 @@ class Tasks:
         if rng.random() < 0.15:
             options["at_most_once"] = True
         if rng.random() < 0.1:
-            options["job"] = f"{self.prefix}job{rng.randrange(3)}"
+            options["job"] = rng.choice(self.jobs)
         if rng.random() < (0.7 if sleep_ms >= 1000 else 0.15):
             return self.command(lane, sleep_ms, rng.choice([0, 0, 0, 3]), **options)
         return self.synthetic(lane, sleep_ms, **options)
@@ -75,6 +76,11 @@ class Tasks:
 
 def is_under(lane: str, ancestor: str) -> bool:
     return not ancestor or lane == ancestor or lane.startswith(ancestor + "/")
+
+
+def is_in_feed(task: Json, query: dict[str, str]) -> bool:
+    in_job = "job" not in query or query["job"] == task.get("job")
+    return in_job and is_under(task["lane"], query.get("lane", ""))
 
 
 def with_settings(tree: Json, lane: str, **settings: Json) -> Json:

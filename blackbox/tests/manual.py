@@ -298,3 +298,14 @@ def claim_handed_back_unstarted(s: Sample) -> None:
 @breaks("reads_never_go_back")
 def started_attempt_is_forgotten(s: Sample) -> None:
     _steps_back(s, 2.2)
+
+
+@breaks("feed_exactly_once")
+def jobs_feed_skips_a_result(s: Sample) -> None:
+    s.run(2, "a", 5, 6, job="j")["job"] = "j"
+    s.call(100, "GET /v1/results", {"tasks": [], "next": "end"}, actor="feed-of-job", job="j")
+
+
+@allowed
+def jobs_feed_passes_over_others(s: Sample) -> None:
+    s.call(100, "GET /v1/results", {"tasks": [], "next": "end"}, actor="feed-of-job", job="j")

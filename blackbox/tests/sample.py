@@ -36,10 +36,11 @@ class Sample:
         status: int = 200,
         actor: str = "client",
         retry_after: str | None = "1",
+        **query: str,
     ) -> None:
         method, path = request.split()
         answer = (status, reply, retry_after)
-        self.events.append(Call(actor, URL, method, path, {}, body, at, at + 0.1, *answer))
+        self.events.append(Call(actor, URL, method, path, query, body, at, at + 0.1, *answer))
 
     def fail(self, at: float, request: str, status: int, **details: Json) -> None:
         self.call(at, request, {"error": {"code": "c", "message": "m"}}, status=status, **details)

@@ -8,7 +8,7 @@ from blackbox.checks.order import regressions
 from blackbox.history import History, Sighting
 from blackbox.load import AUDITOR
 from blackbox.record import Call
-from blackbox.tasks import is_under
+from blackbox.tasks import is_in_feed
 
 
 def one_id_for_each_key(history: History) -> Iterator[str]:
@@ -92,20 +92,20 @@ def feed_exactly_once(history: History) -> Iterator[str]:
         if call.path == "/v1/results" and call.actor.startswith("feed"):
             followers[call.actor].append(call)
     for name, calls in followers.items():
-        lane = calls[0].query.get("lane", "")
+        query = calls[0].query
         for call in calls:
             if 400 <= call.status < 500 and call.status != 429:
                 yield f"{name}: {history.cite(call)} rejected a fresh cursor: {call.reply}"
         tasks = [task for call in calls if call.status == 200 for task in call.reply["tasks"]]
         counts = Counter(task["id"] for task in tasks if not history.may_forget(task["lane"]))
         for task in tasks:
-            if "result" not in task or not is_under(task["lane"], lane):
+            if "result" not in task or not is_in_feed(task, query):
                 yield f"{name} was given {task}"
         for id, count in counts.items():
             if count > 1:
                 yield f"{name} was given task {id} {count} times"
         for id, task in history.finished.items():
-            if id not in counts and is_under(task["lane"], lane):
+            if id not in counts and is_in_feed(task, query):
                 yield f"{name} was never given task {id}"
 
 

@@ -24,6 +24,9 @@ def task_options(stage: Stage) -> None:
     stage.require("requests", invalid.status == 400, "an unknown lane gets 400")
     misspelt = client.submit(url, [stage.tasks.command("batch", 10, retrys=1)])
     stage.require("requests", misspelt.status == 400, "an unknown field gets 400")
+    for flaw in ({"command": ["echo", "a\0b"]}, {"env": {"a=b": ""}}):
+        unrunnable = client.submit(url, [stage.tasks.command("batch", 10) | flaw])
+        stage.require("requests", unrunnable.status == 400, f"{flaw} gets 400")
     many = client.submit(url, [stage.tasks.synthetic("batch", 10) for _ in range(10_001)])
     stage.require("requests", many.status in (400, 413), "10,001 tasks are too many")
     stranger = replace(client, token="wrong").submit(url, [stage.tasks.command("batch", 10)])
