@@ -1,4 +1,4 @@
-# The store: RocksDB on the loop, syncs beside it
+# The store: RocksDB beside the loop
 
 Figures are from throwaway programs with the real `RocksStore`, on ext4 on a virtual disk that other jobs were also using.
 Medians are usable; tails were not.
@@ -31,7 +31,7 @@ The hints are kept. Those keys were perfectly ordered within a queue, so real ro
 
 Recycling was expected to halve a small sync, which then changes no file size. It gave 309 and 411 µs against 507 and 373,
 which is inside the noise, and it starts only once a first memtable has been flushed, which a quiet peer takes long to
-reach. It is off, and deserves another try on a quiet disk.
+reach. It is off. On a quiet disk an overwrite was no quicker than an append ([the write path](write-path.md)), which is also why inserts later left the loop.
 
 ## When to load the library
 
@@ -45,3 +45,9 @@ the stall could hold up. A store that is already on disk is opened before the pr
 
 The build unpacks the library next to the jars. Unpacking it at run time made loading take 163 ms instead of 40, gives each
 process a copy of its own, and by default leaks that copy at every SIGKILL.
+
+## Damage in rows that nobody reads
+
+The black-box checker zeroed a third of a stopped peer's table. The peer came back, counted as a whole copy, and noticed only when two others were destroyed and it had to be the source.
+A replica reads almost nothing, so checksums on reading protect answers but not the count of copies. Now a thread reads every table at each start and once a day, at a tenth of the disk's time.
+It opens each file by itself, because RocksDB's check of a whole database cannot be interrupted, and closing the store would have had to wait for it.
