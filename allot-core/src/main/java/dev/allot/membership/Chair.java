@@ -215,10 +215,16 @@ final class Chair implements Election.Question {
 
   /** Two peers on copies of one data folder would otherwise replace each other without end. */
   private boolean looksCopied(Member applicant, Draft draft) {
-    return self.admitted()
+    return someMemberRuns()
         && self.view().roster().incumbents(applicant).stream()
             .filter(incumbent -> !incumbent.address().equals(applicant.address()))
             .anyMatch(incumbent -> draft.trusts(incumbent.id()));
+  }
+
+  /** If none does, the whole pool has restarted, and nobody is left to suspect a predecessor. */
+  private boolean someMemberRuns() {
+    return self.admitted()
+        || (election != null && election.answers().values().stream().anyMatch(self.view()::trusts));
   }
 
   @Override

@@ -20,6 +20,8 @@ import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Founding, joining, leaving and the other routine changes. */
 class JoinAndLeaveTest {
@@ -135,17 +137,18 @@ class JoinAndLeaveTest {
     assertThat(pool.latest().epoch()).isEqualTo(epoch);
   }
 
-  @Test
-  void aCopiedDataFolderDoesNotOustTheOriginal() {
-    Pool pool = Pool.running(6, 5);
+  @ParameterizedTest
+  @CsvSource({"5, 3", "5, 0", "4, 0", "3, 0"})
+  void aCopiedDataFolderDoesNotOustTheOriginal(int size, int place) {
+    Pool pool = Pool.running(6, size);
     Machine copy = pool.world.addMachine();
-    copy.disk().restore(pool.voter(3).disk().snapshot());
+    copy.disk().restore(pool.voter(place).disk().snapshot());
     pool.start(copy);
     pool.world.runForMs(20_000);
     assertThat(pool.agreement.removed()).isEmpty();
     assertThat(pool.host(copy).keeper().waitingFor()).anyMatch(why -> why.contains("copied from"));
 
-    pool.voter(3).crash();
+    pool.voter(place).crash();
     pool.settlesWithinMs(2000);
   }
 
