@@ -62,7 +62,8 @@ These are medians of 11 calls, taken in turn on an otherwise quiet 8-core machin
 | Reflection through the JVM, with no generated code | 263 ms | 241 ms |
 | The cache itself, after all of these | 443 ms | 238 ms; 251 from a checkout |
 
-A bare JVM took 44 ms beside the last row. Most other commands took 214 to 259 ms, `--help` 308, and `ledger`, which waits for
+A bare JVM took 44 ms beside the last row. Later, when it took 21, that row was 223, 117 and 126 ms.
+At the slower speed, most other commands took 214 to 259 ms, `--help` 308, and `ledger`, which waits for
 the pool, 339. Much of what is left is the JDK generating a proxy class for each kind of annotation, which the cache cannot hold.
 
 ## Only reasoned about

@@ -3,7 +3,7 @@
 **Problem.** The same flags must give an idle peer 100 MB, a lightly loaded one short pauses, and a busy one a cheap
 collector.
 
-Everything here ran on real processes on a 32-core machine that other jobs kept at a load between 28 and 180, one run each.
+The first three sections and the first table of memory ran on real processes on a 32-core machine that other jobs kept at a load between 28 and 180, one run each.
 Memory figures hold up under that, pauses and CPU only roughly, and start waits not at all.
 
 - *Idle*: a peer with no replica in a pool of five or six, about 25 s after it joined.
@@ -14,7 +14,7 @@ Memory figures hold up under that, pauses and CPU only roughly, and start waits 
 
 | light load, machine at 68 to about 110 | median young pause | resident, median |
 | --- | --- | --- |
-| **Serial, 6 MB young** | 3.4 ms | 193 MB |
+| Serial, 6 MB young | 3.4 ms | 193 MB |
 | G1, 5 ms goal | 9.8 ms | 217 MB |
 | ZGC | none to speak of | 480 MB; 1,100 MB when busy |
 
@@ -30,10 +30,10 @@ their 5 MB and filled 400 MB with garbage.
 | --- | --- | --- | --- | --- |
 | Serial, left alone | 23,800 | 15% | 622 MB | 105 MiB |
 | Parallel with one thread, which adapts by itself | 24,600 | 2% | 281 MB | 118 MiB |
-| **Serial, and a full collection when the heap has doubled** | 24,800 | 2% | 299 MB | 105 MiB |
+| Serial, and a full collection when the heap has doubled | 24,800 | 2% | 299 MB | 105 MiB |
 
-`HeapKeeper` is those few lines. Each busy peer had one such collection, of 60 to 90 ms. Parallel needs no code and is as
-good when busy, so it is the one to take if 13 MiB on idle peers stop mattering.
+`HeapKeeper` was those few lines. Each busy peer had one such collection, of 60 to 90 ms. Parallel needed no code and was as
+good when busy, but cost idle peers 13 MiB. It won [later](#the-parallel-collector-after-all).
 
 ## Compiler
 
@@ -59,9 +59,46 @@ hundreds of peers on one machine, add `-XX:TieredStopAtLevel=1`.
 The first step was nearly all compiler scratch memory that malloc had kept. The target of 100 MB is missed. What is left is
 the JVM's library and class archive (32 MiB), about 30 MiB of metadata for 5,500 classes, 14 of heap and 6 of code.
 
-An ahead-of-time cache, trained on a real peer, halved the main thread's start (1.4 s of CPU to 0.7) and cut the protocol
-thread's first half minute from 1.1 s to 0.6. It added 11 MiB resident, and needs a training run in every build, so it is not
-used. It is the next thing to try for 4,000 peers starting together.
+An idle peer's protocol thread woke 14 times a second and took 1.2% of a core after 25 s, and 0.55% after 200 s.
 
-An idle peer's protocol thread woke 14 times a second and took 1.2% of a core after 25 s, and 0.55% after 200 s, once more
-of it had been compiled.
+The [ahead-of-time cache](cold-peers.md) then made the miss larger, and I took that for the sake of failover and start-up.
+
+| idle, in MiB | resident | proportional share, with others like it |
+| --- | --- | --- |
+| No cache, C1 only | 93 to 95 | 67 to 69 |
+| No cache | 105 to 109 | 76 to 82 |
+| A cache of classes that are not linked, and so without profiles | 108 | |
+| The cache, without compact object headers | 114 | |
+| The cache, Serial | 116 to 122 | 69 to 71 |
+| **The cache, Parallel** | 119 to 121 | 71 to 76 |
+
+Only C1 alone meets the target, and it loses 37% of throughput. The cache's file is resident whole, 55 MiB, and half of that is clean
+pages that peers on one machine share. Unmapping those after the start would lower the figure and free nothing that the kernel
+cannot already take, so I did not.
+
+With the JVM's own timers slowed, the whole idle process takes 0.37 to 0.43% of a core in its sixth and seventh minutes. In its third,
+20-second samples ranged from 0.36 to 1.45%, as C2 was still at work.
+
+A peer that serves HTTPS also kept 6 MB of Bouncy Castle's jar digests on the heap. The build now removes them.
+
+## The parallel collector after all
+
+These ran as in [cold peers](cold-peers.md): compare only within a row.
+
+I first kept Serial and gave peers with replicas a larger young generation. That traded many pauses for longer ones: 1.3 ms at 5 MB,
+about 4 ms with 70% of the heap free, and 11 ms with 85% (`b7d6898`), on a host that was slower for the last two. Busy peers stood
+still for a tenth of their time.
+
+| | Serial with `HeapKeeper` (`89ebfc6`) | **Parallel, 3 threads** |
+| --- | --- | --- |
+| Light, two pairs: median young pause | 3.9, 4.5 ms | 1.5, 1.8 ms |
+| The same: median wait | 5.6, 6.8 ms | 3.6, 4.8 ms |
+| The same: p99 wait | 14.2, 19.2 ms | 11.5, 14.9 ms |
+| Busy, slow host, both with `HeapKeeper`: tasks a second | 39,000, 38,400 | 42,600, 44,000 |
+| Busy, no limit on the young generation | 40,000; 517 MiB | 39,700; 1,060 MiB |
+| Busy, fast host, young generation of at most 128 MB | 83,000; 607 MiB | 85,900, 86,700; 710 MiB |
+| Three peers on one core: median young pause | 1.7 ms | 3.7 ms |
+
+For the last row's sake the JVM now picks the number of threads, and takes one on one core. One busy run with that gave 82,800 a second,
+so the sure gain is in the pauses, not in throughput. Huge pages saved 3 to 8% of the protocol thread for 10 MiB, and promoting
+survivors sooner gained 3 to 5% with no less time in pauses. Both were within the noise, and neither is used.
