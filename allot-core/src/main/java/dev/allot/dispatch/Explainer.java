@@ -47,10 +47,7 @@ final class Explainer {
     if (eligible == 0) {
       return say(
           Explanation.Cause.NO_ELIGIBLE_PEER,
-          "None of the %d peers has %d slots and the labels %s.",
-          view.members().size(),
-          shape.slots(),
-          shape.labels());
+          "None of the %d peers has %s.", view.members().size(), describe(shape));
     }
     long ahead = contender.shard.tasks().tasksAhead(task) * lane.shards().size();
     Lane cap = permits.blockingCap(contender, shape.slots());
@@ -70,7 +67,10 @@ final class Explainer {
           contender.shard.id());
     }
 
-    long running = load.running(lane.id());
+    return explainPlaceInLine(contender, lane, load.running(lane.id()), ahead, eligible);
+}
+
+private static Explanation explainPlaceInLine(Contender contender, Lane lane, long running, long ahead, long eligible) {
     double due = contender.clock.rate();
     if (contender.standing.urgency() == Urgency.BORROW && running > due) {
       return say(
@@ -97,7 +97,12 @@ final class Explainer {
         eligible);
   }
 
-  @FormatMethod
+  private static String describe(Shape shape) {
+String slots = shape.slots() == 1 ? "a slot" : shape.slots() + " slots";
+return shape.labels().isEmpty() ? slots : slots + " and the labels " + shape.labels();
+}
+
+@FormatMethod
   private static Explanation say(Explanation.Cause cause, String format, Object... values) {
     return new Explanation(cause, String.format(Locale.ROOT, format, values));
   }

@@ -76,8 +76,7 @@ final class SlotStock {
   void viewChanged() {
     newcomers.viewChanged(router.view(), router.owners().contains(context.self()));
     if (terms.sawNewTerm()) {
-      // Between the time at which workers start to doubt their loans and that at which they end
-      // them.
+      // After workers start to doubt their loans, and before they end them.
       context.loop().afterMs(2 * TermWatch.SPREAD_MS, () -> renew(_ -> true));
     }
     firm.removeIf(slot -> !router.takesTasks(slot.worker()));

@@ -147,8 +147,7 @@ public final class Gateway {
       reply.ok(known.lane());
       return;
     }
-    // If the voters cannot be asked, the failure is "unavailable", and the client tries another
-    // peer.
+    // If the voters cannot be asked, this fails as unavailable, so the client tries another peer.
     fresh.then(
         reply,
         view -> {

@@ -20,6 +20,6 @@ public record Change(byte[] key, byte @Nullable [] before, byte @Nullable [] aft
   }
 
   public int bytes() {
-    return Outbox.bytesOf(key, after) + (before == null ? 0 : before.length);
+    return RowBytes.of(key, after) + (before == null ? 0 : before.length);
   }
 }

@@ -15,7 +15,6 @@ final class Outbox {
   /** A parcel that has grown past this leaves early, to stay under the network's limit. */
   private static final int PARCEL_BYTES = 4 << 20;
 
-  private static final int ROW_OVERHEAD_BYTES = 8;
 
   private final Context context;
   private final Map<PeerId, Parcel> parcels = new LinkedHashMap<>();
@@ -35,18 +34,7 @@ final class Outbox {
     this.context = context;
   }
 
-  /** About how much room the rows take, on the wire or in memory. */
-  static int bytesOf(List<Mutation> rows) {
-    int bytes = 0;
-    for (int i = 0; i < rows.size(); i++) {
-      bytes += bytesOf(rows.get(i).key(), rows.get(i).value());
-    }
-    return bytes;
-  }
 
-  static int bytesOf(byte[] key, byte @Nullable [] value) {
-    return ROW_OVERHEAD_BYTES + key.length + (value == null ? 0 : value.length);
-  }
 
   void post(PeerId to, Address address, ShardMessage message, int bytes) {
     Parcel parcel = parcels.get(to);

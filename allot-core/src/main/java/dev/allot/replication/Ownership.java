@@ -20,18 +20,18 @@ final class Ownership {
   /** A lane lives on four consecutive shards. */
   static final int LANE_REACH = 3;
 
-  private final List<Draft> drafts;
-  private final List<Draft> movable;
+  private final List<SetDraft> drafts;
+  private final List<SetDraft> movable;
   private final Multiset<PeerId> owned = LinkedHashMultiset.create();
 
-  Ownership(List<Draft> drafts, List<Draft> movable) {
+  Ownership(List<SetDraft> drafts, List<SetDraft> movable) {
     this.drafts = drafts;
     this.movable = movable;
     drafts.forEach(draft -> owned.add(draft.owner()));
   }
 
   /** Gives the shard to a replica that can open it at once, if there is one. */
-  void appoint(Draft draft) {
+  void appoint(SetDraft draft) {
     PeerId present = draft.owner();
     Comparator<Seat> order =
         Comparator.comparing((Seat seat) -> !seat.whole())
@@ -43,7 +43,7 @@ final class Ownership {
 
   /** Gives a newcomer its first shard early, while few others would wait for its cold code. */
   void introduce() {
-    for (Draft draft : movable) {
+    for (SetDraft draft : movable) {
       for (Seat seat : draft.seats()) {
         if (owned.count(seat.id()) == 0 && owned.count(draft.owner()) > 1) {
           hand(draft, seat.id());
@@ -61,7 +61,7 @@ final class Ownership {
         improved |= shed(peer);
       }
       if (!improved) {
-        for (Draft draft : movable) {
+        for (SetDraft draft : movable) {
           improved |= separate(draft);
         }
       }
@@ -70,10 +70,10 @@ final class Ownership {
 
   /** Passes one shard's worth along a chain of sets to a peer that owns at least two fewer. */
   private boolean shed(PeerId from) {
-    Map<PeerId, Draft> reachedBy = new HashMap<>();
+    Map<PeerId, SetDraft> reachedBy = new HashMap<>();
     Deque<PeerId> frontier = new ArrayDeque<>(List.of(from));
     while (owned.count(from) > 1 && !frontier.isEmpty()) {
-      for (Draft draft : ownedBy(frontier.remove())) {
+      for (SetDraft draft : ownedBy(frontier.remove())) {
         for (Seat seat : draft.seats()) {
           PeerId peer = seat.id();
           if (peer.equals(from) || reachedBy.putIfAbsent(peer, draft) != null) {
@@ -90,9 +90,9 @@ final class Ownership {
     return false;
   }
 
-  private void handAlong(Map<PeerId, Draft> reachedBy, PeerId last) {
+  private void handAlong(Map<PeerId, SetDraft> reachedBy, PeerId last) {
     PeerId taker = last;
-    for (Draft draft = reachedBy.get(taker); draft != null; draft = reachedBy.get(taker)) {
+    for (SetDraft draft = reachedBy.get(taker); draft != null; draft = reachedBy.get(taker)) {
       PeerId giver = draft.owner();
       hand(draft, taker);
       taker = giver;
@@ -100,7 +100,7 @@ final class Ownership {
   }
 
   /** Moves a shard away from its neighbours' owner, in exchange for another if need be. */
-  private boolean separate(Draft draft) {
+  private boolean separate(SetDraft draft) {
     PeerId giver = draft.owner();
     int before = clashes(draft, giver);
     for (Seat seat : draft.seats()) {
@@ -120,7 +120,7 @@ final class Ownership {
   }
 
   private boolean handOneBack(PeerId from, PeerId to, int gain) {
-    for (Draft other : ownedBy(from)) {
+    for (SetDraft other : ownedBy(from)) {
       boolean seated = other.seats().stream().anyMatch(seat -> seat.id().equals(to));
       if (seated && clashes(other, to) - clashes(other, from) < gain) {
         hand(other, to);
@@ -130,15 +130,15 @@ final class Ownership {
     return false;
   }
 
-  private List<Draft> ownedBy(PeerId peer) {
+  private List<SetDraft> ownedBy(PeerId peer) {
     return movable.stream().filter(draft -> draft.owner().equals(peer)).toList();
   }
 
   /** How many nearby shards the peer owns, with the nearest weighing most. */
-  private int clashes(Draft draft, PeerId peer) {
+  private int clashes(SetDraft draft, PeerId peer) {
     int clashes = 0;
     for (int offset = -LANE_REACH; offset <= LANE_REACH; offset++) {
-      Draft near = drafts.get(Math.floorMod(draft.shard() + offset, drafts.size()));
+      SetDraft near = drafts.get(Math.floorMod(draft.shard() + offset, drafts.size()));
       if (near != draft && near.owner().equals(peer)) {
         clashes += LANE_REACH + 1 - Math.abs(offset);
       }
@@ -146,7 +146,7 @@ final class Ownership {
     return clashes;
   }
 
-  private void hand(Draft draft, PeerId taker) {
+  private void hand(SetDraft draft, PeerId taker) {
     owned.remove(draft.owner());
     draft.makeOwner(taker);
     owned.add(taker);

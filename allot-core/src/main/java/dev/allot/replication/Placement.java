@@ -58,7 +58,7 @@ final class Placement {
     }
   }
 
-  Placement(Collection<Member> members, Set<PeerId> benched, List<Draft> drafts) {
+  Placement(Collection<Member> members, Set<PeerId> benched, List<SetDraft> drafts) {
     Map<String, Machine> machines = new HashMap<>();
     Map<String, Integer> zones = new HashMap<>();
     for (Member member : members) {
@@ -82,16 +82,16 @@ final class Placement {
     leastMachineLoad = fit.stream().mapToInt(node -> node.machine.load).min().orElse(0);
   }
 
-  boolean allFit(Draft draft) {
+  boolean allFit(SetDraft draft) {
     return nodesOf(draft).stream().filter(node -> node.fit).count() == ReplicaSet.COPIES;
   }
 
-  void found(Draft draft) {
+  void found(SetDraft draft) {
     seat(draft, fill(draft, new ArrayList<>()));
   }
 
   /** Replaces the replicas that cannot serve. A set that cannot be filled stays as it is. */
-  void repair(Draft draft) {
+  void repair(SetDraft draft) {
     if (allFit(draft) || reachable.size() < ReplicaSet.COPIES) {
       return;
     }
@@ -103,7 +103,7 @@ final class Placement {
   }
 
   /** Swaps one replica of a new pool, which has no history and no work to hold up. */
-  boolean improveAtOnce(Draft draft) {
+  boolean improveAtOnce(SetDraft draft) {
     return improve(draft, _ -> true);
   }
 
@@ -111,12 +111,12 @@ final class Placement {
    * Swaps one replica of a running pool. A peer's seats at most double in one step, because its
    * first ones run cold code, and every shard that it has by then waits for that.
    */
-  void improveGently(Draft draft) {
+  void improveGently(SetDraft draft) {
     improve(draft, taker -> taker.copying < Math.max(1, taker.load - taker.copying));
   }
 
   /** Swaps one replica, if that spreads the duties better. The owner goes last. */
-  private boolean improve(Draft draft, Predicate<Node> ready) {
+  private boolean improve(SetDraft draft, Predicate<Node> ready) {
     List<Node> seated = nodesOf(draft);
     for (Node leaving : seated.reversed()) {
       List<Node> rest = new ArrayList<>(seated);
@@ -153,7 +153,7 @@ final class Placement {
   }
 
   /** A draining or benched replica still works, so it stays while the set needs its history. */
-  private void dropOneUnfit(Draft draft, List<Node> kept) {
+  private void dropOneUnfit(SetDraft draft, List<Node> kept) {
     if (kept.containsAll(fit)) {
       return;
     }
@@ -166,7 +166,7 @@ final class Placement {
     }
   }
 
-  private List<Node> fill(Draft draft, List<Node> chosen) {
+  private List<Node> fill(SetDraft draft, List<Node> chosen) {
     List<Node> returned = fit.stream().filter(node -> heldWhole(draft, node)).toList();
     for (List<Node> candidates : List.of(returned, fit, reachable)) {
       while (chosen.size() < ReplicaSet.COPIES) {
@@ -180,7 +180,7 @@ final class Placement {
     return chosen;
   }
 
-  private static boolean heldWhole(Draft draft, Node node) {
+  private static boolean heldWhole(SetDraft draft, Node node) {
     long disk = node.member.disk();
     for (Seat seat : draft.base().seats()) {
       if (seat.disk() == disk) {
@@ -248,14 +248,14 @@ final class Placement {
     return crowding;
   }
 
-  private void seat(Draft draft, List<Node> chosen) {
+  private void seat(SetDraft draft, List<Node> chosen) {
     List<Seat> seats = chosen.stream().map(node -> seatOf(draft, node)).toList();
     count(draft, -1);
     draft.reseat(seats);
     count(draft, 1);
   }
 
-  private static Seat seatOf(Draft draft, Node node) {
+  private static Seat seatOf(SetDraft draft, Node node) {
     Member member = node.member;
     return draft.seats().stream()
         .filter(seat -> seat.id().equals(member.id()))
@@ -264,7 +264,7 @@ final class Placement {
             () -> new Seat(member.id(), member.disk(), member.address(), heldWhole(draft, node)));
   }
 
-  private List<Node> nodesOf(Draft draft) {
+  private List<Node> nodesOf(SetDraft draft) {
     List<Node> seated = new ArrayList<>();
     for (Seat seat : draft.seats()) {
       Node node = nodes.get(seat.id());
@@ -275,7 +275,7 @@ final class Placement {
     return seated;
   }
 
-  private void count(Draft draft, int change) {
+  private void count(SetDraft draft, int change) {
     for (Seat seat : draft.seats()) {
       Node node = nodes.get(seat.id());
       if (node != null) {

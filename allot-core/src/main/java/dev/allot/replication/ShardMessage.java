@@ -31,8 +31,8 @@ public sealed interface ShardMessage {
   record Patch(int shard, long term, long request, List<Footprint> footprints, List<Mutation> rows)
       implements ShardMessage {
     long bytes() {
-      return Outbox.bytesOf(rows)
-          + footprints.stream().mapToLong(each -> Outbox.bytesOf(each.overwritten())).sum();
+      return RowBytes.of(rows)
+          + footprints.stream().mapToLong(each -> RowBytes.of(each.overwritten())).sum();
     }
   }
 

@@ -22,11 +22,11 @@ import java.util.stream.IntStream;
  */
 public final class ShardPlanner {
   private final long epoch;
-  private final List<Draft> drafts;
+  private final List<SetDraft> drafts;
   private final Placement placement;
 
   private ShardPlanner(
-      List<Draft> drafts, Collection<Member> members, Set<PeerId> benched, long epoch) {
+      List<SetDraft> drafts, Collection<Member> members, Set<PeerId> benched, long epoch) {
     this.epoch = epoch;
     this.drafts = drafts;
     this.placement = new Placement(members, benched, drafts);
@@ -35,13 +35,13 @@ public final class ShardPlanner {
   public static ShardTable founding(int shards, Collection<Member> members, long epoch) {
     checkArgument(members.size() >= ReplicaSet.COPIES, "a pool needs at least 3 peers");
     ReplicaSet vacant = ReplicaSet.founding(epoch, List.of());
-    List<Draft> drafts = IntStream.range(0, shards).mapToObj(s -> new Draft(s, vacant)).toList();
+    List<SetDraft> drafts = IntStream.range(0, shards).mapToObj(s -> new SetDraft(s, vacant)).toList();
     Placement placement = new Placement(members, Set.of(), drafts);
     drafts.forEach(placement::found);
     boolean moved = true;
     while (moved) {
       moved = false;
-      for (Draft draft : drafts) {
+      for (SetDraft draft : drafts) {
         moved |= placement.improveAtOnce(draft);
       }
     }
@@ -57,8 +57,8 @@ public final class ShardPlanner {
       Collection<Member> members,
       List<ShardAmendment> amendments,
       long newEpoch) {
-    List<Draft> drafts =
-        IntStream.range(0, previous.count()).mapToObj(s -> new Draft(s, previous.set(s))).toList();
+    List<SetDraft> drafts =
+        IntStream.range(0, previous.count()).mapToObj(s -> new SetDraft(s, previous.set(s))).toList();
     Set<PeerId> benched = new TreeSet<>(previous.benched());
     for (ShardAmendment amendment : amendments) {
       int shard = amendment.shard();
@@ -73,7 +73,7 @@ public final class ShardPlanner {
   }
 
   private static void amend(
-      Draft draft, ShardAmendment amendment, Set<PeerId> benched, int members) {
+      SetDraft draft, ShardAmendment amendment, Set<PeerId> benched, int members) {
     switch (amendment) {
       case ShardAmendment.Whole _ -> draft.markWhole();
       case ShardAmendment.Lacks lacks -> draft.markLacking(lacks.replica());
@@ -98,19 +98,19 @@ public final class ShardPlanner {
             Comparator.comparing(draft -> Integer.reverse(draft.shard()), Integer::compareUnsigned))
         .forEach(placement::improveGently);
     Ownership ownership = new Ownership(drafts, movable());
-    drafts.stream().filter(Draft::needsOwner).forEach(ownership::appoint);
+    drafts.stream().filter(SetDraft::needsOwner).forEach(ownership::appoint);
     if (drafts.stream().noneMatch(this::moving)) {
       ownership.spread();
     }
     return drafts.stream().map(draft -> draft.finish(epoch)).toList();
   }
 
-  private List<Draft> movable() {
+  private List<SetDraft> movable() {
     return drafts.stream().filter(draft -> draft.settled() && placement.allFit(draft)).toList();
   }
 
   /** Owners that were evened out while sets still move would have to be evened out again. */
-  private boolean moving(Draft draft) {
+  private boolean moving(SetDraft draft) {
     return draft.changed()
         || (!draft.settled() && placement.allFit(draft) && draft.base().waiting() == null);
   }

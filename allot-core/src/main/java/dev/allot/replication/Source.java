@@ -47,7 +47,7 @@ final class Source {
 
   private static int readRows(
       Term term, Footprint footprint, Set<ByteBuffer> read, List<Mutation> rows) {
-    int bytes = Outbox.bytesOf(footprint.overwritten());
+    int bytes = RowBytes.of(footprint.overwritten());
     for (Mutation touched : footprint.overwritten()) {
       byte[] key = touched.key();
       if (read.add(ByteBuffer.wrap(key))) {
@@ -72,6 +72,6 @@ final class Source {
         asker,
         new ShardMessage.History(
             term.shard(), term.number(), copy.position(), request.from(), next, rows),
-        Outbox.bytesOf(rows));
+        RowBytes.of(rows));
   }
 }

@@ -34,7 +34,7 @@ final class Claims {
   private final ShardState state;
   private final Backlog backlog;
   private final Results results;
-  private final Outbox outbox;
+  private final WorkerOrders outbox;
   private final Loop loop;
 
   /** The requests of claims granted in this term, which saves reading them again. */
@@ -50,7 +50,7 @@ final class Claims {
 
   private record Unconfirmed(TaskRef task, long sinceMs) {}
 
-  Claims(ShardState state, Backlog backlog, Results results, Outbox outbox, Loop loop) {
+  Claims(ShardState state, Backlog backlog, Results results, WorkerOrders outbox, Loop loop) {
     this.state = state;
     this.backlog = backlog;
     this.results = results;

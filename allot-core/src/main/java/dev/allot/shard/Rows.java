@@ -36,7 +36,7 @@ final class Rows {
   }
 
   static byte[] task(TaskRef task) {
-    return ByteBuffer.allocate(13).put(TASK).putInt(task.queue()).putLong(task.index()).array();
+    return ByteBuffer.allocate(1 + Integer.BYTES + Long.BYTES).put(TASK).putInt(task.queue()).putLong(task.index()).array();
   }
 
   static byte[] key(int lane, String key) {
@@ -44,7 +44,7 @@ final class Rows {
   }
 
   static byte[] queue(int lane, String job, int queue) {
-    return named(QUEUE, lane, job, 5).put((byte) 0).putInt(queue).array();
+    return named(QUEUE, lane, job, 1 + Integer.BYTES).put((byte) 0).putInt(queue).array();
   }
 
   static byte[] afterQueuesOf(int lane) {
@@ -52,11 +52,11 @@ final class Rows {
   }
 
   private static byte[] numbered(byte kind, long number) {
-    return ByteBuffer.allocate(9).put(kind).putLong(number).array();
+    return ByteBuffer.allocate(1 + Long.BYTES).put(kind).putLong(number).array();
   }
 
   private static ByteBuffer named(byte kind, int lane, String name, int moreBytes) {
     byte[] text = name.getBytes(UTF_8);
-    return ByteBuffer.allocate(5 + text.length + moreBytes).put(kind).putInt(lane).put(text);
+    return ByteBuffer.allocate(1 + Integer.BYTES + text.length + moreBytes).put(kind).putInt(lane).put(text);
   }
 }

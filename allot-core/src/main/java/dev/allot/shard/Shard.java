@@ -37,7 +37,7 @@ public final class Shard {
   private final ShardState state;
   private final Backlog backlog;
   private final Results results;
-  private final Outbox outbox;
+  private final WorkerOrders outbox;
   private final Claims claims;
   private final Tasks tasks;
   private final History history;
@@ -60,7 +60,7 @@ public final class Shard {
     backlog = new Backlog(state, batch, this::flush);
     JobRows jobs = new JobRows(state, batch, backlog);
     results = new Results(state, batch, jobs);
-    outbox = new Outbox(id, batch, router);
+    outbox = new WorkerOrders(id, batch, router);
     claims = new Claims(state, backlog, results, outbox, loop);
     tasks = new Tasks(state, batch, backlog, jobs, claims, results, loop);
     history = new History(state, batch, loop.wallMs());

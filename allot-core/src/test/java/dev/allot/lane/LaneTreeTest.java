@@ -10,7 +10,7 @@ import org.junit.jupiter.api.Test;
 
 class LaneTreeTest {
   private static Lanes.Node leaf(double weight) {
-    return new Lanes.Node(weight, null, null, null, null);
+    return Lanes.Node.of(weight);
   }
 
   private static Lanes.Node group(Map<String, Lanes.Node> children) {

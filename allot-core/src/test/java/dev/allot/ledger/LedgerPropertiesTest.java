@@ -30,7 +30,7 @@ class LedgerPropertiesTest {
                       null,
                       null,
                       null,
-                      Map.of("leaf", new Lanes.Node(1, null, null, null, null))))),
+                      Map.of("leaf", Lanes.Node.of(1))))),
           SHARDS);
   private static final int LEAF = requireNonNull(TREE.open("group/leaf")).id();
 

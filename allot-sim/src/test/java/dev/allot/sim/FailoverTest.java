@@ -46,7 +46,7 @@ class FailoverTest {
 
   private void fillPool() {
     IntStream.range(0, PEERS).forEach(_ -> pool.add(new Workload.Group(1, SLOTS, List.of(), "")));
-    pool.form(new Lanes(Map.of("bulk", new Lanes.Node(1, null, null, null, null))), 16);
+    pool.form(new Lanes(Map.of("bulk", Lanes.Node.of(1))), 16);
     world.runForMs(3000);
     world.watch(
         new Observer() {

@@ -36,7 +36,7 @@ class ReadingsTest {
   @BeforeEach
   void formPool() {
     IntStream.range(0, 5).forEach(_ -> pool.add(new Workload.Group(1, 2, List.of(), "")));
-    var leaf = new Lanes.Node(1, null, null, null, null);
+    var leaf = Lanes.Node.of(1);
     var team = new Lanes.Node(1, null, null, null, Map.of("a", leaf));
     pool.form(new Lanes(Map.of("team", team)), SHARDS);
     world.runForMs(10_000);

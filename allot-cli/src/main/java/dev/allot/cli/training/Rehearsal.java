@@ -45,7 +45,7 @@ final class Rehearsal {
   private static final PoolOptions ON_OWN_HOSTS =
       new PoolOptions(List.of(), List.of(), false, true);
 
-  private static final Lanes.Node TEAM = new Lanes.Node(1, null, null, null, null);
+  private static final Lanes.Node TEAM = Lanes.Node.of(1);
   private static final Lanes LANES =
       new Lanes(
           Map.of(

@@ -101,7 +101,7 @@ final class CannedPool implements PoolApi {
 
   @Override
   public void lanes(Reply<Lanes> reply) {
-    reply.ok(new Lanes(Map.of("a", new Lanes.Node(3, null, null, null, null))));
+    reply.ok(new Lanes(Map.of("a", Lanes.Node.of(3))));
   }
 
   @Override

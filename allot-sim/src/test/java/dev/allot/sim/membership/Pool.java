@@ -34,7 +34,7 @@ import java.util.stream.IntStream;
 
 /** Hosts in a simulated world, with the verbs that the tests are written in. */
 final class Pool {
-  static final Lanes LANES = new Lanes(Map.of("a", new Lanes.Node(1, null, null, null, null)));
+  static final Lanes LANES = new Lanes(Map.of("a", Lanes.Node.of(1)));
   static final Codec CODEC = new Codec(List.of(MembershipMessage.class));
 
   final World world;

@@ -75,7 +75,7 @@ final class Stage implements Observer {
   }
 
   static Lanes.Node lane(double weight) {
-    return new Lanes.Node(weight, null, null, null, null);
+    return Lanes.Node.of(weight);
   }
 
   static TaskRequest sleep(String lane, long sleepMs) {

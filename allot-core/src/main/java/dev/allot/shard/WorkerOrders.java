@@ -13,7 +13,7 @@ import java.util.Map;
  * What a shard has to tell its workers. Nothing leaves before the batch that it rests on is
  * committed.
  */
-final class Outbox {
+final class WorkerOrders {
   private static final int MAX_CHARS = 1 << 20;
 
   private final int shard;
@@ -23,7 +23,7 @@ final class Outbox {
 
   private int assignedChars;
 
-  Outbox(int shard, Batch batch, Router router) {
+  WorkerOrders(int shard, Batch batch, Router router) {
     this.shard = shard;
     this.batch = batch;
     this.router = router;

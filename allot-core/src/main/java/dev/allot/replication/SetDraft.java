@@ -13,14 +13,14 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** One shard's set while the planner works on it. */
-final class Draft {
+final class SetDraft {
   private final int shard;
   private final List<Seat> seats;
   private ReplicaSet base;
   private boolean renewed;
   private boolean forced;
 
-  Draft(int shard, ReplicaSet base) {
+  SetDraft(int shard, ReplicaSet base) {
     this.shard = shard;
     this.base = base;
     this.seats = new ArrayList<>(base.seats());
