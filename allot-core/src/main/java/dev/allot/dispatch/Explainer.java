@@ -47,7 +47,9 @@ final class Explainer {
     if (eligible == 0) {
       return say(
           Explanation.Cause.NO_ELIGIBLE_PEER,
-          "None of the %d peers has %s.", view.members().size(), describe(shape));
+          "None of the %d peers has %s.",
+          view.members().size(),
+          describe(shape));
     }
     long ahead = contender.shard.tasks().tasksAhead(task) * lane.shards().size();
     Lane cap = permits.blockingCap(contender, shape.slots());
@@ -68,9 +70,10 @@ final class Explainer {
     }
 
     return explainPlaceInLine(contender, lane, load.running(lane.id()), ahead, eligible);
-}
+  }
 
-private static Explanation explainPlaceInLine(Contender contender, Lane lane, long running, long ahead, long eligible) {
+  private static Explanation explainPlaceInLine(
+      Contender contender, Lane lane, long running, long ahead, long eligible) {
     double due = contender.clock.rate();
     if (contender.standing.urgency() == Urgency.BORROW && running > due) {
       return say(
@@ -98,11 +101,11 @@ private static Explanation explainPlaceInLine(Contender contender, Lane lane, lo
   }
 
   private static String describe(Shape shape) {
-String slots = shape.slots() == 1 ? "a slot" : shape.slots() + " slots";
-return shape.labels().isEmpty() ? slots : slots + " and the labels " + shape.labels();
-}
+    String slots = shape.slots() == 1 ? "a slot" : shape.slots() + " slots";
+    return shape.labels().isEmpty() ? slots : slots + " and the labels " + shape.labels();
+  }
 
-@FormatMethod
+  @FormatMethod
   private static Explanation say(Explanation.Cause cause, String format, Object... values) {
     return new Explanation(cause, String.format(Locale.ROOT, format, values));
   }

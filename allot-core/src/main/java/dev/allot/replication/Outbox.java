@@ -2,19 +2,16 @@ package dev.allot.replication;
 
 import dev.allot.env.Address;
 import dev.allot.env.Context;
-import dev.allot.env.Mutation;
 import dev.allot.env.PeerId;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 
 /** Gathers a turn's messages into one parcel for each peer, in the order of posting. */
 final class Outbox {
   /** A parcel that has grown past this leaves early, to stay under the network's limit. */
   private static final int PARCEL_BYTES = 4 << 20;
-
 
   private final Context context;
   private final Map<PeerId, Parcel> parcels = new LinkedHashMap<>();
@@ -33,8 +30,6 @@ final class Outbox {
   Outbox(Context context) {
     this.context = context;
   }
-
-
 
   void post(PeerId to, Address address, ShardMessage message, int bytes) {
     Parcel parcel = parcels.get(to);

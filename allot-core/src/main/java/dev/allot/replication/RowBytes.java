@@ -1,8 +1,9 @@
 package dev.allot.replication;
 
-import java.util.List;
 import dev.allot.env.Mutation;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
+
 /** About how much room rows take, on the wire or in memory. */
 final class RowBytes {
   private static final int OVERHEAD_BYTES = 8;

@@ -35,7 +35,8 @@ public final class ShardPlanner {
   public static ShardTable founding(int shards, Collection<Member> members, long epoch) {
     checkArgument(members.size() >= ReplicaSet.COPIES, "a pool needs at least 3 peers");
     ReplicaSet vacant = ReplicaSet.founding(epoch, List.of());
-    List<SetDraft> drafts = IntStream.range(0, shards).mapToObj(s -> new SetDraft(s, vacant)).toList();
+    List<SetDraft> drafts =
+        IntStream.range(0, shards).mapToObj(s -> new SetDraft(s, vacant)).toList();
     Placement placement = new Placement(members, Set.of(), drafts);
     drafts.forEach(placement::found);
     boolean moved = true;
@@ -58,7 +59,9 @@ public final class ShardPlanner {
       List<ShardAmendment> amendments,
       long newEpoch) {
     List<SetDraft> drafts =
-        IntStream.range(0, previous.count()).mapToObj(s -> new SetDraft(s, previous.set(s))).toList();
+        IntStream.range(0, previous.count())
+            .mapToObj(s -> new SetDraft(s, previous.set(s)))
+            .toList();
     Set<PeerId> benched = new TreeSet<>(previous.benched());
     for (ShardAmendment amendment : amendments) {
       int shard = amendment.shard();

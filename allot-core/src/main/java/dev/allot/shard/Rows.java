@@ -36,7 +36,11 @@ final class Rows {
   }
 
   static byte[] task(TaskRef task) {
-    return ByteBuffer.allocate(1 + Integer.BYTES + Long.BYTES).put(TASK).putInt(task.queue()).putLong(task.index()).array();
+    return ByteBuffer.allocate(1 + Integer.BYTES + Long.BYTES)
+        .put(TASK)
+        .putInt(task.queue())
+        .putLong(task.index())
+        .array();
   }
 
   static byte[] key(int lane, String key) {
@@ -57,6 +61,9 @@ final class Rows {
 
   private static ByteBuffer named(byte kind, int lane, String name, int moreBytes) {
     byte[] text = name.getBytes(UTF_8);
-    return ByteBuffer.allocate(1 + Integer.BYTES + text.length + moreBytes).put(kind).putInt(lane).put(text);
+    return ByteBuffer.allocate(1 + Integer.BYTES + text.length + moreBytes)
+        .put(kind)
+        .putInt(lane)
+        .put(text);
   }
 }

@@ -24,13 +24,7 @@ class LedgerPropertiesTest {
       LaneTree.of(
           new Lanes(
               Map.of(
-                  "group",
-                  new Lanes.Node(
-                      1,
-                      null,
-                      null,
-                      null,
-                      Map.of("leaf", Lanes.Node.of(1))))),
+                  "group", new Lanes.Node(1, null, null, null, Map.of("leaf", Lanes.Node.of(1))))),
           SHARDS);
   private static final int LEAF = requireNonNull(TREE.open("group/leaf")).id();
 
