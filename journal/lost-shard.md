@@ -19,6 +19,8 @@ To confirm it we let the load give up a task that had only ever been refused, an
 | `split`, seeds 1 to 3 | up to 18% | 1.5%, 2.8%, 1.1% |
 | `stranded-budget`, seed 4 | 11% | 0.3% |
 
+Placement has changed since, and seed 4 no longer loses a shard. On later code seed 1 of `split` is 0.6% off, and its load gives up 17,736 tasks.
+
 **That is a change of the load, not a gain of the scheduler.** A client that insists on those keys waits until the shard is back. So the load gives up only while three or more peers are down or cut off, and its report says how many.
 
 ## What the system can do

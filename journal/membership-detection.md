@@ -88,7 +88,7 @@ We had meant to remember a peer's early stalls for longer. The logs of its timer
 
 200 real peers on 32 one-core machines, before the last row, did worse: about 170 views of suspecting and restoring in 45 s, and three healthy peers of one machine removed. The logs do not say which rule removed them. Two could have:
 a slow peer lost "quarrels" to lone accusers, and its links were never steady enough. Both were changed, and each restored suspect or slow answer now makes a peer wait longer before it accuses.
-With 14 peers on one core neither build suspected anyone, so that run says nothing about the gain.
+The same rehearsal on later code, which also had the last row, gave 33 suspicions instead of 134, 7 freezes instead of 32, and no removal. With 14 peers on one core and a light load, neither build suspected anyone.
 
 ## A third of 4,000, on busy machines
 

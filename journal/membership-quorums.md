@@ -22,6 +22,8 @@ Only the last was built; the others were reasoned about.
 - **A suspect keeps its seat if nobody else can take it.** Dropping it would let a pool of five survive a third crash sooner. But a script that kills five peers one after
   another would shrink the seats to three on its way, and one empty disk would then need an operator. `RecoveryTest` kills in that way.
 - **The lowest ballot belongs to the first voter**, which may skip phase 1. Simulated, 100 peers with syncs of up to 5 ms, 50 kills: suspect everywhere in a median of 8 ms, against 15 ms with both phases.
+- **A copy of the first voter's folder could admit itself.** The black-box checker saw a copy oust its running original in 6 of 18 runs. Our story had only copied the fourth voter. A copy of the first chairs its own election,
+  and the check for copies was skipped by any chair that had restarted. It is now skipped only if no running member answers.
 - **A vote does not write the view.** A view of 4,000 members would be rewritten on 63 disks in the path of every failover, so the vote's file holds only the deltas since the last full one.
 
 ## Does the swarm have teeth?
