@@ -1,7 +1,7 @@
 # Keeping one team's calls out of another's way
 
 A peer has one protocol thread, and all of its shards share one commit. Whatever holds either for 50 ms adds that to some task's
-start wait. Three things did. All figures are from real processes, 5 peers on 8 cores that other work also used (load average 25 to 70),
+start wait. Three things did. All figures are from real processes, 5 peers on 8 cores that other work also used (load average 25 to 85),
 one run each, so only large differences mean anything.
 
 ## Reads that span the pool
@@ -37,17 +37,19 @@ between the two. A job that ran for a week still costs a week's scan.
 
 One team sent batches as fast as it could, while another sent 50 single tasks a second to an idle pool.
 
-| flood | unpaced (5e4a743): its rate; the other's wait, median and p99 | paced |
+| flood (6fcb81a, with the limit lifted and as it is) | unpaced: its rate; the other's wait, median and p99 | paced |
 | --- | --- | --- |
-| none | 6, 13 ms | 6, 17 ms |
-| 16 connections, 10,000 a request | 151,000/s; 72, 204 ms | 75,000/s; 15, 95 ms |
-| 200 connections, 200 a request | 155,000/s; 167, 352 ms | 73,000/s; 16, 129 ms |
-| the first again | 149,000/s; 73, 222 ms | 76,000/s; 13, 62 ms |
+| none | 4, 13 ms | 5, 17 ms |
+| 16 connections, 10,000 a request | 216,000/s; 39, 108 ms | 88,000/s; 12, 71 ms |
+| 200 connections, 200 a request | 214,000/s; 108, 254 ms | 94,000/s; 12, 28 ms |
+| the first again | 156,000/s; 61, 189 ms | 77,000/s; 14, 53 ms |
 
-The first guess was that the receiving peer spent too long on a large request. But a trivial call through the loops waited only 5 to 9 ms at the
+An earlier pair of runs, on two nearby commits, gave medians of 72 to 167 ms unpaced and 13 to 16 ms paced, with a p99 of up to 129 ms paced.
+
+The first guess was that the receiving peer spent too long on a large request. But a trivial call through the loops waited only 3 to 9 ms at the
 median, and small requests did more harm than large ones. The queue was in the shared commit. So a shard now lets a lane have about 250 new tasks
 uncommitted, and holds the rest in front of nobody else.
 
 A limit at the receiving peer was only reasoned about: it multiplies with the peers that a flood can reach, and a shard that is away would hold up
-the lane's others. The price of pacing is the flood's own rate, though the machine was also twice as busy in that run. The p99 is still several times the
-quiet one; its cause was not traced.
+the lane's others. Pacing halves the rate at which one lane can be filled. It did not slow one that runs its tasks: in alternate runs of
+`one-lane.json`, 52,300 and 48,200 a second paced, 29,200 and 40,900 unpaced. The other team's wait is still two to four times the quiet one; that was not traced.
