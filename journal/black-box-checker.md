@@ -43,7 +43,7 @@ On a shared 32-core machine with a load average of 40 to 200, which matters for 
 | A read could show a task `running` in attempt 1, and a later one `waiting` with no attempt. | In 3 of 52 scenarios, where a worker handed its claim back. No attempt number started twice. It is the design, which the manual now states, and the check allows it only while that attempt has not started. |
 | A peer with a zeroed table opened its store, turned ready, and named the damage only when two other peers were destroyed. | 2 runs of 4, and nothing was lost. Tables are now scanned at each start, and 2 of 2 pass. |
 | A peer on a copy of a live member's folder was admitted, and the two removed each other in turn. | 6 of 18 runs, on three builds. The first three runs had passed, so it was first taken for a regression. Fixed, and 12 of 12 pass. |
-| On CPUs shared with other work, a full pool used only 86 to 94% of its slots. | `leftovers` or `waking` failed in 6 of 16 runs. Side by side, the first release and a later build used 38.3 and 38.7 of 40 slots, so the load is the likely cause. |
+| On CPUs shared with other work, a full pool used only 86 to 94% of its slots. | `leftovers` or `waking` failed in 6 of 11 runs of later builds, and in 0 of 5 of the first release. Side by side both passed three times, once with 38.3 and 38.7 of 40 slots. The load is the likely cause, but a regression is not ruled out. |
 
 ## Where the checker was wrong
 
