@@ -146,13 +146,13 @@ def slots_not_exceeded(history: History) -> Iterator[str]:
 
 def no_process_outlives(history: History) -> Iterator[str]:
     """An attempt is silent after its peer's death and, before any fault, after its result."""
-    last = {(e.key, e.attempt): e for e in sorted(history.effects, key=lambda e: e.at)}
+    last = {(e.id, e.attempt): e for e in sorted(history.effects, key=lambda e: e.at)}
     for start in itertools.chain.from_iterable(history.starts.values()):
         deaths = history.marks("kill", "exit")
         ends = [m.at for m in deaths if m.data["host"] == start.host and m.at > start.at]
         if task := history.finished.get(start.id):
             seen = history.seen_finished(task)
             ends += [] if history.faults_before(seen + KILL_S) else [seen]
-        late_s = last[start.key, start.attempt].at - min(ends, default=math.inf)
+        late_s = last[start.id, start.attempt].at - min(ends, default=math.inf)
         if late_s > KILL_S:
             yield f"task {start.id} still ran on {start.host}, {late_s:.1f} s after its end"
