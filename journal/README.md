@@ -27,4 +27,4 @@ The figures below were not all taken on that very commit; each names the nearest
 | Membership | [quorums when a disk can be old](membership-quorums.md), [suspecting a peer](membership-detection.md) |
 | The process | [links](links.md), [JVM flags](jvm-flags.md), [cold peers](cold-peers.md), [isolating tasks](task-isolation.md), [monitoring](monitoring.md) |
 | The command line | [the launcher](launcher.md), [start-up time](command-start-up.md), [jobs that are safe to send again](job-keys.md), [leaving a paused peer](client-failover.md) |
-| Checking | [the swarm](simulation.md), [judging a run](judging-a-run.md), [the ideal scheduler](ideal-scheduler.md), [the black-box checker](black-box-checker.md), [defences taken out](teeth.md), [separate machines](real-machines.md) |
+| Checking | [the swarm](simulation.md), [judging a run](judging-a-run.md), [the ideal scheduler](ideal-scheduler.md), [the black-box checker](black-box-checker.md), [defences taken out](teeth.md), [separate machines](real-machines.md), [packets](packets.md) |
