@@ -48,7 +48,7 @@ its slowest shard, and a shard at that of its slowest replica. Moving shards by 
 
 Four of eight pools of 5 machines stalled, and did not recover while we watched. Each time a slow peer had given up its shards, so many copies needed patches at once. Thread dumps showed the sources doing nothing but reading
 patches: a request is repeated every 200 ms, and each repeat was answered in full. Our first guess, a full heap, was wrong. A source now answers only the 4th, the 16th and every 64th repeat (`84ae357`).
-With that, none of seven pools of 5 to 40 machines collapsed, though only two had 5. Dips remain: a 5-machine pool nearly stopped for 5 s, and one of 10 for the last 10 s of its load.
+With that, none of six pools of 5 to 40 machines collapsed, though only two had 5. Dips remain: a 5-machine pool nearly stopped for 5 s, and one of 10 for the last 10 s of its load.
 
 ## Where it stands
 
