@@ -50,3 +50,34 @@ We could not say how much of that was the partition itself, which can take half 
 **Faults after the window spoil the window.** A run that is thrown away is no service, and long runs begun in the window were still going. Utilisation read 92.0% where slots were 99.8% busy.
 Waiting out the longest task would hold every machine for ten more minutes, and cancelling at the window's end would leave the faults an empty pool. So the report now also gives
 `with_runs_lost_later` (`9e49e1e`). We fixed before the next run that the strict figures still decide.
+
+## 4,000 peers for the full window
+
+`larkspur.json` at `efda4d1`, with a warm-up of 170 s instead of 300, and the full window of 600 s. We could not get 1,000 one-core machines: it ran on **150 machines with 411 cores**
+(87 of four cores, 63 of one), about ten peers a core. There was no violation, and no peer stopped on an internal error. All 670,603 accepted tasks got one result.
+
+| | as the checker counts | with the 5,603 runs that the later faults threw away |
+| --- | --- | --- |
+| Start wait of 17,793 tasks; clocks known to 2.1 ms | median 12.1 ms, p99 21.7 ms; 23.1 in the worst lane | the same |
+| Worst share error | 4.90% | 0.11% |
+| Utilisation | 95.8% | 99.84% |
+
+The four-core machines probably explain part of the gain over the first run's wait. Nobody was suspected during the warm-up or the window.
+
+**Starting was rough.** The processes started within 1.3 s, the pool was founded at 45 s, and all 4,000 were members at 80 s. But the machines' CPUs were full, and the view came to rest only at about 175 s,
+after 735 epochs, 925 suspicions and the removal of 70 healthy peers, which joined again. For much of that time a third or more of the shards were not served. The idle reading planned for then was useless.
+
+| a peer with no replica; medians of some 3,600 | resident | of that, not shared with files | CPU | links | sent a second |
+| --- | --- | --- | --- | --- | --- |
+| Running its 8 tasks | 172 MB | 115 MB | 0.49% | 9 | 930 B |
+| Idle, in the 35 s after the drain | 170 MB | 113 MB | 0.50% | not read | not read |
+
+Links and bytes are from 42 peers. The target of 100 MB is missed; these peers had all lived through that start.
+
+| after the window | fault | what happened |
+| --- | --- | --- |
+| 3 s | 200 peers are killed, and start again 30 s later | At least 59 shards served throughout, and all after 12 s. The peers were removed 14 s after the kill. |
+| 30 to 90 s | 100 peers get SIGTERM, and 100 join | All 100 exited cleanly. Between the kill and the split 47 live peers were suspected, and none removed. |
+| 156 s | 1,275 peers are cut off for 35 s; probes saw the cut everywhere within a second | As few as 33 shards served after 4 s, 60 after 10 s, and 63 after 13 s. One stayed down until the healing, and the load's closed loops slowed to a third of their rate. The far side was removed after 16 s. All peers were back, and all shards served, 7 s after the healing. |
+
+All 12,353 repeated runs were of removed peers. The longest stall of a lane was 5.3 s, and the slowest return of a removed peer's allowance that the audits could show took 30.5 s.
