@@ -66,3 +66,20 @@ with 31 other JVMs having used the caches in between. Threads waited only 14 µs
 Most slow starts came not after the kill but after the return, five seconds later. On a full pool the returning peer has the only free slots, so they became everyone's spares, and its first second is all handshakes and cold code.
 We first blamed the handshakes alone. Opening the links early did not cure it, though it is needed anyway, since load reports no longer keep them open. Now lanes with a backlog take a newcomer's slots first, for 3 s.
 What is left is the failover itself, and writes to the newcomer as a cold replica.
+
+## Two hosts
+
+On an idle machine of one kind the main job's p99 was 4 ms, and on another, with the same cores and kernel, 11 ms. There every stage had a tail of about 2 ms, even the idle HTTP thread's.
+On that second machine, three runs of 45 s each:
+
+| | p99 start wait, ms | median |
+| --- | --- | --- |
+| **As it comes** | 11.0, 10.8, 10.3 | 5.0 |
+| Compiling after a tenth of the calls | 10.8, 11.6, 10.6 | 4.5 |
+| Huge pages | 11.2, 11.4, 10.3 | 5.3 |
+| C1 only, and early | 9.1, 8.8, 10.4 | 5.1 |
+
+C1 alone would meet the target in two runs of three, and cost a busy peer 37% of its throughput. Huge pages took 9% off the median on the first machine, for 18 MB a peer. Neither is used.
+
+We guessed that woken threads queued behind the optimising compiler. Longer time slices for the compiler, and shorter ones for our threads, gained nothing on the first machine (4.6 and 4.5 ms against 4.1), where no thread
+waited for a core at all. They were not tried on the second, whose cores waited 12 to 41 s a round for the host's. The likelier cause is there.
