@@ -72,3 +72,9 @@ Seeds 1 to 100,000 ran on 0935487, with 3.3 million faults and 16.5 million resu
 ## Cost
 
 A seed averages about 45 simulated seconds, 35 faults and 170 results. Six threads ran about 60 seeds a second. `larkspur.json`, with 4,000 peers for 15 minutes, took 12 minutes on one core.
+
+## Slots that multiplied
+
+Seeds 500,000 to 599,999 on `15e1f48` broke no promise of safety, but three failed on a flood of messages: 544098, 550168 and 591136. All had a network that repeats messages.
+A borrowed slot may now make 32 hops, twice as many as before, and each copy of it was passed on and could be copied again. The 41,000 seeds run just before had not shown it.
+An owner now takes in a far-travelled slot once for each count of hops. Going back to 16 hops would only have made the growth rarer.

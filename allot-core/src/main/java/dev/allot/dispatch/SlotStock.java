@@ -26,6 +26,9 @@ final class SlotStock {
   private static final int MAX_EARLY_OFFERS = 4_096;
   private static final int MAX_HOPS_HOME = 4;
 
+  /** Copies of a slot that has come no further than this are too few to be worth noting. */
+  private static final int MAX_HOPS_UNNOTED = 4;
+
   /** Slots that are free now. */
   final FreeSlots firm = new FreeSlots();
 
@@ -37,6 +40,10 @@ final class SlotStock {
   private final TermWatch terms;
   private final Newcomers newcomers;
   private final Map<PeerId, List<Slot>> outgoing = new LinkedHashMap<>();
+
+  /** A network that repeats messages would otherwise multiply a slot at every hop. */
+  private final Set<Slot> seenFromAfar = new HashSet<>();
+
   private List<OwnerMessage.OfferSlots> early = new ArrayList<>();
 
   SlotStock(Context context, Router router) {
@@ -60,7 +67,8 @@ final class SlotStock {
   void add(List<Slot> slots) {
     long nowMs = context.loop().nowMs();
     for (Slot slot : slots) {
-      if (router.takesTasks(slot.worker())) {
+      boolean copy = slot.hops() > MAX_HOPS_UNNOTED && !seenFromAfar.add(slot);
+      if (!copy && router.takesTasks(slot.worker())) {
         Member worker = requireNonNull(router.view().member(slot.worker()));
         (slot.ahead() ? ahead : firm)
             .add(worker, newcomers.cold(worker.id()), new FreeSlots.Loan(slot, nowMs));
@@ -123,6 +131,7 @@ final class SlotStock {
 
   /** For a peer that no longer owns a shard. */
   void sendAllHome() {
+    seenFromAfar.clear();
     for (FreeSlots.Lender lender : List.copyOf(firm.lenders())) {
       while (!lender.loans().isEmpty()) {
         Slot slot = firm.take(lender);
@@ -139,6 +148,7 @@ final class SlotStock {
    * rest.
    */
   void tend(int keep) {
+    seenFromAfar.clear();
     long nowMs = context.loop().nowMs();
     for (FreeSlots.Lender lender : List.copyOf(firm.lenders())) {
       PeerId home = router.homeOf(lender.peer().id());

@@ -20,7 +20,7 @@ class SwarmTest {
       List.of(
           4L, 10L, 39L, 47L, 92L, 103L, 107L, 112L, 144L, 157L, 159L, 174L, 184L, 188L, 484L, 660L,
           721L, 950L, 1115L, 2422L, 3491L, 5768L, 8049L, 8616L, 9609L, 9995L, 10507L, 12854L,
-          13162L, 14234L, 15199L, 21854L, 54986L);
+          13162L, 14234L, 15199L, 21854L, 54986L, 544098L, 550168L, 591136L);
 
   @Test
   void everyPromiseHoldsOnTheFirstSeeds() {
