@@ -8,15 +8,7 @@ These are records of their time. [docs/performance.md](../docs/performance.md) h
 `5a4bc7f` is the first commit that runs the main job end to end within its targets. Later versions are measured against it, with `allot bench FILE --json`.
 `03c0d38` already ran on real processes, but `smoke.json` could be over 5% off until `d7969da`, and by then `thin-lanes.json` had gone wrong ([fair order](fair-order.md)).
 
-The figures below were not all taken on that very commit; each names the nearest that was measured. Real runs are on 32 quiet cores.
-
-| Run | Commit | Figures |
-| --- | --- | --- |
-| `bench main-job.json`, three runs | `9f44350` | p99 start wait 11.9 to 14.1 ms; share error among lanes due 20 slots 0.4 to 1.3%; utilisation 98.8% |
-| `bench short-tasks.json`, three runs | `9f44350` | 97,700 to 108,400 tasks a second; 0.090 to 0.104 ms of CPU each |
-| `bench smoke.json`, six runs | `0c6c187` | share error 0.1 to 1.2% |
-| `sim larkspur-400.json` | `5a4bc7f` | share error 1.4%; utilisation 98.9% |
-| `sim thin-lanes.json` | `5a4bc7f` | share error 0.12%; utilisation 99.9% |
+[docs/performance.md](../docs/performance.md) has its figures beside today's. Simulated, it had a share error of 1.4% on `larkspur-400.json` and 0.12% on `thin-lanes.json`.
 
 ## Decisions
 

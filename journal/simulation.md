@@ -77,4 +77,4 @@ A seed averages about 45 simulated seconds, 35 faults and 170 results. Six threa
 
 Seeds 500,000 to 599,999 on `15e1f48` broke no promise of safety, but three failed on a flood of messages: 544098, 550168 and 591136. All had a network that repeats messages.
 A borrowed slot may now make 32 hops, twice as many as before, and each copy of it was passed on and could be copied again. The 41,000 seeds run just before had not shown it.
-An owner now takes in a far-travelled slot once for each count of hops. Going back to 16 hops would only have made the growth rarer.
+An owner now takes in a far-travelled slot once for each count of hops. All 100,000 then passed (`3503d49`). Going back to 16 hops would only have made the growth rarer.

@@ -83,3 +83,6 @@ C1 alone would meet the target in two runs of three, and cost a busy peer 37% of
 
 We guessed that woken threads queued behind the optimising compiler. Longer time slices for the compiler, and shorter ones for our threads, gained nothing on the first machine (4.6 and 4.5 ms against 4.1), where no thread
 waited for a core at all. They were not tried on the second, whose cores waited 12 to 41 s a round for the host's. The likelier cause is there.
+
+The saving in CPU for a task did not carry over to the second machine either: 0.118 ms against the first working commit's 0.111, run in turn, though throughput rose by 13%. Other changes lie between those commits,
+and we did not separate them. Waking the sync thread for every turn may cost more where waking is dear.
