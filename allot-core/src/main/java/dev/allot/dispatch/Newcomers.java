@@ -13,7 +13,7 @@ final class Newcomers {
 
   private final Loop loop;
 
-  /** Who was a member when the latest joining began. Null while nobody is cold. */
+  /** Who was a member when the latest joining began. Null until somebody joins. */
   private @Nullable View before;
 
   private View latest;

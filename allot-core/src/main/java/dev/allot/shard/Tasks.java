@@ -74,8 +74,7 @@ public final class Tasks {
   /** Answers whether any of these keys, each given with its lane, has been accepted. */
   public void findKeys(List<LaneKey> keys, Consumer<Boolean> reply) {
     boolean any =
-        keys.stream()
-            .anyMatch(key -> batch.get(Rows.key(key.lane(), key.key()), KeyRow.class) != null);
+        keys.stream().anyMatch(key -> batch.read(Rows.key(key.lane(), key.key())) != null);
     batch.afterCommit(() -> reply.accept(any));
   }
 

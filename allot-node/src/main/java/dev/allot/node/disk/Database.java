@@ -153,9 +153,10 @@ final class Database implements AutoCloseable {
       reader.open(table.toString());
       reader.verifyChecksum();
     } catch (RocksDBException e) {
+      DiskException failure = failure(e);
       // A table may have been merged away meanwhile, and a passing error is not damage.
-      if (failure(e).damaged() && tables().contains(table)) {
-        throw failure(e);
+      if (failure.damaged() && tables().contains(table)) {
+        throw failure;
       }
     }
   }
