@@ -42,6 +42,17 @@ public record Lanes(Map<String, Node> lanes) {
       return new Node(weight, null, null, null, null);
     }
 
+    /** A group with no limits. */
+    public static Node group(double weight, Map<String, Node> children) {
+      return of(weight).withChildren(children);
+    }
+
+    /** The same node over these children; with none, a leaf. */
+    public Node withChildren(Map<String, Node> children) {
+      return new Node(
+          weight, cap, paused, shards, children.isEmpty() ? null : children, maxWaiting);
+    }
+
     /** Empty for a leaf. */
     public Map<String, Node> children() {
       return requireNonNullElse(lanes, Map.of());

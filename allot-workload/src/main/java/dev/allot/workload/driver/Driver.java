@@ -18,5 +18,6 @@ public interface Driver {
   /** The peer's listen address, as the list of members shows it. */
   String address(int peer);
 
+  /** Asked for only when a fault needs them, so a driver that can make none may throw. */
   Machines machines();
 }

@@ -2,6 +2,7 @@ package dev.allot.workload.format;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Maps;
 import dev.allot.api.Lanes;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -18,9 +19,14 @@ public final class LanePaths {
   }
 
   public static Lanes toTree(Map<String, Double> weights) {
+    return nest(Maps.transformValues(weights, Lanes.Node::of));
+  }
+
+  /** Gives each node the children that the paths name. */
+  public static Lanes nest(Map<String, Lanes.Node> nodeByPath) {
     Map<String, List<String>> children =
-        weights.keySet().stream().collect(Collectors.groupingBy(LanePaths::parent));
-    return new Lanes(nodesUnder("", children, weights));
+        nodeByPath.keySet().stream().collect(Collectors.groupingBy(LanePaths::parent));
+    return new Lanes(nodesUnder("", children, nodeByPath));
   }
 
   public static Map<String, Double> toPaths(Lanes tree) {
@@ -30,14 +36,12 @@ public final class LanePaths {
   }
 
   private static Map<String, Lanes.Node> nodesUnder(
-      String parent, Map<String, List<String>> children, Map<String, Double> weights) {
+      String parent, Map<String, List<String>> children, Map<String, Lanes.Node> nodeByPath) {
     Map<String, Lanes.Node> nodes = new LinkedHashMap<>();
     for (String path : children.getOrDefault(parent, List.of())) {
-      Map<String, Lanes.Node> below = nodesUnder(path, children, weights);
-      double weight = requireNonNull(weights.get(path));
-      nodes.put(
-          path.substring(path.lastIndexOf('/') + 1),
-          new Lanes.Node(weight, null, null, null, below.isEmpty() ? null : below));
+      Map<String, Lanes.Node> below = nodesUnder(path, children, nodeByPath);
+      String name = path.substring(path.lastIndexOf('/') + 1);
+      nodes.put(name, requireNonNull(nodeByPath.get(path)).withChildren(below));
     }
     return nodes;
   }

@@ -5,18 +5,17 @@ import dev.allot.workload.format.Span;
 import dev.allot.workload.format.Workload;
 import dev.allot.workload.history.Findings;
 import dev.allot.workload.history.History;
-import dev.allot.workload.history.Members;
 import dev.allot.workload.history.RunLog;
 import dev.allot.workload.history.TaskLog;
 import dev.allot.workload.judge.TaskRuns.Attempt;
 import dev.allot.workload.report.Figures;
 import dev.allot.workload.report.Report;
+import dev.allot.workload.report.Violation;
 import dev.allot.workload.report.Violation.Promise;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Turns the evidence of a run into its report. It uses none of the scheduler's own counters. */
@@ -32,9 +31,7 @@ public final class Judge {
   private final TaskChecks checks;
   private final Meter meter;
 
-  /** The same, but a run also counts if its peer was lost only after the window. */
-  private final Meter lenientMeter;
-
+  private final Service service;
   private final Stalls stalls = new Stalls();
   private final Sample acceptWaits = new Sample();
   private final long[] chargedMsByStream;
@@ -43,7 +40,6 @@ public final class Judge {
   private long results;
   private long resultsInWindow;
   private long cancelled;
-  private long runsLostLater;
 
   private Judge(History history, RunLog runs) {
     this.history = history;
@@ -54,7 +50,7 @@ public final class Judge {
     removals = new Removals(history);
     checks = new TaskChecks(history, removals, findings);
     meter = new Meter(workload);
-    lenientMeter = new Meter(workload);
+    service = new Service(history, removals, meter);
     chargedMsByStream = new long[workload.streams().size()];
     notes = new ArrayList<>(history.notes());
     TaskRuns joined = new TaskRuns(history, runs);
@@ -89,21 +85,22 @@ public final class Judge {
       stalls.progressed(lane, answeredAt);
       Attempt recorded = recordedAttempt(task, attempts);
       checks.check(task, attempts, recorded);
-      long sinceMicros = Math.min(startedAt, tasks.storedAt(task));
-      meterAccepted(meter, task, sinceMicros, recorded);
-      meterAccepted(lenientMeter, task, sinceMicros, recorded);
-      for (Attempt attempt : attempts) {
-        if (!attempt.equals(recorded)) {
-          meterIfLostLater(task, attempt);
-        }
-      }
+      service.add(task, Math.min(startedAt, tasks.storedAt(task)), attempts, recorded);
     }
     if (tasks.isFinished(task)) {
-      results++;
-      resultsInWindow += window.contains(tasks.resultAt(task)) ? 1 : 0;
-      cancelled += tasks.state(task) == Task.State.CANCELLED ? 1 : 0;
-      chargedMsByStream[stream] += tasks.chargedMs(task);
+      countResult(task);
     }
+  }
+
+  private void countResult(int task) {
+    results++;
+    if (window.contains(tasks.resultAt(task))) {
+      resultsInWindow++;
+    }
+    if (tasks.state(task) == Task.State.CANCELLED) {
+      cancelled++;
+    }
+    chargedMsByStream[tasks.stream(task)] += tasks.chargedMs(task);
   }
 
   private @Nullable Attempt recordedAttempt(int task, List<Attempt> attempts) {
@@ -114,41 +111,6 @@ public final class Judge {
       }
     }
     return null;
-  }
-
-  private void meterAccepted(Meter into, int task, long sinceMicros, @Nullable Attempt recorded) {
-    int stream = tasks.stream(task);
-    int slots = workload.streams().get(stream).slotsOrDefault();
-    long endedAt = tasks.resultAt(task);
-    if (recorded != null) {
-      endedAt =
-          recorded.endedAt() == TaskLog.NEVER ? presumedEnd(task, recorded) : recorded.endedAt();
-      into.served(stream, recorded.startedAt(), endedAt, slots);
-    }
-    into.changeDemand(stream, sinceMicros, slots);
-    into.changeDemand(stream, endedAt, -slots);
-  }
-
-  private void meterIfLostLater(int task, Attempt discarded) {
-    Members.Life life = history.members().life(discarded.peer());
-    boolean lostLater = life != null && life.removed() && life.lastSeenAt() >= window.toMicros();
-    long endedAt =
-        discarded.endedAt() == TaskLog.NEVER ? presumedEnd(task, discarded) : discarded.endedAt();
-    if (lostLater && window.overlaps(new Span(discarded.startedAt(), endedAt))) {
-      runsLostLater++;
-      lenientMeter.served(tasks.stream(task), discarded.startedAt(), endedAt, discarded.slots());
-    }
-  }
-
-  /** The run's end is not on record: its peer crashed, or had yet to hear of the cancel. */
-  private long presumedEnd(int task, Attempt recorded) {
-    long endedAt =
-        Math.min(tasks.resultAt(task), recorded.startedAt() + 1000L * tasks.durationMs(task));
-    History.Strike strike = removals.fatalStrike(recorded.peer());
-    if (strike != null && strike.kind().crashes()) {
-      endedAt = Math.min(endedAt, strike.span().fromMicros());
-    }
-    return Math.max(endedAt, recorded.startedAt());
   }
 
   private Report report(Figures ideal) {
@@ -163,12 +125,15 @@ public final class Judge {
     History.Usage usage = history.usage();
     Long uncertainty = history.clockUncertaintyMicros();
     double windowS = window.lengthMicros() / 1e6;
+    Span loaded = new Span(window.fromMicros(), Workload.micros(workload.runS()));
+    List<Violation> violations = new ArrayList<>(findings.violations());
+    violations.addAll(history.audits().findings().violations());
     return new Report(
         workload.seed(),
         workload.initialPeers().size(),
         windowS,
         meter.figures(shares),
-        withRunsLostLater(),
+        service.withRunsLostLater(),
         resultsInWindow / windowS,
         acceptWaits.percentileMs(99),
         acceptWaits.percentileMs(100),
@@ -182,28 +147,13 @@ public final class Judge {
         findings.count(TaskLog.SECOND_RESULT),
         findings.count(TaskChecks.OVERCHARGED) + findings.count(SPENT_TOO_MUCH),
         checks.repeatRuns(),
-        stalls.longestMicros(new Span(window.fromMicros(), Workload.micros(workload.runS()))) / 1e6,
+        stalls.longestMicros(loaded) / 1e6,
         recovery,
         uncertainty == null ? null : uncertainty / 1e3,
-        Stream.of(findings, history.audits().findings())
-            .flatMap(found -> found.violations().stream())
-            .toList(),
+        violations,
         notes,
         ideal,
         shares.lanes());
-  }
-
-  private Report.@Nullable WithRunsLostLater withRunsLostLater() {
-    if (runsLostLater == 0) {
-      return null;
-    }
-    Figures lenient =
-        lenientMeter.figures(lenientMeter.shares(history.capacities(), history.weights()));
-    return new Report.WithRunsLostLater(
-        runsLostLater,
-        lenient.worstShareError(),
-        lenient.worstShareError20(),
-        lenient.utilisation());
   }
 
   /** With a result missing, the ledger may rightly hold a charge that the load never saw. */

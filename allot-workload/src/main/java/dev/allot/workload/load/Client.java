@@ -1,9 +1,15 @@
 package dev.allot.workload.load;
 
+import dev.allot.api.ApiError;
+import dev.allot.api.Reply;
 import dev.allot.workload.driver.Driver;
+import dev.allot.workload.driver.Machines;
+import dev.allot.workload.driver.PeerCalls;
 import dev.allot.workload.format.Workload;
 import dev.allot.workload.history.History;
 import dev.allot.workload.history.TaskLog;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 
 /** What the parts of a run share. */
 record Client(Driver driver, Clock clock, Targets targets, Calls calls, History history) {
@@ -13,5 +19,18 @@ record Client(Driver driver, Clock clock, Targets targets, Calls calls, History 
 
   TaskLog tasks() {
     return history.tasks();
+  }
+
+  Machines machines() {
+    return driver.machines();
+  }
+
+  /** Calls a peer with the usual time limit. */
+  <T> void call(
+      int peer,
+      BiConsumer<PeerCalls, Reply<T>> call,
+      Consumer<T> onValue,
+      Consumer<ApiError> onError) {
+    calls.call(peer, Calls.USUAL_LIMIT_MS, call, onValue, onError);
   }
 }

@@ -70,22 +70,19 @@ final class Drain {
   private void cancel(int task, String id) {
     cancelAsked.set(task);
     cancelsOpen++;
-    client
-        .calls()
-        .<Task>call(
-            client.targets().steady(),
-            Calls.USUAL_LIMIT_MS,
-            (calls, answer) -> calls.cancel(id, answer),
-            _ -> {
-              cancelsOpen--;
-              cancelMore();
-            },
-            error -> {
-              lastError = error;
-              cancelAsked.clear(task);
-              cancelsOpen--;
-              cancelMore();
-            });
+    client.<Task>call(
+        client.targets().steady(),
+        (calls, answer) -> calls.cancel(id, answer),
+        _ -> {
+          cancelsOpen--;
+          cancelMore();
+        },
+        error -> {
+          lastError = error;
+          cancelAsked.clear(task);
+          cancelsOpen--;
+          cancelMore();
+        });
   }
 
   private void noteErrors() {

@@ -2,11 +2,8 @@ package dev.allot.workload.load;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.allot.api.ApiError;
-import dev.allot.api.Lanes;
 import dev.allot.workload.driver.Machines;
 import dev.allot.workload.format.Fault;
-import dev.allot.workload.format.LanePaths;
 import dev.allot.workload.format.Span;
 import dev.allot.workload.format.Workload;
 import dev.allot.workload.history.History;
@@ -16,7 +13,6 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -24,29 +20,24 @@ import java.util.stream.Collectors;
 
 /** Carries out a fault plan. */
 final class Faults {
-  private static final long RETRY_MS = 100;
-
   private record Step(long atMicros, Runnable act) {}
 
   private final Client client;
   private final FaultPlan plan;
-  private final Machines machines;
   private final PeerStates peers;
+  private final Reweights reweights;
   private final Deque<Step> steps = new ArrayDeque<>();
 
   /** The splits, lags, clock moves and reweights in force, oldest first. */
   private final List<Blow> inForce = new ArrayList<>();
 
-  private final Map<String, Double> baseWeights;
-  private int reweightsOwed;
   private long lastActAt = Long.MIN_VALUE;
 
   Faults(Client client, FaultPlan plan) {
     this.client = client;
     this.plan = plan;
-    this.machines = client.driver().machines();
     this.peers = new PeerStates(client);
-    this.baseWeights = new LinkedHashMap<>(client.workload().lanes());
+    this.reweights = new Reweights(client);
   }
 
   void start() {
@@ -57,7 +48,7 @@ final class Faults {
       int copy = number;
       if (blow.fault().ageS() != null) {
         long copyAt = blow.span().fromMicros() - Workload.micros(blow.fault().ageS());
-        all.add(new Step(Math.max(0, copyAt), () -> machines.copyDisk(blow.peer(), copy)));
+        all.add(new Step(Math.max(0, copyAt), () -> client.machines().copyDisk(blow.peer(), copy)));
       }
       all.add(new Step(blow.span().fromMicros(), () -> strike(blow, copy)));
       if (blow.span().toMicros() != TaskLog.NEVER) {
@@ -96,8 +87,8 @@ final class Faults {
     int peer = blow.peer();
     switch (blow.fault().kind()) {
       case KILL -> peers.inTurn(peer, () -> peers.kill(peer));
-      case WIPE -> killAnd(peer, () -> machines.wipeDisk(peer));
-      case ROLLBACK -> killAnd(peer, () -> machines.restoreDisk(peer, copy));
+      case WIPE -> killAnd(peer, () -> client.machines().wipeDisk(peer));
+      case ROLLBACK -> killAnd(peer, () -> client.machines().restoreDisk(peer, copy));
       case PAUSE -> peers.inTurn(peer, () -> peers.pause(peer));
       case LEAVE -> peers.inTurn(peer, () -> peers.leave(peer));
       case JOIN -> peers.start(peer);
@@ -146,15 +137,9 @@ final class Faults {
     List<Blow> alike = inForce.stream().filter(blow -> blow.fault().kind() == kind).toList();
     switch (kind) {
       case SPLIT -> split(alike);
-      case GOSSIP_LAG -> machines.setGossipLag(sumMs(alike, changed.peer()));
-      case CLOCK -> machines.setClockOffset(changed.peer(), sumMs(alike, changed.peer()));
-      default -> {
-        // A lane that a reweight created stays when it is undone, as it may hold tasks.
-        changed.fault().lanes().forEach(baseWeights::putIfAbsent);
-        if (reweightsOwed++ == 0) {
-          reweight();
-        }
-      }
+      case GOSSIP_LAG -> client.machines().setGossipLag(sumMs(alike, changed.peer()));
+      case CLOCK -> client.machines().setClockOffset(changed.peer(), sumMs(alike, changed.peer()));
+      default -> reweights.enforce(alike.stream().map(Blow::fault).toList());
     }
   }
 
@@ -166,43 +151,16 @@ final class Faults {
   }
 
   private void split(List<Blow> cutOff) {
-    List<Machines.Split> splits = new ArrayList<>();
-    for (List<Blow> side :
+    Map<Integer, List<Blow>> sides =
         cutOff.stream()
-            .collect(Collectors.groupingBy(Blow::draw, TreeMap::new, Collectors.toList()))
-            .values()) {
-      List<Integer> members = side.stream().map(Blow::peer).toList();
-      splits.add(new Machines.Split(members, side.getFirst().fault().oneWay()));
-    }
-    machines.setSplits(splits);
+            .collect(Collectors.groupingBy(Blow::draw, TreeMap::new, Collectors.toList()));
+    List<Machines.Split> splits = sides.values().stream().map(Faults::splitOf).toList();
+    client.machines().setSplits(splits);
     client.targets().setCutOff(splits);
   }
 
-  /** One change is on its way at a time, so that an older one cannot overtake a newer. */
-  private void reweight() {
-    int covered = reweightsOwed;
-    Map<String, Double> weights = new LinkedHashMap<>(baseWeights);
-    inForce.forEach(blow -> weights.putAll(blow.fault().lanes()));
-    client
-        .calls()
-        .<Lanes>call(
-            client.targets().steady(),
-            Calls.USUAL_LIMIT_MS,
-            (calls, answer) -> calls.setLanes(LanePaths.toTree(weights), answer),
-            _ -> {
-              client.history().weights().add(new History.Weights(client.clock().now(), weights));
-              reweightsOwed -= covered;
-              if (reweightsOwed > 0) {
-                reweight();
-              }
-            },
-            error -> {
-              if (error.code() == ApiError.Code.UNAVAILABLE) {
-                client.clock().afterMs(RETRY_MS, this::reweight);
-              } else {
-                client.history().failures().add("a reweight was refused: " + error.message());
-                reweightsOwed = 0;
-              }
-            });
+  private static Machines.Split splitOf(List<Blow> side) {
+    List<Integer> members = side.stream().map(Blow::peer).toList();
+    return new Machines.Split(members, side.getFirst().fault().oneWay());
   }
 }

@@ -63,14 +63,11 @@ final class Feed {
       peer = client.targets().steady();
       pagesLeft = PAGES_FROM_ONE_PEER;
     }
-    client
-        .calls()
-        .call(
-            peer,
-            Calls.USUAL_LIMIT_MS,
-            (calls, answer) -> calls.results(lane, cursor, WAIT_MS, answer),
-            this::take,
-            this::retry);
+    client.call(
+        peer,
+        (calls, answer) -> calls.results(lane, cursor, WAIT_MS, answer),
+        this::take,
+        this::retry);
   }
 
   private void take(ResultPage page) {

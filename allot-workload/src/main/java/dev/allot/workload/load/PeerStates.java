@@ -2,7 +2,6 @@ package dev.allot.workload.load;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.allot.workload.driver.Machines;
 import dev.allot.workload.history.History;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -15,7 +14,6 @@ final class PeerStates {
   private static final long READY_POLL_MS = 250;
 
   private final Client client;
-  private final Machines machines;
 
   /** The acts that wait for a peer's clean leave to end, which takes as long as its tasks do. */
   private final Map<Integer, List<Runnable>> afterLeave = new HashMap<>();
@@ -27,7 +25,6 @@ final class PeerStates {
 
   PeerStates(Client client) {
     this.client = client;
-    this.machines = client.driver().machines();
     this.liveSlots = client.workload().initialSlots();
   }
 
@@ -46,30 +43,30 @@ final class PeerStates {
   }
 
   void start(int peer) {
-    machines.start(peer);
+    client.machines().start(peer);
     client.targets().setDown(peer, true);
     revive(peer);
   }
 
   void resume(int peer) {
-    machines.resume(peer);
+    client.machines().resume(peer);
     revive(peer);
   }
 
   void kill(int peer) {
-    machines.kill(peer);
+    client.machines().kill(peer);
     stopAtOnce(peer);
   }
 
   void pause(int peer) {
-    machines.pause(peer);
+    client.machines().pause(peer);
     stopAtOnce(peer);
   }
 
   void leave(int peer) {
     avoid(peer);
     afterLeave.put(peer, new ArrayList<>());
-    machines.leave(peer, () -> client.clock().runUnlessStopped(() -> left(peer)));
+    client.machines().leave(peer, () -> client.clock().runUnlessStopped(() -> left(peer)));
   }
 
   private void left(int peer) {

@@ -44,14 +44,7 @@ final class Settling {
   }
 
   void poll() {
-    client
-        .calls()
-        .call(
-            client.targets().any(),
-            Calls.USUAL_LIMIT_MS,
-            PeerCalls::status,
-            this::take,
-            this::failed);
+    client.call(client.targets().any(), PeerCalls::status, this::take, this::failed);
   }
 
   private void take(PoolStatus status) {
@@ -95,21 +88,18 @@ final class Settling {
   }
 
   private void openLedger(int shards) {
-    client
-        .calls()
-        .call(
-            client.targets().any(),
-            Calls.USUAL_LIMIT_MS,
-            PeerCalls::ledger,
-            (LedgerReport audit) -> {
-              if (audit.unreachableShards().isEmpty()) {
-                client.history().audits().open(audit);
-                onSettled.accept(shards);
-              } else {
-                waitFor("the ledger of " + audit.unreachableShards().size() + " shards");
-              }
-            },
-            this::failed);
+    client.call(
+        client.targets().any(),
+        PeerCalls::ledger,
+        (LedgerReport audit) -> {
+          if (audit.unreachableShards().isEmpty()) {
+            client.history().audits().open(audit);
+            onSettled.accept(shards);
+          } else {
+            waitFor("the ledger of " + audit.unreachableShards().size() + " shards");
+          }
+        },
+        this::failed);
   }
 
   private void failed(ApiError error) {

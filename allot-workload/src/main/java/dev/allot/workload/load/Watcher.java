@@ -43,17 +43,14 @@ final class Watcher {
 
   void askForMembers(Runnable afterwards) {
     long askedAt = client.clock().now();
-    client
-        .calls()
-        .call(
-            client.targets().steady(),
-            Calls.USUAL_LIMIT_MS,
-            PeerCalls::peers,
-            (Peers view) -> {
-              take(view, askedAt);
-              afterwards.run();
-            },
-            _ -> afterwards.run());
+    client.call(
+        client.targets().steady(),
+        PeerCalls::peers,
+        (Peers view) -> {
+          take(view, askedAt);
+          afterwards.run();
+        },
+        _ -> afterwards.run());
   }
 
   /** Audits on the larger side. The outcome is empty if the peer gave no answer. */
@@ -100,14 +97,11 @@ final class Watcher {
           audit.ifPresent(report -> client.history().audits().saw(report, client.clock().now()));
           afterwards.accept(audit);
         };
-    client
-        .calls()
-        .call(
-            peer,
-            Calls.USUAL_LIMIT_MS,
-            PeerCalls::ledger,
-            (LedgerReport audit) -> onOutcome.accept(Optional.of(audit)),
-            _ -> onOutcome.accept(Optional.empty()));
+    client.call(
+        peer,
+        PeerCalls::ledger,
+        (LedgerReport audit) -> onOutcome.accept(Optional.of(audit)),
+        _ -> onOutcome.accept(Optional.empty()));
   }
 
   private void take(Peers view, long askedAt) {

@@ -42,8 +42,8 @@ public final class ReportText {
     Report.WithRunsLostLater lenient = report.withRunsLostLater();
     if (lenient != null) {
       line("counting %,d runs lost after the window", lenient.runs());
-      line("%-34s %12s", "  worst share error", percent(lenient.worstShareError()));
-      line("%-34s %12s", "  utilisation", percent(lenient.utilisation()));
+      row("  worst share error", percent(lenient.worstShareError()));
+      row("  utilisation", percent(lenient.utilisation()));
     }
     compare("time to share, median", f -> number("%.1f s", f.timeToShareP50S()));
     compare("time to share, worst", f -> number("%.1f s", f.timeToShareS()));
@@ -116,8 +116,12 @@ public final class ReportText {
 
   private void row(String name, String format, @Nullable Double value) {
     if (value != null) {
-      line("%-34s %12s", name, number(format, value));
+      row(name, number(format, value));
     }
+  }
+
+  private void row(String name, String cell) {
+    line("%-34s %12s", name, cell);
   }
 
   @FormatMethod
