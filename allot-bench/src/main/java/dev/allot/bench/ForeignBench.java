@@ -8,12 +8,10 @@ import dev.allot.bench.http.LoadThread;
 import dev.allot.bench.http.Pinger;
 import dev.allot.client.AllotClient;
 import dev.allot.client.ClientConfig;
-import dev.allot.workload.driver.Machines;
 import dev.allot.workload.format.Fault;
 import dev.allot.workload.format.LanePaths;
 import dev.allot.workload.format.Workload;
 import dev.allot.workload.load.Run;
-import java.lang.reflect.Proxy;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -25,16 +23,6 @@ import java.util.function.IntConsumer;
 /** Puts a workload's load on a pool that others started, and whose faults others make. */
 public final class ForeignBench {
   private static final long LAST_ANSWERS_MICROS = 1_000_000;
-
-  /** No fault but a reweight gets past {@link #check}, and a reweight needs no machine. */
-  private static final Machines OUT_OF_REACH =
-      (Machines)
-          Proxy.newProxyInstance(
-              Machines.class.getClassLoader(),
-              new Class<?>[] {Machines.class},
-              (_, act, _) -> {
-                throw new IllegalStateException("cannot " + act.getName() + " on a foreign pool");
-              });
 
   private ForeignBench() {}
 
@@ -55,7 +43,7 @@ public final class ForeignBench {
     try (thread) {
       List<HttpPeer> peers = HttpPeer.allOf(pool, thread);
       List<String> names = pool.urls().stream().map(Object::toString).toList();
-      var driver = new HttpDriver(thread, peers, names, OUT_OF_REACH);
+      var driver = HttpDriver.withoutMachines(thread, peers, names);
       String keyPrefix = "bench-" + Long.toString(thread.nowMicros(), Character.MAX_RADIX) + "-";
       run = new Run(workload, driver, new Run.Options(keyPrefix, peers.size()));
       pinger = new Pinger(thread, peers);

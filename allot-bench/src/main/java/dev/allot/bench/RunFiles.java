@@ -66,7 +66,9 @@ final class RunFiles {
         InputStream in = file.toString().endsWith(".gz") ? new GZIPInputStream(stored) : stored) {
       var lines = new BufferedReader(new InputStreamReader(in, UTF_8));
       for (String line = lines.readLine(); line != null; line = lines.readLine()) {
-        badLines += take(Splitter.on('\t').splitToList(line)) ? 0 : 1;
+        if (!take(Splitter.on('\t').splitToList(line))) {
+          badLines++;
+        }
       }
     } catch (IOException e) {
       throw new IOException(file + ": " + e.getMessage(), e);

@@ -87,7 +87,7 @@ public final class LoadBenchmark {
   private void measure(URI url) {
     List<URI> urls = Collections.nCopies(workload.initialPeers().size(), url);
     List<HttpPeer> peers = HttpPeer.allOf(new ClientConfig(urls, "token"), thread);
-    var driver = new HttpDriver(thread, peers, Lists.transform(urls, URI::toString), null);
+    var driver = HttpDriver.withoutMachines(thread, peers, Lists.transform(urls, URI::toString));
     Run run = new Run(workload, driver, Run.Options.DEFAULT);
     thread.execute(new Pinger(thread, peers)::start);
     driver.runToEnd(run, _ -> {});

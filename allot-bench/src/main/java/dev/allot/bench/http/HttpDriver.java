@@ -11,13 +11,24 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
-/** Drives real peers in real time. */
+/**
+ * Drives real peers in real time.
+ *
+ * @param ownMachines null for a pool that others started
+ */
 public record HttpDriver(
-    LoadThread thread, List<HttpPeer> peers, List<String> addresses, Machines machines)
+    LoadThread thread, List<HttpPeer> peers, List<String> addresses, @Nullable Machines ownMachines)
     implements Driver {
 
   private static final long TICK_MICROS = 250_000;
+
+  /** For a workload whose only faults are reweights. */
+  public static HttpDriver withoutMachines(
+      LoadThread thread, List<HttpPeer> peers, List<String> addresses) {
+    return new HttpDriver(thread, peers, addresses, null);
+  }
 
   @Override
   public long nowMicros() {
@@ -37,6 +48,11 @@ public record HttpDriver(
   @Override
   public String address(int peer) {
     return addresses.get(peer);
+  }
+
+  @Override
+  public Machines machines() {
+    return requireNonNull(ownMachines, "the pool's machines are not the bench's to harm");
   }
 
   /** Blocks until the run is finished, and throws whatever broke it. */

@@ -21,7 +21,7 @@ public final class LocalPeer {
   private static final int PROBE_TIMEOUT_MS = 2_000;
   private static final int LOG_LINES_SHOWN = 10;
 
-  /** All that another process needs to take charge of the peer. */
+  /** What the pool's manifest keeps of the peer. */
   record Plan(int index, String address, String http, PeerSpec spec, List<String> arguments) {}
 
   private final Plan plan;
@@ -41,10 +41,6 @@ public final class LocalPeer {
 
   public int index() {
     return plan.index();
-  }
-
-  public PeerSpec spec() {
-    return plan.spec();
   }
 
   /** Its {@code --listen}, which is its address in {@code /v1/peers}. */
@@ -95,7 +91,7 @@ public final class LocalPeer {
     arguments.addAll(plan.arguments());
     try {
       Files.createDirectories(dir);
-      Process started = Program.startPeer(arguments, spec(), options, logFile());
+      Process started = Program.startPeer(arguments, plan.spec(), options, logFile());
       child = started;
       Files.writeString(dir.resolve("pid"), Long.toString(started.pid()));
     } catch (IOException e) {
@@ -119,11 +115,6 @@ public final class LocalPeer {
   /** Returns whether the process ended in time. */
   public boolean awaitExit(Duration limit) {
     return Waiting.until(() -> !isAlive(), limit);
-  }
-
-  public void restart() {
-    kill();
-    start();
   }
 
   public void pause() {

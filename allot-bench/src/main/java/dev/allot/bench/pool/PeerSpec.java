@@ -1,5 +1,6 @@
 package dev.allot.bench.pool;
 
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -22,5 +23,15 @@ public record PeerSpec(
 
   public static PeerSpec withSlots(int slots) {
     return new PeerSpec(slots, List.of(), null, List.of());
+  }
+
+  /** Its slots, labels and zone, as arguments of {@code allot peer}. */
+  List<String> offer() {
+    var offer = new ArrayList<>(List.of("--slots", Integer.toString(slots)));
+    labels.forEach(label -> offer.add("--label=" + label));
+    if (zone != null) {
+      offer.add("--zone=" + zone);
+    }
+    return offer;
   }
 }
