@@ -55,7 +55,9 @@ public final class RunCheck implements Observer {
           story,
           run);
     }
-    repeatedRuns += story.runs.isEmpty() ? 0 : 1;
+    if (!story.runs.isEmpty()) {
+      repeatedRuns++;
+    }
     story.runs.add(run);
     running.put(new Attempt(taskId, attempt), run);
     caps.forEach((lane, cap) -> checkCap(lane, cap, run));

@@ -1,9 +1,7 @@
 package dev.allot.sim.check;
 
-import static dev.allot.sim.check.Promise.CONSERVATION;
 import static dev.allot.sim.check.Promise.DURABILITY;
 import static dev.allot.sim.check.Promise.ONE_RESULT;
-import static dev.allot.sim.check.Promise.RECOVERY;
 import static java.util.Objects.requireNonNull;
 
 import dev.allot.api.ApiError;
@@ -127,7 +125,7 @@ public final class TaskCheck {
       ONE_RESULT.require(outcomeWhenAsked == null, "%s lost its result", story);
     } else if (story.outcome == null) {
       story.outcome = task;
-      checkResult(story, task.state(), result);
+      ResultCheck.check(story, task.state(), result, cancelWasAsked(story));
     } else {
       ONE_RESULT.require(story.outcome.equals(task), "%s, and then %s", story.outcome, task);
     }
@@ -142,61 +140,9 @@ public final class TaskCheck {
     seen(task, null);
   }
 
-  private void checkResult(TaskStory story, Task.State state, Result result) {
-    switch (state) {
-      case CANCELLED ->
-          ONE_RESULT.require(
-              story.cancelAsked
-                  || cancelledJobs.contains(
-                      new JobName(story.request().lane(), story.request().job())),
-              "nobody cancelled %s",
-              story);
-      case LOST ->
-          ONE_RESULT.require(
-              Boolean.TRUE.equals(story.request().atMostOnce()), "%s was dropped as lost", story);
-      default ->
-          ONE_RESULT.require(
-              story.runs.stream().anyMatch(run -> gave(run, result)),
-              "no run of %s gave %s",
-              story,
-              result);
-    }
-    if (state == Task.State.SUCCEEDED || state == Task.State.FAILED) {
-      RECOVERY.require(
-          story.runs.stream().allMatch(run -> run.attempt <= result.attempt()),
-          "%s took its result from the superseded attempt %d",
-          story,
-          result.attempt());
-    }
-    checkCharge(story, state, result);
-  }
-
-  /** A task pays for its recorded run, and for its failed attempts, and for each only once. */
-  private static void checkCharge(TaskStory story, Task.State state, Result result) {
-    boolean mayRetry = story.request().retries() != null;
-    long mostMs =
-        story.runs.stream()
-            .filter(run -> run.endMicros >= 0 && (mayRetry || run.attempt == result.attempt()))
-            .mapToLong(TaskStory.Run::slotMs)
-            .sum();
-    Long sleepMs = story.request().sleepMs();
-    long leastMs =
-        state == Task.State.SUCCEEDED && sleepMs != null
-            ? sleepMs * story.request().slotsOrDefault()
-            : 0;
-    CONSERVATION.require(
-        leastMs <= result.chargedMs() && result.chargedMs() <= mostMs,
-        "%s was charged %d, not from %d to %d",
-        story,
-        result.chargedMs(),
-        leastMs,
-        mostMs);
-  }
-
-  private static boolean gave(TaskStory.Run run, Result result) {
-    return run.attempt == result.attempt()
-        && run.peer.toString().equals(result.peer())
-        && run.endMicros >= 0;
+  private boolean cancelWasAsked(TaskStory story) {
+    JobName job = new JobName(story.request().lane(), story.request().job());
+    return story.cancelAsked || cancelledJobs.contains(job);
   }
 
   /** The tasks that may be stored, and that the feed has not yielded. */

@@ -6,21 +6,15 @@ import dev.allot.sim.world.Disk;
 import dev.allot.sim.world.Fabric;
 import dev.allot.sim.world.Machine;
 import dev.allot.sim.world.Weather;
-import dev.allot.view.ReplicaSet;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
 
 /**
- * Does each kind of fault, and says how to undo it.
- *
- * <p>Faults that keep every disk intact have no limit. Those that destroy data stay within what the
- * promises tolerate between two recoveries: two disks, of which one may be old, and only one in a
- * pool of fewer than five.
+ * Does each kind of fault, and says how to undo it. Faults that keep every disk intact have no
+ * limit. {@link Losses} limits the others, which beyond that are only crashes.
  */
 final class Faults {
   static final int LONGEST_RESTART_MS = 1000;
@@ -34,47 +28,21 @@ final class Faults {
   private final SimulatedPool pool;
   private final Fabric network;
   private final Targets targets;
+  private final Losses losses;
   private final Dice dice;
   private final List<Backup> backups = new ArrayList<>();
-  private final Set<Machine> harmedDisks = new HashSet<>();
-  private int disksLeftToLose;
-  private int disksEmptied;
-  private boolean machineLost;
-  private boolean oldDiskUsed;
 
   private record Backup(Host host, Disk.Snapshot snapshot) {}
 
   /** A fault that has been done. */
   record Strike(String description, Runnable undo) {}
 
-  Faults(SimulatedPool pool, Targets targets, Dice dice) {
+  Faults(SimulatedPool pool, Targets targets, Losses losses, Dice dice) {
     this.targets = targets;
     this.pool = pool;
     this.network = pool.world().network();
+    this.losses = losses;
     this.dice = dice;
-  }
-
-  /** Every shard is whole on three disks again, so more may be lost. */
-  void recovered() {
-    disksLeftToLose = pool.hosts().size() < 5 ? 1 : 2;
-    disksEmptied = 0;
-    harmedDisks.clear();
-    machineLost = false;
-    oldDiskUsed = false;
-  }
-
-  /** One old disk and one empty one must heal unaided, unless the pool needs every voter. */
-  boolean mayNeedOperator(int fewestMembers) {
-    return machineLost || disksEmptied > (fewestMembers > ReplicaSet.COPIES ? 1 : 0);
-  }
-
-  /** Whether each of these had its disk emptied, damaged or rolled back since the last recovery. */
-  boolean harmedAll(List<Machine> machines) {
-    return harmedDisks.containsAll(machines);
-  }
-
-  boolean machineLost() {
-    return machineLost;
   }
 
   /** Copies a disk, to be put back later. */
@@ -181,41 +149,31 @@ final class Faults {
     return new Strike("fill the disk of " + machine, () -> machine.disk().setFull(false));
   }
 
-  private boolean mayLoseDisk() {
-    if (disksLeftToLose == 0) {
-      return false;
-    }
-    disksLeftToLose--;
-
-    return true;
-  }
-
   private Strike justCrash(Host victim) {
     return stop("crash", List.of(victim), Machine::crash);
   }
 
   private Strike destroy(String how, Host victim, Consumer<Disk> harm) {
     Strike crash = justCrash(victim);
-    if (!mayLoseDisk()) {
+    if (!losses.tryLoseDisk()) {
       return crash;
     }
     harm.accept(victim.machine().disk());
-    harmedDisks.add(victim.machine());
+    losses.noteHarmed(victim.machine());
     return new Strike(how + " " + victim, crash.undo());
   }
 
   /** A copy from before would be a disk that the pool has forgotten, not an old one. */
   private void empty(Host victim, Runnable harm) {
     harm.run();
-    disksEmptied++;
+    losses.noteEmptied();
     backups.removeIf(backup -> backup.host().equals(victim));
   }
 
   private Strike rollBack(Host victim) {
-    if (oldDiskUsed || backups.isEmpty()) {
+    if (backups.isEmpty() || !losses.tryUseOldDisk()) {
       return justCrash(victim);
     }
-    oldDiskUsed = true;
     Backup backup = backups.remove(dice.between(0, backups.size() - 1));
     Strike rollback = destroy("roll back", backup.host(), disk -> disk.restore(backup.snapshot()));
     if (dice.chance(0.5)) {
@@ -231,7 +189,7 @@ final class Faults {
     if (dice.chance(0.5)) {
       return destroy("crash and damage", victim, disk -> empty(victim, () -> damage(disk)));
     }
-    if (!mayLoseDisk()) {
+    if (!losses.tryLoseDisk()) {
       return justCrash(victim);
     }
     empty(victim, victim.machine().disk()::damageStore);
@@ -249,11 +207,11 @@ final class Faults {
   }
 
   private Strike replace(Host victim) {
-    if (!pool.hosts().contains(victim) || !mayLoseDisk()) {
+    if (!pool.hosts().contains(victim) || !losses.tryLoseDisk()) {
       return justCrash(victim);
     }
     pool.retire(victim);
-    machineLost = true;
+    losses.noteMachineLost();
     Host successor = pool.add(victim.group());
     return new Strike("replace " + victim + " by " + successor, () -> restart(successor));
   }

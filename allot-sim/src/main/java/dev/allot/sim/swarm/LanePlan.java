@@ -60,26 +60,6 @@ record LanePlan(SortedMap<String, Lanes.Node> nodes) {
   }
 
   Lanes toTree() {
-    return new Lanes(childrenOf(""));
-  }
-
-  private Map<String, Lanes.Node> childrenOf(String parent) {
-    Map<String, Lanes.Node> children = new TreeMap<>();
-    nodes.forEach(
-        (path, node) -> {
-          if (LanePaths.parent(path).equals(parent)) {
-            Map<String, Lanes.Node> below = childrenOf(path);
-            children.put(
-                path.substring(path.lastIndexOf('/') + 1),
-                new Lanes.Node(
-                    node.weight(),
-                    node.cap(),
-                    node.paused(),
-                    null,
-                    below.isEmpty() ? null : below,
-                    node.maxWaiting()));
-          }
-        });
-    return children;
+    return LanePaths.nest(nodes);
   }
 }

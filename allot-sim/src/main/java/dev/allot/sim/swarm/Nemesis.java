@@ -2,6 +2,8 @@ package dev.allot.sim.swarm;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import dev.allot.env.Address;
 import dev.allot.env.Envelope;
 import dev.allot.sim.pool.Host;
@@ -9,10 +11,8 @@ import dev.allot.sim.pool.SimulatedPool;
 import dev.allot.sim.world.Machine;
 import dev.allot.sim.world.Observer;
 import dev.allot.sim.world.World;
-import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 
@@ -32,7 +32,7 @@ final class Nemesis implements Observer {
   private final Faults faults;
   private final Consumer<String> log;
   private final Set<Faults.Strike> inForce = new LinkedHashSet<>();
-  private final Map<Class<?>, int[]> messagesByKind = new HashMap<>();
+  private final Multiset<Class<?>> messageKinds = HashMultiset.create();
   private int storm;
   private boolean raging;
   private int ambushes;
@@ -80,7 +80,7 @@ final class Nemesis implements Observer {
 
   @Override
   public void sent(Machine from, Address to, Envelope envelope) {
-    int seen = ++messagesByKind.computeIfAbsent(envelope.body().getClass(), _ -> new int[1])[0];
+    int seen = messageKinds.add(envelope.body().getClass(), 1) + 1;
     if (ambushes > 0 && dice.chance(1.0 / (seen + 3))) {
       ambushes--;
       Machine victim = dice.chance(0.5) ? from : requireNonNull(world.machineAt(to));

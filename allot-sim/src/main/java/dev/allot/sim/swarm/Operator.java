@@ -11,6 +11,7 @@ import dev.allot.sim.check.ViewCheck;
 import dev.allot.sim.pool.Host;
 import dev.allot.sim.pool.SimulatedPool;
 import dev.allot.view.Member;
+import dev.allot.view.ReplicaSet;
 import dev.allot.view.View;
 import java.util.ArrayList;
 import java.util.List;
@@ -39,10 +40,11 @@ final class Operator {
     View view = views.latest();
     return view.members().size() == pool.hosts().size()
         && pool.hosts().stream().allMatch(host -> isUp(host, view))
-        && view.shards().sets().stream()
-            .allMatch(
-                set ->
-                    set.whole() && set.replicas().stream().allMatch(id -> view.member(id) != null));
+        && view.shards().sets().stream().allMatch(set -> isWhole(set, view));
+  }
+
+  private static boolean isWhole(ReplicaSet set, View view) {
+    return set.whole() && set.replicas().stream().allMatch(id -> view.member(id) != null);
   }
 
   private static boolean isUp(Host host, View view) {

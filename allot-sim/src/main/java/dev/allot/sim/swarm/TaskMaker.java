@@ -40,8 +40,9 @@ final class TaskMaker {
     poolMsOfUnfinished.keySet().removeIf(story -> story.outcome() != null || !story.mayBeStored());
     double backlogMs = poolMsOfUnfinished.values().stream().mapToDouble(ms -> ms).sum();
     List<TaskStory> batch = new ArrayList<>();
-    if (poolMsOfUnfinished.keySet().stream().filter(story -> story.id() == null).count()
-        > MOST_UNANSWERED) {
+    long unanswered =
+        poolMsOfUnfinished.keySet().stream().filter(story -> story.id() == null).count();
+    if (unanswered > MOST_UNANSWERED) {
       return batch;
     }
     for (int left = dice.logBetween(1, 8); left > 0 && backlogMs < LONGEST_BACKLOG_MS; left--) {

@@ -50,7 +50,7 @@ public final class Trial {
   private final ViewCheck views;
   private final TaskCheck tasks;
   private final RunCheck runs;
-  private final Faults faults;
+  private final Losses losses = new Losses();
   private final Nemesis nemesis;
   private final Operator operator;
   private final Teams teams;
@@ -82,7 +82,7 @@ public final class Trial {
     tasks = new TaskCheck(copies);
     runs = new RunCheck(pool, tasks, views, scenario.lanes().caps());
     Dice faultDice = new Dice(world.forkRandom());
-    faults = new Faults(pool, new Targets(pool, views, faultDice), faultDice);
+    Faults faults = new Faults(pool, new Targets(pool, views, faultDice), losses, faultDice);
     nemesis = new Nemesis(pool, scenario, faults, log);
     operator = new Operator(pool, views, log);
     teams = new Teams(pool, scenario, tasks, new Admin(pool, views, scenario));
@@ -124,7 +124,7 @@ public final class Trial {
     new FeedReader(pool, TaskCheck.FOLLOWED_JOB, tasks::fedByJob).read();
     teams.act();
     for (int storm = 0; storm < scenario.storms(); storm++) {
-      faults.recovered();
+      losses.recovered(pool.hosts().size());
       teams.setWorking(true);
       nemesis.begin();
       world.runForMs(dice.logBetween(3000, LONGEST_STORM_MS));
@@ -142,15 +142,15 @@ public final class Trial {
       waitedMs += OPERATOR_PATIENCE_MS;
       // The last view may have been lost with the only disk that had it. Then its makers must vote.
       boolean viewLost =
-          faults.harmedAll(views.keepersOf(stormEpoch)) && operator.poolIsStuckAt(stormEpoch - 1);
+          losses.harmedAll(views.keepersOf(stormEpoch)) && operator.poolIsStuckAt(stormEpoch - 1);
       long fromEpoch = viewLost ? stormEpoch - 1 : stormEpoch;
-      boolean mayAsk = faults.mayNeedOperator(views.fewestMembersSince(fromEpoch));
+      boolean mayAsk = losses.mayNeedOperator(views.fewestMembersSince(fromEpoch));
       // Membership may need a word first, and then shards.
       if (waitedMs >= RECOVERY_MS + (mayAsk ? 2 * OPERATOR_PATIENCE_MS : 0)) {
         throw PROGRESS.broken("the healed pool is not whole: %s", operator.complaints());
       }
       if (mayAsk) {
-        operator.intervene(faults.machineLost());
+        operator.intervene(losses.machineLost());
       }
     }
   }

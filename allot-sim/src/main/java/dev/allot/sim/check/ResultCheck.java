@@ -1,0 +1,64 @@
+package dev.allot.sim.check;
+
+import static dev.allot.sim.check.Promise.CONSERVATION;
+import static dev.allot.sim.check.Promise.ONE_RESULT;
+import static dev.allot.sim.check.Promise.RECOVERY;
+
+import dev.allot.api.Result;
+import dev.allot.api.Task;
+
+/** Holds a task's result and its charge to the runs that the workers recorded. */
+final class ResultCheck {
+  private ResultCheck() {}
+
+  static void check(TaskStory story, Task.State state, Result result, boolean cancelAsked) {
+    switch (state) {
+      case CANCELLED -> ONE_RESULT.require(cancelAsked, "nobody cancelled %s", story);
+      case LOST ->
+          ONE_RESULT.require(
+              Boolean.TRUE.equals(story.request().atMostOnce()), "%s was dropped as lost", story);
+      default ->
+          ONE_RESULT.require(
+              story.runs.stream().anyMatch(run -> gave(run, result)),
+              "no run of %s gave %s",
+              story,
+              result);
+    }
+    if (state == Task.State.SUCCEEDED || state == Task.State.FAILED) {
+      RECOVERY.require(
+          story.runs.stream().allMatch(run -> run.attempt <= result.attempt()),
+          "%s took its result from the superseded attempt %d",
+          story,
+          result.attempt());
+    }
+    checkCharge(story, state, result);
+  }
+
+  /** A task pays for its recorded run, and for its failed attempts, and for each only once. */
+  private static void checkCharge(TaskStory story, Task.State state, Result result) {
+    boolean mayRetry = story.request().retries() != null;
+    long mostMs =
+        story.runs.stream()
+            .filter(run -> run.endMicros >= 0 && (mayRetry || run.attempt == result.attempt()))
+            .mapToLong(TaskStory.Run::slotMs)
+            .sum();
+    Long sleepMs = story.request().sleepMs();
+    long leastMs =
+        state == Task.State.SUCCEEDED && sleepMs != null
+            ? sleepMs * story.request().slotsOrDefault()
+            : 0;
+    CONSERVATION.require(
+        leastMs <= result.chargedMs() && result.chargedMs() <= mostMs,
+        "%s was charged %d, not from %d to %d",
+        story,
+        result.chargedMs(),
+        leastMs,
+        mostMs);
+  }
+
+  private static boolean gave(TaskStory.Run run, Result result) {
+    return run.attempt == result.attempt()
+        && run.peer.toString().equals(result.peer())
+        && run.endMicros >= 0;
+  }
+}
