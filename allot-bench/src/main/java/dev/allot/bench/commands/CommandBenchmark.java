@@ -48,13 +48,17 @@ public final class CommandBenchmark {
 
   /** Throws if any command fails, as its speed would then mean nothing. */
   public Figures run(int tasks) {
-    return new Figures(startWait(), tasksPerSecond(tasks), tasksPerSecond(tasks), startWait());
+    return new Figures(
+        startWait(WAIT_SAMPLES),
+        tasksPerSecond(tasks),
+        tasksPerSecond(tasks),
+        startWait(WAIT_SAMPLES));
   }
 
   /** Compares the peers' clocks with this one, so it is exact only for a pool on this machine. */
-  private StartWait startWait() {
+  StartWait startWait(int samples) {
     List<Double> waitsMs = new ArrayList<>();
-    for (int sample = 0; sample < WAIT_SAMPLES; sample++) {
+    for (int sample = 0; sample < samples; sample++) {
       Uninterruptibles.sleepUninterruptibly(PAUSE_BETWEEN_SAMPLES);
       Instant sent = Instant.now();
       Task task = client.await(acceptedId(client.submit(request(sample, "date", "+%s%N"))));
@@ -104,13 +108,13 @@ public final class CommandBenchmark {
     return TaskRequest.command(lanes.get(index % lanes.size()), null, List.of(command));
   }
 
-  private static String acceptedId(Submission submission) {
+  static String acceptedId(Submission submission) {
     String id = submission.id();
     checkState(id != null, "a command was not accepted: %s", submission.error());
     return id;
   }
 
-  private static Result success(Task task) {
+  static Result success(Task task) {
     checkState(task.state() == Task.State.SUCCEEDED, "a command failed: %s", task);
     return requireNonNull(task.result());
   }
