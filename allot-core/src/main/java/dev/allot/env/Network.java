@@ -1,12 +1,26 @@
 package dev.allot.env;
 
+import java.util.function.Consumer;
+
 /** Best-effort delivery. A link opens on first use and closes when it has long been idle. */
 public interface Network {
+  /** How long a process has to answer a {@link #probe}. */
+  long PROBE_TIMEOUT_MS = 8000;
+
   /** Never blocks: past a bounded queue, messages are dropped. */
   void send(Address to, Envelope envelope);
 
   /** Opens the link ahead of need, and keeps it open as a send would. */
   void warm(Address to);
+
+  /**
+   * Finds out whether a peer's process runs at the address, and answers once. A process shows that
+   * even while its protocol is busy, but not while it is stopped. A network that cannot tell says
+   * no.
+   */
+  default void probe(Address to, Consumer<Boolean> running) {
+    running.accept(false);
+  }
 
   /** The protocol's side of the network. */
   interface Listener {

@@ -95,7 +95,11 @@ final class Chair implements Election.Question {
         case Application application ->
             applications.put(application.member().id(), application, PETITION_LIFE_MS);
         case Inquiry inquiry -> census.take(inquiry);
-        case Plea _, Resignation _, Amend _ -> requests.put(petition, petition, PETITION_LIFE_MS);
+        case Plea plea -> {
+          probation.hear(plea);
+          requests.put(plea, plea, PETITION_LIFE_MS);
+        }
+        case Resignation _, Amend _ -> requests.put(petition, petition, PETITION_LIFE_MS);
       }
       sitting.setWithinMs(mayWaitMs(petition));
     }
@@ -151,8 +155,7 @@ final class Chair implements Election.Question {
       return;
     }
     election = new Election(self, this);
-    boolean first = self.view().voters().getFirst().id().equals(self.id());
-    if (first && !lowestBallotSpent && self.disk().vote().equals(Vote.NONE)) {
+    if (self.firstVoter() && !lowestBallotSpent && self.disk().vote().equals(Vote.NONE)) {
       lowestBallotSpent = true;
       election.startWithLowestBallot(decree);
     } else {

@@ -24,6 +24,7 @@ final class OwnStanding {
   private static final int SEED_ONE_IN = 16;
 
   private final Self self;
+  private final Strain strain;
   private final Watch watch;
   private final Pulse pulse;
   private final Courier courier;
@@ -40,8 +41,9 @@ final class OwnStanding {
   /** How long its links must hold before it asks to be restored. It grows if the peer flaps. */
   private long holdMs;
 
-  OwnStanding(Self self, Watch watch, Pulse pulse, Courier courier, ViewFeed feed) {
+  OwnStanding(Self self, Strain strain, Watch watch, Pulse pulse, Courier courier, ViewFeed feed) {
     this.self = self;
+    this.strain = strain;
     this.watch = watch;
     this.pulse = pulse;
     this.courier = courier;
@@ -103,7 +105,9 @@ final class OwnStanding {
     State wanted = draining ? State.DRAINING : State.UP;
     if (suspect || (draining && !self.is(wanted))) {
       boolean steady = now - unsteadyAtMs >= holdMs;
-      courier.submit(new Plea(self.id(), self.epoch(), wanted, steady, watch.heardByMost()));
+      courier.submit(
+          new Plea(
+              self.id(), self.epoch(), wanted, steady, watch.heardByMost(), strain.starved(now)));
     }
     if (adrift() && now >= nextSearchAtMs) {
       nextSearchAtMs = now + SEARCH_EVERY_MS;

@@ -34,7 +34,7 @@ final class Parts {
     chair = new Chair(self, judge, probation, feed, joiner);
     courier = new Courier(self, chair, strain);
     doorman = new Doorman(self, joiner, courier::submit, chair::waitingFor);
-    standing = new OwnStanding(self, watch, pulse, courier, feed);
+    standing = new OwnStanding(self, strain, watch, pulse, courier, feed);
     refresher = new Refresher(self, courier);
     operator = new OperatorRequests(self, feed, joiner);
   }

@@ -41,8 +41,15 @@ public sealed interface Petition {
    *
    * @param steady its neighbours have been answering it
    * @param heardByMost at least more than half of them do
+   * @param starved it has lately run late, or seen others do so
    */
-  record Plea(PeerId member, long epoch, Member.State state, boolean steady, boolean heardByMost)
+  record Plea(
+      PeerId member,
+      long epoch,
+      Member.State state,
+      boolean steady,
+      boolean heardByMost,
+      boolean starved)
       implements Petition {}
 
   /** A member asks to be removed. */

@@ -11,19 +11,17 @@ import java.util.Map;
 
 /** A voter's opinion on the suspects: who is fit again, and whose time is up. */
 final class Probation {
-  /** With the 2 s that suspicion takes, this is 15 s of silence. */
-  private static final long REMOVE_AFTER_MS = 13_000;
-
   private static final long PARDON_AFTER_MS = 5000;
   private static final long PARDON_MEMORY_MS = 60_000;
+
+  /** A suspect that is starved and still pleads is restored by now, rather than removed. */
+  private static final long MERCY_AFTER_MS = 30_000;
 
   /** A member that loses this many quarrels in a row is not restored, and so is removed. */
   private static final int MAX_QUARRELS = 3;
 
   private static final long MEMORY_MS = 120_000;
   private static final int MAX_REMEMBERED = 65_536;
-
-  private record Suspicion(long epoch, long sinceClockMs) {}
 
   private final Self self;
   private final Strain strain;
@@ -94,6 +92,18 @@ final class Probation {
     opponents.remove(suspect);
   }
 
+  void hear(Plea plea) {
+    Suspicion suspicion = suspicions.get(plea.member());
+    if (suspicion == null) {
+      return;
+    }
+    boolean slow = plea.starved() || strain.starved(self.nowMs());
+    suspicion.pleaded(slow, clockMs);
+    if (slow) {
+      noteNoQuarrel(plea.member());
+    }
+  }
+
   /** Grants a member's wish to drain, or a suspect's to be restored. */
   void weigh(Plea plea, boolean manyAccused, Draft draft) {
     Member member = draft.member(plea.member());
@@ -105,7 +115,9 @@ final class Probation {
     } else if (suspicion != null
         && plea.epoch() >= suspicion.epoch()
         && quarrelsOf(plea.member()) < MAX_QUARRELS
-        && (fitAgain(plea, manyAccused) || pardon(plea.member(), suspicion))) {
+        && (fitAgain(plea, manyAccused)
+            || pardon(plea.member(), suspicion)
+            || mercy(plea, suspicion))) {
       draft.mark(plea.member(), plea.state());
     }
   }
@@ -126,7 +138,7 @@ final class Probation {
     Long pardonedIn = pardons.get(member);
     boolean due =
         strain.wary()
-            && clockMs - suspicion.sinceClockMs() >= PARDON_AFTER_MS
+            && suspicion.ageMs(clockMs) >= PARDON_AFTER_MS
             && (pardonedIn == null || pardonedIn == suspicion.epoch());
     if (due) {
       pardons.put(member, suspicion.epoch(), PARDON_MEMORY_MS);
@@ -134,19 +146,35 @@ final class Probation {
     return due;
   }
 
-  boolean anyOverdue() {
-    return !suspicions.isEmpty() && suspicions.values().stream().anyMatch(this::overdue);
+  private boolean mercy(Plea plea, Suspicion suspicion) {
+    return plea.starved() && suspicion.ageMs(clockMs) >= MERCY_AFTER_MS;
   }
 
-  private boolean overdue(Suspicion suspicion) {
-    return clockMs - suspicion.sinceClockMs() >= REMOVE_AFTER_MS && !self.is(State.SUSPECT);
+  /** Asks the processes of the suspects that have been silent for a while whether they run. */
+  void probeSilent() {
+    for (Member suspect : self.view().roster().suspects()) {
+      Suspicion suspicion = suspicions.get(suspect.id());
+      if (suspicion != null && suspicion.probeDue(clockMs)) {
+        suspicion.probeBegan(clockMs);
+        self.probe(suspect.address(), running -> suspicion.probeEnded(running, clockMs));
+      }
+    }
+  }
+
+  boolean anyOverdue() {
+    return !suspicions.isEmpty()
+        && !self.is(State.SUSPECT)
+        && suspicions.values().stream().anyMatch(suspicion -> suspicion.ranOut(clockMs));
   }
 
   void removeOverdue(Draft draft) {
+    if (self.is(State.SUSPECT)) {
+      return;
+    }
+    probeSilent();
     suspicions.forEach(
         (id, suspicion) -> {
-          Member member = draft.member(id);
-          if (overdue(suspicion) && member != null && member.state() == State.SUSPECT) {
+          if (suspicion.warrantsRemoval(clockMs) && !draft.trusts(id)) {
             draft.remove(id);
           }
         });

@@ -101,6 +101,11 @@ final class Self {
     return seated;
   }
 
+  /** Whether this incarnation is the one that usually proposes. */
+  boolean firstVoter() {
+    return view().voters().getFirst().id().equals(id());
+  }
+
   /** A ballot that this incarnation has never used, above the given one and its own promise. */
   Ballot ballotAbove(Ballot other) {
     lastRound = 1 + Math.max(lastRound, Math.max(other.round(), disk.vote().promised().round()));
@@ -133,6 +138,10 @@ final class Self {
     if (!address.equals(address())) {
       context.network().warm(address);
     }
+  }
+
+  void probe(Address address, Consumer<Boolean> running) {
+    context.network().probe(address, running);
   }
 
   long nowMs() {

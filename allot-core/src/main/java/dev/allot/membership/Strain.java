@@ -22,9 +22,13 @@ final class Strain {
   /** Halves the wariness in about 20 s. */
   private static final double WARINESS_DECAY_PER_TICK = 0.9914;
 
+  /** Long enough to span the gaps between a starved peer's stalls. */
+  private static final long STARVED_MEMORY_MS = 20_000;
+
   private double allowanceMs;
   private double warinessMs;
   private long awakeSinceMs;
+  private long starvedUntilMs;
 
   void ticked(long nowMs, long latenessMs) {
     long earned = Math.min(3 * (latenessMs - IGNORED_LATENESS_MS), MAX_ALLOWANCE_MS);
@@ -32,6 +36,7 @@ final class Strain {
     warinessMs *= WARINESS_DECAY_PER_TICK;
     if (latenessMs > STALL_MS) {
       awakeSinceMs = nowMs;
+      starvedUntilMs = nowMs + STARVED_MEMORY_MS;
     }
   }
 
@@ -40,7 +45,10 @@ final class Strain {
   }
 
   /** An answer that came, but late, shows a starved peer or path that no own timer shows. */
-  void answerTookMs(long tookMs) {
+  void answerTookMs(long tookMs, long nowMs) {
+    if (tookMs > IGNORED_ROUND_TRIP_MS) {
+      starvedUntilMs = nowMs + STARVED_MEMORY_MS;
+    }
     if (tookMs < MAX_ALLOWANCE_MS) {
       warinessMs =
           Math.max(warinessMs, Math.min(2.0 * (tookMs - IGNORED_ROUND_TRIP_MS), MAX_WARINESS_MS));
@@ -55,6 +63,11 @@ final class Strain {
   /** How much longer this peer waits before it accuses anyone. */
   long patienceMs() {
     return (long) (allowanceMs + warinessMs);
+  }
+
+  /** Whether this peer has lately stalled, or been answered late. A cut causes neither. */
+  boolean starved(long nowMs) {
+    return nowMs < starvedUntilMs;
   }
 
   boolean wary() {

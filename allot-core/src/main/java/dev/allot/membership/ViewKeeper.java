@@ -19,6 +19,9 @@ import java.util.List;
 public final class ViewKeeper implements Membership {
   private static final int CHORE_TICKS = 20;
 
+  /** Only the chair knows which suspects are excused, so the other voters seldom remind it. */
+  private static final int REMINDER_TICKS = 8;
+
   private final Self self;
   private final Parts parts;
   private final Installer installer;
@@ -65,14 +68,22 @@ public final class ViewKeeper implements Membership {
     parts.pulse.tick();
     parts.watch.tick();
     parts.standing.tick();
+    ticks++;
+    watchSuspects(elapsedMs);
+    if (ticks % CHORE_TICKS == 0 && parts.chair.keepLinksWarm()) {
+      parts.doorman.beckonMissingSeeds();
+    }
+  }
+
+  private void watchSuspects(long elapsedMs) {
     if (!parts.standing.adrift()) {
       parts.probation.advanceClock(Math.min(elapsedMs, 2 * Watch.TICK_MS));
     }
-    if (parts.probation.anyOverdue()) {
-      parts.courier.hail();
+    if (self.firstVoter()) {
+      parts.probation.probeSilent();
     }
-    if (++ticks % CHORE_TICKS == 0 && parts.chair.keepLinksWarm()) {
-      parts.doorman.beckonMissingSeeds();
+    if ((self.firstVoter() || ticks % REMINDER_TICKS == 0) && parts.probation.anyOverdue()) {
+      parts.courier.hail();
     }
   }
 

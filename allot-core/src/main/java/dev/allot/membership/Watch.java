@@ -161,7 +161,8 @@ final class Watch {
     WatchedLink link = linkTo(from);
     if (link != null) {
       if (beat.heldMs() == 0 && link.everConfirmed() && trusted(from) != null) {
-        strain.answerTookMs(self.nowMs() - Math.max(beat.echoMs(), strain.awakeSinceMs()));
+        long askedAtMs = Math.max(beat.echoMs(), strain.awakeSinceMs());
+        strain.answerTookMs(self.nowMs() - askedAtMs, self.nowMs());
       }
       link.receive(beat, self.nowMs());
     }

@@ -3,6 +3,7 @@ package dev.allot.node.net;
 import com.google.common.base.Throwables;
 import com.google.common.net.InetAddresses;
 import dev.allot.env.Address;
+import dev.allot.env.Network;
 import dev.allot.node.log.Failures;
 import dev.allot.node.loop.NettyLoop;
 import dev.allot.node.loop.Threads;
@@ -12,6 +13,8 @@ import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
@@ -21,6 +24,7 @@ import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.unix.Errors;
 import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
 import java.net.ConnectException;
 import java.net.InetAddress;
@@ -93,13 +97,41 @@ public final class Sockets {
   /** Calls exactly one of the two functions, on the protocol loop. */
   void dial(
       Address to, Function<Channel, Connection> newConnection, Consumer<Throwable> onFailure) {
+    connect(
+        to,
+        channel -> secure(channel, clientTls, new Handover(loop, newConnection, onFailure)),
+        onFailure);
+  }
+
+  /**
+   * Shakes hands and hangs up. The kernel of a stopped process still accepts the connection, but
+   * only a running one can sign, and it does that apart from its protocol's thread.
+   */
+  void probe(Address to, Consumer<Boolean> running) {
+    connect(to, channel -> shakeHands(channel, running), _ -> running.accept(false));
+  }
+
+  private void shakeHands(Channel channel, Consumer<Boolean> succeeded) {
+    SslHandler tls = clientTls.newHandler(channel.alloc());
+    tls.setHandshakeTimeoutMillis(Network.PROBE_TIMEOUT_MS);
+    tls.handshakeFuture()
+        .addListener(
+            handshake -> {
+              var _ = channel.close();
+              loop.execute(() -> succeeded.accept(handshake.isSuccess()));
+            });
+    channel.pipeline().addLast(tls, new CloseOnFailure());
+  }
+
+  /** Calls {@code onConnected} on the handshake thread, or {@code onFailure} on the loop. */
+  private void connect(Address to, Consumer<Channel> onConnected, Consumer<Throwable> onFailure) {
     Executor lookUp = InetAddresses.isInetAddress(to.host()) ? Runnable::run : resolvers;
     lookUp.execute(
         () -> {
           try {
             InetSocketAddress remote = resolve(to);
             // On the socket's own thread, so that it cannot close before TLS is there to notice.
-            handshakes.execute(() -> connect(remote, newConnection, onFailure));
+            handshakes.execute(() -> connect(remote, onConnected, onFailure));
           } catch (UnknownHostException | RuntimeException e) {
             loop.execute(() -> onFailure.accept(e));
           }
@@ -134,9 +166,7 @@ public final class Sockets {
   }
 
   private void connect(
-      InetSocketAddress remote,
-      Function<Channel, Connection> newConnection,
-      Consumer<Throwable> onFailure) {
+      InetSocketAddress remote, Consumer<Channel> onConnected, Consumer<Throwable> onFailure) {
     // Dialling from the listening host lets a firewall tell peers on one machine apart.
     ChannelFuture dial =
         new Bootstrap()
@@ -149,7 +179,7 @@ public final class Sockets {
     dial.addListener(
         _ -> {
           if (dial.isSuccess()) {
-            secure(dial.channel(), clientTls, new Handover(loop, newConnection, onFailure));
+            onConnected.accept(dial.channel());
           } else {
             loop.execute(() -> onFailure.accept(dial.cause()));
           }
@@ -167,5 +197,13 @@ public final class Sockets {
         setUp.accept(channel);
       }
     };
+  }
+
+  /** Without it, Netty would log a failure that no handler takes. */
+  private static final class CloseOnFailure extends ChannelInboundHandlerAdapter {
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+      var _ = context.close();
+    }
   }
 }

@@ -23,6 +23,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The protocol's network on real sockets. All but its construction and start run on the loop. */
@@ -110,6 +111,11 @@ public final class TlsNetwork implements Network, AutoCloseable {
     if (!to.equals(self)) {
       link(to).warm();
     }
+  }
+
+  @Override
+  public void probe(Address to, Consumer<Boolean> running) {
+    sockets.probe(to, running);
   }
 
   /** Open connections to other peers. Like the other counts, any thread may read it. */

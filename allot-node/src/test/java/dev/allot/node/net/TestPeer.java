@@ -42,6 +42,12 @@ final class TestPeer implements Network.Listener, AutoCloseable {
         });
   }
 
+  boolean probe(Address to) throws InterruptedException {
+    BlockingQueue<Boolean> answers = new LinkedBlockingQueue<>();
+    test.run(() -> network.probe(to, answers::add));
+    return TestLoop.next(answers);
+  }
+
   String next() throws InterruptedException {
     return TestLoop.next(received);
   }

@@ -20,10 +20,12 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import java.io.IOException;
 import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.SocketException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -113,6 +115,37 @@ class TlsNetworkTest {
       relay.silence();
       eventually(() -> sendUntilHeard(a, relay.address(), b, "after"));
       assertThat(a.refusals).isEmpty();
+    }
+  }
+
+  @Test
+  void aProbeIsAnsweredWhileTheProtocolIsBusyAndLeavesNoLink() throws Exception {
+    TestPeer a = start(LinkLimits.DEFAULT);
+    TestPeer b = start(LinkLimits.DEFAULT);
+    var turnMayEnd = new CompletableFuture<Void>();
+    b.test.loop.execute(turnMayEnd::join);
+
+    try {
+      assertThat(a.probe(b.address)).isTrue();
+    } finally {
+      turnMayEnd.complete(null);
+    }
+
+    b.send(b.address, "awake");
+    b.next();
+    eventually(() -> a.network.connectionCount() + b.network.connectionCount() == 0);
+    assertThat(b.test.logged).isEmpty();
+  }
+
+  @Test
+  void aProbeFailsWhereOnlyAKernelOrAnotherPoolAnswers() throws Exception {
+    TestPeer a = start(LinkLimits.DEFAULT);
+    TestPeer foreign = start(Certificates.newAuthority(), freeAddress(), LinkLimits.DEFAULT);
+
+    assertThat(a.probe(freeAddress())).isFalse();
+    assertThat(a.probe(foreign.address)).isFalse();
+    try (var stopped = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      assertThat(a.probe(new Address("127.0.0.1", stopped.getLocalPort()))).isFalse();
     }
   }
 

@@ -9,11 +9,13 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** One process's end of the network, with its links. */
 final class Endpoint implements Network {
   private static final long IDLE_CLOSE_MICROS = 60_000_000;
+  private static final long PROBE_STEP_MICROS = 100_000;
 
   private final World world;
   private final Fabric fabric;
@@ -65,6 +67,34 @@ final class Endpoint implements Network {
     use(to);
   }
 
+  @Override
+  public void probe(Address to, Consumer<Boolean> running) {
+    awaitHandshake(to, world.nowMs() + PROBE_TIMEOUT_MS, running);
+  }
+
+  /** A busy process shakes hands on another thread. A paused one does so once it wakes. */
+  private void awaitHandshake(Address to, long deadlineMs, Consumer<Boolean> running) {
+    Machine target = answering(to);
+    boolean settled = target != null && !target.paused();
+    if (settled || world.nowMs() >= deadlineMs) {
+      boolean runs = settled && requireNonNull(target).running();
+      loop.afterMicros(PROBE_STEP_MICROS, () -> running.accept(runs));
+    } else {
+      loop.inBackground(PROBE_STEP_MICROS, () -> awaitHandshake(to, deadlineMs, running));
+    }
+  }
+
+  /** The machine at the address, if it has power and packets pass both ways. */
+  private @Nullable Machine answering(Address address) {
+    Machine target = world.machineAt(address);
+    boolean answers =
+        target != null
+            && !target.poweredOff()
+            && fabric.reaches(machine, target)
+            && fabric.reaches(target, machine);
+    return answers ? target : null;
+  }
+
   /** The open link to the address, dialled if need be, or null if nobody answers there. */
   private @Nullable Link use(Address to) {
     Link link = links.get(to);
@@ -79,11 +109,8 @@ final class Endpoint implements Network {
 
   private @Nullable Link dial(Address to) {
     links.remove(to);
-    Machine target = world.machineAt(to);
-    if (target == null
-        || target.poweredOff()
-        || !fabric.reaches(machine, target)
-        || !fabric.reaches(target, machine)) {
+    Machine target = answering(to);
+    if (target == null) {
       return null;
     }
     Endpoint far = target.endpoint();

@@ -1,0 +1,81 @@
+package dev.allot.sim.membership;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.allot.env.PeerId;
+import dev.allot.sim.world.Machine;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Peers that are short of CPU, and how they are told from stopped ones. Times are simulated. */
+class StarvationTest {
+  private static final long SECOND_MICROS = 1_000_000;
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 5, 100})
+  void aPeerThatNeedsHalfAMinuteForOneTurnStaysAMember(int size) {
+    Pool pool = Pool.running(1, size);
+
+    pool.voter(0).occupyMicros(30 * SECOND_MICROS);
+    pool.world.runForMs(30_000);
+
+    pool.settlesWithinMs(5000);
+    assertThat(pool.agreement.suspicions()).isEqualTo(1);
+    assertThat(pool.agreement.removed()).isEmpty();
+  }
+
+  @Test
+  void aNewChairProbesBeforeItRemoves() {
+    Pool pool = Pool.running(2, 20);
+    Machine chair = pool.voter(0);
+    List<PeerId> dead = pool.ids(List.of(chair));
+
+    pool.voter(5).occupyMicros(40 * SECOND_MICROS);
+    pool.world.runForMs(20_000);
+    chair.crash();
+    pool.world.runForMs(20_000);
+
+    pool.settlesWithinMs(5000);
+    assertThat(pool.agreement.removed()).containsExactlyElementsOf(dead);
+  }
+
+  @Test
+  void aPeerWhoseProtocolHangsIsRemovedWithinFiftySeconds() {
+    Pool pool = Pool.running(3, 20);
+    List<Machine> hung = List.of(pool.machine(7));
+
+    hung.getFirst().occupyMicros(3600 * SECOND_MICROS);
+
+    pool.withinMs(50_000, () -> pool.settled(pool.allBut(hung)));
+  }
+
+  @Test
+  void aStarvedPeerThatIsThenStoppedIsRemovedAsSoonAsAnyOther() {
+    Pool pool = Pool.running(4, 20);
+    List<Machine> victim = List.of(pool.machine(7));
+    victim.getFirst().occupyMicros(3600 * SECOND_MICROS);
+    pool.world.runForMs(20_000);
+    assertThat(pool.agreement.removed()).isEmpty();
+
+    victim.getFirst().pause();
+
+    pool.withinMs(15_000, () -> pool.settled(pool.allBut(victim)));
+  }
+
+  @Test
+  void aPeerThatNeverGetsSteadyLinksStaysAMemberOfACalmPool() {
+    Pool pool = Pool.running(5, 20);
+    Machine starved = pool.machine(7);
+
+    for (int stall = 0; stall < 25; stall++) {
+      starved.occupyMicros(7 * SECOND_MICROS);
+      pool.world.runForMs(7005);
+    }
+
+    pool.settlesWithinMs(5000);
+    assertThat(pool.agreement.suspicions()).isPositive();
+    assertThat(pool.agreement.removed()).isEmpty();
+  }
+}
