@@ -32,9 +32,10 @@ public final class ForeignBench {
    * @param maySetLanes the pool's weight tree may be replaced by the workload's
    */
   public static SavedRun run(
-      Workload workload, ClientConfig pool, boolean maySetLanes, Consumer<String> progress) {
+      Workload workload, AllotClient client, boolean maySetLanes, Consumer<String> progress) {
     check(workload, maySetLanes);
-    setUpLanes(workload, new AllotClient(pool), maySetLanes);
+    setUpLanes(workload, client, maySetLanes);
+    ClientConfig pool = client.config();
 
     LoadThread thread = new LoadThread();
     Map<String, Integer> urlByIncarnation = new HashMap<>();

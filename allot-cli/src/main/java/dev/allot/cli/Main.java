@@ -119,7 +119,7 @@ public final class Main implements Host, Runnable {
   public int run(PrintWriter err, String... arguments) {
     if (commandName(arguments).equals("help")) {
       Stream<String> topic = Stream.of(arguments).skip(1);
-      return run(err, Stream.concat(topic, Stream.of("--help")).toArray(String[]::new));
+      return run(err, Stream.concat(topic, Stream.of("--help")).distinct().toArray(String[]::new));
     }
     WarmUp.startFor(commandName(arguments), this);
     // Each of these would load classes that no option needs.

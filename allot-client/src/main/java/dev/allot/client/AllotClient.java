@@ -36,10 +36,16 @@ public final class AllotClient {
 
   private record Jobs(List<Job> jobs) {}
 
+  private final ClientConfig config;
   private final Failover failover;
 
   public AllotClient(ClientConfig config) {
+    this.config = config;
     failover = new Failover(config);
+  }
+
+  public ClientConfig config() {
+    return config;
   }
 
   /**

@@ -39,9 +39,9 @@ final class Batch {
 
   private final List<Submission> outcomes = new ArrayList<>();
 
-  private Batch(int firstIndex, List<TaskRequest> given, List<TaskRequest> tasks) {
+  private Batch(List<TaskRequest> callersList, int firstIndex, List<TaskRequest> tasks) {
     this.firstIndex = firstIndex;
-    this.given = given;
+    this.given = callersList.subList(firstIndex, firstIndex + tasks.size());
     this.tasks = new ArrayList<>(tasks);
     var unsent = new ApiError(ApiError.Code.UNAVAILABLE, "not sent");
     tasks.forEach(task -> outcomes.add(withoutId(task, Submission.Status.REFUSED, unsent)));
@@ -57,8 +57,7 @@ final class Batch {
       TaskRequest keyed = keyed(task);
       int bytes = sizeOf(keyed);
       if (!open.isEmpty() && (open.size() == MAX_TASKS || openBytes + bytes > MAX_BYTES)) {
-        batches.add(
-            new Batch(firstIndex, tasks.subList(firstIndex, firstIndex + open.size()), open));
+        batches.add(new Batch(tasks, firstIndex, open));
         firstIndex += open.size();
         open.clear();
         openBytes = 0;
@@ -67,7 +66,7 @@ final class Batch {
       openBytes += bytes;
     }
     if (!open.isEmpty()) {
-      batches.add(new Batch(firstIndex, tasks.subList(firstIndex, tasks.size()), open));
+      batches.add(new Batch(tasks, firstIndex, open));
     }
     return batches;
   }

@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 public record ClientConfig(
     List<URI> urls, String token, @Nullable String caPem, Duration patience) {
   public static final Duration DEFAULT_PATIENCE = Duration.ofSeconds(30);
+  private static final int HIGHEST_PORT = 65_535;
 
   public ClientConfig {
     urls = List.copyOf(urls);
@@ -81,6 +82,9 @@ public record ClientConfig(
     boolean plain = "http".equals(url.getScheme());
     if (url.getHost() == null || !(plain || "https".equals(url.getScheme()))) {
       throw new IllegalArgumentException("'" + url + "' is not a URL such as https://HOST:PORT");
+    }
+    if (url.getPort() > HIGHEST_PORT) {
+      throw new IllegalArgumentException("'" + url + "' has a port over " + HIGHEST_PORT);
     }
     if (plain && !isLoopback(url)) {
       throw new IllegalArgumentException(

@@ -1,14 +1,12 @@
 package dev.allot.cli.command;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import dev.allot.bench.pool.LocalPool;
+import dev.allot.cli.input.UserFiles;
 import dev.allot.client.AllotClient;
 import dev.allot.client.ClientConfig;
 import dev.allot.node.PoolKey;
 import java.io.IOException;
 import java.net.URI;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -46,7 +44,7 @@ public final class Connection {
     }
   }
 
-  public ClientConfig config(Host host, @Nullable Path keyFile) throws IOException {
+  private ClientConfig config(Host host, @Nullable Path keyFile) throws IOException {
     var local = new LocalPools(host);
     List<URI> urls =
         Optional.ofNullable(url)
@@ -75,8 +73,7 @@ public final class Connection {
                     new CommandException(
                         "ALLOT_TOKEN is not set; `allot init` printed the admin's"));
     Optional<String> caFile = host.variable("ALLOT_CA");
-    String caPem =
-        caFile.isPresent() ? new String(Files.readAllBytes(Path.of(caFile.get())), UTF_8) : null;
+    String caPem = caFile.isPresent() ? UserFiles.readText(Path.of(caFile.get())) : null;
     return new ClientConfig(urls, token, caPem, patience);
   }
 }

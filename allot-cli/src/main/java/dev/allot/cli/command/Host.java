@@ -1,9 +1,9 @@
 package dev.allot.cli.command;
 
+import dev.allot.cli.input.UserFiles;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.Optional;
@@ -19,7 +19,7 @@ public interface Host {
 
   /** Opens a file that the user named, where {@code -} is standard input. */
   default InputStream open(Path file) throws IOException {
-    return file.toString().equals("-") ? input() : Files.newInputStream(file);
+    return file.toString().equals("-") ? input() : UserFiles.open(file);
   }
 
   /** An empty variable counts as unset. */

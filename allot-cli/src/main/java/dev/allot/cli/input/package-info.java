@@ -1,2 +1,2 @@
-/** What users type and save: lane files, job sources and durations. */
+/** What users type and save: lane files, other files and durations. */
 package dev.allot.cli.input;

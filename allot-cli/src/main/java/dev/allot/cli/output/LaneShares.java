@@ -13,9 +13,6 @@ import org.jspecify.annotations.Nullable;
 public final class LaneShares {
   /** One node of the tree. */
   public record Share(String path, Lanes.Node node, double fraction) {
-    public boolean isLeaf() {
-      return node.isLeaf();
-    }
 
     /** Its weight, limits and pause in a few words. */
     String settings() {
@@ -38,6 +35,14 @@ public final class LaneShares {
     var shares = new LinkedHashMap<String, Share>();
     divide(1.0, "", lanes.lanes(), shares);
     return shares;
+  }
+
+  /** The paths of the lanes that take tasks. */
+  public static List<String> leaves(Lanes lanes) {
+    return of(lanes).values().stream()
+        .filter(share -> share.node().isLeaf())
+        .map(Share::path)
+        .toList();
   }
 
   /** Prints the lanes whose settings or share differ. */

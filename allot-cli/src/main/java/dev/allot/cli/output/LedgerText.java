@@ -40,7 +40,7 @@ public final class LedgerText {
           "Conserved: spent + held is " + Text.seconds(unaccountedMs) + " short of minted.");
     }
     if (!ledger.unreachableShards().isEmpty()) {
-      out.println("Left out, as they did not answer: shards " + ledger.unreachableShards() + ".");
+      out.println(Text.leftOut(ledger.unreachableShards()));
     }
   }
 }

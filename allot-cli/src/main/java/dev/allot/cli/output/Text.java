@@ -5,6 +5,7 @@ import java.time.Instant;
 import java.time.ZoneId;
 import java.time.format.DateTimeFormatter;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Locale;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -62,6 +63,10 @@ public final class Text {
   public static String time(long epochMs) {
     return DateTimeFormatter.ofPattern("yyyy-MM-dd HH:mm:ss.SSS xxx", Locale.ROOT)
         .format(Instant.ofEpochMilli(epochMs).atZone(ZoneId.systemDefault()));
+  }
+
+  public static String leftOut(List<Integer> unreachableShards) {
+    return "Left out, as they did not answer: shards " + unreachableShards + ".";
   }
 
   public static String word(Enum<?> constant) {

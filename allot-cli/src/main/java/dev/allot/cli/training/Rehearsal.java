@@ -47,12 +47,7 @@ final class Rehearsal {
 
   private static final Lanes.Node TEAM = Lanes.Node.of(1);
   private static final Lanes LANES =
-      new Lanes(
-          Map.of(
-              "quick",
-              TEAM,
-              "bulk",
-              new Lanes.Node(3, null, null, null, Map.of("a", TEAM, "b", TEAM))));
+      new Lanes(Map.of("quick", TEAM, "bulk", Lanes.Node.group(3, Map.of("a", TEAM, "b", TEAM))));
 
   private static final List<String> COMMANDS =
       List.of(

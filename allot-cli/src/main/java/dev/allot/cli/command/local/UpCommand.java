@@ -71,14 +71,8 @@ public final class UpCommand extends Subcommand {
     LocalPool pool = LocalPool.existsIn(folder) ? resume(LocalPool.open(folder)) : found(folder);
     pools.makeCurrent(pool);
 
-    String lane =
-        LaneShares.of(new AllotClient(new ClientConfig(pool.urls(), pool.token())).lanes())
-            .values()
-            .stream()
-            .filter(LaneShares.Share::isLeaf)
-            .map(LaneShares.Share::path)
-            .findFirst()
-            .orElseThrow();
+    var client = new AllotClient(new ClientConfig(pool.urls(), pool.token()));
+    String lane = LaneShares.leaves(client.lanes()).getFirst();
     err().println(Text.count(pool.peers().size(), "peer") + " are up, in " + folder + ". Try:");
     err().println("  allot submit --lane " + lane + " --wait -- echo hello");
     err().println("`allot down` removes the pool. Programs other than allot need:");

@@ -6,10 +6,11 @@ import dev.allot.bench.SavedRun;
 import dev.allot.bench.fault.Firewall;
 import dev.allot.cli.command.Connection;
 import dev.allot.cli.command.ExitGuard;
+import dev.allot.cli.input.UserFiles;
 import dev.allot.cli.output.StatusLine;
 import dev.allot.cli.output.Text;
+import dev.allot.client.AllotClient;
 import dev.allot.workload.format.Workload;
-import dev.allot.workload.format.WorkloadFile;
 import dev.allot.workload.report.Report;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
@@ -20,18 +21,14 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.Parameters;
 
 @Command(
     name = "bench",
     description = "Run a workload file on real peer processes, and check the promises.")
 public final class BenchCommand extends WorkloadCommand {
-  @Parameters(paramLabel = "FILE", description = "The workload.")
-  Path file;
-
-  @Option(names = "--seed", paramLabel = "N", description = "In place of the file's seed.")
-  @Nullable Long seed;
+  @Mixin final SeededWorkload source = new SeededWorkload();
 
   @Option(
       names = "--dir",
@@ -73,8 +70,7 @@ public final class BenchCommand extends WorkloadCommand {
 
   @Override
   public Integer call() throws IOException {
-    Workload written = WorkloadFile.read(file);
-    Workload workload = seed == null ? written : written.withSeed(seed);
+    Workload workload = source.read();
     if (urls != null || urlFile != null) {
       return loadRunningPool(workload);
     }
@@ -103,12 +99,13 @@ public final class BenchCommand extends WorkloadCommand {
     }
     Connection connection = new Connection();
     connection.url =
-        urlFile == null ? urls : Files.readString(urlFile).replaceAll("[\\s\\uFEFF]+", ",");
+        urlFile == null ? urls : UserFiles.readText(urlFile).replaceAll("[\\s\\uFEFF]+", ",");
+    AllotClient client = connection.open(host(), key);
     // A history that cannot be written should be found out before the run, not after it.
     Files.newOutputStream(history, StandardOpenOption.CREATE, StandardOpenOption.APPEND).close();
     SavedRun saved;
     try (var status = new StatusLine(err())) {
-      saved = ForeignBench.run(workload, connection.config(host(), key), setLanes, status::show);
+      saved = ForeignBench.run(workload, client, setLanes, status::show);
     }
     saved.write(history);
     saved.history().failures().forEach(why -> err().println("allot: " + Text.printableLines(why)));

@@ -25,11 +25,7 @@ public final class BenchCommandsCommand extends ReportCommand<CommandBenchmark.F
     if (tasks < 1) {
       throw usage("--tasks must be at least 1");
     }
-    List<String> leaves =
-        LaneShares.of(client.lanes()).values().stream()
-            .filter(LaneShares.Share::isLeaf)
-            .map(LaneShares.Share::path)
-            .toList();
+    List<String> leaves = LaneShares.leaves(client.lanes());
     err().println("Sending single commands, then two bursts, then single commands again.");
     try {
       return new CommandBenchmark(client, leaves).run(tasks);

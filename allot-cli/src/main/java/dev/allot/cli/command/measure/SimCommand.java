@@ -1,37 +1,24 @@
 package dev.allot.cli.command.measure;
 
-import dev.allot.cli.command.Subcommand;
 import dev.allot.cli.output.Progress;
 import dev.allot.sim.Simulation;
 import dev.allot.workload.format.Workload;
-import dev.allot.workload.format.WorkloadFile;
 import dev.allot.workload.report.Report;
-import dev.allot.workload.report.ReportText;
-import java.io.IOException;
-import java.nio.file.Path;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.Parameters;
 
 @Command(name = "sim", description = "Run a workload file on the peer's code in simulated time.")
-public final class SimCommand extends Subcommand {
-  @Parameters(paramLabel = "FILE", description = "The workload.")
-  Path file;
-
-  @Option(names = "--seed", paramLabel = "N", description = "Use this seed, not the file's.")
-  @Nullable Long seed;
-
-  @Option(names = "--json", description = "Print the report as JSON.")
-  boolean json;
+public final class SimCommand extends WorkloadCommand {
+  @Mixin final SeededWorkload source = new SeededWorkload();
 
   @Option(names = "--traffic", description = "Also count each peer's messages, bytes and links.")
   boolean traffic;
 
   @Override
-  public Integer call() throws IOException {
-    Workload workload = WorkloadFile.read(file);
-    Simulation simulation = new Simulation(seed == null ? workload : workload.withSeed(seed));
+  public Integer call() {
+    Workload workload = source.read();
+    Simulation simulation = new Simulation(workload);
     if (traffic) {
       simulation.countBytes();
     }
@@ -40,10 +27,10 @@ public final class SimCommand extends Subcommand {
         new Progress(err(), "seconds of load simulated", (long) workload.runS())) {
       report = simulation.run(progress::show);
     }
-    out().println(json ? report.toJson() : ReportText.render(report));
+    int exitCode = print(report);
     if (traffic) {
       simulation.traffic().forEach(err()::println);
     }
-    return report.violations().isEmpty() ? OK : FAILED;
+    return exitCode;
   }
 }

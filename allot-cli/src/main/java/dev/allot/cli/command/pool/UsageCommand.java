@@ -2,6 +2,7 @@ package dev.allot.cli.command.pool;
 
 import dev.allot.api.Usage;
 import dev.allot.cli.command.ReportCommand;
+import dev.allot.cli.output.Text;
 import dev.allot.cli.output.UsageText;
 import dev.allot.client.AllotClient;
 import java.time.Duration;
@@ -43,7 +44,7 @@ public final class UsageCommand extends ReportCommand<Usage> {
       UsageText.printTable(usage, out());
     }
     if (!usage.unreachableShards().isEmpty()) {
-      err().println("Left out, as they did not answer: shards " + usage.unreachableShards() + ".");
+      err().println(Text.leftOut(usage.unreachableShards()));
     }
   }
 }

@@ -11,6 +11,7 @@ import dev.allot.cli.command.CommandException;
 import dev.allot.cli.command.Connection;
 import dev.allot.cli.command.ExitGuard;
 import dev.allot.cli.command.Subcommand;
+import dev.allot.cli.job.SentJob;
 import dev.allot.cli.output.TaskText;
 import dev.allot.cli.output.Text;
 import dev.allot.client.AllotClient;
@@ -57,15 +58,16 @@ public final class SubmitCommand extends Subcommand {
     }
     boolean hasCommand = !task.command.isEmpty();
     boolean linesGiveWork = job.eachLine != null || job.jsonLines != null;
-    if (hasCommand ? task.sleep != null : task.sleep == null && !linesGiveWork) {
+    boolean both = hasCommand && task.sleep != null;
+    boolean neither = !hasCommand && task.sleep == null && !linesGiveWork;
+    if (both || neither) {
       throw usage("give either a command after `--`, or --sleep");
     }
   }
 
   private int submitJob(AllotClient client, TaskRequest template) throws IOException {
-    return job.send(client, template, host(), err()).report(client, wait, out(), err())
-        ? OK
-        : FAILED;
+    SentJob sent = job.send(client, template, host(), err());
+    return sent.report(client, wait, out(), err()) ? OK : FAILED;
   }
 
   private int submitOne(AllotClient client, TaskRequest request) throws IOException {

@@ -1,0 +1,30 @@
+package dev.allot.cli.command.measure;
+
+import dev.allot.api.ApiException;
+import dev.allot.lane.LaneTree;
+import dev.allot.workload.format.Workload;
+import dev.allot.workload.format.WorkloadFile;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** The arguments that name a workload. */
+final class SeededWorkload {
+  @Parameters(paramLabel = "FILE", description = "The workload.")
+  Path file;
+
+  @Option(names = "--seed", paramLabel = "N", description = "Use this seed, not the file's.")
+  @Nullable Long seed;
+
+  /** Also applies the pool's rules for lanes, which the file's format does not know. */
+  Workload read() {
+    Workload workload = WorkloadFile.read(file);
+    try {
+      LaneTree.validate(workload.initialLanes());
+    } catch (ApiException e) {
+      throw ApiException.invalid(file + ": lanes: " + e.getMessage());
+    }
+    return seed == null ? workload : workload.withSeed(seed);
+  }
+}

@@ -1,0 +1,28 @@
+package dev.allot.cli.input;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.allot.api.ApiException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+
+/** Opens the files that a user names. The JDK's own errors for these mistakes name no file. */
+public final class UserFiles {
+  private UserFiles() {}
+
+  public static InputStream open(Path file) throws IOException {
+    if (Files.isDirectory(file)) {
+      throw ApiException.invalid(file + " is a folder, not a file");
+    }
+    return Files.newInputStream(file);
+  }
+
+  /** Bytes that are not UTF-8 are replaced, and so left for the text's reader to refuse. */
+  public static String readText(Path file) throws IOException {
+    try (InputStream in = open(file)) {
+      return new String(in.readAllBytes(), UTF_8);
+    }
+  }
+}
