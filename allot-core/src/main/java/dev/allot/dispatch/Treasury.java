@@ -37,7 +37,8 @@ final class Treasury {
   private final Transfers transfers;
   private final Consumer<Amendment> propose;
   private final Map<Integer, Long> askedAtMs = new HashMap<>();
-  private final long createdAtMs;
+  private long listeningSinceMs;
+  private long lookedAtMs;
 
   Treasury(
       Loop loop, Router router, Board board, Transfers transfers, Consumer<Amendment> propose) {
@@ -46,7 +47,8 @@ final class Treasury {
     this.board = board;
     this.transfers = transfers;
     this.propose = propose;
-    createdAtMs = loop.nowMs();
+    listeningSinceMs = loop.nowMs();
+    lookedAtMs = loop.nowMs();
   }
 
   void askIfLow(ShardLoad load) {
@@ -87,9 +89,7 @@ final class Treasury {
    */
   void mintIfLow(IntPredicate owns) {
     List<Board.Posted> reachable = board.shards();
-    if (reachable.isEmpty()
-        || !owns.test(reachable.getFirst().load.shard())
-        || loop.nowMs() - createdAtMs < LISTEN_FIRST_MS) {
+    if (!hasListened() || reachable.isEmpty() || !owns.test(reachable.getFirst().load.shard())) {
       return;
     }
     Mint mint = router.view().charter().mint();
@@ -116,6 +116,16 @@ final class Treasury {
       needs.set(posted.load.shard(), Math.max(0, fairMs - freeMs(posted.load, mint)));
     }
     propose.accept(new CharterAmendment.MintRound(mint.round() + 1, List.copyOf(needs)));
+  }
+
+  /** A peer that owned nothing, or was paused, has heard no reports meanwhile. */
+  private boolean hasListened() {
+    long nowMs = loop.nowMs();
+    if (nowMs - lookedAtMs > LISTEN_FIRST_MS) {
+      listeningSinceMs = nowMs;
+    }
+    lookedAtMs = nowMs;
+    return nowMs - listeningSinceMs >= LISTEN_FIRST_MS;
   }
 
   /**
