@@ -20,7 +20,6 @@ final class Duty {
   private final Term term;
   private final Copy copy;
   private final Mender mender;
-  private final PatchRepeats patchRepeats = new PatchRepeats();
   private @Nullable Recovery recovery;
   private @Nullable OwnedLog log;
   private @Nullable Follower follower;
@@ -123,7 +122,7 @@ final class Duty {
     if (log != null) {
       log.askedForPatch(asker, request.from());
     }
-    if (Source.canPatch(copy, request) && patchRepeats.shouldAnswer(asker, request.request())) {
+    if (Source.canPatch(copy, request)) {
       Source.sendPatch(term, copy, asker, request);
     }
   }

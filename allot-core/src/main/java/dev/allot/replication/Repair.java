@@ -18,7 +18,15 @@ import org.jspecify.annotations.Nullable;
  * the history is across.
  */
 final class Repair {
-  private static final int TICKS_BEFORE_RETRY = 4;
+  private static final int DOUBT_TICKS = 4;
+
+  /**
+   * An answer is more often late than lost, and a busy source that read the patch again for each
+   * repeat would only fall further behind. So the wait grows with each repeat.
+   */
+  private static final int FIRST_WAIT_TICKS = 4;
+
+  private static final int LONGEST_WAIT_TICKS = 64;
 
   /**
    * A half-patched copy is no use if its source dies, so pages are held back and written as one.
@@ -39,6 +47,7 @@ final class Repair {
   private long heldBytes;
   private boolean restart;
   private int silentTicks;
+  private int waitTicks;
   private boolean cancelled;
 
   Repair(Term term, Copy copy, PeerId source, CopyState target, Runnable onProgress) {
@@ -92,9 +101,16 @@ final class Repair {
   }
 
   void tick() {
-    if (request != null && ++silentTicks % TICKS_BEFORE_RETRY == 0) {
-      term.send(source, request);
+    if (request == null) {
+      return;
+    }
+    if (++silentTicks % DOUBT_TICKS == 0) {
       doubtSource();
+    }
+    if (silentTicks == waitTicks) {
+      term.send(source, request);
+      silentTicks = 0;
+      waitTicks = Math.min(2 * waitTicks, LONGEST_WAIT_TICKS);
     }
   }
 
@@ -159,6 +175,7 @@ final class Repair {
     long id = term.site().context().random().nextLong();
     request = new ShardMessage.FetchPatch(term.shard(), term.number(), id, from, goal());
     silentTicks = 0;
+    waitTicks = FIRST_WAIT_TICKS;
     term.send(source, request);
   }
 
