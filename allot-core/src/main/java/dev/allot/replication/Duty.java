@@ -119,7 +119,7 @@ final class Duty {
   }
 
   private void sendPatch(PeerId asker, ShardMessage.FetchPatch request) {
-    if (log != null) {
+    if (log != null && !request.empty()) {
       log.askedForPatch(asker, request.from());
     }
     if (Source.canPatch(copy, request)) {

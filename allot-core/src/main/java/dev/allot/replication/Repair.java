@@ -18,15 +18,7 @@ import org.jspecify.annotations.Nullable;
  * the history is across.
  */
 final class Repair {
-  private static final int DOUBT_TICKS = 4;
-
-  /**
-   * An answer is more often late than lost, and a busy source that read the patch again for each
-   * repeat would only fall further behind. So the wait grows with each repeat.
-   */
-  private static final int FIRST_WAIT_TICKS = 4;
-
-  private static final int LONGEST_WAIT_TICKS = 64;
+  private static final int TICKS_BETWEEN_PROBES = 4;
 
   /**
    * A half-patched copy is no use if its source dies, so pages are held back and written as one.
@@ -43,11 +35,11 @@ final class Repair {
   private final List<ShardMessage.Patch> held = new ArrayList<>();
 
   private ShardMessage.@Nullable FetchPatch request;
+  private long probeId;
   private long heldFrom;
   private long heldBytes;
   private boolean restart;
   private int silentTicks;
-  private int waitTicks;
   private boolean cancelled;
 
   Repair(Term term, Copy copy, PeerId source, CopyState target, Runnable onProgress) {
@@ -100,17 +92,15 @@ final class Repair {
     return !cancelled && term.live() && !copy.whole();
   }
 
+  /**
+   * An answer is more often late than lost, and a busy source that read the patch again for each
+   * repeat would only fall further behind. So what is repeated is a probe: a request for an empty
+   * patch. Links keep order, so if its answer comes first, the real one is lost.
+   */
   void tick() {
-    if (request == null) {
-      return;
-    }
-    if (++silentTicks % DOUBT_TICKS == 0) {
+    if (request != null && ++silentTicks % TICKS_BETWEEN_PROBES == 0) {
+      term.send(source, fetch(probeId, goal().index()));
       doubtSource();
-    }
-    if (silentTicks == waitTicks) {
-      term.send(source, request);
-      silentTicks = 0;
-      waitTicks = Math.min(2 * waitTicks, LONGEST_WAIT_TICKS);
     }
   }
 
@@ -119,10 +109,17 @@ final class Repair {
   }
 
   void handle(ShardMessage.Patch page) {
-    ShardMessage.FetchPatch answered = request;
-    if (answered == null || answered.request() != page.request()) {
+    if (request == null) {
       return;
     }
+    if (page.request() == request.request()) {
+      take(request, page);
+    } else if (page.request() == probeId) {
+      send(request);
+    }
+  }
+
+  private void take(ShardMessage.FetchPatch answered, ShardMessage.Patch page) {
     request = null;
     held.add(page);
     heldBytes += page.bytes();
@@ -172,11 +169,23 @@ final class Repair {
   }
 
   private void ask(long from) {
-    long id = term.site().context().random().nextLong();
-    request = new ShardMessage.FetchPatch(term.shard(), term.number(), id, from, goal());
+    request = fetch(drawId(), from);
+    send(request);
+  }
+
+  /** Probes that went ahead of this request say nothing of it, so the next ones get a new id. */
+  private void send(ShardMessage.FetchPatch fetch) {
+    probeId = drawId();
     silentTicks = 0;
-    waitTicks = FIRST_WAIT_TICKS;
-    term.send(source, request);
+    term.send(source, fetch);
+  }
+
+  private ShardMessage.FetchPatch fetch(long id, long from) {
+    return new ShardMessage.FetchPatch(term.shard(), term.number(), id, from, goal());
+  }
+
+  private long drawId() {
+    return term.site().context().random().nextLong();
   }
 
   private void patched() {

@@ -25,7 +25,11 @@ public sealed interface ShardMessage {
 
   /** Asks a source that is at {@code to} for what changed after {@code from}. */
   record FetchPatch(int shard, long term, long request, long from, Position to)
-      implements ShardMessage {}
+      implements ShardMessage {
+    boolean empty() {
+      return from == to.index();
+    }
+  }
 
   /** The footprints of the next batches, and the source's present rows for their keys. */
   record Patch(int shard, long term, long request, List<Footprint> footprints, List<Mutation> rows)
