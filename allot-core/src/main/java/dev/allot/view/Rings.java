@@ -3,7 +3,6 @@ package dev.allot.view;
 import dev.allot.env.PeerId;
 import java.util.Arrays;
 import java.util.LinkedHashSet;
-import java.util.List;
 import java.util.Set;
 
 /**
@@ -17,18 +16,24 @@ final class Rings {
   /** Ids are random, so each quarter of their bits gives an order of its own. */
   private static final int ROTATION_BITS = Long.SIZE / COUNT;
 
-  private final long[][] positions = new long[COUNT][];
+  static final Rings EMPTY = new Rings(new long[COUNT][0]);
 
-  Rings(List<Member> members) {
-    for (int ring = 0; ring < COUNT; ring++) {
-      int rotation = ring * ROTATION_BITS;
-      positions[ring] =
-          members.stream()
-              .filter(member -> member.state() != Member.State.SUSPECT)
-              .mapToLong(member -> Long.rotateLeft(member.id().bits(), rotation))
-              .sorted()
-              .toArray();
-    }
+  private final long[][] positions;
+
+  private Rings(long[][] positions) {
+    this.positions = positions;
+  }
+
+  /** These rings without some ids, and then with others. */
+  Rings replace(long[] dropped, long[] added) {
+    long[][] next = new long[COUNT][];
+    Arrays.setAll(
+        next, ring -> SortedLongs.replace(positions[ring], on(ring, dropped), on(ring, added)));
+    return new Rings(next);
+  }
+
+  private static long[] on(int ring, long[] ids) {
+    return Arrays.stream(ids).map(id -> Long.rotateLeft(id, ring * ROTATION_BITS)).toArray();
   }
 
   Set<PeerId> neighbours(PeerId id) {

@@ -5,27 +5,27 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.base.Suppliers;
 import dev.allot.env.Address;
 import dev.allot.env.PeerId;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
-import java.util.Comparator;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The members of a view, in order of id. It is immutable, and views with the same members share
- * one. Indexes are built on first use, because most peers never need most of them.
+ * one. Every peer makes one for each change of members, so that copies arrays and sorts nothing.
+ * Indexes are built on first use, because most peers never need them.
  */
 public final class Roster {
-  public static final Roster EMPTY = new Roster(new Member[0]);
+  public static final Roster EMPTY = new Roster(new Member[0], new long[0], Rings.EMPTY);
 
   private final Member[] members;
   private final long[] ids;
@@ -33,13 +33,22 @@ public final class Roster {
   private final List<Member> suspects;
   private final Supplier<Map<Address, Member>> byAddress = index(Member::address);
   private final Supplier<Map<Long, Member>> byDisk = index(Member::disk);
-  private final Supplier<Rings> rings = Suppliers.memoize(() -> new Rings(all()));
+  private final Rings rings;
 
-  private Roster(Member[] members) {
+  private Roster(Member[] members, long[] ids, Rings rings) {
     this.members = members;
-    ids = Arrays.stream(members).mapToLong(member -> member.id().bits()).toArray();
-    slots = Arrays.stream(members).mapToInt(Member::slots).sum();
-    suspects = Arrays.stream(members).filter(m -> m.state() == Member.State.SUSPECT).toList();
+    this.ids = ids;
+    this.rings = rings;
+    int allSlots = 0;
+    List<Member> suspected = new ArrayList<>();
+    for (Member member : members) {
+      allSlots += member.slots();
+      if (member.state() == Member.State.SUSPECT) {
+        suspected.add(member);
+      }
+    }
+    slots = allSlots;
+    suspects = List.copyOf(suspected);
   }
 
   private <K> Supplier<Map<K, Member>> index(Function<Member, K> key) {
@@ -51,13 +60,33 @@ public final class Roster {
     if (changed.isEmpty() && removed.isEmpty()) {
       return this;
     }
-    Set<PeerId> dropped = new HashSet<>(removed);
-    changed.forEach(member -> dropped.add(member.id()));
-    Stream<Member> kept = Arrays.stream(members).filter(member -> !dropped.contains(member.id()));
-    return new Roster(
-        Stream.concat(kept, changed.stream())
-            .sorted(Comparator.comparing(Member::id))
-            .toArray(Member[]::new));
+    long[] dropped =
+        LongStream.concat(bitsOf(changed.stream()), removed.stream().mapToLong(PeerId::bits))
+            .toArray();
+    long[] nextIds = SortedLongs.replace(ids, dropped, bitsOf(changed.stream()).toArray());
+    Member[] next = placedAt(nextIds);
+    changed.forEach(member -> next[Arrays.binarySearch(nextIds, member.id().bits())] = member);
+    Stream<Member> trusted = changed.stream().filter(m -> m.state() != Member.State.SUSPECT);
+    return new Roster(next, nextIds, rings.replace(dropped, bitsOf(trusted).toArray()));
+  }
+
+  private static LongStream bitsOf(Stream<Member> members) {
+    return members.mapToLong(member -> member.id().bits());
+  }
+
+  /** These members, each at the place of its id. The places of new ids stay empty. */
+  private Member[] placedAt(long[] nextIds) {
+    Member[] placed = new Member[nextIds.length];
+    int place = 0;
+    for (int index = 0; index < ids.length; index++) {
+      while (place < nextIds.length && nextIds[place] < ids[index]) {
+        place++;
+      }
+      if (place < nextIds.length && nextIds[place] == ids[index]) {
+        placed[place] = members[index];
+      }
+    }
+    return placed;
   }
 
   public List<Member> all() {
@@ -104,6 +133,6 @@ public final class Roster {
 
   /** The members that this peer watches, or would watch once admitted. See {@link Rings}. */
   public List<Member> neighbours(PeerId id) {
-    return rings.get().neighbours(id).stream().map(other -> requireNonNull(get(other))).toList();
+    return rings.neighbours(id).stream().map(other -> requireNonNull(get(other))).toList();
   }
 }
