@@ -33,6 +33,9 @@ final class Chair implements Election.Question {
   /** After this long without a quorum, petitioners are told to try another voter. */
   private static final long STUCK_AFTER_MS = 2000;
 
+  /** Starved voters answer a second proposer no sooner, and each duel starts their work again. */
+  private static final long STUCK_LATER_PER_LEVEL_MS = 1000;
+
   /** Lets the observers of one failure, or of one rack's, be heard in the same decree. */
   private static final long GATHER_MS = 30;
 
@@ -52,6 +55,7 @@ final class Chair implements Election.Question {
   private final Self self;
   private final Judge judge;
   private final Probation probation;
+  private final Crowding crowding;
   private final ViewFeed feed;
   private final Joiner joiner;
   private final Census census;
@@ -67,10 +71,17 @@ final class Chair implements Election.Question {
 
   private long draftId;
 
-  Chair(Self self, Judge judge, Probation probation, ViewFeed feed, Joiner joiner) {
+  Chair(
+      Self self,
+      Judge judge,
+      Probation probation,
+      Crowding crowding,
+      ViewFeed feed,
+      Joiner joiner) {
     this.self = self;
     this.judge = judge;
     this.probation = probation;
+    this.crowding = crowding;
     this.feed = feed;
     this.joiner = joiner;
     census = new Census(self, this::settle);
@@ -80,7 +91,8 @@ final class Chair implements Election.Question {
   }
 
   boolean stuck() {
-    return election != null && election.ageMs() > STUCK_AFTER_MS;
+    return election != null
+        && election.ageMs() > STUCK_AFTER_MS + crowding.level() * STUCK_LATER_PER_LEVEL_MS;
   }
 
   /** Takes petitions. Even none makes it look for suspects whose time is up. */
@@ -92,10 +104,13 @@ final class Chair implements Election.Question {
       switch (petition) {
         case Accusation accusation -> judge.hear(accusation);
         case Presence(PeerId member) -> judge.notePresent(member);
-        case Application application ->
-            applications.put(application.member().id(), application, PETITION_LIFE_MS);
+        case Application application -> {
+          crowding.hear(application.member().id(), application.starved());
+          applications.put(application.member().id(), application, PETITION_LIFE_MS);
+        }
         case Inquiry inquiry -> census.take(inquiry);
         case Plea plea -> {
+          crowding.hear(plea.member(), plea.starved());
           probation.hear(plea);
           requests.put(plea, plea, PETITION_LIFE_MS);
         }
@@ -110,7 +125,7 @@ final class Chair implements Election.Question {
     return switch (petition) {
       case Accusation accusation when accusation.evidence() == Evidence.REFUSED -> 0;
       case Accusation accusation when accusation.evidence() == Evidence.NEEDED ->
-          Math.max(GATHER_MS, spacingLeftMs() / 2);
+          Math.max(GATHER_MS, leftOfMs(usualSpacingMs()) / 2);
       case Accusation _, Application _, Inquiry _, Presence _ ->
           Math.max(GATHER_MS, spacingLeftMs());
       case Amend(ShardAmendment.Whole _) -> Math.max(GATHER_COPIES_MS, spacingLeftMs());
@@ -119,7 +134,14 @@ final class Chair implements Election.Question {
   }
 
   private long spacingLeftMs() {
-    long spacingMs = self.view().roster().size() / MEMBERS_PER_SPACING_MS;
+    return leftOfMs(usualSpacingMs() * (1 + crowding.level()));
+  }
+
+  private long usualSpacingMs() {
+    return self.view().roster().size() / MEMBERS_PER_SPACING_MS;
+  }
+
+  private long leftOfMs(long spacingMs) {
     return Math.max(0, installedAtMs + spacingMs - self.nowMs());
   }
 
@@ -142,11 +164,13 @@ final class Chair implements Election.Question {
     lowestBallotSpent = false;
     installedAtMs = self.nowMs();
     census.viewChanged();
-    if (judge.hasRefusals()) {
-      sitting.setWithinMs(0);
-    }
-    Stream.concat(requests.values().stream(), applications.values().stream())
-        .forEach(waiting -> sitting.setWithinMs(mayWaitMs(waiting)));
+    // What came during the election must wait its turn too, counted from this view.
+    sitting.cancel();
+    Stream.of(judge.standing(), requests.values(), applications.values())
+        .flatMap(List::stream)
+        .mapToLong(this::mayWaitMs)
+        .min()
+        .ifPresent(sitting::setInMs);
   }
 
   private void sit() {

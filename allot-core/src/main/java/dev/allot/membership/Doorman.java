@@ -31,12 +31,17 @@ final class Doorman {
 
   private static final int CROWD_MOVES_ONE_IN = 8;
 
+  private static final int SENT_ON_PER_MEMBER = 3;
+  private static final long RATION_PERIOD_MS = 10_000;
+
   private final Self self;
   private final Joiner joiner;
   private final Consumer<Petition> submit;
   private final Supplier<Optional<String>> stuckBecause;
   private final Expiring<PeerId, Member> guests;
   private long nextReturnAtMs;
+  private long rationEndsAtMs;
+  private int sentOn;
 
   Doorman(
       Self self,
@@ -100,10 +105,7 @@ final class Doorman {
       return;
     }
     if (!guests.put(peer.id(), peer, GUEST_LIFE_MS)) {
-      // In a small pool the others are as busy, and trying them would only cost more new links.
-      boolean small = view.members().size() < MAX_GUESTS;
-      Address other = small ? self.address() : self.anyOf(view.members()).address();
-      reply(peer, new Referral(other, waitMs(), List.of(), "Many peers are joining at once."));
+      reply(peer, new Referral(nextDoor(), waitMs(), List.of(), "Many peers are joining at once."));
       return;
     }
     if (application != null) {
@@ -114,6 +116,24 @@ final class Doorman {
     boolean wasRemoved = knock.pool() != 0 && incumbents.isEmpty();
     List<Member> witnesses = wasRemoved ? view.roster().neighbours(peer.id()) : List.of();
     reply(peer, new Invitation(view.epoch(), incumbents, witnesses, self.address()));
+  }
+
+  /**
+   * Where a joiner should try next. A few cold members would drown in a crowd's handshakes, so
+   * those sent on are rationed by the pool's size, and the rest come back here, where they have a
+   * link.
+   */
+  private Address nextDoor() {
+    if (self.nowMs() >= rationEndsAtMs) {
+      rationEndsAtMs = self.nowMs() + RATION_PERIOD_MS;
+      sentOn = 0;
+    }
+    List<Member> members = self.view().members();
+    if (members.size() < MAX_GUESTS || sentOn >= SENT_ON_PER_MEMBER * members.size()) {
+      return self.address();
+    }
+    sentOn++;
+    return self.anyOf(members).address();
   }
 
   private boolean isOriginalOf(Member applicant, Member member) {

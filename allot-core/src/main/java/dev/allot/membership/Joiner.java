@@ -36,6 +36,7 @@ final class Joiner {
   private static final int CONTACTS = 8;
 
   private final Self self;
+  private final Strain strain;
   private final Alarm nextKnock;
   private final Expiring<Long, Member> restarted;
   private final Set<PeerId> predecessors = new LinkedHashSet<>();
@@ -54,8 +55,9 @@ final class Joiner {
 
   private String lastReason = "";
 
-  Joiner(Self self) {
+  Joiner(Self self, Strain strain) {
     this.self = self;
+    this.strain = strain;
     nextKnock = new Alarm(self, this::knock);
     restarted = new Expiring<>(self, 2 * Seats.MAX);
     startedAtMs = self.nowMs();
@@ -205,7 +207,8 @@ final class Joiner {
     if (self.hasView()) {
       predecessors.addAll(self.view().roster().incumbentIds(self.description()));
     }
-    return new Application(self.description(), sinceEpoch, List.copyOf(predecessors));
+    return new Application(
+        self.description(), sinceEpoch, List.copyOf(predecessors), strain.starved(self.nowMs()));
   }
 
   String waitingFor() {

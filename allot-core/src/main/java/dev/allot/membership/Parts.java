@@ -27,11 +27,12 @@ final class Parts {
     witnesses = new Witnesses(self);
     watch = new Watch(self, strain, pulse, witnesses, this::submit);
     feed = new ViewFeed(self, watch::neighbours, install);
-    joiner = new Joiner(self);
+    joiner = new Joiner(self, strain);
     acceptor = new Acceptor(self, feed, joiner);
     probation = new Probation(self, strain);
-    Judge judge = new Judge(self, witnesses, probation);
-    chair = new Chair(self, judge, probation, feed, joiner);
+    Crowding crowding = new Crowding(self);
+    Judge judge = new Judge(self, witnesses, probation, crowding);
+    chair = new Chair(self, judge, probation, crowding, feed, joiner);
     courier = new Courier(self, chair, strain);
     doorman = new Doorman(self, joiner, courier::submit, chair::waitingFor);
     standing = new OwnStanding(self, strain, watch, pulse, courier, feed);

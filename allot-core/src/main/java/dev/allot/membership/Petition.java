@@ -33,8 +33,10 @@ public sealed interface Petition {
    * @param sinceEpoch an epoch before it first asked, which never changes
    * @param replaces members that it has itself seen at its address or on its disk, which proves
    *     that it is their successor and not a dead incarnation's late request
+   * @param starved as in a {@link Plea}
    */
-  record Application(Member member, long sinceEpoch, List<PeerId> replaces) implements Petition {}
+  record Application(Member member, long sinceEpoch, List<PeerId> replaces, boolean starved)
+      implements Petition {}
 
   /**
    * A member asks for a state other than the one that it has in that epoch.

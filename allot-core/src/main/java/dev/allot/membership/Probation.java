@@ -99,6 +99,9 @@ final class Probation {
     }
     boolean slow = plea.starved() || strain.starved(self.nowMs());
     suspicion.pleaded(slow, clockMs);
+    if (plea.starved()) {
+      suspicion.pleadedStarvation(clockMs);
+    }
     if (slow) {
       noteNoQuarrel(plea.member());
     }

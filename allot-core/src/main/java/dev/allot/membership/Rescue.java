@@ -127,7 +127,7 @@ final class Rescue {
       Member peer = present.peer();
       if (!present.admitted()) {
         List<PeerId> incumbents = base.roster().incumbentIds(peer);
-        draft.admit(new Application(peer, base.epoch(), incumbents));
+        draft.admit(new Application(peer, base.epoch(), incumbents, false));
       }
       draft.mark(peer.id(), State.UP);
       heard += draft.member(peer.id()) == null ? 0 : 1;

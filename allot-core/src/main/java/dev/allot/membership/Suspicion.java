@@ -19,6 +19,7 @@ final class Suspicion {
 
   private final long epoch;
   private final long sinceMs;
+  private long workedAtMs;
   private long excusedAtMs;
   private long nextProbeAtMs;
   private boolean probing;
@@ -29,6 +30,7 @@ final class Suspicion {
   Suspicion(long epoch, long nowMs) {
     this.epoch = epoch;
     sinceMs = nowMs;
+    workedAtMs = nowMs;
     excuse(nowMs);
   }
 
@@ -56,6 +58,11 @@ final class Suspicion {
     }
   }
 
+  /** Its protocol runs, if slowly. It will be restored, so this cannot go on for ever. */
+  void pleadedStarvation(long nowMs) {
+    workedAtMs = nowMs;
+  }
+
   boolean probeDue(long nowMs) {
     return !probing && nowMs >= nextProbeAtMs;
   }
@@ -76,10 +83,14 @@ final class Suspicion {
 
   /** Whether only the lack of a probe may stand in the way of its removal. */
   boolean ranOut(long nowMs) {
-    return nowMs - excusedAtMs >= REMOVE_AFTER_MS || ageMs(nowMs) >= LONGEST_MS;
+    return nowMs - excusedAtMs >= REMOVE_AFTER_MS || hung(nowMs);
   }
 
   boolean warrantsRemoval(long nowMs) {
-    return ranOut(nowMs) && (notJustSlow || ageMs(nowMs) >= LONGEST_MS);
+    return ranOut(nowMs) && (notJustSlow || hung(nowMs));
+  }
+
+  private boolean hung(long nowMs) {
+    return nowMs - workedAtMs >= LONGEST_MS;
   }
 }
