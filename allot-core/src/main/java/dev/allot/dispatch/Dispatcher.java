@@ -68,6 +68,10 @@ public final class Dispatcher {
     order.add(shard);
     transfers.resume(shard);
     scheduleRound();
+    startTicking();
+  }
+
+  private void startTicking() {
     if (!ticking) {
       ticking = true;
       order.resume();
@@ -117,6 +121,10 @@ public final class Dispatcher {
     shards.values().forEach(shard -> shard.viewChanged(view));
     stock.viewChanged();
     board.viewChanged();
+    if (router.owners().contains(context.self())) {
+      // An owner whose shard cannot open is still a home, and must pass on the slots that it gets.
+      startTicking();
+    }
     scheduleRound();
   }
 
