@@ -1,6 +1,7 @@
 package dev.allot.env;
 
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,9 +20,16 @@ public interface Store {
 
   /**
    * Calls back, in order of asking, once every earlier write is durable. Waiting calls share one
-   * sync. If the sync fails, the callback never runs and later calls throw.
+   * sync. If the sync fails, the callback never runs.
    */
   void sync(Runnable onDurable);
+
+  /**
+   * Names who is told, in a turn of its own, of a failure that arose outside any call: a failed
+   * sync, or damage that the store found by itself. Later calls throw, whether or not anyone
+   * listens. It replaces the last listener.
+   */
+  void onFailure(Consumer<DiskException> listener);
 
   /**
    * Gives a store that has failed another try, as a restart would: unsynced writes may be lost, and

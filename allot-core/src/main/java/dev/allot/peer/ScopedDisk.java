@@ -1,10 +1,12 @@
 package dev.allot.peer;
 
+import dev.allot.env.DiskException;
 import dev.allot.env.Mutation;
 import dev.allot.env.Scope;
 import dev.allot.env.StateFile;
 import dev.allot.env.Store;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The disk as one incarnation sees it: its callbacks end when the incarnation does. */
@@ -32,6 +34,16 @@ record ScopedDisk(Store store, StateFile stateFile, Scope scope) implements Stor
   @Override
   public void sync(Runnable onDurable) {
     store.sync(scope.guard(onDurable));
+  }
+
+  @Override
+  public void onFailure(Consumer<DiskException> listener) {
+    store.onFailure(
+        failure -> {
+          if (!scope.closed()) {
+            listener.accept(failure);
+          }
+        });
   }
 
   @Override

@@ -63,13 +63,6 @@ final class Fitness {
     return true;
   }
 
-  /** A store tells of damage that it found by itself only when it is used, so this uses it. */
-  void check(GroupCommit disk) {
-    if (failure == null && disk.exists()) {
-      disk.get(PROBE_KEY);
-    }
-  }
-
   /** Tries a failing disk now and then. Reopening it also lets other peers read from it. */
   void probe(GroupCommit disk, long epoch, Runnable onReopened, Runnable onRecovered) {
     if (failure == null || context.loop().nowMs() < nextProbeMs) {

@@ -198,10 +198,6 @@ final class OwnedLog implements ShardLog {
         prompt(follower);
       }
     }
-    if (own.stalledTicks > 1) {
-      // A sync that has failed never calls back, but the next call on the store says why.
-      disk.get(copy.keys().header());
-    }
     reportIfWhole();
   }
 

@@ -47,6 +47,10 @@ public final class Replicas implements Replication {
 
   @Override
   public void viewChanged(View later) {
+    if (view == null) {
+      // What failed earlier is thrown at the store's first use.
+      context.store().onFailure(disk::fault);
+    }
     view = later;
     while (holdings.size() < later.shards().count()) {
       holdings.add(new Holding(site, holdings.size()));
@@ -194,7 +198,6 @@ public final class Replicas implements Replication {
           fitness.probe(disk, epoch, () -> holdings.forEach(Holding::diskLost), this::advance);
         });
     if (ticks % PROPOSAL_TICKS == 0) {
-      disk.guard(() -> fitness.check(disk));
       proposeAboutOwnDisk();
       makeRoom();
     }

@@ -17,6 +17,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.concurrent.ExecutorService;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +30,7 @@ public final class RocksStore implements Store, AutoCloseable {
   private final NettyLoop loop;
   private final Log log;
   private final ExecutorService syncer = Threads.onDemand("sync", 1);
+  private Consumer<DiskException> listener = _ -> {};
   private @Nullable Session session;
   private @Nullable DiskException openFailure;
 
@@ -72,6 +74,15 @@ public final class RocksStore implements Store, AutoCloseable {
   @Override
   public void sync(Runnable onDurable) {
     session().sync(onDurable);
+  }
+
+  @Override
+  public void onFailure(Consumer<DiskException> listener) {
+    this.listener = listener;
+  }
+
+  private void report(DiskException failure) {
+    listener.accept(failure);
   }
 
   @Override
@@ -122,7 +133,7 @@ public final class RocksStore implements Store, AutoCloseable {
         throw openFailure;
       }
       Database.loadLibrary(requireNonNull(folder.getParent()));
-      session = new Session(new Database(folder), loop, syncer, log);
+      session = new Session(new Database(folder), loop, syncer, log, this::report);
     }
     DiskException failure = session.failure();
     if (failure != null) {

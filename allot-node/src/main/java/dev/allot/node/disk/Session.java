@@ -8,6 +8,7 @@ import dev.allot.node.loop.NettyLoop;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** One opening of the database, with the writes and syncs that are on their way to it. */
@@ -17,6 +18,7 @@ final class Session {
   private final NettyLoop loop;
   private final Executor syncer;
   private final Log log;
+  private final Consumer<DiskException> onFailure;
   private final Scrub scrub;
 
   private volatile @Nullable DiskException failure;
@@ -28,13 +30,19 @@ final class Session {
   private List<Runnable> handedOver = new ArrayList<>();
   private boolean syncerDue;
 
-  Session(Database database, NettyLoop loop, Executor syncer, Log log) {
+  Session(
+      Database database,
+      NettyLoop loop,
+      Executor syncer,
+      Log log,
+      Consumer<DiskException> onFailure) {
     this.database = database;
     this.behind = new WriteBehind(database::write);
     this.loop = loop;
     this.syncer = syncer;
     this.log = log;
-    scrub = new Scrub(database, loop, damage -> failure = damage);
+    this.onFailure = onFailure;
+    scrub = new Scrub(database, loop, this::failInBackground);
     scrub.start();
   }
 
@@ -113,9 +121,19 @@ final class Session {
         loop.execute(() -> callBack(callbacks));
       }
     } catch (DiskException e) {
-      failure = e;
       log.say("a write or sync failed: " + e.getMessage());
+      failInBackground(e);
     }
+  }
+
+  private void failInBackground(DiskException cause) {
+    failure = cause;
+    loop.execute(
+        () -> {
+          if (!closed) {
+            onFailure.accept(cause);
+          }
+        });
   }
 
   private void callBack(List<Runnable> callbacks) {

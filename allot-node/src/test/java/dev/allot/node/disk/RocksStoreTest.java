@@ -209,18 +209,15 @@ class RocksStoreTest {
         Harm.HOLED.applyTo(table);
       }
     }
-    open();
+    var reports = new LinkedBlockingQueue<DiskException>();
+    store = new RocksStore(data.resolve("store"), test.loop, test.log);
+    store.onFailure(reports::add);
 
-    TestLoop.eventually(() -> test.call(this::readingElsewhereFindsDamage));
-  }
+    store.prepare();
 
-  private boolean readingElsewhereFindsDamage() {
-    try {
-      assertThat(store.get(END)).isNull();
-      return false;
-    } catch (DiskException e) {
-      return e.damaged();
-    }
+    DiskException report = TestLoop.next(reports);
+    assertThat(report.damaged()).isTrue();
+    assertThatThrownBy(() -> test.call(() -> store.get(END))).hasMessage(report.getMessage());
   }
 
   @ParameterizedTest

@@ -31,6 +31,7 @@ public final class Disk {
   final Map<String, byte[]> files = new TreeMap<>();
   final ArrayDeque<Map.Entry<String, byte[]>> unsyncedFiles = new ArrayDeque<>();
   final Set<String> damagedFiles = new TreeSet<>();
+  Runnable onDamage = () -> {};
   boolean storeDamaged;
   boolean full;
   long syncs;
@@ -72,6 +73,7 @@ public final class Disk {
   /** Makes the store, if there is one, unreadable until it is erased. */
   public void damageStore() {
     storeDamaged = rows != null;
+    onDamage.run();
   }
 
   /** Makes each state file unreadable until it is written again. */

@@ -5,13 +5,18 @@ import dev.allot.env.Mutation;
 import dev.allot.env.Store;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** One process's handle on the store of its disk, with group commit. */
 final class SimulatedStore implements Store {
+  /** How long an open store takes to find damage in rows that nobody reads. */
+  private static final long SCRUB_MS = 500;
+
   private final Disk disk;
   private final ProcessLoop loop;
   private List<Runnable> waiting = new ArrayList<>();
+  private Consumer<DiskException> listener = _ -> {};
   private boolean syncing;
   private boolean syncFailed;
   private int erasures;
@@ -19,6 +24,7 @@ final class SimulatedStore implements Store {
   SimulatedStore(Disk disk, ProcessLoop loop) {
     this.disk = disk;
     this.loop = loop;
+    disk.onDamage = () -> loop.afterMs(SCRUB_MS, this::reportFailure);
   }
 
   @Override
@@ -76,6 +82,7 @@ final class SimulatedStore implements Store {
   private void finishSync(Rows rows, long writes, List<Runnable> callbacks) {
     if (disk.storeDamaged || (disk.full && rows.unsyncedWrites() > 0)) {
       syncFailed = true;
+      loop.execute(this::reportFailure);
       return;
     }
     rows.markSynced(writes, disk.onDurable);
@@ -86,6 +93,18 @@ final class SimulatedStore implements Store {
             callbacks.get(i).run();
           }
         });
+  }
+
+  @Override
+  public void onFailure(Consumer<DiskException> listener) {
+    this.listener = listener;
+  }
+
+  private void reportFailure() {
+    DiskException failure = failure();
+    if (failure != null) {
+      listener.accept(failure);
+    }
   }
 
   @Override
@@ -118,12 +137,17 @@ final class SimulatedStore implements Store {
     }
   }
 
-  private Rows open() {
+  private @Nullable DiskException failure() {
     if (disk.storeDamaged) {
-      throw new DiskException("store: checksum mismatch", true, null);
+      return new DiskException("store: checksum mismatch", true, null);
     }
-    if (syncFailed) {
-      throw new DiskException("store: an earlier sync failed", false, null);
+    return syncFailed ? new DiskException("store: an earlier sync failed", false, null) : null;
+  }
+
+  private Rows open() {
+    DiskException failure = failure();
+    if (failure != null) {
+      throw failure;
     }
     if (disk.rows == null) {
       disk.rows = new Rows();

@@ -29,6 +29,20 @@ class ReplicationUnfitReplicaTest {
   }
 
   @Test
+  void anIdleReplicaHealsDamageThatItsStoreReports() {
+    Rig rig = Rig.founded(3, 1);
+    rig.addBacklog(0, 1000);
+    Machine replica = rig.machinesOf(0).get(1);
+
+    replica.disk().damageStore();
+    rig.world().runForMs(1000);
+
+    assertThat(rig.logLines()).anyMatch(line -> line.startsWith("the store is damaged"));
+    assertThat(replica.disk().storeDamaged()).isFalse();
+    assertThat(Rig.rowsOn(replica)).isGreaterThan(1000);
+  }
+
+  @Test
   void aFullDiskHandsItsDutiesOverAndTakesThemBackOnceItHasRoom() {
     Rig rig = Rig.founded(4, 4);
     Machine full = rig.machinesOf(0).getFirst();
