@@ -206,7 +206,7 @@ paths:
         - name: steps
           in: query
           description: Into how many equal parts to cut that time; 1 if left out.
-          schema: {type: integer}
+          schema: {type: integer, minimum: 1, maximum: 120}
       responses:
         "200":
           description: The usage.

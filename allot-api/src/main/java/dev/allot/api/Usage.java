@@ -8,6 +8,7 @@ import java.util.List;
  * @param unreachableShards shards whose part is left out, as they did not answer
  */
 public record Usage(long fromMs, long stepMs, List<Lane> lanes, List<Integer> unreachableShards) {
+  public static final int MAX_STEPS = 120;
 
   /** One leaf's slot-milliseconds in each step. */
   public record Lane(String lane, List<Long> dueMs, List<Long> receivedMs) {}

@@ -22,8 +22,6 @@ import java.util.stream.IntStream;
 
 /** Sums the shards' usage into each lane's due and received slot-time. */
 final class UsageReader {
-  private static final int MAX_STEPS = 120;
-
   /** A question stays under a millisecond: each step costs a scan, and a decode of every lane. */
   private static final int MAX_STEPS_PER_QUESTION = 20;
 
@@ -43,8 +41,8 @@ final class UsageReader {
     if (sinceMs < 1_000 || sinceMs > Duration.ofDays(7).toMillis()) {
       throw ApiException.invalid("since: must be between 1s and 7d");
     }
-    if (steps < 1 || steps > MAX_STEPS) {
-      throw ApiException.invalid("steps: must be between 1 and " + MAX_STEPS);
+    if (steps < 1 || steps > Usage.MAX_STEPS) {
+      throw ApiException.invalid("steps: must be between 1 and " + Usage.MAX_STEPS);
     }
     long fromMs = loop.wallMs() - sinceMs;
     long stepMs = sinceMs / steps;

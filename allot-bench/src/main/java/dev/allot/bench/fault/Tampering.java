@@ -13,6 +13,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.function.Consumer;
 
 /**
  * The two faults that cannot be made from outside a process. The bench writes them to a file, and
@@ -103,6 +104,11 @@ public final class Tampering {
     @Override
     public void warm(Address to) {
       real.network().warm(to);
+    }
+
+    @Override
+    public void probe(Address to, Consumer<Boolean> running) {
+      real.network().probe(to, running);
     }
   }
 }

@@ -75,7 +75,7 @@ final class PoolRoutes {
 
   private static CompletableFuture<Response> usage(Request request) {
     long sinceMs = request.durationMs("since", DEFAULT_USAGE_MS);
-    int steps = requireNonNullElse(request.number("steps", 1, Integer.MAX_VALUE), 1L).intValue();
+    int steps = requireNonNullElse(request.number("steps", 1, Usage.MAX_STEPS), 1L).intValue();
     return request.pool().json((api, reply) -> api.usage(sinceMs, steps, reply), Usage::lanes);
   }
 

@@ -79,7 +79,9 @@ final class TaskRoutes {
       ApiError error = tasks.get(i).error();
       if (error != null && error.code().httpStatus() > status) {
         status = error.code().httpStatus();
-        summary = new ApiError(error.code(), "tasks[" + i + "]: " + error.message());
+        String place = "tasks[" + i + "]";
+        boolean placed = error.message().startsWith(place);
+        summary = placed ? error : new ApiError(error.code(), place + ": " + error.message());
       }
     }
     return Response.json(status, new Outcomes(tasks, summary), tasks.size());

@@ -22,7 +22,7 @@ public final class UsageCommand extends ReportCommand<Usage> {
   @Option(
       names = "--steps",
       paramLabel = "N",
-      description = "Cut the time into N equal steps. Default: 1.")
+      description = "Cut the time into N equal steps, at most 120. Default: 1.")
   int steps = 1;
 
   @Option(names = "--csv", description = "Print CSV, in slot-milliseconds.")
