@@ -96,3 +96,16 @@ export function total(loads) {
     history: { received: steps("received"), due: steps("due") },
   };
 }
+
+/**
+ * @param {Lane[]} lanes
+ * @returns {Lane[]}
+ */
+export function everyLane(lanes) {
+  return lanes.flatMap((lane) => [lane, ...everyLane(lane.children)]);
+}
+
+/** @param {Lane} lane */
+export function receivedOfDue({ history }) {
+  return sum(history.due) > 0 ? sum(history.received) / sum(history.due) : 1;
+}

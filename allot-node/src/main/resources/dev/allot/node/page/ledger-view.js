@@ -4,7 +4,7 @@ import { get, Polled } from "./api.js";
 import { legend, splitBar } from "./charts.js";
 import { html } from "./dom.js";
 import { amount, percent, slotTime, sum } from "./format.js";
-import { badge, card, filterBox, leftOut, note, table } from "./parts.js";
+import { badge, card, filterBox, leftOut, matcher, note, table } from "./parts.js";
 
 /** @import {Ledger} from "./types.js" */
 
@@ -69,9 +69,10 @@ function balance(ledger) {
  * @param {string} filter
  */
 function spenders(ledger, filter) {
+  const matches = matcher(filter);
   const lanes = Object.entries(ledger.lanes)
     .map(([path, lane]) => ({ path, spentMs: lane.spent_ms }))
-    .filter(({ path }) => path.toLowerCase().includes(filter.trim().toLowerCase()))
+    .filter(({ path }) => matches(path))
     .sort((one, other) => other.spentMs - one.spentMs);
   return table(
     [

@@ -40,9 +40,8 @@ class Visit {
   follow() {
     const address = new URLSearchParams(location.hash.slice(1));
     const task = address.get("task");
-    this.place = task
-      ? "task"
-      : ([...this.#tabs.keys()].find((tab) => address.has(tab)) ?? "lanes");
+    const tab = [...this.#tabs.keys()].find((name) => address.has(name)) ?? "lanes";
+    this.place = task ? "task" : tab;
     this.view = this.#tabs.get(this.place) ?? new TaskView(task ?? "");
   }
 

@@ -85,6 +85,17 @@ export function filterBox(id, label, value) {
 }
 
 /**
+ * Whether a text holds what was typed into a filter box, in any case.
+ *
+ * @param {string} typed
+ * @returns {(text: string) => boolean}
+ */
+export function matcher(typed) {
+  const wanted = typed.trim().toLowerCase();
+  return (text) => text.toLowerCase().includes(wanted);
+}
+
+/**
  * @param {string} id
  * @param {string} label
  * @param {string[]} options

@@ -4,7 +4,7 @@ import { get, Polled } from "./api.js";
 import { legend } from "./charts.js";
 import { html } from "./dom.js";
 import { amount, counted } from "./format.js";
-import { badge, card, filterBox, table } from "./parts.js";
+import { badge, card, filterBox, matcher, table } from "./parts.js";
 
 /** @import {Peer, Peers, Shard, Status} from "./types.js" */
 /** @import {Column} from "./parts.js" */
@@ -34,9 +34,9 @@ export class PeersView {
         STATES.indexOf(one.state) - STATES.indexOf(other.state) ||
         byAddress(one.address, other.address),
     );
-    const filter = this.settings["peer-filter"].trim().toLowerCase();
+    const matches = matcher(this.settings["peer-filter"]);
     const found = peers.filter(({ id, address, state, zone, labels }) =>
-      [id, address, state, zone, ...labels].some((text) => text.toLowerCase().includes(filter)),
+      [id, address, state, zone, ...labels].some(matches),
     );
     const states = STATES.toReversed().map((state) => ({
       name: `${amount(peers.filter((peer) => peer.state === state).length)} ${state}`,
