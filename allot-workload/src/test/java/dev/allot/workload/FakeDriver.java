@@ -2,10 +2,7 @@ package dev.allot.workload;
 
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 
-import dev.allot.api.LedgerReport;
-import dev.allot.api.Reply;
 import dev.allot.workload.FakePool.Bug;
 import dev.allot.workload.driver.Driver;
 import dev.allot.workload.driver.Machines;
@@ -14,7 +11,6 @@ import dev.allot.workload.format.Workload;
 import dev.allot.workload.judge.Judge;
 import dev.allot.workload.load.Run;
 import dev.allot.workload.report.Report;
-import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -24,7 +20,7 @@ import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Set;
 
-/** Runs a workload on a {@link FakePool} in simulated time. A call takes 1 ms to arrive. */
+/** Runs a workload on a {@link FakePool} in simulated time. */
 final class FakeDriver implements Driver, Machines {
   private record Timer(long at, long order, Runnable action) {}
 
@@ -74,25 +70,16 @@ final class FakeDriver implements Driver, Machines {
   }
 
   @Override
-  @SuppressWarnings("unchecked")
   public PeerCalls peer(int peer) {
-    return (PeerCalls)
-        Proxy.newProxyInstance(
-            getClass().getClassLoader(),
-            new Class<?>[] {PeerCalls.class},
-            (_, method, arguments) -> {
-              afterMicros(
-                  1000,
-                  () -> {
-                    if (method.getName().equals("ledger") && cutOff.contains(peer)) {
-                      pool.ledger(true, (Reply<LedgerReport>) arguments[0]);
-                    } else if (live.containsKey(peer)) {
-                      assertThatCode(() -> method.invoke(pool, arguments))
-                          .doesNotThrowAnyException();
-                    }
-                  });
-              return null;
-            });
+    return new FakeCalls(this, peer);
+  }
+
+  boolean isLive(int peer) {
+    return live.containsKey(peer);
+  }
+
+  boolean isCutOff(int peer) {
+    return cutOff.contains(peer);
   }
 
   @Override

@@ -11,7 +11,6 @@ import dev.allot.api.ResultPage;
 import dev.allot.api.Submission;
 import dev.allot.api.Task;
 import dev.allot.api.TaskRequest;
-import dev.allot.workload.driver.PeerCalls;
 import dev.allot.workload.format.LanePaths;
 import dev.allot.workload.format.Workload;
 import dev.allot.workload.history.RunLog;
@@ -31,7 +30,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 
 /** A central scheduler over flat lanes that keeps every promise, except for one planted bug. */
-final class FakePool implements PeerCalls {
+final class FakePool {
   enum Bug {
     NONE,
     LOSES_A_TASK,
@@ -122,8 +121,7 @@ final class FakePool implements PeerCalls {
     fill();
   }
 
-  @Override
-  public void submit(List<TaskRequest> tasks, Reply<List<Submission>> answer) {
+  void submit(List<TaskRequest> tasks, Reply<List<Submission>> answer) {
     answer.ok(tasks.stream().map(this::accept).toList());
     fill();
   }
@@ -230,8 +228,7 @@ final class FakePool implements PeerCalls {
     return bug == planted && job.request.key().equals(VICTIM);
   }
 
-  @Override
-  public void cancel(String id, Reply<Task> answer) {
+  void cancel(String id, Reply<Task> answer) {
     Job job = jobs.get(Integer.parseInt(id));
     if (strikes(Bug.LOSES_A_TASK, job)) {
       answer.fail(new ApiError(ApiError.Code.NOT_FOUND, "no such task"));
@@ -244,8 +241,7 @@ final class FakePool implements PeerCalls {
     answer.ok(job.outcome);
   }
 
-  @Override
-  public void results(String lane, String after, long waitMs, Reply<ResultPage> answer) {
+  void results(String lane, String after, long waitMs, Reply<ResultPage> answer) {
     List<Task> page =
         feed.subList(after == null ? 0 : Integer.parseInt(after), feed.size()).stream()
             .filter(task -> lane == null || task.lane().equals(lane))
@@ -253,22 +249,15 @@ final class FakePool implements PeerCalls {
     answer.ok(new ResultPage(page, Integer.toString(feed.size())));
   }
 
-  @Override
-  public void setLanes(Lanes lanes, Reply<Lanes> answer) {
+  void setLanes(Lanes lanes, Reply<Lanes> answer) {
     weights = LanePaths.toPaths(lanes);
     answer.ok(lanes);
   }
 
-  @Override
-  public void peers(Reply<Peers> answer) {
+  void peers(Reply<Peers> answer) {
     List<Peers.Peer> peers = new ArrayList<>();
     members.forEach((id, at) -> peers.add(new Peers.Peer(id, at, slots, "up", List.of(), "")));
     answer.ok(new Peers(epoch, peers));
-  }
-
-  @Override
-  public void ledger(Reply<LedgerReport> answer) {
-    ledger(false, answer);
   }
 
   /** In a split each side reaches one of the two shards, and the smaller side holds nothing. */
@@ -293,8 +282,7 @@ final class FakePool implements PeerCalls {
         new LedgerReport(MINTED_MS, spent, held, lanes, holders, split ? List.of(1) : List.of()));
   }
 
-  @Override
-  public void status(Reply<PoolStatus> answer) {
+  void status(Reply<PoolStatus> answer) {
     List<PoolStatus.Shard> shards =
         List.of(new PoolStatus.Shard(0, List.of(), true), new PoolStatus.Shard(1, List.of(), true));
     answer.ok(new PoolStatus("p", true, epoch, members.size(), 0, List.of(), shards, List.of()));

@@ -114,6 +114,21 @@ class RunTest {
   }
 
   @Test
+  void aClosedLoopGoesOnHoweverManyKeysItHasGivenUp() {
+    String deep =
+        """
+        {"lane": "a", "arrival": {"outstanding": 2000}, "duration_ms": {"fixed": 10}}
+        """;
+    FakeDriver driver = driver(1, deep, "{\"at_s\": 1, \"do\": \"split\", \"count\": 3}");
+    driver.atSecond(1, () -> driver.pool.refusing = true);
+    driver.atSecond(50, () -> driver.pool.refusing = false);
+    Report report = driver.runAndJudge();
+
+    assertThat(report.unaccepted()).isGreaterThan(20_000);
+    assertThat(report.figures().utilisation()).isCloseTo(10 / 50.0, within(0.02));
+  }
+
+  @Test
   void dueFollowsDemandAndReweights() {
     String onOff =
         """

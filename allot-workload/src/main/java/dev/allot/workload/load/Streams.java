@@ -92,15 +92,13 @@ final class Streams implements Sender.Listener {
     if (tasks.accept(task, id, sentAt, clock.now())) {
       accepted++;
       ids.set(task, id);
-      Source source = sources.get(tasks.stream(task));
-      if (source.unacknowledged-- == MOST_UNACKNOWLEDGED) {
-        refillSoon(source);
-      }
+      answered(task);
     }
   }
 
   @Override
   public void abandoned(int task) {
+    answered(task);
     close(task);
   }
 
@@ -188,6 +186,13 @@ final class Streams implements Sender.Listener {
       sender.sendWatched(made);
     } else {
       Arrays.stream(made).forEach(sender::queue);
+    }
+  }
+
+  private void answered(int task) {
+    Source source = sources.get(tasks.stream(task));
+    if (source.unacknowledged-- == MOST_UNACKNOWLEDGED) {
+      refillSoon(source);
     }
   }
 
