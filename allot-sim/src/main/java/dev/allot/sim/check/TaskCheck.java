@@ -2,6 +2,7 @@ package dev.allot.sim.check;
 
 import static dev.allot.sim.check.Promise.DURABILITY;
 import static dev.allot.sim.check.Promise.ONE_RESULT;
+import static dev.allot.sim.check.Promise.PROGRESS;
 import static java.util.Objects.requireNonNull;
 
 import dev.allot.api.ApiError;
@@ -25,14 +26,29 @@ public final class TaskCheck {
   private static final int COPIES = 3;
 
   private final Copies copies;
+  private final ViewCheck views;
   private final Map<String, TaskStory> byKey = new LinkedHashMap<>();
 
   private final Set<JobName> cancelledJobs = new HashSet<>();
 
   private record JobName(String lane, @Nullable String job) {}
 
-  public TaskCheck(Copies copies) {
+  /** One request, with what was known as it left. */
+  public static final class Send {
+    private final List<TaskStory> batch;
+    private final long epoch;
+    private final List<TaskStory> existing;
+
+    private Send(List<TaskStory> batch, long epoch) {
+      this.batch = batch;
+      this.epoch = epoch;
+      this.existing = batch.stream().filter(TaskStory::seenToExist).toList();
+    }
+  }
+
+  public TaskCheck(Copies copies, ViewCheck views) {
     this.copies = copies;
+    this.views = views;
   }
 
   /** Gives the task a key, and opens its story. */
@@ -42,9 +58,14 @@ public final class TaskCheck {
     return story;
   }
 
-  public void sent(TaskStory story) {
-    story.sendsNotRefused++;
-    story.laneIsGone = false;
+  public Send sent(List<TaskStory> batch) {
+    Send send = new Send(batch, views.latest().epoch());
+    for (TaskStory story : batch) {
+      story.sendsNotRefused++;
+      story.lastSend = send;
+      story.laneIsGone = false;
+    }
+    return send;
   }
 
   public void cancelAsked(TaskStory story) {
@@ -70,16 +91,43 @@ public final class TaskCheck {
     }
   }
 
-  public void refused(TaskStory story) {
+  private void refused(TaskStory story) {
     story.sendsNotRefused--;
     DURABILITY.require(
         story.mayBeStored() || story.id == null, "%s was refused, but stored", story);
   }
 
-  /** A send was invalid for want of its lane, which tells its sender that the task is not there. */
-  public void laneIsGone(TaskStory story, boolean existedWhenSent) {
-    DURABILITY.require(!existedWhenSent, "%s is stored, but its resend was invalid", story);
-    story.laneIsGone = true;
+  /** A request was invalid for want of a lane. */
+  public void invalid(Send send, ApiError error) {
+    PROGRESS.require(
+        send.batch.stream()
+            .anyMatch(story -> views.closedSince(story.request().lane(), send.epoch)),
+        "a request for open lanes got %s",
+        error);
+    send.batch.forEach(this::refused);
+    if (send.batch.size() == 1) {
+      denied(send.batch.getFirst(), send);
+    }
+  }
+
+  /** The answer tells the task's sender that no send up to this one has stored it. */
+  private void denied(TaskStory story, Send send) {
+    DURABILITY.require(
+        !send.existing.contains(story), "%s is stored, but its resend was invalid", story);
+    story.deniedSinceEpoch = Math.max(story.deniedSinceEpoch, send.epoch);
+    story.laneIsGone |= send.equals(story.lastSend);
+    if (story.seenToExist()) {
+      checkNotDenied(story);
+    }
+  }
+
+  /** A late copy of an earlier send may get in, but only once the lane is back. */
+  private void checkNotDenied(TaskStory story) {
+    DURABILITY.require(
+        story.deniedSinceEpoch == TaskStory.NEVER_DENIED
+            || views.reopenedSince(story.request().lane(), story.deniedSinceEpoch),
+        "%s is stored, though its sender was told that its lane is gone",
+        story);
   }
 
   private void acknowledged(TaskStory story, String id) {
@@ -100,7 +148,10 @@ public final class TaskCheck {
     int disks = copies.count(story.key());
     DURABILITY.require(disks >= COPIES, "%s is synced on only %d disks", story, disks);
     ONE_RESULT.require(story.id == null || story.id.equals(id), "%s is also %s", story, id);
-    story.id = id;
+    if (story.id == null) {
+      story.id = id;
+      checkNotDenied(story);
+    }
   }
 
   /** A call about an acknowledged task failed. */

@@ -11,6 +11,8 @@ import org.jspecify.annotations.Nullable;
 
 /** All that the clients and the workers have seen of one task. */
 public final class TaskStory {
+  static final long NEVER_DENIED = -1;
+
   private final TaskRequest request;
   final List<Run> runs = new ArrayList<>();
   @Nullable String id;
@@ -21,7 +23,13 @@ public final class TaskStory {
   boolean cancelAsked;
   boolean inFeed;
   boolean inJobFeed;
+  TaskCheck.@Nullable Send lastSend;
+
+  /** Its last send was invalid for want of its lane. */
   boolean laneIsGone;
+
+  /** The epoch in which the latest such send left. */
+  long deniedSinceEpoch = NEVER_DENIED;
 
   TaskStory(TaskRequest request) {
     this.request = request;
@@ -46,7 +54,7 @@ public final class TaskStory {
   }
 
   /** Whether any peer has acknowledged or started it. */
-  public boolean seenToExist() {
+  boolean seenToExist() {
     return id != null;
   }
 

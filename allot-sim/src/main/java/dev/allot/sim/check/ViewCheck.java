@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /** Holds every view that any peer adopts to one history, and knows who has been removed in it. */
 public final class ViewCheck implements Observer {
@@ -106,6 +107,22 @@ public final class ViewCheck implements Observer {
         .mapToInt(view -> view.members().size())
         .min()
         .orElseThrow();
+  }
+
+  /** Whether some view from this epoch on takes no tasks for the lane. */
+  boolean closedSince(String lane, long epoch) {
+    return takesTasksSince(lane, epoch).anyMatch(open -> !open);
+  }
+
+  /** Whether such a view is followed by one that takes them. */
+  boolean reopenedSince(String lane, long epoch) {
+    return takesTasksSince(lane, epoch).dropWhile(open -> open).anyMatch(open -> open);
+  }
+
+  private Stream<Boolean> takesTasksSince(String path, long epoch) {
+    return views.tailMap(epoch).values().stream()
+        .map(view -> view.charter().lanes().leaf(path))
+        .map(lane -> lane != null && lane.open());
   }
 
   /** Whether some peer has adopted a view that no longer has this member. */

@@ -4,7 +4,6 @@ import dev.allot.api.ApiError;
 import dev.allot.api.Explanation;
 import dev.allot.api.Job;
 import dev.allot.api.Reply;
-import dev.allot.api.Submission;
 import dev.allot.api.Task;
 import dev.allot.api.TaskRequest;
 import dev.allot.api.Usage;
@@ -19,12 +18,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
 
 /** Clients that submit, resend, read, cancel and audit, each time through any peer. */
 final class Teams {
-  private static final int RESEND_MS = 6000;
-
   private final SimulatedPool pool;
   private final World world;
   private final Scenario scenario;
@@ -32,6 +28,7 @@ final class Teams {
   private final Admin admin;
   private final Dice dice;
   private final TaskMaker maker;
+  private final Submitter submitter;
   private final List<TaskStory> stories = new ArrayList<>();
   private List<TaskStory> probes = List.of();
   private boolean working;
@@ -44,6 +41,7 @@ final class Teams {
     this.admin = admin;
     this.dice = new Dice(world.forkRandom());
     this.maker = new TaskMaker(scenario, check, dice);
+    this.submitter = new Submitter(pool, check, dice);
   }
 
   /** While they rest, the teams only resend what they are unsure of. */
@@ -57,7 +55,7 @@ final class Teams {
         scenario.lanes().leaves().stream()
             .map(lane -> check.create(TaskRequest.sleep(lane, null, 20)))
             .toList();
-    send(probes, true);
+    submitter.send(probes, true);
   }
 
   boolean probesAccepted() {
@@ -73,7 +71,7 @@ final class Teams {
     }
     List<TaskStory> batch = maker.drawBatch(admin.leaves());
     stories.addAll(batch);
-    send(batch, false);
+    submitter.send(batch, false);
     if (!stories.isEmpty()) {
       followUp(stories.get(stories.size() - dice.logBetween(1, stories.size())));
     }
@@ -101,7 +99,7 @@ final class Teams {
   private void followUp(TaskStory story) {
     String id = story.id();
     if (id == null || dice.chance(0.2)) {
-      send(List.of(story), false);
+      submitter.send(List.of(story), false);
       return;
     }
     Task outcome = story.outcome();
@@ -128,50 +126,6 @@ final class Teams {
           (api, reply) -> api.cancelJob(task.lane(), job, reply),
           _ -> {},
           Teams::expectUnavailable);
-    }
-  }
-
-  /** Sends tasks until each is acknowledged. Unless it insists, it gives up on refused ones. */
-  private void send(List<TaskStory> batch, boolean insist) {
-    if (batch.isEmpty()) {
-      return;
-    }
-    batch.forEach(check::sent);
-    boolean existed = batch.stream().anyMatch(TaskStory::seenToExist);
-    List<TaskRequest> requests = batch.stream().map(TaskStory::request).toList();
-    this.<List<Submission>>call(
-        (api, reply) -> api.submit(requests, reply),
-        answers ->
-            IntStream.range(0, batch.size())
-                .forEach(i -> check.answered(batch.get(i), answers.get(i))),
-        error -> failed(batch, existed, error));
-    world.afterMs(dice.between(1, RESEND_MS), () -> resend(batch, insist));
-  }
-
-  /** A guest lane may be gone, which fails a whole request, so its tasks are resent alone. */
-  private void resend(List<TaskStory> batch, boolean insist) {
-    List<TaskStory> together = new ArrayList<>();
-    for (TaskStory story : batch) {
-      if (story.id() != null || !(insist || story.expected())) {
-        continue;
-      }
-      if (Admin.isGuest(story.request().lane())) {
-        send(List.of(story), insist);
-      } else {
-        together.add(story);
-      }
-    }
-    send(together, insist);
-  }
-
-  private void failed(List<TaskStory> batch, boolean existed, ApiError error) {
-    if (error.code() != ApiError.Code.INVALID || !error.message().contains("guest")) {
-      expectUnavailable(error);
-      return;
-    }
-    batch.forEach(check::refused);
-    if (batch.size() == 1) {
-      check.laneIsGone(batch.getFirst(), existed);
     }
   }
 

@@ -79,7 +79,7 @@ public final class Trial {
     Copies copies = new Copies();
     fingerprint = new Fingerprint(world);
     views = new ViewCheck(silent ? _ -> {} : narrator::adopted);
-    tasks = new TaskCheck(copies);
+    tasks = new TaskCheck(copies, views);
     runs = new RunCheck(pool, tasks, views, scenario.lanes().caps());
     Dice faultDice = new Dice(world.forkRandom());
     Faults faults = new Faults(pool, new Targets(pool, views, faultDice), losses, faultDice);

@@ -47,6 +47,11 @@ enum PlantedBug {
       "flow.raise(counter.total() - flow.total);",
       "flow.raise(counter.total());",
       Promise.CONSERVATION),
+  DENY_A_LANE_ON_A_STALE_VIEW(
+      "gateway/Submitter",
+      "fresh.then(reply, view -> sendUnlessInvalid(tasks, view.charter().lanes(), reply));",
+      "sendUnlessInvalid(tasks, known, reply);",
+      Promise.PROGRESS),
   DECIDE_ON_HALF_THE_VOTES(
       "membership/Seats",
       "survivors >= majority(voters.size())",
