@@ -11,7 +11,7 @@ class CodecTest {
   void aTreeOfLanesSurvivesAtAnyDepth() {
     Map<String, Lanes.Node> level = Map.of("leaf", new Lanes.Node(1, 4, true, 2, null, 10L));
     for (int depth = 0; depth < 3; depth++) {
-      level = Map.of("group", new Lanes.Node(3, null, null, null, level));
+      level = Map.of("group", Lanes.Node.group(3, level));
     }
     Lanes lanes = new Lanes(level);
     assertThat(Codec.PLAIN.decode(Codec.PLAIN.encode(lanes), Lanes.class)).isEqualTo(lanes);

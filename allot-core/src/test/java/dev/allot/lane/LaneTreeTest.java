@@ -14,7 +14,7 @@ class LaneTreeTest {
   }
 
   private static Lanes.Node group(Map<String, Lanes.Node> children) {
-    return new Lanes.Node(1, null, null, null, children);
+    return Lanes.Node.group(1, children);
   }
 
   @Test

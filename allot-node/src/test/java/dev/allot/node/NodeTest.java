@@ -127,12 +127,10 @@ class NodeTest {
     NodeConfig config;
     try (var taken = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
       var http = new Address("127.0.0.1", taken.getLocalPort());
-      NodeConfig blocked = config(listen, http, List.of(listen));
-      assertThatThrownBy(() -> start(blocked))
+      config = config(listen, http, List.of(listen));
+      assertThatThrownBy(() -> start(config))
           .hasMessageContainingAll("cannot listen on " + http, "in use");
-      config = blocked;
     }
-
     start(config);
     assertThat(send(config, "/healthz", "none", "").statusCode()).isEqualTo(200);
   }

@@ -29,9 +29,7 @@ class LaneFileTest {
   private static final Lanes TREE =
       new Lanes(
           Map.of(
-              "web",
-              new Lanes.Node(
-                  3, null, null, null, Map.of("ads", new Lanes.Node(0.5, 4, true, null, null)))));
+              "web", Lanes.Node.group(3, Map.of("ads", new Lanes.Node(0.5, 4, true, null, null)))));
 
   @TempDir Path dir;
 

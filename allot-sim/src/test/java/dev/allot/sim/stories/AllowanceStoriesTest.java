@@ -13,6 +13,7 @@ import dev.allot.api.LedgerReport;
 import dev.allot.api.Result;
 import dev.allot.api.Task;
 import dev.allot.gateway.PoolApi;
+import dev.allot.shard.Cancellations;
 import dev.allot.sim.pool.Host;
 import java.util.List;
 import java.util.Map;
@@ -109,8 +110,9 @@ class AllowanceStoriesTest {
     stage.world.runForMs(5_000);
     String id = stage.runs(run -> run.machine().equals(sleeper.machine())).getFirst().id();
     sleeper.machine().pause();
-
+    long askedAtMs = stage.world.nowMs();
     Task cancelled = stage.call((api, reply) -> api.cancel(id, reply));
+    assertThat(stage.world.nowMs() - askedAtMs).isLessThan(Cancellations.WORKER_PATIENCE_MS + 100);
     sleeper.machine().resume();
     stage.world.runForMs(2_000);
 

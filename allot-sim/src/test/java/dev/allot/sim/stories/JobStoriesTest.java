@@ -53,22 +53,23 @@ class JobStoriesTest {
 
   @Test
   void aFloodWaitsBehindItselfAndIsRefusedPastItsLimit() {
-    Stage pool = new Stage(1, Map.of("flood", lane(1), "b", lane(1)), peers(3, 0));
+    Stage slotless = new Stage(1, Map.of("flood", lane(1), "b", lane(1)), peers(3, 0));
     List<Submission> answers = new ArrayList<>();
     List<TaskRequest> tasks = Collections.nCopies(250, Stage.inJob("flood", "j"));
     for (int call = 0; call < 90; call++) {
-      pool.pool
+      slotless
+          .pool
           .host(0)
           .<List<Submission>>call(
               (api, reply) -> api.submit(tasks, reply), Reply.of(answers::addAll, _ -> {}));
     }
 
-    pool.submit(1, Stage.sleep("b", 10));
+    slotless.submit(1, Stage.sleep("b", 10));
     assertThat(accepted(answers)).isLessThan(2_000);
 
-    assertThat(pool.world.runUntil(() -> answers.size() == 90 * 250, 10_000)).isTrue();
+    assertThat(slotless.world.runUntil(() -> answers.size() == 90 * 250, 10_000)).isTrue();
     assertThat(accepted(answers)).isBetween(20_000L, 22_000L);
-    assertThat(pool.jobs("j")).map(Job::waiting).containsExactly(accepted(answers));
+    assertThat(slotless.jobs("j")).map(Job::waiting).containsExactly(accepted(answers));
   }
 
   private static long accepted(List<Submission> answers) {

@@ -39,7 +39,7 @@ class LaneStoriesTest {
   @Test
   void aLaneThatWasGivenChildrenAnswersAResend() {
     String id = stage.submit(List.of(STORED)).getFirst();
-    apply(Map.of("a", new Lanes.Node(1, null, null, null, Map.of("child", lane(1)))));
+    apply(Map.of("a", Lanes.Node.group(1, Map.of("child", lane(1)))));
 
     assertThat(send(STORED)).map(Submission::id).containsExactly(id);
     assertThatThrownBy(() -> send(NEW)).hasMessageContaining("'a' is a group");

@@ -164,9 +164,13 @@ final class Stage implements Observer {
   }
 
   <T> T call(BiConsumer<PoolApi, Reply<T>> call) {
+    return call(pool.host(0), call);
+  }
+
+  <T> T call(Host host, BiConsumer<PoolApi, Reply<T>> call) {
     List<T> answers = new ArrayList<>();
     List<ApiError> errors = new ArrayList<>();
-    pool.host(0).call(call, Reply.of(answers::add, errors::add));
+    host.call(call, Reply.of(answers::add, errors::add));
     assertThat(world.runUntil(() -> answers.size() + errors.size() > 0, CALL_LIMIT_MS)).isTrue();
     if (!errors.isEmpty()) {
       throw new ApiException(errors.getFirst());
