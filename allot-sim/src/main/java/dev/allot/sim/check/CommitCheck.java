@@ -65,6 +65,11 @@ public final class CommitCheck implements Observer {
         taskId);
   }
 
+  /** How many tasks the shards have committed, whatever their senders were told. */
+  public long storedTasks() {
+    return shards.values().stream().mapToLong(ShardModel::storedTasks).sum();
+  }
+
   private void check(Term term, ShardRecord changes) {
     fencedEpochs.put(term, changes.fencedEpoch());
     for (Claim claim : changes.claims()) {

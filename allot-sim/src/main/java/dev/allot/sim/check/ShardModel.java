@@ -42,6 +42,10 @@ final class ShardModel {
     return totals.getOrDefault(new Flow(from, to), 0L);
   }
 
+  long storedTasks() {
+    return tailByQueue.values().stream().mapToLong(Long::longValue).sum();
+  }
+
   /** A new owner may know more than was acknowledged, but never less. */
   void opened(long term, ShardRecord state) {
     DURABILITY.require(

@@ -33,18 +33,12 @@ public final class TaskCheck {
 
   private record JobName(String lane, @Nullable String job) {}
 
-  /** One request, with what was known as it left. */
-  public static final class Send {
-    private final List<TaskStory> batch;
-    private final long epoch;
-    private final List<TaskStory> existing;
-
-    private Send(List<TaskStory> batch, long epoch) {
-      this.batch = batch;
-      this.epoch = epoch;
-      this.existing = batch.stream().filter(TaskStory::seenToExist).toList();
-    }
-  }
+  /**
+   * One request, with what was known as it left.
+   *
+   * @param existing those of its tasks that a peer had acknowledged or started
+   */
+  public record Send(List<TaskStory> batch, long epoch, List<TaskStory> existing) {}
 
   public TaskCheck(Copies copies, ViewCheck views) {
     this.copies = copies;
@@ -59,13 +53,12 @@ public final class TaskCheck {
   }
 
   public Send sent(List<TaskStory> batch) {
-    Send send = new Send(batch, views.latest().epoch());
     for (TaskStory story : batch) {
       story.sendsNotRefused++;
-      story.lastSend = send;
       story.laneIsGone = false;
     }
-    return send;
+    return new Send(
+        batch, views.latest().epoch(), batch.stream().filter(TaskStory::seenToExist).toList());
   }
 
   public void cancelAsked(TaskStory story) {
@@ -100,22 +93,22 @@ public final class TaskCheck {
   /** A request was invalid for want of a lane. */
   public void invalid(Send send, ApiError error) {
     PROGRESS.require(
-        send.batch.stream()
-            .anyMatch(story -> views.closedSince(story.request().lane(), send.epoch)),
+        send.batch().stream()
+            .anyMatch(story -> views.closedSince(story.request().lane(), send.epoch())),
         "a request for open lanes got %s",
         error);
-    send.batch.forEach(this::refused);
-    if (send.batch.size() == 1) {
-      denied(send.batch.getFirst(), send);
+    send.batch().forEach(this::refused);
+    if (send.batch().size() == 1) {
+      denied(send.batch().getFirst(), send);
     }
   }
 
   /** The answer tells the task's sender that no send up to this one has stored it. */
   private void denied(TaskStory story, Send send) {
     DURABILITY.require(
-        !send.existing.contains(story), "%s is stored, but its resend was invalid", story);
-    story.deniedSinceEpoch = Math.max(story.deniedSinceEpoch, send.epoch);
-    story.laneIsGone |= send.equals(story.lastSend);
+        !send.existing().contains(story), "%s is stored, but its resend was invalid", story);
+    story.deniedSinceEpoch = Math.max(story.deniedSinceEpoch, send.epoch());
+    story.laneIsGone = true;
     if (story.seenToExist()) {
       checkNotDenied(story);
     }

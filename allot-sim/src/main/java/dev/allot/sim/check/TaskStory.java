@@ -23,9 +23,8 @@ public final class TaskStory {
   boolean cancelAsked;
   boolean inFeed;
   boolean inJobFeed;
-  TaskCheck.@Nullable Send lastSend;
 
-  /** Its last send was invalid for want of its lane. */
+  /** Since it was last sent, a send has proved invalid for want of its lane. */
   boolean laneIsGone;
 
   /** The epoch in which the latest such send left. */

@@ -17,7 +17,6 @@ import dev.allot.sim.world.World;
 import dev.allot.view.View;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -48,6 +47,7 @@ public final class Trial {
   private final SimulatedPool pool;
   private final Fingerprint fingerprint;
   private final ViewCheck views;
+  private final CommitCheck commits;
   private final TaskCheck tasks;
   private final RunCheck runs;
   private final Losses losses = new Losses();
@@ -79,6 +79,7 @@ public final class Trial {
     Copies copies = new Copies();
     fingerprint = new Fingerprint(world);
     views = new ViewCheck(silent ? _ -> {} : narrator::adopted);
+    commits = new CommitCheck(views);
     tasks = new TaskCheck(copies, views);
     runs = new RunCheck(pool, tasks, views, scenario.lanes().caps());
     Dice faultDice = new Dice(world.forkRandom());
@@ -90,7 +91,7 @@ public final class Trial {
             fingerprint,
             copies,
             views,
-            new CommitCheck(views),
+            commits,
             runs,
             new UndoCheck(),
             new FloodCheck(world),
@@ -157,15 +158,26 @@ public final class Trial {
 
   private void demandEveryResult() {
     teams.probeEveryLane();
-    BooleanSupplier finished = () -> teams.probesAccepted() && tasks.unfinished().isEmpty();
     View whole = views.latest();
-    pool.await(finished, SETTLE_MS);
+    pool.await(this::everyTaskHasEnded, SETTLE_MS);
     AuditCheck.checkReclaimed(audit(_ -> true), whole);
-    if (!pool.await(finished, DRAIN_MS)) {
-      throw PROGRESS.broken("no result for %s; %s", tasks.unfinished(), operator.complaints());
+    if (!pool.await(this::everyTaskHasEnded, DRAIN_MS)) {
+      throw PROGRESS.broken(
+          "%d results for %d stored tasks, and none for %s; %s",
+          tasks.outcomes().size(),
+          commits.storedTasks(),
+          tasks.unfinished(),
+          operator.complaints());
     }
     // A cancelled task keeps its deposit until its worker says that it has stopped.
     AuditCheck.checkAtRest(audit(AuditCheck::workersHoldNothing), tasks.outcomes());
+  }
+
+  /** The count also covers the tasks that their senders have given up, as their lanes went. */
+  private boolean everyTaskHasEnded() {
+    return teams.probesAccepted()
+        && tasks.unfinished().isEmpty()
+        && tasks.outcomes().size() == commits.storedTasks();
   }
 
   /** The first complete audit that is settled, or else the one at the deadline. */
