@@ -7,6 +7,7 @@ import java.util.Deque;
 import java.util.Iterator;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,6 +32,8 @@ final class CellPool implements AutoCloseable {
   /** The most recently used comes first. */
   private final Deque<Idle> idle = new ArrayDeque<>();
 
+  private final AtomicBoolean everUsed = new AtomicBoolean();
+
   private @Nullable Cell spare;
   private boolean makingSpare;
 
@@ -45,6 +48,9 @@ final class CellPool implements AutoCloseable {
   }
 
   Cell take(Tenant tenant) throws IOException {
+    if (!everUsed.getAndSet(true)) {
+      background.execute(sandbox::joinCells);
+    }
     MountPlan plan = sandbox.currentPlan(tenant.lane());
     for (Cell used = takeIdle(tenant); used != null; used = takeIdle(tenant)) {
       if (used.canServe(plan)) {

@@ -51,6 +51,7 @@ final class Sandbox implements AutoCloseable {
   private final Path blank;
   private final @Nullable MemoryGroup memory;
   private final long slotBytes;
+  private final CpuPriority priority;
   private final Process janitor;
 
   /** The death signal follows the thread that spawned, so these live as long as the cells. */
@@ -84,6 +85,7 @@ final class Sandbox implements AutoCloseable {
     Folders.create(cells, CellFiles.MODE);
     memory = createMemoryGroup(log);
     slotBytes = memory == null ? 0 : slotBytes(config.slots());
+    priority = CpuPriority.find(log);
     janitor = startJanitor(cells, memory);
   }
 
@@ -135,6 +137,11 @@ final class Sandbox implements AutoCloseable {
         .start();
   }
 
+  /** Left until the first command, so that a peer which runs none stays where it was started. */
+  void joinCells() {
+    priority.admitPeer();
+  }
+
   long memoryBytes(int slots) {
     return slotBytes * slots;
   }
@@ -154,10 +161,12 @@ final class Sandbox implements AutoCloseable {
     CellFiles files = new CellFiles(onHost, inside, plan.user(), group, log);
     try {
       List<String> words = new ArrayList<>(List.of(Shell.SETSID));
+      words.addAll(CpuPriority.CEILING);
       words.addAll(isolation.interpreter());
       words.addAll(List.of(cellScript.toString(), inside.toString(), planFile(plan, files)));
       words.add(group == null ? "" : group.joinFile().toString());
       words.addAll(plan.user().dropCommand());
+      words.addAll(priority.lowerCommand());
       return new Cell(spawn(words), files, plan, isolation);
     } catch (IOException e) {
       files.remove();
@@ -178,7 +187,11 @@ final class Sandbox implements AutoCloseable {
   private Process spawn(List<String> words) throws IOException {
     try {
       return Uninterruptibles.getUninterruptibly(
-          spawner.submit(() -> Shell.command(words).start()));
+          spawner.submit(
+              () -> {
+                priority.admitSpawner();
+                return Shell.command(words).start();
+              }));
     } catch (ExecutionException e) {
       throw new IOException(e.getMessage(), e);
     }

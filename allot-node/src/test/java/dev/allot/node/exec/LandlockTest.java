@@ -27,4 +27,12 @@ class LandlockTest {
       return Isolation.LANDLOCK;
     }
   }
+
+  @Nested
+  class Priority extends PriorityTest {
+    @Override
+    Isolation isolation() {
+      return Isolation.LANDLOCK;
+    }
+  }
 }

@@ -1,0 +1,105 @@
+package dev.allot.node.exec;
+
+import dev.allot.node.log.Log;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gives the peer the CPU before its tasks, by running them at the lowest nice level.
+ *
+ * <p>Nice ranks only the processes of one scheduling group, so the peer and its tasks must share
+ * one; other programs then compete with the group as a whole. A CPU cgroup is such a group. Outside
+ * any, Linux may make each session an autogroup, and every cell is a session.
+ */
+final class CpuPriority {
+  /** Runs the words after it with no right to raise their priority. */
+  static final List<String> CEILING = List.of("prlimit", "--nice=0", "--rtprio=0");
+
+  /** The step reaches the lowest level from any other. */
+  private static final List<String> LOWEST = List.of("nice", "-n", "39");
+
+  /** One for all of the host's peers, so that each comes before its neighbours' tasks too. */
+  private static final String SHARED_GROUP = "allot";
+
+  private static final Path AUTOGROUP_SWITCH = Path.of("/proc/sys/kernel/sched_autogroup_enabled");
+
+  private final @Nullable Cgroup toJoin;
+  private final boolean niceWorks;
+  private final Log log;
+
+  private CpuPriority(@Nullable Cgroup toJoin, boolean niceWorks, Log log) {
+    this.toJoin = toJoin;
+    this.niceWorks = niceWorks;
+    this.log = log;
+  }
+
+  static CpuPriority find(Log log) throws IOException {
+    boolean autogroups =
+        Files.exists(AUTOGROUP_SWITCH) && Files.readAllLines(AUTOGROUP_SWITCH).contains("1");
+    return of(Cgroup.ofPeer("cpu"), autogroups, log);
+  }
+
+  static CpuPriority of(Cgroup own, boolean autogroups, Log log) {
+    if (isSchedulingGroup(own)) {
+      return new CpuPriority(null, true, log);
+    }
+    try {
+      return new CpuPriority(createSharedGroup(own), true, log);
+    } catch (IOException e) {
+      if (autogroups) {
+        log.say("tasks get the CPU as the peer's equals, as it has no CPU cgroup: " + e);
+      }
+      return new CpuPriority(null, !autogroups, log);
+    }
+  }
+
+  /** Only the machine's root group has a release agent in version 1, and no weight in version 2. */
+  private static boolean isSchedulingGroup(Cgroup own) {
+    if (!own.unified()) {
+      return !own.has("release_agent");
+    }
+    return Stream.iterate(own.folder(), Objects::nonNull, Path::getParent)
+        .anyMatch(folder -> Files.exists(folder.resolve("cpu.weight")));
+  }
+
+  private static Cgroup createSharedGroup(Cgroup root) throws IOException {
+    if (root.unified()) {
+      throw new IOException("the cpu controller is off above " + root.folder());
+    }
+    Cgroup shared = root.createChild(SHARED_GROUP);
+    if (!Files.isWritable(shared.folder())) {
+      throw new IOException(shared.folder() + " is another account's");
+    }
+    return shared;
+  }
+
+  /** Runs the words after it at a task's priority. Across autogroups, nice only lengthens waits. */
+  List<String> lowerCommand() {
+    return niceWorks ? LOWEST : List.of();
+  }
+
+  /** Puts the calling thread, and so the cells that it spawns, in the group. */
+  void admitSpawner() {
+    join("tasks");
+  }
+
+  /** Puts all of the peer in the group. For some milliseconds, nothing on the machine can fork. */
+  void admitPeer() {
+    join("cgroup.procs");
+  }
+
+  private void join(String memberList) {
+    try {
+      if (toJoin != null) {
+        toJoin.write(memberList, "0");
+      }
+    } catch (IOException e) {
+      log.sayRarely("cpu group", "the peer cannot join its tasks' CPU cgroup: " + e);
+    }
+  }
+}

@@ -1,0 +1,63 @@
+package dev.allot.node.exec;
+
+import static dev.allot.node.exec.TestRunner.await;
+import static dev.allot.node.exec.TestRunner.shell;
+import static dev.allot.node.exec.TestRunner.sleepers;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeFalse;
+
+import dev.allot.node.log.Log;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class PriorityTest extends RunnerCase {
+  @BeforeEach
+  void requireAHostWhereNiceWorks() throws IOException {
+    assumeFalse(CpuPriority.find(new Log(_ -> {})).lowerCommand().isEmpty(), "no CPU cgroup");
+  }
+
+  @Test
+  void aTaskRunsAtTheLowestPriorityAndCannotRaiseIt() {
+    String attempts =
+        "renice -n 0 -p $$; chrt --fifo --pid 1 $$; ulimit -r 1; prlimit --pid $$ --nice=20";
+    String script = "{ %s; } >/dev/null 2>&1; nice; chrt --pid $$".formatted(attempts);
+
+    assertThat(peer.sh(script).output()).startsWith("19\n").contains("SCHED_OTHER");
+  }
+
+  @Test
+  void aCellStartsAndEndsTasksAtThePeersPriority() throws IOException {
+    assertThat(peer.sh("cut -d ' ' -f 19 /proc/$PPID/stat").output().strip())
+        .isEqualTo(Shell.run("nice", List.of()));
+  }
+
+  @Test
+  void aTaskInASessionOfItsOwnSharesThePeersGroup() throws InterruptedException {
+    String seconds = TestRunner.uniqueSeconds();
+    peer.start(shell("a", "setsid sleep $1 & wait", seconds));
+    await(() -> !sleepers(seconds).isEmpty());
+    String tasksGroup = cpuGroup(sleepers(seconds).getFirst());
+
+    await(() -> cpuGroup(ProcessHandle.current()).equals(tasksGroup));
+  }
+
+  /** In version 2, that is the nearest group with a weight. */
+  private static String cpuGroup(ProcessHandle process) {
+    try {
+      List<String> memberships = Files.readAllLines(Path.of("/proc/" + process.pid() + "/cgroup"));
+      Cgroup group = Cgroup.of("cpu", memberships, Path.of("/sys/fs/cgroup"));
+      Path folder = group.folder();
+      while (group.unified() && folder != null && !Files.exists(folder.resolve("cpu.weight"))) {
+        folder = folder.getParent();
+      }
+      return String.valueOf(folder);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}
