@@ -5,11 +5,11 @@ import ssl
 import time
 from pathlib import Path
 
-from blackbox.checks.conservation import BASELINE
 from blackbox.client import Client
 from blackbox.load import Load
-from blackbox.record import Recorder
-from blackbox.tasks import Tasks, leaf_shares
+from blackbox.record import BASELINE, Recorder
+from blackbox.tasks import Tasks
+from blackbox.tree import leaf_shares
 
 SETTLE_S = 180
 

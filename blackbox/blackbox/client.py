@@ -6,7 +6,8 @@ import ssl
 from dataclasses import dataclass, replace
 from urllib.parse import urlencode, urlsplit
 
-from blackbox.record import NO_REPLY, NOT_CONNECTED, Call, Json, Recorder, now
+from blackbox.record import NO_REPLY, NOT_CONNECTED, Call, Json, Recorder
+from blackbox.timing import now
 
 
 @dataclass(frozen=True)

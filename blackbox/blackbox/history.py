@@ -7,7 +7,7 @@ from dataclasses import dataclass
 from functools import cached_property
 
 from blackbox.client import outcomes
-from blackbox.record import Call, Effect, Event, Json, Mark
+from blackbox.record import AUDITOR, Call, Effect, Event, Json, Mark
 
 # Views are polled, so a removal is seen up to this long after it happened.
 POLLING_LAG_S = 3.0
@@ -55,8 +55,9 @@ class History:
         }
         # With its own peers, a run shares their clock, sees side effects and knows each fault.
         self.own_pool = bool(self.hosts)
-        # Whether the times in results can be set against the clients' and against each other.
         self.true_clocks = not self.marks("clock")
+        # Whether the times in results can be set against the clients' and against each other.
+        self.common_clock = self.own_pool and self.true_clocks
 
     def marks(self, *kinds: str) -> list[Mark]:
         return [mark for mark in self._marks if mark.kind in kinds]
@@ -69,6 +70,9 @@ class History:
 
     def replies(self, path: str) -> list[Call]:
         return [c for c in self.calls if c.path == path and c.method == "GET" and c.status == 200]
+
+    def closing_replies(self, path: str) -> list[Call]:
+        return [call for call in self.replies(path) if call.actor == AUDITOR]
 
     def may_forget(self, lane: str) -> bool:
         """Whether the lane had tasks when an operator agreed to lose data, or a week passed."""
@@ -110,6 +114,15 @@ class History:
 
     def first_try(self, key: str) -> Submission:
         return self.submissions[key][0]
+
+    def request(self, task: Json) -> Json:
+        return self.first_try(task["key"]).request
+
+    def first_sent(self, task: Json) -> float:
+        return self.first_try(task["key"]).call.sent
+
+    def slots(self, task: Json) -> int:
+        return int(self.request(task).get("slots", 1))
 
     @cached_property
     def all_sightings(self) -> list[Sighting]:

@@ -2,54 +2,17 @@
 
 import random
 import threading
-import time
-import traceback
 from collections import deque
-from collections.abc import Callable
 from dataclasses import replace
 
 from blackbox.client import Client, outcomes
-from blackbox.record import Call, Json, now
-from blackbox.tasks import Tasks, is_in_feed, is_under
+from blackbox.crew import Crew
+from blackbox.record import AUDITOR, Call, Json
+from blackbox.tasks import Tasks, is_in_feed
+from blackbox.timing import wait_until
+from blackbox.tree import is_under
 
 MOST_UNFINISHED = 1500
-AUDITOR = "final-audit"
-
-
-def wait_until(condition: Callable[[], object], limit_s: float) -> bool:
-    deadline = now() + limit_s
-    while not condition():
-        if now() > deadline:
-            return False
-        time.sleep(0.2)
-    return True
-
-
-class Crew:
-    """Threads that repeat a step until they are stopped together."""
-
-    def __init__(self, client: Client, seed: int) -> None:
-        self._client = client
-        self._seed = seed
-        self._stopping = threading.Event()
-        self._threads: list[threading.Thread] = []
-
-    def add(self, name: str, pause_s: float, step: Callable[[Client, random.Random], None]) -> None:
-        def repeat() -> None:
-            client, rng = self._client.named(name), random.Random(f"{self._seed} {name}")
-            try:
-                while not self._stopping.wait(pause_s * rng.uniform(0.5, 1.5)):
-                    step(client, rng)
-            except Exception:
-                client.recorder.expect("checker", False, traceback.format_exc())
-
-        self._threads.append(threading.Thread(target=repeat, daemon=True))
-        self._threads[-1].start()
-
-    def stop(self) -> None:
-        self._stopping.set()
-        for thread in self._threads:
-            thread.join()
 
 
 class Follower:

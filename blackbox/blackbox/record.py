@@ -2,24 +2,20 @@
 
 import json
 import threading
-import time
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
+
+from blackbox.timing import now
 
 Json = Any
 
 FORMAT = 2
 NO_REPLY = 0
 NOT_CONNECTED = -1
-DAY_S = 86_400
-
-_WALL_OFFSET = time.time() - time.monotonic()
-
-
-def now() -> float:
-    """Seconds of wall time that never go back."""
-    return time.monotonic() + _WALL_OFFSET
+# The actors that read the pool's books before a run's first task, and after its last.
+BASELINE = "first-audit"
+AUDITOR = "final-audit"
 
 
 @dataclass(frozen=True)

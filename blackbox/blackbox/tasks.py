@@ -1,12 +1,13 @@
 """The tasks that clients send. A command reports itself twice: in its output, and in a file."""
 
-import copy
 import itertools
 import random
 from pathlib import Path
 
 from blackbox.record import Effect, Json
+from blackbox.tree import is_under
 
+HOUR_MS = 3_600_000
 _SCRIPT = """read -r host </proc/sys/kernel/hostname
 me="$ALLOT_TASK_ID $ALLOT_TASK_KEY $ALLOT_ATTEMPT"
 echo "start $me $host $(date +%s.%N)" >>"$EFFECTS"
@@ -74,30 +75,15 @@ class Tasks:
         return f"{self.prefix}{next(self._numbers)}"
 
 
-def is_under(lane: str, ancestor: str) -> bool:
-    return not ancestor or lane == ancestor or lane.startswith(ancestor + "/")
-
-
 def is_in_feed(task: Json, query: dict[str, str]) -> bool:
     in_job = "job" not in query or query["job"] == task.get("job")
     return in_job and is_under(task["lane"], query.get("lane", ""))
 
 
-def with_settings(tree: Json, lane: str, **settings: Json) -> Json:
-    changed = node = copy.deepcopy(tree)
-    for name in lane.split("/"):
-        node = node["lanes"][name]
-    node.update(settings)
-    return changed
+def exit_code_of(request: Json) -> int:
+    return int(request.get("env", {}).get("EXIT_CODE", 0))
 
 
-def leaf_shares(tree: Json, path: str = "", share: float = 1.0) -> dict[str, float]:
-    """Each leaf's part of the pool when all are busy."""
-    children = tree.get("lanes")
-    if not children:
-        return {path: share}
-    total = sum(child["weight"] for child in children.values())
-    shares: dict[str, float] = {}
-    for name, child in children.items():
-        shares |= leaf_shares(child, f"{path}/{name}".lstrip("/"), share * child["weight"] / total)
-    return shares
+def retries_used(request: Json) -> int:
+    """A command that fails does so every time."""
+    return int(request.get("retries", 0)) if exit_code_of(request) else 0

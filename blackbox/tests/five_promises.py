@@ -1,7 +1,7 @@
 """Planted violations of the five promises, and the near misses that must pass."""
 
 from blackbox import record
-from blackbox.load import AUDITOR
+from blackbox.record import AUDITOR
 from tests.planted import allowed, breaks
 from tests.sample import TREE, URL, Sample, request, unfinished
 

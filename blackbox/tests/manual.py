@@ -1,8 +1,8 @@
 """Planted violations of what the rest of the manual promises, and near misses that must pass."""
 
-from blackbox.load import AUDITOR
-from blackbox.record import DAY_S, Json
-from blackbox.tasks import with_settings
+from blackbox.record import AUDITOR, Json
+from blackbox.timing import DAY_S
+from blackbox.tree import with_settings
 from tests.planted import allowed, breaks
 from tests.sample import TREE, Sample, request, unfinished
 

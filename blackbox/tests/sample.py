@@ -2,8 +2,7 @@
 
 from blackbox.checks.replies import HTTP_OF_STATUS
 from blackbox.history import History
-from blackbox.load import AUDITOR
-from blackbox.record import Call, Effect, Event, Json, Mark
+from blackbox.record import AUDITOR, Call, Effect, Event, Json, Mark
 
 TREE = {"lanes": {"a": {"weight": 1}, "b": {"weight": 1, "cap": 1}}}
 HOSTS = {"10.0.0.1:7400": "peer1", "10.0.0.2:7400": "peer2"}

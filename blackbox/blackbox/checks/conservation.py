@@ -2,13 +2,11 @@
 
 from collections.abc import Iterator
 
-from blackbox.checks.order import regressions
+from blackbox.checks.overlap import regressions
 from blackbox.history import History, span
-from blackbox.load import AUDITOR
-from blackbox.record import Call, Json
-from blackbox.tasks import is_under, leaf_shares
-
-BASELINE = "first-audit"
+from blackbox.record import AUDITOR, BASELINE, Call, Json
+from blackbox.tasks import retries_used
+from blackbox.tree import is_under, leaf_shares
 
 
 def complete_audits(history: History) -> list[Call]:
@@ -74,15 +72,14 @@ def _least_run_ms(history: History, request: Json) -> float:
         return float(request["sleep_ms"])
     if request["key"] in history.foretold:
         return 0
-    attempts = 1 + (request.get("retries", 0) if request["env"]["EXIT_CODE"] != "0" else 0)
-    return float(float(request["env"]["SLEEP_S"]) * 1000 * attempts)
+    return float(request["env"]["SLEEP_S"]) * 1000 * (1 + retries_used(request))
 
 
 def charge_is_time_run(history: History) -> Iterator[str]:
     for task in history.runs:
-        request = history.first_try(task["key"]).request
+        request = history.request(task)
         started, ended = span(task)
-        slots = request.get("slots", 1)
+        slots = history.slots(task)
         ran_ms = (ended - started) * 1000 * slots
         charged_ms = task["result"]["charged_ms"]
         too_much = charged_ms > ran_ms * 1.02 + 20 and not request.get("retries")
@@ -96,10 +93,9 @@ def charge_is_within_claim(history: History) -> Iterator[str]:
     if any(mark.data["timers"] for mark in history.marks("clock")):
         return
     for id, task in history.finished.items():
-        first = history.first_try(task["key"])
         unclaimed = [s.call.sent for s in history.sightings[id] if s.task["attempts"] == 0]
-        claimed_s = history.seen_finished(task) - max([first.call.sent, *unclaimed])
-        most_ms = claimed_s * 1000 * first.request.get("slots", 1) * 1.02 + 2
+        claimed_s = history.seen_finished(task) - max([history.first_sent(task), *unclaimed])
+        most_ms = claimed_s * 1000 * history.slots(task) * 1.02 + 2
         if task["state"] == "lost" or task["attempts"] == 0:
             most_ms = 0
         if task["result"]["charged_ms"] > most_ms:
@@ -108,7 +104,7 @@ def charge_is_within_claim(history: History) -> Iterator[str]:
 
 def running_is_paid_for(history: History) -> Iterator[str]:
     """Without allowance a task does not start, so a peer holds some for as long as it runs one."""
-    if not history.own_pool or not history.true_clocks:
+    if not history.common_clock:
         return
     for call in complete_audits(history):
         holders = call.reply["holders"]

@@ -4,7 +4,7 @@ from collections import Counter
 from collections.abc import Iterator
 
 from blackbox.history import History
-from blackbox.record import DAY_S
+from blackbox.timing import DAY_S
 
 # Until a peer has noticed that it is cut off, it may answer `unknown` in place of `refused`.
 NOTICE_S = 5.0

@@ -2,11 +2,10 @@
 
 from collections.abc import Iterator
 
-from blackbox.checks.order import slot_seconds
+from blackbox.checks.overlap import slot_seconds
 from blackbox.history import History, span
-from blackbox.load import AUDITOR
 from blackbox.record import Mark
-from blackbox.tasks import leaf_shares
+from blackbox.tree import leaf_shares
 
 TOLERANCE = 0.05
 
@@ -54,11 +53,9 @@ def lanes_get_their_due(history: History) -> Iterator[str]:
 
 def usage_is_what_ran(history: History) -> Iterator[str]:
     """At the end, the usage report gives each lane the slot-time that it was charged."""
-    if not history.own_pool or not history.true_clocks:
+    if not history.common_clock:
         return
-    for call in history.replies("/v1/usage"):
-        if call.actor != AUDITOR:
-            continue
+    for call in history.closing_replies("/v1/usage"):
         received = {entry["lane"]: sum(entry["received_ms"]) for entry in call.reply["lanes"]}
         for lane in sorted({task["lane"] for task in history.finished.values()}):
             tasks = [task for task in history.finished.values() if task["lane"] == lane]

@@ -4,10 +4,10 @@ import math
 from collections.abc import Iterator
 from dataclasses import dataclass
 
-from blackbox.checks.order import slots_at_starts
+from blackbox.checks.overlap import slots_at_starts
 from blackbox.history import History, span
 from blackbox.record import Call, Json
-from blackbox.tasks import is_under
+from blackbox.tree import is_under
 
 # How long after its reply a change may take to reach the shards of a healthy pool.
 SPREADS_S = 1.0
@@ -60,7 +60,7 @@ def _reigns(history: History) -> list[_Reign]:
 
 def caps_hold(history: History) -> Iterator[str]:
     """No task starts above every cap that may be in force. Those that run may stay above it."""
-    if not history.own_pool or not history.true_clocks:
+    if not history.common_clock:
         return
     reigns = _reigns(history)
     for lane in sorted({lane for reign in reigns for lane in reign.caps}):

@@ -10,7 +10,7 @@ from blackbox.record import Json
 
 def needs_are_met(history: History) -> Iterator[str]:
     for task in history.runs:
-        needs = set(history.first_try(task["key"]).request.get("needs", []))
+        needs = set(history.request(task).get("needs", []))
         peer = history.members.get(task["result"]["peer"], {})
         if not needs <= set(peer.get("labels", [])):
             yield f"task {task['id']} needs {sorted(needs)}, and ran on {peer}"

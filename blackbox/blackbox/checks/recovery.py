@@ -5,9 +5,8 @@ import math
 from collections.abc import Iterator
 
 from blackbox.checks.conservation import complete_audits
-from blackbox.history import POLLING_LAG_S, History, member_ids, span
-from blackbox.load import AUDITOR
-from blackbox.record import Mark
+from blackbox.history import POLLING_LAG_S, History, span
+from blackbox.record import AUDITOR, Mark
 
 RETURN_S = 60.0
 FAILOVER_S = 3.0
@@ -16,31 +15,12 @@ RERUN_S = 20.0
 SIGNAL_S = 1.0
 
 
-def views_agree(history: History) -> Iterator[str]:
-    """An epoch has one set of members, and an incarnation that left never comes back."""
-    members: dict[int, set[str]] = {}
-    reported = set()
-    for view in history.replies("/v1/peers"):
-        epoch, ids = view.reply["epoch"], member_ids(view)
-        if members.setdefault(epoch, ids) != ids and epoch not in reported:
-            reported.add(epoch)
-            yield f"epoch {epoch} is {sorted(members[epoch])}, but {history.cite(view)} has {ids}"
-    present: set[str] = set()
-    gone: set[str] = set()
-    for epoch, ids in sorted(members.items()):
-        if back := ids & gone:
-            yield f"epoch {epoch} has the removed {sorted(back)} again"
-        gone = (gone | present) - ids
-        present = ids
-
-
 def removed_is_fenced(history: History) -> Iterator[str]:
     removed = {loss.incarnation: loss.at for loss in history.removals}
     for task in history.runs:
         removed_at = removed.get(task["result"]["peer"], math.inf)
         # Without a common clock, all that is known is that it ended after it was sent.
-        timed = history.own_pool and history.true_clocks
-        ended = span(task)[1] if timed else history.first_try(task["key"]).call.sent
+        ended = span(task)[1] if history.common_clock else history.first_sent(task)
         if ended > removed_at + POLLING_LAG_S:
             yield f"its peer was removed by {history.when(removed_at)}, and yet recorded {task}"
 
@@ -75,7 +55,7 @@ def failover_times(history: History, death: Mark) -> dict[str, float]:
     times = dict.fromkeys(death.data["lanes"], math.inf)
     for task in history.runs:
         stored = history.stored.get(task["id"])
-        if stored and task["lane"] in times and history.first_try(task["key"]).call.sent > death.at:
+        if stored and task["lane"] in times and history.first_sent(task) > death.at:
             took = max(stored.call.answered, span(task)[0]) - death.at
             times[task["lane"]] = min(times[task["lane"]], took)
     return times
@@ -95,33 +75,3 @@ def reruns_are_prompt(history: History) -> Iterator[str]:
             for start, again in itertools.pairwise(history.starts.get(task["key"], [])):
                 if start.host in death.data["hosts"] and again.at > death.at + RERUN_S:
                     yield f"task {start.id} ran again only {again.at - death.at:.1f} s later"
-
-
-def healthy_peers_stay(history: History) -> Iterator[str]:
-    """Only a peer that something was done to is removed. A cut is done to both of its ends."""
-    for removal in history.removals if history.own_pool else []:
-        harmed = set()
-        for fault in history.faults_before(removal.at):
-            harmed |= {fault.data.get("host"), *itertools.chain(*fault.data.get("links", []))}
-        if removal.host not in harmed:
-            yield f"{removal.host} was removed by {history.when(removal.at)}, for no cause"
-
-
-def strangers_stay_out(history: History) -> Iterator[str]:
-    for mark in history.marks("stranger"):
-        if mark.data["address"] in {peer["address"] for peer in history.members.values()}:
-            yield f"{mark.data['address']} became a member, with {mark.data['flaw']}"
-
-
-def peers_stay_up(history: History) -> Iterator[str]:
-    for mark in history.marks("exit"):
-        asked = {
-            m.kind
-            for m in history.faults_before(mark.at)
-            if m.data.get("host") == mark.data["host"]
-        }
-        if not mark.data["allowed"] or (mark.data["code"] and asked & {"terminate", "drain"}):
-            yield (
-                f"{mark.data['host']} exited with {mark.data['code']} at {history.when(mark.at)}: "
-                f"{mark.data['log']}"
-            )

@@ -5,7 +5,7 @@ from collections.abc import Iterator
 
 from blackbox.history import History
 from blackbox.record import Call, Json
-from blackbox.tasks import is_under
+from blackbox.tree import is_under
 
 # How long after its reply a revocation may take to reach the peers of a healthy pool.
 REVOKE_S = 2.0

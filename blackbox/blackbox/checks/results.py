@@ -4,9 +4,8 @@ import math
 from collections import Counter, defaultdict
 from collections.abc import Iterator
 
-from blackbox.checks.order import regressions
+from blackbox.checks.overlap import regressions
 from blackbox.history import History, Sighting
-from blackbox.load import AUDITOR
 from blackbox.record import Call
 from blackbox.tasks import is_in_feed
 
@@ -130,7 +129,7 @@ def jobs_add_up(history: History) -> Iterator[str]:
         for task in history.finished.values()
         if "job" in task
     )
-    for call in history.replies("/v1/jobs"):
+    for call in history.closing_replies("/v1/jobs"):
         counts = {
             (job["lane"], job["job"], state): job[state]
             for job in call.reply["jobs"]
@@ -138,5 +137,5 @@ def jobs_add_up(history: History) -> Iterator[str]:
             if job["job"].startswith(history.prefix) and not history.may_forget(job["lane"])
         }
         for entry in sorted({*counts, *results}):
-            if call.actor == AUDITOR and counts.get(entry, 0) != results[entry]:
+            if counts.get(entry, 0) != results[entry]:
                 yield f"{entry}: the job counts {counts.get(entry, 0)}, the feed {results[entry]}"

@@ -4,17 +4,20 @@ import itertools
 import json
 import os
 import subprocess
+import time
 from collections.abc import Iterable
 from dataclasses import replace
 from pathlib import Path
 
 from blackbox.client import Client
-from blackbox.load import wait_until
 from blackbox.record import Json, Recorder
+from blackbox.rig import disk
 from blackbox.rig.peer import Build, Peer
 from blackbox.rig.sandbox import Network, system
+from blackbox.timing import wait_until
 
 HEAL_S = 60
+REST_S = 2.2
 
 
 class StuckError(Exception):
@@ -74,6 +77,9 @@ class Pool:
         if drain.returncode:
             raise StuckError(f"allot drain: {drain.stderr}")
 
+    def says_ready(self, peer: Peer) -> bool:
+        return bool(self.status(peer).get("ready"))
+
     def await_ready(self, peer: Peer) -> None:
         if not wait_until(lambda: self.client.get(peer.url, "/readyz").status == 200, HEAL_S):
             raise StuckError(f"{peer.host} was not ready within {HEAL_S} s")
@@ -86,6 +92,19 @@ class Pool:
         """By the id of each incarnation."""
         peers = self.client.get(asked.url, "/v1/peers").reply.get("peers", [])
         return {peer["id"]: peer for peer in peers}
+
+    def peer_of(self, member: Json) -> Peer:
+        return next(peer for peer in self.peers if peer.address == member["address"])
+
+    def await_rest(self) -> None:
+        """Waits until the view has stood still for a while, so that shards stay where they are."""
+
+        def still() -> bool:
+            epoch = self.status(self.peers[0])["epoch"]
+            time.sleep(REST_S)
+            return bool(self.status(self.peers[0])["epoch"] == epoch)
+
+        wait_until(still, HEAL_S)
 
     def allot(self, *arguments: str) -> subprocess.CompletedProcess[str]:
         done = subprocess.run(
@@ -109,6 +128,11 @@ class Pool:
             peer.kill()
         for peer in peers:
             peer.wait()
+
+    def destroy(self, *peers: Peer) -> None:
+        self.kill(*peers)
+        for peer in peers:
+            disk.wipe(peer)
 
     def others(self, *peers: Peer) -> list[Peer]:
         return [peer for peer in self.peers if peer not in peers]
@@ -138,8 +162,9 @@ class Pool:
                 peer.resume()
 
     def status(self, peer: Peer) -> Json:
+        """Empty if the peer gives none."""
         call = self.client.get(peer.url, "/v1/status")
-        return call.reply if call.status == 200 else None
+        return call.reply if call.status == 200 else {}
 
     def await_health(self, peers: list[Peer] | None = None) -> None:
         """Waits until `peers` are the only members, all ready, and nothing is stuck."""
@@ -156,7 +181,7 @@ class Pool:
         epochs = set()
         for peer in members:
             status = self.status(peer)
-            if status is None:
+            if not status:
                 return f"{peer.host} gives no status"
             epochs.add(status["epoch"])
             down = [shard["shard"] for shard in status["shards"] if not shard["serving"]]

@@ -1,11 +1,13 @@
 """The scenarios. Each is a function that tells one story of faults; `stage` runs the rest."""
 
-from blackbox.scenarios import clocks, crashes, disks, lanes, members, shares, splits, tasks, teams
+import importlib
+import pkgutil
+
 from blackbox.scenarios.stage import Scenario
 
 SCENARIOS: dict[str, Scenario] = {
     scenario.name: scenario
-    for family in (crashes, splits, disks, clocks, members, shares, lanes, tasks, teams)
-    for scenario in vars(family).values()
+    for module in pkgutil.iter_modules(__path__, prefix=f"{__name__}.")
+    for scenario in vars(importlib.import_module(module.name)).values()
     if isinstance(scenario, Scenario)
 }

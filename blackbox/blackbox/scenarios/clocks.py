@@ -1,9 +1,9 @@
 """Clocks that are wrong, and time that passes."""
 
-from blackbox.record import DAY_S
 from blackbox.rig.clock import Clock
 from blackbox.scenarios.stage import Stage, scenario
-from blackbox.tasks import with_settings
+from blackbox.timing import DAY_S
+from blackbox.tree import with_settings
 
 AGEING_TREE = {
     "lanes": {"old": {"weight": 1}, "held": {"weight": 1, "paused": True}, "new": {"weight": 1}}

@@ -1,20 +1,9 @@
 """Peers that are killed or paused."""
 
-import os
-from collections import Counter
-
-from blackbox.load import wait_until
-from blackbox.record import now
 from blackbox.rig import disk
-from blackbox.rig.peer import Peer
 from blackbox.rig.pool import HEAL_S
 from blackbox.scenarios.stage import Stage, scenario
-
-SATURATED_S = 30
-PROBED = [f"probe{number}" for number in range(24)]
-PROBED_TREE = {
-    "lanes": {"bulk": {"weight": 24}} | {lane: {"weight": 4, "shards": 1} for lane in PROBED}
-}
+from blackbox.timing import wait_until
 
 
 @scenario()
@@ -90,52 +79,3 @@ def whole_pool(stage: Stage) -> None:
         stage.pool.kill(*stage.pool.peers)
         stage.pool.heal()
         stage.wait(2)
-
-
-@scenario(tree=PROBED_TREE)
-def owner_killed(stage: Stage) -> None:
-    """An owner of shards is killed while the pool is full. Its lanes must serve within 3 s."""
-    _fail_over(stage, silently=False)
-
-
-@scenario(tree=PROBED_TREE)
-def owner_vanishes(stage: Stage) -> None:
-    """The same, but as when a machine loses power: no connection is closed."""
-    _fail_over(stage, silently=True)
-
-
-def _busiest_owner(stage: Stage) -> Peer:
-    """Asked at the last moment, since a peer may have given its shards away."""
-    asked = stage.pool.peers[0]
-    owners = Counter(shard["replicas"][0] for shard in stage.pool.status(asked)["shards"])
-    members = stage.pool.members(asked).values()
-    address = max(members, key=lambda member: owners[member["id"]])["address"]
-    return next(peer for peer in stage.pool.peers if peer.address == address)
-
-
-def _fail_over(stage: Stage, silently: bool) -> None:
-    stage.found()
-    # Enough to keep the pool full for 5 s even if no more can be submitted.
-    stage.load.keep_backlog("bulk", 4000, (20, 80))
-    stage.probe(stage.pool.peers, PROBED, 6, every_s=0.5)
-    victim = _busiest_owner(stage)
-    if silently:
-        victim.pause()
-    else:
-        victim.kill()
-    stage.recorder.mark("failover", lanes=PROBED)
-    stage.probe(stage.pool.others(victim), PROBED, 5, every_s=0.1)
-    stage.pool.kill(victim)
-
-
-@scenario()
-def saturated(stage: Stage) -> None:
-    """All peers share two CPUs with commands that spin in every slot. Nobody may be removed."""
-    stage.begin()
-    cpus = stage.rng.sample(sorted(os.sched_getaffinity(0)), 2)
-    for peer in stage.pool.peers:
-        peer.confine(cpus)
-    spin = f"""taskset -c {cpus[0]},{cpus[1]} sh -c 'while :; do :; done' &
-        while [ "$(date +%s)" -lt {now() + SATURATED_S:.0f} ]; do sleep 1; done"""
-    stage.store([stage.tasks.command("batch", 0, work=spin) for _ in range(36)])
-    stage.wait(SATURATED_S)

@@ -3,10 +3,12 @@
 import random
 
 from blackbox.checks.lanes import SPREADS_S
-from blackbox.client import Client
-from blackbox.record import Json, now
+from blackbox.client import Client, outcomes
+from blackbox.record import Json
+from blackbox.rig.pool import HEAL_S
 from blackbox.scenarios.stage import TREE, Stage, scenario
-from blackbox.tasks import with_settings
+from blackbox.timing import now, wait_until
+from blackbox.tree import with_settings
 
 CAPPED_TREE = {
     "lanes": {
@@ -14,6 +16,7 @@ CAPPED_TREE = {
         "group": {"weight": 5, "cap": 20, "lanes": {"a": {"weight": 1}, "b": {"weight": 1}}},
     }
 }
+MAX_WAITING = 50
 KEPT: Json = {"kept": {"weight": 1, "shards": 2}}
 HELD: Json = {"weight": 1, "paused": True}
 
@@ -98,3 +101,27 @@ def lanes_reshaped(stage: Stage) -> None:
     stage.apply(tree)
     stage.store([stage.tasks.command("divided/child", 100) for _ in range(20)])
     stage.pool.kill(*stage.pool.peers)
+
+
+def _limited(paused: bool) -> Json:
+    return {"lanes": {"small": {"weight": 1, "max_waiting": MAX_WAITING, "paused": paused}}}
+
+
+@scenario(tree=_limited(paused=True))
+def lane_limit(stage: Stage) -> None:
+    """A paused lane is sent four times its `max_waiting`, and is then let go."""
+    stage.found()
+
+    def send() -> list[Json]:
+        requests = [stage.tasks.command("small", 10) for _ in range(10)]
+        return outcomes(stage.load.send(stage.pool.client, stage.pick(1)[0].url, requests))
+
+    replies = [outcome for _ in range(4 * MAX_WAITING // 10) for outcome in send()]
+    full = any(reply.get("error", {}).get("code") == "lane_full" for reply in replies)
+    stage.require("limit", full, "a full lane refuses with lane_full")
+    waiting = len(stage.load.stored())
+    stage.require("limit", waiting <= MAX_WAITING, f"{waiting} wait, of at most {MAX_WAITING}")
+    stage.pool.client.call(stage.pool.urls[0], "PUT", "/v1/lanes", _limited(paused=False))
+    wait_until(stage.load.is_settled, HEAL_S)
+    again = any(reply["status"] == "accepted" for reply in send())
+    stage.require("limit", again, "the emptied lane accepts tasks again")

@@ -2,11 +2,10 @@
 
 import shutil
 
-from blackbox.load import wait_until
-from blackbox.record import now
 from blackbox.rig import disk
 from blackbox.rig.peer import Peer
 from blackbox.scenarios.stage import Stage, scenario
+from blackbox.timing import now, wait_until
 
 GRACE_S = 5
 SPREAD_S = 5
@@ -17,15 +16,8 @@ def _fill_pool(stage: Stage) -> None:
 
 
 def _mark_spread(stage: Stage) -> None:
-    """Waits until the view has stood still for a while, and records where the shards are."""
+    stage.pool.await_rest()
     asked = stage.pool.peers[0]
-
-    def still() -> bool:
-        epoch = stage.pool.status(asked)["epoch"]
-        stage.wait(2)
-        return bool(stage.pool.status(asked)["epoch"] == epoch)
-
-    wait_until(still, 60)
     replicas = [shard["replicas"] for shard in stage.pool.status(asked)["shards"]]
     stage.recorder.mark("spread", members=stage.pool.members(asked), replicas=replicas)
 
@@ -96,9 +88,7 @@ def zone_lost(stage: Stage) -> None:
     stage.begin()
     _mark_spread(stage)
     survivors, doomed = stage.pool.peers[:4], stage.pool.peers[4:]
-    stage.pool.kill(*doomed)
-    for peer in doomed:
-        disk.wipe(peer)
+    stage.pool.destroy(*doomed)
     stage.pool.await_health(survivors)
 
 
@@ -164,7 +154,7 @@ def upgrade(stage: Stage) -> None:
     first, *rest = stage.pick(5)
     stage.pool.kill(first)
     first.start()
-    if not wait_until(lambda: (stage.pool.status(first) or {}).get("ready"), 10):
+    if not wait_until(lambda: stage.pool.says_ready(first), 10):
         stage.require_log("versions", [first], "turned away.*version")
         stage.require_log("versions", rest, "turned away.*version")
     stage.pool.kill(*rest)

@@ -2,9 +2,9 @@
 
 import time
 
-from blackbox.record import now
 from blackbox.scenarios.stage import Stage, scenario
-from blackbox.tasks import with_settings
+from blackbox.timing import now
+from blackbox.tree import with_settings
 
 FAIR_TREE = {
     "lanes": {

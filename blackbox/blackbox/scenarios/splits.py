@@ -2,10 +2,9 @@
 
 import itertools
 
-from blackbox.load import wait_until
-from blackbox.record import now
 from blackbox.rig.pool import HEAL_S
 from blackbox.scenarios.stage import Stage, scenario
+from blackbox.timing import now, wait_until
 
 
 @scenario()

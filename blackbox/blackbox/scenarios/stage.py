@@ -10,11 +10,13 @@ from collections.abc import Callable
 from dataclasses import dataclass, replace
 from pathlib import Path
 
-from blackbox.load import Load, wait_until
-from blackbox.record import NO_REPLY, NOT_CONNECTED, Call, Json, Recorder, now
+from blackbox.load import Load
+from blackbox.record import NO_REPLY, NOT_CONNECTED, Call, Json, Recorder
 from blackbox.rig.peer import Build, Peer
 from blackbox.rig.pool import HEAL_S, Pool, StuckError
-from blackbox.tasks import Tasks, leaf_shares
+from blackbox.tasks import Tasks
+from blackbox.timing import now, wait_until
+from blackbox.tree import leaf_shares
 
 TREE = {
     "lanes": {

@@ -1,17 +1,14 @@
-"""What teams are given to work with: tokens, jobs, and limits on their backlog."""
+"""Teams' tokens, and how far they reach."""
 
 import random
 from dataclasses import replace
 
 from blackbox.checks.replies import REVOKE_S
-from blackbox.client import Client, outcomes
-from blackbox.load import wait_until
-from blackbox.record import Json
-from blackbox.rig.pool import HEAL_S, StuckError
+from blackbox.client import Client
+from blackbox.rig.pool import StuckError
 from blackbox.scenarios.stage import TREE, Stage, scenario
 
 REPORTS = [f"/v1/{name}" for name in ("results", "jobs", "status", "usage", "waits", "ledger")]
-MAX_WAITING = 50
 
 
 def _team(stage: Stage, name: str) -> Client:
@@ -89,46 +86,3 @@ def team_tokens(stage: Stage) -> None:
         _check_hashed(stage, client)
     stage.pool.heal()
     _check_reach(stage, team, revoked, foreign_id)
-
-
-@scenario()
-def jobs(stage: Stage) -> None:
-    """A job of hour-long tasks is cancelled as a peer dies. A second job must be left alone."""
-    stage.begin()
-    doomed, spared = (f"{stage.tasks.prefix}{name}" for name in ("doomed", "spared"))
-    requests = [stage.tasks.command("batch", 3_600_000, job=doomed) for _ in range(200)]
-    requests += [stage.tasks.synthetic("batch", 50, job=spared) for _ in range(100)]
-    stage.send(requests)
-    stage.wait(2)
-    wait_until(stage.load.is_sure, HEAL_S)
-    (victim,) = stage.pick(1)
-    stage.pool.kill(victim)
-    url, body = stage.pool.others(victim)[0].url, {"lane": "batch", "job": doomed}
-    cancelled = wait_until(
-        lambda: stage.pool.client.call(url, "POST", "/v1/jobs/cancel", body).status == 200, HEAL_S
-    )
-    stage.require("jobs", cancelled, "the job can be cancelled")
-
-
-def _limited(paused: bool) -> Json:
-    return {"lanes": {"small": {"weight": 1, "max_waiting": MAX_WAITING, "paused": paused}}}
-
-
-@scenario(tree=_limited(paused=True))
-def lane_limit(stage: Stage) -> None:
-    """A paused lane is sent four times its `max_waiting`, and is then let go."""
-    stage.found()
-
-    def send() -> list[Json]:
-        requests = [stage.tasks.command("small", 10) for _ in range(10)]
-        return outcomes(stage.load.send(stage.pool.client, stage.pick(1)[0].url, requests))
-
-    replies = [outcome for _ in range(4 * MAX_WAITING // 10) for outcome in send()]
-    full = any(reply.get("error", {}).get("code") == "lane_full" for reply in replies)
-    stage.require("limit", full, "a full lane refuses with lane_full")
-    waiting = len(stage.load.stored())
-    stage.require("limit", waiting <= MAX_WAITING, f"{waiting} wait, of at most {MAX_WAITING}")
-    stage.pool.client.call(stage.pool.urls[0], "PUT", "/v1/lanes", _limited(paused=False))
-    wait_until(stage.load.is_settled, HEAL_S)
-    again = any(reply["status"] == "accepted" for reply in send())
-    stage.require("limit", again, "the emptied lane accepts tasks again")

@@ -1,4 +1,4 @@
-"""Reasoning about time that several checks share."""
+"""Which calls and runs overlap in time, for the checks that need to know."""
 
 import math
 from collections.abc import Callable, Iterable, Iterator
@@ -6,7 +6,7 @@ from typing import TypeVar
 
 from blackbox.history import History, span
 from blackbox.record import Call, Json
-from blackbox.tasks import is_under
+from blackbox.tree import is_under
 
 T = TypeVar("T")
 
@@ -34,7 +34,7 @@ def slots_at_starts(history: History, runs: Iterable[Json]) -> Iterator[tuple[in
     changes = []
     for task in runs:
         started, ended = span(task)
-        slots = history.first_try(task["key"]).request.get("slots", 1)
+        slots = history.slots(task)
         changes += [(started, slots), (max(started, ended - rounding_s), -slots)]
     in_use = 0
     for at, change in sorted(changes):
@@ -46,8 +46,7 @@ def slots_at_starts(history: History, runs: Iterable[Json]) -> Iterator[tuple[in
 def slot_seconds(history: History, lane: str, since: float, until: float) -> float:
     """The service, inside a window, of a lane or group."""
     return math.fsum(
-        max(0, min(span(task)[1], until) - max(span(task)[0], since))
-        * history.first_try(task["key"]).request.get("slots", 1)
+        max(0, min(span(task)[1], until) - max(span(task)[0], since)) * history.slots(task)
         for task in history.runs
         if is_under(task["lane"], lane)
     )

@@ -1,0 +1,90 @@
+"""How often each task started, and whether each further start had a cause."""
+
+import itertools
+from collections import Counter
+from collections.abc import Iterator
+
+from blackbox.history import POLLING_LAG_S, History
+from blackbox.record import Effect, Json
+from blackbox.tasks import retries_used
+
+
+def attempt_starts_once(history: History) -> Iterator[str]:
+    """ALLOT_ATTEMPT is a fencing token: none is given twice, and none beyond the recorded ones."""
+    for starts in history.starts.values():
+        id = starts[0].id
+        for attempt, count in Counter(start.attempt for start in starts).items():
+            if count > 1 and id in history.stored:
+                yield f"attempt {attempt} of task {id} started {count} times"
+        if id in history.finished and starts[-1].attempt > history.finished[id]["attempts"]:
+            yield f"attempt {starts[-1].attempt} started, but the task is {history.finished[id]}"
+
+
+def _losses_in_life(history: History, task: Json) -> int:
+    sent = history.first_sent(task)
+    ended = history.seen_finished(task)
+    # A dead peer is still given tasks until it is removed, so a removal counts as well as a crash.
+    return len(history.losses_between(sent, ended))
+
+
+def _was_lost(history: History, start: Effect, again: Effect) -> bool:
+    # A peer that is paused or cut off can start an attempt after its own removal.
+    impaired = any(mark.at < start.at for mark in history.marks("pause", "cut"))
+    begin = history.first_try(start.key).call.sent if impaired else start.at - POLLING_LAG_S
+    return any(loss.host == start.host for loss in history.losses_between(begin, again.at))
+
+
+def _attempts_begun(history: History, task: Json) -> int:
+    """Leaves out each attempt that went to a peer while its disk was full, and never started."""
+    attempts = set(range(1, task["attempts"] + 1))
+    if "command" in history.request(task):
+        started = {start.attempt for start in history.starts.get(task["key"], [])}
+        sent, ended = history.first_sent(task), history.seen_finished(task)
+        full = {mark.data["host"] for mark in history.marks("fill") if mark.at < ended}
+        full -= {mark.data["host"] for mark in history.marks("free") if mark.at < sent}
+        for attempt, peer in enumerate(task.get("peers", []), start=1):
+            if attempt not in started and history.peer_hosts.get(peer) in full:
+                attempts.discard(attempt)
+    return len(attempts)
+
+
+def second_start_needs_loss(history: History) -> Iterator[str]:
+    for task in history.finished.values():
+        request = history.request(task)
+        extra = _attempts_begun(history, task) - 1 - retries_used(request)
+        if extra > 0 and extra > (losses := _losses_in_life(history, task)):
+            yield f"{task['attempts']} attempts, with {losses} crashes or removals: {task}"
+        if not retries_used(request):
+            for start, again in itertools.pairwise(history.starts.get(task["key"], [])):
+                if not _was_lost(history, start, again):
+                    yield (
+                        f"task {task['id']} started on {start.host} at {history.when(start.at)}, "
+                        f"which neither crashed nor was removed, and on {again.host} "
+                        f"at {history.when(again.at)}"
+                    )
+
+
+def at_most_once(history: History) -> Iterator[str]:
+    for task in history.finished.values():
+        once = history.request(task).get("at_most_once")
+        starts = history.starts.get(task["key"], [])
+        if once and max(_attempts_begun(history, task), len(starts)) > 1:
+            yield f"an at-most-once task started again: {task}"
+        if task["state"] == "lost" and not (once and _losses_in_life(history, task)):
+            yield f"lost, though it may run again or no peer died: {task}"
+
+
+def retries_are_used(history: History) -> Iterator[str]:
+    for task in history.runs:
+        retries = retries_used(history.request(task))
+        if retries and _attempts_begun(history, task) < retries + 1:
+            yield f"a task with {retries} retries ended early: {task}"
+
+
+def nothing_reruns(history: History) -> Iterator[str]:
+    """Peers that leave in good order are removed too, but that is no excuse for a second start."""
+    if history.marks("orderly"):
+        for task in history.finished.values():
+            starts = len(history.starts.get(task["key"], []))
+            if task["state"] == "lost" or max(starts, task["attempts"]) > 1:
+                yield f"lost or run again, though no peer crashed: {task}"

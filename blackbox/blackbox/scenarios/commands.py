@@ -1,0 +1,113 @@
+"""Real commands: what they are given, how they end, and peers that cannot launch them."""
+
+import base64
+
+from blackbox.record import Json
+from blackbox.rig import disk
+from blackbox.rig.pool import HEAL_S
+from blackbox.scenarios.stage import Stage, scenario
+from blackbox.tasks import HOUR_MS, STUBBORN_CHILD
+from blackbox.timing import now, wait_until
+
+
+@scenario(peers=4)
+def endings(stage: Stage) -> None:
+    """Commands leave stubborn children, and exit, time out, are cancelled or lose their peer."""
+    stage.begin()
+
+    def stubborn(sleep_ms: int, **options: Json) -> Json:
+        return stage.tasks.command("batch", sleep_ms, work=STUBBORN_CHILD, **options)
+
+    late = stage.foretell(stubborn(HOUR_MS, time_limit_ms=1000), "failed", reason="time limit")
+    cancelled, *others = stage.store([stubborn(HOUR_MS), stubborn(500), late])
+    stage.wait(1)
+    stage.require_cause(cancelled, "running")
+    stage.ask("POST", f"/v1/tasks/{cancelled}/cancel")
+    stage.require_cause(cancelled, "finished")
+    stage.finish(others)
+    stage.wait(5)
+    stage.store([stubborn(6000) for _ in range(12)])
+    stage.wait(1)
+    busiest = max(stage.pool.peers, key=lambda p: sum(e.host == p.host for e in _beats(stage)))
+    stage.pool.kill(busiest)
+    stage.wait(4)
+
+
+def _beats(stage: Stage) -> list[Json]:
+    return [effect for effect in stage.tasks.effects() if effect.phase == "beat"][-12:]
+
+
+@scenario(peers=3)
+def commands(stage: Stage) -> None:
+    """What a command is given, what it cannot reach, and what is kept of its output."""
+    for peer in stage.pool.peers:
+        peer.env["PEERS_OWN"] = "leaked"
+    stage.begin()
+    make, foretell = stage.tasks.command, stage.foretell
+    secrets = " ".join([stage.pool.key, *(f"{peer.data}/format" for peer in stage.pool.peers)])
+    # Each of these prints only if it gets where it should not.
+    probes = f"""[ "$(id -u)" = 0 ] && echo root; printenv PEERS_OWN
+        cat {secrets} 2>/dev/null; grep -l '^java' /proc/*/comm 2>/dev/null"""
+    given = make(
+        "batch",
+        0,
+        work='cat; pwd; echo "$ALLOT_LANE $ALLOT_SLOTS"',
+        stdin="in\n",
+        cwd="/usr",
+        slots=2,
+    )
+    flood = make("batch", 0, work="echo first; head -c 20000000 /dev/zero | tr '\\0' x; echo last")
+    cut = r"^\[allot: the first \d+ bytes were cut\]\nx{4000,4096}last\n"
+    flooded, *others = stage.store(
+        [
+            foretell(flood, "succeeded", output=cut),
+            foretell(given, "succeeded", output=r"^in\n/usr\nbatch 2\n"),
+            foretell(make("batch", 0) | {"command": ["no-such"]}, "failed", exit_code=127),
+            foretell(make("batch", 0, cwd="/no/such"), "failed", exit_code=126, output="no/such"),
+            foretell(make("batch", 0, work="kill -9 $$"), "failed", exit_code=137),
+            *(make(lane, 100, work=probes) for lane in stage.lanes * 6),
+        ]
+    )
+    stage.finish([flooded, *others])
+    for url in stage.pool.urls:
+        piece = stage.pool.client.get(url, f"/v1/tasks/{flooded}/output").reply
+        head = base64.b64decode(piece.get("bytes", ""))[:6]
+        stage.require("output", head == b"first\n", f"{url} gives the output's start: {head!r}")
+
+
+@scenario()
+def failing_peer(stage: Stage) -> None:
+    """A peer of a full pool can launch no command. It is set aside, and returns when mended."""
+    (victim,) = stage.pick(1)
+    scratch = victim.data / "tasks"
+    disk.make_small(scratch)
+    stage.begin()
+    stage.load.keep_backlog("batch", 60, (200, 600), commands=True)
+    stage.wait(2)
+    stage.recorder.mark("fill", host=victim.host)
+    for _ in range(30):
+        disk.fill(scratch)
+        stage.wait(0.25)
+    stage.require_log("set aside", [victim], "set aside")
+    disk.free(scratch)
+    stage.recorder.mark("free", host=victim.host)
+    since = now()
+    returned = wait_until(lambda: stage.has_worked(victim, since), HEAL_S)
+    stage.require("set aside", returned, f"{victim.host} runs commands again by itself")
+
+
+@scenario(peers=3)
+def nobody_can_launch(stage: Stage) -> None:
+    """No peer can launch a command. It fails after three peers, and later ones run once mended."""
+    for peer in stage.pool.peers:
+        disk.make_small(peer.data / "tasks")
+    stage.found()
+    for peer in stage.pool.peers:
+        stage.recorder.mark("fill", host=peer.host)
+        disk.fill(peer.data / "tasks")
+    request = stage.tasks.command("batch", 10)
+    stage.finish(stage.store([stage.foretell(request, "failed", reason="(?i)space|full")]))
+    for peer in stage.pool.peers:
+        disk.free(peer.data / "tasks")
+        stage.recorder.mark("free", host=peer.host)
+    stage.store([stage.tasks.command("batch", 10) for _ in range(20)])
