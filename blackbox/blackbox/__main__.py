@@ -79,8 +79,10 @@ def play_all(options: argparse.Namespace, out: Path) -> bool:
     names = options.scenarios or [name for name, s in SCENARIOS.items() if s.by_default]
     jobs = options.jobs or max(1, len(os.sched_getaffinity(0)) // CORES_PER_SCENARIO)
     plays = dict.fromkeys((name, seed) for seed in options.seed for name in names)
+    together = [(name, seed) for name, seed in plays if not SCENARIOS[name].alone]
     with ThreadPoolExecutor(jobs) as threads:
-        passed = list(threads.map(lambda p: play(p[0], p[1], build, out), plays))
+        passed = list(threads.map(lambda p: play(p[0], p[1], build, out), together))
+    passed += [play(name, seed, build, out) for name, seed in plays if SCENARIOS[name].alone]
     print(f"{sum(passed)} of {len(passed)} passed")
     return all(passed)
 
@@ -88,7 +90,8 @@ def play_all(options: argparse.Namespace, out: Path) -> bool:
 def run(options: argparse.Namespace) -> bool:
     if options.list:
         for name, scenario in SCENARIOS.items():
-            print(f"{name:22}{scenario.story.__doc__}")
+            on_request = "" if scenario.by_default else "(On request.) "
+            print(f"{name:22}{on_request}{scenario.story.__doc__}")
         return True
     if options.recheck:
         return all([show(file, str(file)) for file in options.recheck])  # noqa: C419

@@ -41,3 +41,4 @@ def attach(
     load.mix(lanes or leaves)
     time.sleep(seconds)
     load.finish(SETTLE_S)
+    recorder.mark("finished")

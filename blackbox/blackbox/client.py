@@ -4,10 +4,17 @@ import http.client
 import json
 import ssl
 from dataclasses import dataclass, replace
+from typing import NamedTuple
 from urllib.parse import urlencode, urlsplit
 
 from blackbox.record import NO_REPLY, NOT_CONNECTED, Call, Json, Recorder
 from blackbox.timing import now
+
+
+class Answer(NamedTuple):
+    status: int
+    reply: Json
+    retry_after: str | None = None
 
 
 @dataclass(frozen=True)
@@ -37,32 +44,31 @@ class Client:
     ) -> Call:
         sent = now()
         target = f"{path}?{urlencode(query)}" if query else path
-        answer = self._exchange(url, method, target, body)
+        answer = self.exchange(url, method, target, None if body is None else json.dumps(body))
         call = Call(self.actor, url, method, path, query or {}, body, sent, now(), *answer)
         self.recorder.add(call)
         return call
 
-    def _exchange(
-        self, url: str, method: str, target: str, body: Json
-    ) -> tuple[int, Json, str | None]:
+    def exchange(self, url: str, method: str, target: str, text: str | None = None) -> Answer:
+        """Leaves no record, for what is too large or too malformed for one."""
         connection = self._connection(url)
         headers = {"Authorization": f"Bearer {self.token}", "Content-Type": "application/json"}
         failure = NOT_CONNECTED
         try:
             connection.connect()
             failure = NO_REPLY
-            connection.request(method, target, None if body is None else json.dumps(body), headers)
+            connection.request(method, target, text, headers)
             response = connection.getresponse()
-            text = response.read().decode(errors="replace")
+            content = response.read().decode(errors="replace")
         except (OSError, http.client.HTTPException) as error:
-            return failure, {"failure": repr(error)}, None
+            return Answer(failure, {"failure": repr(error)})
         finally:
             connection.close()
         try:
-            reply = json.loads(text)
+            reply = json.loads(content)
         except ValueError:
-            reply = {"text": text}
-        return response.status, reply, response.getheader("Retry-After")
+            reply = {"text": content}
+        return Answer(response.status, reply, response.getheader("Retry-After"))
 
     def _connection(self, url: str) -> http.client.HTTPConnection:
         parts = urlsplit(url)

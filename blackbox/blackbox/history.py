@@ -7,7 +7,7 @@ from dataclasses import dataclass
 from functools import cached_property
 
 from blackbox.client import outcomes
-from blackbox.record import AUDITOR, Call, Effect, Event, Json, Mark
+from blackbox.record import AUDITOR, Call, Effect, Event, Json, LoggedStart, Mark
 
 # Views are polled, so a removal is seen up to this long after it happened.
 POLLING_LAG_S = 3.0
@@ -45,6 +45,7 @@ class History:
         events = list(events)
         self.calls = sorted((e for e in events if isinstance(e, Call)), key=lambda c: c.sent)
         self.effects = [e for e in events if isinstance(e, Effect)]
+        self._logged_starts = [e for e in events if isinstance(e, LoggedStart)]
         self._marks = [e for e in events if isinstance(e, Mark)]
         (start,) = self.marks("start")
         self.began = start.at
@@ -97,7 +98,8 @@ class History:
             if call.path == "/v1/tasks":
                 for request, outcome in zip(call.body["tasks"], outcomes(call), strict=True):
                     submission = Submission(call, request, outcome["status"], outcome.get("id"))
-                    by_key[request["key"]].append(submission)
+                    if "key" in request:
+                        by_key[request["key"]].append(submission)
         return dict(by_key)
 
     @cached_property
@@ -167,6 +169,21 @@ class History:
             if effect.phase == "start":
                 by_key[effect.key].append(effect)
         return dict(by_key)
+
+    @cached_property
+    def synthetic_starts(self) -> dict[str, list[LoggedStart]]:
+        """The starts that peers logged of each finished synthetic task, by id, in order."""
+        synthetic = (id for id, task in self.finished.items() if "sleep_ms" in self.request(task))
+        by_id: dict[str, list[LoggedStart]] = {id: [] for id in synthetic}
+        for start in sorted(self._logged_starts, key=lambda start: start.attempt):
+            if start.id in by_id:
+                by_id[start.id].append(start)
+        return by_id
+
+    @cached_property
+    def last_members(self) -> set[str]:
+        views = self.replies("/v1/peers")
+        return member_ids(max(views, key=lambda view: view.reply["epoch"])) if views else set()
 
     @cached_property
     def members(self) -> dict[str, Json]:

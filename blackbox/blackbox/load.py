@@ -32,13 +32,16 @@ class Follower:
 
 
 class Load:
-    def __init__(self, client: Client, urls: list[str], tasks: Tasks, seed: int) -> None:
+    def __init__(
+        self, client: Client, urls: list[str], tasks: Tasks, seed: int, only_lane: str = ""
+    ) -> None:
         self.client = client
         self.urls = urls
         self.tasks = tasks
         self.senders = Crew(client, seed)
         self.watchers = Crew(client, seed)
         self._seed = seed
+        self._feed_scope = {"lane": only_lane} if only_lane else {}
         self._lock = threading.Lock()
         self._stored: dict[str, Json] = {}
         self._recent: deque[str] = deque(maxlen=100)
@@ -86,7 +89,7 @@ class Load:
             self._recent.clear()
 
     def follow(self, name: str, **wanted: str) -> None:
-        self._followers.append(Follower(self.urls, wanted))
+        self._followers.append(Follower(self.urls, self._feed_scope | wanted))
         self.watchers.add(name, 0.05, self._followers[-1].step)
 
     def send(self, client: Client, url: str, requests: list[Json]) -> Call:
@@ -135,12 +138,10 @@ class Load:
         self.watchers.stop()
         for url in self.urls:
             self.client.named(AUDITOR).get(url, "/v1/ledger")
+            self.client.named(AUDITOR).get(url, "/metrics")
             self.client.get(url, "/v1/status")
         self.client.named(AUDITOR).get(rng.choice(self.urls), "/v1/jobs")
         self.client.named(AUDITOR).get(rng.choice(self.urls), "/v1/usage")
-        for effect in self.tasks.effects():
-            self.client.recorder.add(effect)
-        self.client.recorder.mark("finished")
 
     def _submit_at(self, index: int, url: str, lanes: list[str]) -> None:
         def submit(client: Client, rng: random.Random) -> None:

@@ -4,13 +4,13 @@ import json
 import threading
 from dataclasses import dataclass
 from pathlib import Path
-from typing import Any
+from typing import Any, get_args
 
 from blackbox.timing import now
 
 Json = Any
 
-FORMAT = 2
+FORMAT = 3
 NO_REPLY = 0
 NOT_CONNECTED = -1
 # The actors that read the pool's books before a run's first task, and after its last.
@@ -56,8 +56,17 @@ class Effect:
     at: float
 
 
-Event = Call | Mark | Effect
-_TYPES: dict[str, type[Event]] = {"Call": Call, "Mark": Mark, "Effect": Effect}
+@dataclass(frozen=True)
+class LoggedStart:
+    """A start in a peer's `--record-runs` file, which is the only trace of a synthetic task's."""
+
+    id: str
+    attempt: int
+    peer: str
+
+
+Event = Call | Mark | Effect | LoggedStart
+_TYPES: dict[str, type[Event]] = {kind.__name__: kind for kind in get_args(Event)}
 
 
 class Recorder:

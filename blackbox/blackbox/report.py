@@ -1,13 +1,15 @@
 """A record's verdict, for people."""
 
+import math
 from collections import Counter, defaultdict
 from pathlib import Path
 from statistics import median
 
 from blackbox import record
 from blackbox.checks import judge
-from blackbox.checks.fairness import share_errors
+from blackbox.checks.fairness import flood_errors, share_errors, slots_charged
 from blackbox.checks.recovery import failover_times
+from blackbox.checks.results import unwitnessed_steps_back
 from blackbox.history import History
 
 EXAMPLES = 3
@@ -46,6 +48,12 @@ def _figures(history: History) -> list[str]:
         f"{len(history.removals)} removals",
         f"{max((v.reply['epoch'] for v in history.replies('/v1/peers')), default=0)} epochs",
     ]
+    if unjudged := unwitnessed_steps_back(history):
+        figures.append(f"{unjudged} claims taken back and not judged")
+    for window in history.marks("flooded"):
+        worst = max(map(abs, flood_errors(history, window).values()), default=math.inf)
+        used = sum(slots_charged(history, window).values())
+        figures.append(f"shares within {worst:.1%} of {used:.0f} slots in use")
     for window in history.marks("backlogged"):
         worst = max(map(abs, share_errors(history, window).values()))
         figures.append(f"shares within {worst:.1%}")

@@ -22,6 +22,13 @@ STUBBORN_CHILD = """export me host
 setsid sh -c 'trap "" TERM HUP INT
 while :; do echo "beat $me $host $(date +%s.%N)" >>"$EFFECTS"; sleep 0.25; done' &
 """
+# Holds its slot until the file $SWITCH appears, and spins on $CPUS until it goes. The loop's own
+# shell reports before and after.
+SPINNER = """export me host
+until [ -e "$SWITCH" ]; do sleep 0.2; done
+taskset -c "$CPUS" sh -c 'beat() { echo "beat $me $host $(date +%s.%N)" >>"$EFFECTS"; }
+beat; while [ -e "$SWITCH" ]; do :; done; beat'
+"""
 
 
 class Tasks:

@@ -1,6 +1,6 @@
 """Planted violations of what the rest of the manual promises, and near misses that must pass."""
 
-from blackbox.record import AUDITOR, Json
+from blackbox.record import AUDITOR, Effect, Json
 from blackbox.timing import DAY_S
 from blackbox.tree import with_settings
 from tests.planted import allowed, breaks
@@ -309,3 +309,183 @@ def jobs_feed_skips_a_result(s: Sample) -> None:
 @allowed
 def jobs_feed_passes_over_others(s: Sample) -> None:
     s.call(100, "GET /v1/results", {"tasks": [], "next": "end"}, actor="feed-of-job", job="j")
+
+
+def _reuse_expired_key(s: Sample) -> None:
+    """The peer that ran task 1 is killed, and then runs a new task under the same key."""
+    _age(s, 9)
+    s.mark("kill", 15, host="peer1")
+    s.submit(20, request(1), "accepted", "t5")
+    s.events.append(Effect("start", "t5", "k1", 1, "peer1", 21))
+
+
+@allowed
+def expired_key_is_used_again(s: Sample) -> None:
+    _reuse_expired_key(s)
+
+
+@breaks("no_process_outlives")
+def expired_task_lives_on_beside_its_successor(s: Sample) -> None:
+    _reuse_expired_key(s)
+    s.effect("beat", 1, 1, "peer1", 22)
+
+
+def _synthetic_steps_back(s: Sample, at: float, *logged: str) -> None:
+    """It is claimed at p2, and in the end runs on p1 from 10 s."""
+    task = s.sleep(2, 10, 11, logged=[(1, peer) for peer in logged])
+    s.call(at, "GET /v1/tasks/t2", unfinished(task, "running", 1) | {"peers": ["p2"]})
+    s.call(at + 0.2, "GET /v1/tasks/t2", unfinished(task, "waiting", 0))
+
+
+@allowed
+def synthetic_claim_handed_back_unstarted(s: Sample) -> None:
+    _synthetic_steps_back(s, 5, "p1")
+
+
+@breaks("reads_never_go_back")
+def synthetic_start_is_forgotten(s: Sample) -> None:
+    _synthetic_steps_back(s, 5, "p2", "p1")
+
+
+@breaks("reads_never_go_back")
+def synthetic_task_waits_while_it_runs(s: Sample) -> None:
+    _synthetic_steps_back(s, 10.2, "p1")
+
+
+@breaks("starts_are_logged")
+def empty_logs_clear_nobody(s: Sample) -> None:
+    _synthetic_steps_back(s, 5)
+
+
+@breaks("attempt_starts_once")
+def synthetic_attempt_on_two_peers(s: Sample) -> None:
+    s.sleep(2, 10, 11, logged=[(1, "p2"), (1, "p1")])
+
+
+@breaks("synthetic_restart_needs_loss")
+def synthetic_rerun_as_another_peer_dies(s: Sample) -> None:
+    s.sleep(2, 51, 52, logged=[(1, "p1"), (2, "p1")], attempt=2)
+
+
+@allowed
+def synthetic_rerun_after_removal(s: Sample) -> None:
+    s.sleep(2, 51, 52, logged=[(1, "p2"), (2, "p1")], attempt=2)
+
+
+def _spin(s: Sample, beats: list[float], until: float = 40, idle_s: float = 0) -> None:
+    s.run(2, "a", 5, 45)
+    for at in beats:
+        s.effect("beat", 2, 1, "peer1", at)
+    s.mark("saturated", until, since=10, spinners=["t2"], idle_s=idle_s)
+
+
+@allowed
+def spinner_outlasts_the_window(s: Sample) -> None:
+    _spin(s, [9, 41])
+
+
+@breaks("cpus_were_saturated")
+def spinner_never_spins(s: Sample) -> None:
+    _spin(s, [])
+
+
+@breaks("cpus_were_saturated")
+def spinner_starts_late(s: Sample) -> None:
+    _spin(s, [30, 41])
+
+
+@breaks("cpus_were_saturated")
+def spinner_ends_early(s: Sample) -> None:
+    _spin(s, [9, 20])
+
+
+@breaks("cpus_were_saturated")
+def too_short_for_a_removal(s: Sample) -> None:
+    _spin(s, [9, 41], until=24)
+
+
+@breaks("cpus_were_saturated")
+def cpus_idle_under_the_spinners(s: Sample) -> None:
+    _spin(s, [9, 41], idle_s=3)
+
+
+def _flood(s: Sample, b_spent_ms: int, b_waiting: int = 1) -> None:
+    for at, a_ms, b_ms in ((11, 0, 0), (19, 1000, b_spent_ms)):
+        s.audit(at, lanes={"a": {"spent_ms": a_ms}, "b": {"spent_ms": b_ms}})
+    for lane, waiting in (("a", 1), ("b", b_waiting)):
+        s.call(15, "GET /v1/jobs", {"jobs": [{"waiting": waiting}]}, lane=lane)
+    s.mark("flooded", 20, since=10, shares={"a": 0.5, "b": 0.5})
+
+
+@breaks("floods_follow_weights")
+def flood_six_percent_short(s: Sample) -> None:
+    _flood(s, 885)
+
+
+@allowed
+def flood_four_percent_short(s: Sample) -> None:
+    _flood(s, 920)
+
+
+@breaks("floods_follow_weights")
+def flood_runs_dry(s: Sample) -> None:
+    _flood(s, 1000, b_waiting=0)
+
+
+@allowed
+def flood_is_held_up_on_its_way_in(s: Sample) -> None:
+    _flood(s, 1000, b_waiting=0)
+    s.mark("offered", 16, lane="b", since=14)
+
+
+@breaks("floods_follow_weights")
+def flood_is_never_audited(s: Sample) -> None:
+    s.mark("flooded", 20, since=10, shares={"a": 1})
+
+
+def _lose_shard(s: Sample, spent_ms: int, unreachable: list[int]) -> None:
+    """1,500 ms were minted before the loss."""
+    s.audit(5)
+    s.audit(20, minted_ms=9000, spent_ms=spent_ms, unreachable_shards=unreachable)
+    s.mark("frozen", 30, since=10)
+
+
+@allowed
+def live_shards_spend_new_allowance(s: Sample) -> None:
+    _lose_shard(s, 1600, unreachable=[3])
+
+
+@breaks("frozen_allowance_is_replaced")
+def live_shards_run_dry(s: Sample) -> None:
+    _lose_shard(s, 1400, unreachable=[3])
+
+
+@breaks("frozen_allowance_is_replaced")
+def lost_shard_goes_unnamed(s: Sample) -> None:
+    _lose_shard(s, 1600, unreachable=[])
+
+
+def _scrape(s: Sample, results: int = 3, spent_s: float = 1.0) -> None:
+    text = f"""allot_shards 1.0
+allot_shard_inherited_tasks{{shard="0"}} 1.0
+allot_shard_accepted_tasks_total{{shard="0"}} 2.0
+allot_shard_results_total{{shard="0"}} {results}
+allot_shard_unfinished_tasks{{shard="0"}} 0.0
+allot_lane_spent_slot_seconds{{lane="a",shard="0"}} {spent_s}
+"""
+    s.call(196, "GET /metrics", {"text": text}, actor=AUDITOR)
+
+
+@allowed
+def metrics_add_up(s: Sample) -> None:
+    _scrape(s)
+
+
+@breaks("metrics_account_for_tasks")
+def metrics_lose_a_task(s: Sample) -> None:
+    _scrape(s, results=2)
+
+
+@breaks("metrics_agree_with_ledger")
+def metrics_lose_a_charge(s: Sample) -> None:
+    _scrape(s, spent_s=0.999)

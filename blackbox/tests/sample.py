@@ -2,7 +2,8 @@
 
 from blackbox.checks.replies import HTTP_OF_STATUS
 from blackbox.history import History
-from blackbox.record import AUDITOR, Call, Effect, Event, Json, Mark
+from blackbox.record import AUDITOR, Call, Effect, Event, Json, LoggedStart, Mark
+from blackbox.tasks import exit_code_of
 
 TREE = {"lanes": {"a": {"weight": 1}, "b": {"weight": 1, "cap": 1}}}
 HOSTS = {"10.0.0.1:7400": "peer1", "10.0.0.2:7400": "peer2"}
@@ -70,10 +71,27 @@ class Sample:
         **options: Json,
     ) -> Json:
         """Adds a command's whole life, and returns the task as the feed will show it."""
-        id, key = f"t{number}", f"k{number}"
-        self.submit(sent, request(number, lane, exit_code) | options, "accepted", id)
         self.effect("start", number, attempt, f"peer{peer[1]}", start)
         self.effect("end", number, attempt, f"peer{peer[1]}", end)
+        command = request(number, lane, exit_code) | options
+        return self._finish(command, sent, start, end, attempt, peer)
+
+    def sleep(
+        self, number: int, start: float, end: float, logged: list[tuple[int, str]], attempt: int = 1
+    ) -> Json:
+        """Adds a synthetic task that ends on p1, with the attempt and peer of each logged start."""
+        self.events += [LoggedStart(f"t{number}", *each) for each in logged]
+        synthetic = {"lane": "a", "key": f"k{number}", "sleep_ms": 100}
+        task = self._finish(synthetic, 1, start, end, attempt, "p1")
+        task["peers"] = ["p1"] * attempt
+        return task
+
+    def _finish(
+        self, request: Json, sent: float, start: float, end: float, attempt: int, peer: str
+    ) -> Json:
+        key, lane, exit_code = request["key"], request["lane"], exit_code_of(request)
+        id = key.replace("k", "t")
+        self.submit(sent, request, "accepted", id)
         result = {
             "exit_code": exit_code,
             "output": f"{id} {key} {attempt}\n",

@@ -2,16 +2,18 @@
 
 import itertools
 from collections import Counter
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 
 from blackbox.history import POLLING_LAG_S, History
-from blackbox.record import Effect, Json
+from blackbox.record import Effect, Json, LoggedStart
 from blackbox.tasks import retries_used
 
 
 def attempt_starts_once(history: History) -> Iterator[str]:
     """ALLOT_ATTEMPT is a fencing token: none is given twice, and none beyond the recorded ones."""
-    for starts in history.starts.values():
+    witnessed: list[Sequence[Effect | LoggedStart]] = [*history.starts.values()]
+    witnessed += filter(None, history.synthetic_starts.values())
+    for starts in witnessed:
         id = starts[0].id
         for attempt, count in Counter(start.attempt for start in starts).items():
             if count > 1 and id in history.stored:
@@ -62,6 +64,23 @@ def second_start_needs_loss(history: History) -> Iterator[str]:
                         f"which neither crashed nor was removed, and on {again.host} "
                         f"at {history.when(again.at)}"
                     )
+
+
+def synthetic_restart_needs_loss(history: History) -> Iterator[str]:
+    """The very incarnation that logged a start is gone, if another start follows."""
+    for starts in history.synthetic_starts.values():
+        for start, again in itertools.pairwise(starts):
+            if start.peer in history.last_members:
+                yield f"{again} followed {start}, whose peer is still a member"
+
+
+def starts_are_logged(history: History) -> Iterator[str]:
+    """The peers' logs can clear a task only if they do show starts. A kill may lose their end."""
+    for task in history.runs if history.own_pool else []:
+        result, starts = task["result"], history.synthetic_starts.get(task["id"])
+        recorded = LoggedStart(task["id"], result["attempt"], result["peer"])
+        if starts is not None and recorded.peer in history.last_members and recorded not in starts:
+            yield f"its peer logged no start of {task}"
 
 
 def at_most_once(history: History) -> Iterator[str]:

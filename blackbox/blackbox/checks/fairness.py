@@ -2,7 +2,8 @@
 
 from collections.abc import Iterator
 
-from blackbox.checks.overlap import slot_seconds
+from blackbox.checks.conservation import complete_audits
+from blackbox.checks.overlap import first_gap, slot_seconds
 from blackbox.history import History, span
 from blackbox.record import Mark
 from blackbox.tree import leaf_shares
@@ -14,22 +15,22 @@ def share_errors(history: History, window: Mark) -> dict[str, float]:
     """How far each lane's service in a `backlogged` window is from its share, relatively."""
     due = leaf_shares(window.data["tree"])
     served = {lane: slot_seconds(history, lane, window.data["since"], window.at) for lane in due}
+    return _errors(served, due)
+
+
+def _errors(served: dict[str, float], due: dict[str, float]) -> dict[str, float]:
     total = sum(served.values()) or 1
-    return {lane: served[lane] / total / due[lane] - 1 for lane in due}
+    return {lane: served[lane] / total / due[lane] - 1 for lane in served}
 
 
 def _idle_moment(history: History, window: Mark, lane: str) -> float | None:
     """A time in the window at which the lane had no task waiting."""
-    covered: float = window.data["since"]
     waits = (
         (task["accepted_at_ms"] / 1000, span(task)[0])
         for task in history.runs
         if task["lane"] == lane
     )
-    for accepted, started in sorted(waits):
-        if accepted <= covered:
-            covered = max(covered, started)
-    return covered if covered < window.at else None
+    return first_gap(waits, window.data["since"], window.at)
 
 
 def shares_follow_weights(history: History) -> Iterator[str]:
@@ -37,6 +38,51 @@ def shares_follow_weights(history: History) -> Iterator[str]:
         for lane, error in share_errors(history, window).items():
             if (idle := _idle_moment(history, window, lane)) is not None:
                 yield f"the load did not keep {lane} backlogged at {history.when(idle)}"
+            elif abs(error) > TOLERANCE:
+                yield f"{lane} is {error:+.1%} off its share until {history.when(window.at)}"
+
+
+def slots_charged(history: History, window: Mark) -> dict[str, float]:
+    """Each lane's mean use between a window's first and last whole audit, if it has two."""
+    audits = [c for c in complete_audits(history) if window.data["since"] < c.sent < window.at]
+    if len(audits) < 2:
+        return {}
+    first, last = audits[0].reply["lanes"], audits[-1].reply["lanes"]
+    length_ms = (audits[-1].sent - audits[0].sent) * 1000
+    return {
+        lane: (last[lane]["spent_ms"] - first[lane]["spent_ms"]) / length_ms
+        for lane in window.data["shares"]
+    }
+
+
+def flood_errors(history: History, window: Mark) -> dict[str, float]:
+    return _errors(slots_charged(history, window), window.data["shares"])
+
+
+def _stayed_backlogged(history: History, window: Mark, lane: str) -> bool:
+    """At each count, tasks waited in the lane, or the pool had been sent more and not answered."""
+    offers = [(m.data["since"], m.at) for m in history.marks("offered") if m.data["lane"] == lane]
+    counts = [
+        call
+        for call in history.replies("/v1/jobs")
+        if call.query.get("lane") == lane and window.data["since"] < call.sent < window.at
+    ]
+    return bool(counts) and all(
+        any(job["waiting"] for job in call.reply["jobs"])
+        or first_gap(offers, call.sent, call.answered) is None
+        for call in counts
+    )
+
+
+def floods_follow_weights(history: History) -> Iterator[str]:
+    """In a `flooded` window, service is read from the ledger."""
+    for window in history.marks("flooded"):
+        errors = flood_errors(history, window)
+        if not errors:
+            yield f"there were no two whole audits until {history.when(window.at)}"
+        for lane, error in errors.items():
+            if not _stayed_backlogged(history, window, lane):
+                yield f"the load did not keep {lane} backlogged until {history.when(window.at)}"
             elif abs(error) > TOLERANCE:
                 yield f"{lane} is {error:+.1%} off its share until {history.when(window.at)}"
 

@@ -5,6 +5,9 @@ from collections.abc import Iterator
 
 from blackbox.history import History, member_ids
 
+REMOVAL_S = 15.0
+MOST_IDLE = 0.05
+
 
 def views_agree(history: History) -> Iterator[str]:
     """An epoch has one set of members, and an incarnation that left never comes back."""
@@ -32,6 +35,20 @@ def healthy_peers_stay(history: History) -> Iterator[str]:
             harmed |= {fault.data.get("host"), *itertools.chain(*fault.data.get("links", []))}
         if removal.host not in harmed:
             yield f"{removal.host} was removed by {history.when(removal.at)}, for no cause"
+
+
+def cpus_were_saturated(history: History) -> Iterator[str]:
+    """That nobody was removed says something only if the load outlasted the time to removal."""
+    for window in history.marks("saturated"):
+        since, length_s = window.data["since"], window.at - window.data["since"]
+        if length_s <= REMOVAL_S:
+            yield f"the load lasted {length_s:.1f} s, and a removal takes {REMOVAL_S:.0f} s"
+        if window.data["idle_s"] > MOST_IDLE * length_s:
+            yield f"the CPUs idled for {window.data['idle_s']:.1f} s of {length_s:.1f} s"
+        for id in window.data["spinners"]:
+            beats = [e.at for e in history.effects if (e.id, e.attempt, e.phase) == (id, 1, "beat")]
+            if not beats or min(beats) > since or max(beats) < window.at:
+                yield f"task {id} did not spin from {history.when(since)} for {length_s:.1f} s"
 
 
 def strangers_stay_out(history: History) -> Iterator[str]:

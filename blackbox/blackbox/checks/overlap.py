@@ -50,3 +50,12 @@ def slot_seconds(history: History, lane: str, since: float, until: float) -> flo
         for task in history.runs
         if is_under(task["lane"], lane)
     )
+
+
+def first_gap(spans: Iterable[tuple[float, float]], since: float, until: float) -> float | None:
+    """The first time between the two that no span covers."""
+    covered = since
+    for begin, end in sorted(spans):
+        if begin <= covered:
+            covered = max(covered, end)
+    return covered if covered < until else None

@@ -50,6 +50,23 @@ def holdings_return(history: History) -> Iterator[str]:
                 break
 
 
+def frozen_allowance_is_replaced(history: History) -> Iterator[str]:
+    """While a shard is lost, audits say so, and the others go on with allowance minted anew."""
+    for window in history.marks("frozen"):
+        since = window.data["since"]
+        before = [call.reply for call in complete_audits(history) if call.answered < since]
+        during = [
+            c for c in history.replies("/v1/ledger") if since < c.sent and c.answered < window.at
+        ]
+        for call in during:
+            if not call.reply.get("unreachable_shards"):
+                yield f"{history.cite(call)} names no shard, though one has no replica"
+        if not before or not during:
+            yield f"there is no audit from both before and after {history.when(since)}"
+        elif (spent := during[-1].reply["spent_ms"]) <= (minted := before[-1]["minted_ms"]):
+            yield f"the live shards spent {spent} ms, within the {minted} minted before the loss"
+
+
 def failover_times(history: History, death: Mark) -> dict[str, float]:
     """For each probed lane, how long until a task sent after the death was stored and started."""
     times = dict.fromkeys(death.data["lanes"], math.inf)

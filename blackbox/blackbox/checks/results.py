@@ -6,7 +6,7 @@ from collections.abc import Iterator
 
 from blackbox.checks.overlap import regressions
 from blackbox.history import History, Sighting
-from blackbox.record import Call
+from blackbox.record import Call, Json
 from blackbox.tasks import is_in_feed
 
 
@@ -63,26 +63,49 @@ def _progress(sighting: Sighting) -> float:
     return float(task["attempts"]) + (0.5 if task["state"] == "waiting" else 0)
 
 
-def _was_handed_back(history: History, earlier: Sighting, later: Sighting) -> bool:
-    """A claim that had not started by the later read is no attempt, and may be taken back."""
-    task, attempt = earlier.task, earlier.task["attempts"]
-    one_back = later.task["attempts"] == attempt - 1 and later.task["state"] == "waiting"
-    starts = [s.at for s in history.starts.get(task["key"], []) if s.attempt == attempt]
-    result = history.finished.get(task["id"], {}).get("result", {})
-    if result.get("attempt") == attempt and "started_at_ms" in result and history.true_clocks:
-        starts.append(result["started_at_ms"] / 1000)
-    unstarted = all(at > later.call.sent for at in starts)
-    return task["state"] == "running" and one_back and unstarted
+def _steps_back(history: History) -> Iterator[tuple[Sighting, Sighting]]:
+    for sightings in history.sightings.values():
+        yield from regressions(sightings, lambda s: s.call, _progress)
+
+
+def _looks_handed_back(earlier: Sighting, later: Sighting) -> bool:
+    was, now = earlier.task, later.task
+    one_back = now["attempts"] == was["attempts"] - 1
+    return one_back and (was["state"], now["state"]) == ("running", "waiting")
+
+
+def _had_not_started(history: History, claim: Json, later: Sighting) -> bool:
+    """Only a witness of starts clears a claim: a command's own line, or its peer's log."""
+    id, attempt = claim["id"], claim["attempts"]
+    if "command" in history.request(claim):
+        starts = history.starts.get(claim["key"], [])
+        return all(start.at > later.call.sent for start in starts if start.attempt == attempt)
+    if id not in history.finished:
+        return False
+    result = history.finished[id]["result"]
+    ran_before = result.get("started_at_ms", math.inf) / 1000 <= later.call.sent
+    if result["attempt"] == attempt and ran_before and history.common_clock:
+        return False
+    # The number is given out again, so the one start that it may have is the next claim's.
+    logged = [start.peer for start in history.synthetic_starts[id] if start.attempt == attempt]
+    return logged in ([], history.finished[id].get("peers", [])[attempt - 1 : attempt])
+
+
+def unwitnessed_steps_back(history: History) -> int:
+    """In a pool that others run no start can be seen, so these are counted and not judged."""
+    return 0 if history.own_pool else sum(_looks_handed_back(*p) for p in _steps_back(history))
 
 
 def reads_never_go_back(history: History) -> Iterator[str]:
+    """A claim that has not started is no attempt, and may be handed back."""
+
     def show(s: Sighting) -> str:
         return f"{s.task['state']} with {s.task['attempts']} attempts ({history.cite(s.call)})"
 
-    for id, sightings in history.sightings.items():
-        for earlier, later in regressions(sightings, lambda s: s.call, _progress):
-            if not _was_handed_back(history, earlier, later):
-                yield f"task {id} was {show(earlier)}, and then {show(later)}"
+    for earlier, later in _steps_back(history):
+        started = history.own_pool and not _had_not_started(history, earlier.task, later)
+        if started or not _looks_handed_back(earlier, later):
+            yield f"task {later.task['id']} was {show(earlier)}, and then {show(later)}"
 
 
 def feed_exactly_once(history: History) -> Iterator[str]:

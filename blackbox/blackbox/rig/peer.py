@@ -2,15 +2,20 @@
 
 import contextlib
 import os
+import re
 import signal
 import subprocess
 import threading
+from collections.abc import Iterator
 from dataclasses import dataclass
 from pathlib import Path
+from urllib.parse import urlsplit
 
-from blackbox.record import Recorder
+from blackbox.record import LoggedStart, Recorder
+from blackbox.rig.cpu import pinned
 
 SLOTS = 8
+_START_LINE = re.compile(r"^S\t\d+\t(\S+)\t(\S+)\t(\d+)\t", re.MULTILINE)
 
 
 @dataclass(frozen=True)
@@ -22,7 +27,7 @@ class Build:
 
 
 class Peer:
-    """Its key, folder, join list, options and environment may be changed while it is down."""
+    """What it is started with, from its key to its CPUs, may be changed while it is down."""
 
     def __init__(self, number: int, build: Build, folder: Path, recorder: Recorder) -> None:
         self.host = f"peer{number}"
@@ -35,12 +40,15 @@ class Peer:
         self.join: list[str] = []
         self.options: list[str] = []
         self.env: dict[str, str] = {}
+        self.slots = SLOTS
+        self.cpus = sorted(os.sched_getaffinity(0))
         self.may_exit = False
         self.paused = False
         self._build = build
         self._recorder = recorder
         self._process: subprocess.Popen[bytes] | None = None
         self._killed: set[int] = set()
+        self._run_logs: list[Path] = []
         self.data.parent.mkdir(parents=True)
 
     def is_running(self) -> bool:
@@ -55,10 +63,15 @@ class Peer:
         # Tasks inherit the host name, and so can tell which peer runs them.
         named = ["unshare", "--uts", "sh", "-c", 'hostname "$0" && exec "$@"', self.host]
         allot = self._build.allot if self._process else self._build.previous
+        # A kill can cut a file's last line, so each start has a file of its own.
+        self._run_logs.append(self.log.with_suffix(f".runs{len(self._run_logs)}"))
+        self._run_logs[-1].touch()
         command = [
-            *(*named, str(allot), "peer", "--key", str(self.key), "--data", str(self.data)),
-            *("--listen", self.address, "--http", self.url.removeprefix("http://")),
-            *("--join", ",".join(self.join), "--slots", str(SLOTS), *self.options),
+            *pinned(self.cpus, named),
+            *(str(allot), "peer", "--key", str(self.key), "--data", str(self.data)),
+            *("--listen", self.address, "--http", urlsplit(self.url).netloc),
+            *("--join", ",".join(self.join), "--slots", str(self.slots), *self.options),
+            *("--record-runs", str(self._run_logs[-1])),
         ]
         with self.log.open("ab") as log:
             self._process = subprocess.Popen(
@@ -102,6 +115,11 @@ class Peer:
     def said(self, since: int = 0) -> str:
         """Its log, from a byte offset."""
         return self.log.read_bytes()[since:].decode(errors="replace")
+
+    def logged_starts(self) -> Iterator[LoggedStart]:
+        for file in self._run_logs:
+            for peer, id, attempt in _START_LINE.findall(file.read_text()):
+                yield LoggedStart(id, int(attempt), peer)
 
     def _signal(self, kind: str, number: signal.Signals) -> None:
         assert self._process

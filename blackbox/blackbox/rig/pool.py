@@ -3,6 +3,7 @@
 import itertools
 import json
 import os
+import ssl
 import subprocess
 import time
 from collections.abc import Iterable
@@ -10,6 +11,7 @@ from dataclasses import replace
 from pathlib import Path
 
 from blackbox.client import Client
+from blackbox.metrics import series
 from blackbox.record import Json, Recorder
 from blackbox.rig import disk
 from blackbox.rig.peer import Build, Peer
@@ -25,7 +27,9 @@ class StuckError(Exception):
 
 
 class Pool:
-    def __init__(self, build: Build, folder: Path, recorder: Recorder, size: int) -> None:
+    def __init__(
+        self, build: Build, folder: Path, recorder: Recorder, size: int, tree: Json
+    ) -> None:
         self._network = Network()
         self._build = build
         self._folder = folder
@@ -33,29 +37,38 @@ class Pool:
         self.client = Client(recorder, token="")
         self.peers = [Peer(number + 1, build, folder, recorder) for number in range(size)]
         self.key = str(self.peers[0].key)
-        self.lane_file = folder / "lanes.json"
-        self._strangers = itertools.count(101)
-        self.urls = [peer.url for peer in self.peers]
+        self._lane_file = folder / "lanes.json"
+        self._lane_file.write_text(json.dumps(tree))
+        self._strangers = itertools.count(size + 1)
         # Peers list their secrets in the first, and libfaketime keeps locks in the second.
         for shared in ("/var/tmp", "/dev/shm"):
             system("mount", "-t", "tmpfs", "tmpfs", shared)
-
-    def found(self, tree: Json, founders: list[Peer]) -> None:
-        """The other peers know only the founders, and join when they are started."""
-        self.lane_file.write_text(json.dumps(tree))
         self.allot("keygen", self.key)
+
+    @property
+    def urls(self) -> list[str]:
+        return [peer.url for peer in self.peers]
+
+    def found(self, founders: list[Peer]) -> None:
+        """The other peers know only the founders, and join when they are started."""
         self.introduce(founders)
-        self.start(*founders)
-        wait_until(lambda: all(map(self.serves, founders)), 60)
+        self.start_serving(*(peer for peer in founders if not peer.is_running()))
         init = self.init(founders[0])
         if init.returncode:
             raise StuckError(f"allot init: {init.stderr}")
         self.client = replace(self.client, token=init.stdout.strip())
         self.await_health(founders)
 
-    def init(self, peer: Peer) -> subprocess.CompletedProcess[str]:
-        lanes = str(self.lane_file)
-        return self.allot("init", "--url", peer.url, "--key", self.key, "--lanes", lanes)
+    def init(self, peer: Peer, *options: str) -> subprocess.CompletedProcess[str]:
+        lanes = str(self._lane_file)
+        return self.allot("init", "--url", peer.url, "--key", self.key, "--lanes", lanes, *options)
+
+    def leave_loopback(self) -> None:
+        """Gives the peers, before they start, client addresses at which they must serve HTTPS."""
+        for number, peer in enumerate(self.peers, start=1):
+            peer.url = f"https://{self._network.add_address(number)}:7401"
+        certificate = self.allot("cert", "--key", self.key).stdout
+        self.client = replace(self.client, tls=ssl.create_default_context(cadata=certificate))
 
     def introduce(self, known: list[Peer]) -> None:
         for peer in self.peers:
@@ -67,8 +80,9 @@ class Pool:
         peer.join = self.peers[0].join
         return peer
 
-    def serves(self, peer: Peer) -> bool:
-        return self.client.get(peer.url, "/healthz").status == 200
+    def start_serving(self, *peers: Peer) -> None:
+        self.start(*peers)
+        wait_until(lambda: all(self.client.get(p.url, "/healthz").status == 200 for p in peers), 60)
 
     def drain(self, peer: Peer) -> None:
         peer.may_exit = True
@@ -95,6 +109,24 @@ class Pool:
 
     def peer_of(self, member: Json) -> Peer:
         return next(peer for peer in self.peers if peer.address == member["address"])
+
+    def owners(self, lane: str) -> dict[int, Peer]:
+        """The owner of each of a lane's shards, which alone reports its figures."""
+        return {
+            int(labels["shard"]): peer
+            for peer in self.peers
+            for labels, _ in series(
+                self.client.get(peer.url, "/metrics"), "allot_lane_waiting_tasks"
+            )
+            if labels["lane"] == lane
+        }
+
+    def replicas(self, shard: int) -> list[Peer]:
+        """Its owner is the first."""
+        asked = self.peers[0]
+        members = self.members(asked)
+        (ids,) = (s["replicas"] for s in self.status(asked)["shards"] if s["shard"] == shard)
+        return [self.peer_of(members[id]) for id in ids]
 
     def await_rest(self) -> None:
         """Waits until the view has stood still for a while, so that shards stay where they are."""
@@ -166,11 +198,11 @@ class Pool:
         call = self.client.get(peer.url, "/v1/status")
         return call.reply if call.status == 200 else {}
 
-    def await_health(self, peers: list[Peer] | None = None) -> None:
+    def await_health(self, peers: list[Peer] | None = None, limit_s: float = HEAL_S) -> None:
         """Waits until `peers` are the only members, all ready, and nothing is stuck."""
         members = peers or self.peers
-        if not wait_until(lambda: not self._ailment(members), HEAL_S):
-            raise StuckError(f"not healthy within {HEAL_S} s: {self._ailment(members)}")
+        if not wait_until(lambda: not self._ailment(members), limit_s):
+            raise StuckError(f"not healthy within {limit_s} s: {self._ailment(members)}")
         self._recorder.mark("healthy")
 
     def _ailment(self, members: list[Peer]) -> str | None:

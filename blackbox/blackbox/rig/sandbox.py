@@ -27,6 +27,12 @@ class Network:
             raise RuntimeError("faults are only made inside the sandbox that blackbox/run starts")
         system("ip", "link", "set", "lo", "up")
 
+    def add_address(self, number: int) -> str:
+        """One that is not a loopback address, from the range that is kept for documentation."""
+        address = f"192.0.2.{number}"
+        system("ip", "address", "add", f"{address}/32", "dev", "lo")
+        return address
+
     def drop(self, links: Iterable[tuple[str, str]]) -> None:
         """Drops all packets from the first address of each pair to the second, and no others."""
         rules = "".join(f"ip saddr {source} ip daddr {target} drop\n" for source, target in links)

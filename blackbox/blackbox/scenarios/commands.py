@@ -2,12 +2,15 @@
 
 import base64
 
-from blackbox.record import Json
+from blackbox.record import Effect, Json
 from blackbox.rig import disk
 from blackbox.rig.pool import HEAL_S
 from blackbox.scenarios.stage import Stage, scenario
 from blackbox.tasks import HOUR_MS, STUBBORN_CHILD
 from blackbox.timing import now, wait_until
+
+MIB = 1 << 20
+LINES = 2_000_000
 
 
 @scenario(peers=4)
@@ -33,7 +36,7 @@ def endings(stage: Stage) -> None:
     stage.wait(4)
 
 
-def _beats(stage: Stage) -> list[Json]:
+def _beats(stage: Stage) -> list[Effect]:
     return [effect for effect in stage.tasks.effects() if effect.phase == "beat"][-12:]
 
 
@@ -73,6 +76,52 @@ def commands(stage: Stage) -> None:
         piece = stage.pool.client.get(url, f"/v1/tasks/{flooded}/output").reply
         head = base64.b64decode(piece.get("bytes", ""))[:6]
         stage.require("output", head == b"first\n", f"{url} gives the output's start: {head!r}")
+
+
+@scenario(peers=3)
+def surroundings(stage: Stage) -> None:
+    """Each command gets its team's account, a fresh folder and the documented variables."""
+    hidden = stage.folder / "hidden"
+    hidden.write_text("leaked")
+    for peer in stage.pool.peers:
+        peer.options = ["--hide", str(hidden), "--task-user=web=daemon", "--task-user=web/ads=bin"]
+    stage.begin()
+    work = f"""id -un; echo "$USER $PATH $ALLOT_LANE"; cat - {hidden} 2>/dev/null
+        [ "$HOME" -ef . ] && [ "$TMPDIR" -ef . ] && echo home; ls -A; touch left-behind"""
+    requests = []
+    for lane, user in [("batch", "nobody"), ("web/search", "daemon"), ("web/ads", "bin")] * 20:
+        request = stage.tasks.command(lane, 10, work=work)
+        request["env"]["ALLOT_LANE"] = "forged"
+        seen = rf"^{user}\n{user} /usr/local/bin:/usr/bin:/bin {lane}\nhome\n[^\n]+\n$"
+        requests.append(stage.foretell(request, "succeeded", output=seen))
+    stage.finish(stage.store(requests))
+
+
+@scenario(peers=3)
+def kept_output(stage: Stage) -> None:
+    """Long output is read while its task runs, after it is cancelled, and after a restart."""
+    stage.found()
+    printed = "".join(f"{number}\n" for number in range(1, LINES + 1)).encode()
+    kept = printed[:MIB] + printed[-7 * MIB :]
+    request = stage.tasks.command("batch", HOUR_MS, work=f"seq {LINES}")
+    (id,) = stage.store([stage.foretell(request, "cancelled", output=f"\n{LINES}\n$")])
+    readable = wait_until(lambda: _read_output(stage, id) == kept, 20)
+    stage.require("output", readable, "its first MiB and last seven can be read while it runs")
+    stage.ask("POST", f"/v1/tasks/{id}/cancel")
+    stage.finish([id, *stage.store([stage.tasks.command("batch", 10)])])
+    stage.pool.kill(*stage.pool.peers)
+    stage.pool.heal()
+    stage.require("output", _read_output(stage, id) == kept, "they outlast its peer's restart")
+
+
+def _read_output(stage: Stage, id: str) -> bytes:
+    output, offset = b"", 0
+    while True:
+        target = f"/v1/tasks/{id}/output?offset={offset}"
+        piece = stage.pool.client.exchange(stage.pick(1)[0].url, "GET", target).reply
+        if not (data := base64.b64decode(piece.get("bytes", ""))):
+            return output
+        output, offset = output + data, piece["offset"] + len(data)
 
 
 @scenario()

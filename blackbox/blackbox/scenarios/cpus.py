@@ -1,21 +1,112 @@
 """Peers that are short of CPU."""
 
+import itertools
 import os
+import time
 
+from blackbox.flood import Flood
+from blackbox.rig import cpu
+from blackbox.rig.peer import Peer
+from blackbox.rig.pool import HEAL_S, StuckError
 from blackbox.scenarios.stage import Stage, scenario
-from blackbox.timing import now
+from blackbox.tasks import SPINNER
+from blackbox.timing import now, wait_until
+from blackbox.tree import leaf_shares, with_settings
 
+SPINNERS = 36
 SATURATED_S = 30
+# A lane of one shard can lie wholly on quick peers, as most lanes of a large pool do.
+LIGHT = {f"light{number}": {"weight": 1, "shards": 1} for number in range(4)}
+FLOODED = {"lanes": {"heavy": {"weight": 50}, "middle": {"weight": 8}} | LIGHT}
+FLOODED_TREE = {
+    "lanes": {"watched": {"weight": 1}, "flood": FLOODED | {"weight": 1, "paused": True}}
+}
+BACKLOGS = {"flood/heavy": 40_000, "flood/middle": 16_000} | {f"flood/{n}": 6000 for n in LIGHT}
+# Far more than one CPU can keep busy with short tasks, so that CPU is the limit.
+AMPLE_SLOTS = 1024
+CROWD = 120
+CROWD_START_S = 240
+
+
+def _await_reports(stage: Stage, ids: list[str], phase: str) -> None:
+    def silent() -> set[str]:
+        return set(ids) - {e.id for e in stage.tasks.effects() if e.phase == phase}
+
+    if not wait_until(lambda: not silent(), HEAL_S):
+        raise StuckError(f"{len(silent())} commands reported no {phase} within {HEAL_S} s")
 
 
 @scenario()
 def saturated(stage: Stage) -> None:
-    """All peers share two CPUs with commands that spin in every slot. Nobody may be removed."""
-    stage.begin()
+    """All peers share two CPUs with commands that spin in 36 of 40 slots. Nobody may be removed."""
+    stage.found()
     cpus = stage.rng.sample(sorted(os.sched_getaffinity(0)), 2)
+    switch = stage.folder / "spin"
+    work = f"export SWITCH='{switch}' CPUS={cpus[0]},{cpus[1]}\n{SPINNER}"
+    spinners = stage.store([stage.tasks.command("batch", 0, work=work) for _ in range(SPINNERS)])
+    _await_reports(stage, spinners, "start")
+    # Only now, as the other lanes' shares would keep most spinners waiting.
+    stage.load.mix(stage.lanes)
+    stage.wait(3)
     for peer in stage.pool.peers:
         peer.confine(cpus)
-    spin = f"""taskset -c {cpus[0]},{cpus[1]} sh -c 'while :; do :; done' &
-        while [ "$(date +%s)" -lt {now() + SATURATED_S:.0f} ]; do sleep 1; done"""
-    stage.store([stage.tasks.command("batch", 0, work=spin) for _ in range(36)])
+    switch.touch()
+    _await_reports(stage, spinners, "beat")
+    since, idle_before_s = now(), cpu.idle_seconds(cpus)
     stage.wait(SATURATED_S)
+    idle_s = cpu.idle_seconds(cpus) - idle_before_s
+    stage.recorder.mark("saturated", since=since, spinners=spinners, idle_s=idle_s)
+    switch.unlink()
+
+
+def _share_uneven_cpus(stage: Stage, seconds: float) -> None:
+    for peer, own in zip(stage.pool.peers, cpu.choose(len(stage.pool.peers)), strict=True):
+        peer.cpus, peer.slots = [own], AMPLE_SLOTS
+    stage.found(only_lane="watched")
+    stage.finish(stage.store([stage.tasks.command("watched", 10)]))
+    floods = [Flood(stage.load, lane, count, sleep_ms=50) for lane, count in BACKLOGS.items()]
+    wait_until(lambda: all(flood.is_full for flood in floods), HEAL_S)
+    stage.pool.await_rest()
+    slowest, slow = _owners_of_heavy_alone(stage)[:2]
+    with cpu.busy_loops(slowest.cpus * 3 + slow.cpus):
+        stage.apply(with_settings(FLOODED_TREE, "flood", paused=False))
+        stage.wait(20)
+        since = now()
+        time.sleep(seconds)
+        stage.recorder.mark("flooded", since=since, shares=leaf_shares(FLOODED, "flood"))
+    stage.load.senders.stop()
+    for flood in floods:
+        stage.ask("POST", "/v1/jobs/cancel", flood.job)
+
+
+def _owners_of_heavy_alone(stage: Stage) -> list[Peer]:
+    """First the peers that own the most of the heavy lane, and the least of the others."""
+    heavy, *lighter = (list(stage.pool.owners(lane).values()) for lane in BACKLOGS)
+    others = list(itertools.chain(*lighter))
+    return sorted(stage.pool.peers, key=lambda peer: (-heavy.count(peer), others.count(peer)))
+
+
+@scenario(peers=7, tree=FLOODED_TREE, by_default=False, alone=True)
+def uneven_cpus(stage: Stage) -> None:
+    """Each peer has one CPU, two share theirs with busy loops, and 50 ms tasks flood at 50:8:1."""
+    _share_uneven_cpus(stage, 60)
+
+
+@scenario(peers=7, tree=FLOODED_TREE, by_default=False, alone=True)
+def uneven_cpus_ten_minutes(stage: Stage) -> None:
+    """The same, over the promised 10 minutes."""
+    _share_uneven_cpus(stage, 600)
+
+
+@scenario(peers=CROWD, by_default=False, alone=True)
+def mass_start(stage: Stage) -> None:
+    """A pool of five grows to 120 at once, on four CPUs. Nobody may be removed."""
+    cpus = cpu.choose(4)
+    for peer in stage.pool.peers:
+        peer.cpus = cpus
+    founders = stage.pool.peers[:5]
+    stage.found(founders)
+    stage.load.mix(stage.lanes)
+    stage.pool.start(*stage.pool.others(*founders))
+    stage.pool.await_health(limit_s=CROWD_START_S)
+    stage.wait(20)

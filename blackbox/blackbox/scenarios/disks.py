@@ -94,6 +94,16 @@ def power_cut(stage: Stage) -> None:
         stage.wait(3)
 
 
+def _harm_and_heal(stage: Stage, victim: Peer, file: Path, harm: Callable[[Path], None]) -> None:
+    stage.recorder.mark("damage", host=victim.host, file=file.name, harm=harm.__name__)
+    harm(file)
+    log_size = victim.log.stat().st_size
+    stage.pool.heal()
+    stage.wait(1)
+    named = re.search("damage|corrupt", victim.said(log_size), re.IGNORECASE)
+    stage.require("damage", bool(named), f"{victim.host} names {harm.__name__} of {file.name}")
+
+
 def _damage(stage: Stage, pattern: str, harms: list[Callable[[Path], None]]) -> None:
     stage.begin()
     victims = stage.pick(len(harms))
@@ -103,14 +113,7 @@ def _damage(stage: Stage, pattern: str, harms: list[Callable[[Path], None]]) -> 
             # A restart turns the log into a table.
             stage.pool.heal()
             stage.pool.kill(victim)
-        file = disk.largest(victim, pattern)
-        stage.recorder.mark("damage", host=victim.host, file=file.name, harm=harm.__name__)
-        harm(file)
-        log_size = victim.log.stat().st_size
-        stage.pool.heal()
-        stage.wait(1)
-        named = re.search("damage|corrupt", victim.said(log_size), re.IGNORECASE)
-        stage.require("damage", bool(named), f"{victim.host} names {harm.__name__} of {file.name}")
+        _harm_and_heal(stage, victim, disk.largest(victim, pattern), harm)
     stage.pool.await_health()
     _lean_on(stage, victims[-1])
 
@@ -125,3 +128,15 @@ def damaged_log(stage: Stage) -> None:
 def damaged_table(stage: Stage) -> None:
     """Table files are cut off or zeroed. Each peer must name the damage and heal."""
     _damage(stage, "*.sst", [disk.cut_in_half, disk.zero_middle])
+
+
+@scenario()
+def damaged_vote(stage: Stage) -> None:
+    """Membership's files are zeroed or cut off. Each peer must say so, and go on as a new disk."""
+    stage.begin()
+    victims = stage.pick(2)
+    harms = [("membership", disk.zero_all), ("view", disk.cut_in_half)]
+    for victim, (name, harm) in zip(victims, harms, strict=True):
+        stage.pool.kill(victim)
+        _harm_and_heal(stage, victim, victim.data / "state" / name, harm)
+    _lean_on(stage, victims[-1])

@@ -56,3 +56,7 @@ def job_from_shell(stage: Stage) -> None:
     )
     passed_on = (single.returncode, single.stdout) == (3, "hi\n")
     stage.require("jobs", passed_on, f"--wait passes on output and exit code: {single}")
+    endless = ("submit", "--lane", "batch", "--key", "endless", "--sleep", "1h")
+    stage.pool.allot("cancel", stage.pool.allot(*endless).stdout.strip())
+    cancelled = stage.pool.allot(*endless, "--wait")
+    stage.require("jobs", cancelled.returncode == 125, f"a cancelled one gives 125: {cancelled}")

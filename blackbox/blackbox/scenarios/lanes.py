@@ -17,6 +17,7 @@ CAPPED_TREE = {
     }
 }
 MAX_WAITING = 50
+GROUP_OF_20 = {"weight": 1, "lanes": {f"lane{n}": {"weight": n + 1} for n in range(20)}}
 KEPT: Json = {"kept": {"weight": 1, "shards": 2}}
 HELD: Json = {"weight": 1, "paused": True}
 
@@ -92,15 +93,33 @@ def lanes_reshaped(stage: Stage) -> None:
     """Lanes that hold tasks are removed or given children, and the pool restarts. None is lost."""
     stage.found()
     stage.load.mix(["kept"])
-    stage.store([stage.tasks.command(lane, 100) for lane in ("removed", "divided") * 100])
+    held = [stage.tasks.command(lane, 100) for lane in ("removed", "divided") * 100]
+    stage.store(held)
     tree = {"lanes": KEPT | {"divided": {"weight": 1, "lanes": {"child": {"weight": 1}}}}}
     for field, value in (("weight", 0), ("weight", -1), ("weight", 1e300), ("shards", 8)):
         call = stage.ask("PUT", "/v1/lanes", with_settings(tree, "kept", **{field: value}))
         clear = call.status in (400, 409) and field in call.reply["error"]["message"]
         stage.require("lanes", clear, f"{field}: {value} is refused by name: {call.reply}")
     stage.apply(tree)
+    stage.wait(SPREADS_S)
+    for old in held[:2]:
+        requests = [old, stage.tasks.command(old["lane"], 100)]
+        statuses = [
+            o["status"] for o in outcomes(stage.pool.client.submit(stage.pool.urls[0], requests))
+        ]
+        what = f"{old['lane']} knows its old key, and takes no new one: {statuses}"
+        stage.require("lanes", statuses == ["duplicate", "refused"], what)
     stage.store([stage.tasks.command("divided/child", 100) for _ in range(20)])
     stage.pool.kill(*stage.pool.peers)
+
+
+@scenario(tree={"lanes": {f"group{number}": GROUP_OF_20 for number in range(50)}})
+def thousand_lanes(stage: Stage) -> None:
+    """Each of 1,000 lanes gets tasks, and a peer is killed."""
+    stage.begin()
+    stage.store([stage.tasks.synthetic(lane, 100) for lane in stage.lanes * 2])
+    stage.pool.kill(*stage.pick(1))
+    stage.wait(4)
 
 
 def _limited(paused: bool) -> Json:

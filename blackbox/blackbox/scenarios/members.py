@@ -1,6 +1,8 @@
 """Peers that join, leave or move, and those that must be turned away."""
 
 import shutil
+import stat
+from dataclasses import replace
 
 from blackbox.rig import disk
 from blackbox.rig.peer import Peer
@@ -20,6 +22,41 @@ def _mark_spread(stage: Stage) -> None:
     asked = stage.pool.peers[0]
     replicas = [shard["replicas"] for shard in stage.pool.status(asked)["shards"]]
     stage.recorder.mark("spread", members=stage.pool.members(asked), replicas=replicas)
+
+
+@scenario(peers=3)
+def founding(stage: Stage) -> None:
+    """Two peers found nothing, by themselves or when told to. With a third they can be."""
+    pool, pair = stage.pool, stage.pool.peers[:2]
+    pool.introduce(pool.peers)
+    pool.start_serving(*pair)
+    refused = pool.init(pair[0], "--patience", "5s")
+    stage.require("founding", refused.returncode == 1, f"two are too few: {refused.stderr}")
+    pool.start_serving(*pool.others(*pair))
+    stage.wait(5)
+    for peer in pool.peers:
+        for path in ("/readyz", "/v1/peers"):
+            call = replace(pool.client, token="unknowable").get(peer.url, path)
+            stage.require("founding", call.status == 503, f"{path} gets 503 until then: {call}")
+        for secret, mode in ((peer.key, 0o600), (peer.data, 0o700)):
+            private = stat.S_IMODE(secret.stat().st_mode) == mode
+            stage.require("founding", private, f"{secret} has mode {mode:o}")
+    stage.begin()
+
+
+@scenario(peers=3)
+def last_two(stage: Stage) -> None:
+    """One of three is drained. A second asks to leave, and may only once the first is back."""
+    stage.begin()
+    stage.recorder.mark("orderly")
+    first, second = stage.pick(2)
+    stage.pool.drain(first)
+    stage.pool.await_exit(first)
+    stage.pool.drain(second)
+    stage.wait(10)
+    stage.require("drain", second.is_running(), "the last two members stay")
+    first.start()
+    stage.pool.await_exit(second)
 
 
 @scenario()

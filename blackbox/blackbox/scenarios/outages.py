@@ -1,12 +1,20 @@
 """Pools and shards that wait for disks, and the operator who forces them on."""
 
 import re
+import time
 
+from blackbox.checks.durability import NOTICE_S
+from blackbox.checks.recovery import RETURN_S
+from blackbox.client import outcomes
 from blackbox.rig import disk
 from blackbox.rig.peer import Peer
 from blackbox.rig.pool import HEAL_S, StuckError
 from blackbox.scenarios.stage import TREE, Stage, scenario
-from blackbox.timing import wait_until
+from blackbox.timing import now, wait_until
+
+STRUCK_TREE = {"lanes": {"struck": {"weight": 3}, "spared": {"weight": 1}}}
+STRANDED = 150
+NEWCOMERS_SLOTS = 1000
 
 
 @scenario(tree={"lanes": TREE["lanes"] | {"afterwards": {"weight": 1}}})
@@ -52,6 +60,59 @@ def machine_never_returns(stage: Stage) -> None:
     stage.wait(8)
     _force_shards(stage, survivors[0])
     stage.pool.await_health(survivors)
+
+
+@scenario(peers=8, tree=STRUCK_TREE)
+def shard_lost(stage: Stage) -> None:
+    """A busy shard loses all its replicas for 90 s. The others must spend more than they held."""
+    *founders, newcomer = stage.pool.peers
+    stage.found(founders)
+    stage.pool.await_rest()
+    ids = stage.store([stage.tasks.command(lane, 4000) for lane in stage.lanes * STRANDED])
+    stage.wait(5)
+    victims = stage.pool.replicas(stage.rng.choice(sorted(stage.pool.owners("struck"))))
+    survivor = stage.pool.others(newcomer, *victims)[0]
+    stage.pool.kill(*victims)
+    killed = now()
+    # Only a pool this large spends all that was minted within the minute.
+    newcomer.slots = NEWCOMERS_SLOTS
+    newcomer.start()
+    stage.wait(NOTICE_S)
+    _require_others_serve(stage, survivor)
+    for lane in stage.lanes:
+        stage.load.keep_backlog(lane, 2 * NEWCOMERS_SLOTS, (3000, 6000))
+    time.sleep(killed + RETURN_S - now())
+    slots = sum(peer.slots for peer in stage.pool.others(*victims))
+    stage.hold_due({"struck": 0.75 * slots, "spared": 0.25 * slots}, after_s=0)
+    _require_stranded_named(stage, survivor, ids)
+    stage.ask("GET", "/v1/ledger")
+    stage.recorder.mark("frozen", since=killed)
+
+
+def _require_others_serve(stage: Stage, survivor: Peer) -> None:
+    client = stage.pool.client
+    keyed = stage.load.send(
+        client, survivor.url, [stage.tasks.synthetic("struck", 10) for _ in range(60)]
+    )
+    statuses = {outcome["status"] for outcome in outcomes(keyed)}
+    what = f"keys of the lost shard are refused at once, and others accepted: {statuses}"
+    stage.require("shard waits", statuses == {"accepted", "refused"}, what)
+    # No peer fits these, so they are charged nothing that the record could not account for.
+    job = {"lane": "struck", "job": "without-keys"}
+    keyless = client.submit(survivor.url, [job | {"sleep_ms": 10, "needs": ["nothing"]}] * 60)
+    what = f"tasks without a key go to the other shards: {keyless.reply.get('error')}"
+    stage.require("shard waits", keyless.status == 200, what)
+
+
+def _require_stranded_named(stage: Stage, survivor: Peer, ids: list[str]) -> None:
+    said = " ".join(stage.pool.status(survivor)["waiting_for"])
+    stage.require("operator", "shard" in said.lower(), f"the status names the shard: {said}")
+    stranded = sorted(stage.load.unfinished().intersection(ids))
+    stage.require("checker", bool(stranded), "some tasks wait on the lost shard")
+    for id in stranded[:1]:
+        cause = stage.pool.client.get(survivor.url, f"/v1/tasks/{id}/why").reply
+        stage.require("why", cause.get("cause") == "shard_unreachable", f"task {id}: {cause}")
+        stage.pool.client.get(survivor.url, f"/v1/tasks/{id}")
 
 
 def _force_shards(stage: Stage, survivor: Peer) -> None:

@@ -50,13 +50,6 @@ def shares_ten_minutes(stage: Stage) -> None:
     _share(stage, 600)
 
 
-def _hold_due(stage: Stage, slots: dict[str, float]) -> None:
-    stage.wait(4)
-    since = now()
-    time.sleep(20)
-    stage.recorder.mark("due", since=since, slots=slots)
-
-
 @scenario(tree=GROUPS_TREE)
 def leftovers(stage: Stage) -> None:
     """What a lane leaves goes to its sibling, and what a capped group leaves goes up the tree."""
@@ -64,9 +57,9 @@ def leftovers(stage: Stage) -> None:
     stage.store([stage.tasks.synthetic("web/search", 55_000) for _ in range(4)])
     for lane in ("batch", "web/ads"):
         stage.load.keep_backlog(lane, 150, (400, 1000))
-    _hold_due(stage, {"web/search": 4, "web/ads": 26, "batch": 10})
+    stage.hold_due({"web/search": 4, "web/ads": 26, "batch": 10})
     stage.apply(with_settings(GROUPS_TREE, "web", cap=16))
-    _hold_due(stage, {"web/search": 4, "web/ads": 12, "batch": 24})
+    stage.hold_due({"web/search": 4, "web/ads": 12, "batch": 24})
 
 
 @scenario(tree=PAIR_TREE)
@@ -74,11 +67,11 @@ def waking(stage: Stage) -> None:
     """A lane has the pool to itself, then another wakes, then weights change. Nothing is owed."""
     stage.found()
     stage.load.keep_backlog("early", 200, (400, 1000))
-    _hold_due(stage, {"early": 40})
+    stage.hold_due({"early": 40})
     stage.load.keep_backlog("late", 200, (400, 1000))
-    _hold_due(stage, {"early": 20, "late": 20})
+    stage.hold_due({"early": 20, "late": 20})
     stage.apply(with_settings(PAIR_TREE, "late", weight=3))
-    _hold_due(stage, {"early": 10, "late": 30})
+    stage.hold_due({"early": 10, "late": 30})
 
 
 @scenario(tree={"lanes": {"huge": {"weight": 3600}, "tiny": {"weight": 1}}})

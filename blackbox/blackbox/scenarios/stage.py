@@ -18,6 +18,7 @@ from blackbox.tasks import Tasks
 from blackbox.timing import now, wait_until
 from blackbox.tree import leaf_shares
 
+MOST_PEERS_WITH_CLIENTS = 7
 TREE = {
     "lanes": {
         "batch": {"weight": 1},
@@ -34,12 +35,17 @@ class Scenario:
     peers: int
     tree: Json
     by_default: bool
+    # It needs the CPUs to itself, or would take them from others.
+    alone: bool
 
 
 def scenario(
-    peers: int = 5, tree: Json = TREE, by_default: bool = True
+    peers: int = 5, tree: Json = TREE, by_default: bool = True, alone: bool = False
 ) -> Callable[[Callable[["Stage"], None]], Scenario]:
-    return lambda story: Scenario(story.__name__.replace("_", "-"), story, peers, tree, by_default)
+    def name_it(story: Callable[["Stage"], None]) -> Scenario:
+        return Scenario(story.__name__.replace("_", "-"), story, peers, tree, by_default, alone)
+
+    return name_it
 
 
 class Stage:
@@ -51,7 +57,7 @@ class Stage:
         self.rng = random.Random(seed)
         self.lanes = list(leaf_shares(scenario.tree))
         self.recorder = Recorder(folder / "record.jsonl")
-        self.pool = Pool(build, folder, self.recorder, scenario.peers)
+        self.pool = Pool(build, folder, self.recorder, scenario.peers, scenario.tree)
         effects_file = folder / "effects"
         effects_file.touch()
         effects_file.chmod(0o666)
@@ -78,16 +84,28 @@ class Stage:
         for probe in self._probes:
             probe.join()
         self.load.finish(HEAL_S)
+        self._record_starts()
+        self.recorder.mark("finished")
         self.pool.kill(*self.pool.peers)
         # A killed peer's helpers need a moment to remove its cgroups.
         time.sleep(1)
         shutil.rmtree(self.folder / "disks", ignore_errors=True)
 
-    def found(self, founders: list[Peer] | None = None) -> None:
-        """Founds the pool, with clients that only watch."""
-        self.pool.found(self._scenario.tree, founders or self.pool.peers)
-        self.load = Load(self.pool.client, self.pool.urls, self.tasks, self._seed)
-        self.load.watch(self.lanes)
+    def _record_starts(self) -> None:
+        for effect in self.tasks.effects():
+            self.recorder.add(effect)
+        stored = self.load.stored()
+        for peer in self.pool.peers:
+            for start in peer.logged_starts():
+                if start.id in stored:
+                    self.recorder.add(start)
+
+    def found(self, founders: list[Peer] | None = None, only_lane: str = "") -> None:
+        """Founds the pool, with clients that only watch: all results, or `only_lane`'s."""
+        self.pool.found(founders or self.pool.peers)
+        urls = self.pool.urls[:MOST_PEERS_WITH_CLIENTS]
+        self.load = Load(self.pool.client, urls, self.tasks, self._seed, only_lane)
+        self.load.watch([only_lane] if only_lane else self.lanes)
 
     def begin(self) -> None:
         """Founds the pool, and lets the usual mix of clients run for a while."""
@@ -178,6 +196,13 @@ class Stage:
         since = now()
         self.probe(peers, self.lanes, seconds, every_s=0.25)
         self.recorder.mark("minority", since=since, urls=[peer.url for peer in peers])
+
+    def hold_due(self, slots: dict[str, float], after_s: float = 4) -> None:
+        """Waits while each lane should use that many slots."""
+        self.wait(after_s)
+        since = now()
+        time.sleep(20)
+        self.recorder.mark("due", since=since, slots=slots)
 
     def probe(self, peers: list[Peer], lanes: list[str], seconds: float, every_s: float) -> None:
         """Sends to every lane on a schedule, so that a reply that hangs delays no other."""
