@@ -21,6 +21,17 @@ final class Accuser {
   /** Hundreds may see one refusal, and each report can cost a new link, so most wait this long. */
   private static final long BYSTANDER_WAIT_MS = 300;
 
+  /** A needed member whose answer is this late has its process probed. */
+  private static final long PROBE_AFTER_MS = 450;
+
+  /**
+   * A probe waits for no backlog of the protocol, so it is given this long and only a small part of
+   * the patience that the backlog has earned.
+   */
+  private static final long PROBE_WAIT_MS = 450;
+
+  private static final int PROBE_SHARE_OF_PATIENCE = 4;
+
   private final Self self;
   private final Strain strain;
   private final Consumer<Petition> submit;
@@ -46,7 +57,19 @@ final class Accuser {
 
   private long answerOverdueMs(WatchedLink link) {
     boolean awaited = link.owesAnswer() && link.everConfirmed();
-    return awaited ? lateMs(link.answerDueAtMs()) + NEEDED_HEAD_START_MS : 0;
+    if (!awaited) {
+      return 0;
+    }
+    return Math.max(lateMs(link.answerDueAtMs()) + NEEDED_HEAD_START_MS, probeOverdueMs(link));
+  }
+
+  /** Patience is for the slow. A process that does not even shake hands has stopped. */
+  private long probeOverdueMs(WatchedLink link) {
+    if (!link.owesProbe()) {
+      return 0;
+    }
+    long waitedMs = self.nowMs() - Math.max(link.probedAtMs(), strain.awakeSinceMs());
+    return ACCUSE_AFTER_MS + waitedMs - PROBE_WAIT_MS - strain.patienceMs() / PROBE_SHARE_OF_PATIENCE;
   }
 
   private long lateMs(long dueAtMs) {
@@ -56,6 +79,10 @@ final class Accuser {
   private void inspect(WatchedLink link, long overdueMs) {
     long nowMs = self.nowMs();
     boolean needed = link.neededSince(nowMs - NEED_LIFE_MS) && link.owesAnswer();
+    if (needed && link.probeDue(nowMs - PROBE_AFTER_MS)) {
+      link.probeBegan(nowMs);
+      self.probe(link.member().address(), _ -> link.probeEnded());
+    }
     if (link.refused() && nowMs - link.refusedAtMs() >= BYSTANDER_WAIT_MS) {
       accuse(link, Evidence.REFUSED);
     } else if (overdueMs < ACCUSE_AFTER_MS) {

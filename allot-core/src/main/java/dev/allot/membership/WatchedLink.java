@@ -25,6 +25,9 @@ final class WatchedLink {
   /** When it was first asked for an answer that it still owes. */
   private long askedAtMs = NEVER;
 
+  private long probedAtMs = NEVER;
+  private boolean probing;
+
   WatchedLink(Member member, long dueAtMs) {
     this.member = member;
     this.dueAtMs = dueAtMs;
@@ -99,6 +102,29 @@ final class WatchedLink {
   /** When the answer that it owes was due, given how much longer it last asked to be given. */
   long answerDueAtMs() {
     return askedAtMs + Math.max(0, requireNonNull(last).nextInMs() - PERIOD_MS);
+  }
+
+  /** Whether it has owed an answer since that time, and has not been probed for it. */
+  boolean probeDue(long askedByMs) {
+    return everConfirmed() && owesAnswer() && askedAtMs <= askedByMs && !probing && probedAtMs < askedAtMs;
+  }
+
+  void probeBegan(long nowMs) {
+    probedAtMs = nowMs;
+    probing = true;
+  }
+
+  void probeEnded() {
+    probing = false;
+  }
+
+  /** Whether the probe that the owed answer set off is still out. */
+  boolean owesProbe() {
+    return probing && probedAtMs >= askedAtMs;
+  }
+
+  long probedAtMs() {
+    return probedAtMs;
   }
 
   void neededAt(long nowMs) {
