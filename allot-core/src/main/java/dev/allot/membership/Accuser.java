@@ -69,7 +69,10 @@ final class Accuser {
       return 0;
     }
     long waitedMs = self.nowMs() - Math.max(link.probedAtMs(), strain.awakeSinceMs());
-    return ACCUSE_AFTER_MS + waitedMs - PROBE_WAIT_MS - strain.patienceMs() / PROBE_SHARE_OF_PATIENCE;
+    return ACCUSE_AFTER_MS
+        + waitedMs
+        - PROBE_WAIT_MS
+        - strain.patienceMs() / PROBE_SHARE_OF_PATIENCE;
   }
 
   private long lateMs(long dueAtMs) {

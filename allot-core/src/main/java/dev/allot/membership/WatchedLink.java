@@ -106,7 +106,11 @@ final class WatchedLink {
 
   /** Whether it has owed an answer since that time, and has not been probed for it. */
   boolean probeDue(long askedByMs) {
-    return everConfirmed() && owesAnswer() && askedAtMs <= askedByMs && !probing && probedAtMs < askedAtMs;
+    return everConfirmed()
+        && owesAnswer()
+        && askedAtMs <= askedByMs
+        && !probing
+        && probedAtMs < askedAtMs;
   }
 
   void probeBegan(long nowMs) {

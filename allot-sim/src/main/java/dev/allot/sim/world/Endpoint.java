@@ -119,6 +119,10 @@ final class Endpoint implements Network {
       return null;
     }
     machine.traffic().linksOpened++;
+    for (Observer observer : world.observers()) {
+      observer.shookHands(machine);
+      observer.shookHands(target);
+    }
     long cpuMicros = fabric.handshakeCpuMicros();
     long openAtMicros =
         Math.max(loop.occupy(cpuMicros), far.loop.occupy(cpuMicros)) + fabric.handshakeMicros();

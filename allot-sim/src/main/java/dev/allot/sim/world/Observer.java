@@ -22,6 +22,9 @@ public interface Observer {
   /** A message was handed to the network, which may still lose it. */
   default void sent(Machine from, Address to, Envelope envelope) {}
 
+  /** The machine is one end of a new link, which opens once both ends are free. */
+  default void shookHands(Machine machine) {}
+
   /** A write to the store became durable, by a sync or by surviving a crash. */
   default void durable(Machine machine, List<Mutation> write) {}
 

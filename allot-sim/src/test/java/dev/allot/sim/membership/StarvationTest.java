@@ -12,6 +12,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Peers that are short of CPU, and how they are told from stopped ones. Times are simulated. */
 class StarvationTest {
   private static final long SECOND_MICROS = 1_000_000;
+  private static final int OWNER = 7;
 
   @ParameterizedTest
   @ValueSource(ints = {3, 5, 100})
@@ -77,5 +78,47 @@ class StarvationTest {
     pool.settlesWithinMs(5000);
     assertThat(pool.agreement.suspicions()).isPositive();
     assertThat(pool.agreement.removed()).isEmpty();
+  }
+
+  @Test
+  void aNeededMemberThatStopsInAWaryPoolIsSuspectWithinThreeSeconds() {
+    Pool pool = waryPoolThatNeeds(OWNER);
+    List<PeerId> needed = pool.ids(List.of(pool.machine(OWNER)));
+
+    pool.machine(OWNER).pause();
+
+    pool.withinMs(3000, () -> Pool.suspects(pool.latest(), needed));
+  }
+
+  @Test
+  void aNeededMemberThatIsOnlyBusyInAWaryPoolIsNotSuspected() {
+    Pool pool = waryPoolThatNeeds(OWNER);
+
+    pool.machine(OWNER).occupyMicros(3 * SECOND_MICROS);
+    pool.world.runForMs(10_000);
+
+    assertThat(pool.agreement.suspicions()).isZero();
+  }
+
+  /** Every peer has just stalled, and two of them depend on the one at this index. */
+  private static Pool waryPoolThatNeeds(int index) {
+    Pool pool = Pool.running(6, 20);
+    pool.machines().forEach(machine -> machine.occupyMicros(2 * SECOND_MICROS));
+    pool.world.runForMs(2500);
+    PeerId needed = pool.host(pool.machine(index)).id();
+    for (Machine replica : List.of(pool.machine(index + 1), pool.machine(index + 2))) {
+      replica.run(() -> pool.host(replica).keeper().need(needed));
+    }
+    pool.world.runForMs(500);
+    return pool;
+  }
+
+  @Test
+  void aCrowdThatStartsAtTenPeersACoreLosesNobody() {
+    CrowdedStart.Outcome outcome = CrowdedStart.run(3, 400, 10, 90_000);
+
+    assertThat(outcome.removed()).isZero();
+    assertThat(outcome.allMembersMs()).isLessThan(120_000);
+    assertThat(outcome.epochs()).isLessThan(150);
   }
 }
