@@ -285,13 +285,12 @@ final class Chair implements Election.Question {
                 unanswered(answers)));
   }
 
-  /** Returns whether this voter is one of those that do. */
-  boolean keepLinksWarm() {
-    List<Member> voters = self.view().voters();
-    boolean chairs = voters.stream().limit(WARM_CHAIRS).anyMatch(v -> v.id().equals(self.id()));
-    if (chairs) {
-      voters.forEach(voter -> self.warm(voter.address()));
-    }
-    return chairs;
+  /** Whether this peer is one of the {@link #WARM_CHAIRS}. */
+  boolean warm() {
+    return self.view().voters().stream().limit(WARM_CHAIRS).anyMatch(v -> v.id().equals(self.id()));
+  }
+
+  void membersChanged() {
+    self.keepLinksTo(warm() ? self.view().voters() : List.of());
   }
 }

@@ -61,7 +61,7 @@ final class Installer {
     parts.witnesses.membersChanged();
     parts.watch.membersChanged();
     parts.doorman.viewChanged();
-    parts.chair.keepLinksWarm();
+    parts.chair.membersChanged();
     parts.joiner.rememberContacts();
   }
 

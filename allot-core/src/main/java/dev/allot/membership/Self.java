@@ -7,6 +7,7 @@ import dev.allot.env.Context;
 import dev.allot.env.Loop;
 import dev.allot.env.PeerConfig;
 import dev.allot.env.PeerId;
+import dev.allot.env.StandingLinks;
 import dev.allot.view.AgreedView;
 import dev.allot.view.Member;
 import java.util.List;
@@ -20,6 +21,7 @@ final class Self {
   private final PeerConfig config;
   private final VoterDisk disk;
   private final Consumer<MembershipMessage> inbox;
+  private final StandingLinks links;
   private @Nullable AgreedView view;
   private @Nullable Member member;
   private boolean seated;
@@ -31,6 +33,7 @@ final class Self {
     this.config = config;
     this.disk = disk;
     this.inbox = inbox;
+    links = new StandingLinks(context);
   }
 
   PeerId id() {
@@ -134,10 +137,8 @@ final class Self {
     send(address, PeerId.ANY, message);
   }
 
-  void warm(Address address) {
-    if (!address.equals(address())) {
-      context.network().warm(address);
-    }
+  void keepLinksTo(List<Member> members) {
+    links.keep(members.stream().map(Member::address).filter(to -> !to.equals(address())).toList());
   }
 
   void probe(Address address, Consumer<Boolean> running) {

@@ -70,7 +70,7 @@ public final class ViewKeeper implements Membership {
     parts.standing.tick();
     ticks++;
     watchSuspects(elapsedMs);
-    if (ticks % CHORE_TICKS == 0 && parts.chair.keepLinksWarm()) {
+    if (ticks % CHORE_TICKS == 0 && parts.chair.warm()) {
       parts.doorman.beckonMissingSeeds();
     }
   }

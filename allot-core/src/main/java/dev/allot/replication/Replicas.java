@@ -8,6 +8,7 @@ import dev.allot.env.Address;
 import dev.allot.env.Context;
 import dev.allot.env.DiskException;
 import dev.allot.env.PeerId;
+import dev.allot.env.StandingLinks;
 import dev.allot.membership.Membership;
 import dev.allot.view.Member;
 import dev.allot.view.ReplicaSet;
@@ -21,13 +22,13 @@ import org.jspecify.annotations.Nullable;
 /** Routes views, messages and disk faults to this incarnation's shards. */
 public final class Replicas implements Replication {
   private static final int PROPOSAL_TICKS = 500 / Term.TICK_MS;
-  private static final int WARM_TICKS = 5000 / Term.TICK_MS;
 
   private final Context context;
   private final Membership membership;
   private final Fitness fitness;
   private final GroupCommit disk;
   private final Site site;
+  private final StandingLinks links;
   private final List<Holding> holdings = new ArrayList<>();
   private @Nullable View view;
   private boolean ticking;
@@ -39,6 +40,7 @@ public final class Replicas implements Replication {
     this.membership = membership;
     this.fitness = new Fitness(context);
     this.disk = new GroupCommit(context, this::diskFaulted);
+    this.links = new StandingLinks(context);
     Outbox outbox = new Outbox(context);
     HistoryPacer pacer = new HistoryPacer(context.loop());
     this.site =
@@ -58,6 +60,7 @@ public final class Replicas implements Replication {
     fitness.setBenched(later.shards().benched().contains(context.self()));
     holdings.forEach(holding -> holding.setView(later));
     advance();
+    links.keep(new ShardOverview(later).setMates(context.self()));
   }
 
   @Override
@@ -200,12 +203,6 @@ public final class Replicas implements Replication {
     if (ticks % PROPOSAL_TICKS == 0) {
       proposeAboutOwnDisk();
       makeRoom();
-    }
-    if (ticks % WARM_TICKS == 1) {
-      // So that a failover does not begin with a handshake.
-      new ShardOverview(requireNonNull(view))
-          .setMates(context.self())
-          .forEach(context.network()::warm);
     }
     keepTicking();
   }

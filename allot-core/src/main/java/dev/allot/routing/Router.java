@@ -3,12 +3,15 @@ package dev.allot.routing;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.hash.Hashing;
+import dev.allot.env.Address;
 import dev.allot.env.Context;
 import dev.allot.env.Message;
 import dev.allot.env.PeerId;
+import dev.allot.env.StandingLinks;
 import dev.allot.view.Member;
 import dev.allot.view.View;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.function.BiConsumer;
 
@@ -22,21 +25,19 @@ public final class Router {
    */
   private static final int MAX_HOPS = 2;
 
-  /** Well within the time for which the network keeps an unused link. */
-  private static final long WARM_MS = 20_000;
-
   private final Context context;
   private final BiConsumer<PeerId, Message> local;
   private final Set<PeerId> owners = new LinkedHashSet<>();
+  private final StandingLinks links;
   private View view;
 
   public Router(Context context, View view, BiConsumer<PeerId, Message> local) {
     this.context = context;
     this.local = local;
     this.view = view;
+    links = new StandingLinks(context);
     findOwners();
-    warmLinks();
-    context.loop().everyMs(WARM_MS, this::warmLinks);
+    links.keep(nextHopsToOwners());
   }
 
   public void viewChanged(View next) {
@@ -44,8 +45,8 @@ public final class Router {
     view = next;
     if (moved) {
       findOwners();
-      warmLinks();
     }
+    links.keep(nextHopsToOwners());
   }
 
   public View view() {
@@ -128,13 +129,13 @@ public final class Router {
     }
   }
 
-  /** A handshake costs more than a whole start, so no task should be the first to need a link. */
-  private void warmLinks() {
-    owners.stream()
+  private List<Address> nextHopsToOwners() {
+    return owners.stream()
         .map(this::nextHop)
         .distinct()
         .filter(peer -> !peer.equals(context.self()) && answers(peer))
-        .forEach(peer -> context.network().warm(requireNonNull(view.member(peer)).address()));
+        .map(peer -> requireNonNull(view.member(peer)).address())
+        .toList();
   }
 
   private void findOwners() {
