@@ -71,6 +71,9 @@ final class FakePool {
   boolean refusing;
   boolean split;
 
+  /** The feed is still passing over others' results. */
+  boolean passingOver;
+
   private final FakeDriver driver;
   private final Bug bug;
   private final int slots;
@@ -242,6 +245,10 @@ final class FakePool {
   }
 
   void results(String lane, String after, long waitMs, Reply<ResultPage> answer) {
+    if (passingOver) {
+      answer.ok(new ResultPage(List.of(), "0", null, true));
+      return;
+    }
     List<Task> page =
         feed.subList(after == null ? 0 : Integer.parseInt(after), feed.size()).stream()
             .filter(task -> lane == null || task.lane().equals(lane))

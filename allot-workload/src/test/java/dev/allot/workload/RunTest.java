@@ -86,6 +86,17 @@ class RunTest {
   }
 
   @Test
+  void theLoadWaitsUntilTheFeedIsPastEarlierResults() {
+    FakeDriver driver = driver(1, BACKLOG, "");
+    long passedAtMicros = driver.nowMicros() + 20_000_000;
+    driver.pool.passingOver = true;
+    driver.afterMicros(20_000_000, () -> driver.pool.passingOver = false);
+
+    assertThat(driver.runAndJudge().violations()).isEmpty();
+    assertThat(driver.run.history().originMicros()).isGreaterThan(passedAtMicros);
+  }
+
+  @Test
   void saysSoWhenAFaultFindsTooFewPeers() {
     String faults =
         """

@@ -72,8 +72,8 @@ final class Feed {
 
   private void take(ResultPage page) {
     cursor = page.next();
+    caughtUp |= page.endsListing();
     if (page.tasks().isEmpty()) {
-      caughtUp = true;
       pagesLeft = 0; // The peer may be cut off in a way that the load does not know of.
     }
     if (page.tasks().size() >= LARGE_PAGE) {
