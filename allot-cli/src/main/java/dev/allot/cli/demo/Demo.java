@@ -1,11 +1,8 @@
 package dev.allot.cli.demo;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.Objects.requireNonNullElse;
 
 import dev.allot.api.Lanes;
-import dev.allot.api.LedgerReport;
-import dev.allot.api.Result;
 import dev.allot.api.ResultPage;
 import dev.allot.api.Submission;
 import dev.allot.api.Task;
@@ -14,10 +11,7 @@ import dev.allot.bench.pool.LocalPeer;
 import dev.allot.bench.pool.LocalPool;
 import dev.allot.bench.pool.LocalPoolException;
 import dev.allot.bench.pool.PeerSpec;
-import dev.allot.cli.output.LaneShares;
-import dev.allot.cli.output.LedgerText;
 import dev.allot.cli.output.Progress;
-import dev.allot.cli.output.Table;
 import dev.allot.cli.output.Text;
 import dev.allot.client.AllotClient;
 import dev.allot.client.ClientConfig;
@@ -31,7 +25,6 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** Two teams fill a pool, a peer is killed, and the promises are checked from the client's side. */
@@ -70,19 +63,11 @@ public final class Demo {
     long backloggedFromMs = System.currentTimeMillis();
     List<Task> results = collect(client, accepted.size());
 
-    printShares(results, backloggedFromMs);
-    boolean oneResultEach = printResults(accepted, results);
-    LedgerReport ledger = client.ledger();
-    say("\nThe ledger, merged from the peers that are left:");
-    LedgerText.print(ledger, out);
-    long chargedMs = results.stream().mapToLong(task -> resultOf(task).chargedMs()).sum();
-    say(
-        "The results' charges add up to "
-            + Text.seconds(chargedMs)
-            + ", which "
-            + (chargedMs == ledger.spentMs() ? "equals" : "DIFFERS FROM")
-            + " what was spent.");
-    return oneResultEach && LedgerText.isConserved(ledger) && chargedMs == ledger.spentMs();
+    var findings = new Findings(results, out);
+    findings.printShares(LANES, backloggedFromMs, nearlyOutOfWorkAtMs(results, backloggedFromMs));
+    boolean oneResultEach = findings.printResults(accepted);
+    boolean balanced = findings.printLedger(client.ledger());
+    return oneResultEach && balanced;
   }
 
   private static Set<String> submit(AllotClient client) {
@@ -127,69 +112,15 @@ public final class Demo {
             + ", a founder, with SIGKILL. Its tasks run again once the others remove it.");
   }
 
-  /**
-   * Shares mean something only while both teams have work, so the window ends before either runs
-   * out.
-   */
-  private void printShares(List<Task> results, long fromMs) {
-    long toMs =
-        results.stream()
-            .filter(task -> task.lane().equals(HEAVY))
-            .mapToLong(task -> resultOf(task).finishedAtMs())
-            .sorted()
-            .limit(TASKS_PER_TEAM * 4 / 5)
-            .max()
-            .orElse(fromMs);
-    Map<String, Long> serviceMs =
-        results.stream()
-            .collect(
-                Collectors.groupingBy(
-                    Task::lane,
-                    Collectors.summingLong(task -> overlapMs(resultOf(task), fromMs, toMs))));
-    double totalMs = serviceMs.values().stream().mapToLong(Long::longValue).sum();
-
-    say(
-        "\nShares over "
-            + Text.decimal((toMs - fromMs) / 1000.0)
-            + " s in which both teams had work waiting:");
-    var table = new Table("TEAM", ">WEIGHT", ">DUE", ">RECEIVED", ">SLOT-SECONDS");
-    for (LaneShares.Share share : LaneShares.of(LANES).values()) {
-      long ms = serviceMs.getOrDefault(share.path(), 0L);
-      table.add(
-          share.path(),
-          Text.weight(share.node().weight()),
-          Text.percent(share.fraction()),
-          Text.percent(ms / totalMs),
-          Text.seconds(ms));
-    }
-    table.print(out);
-  }
-
-  private boolean printResults(Set<String> accepted, List<Task> results) {
-    Set<String> finished = results.stream().map(Task::id).collect(Collectors.toSet());
-    long succeeded = results.stream().filter(task -> task.state() == Task.State.SUCCEEDED).count();
-    long missing = accepted.stream().filter(id -> !finished.contains(id)).count();
-    int duplicates = results.size() - finished.size();
-    var table = new Table("", ">TASKS");
-    table.add("accepted", Text.count(accepted.size()));
-    table.add("succeeded", Text.count(succeeded));
-    table.add(
-        "placed again after the crash",
-        Text.count(results.stream().filter(task -> task.attempts() > 1).count()));
-    table.add("without a result", Text.count(missing));
-    table.add("with two results", Text.count(duplicates));
-    say("\nResults:");
-    table.print(out);
-    return missing == 0 && duplicates == 0 && succeeded == accepted.size();
-  }
-
-  private static long overlapMs(Result run, long fromMs, long toMs) {
-    long startMs = requireNonNullElse(run.startedAtMs(), run.finishedAtMs());
-    return Math.max(0, Math.min(run.finishedAtMs(), toMs) - Math.max(startMs, fromMs));
-  }
-
-  private static Result resultOf(Task task) {
-    return requireNonNull(task.result());
+  /** Shares mean something only while both teams have work, and the heavy one runs out first. */
+  private static long nearlyOutOfWorkAtMs(List<Task> results, long fromMs) {
+    return results.stream()
+        .filter(task -> task.lane().equals(HEAVY))
+        .mapToLong(task -> requireNonNull(task.result()).finishedAtMs())
+        .sorted()
+        .limit(TASKS_PER_TEAM * 4 / 5)
+        .max()
+        .orElse(fromMs);
   }
 
   private void say(String line) {
