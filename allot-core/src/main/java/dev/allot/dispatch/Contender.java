@@ -37,6 +37,10 @@ final class Contender {
   List<Lane> caps = List.of();
 
   boolean paused;
+
+  /** Whether it leaves free slots unused, so that the peers have time for a lane that is behind. */
+  boolean braked;
+
   Standing standing = new Standing(Urgency.BORROW, 0);
 
   /** The slots that it could start now: none if it is paused or held back. */
@@ -50,6 +54,7 @@ final class Contender {
   private long othersDemand;
   private long reportedDemand;
   private long reportedServiceMs;
+  private long tickedServiceMs;
   private long busyAtMs;
   private long overShareAtMs;
 
@@ -59,6 +64,7 @@ final class Contender {
     this.clock = clock;
     this.rush = rush;
     othersDemand = clock.demand();
+    tickedServiceMs = holder.serviceMs();
     busyAtMs = nowMs;
     overShareAtMs = nowMs - PROMPT_AFTER_MS;
     follow(tree);
@@ -72,9 +78,14 @@ final class Contender {
 
   /** Call it once the lane's clock has advanced. */
   void tick(long nowMs, long elapsedMs) {
-    holder.transit().advance(elapsedMs, holder.runningSlots());
+    long newServiceMs = holder.serviceMs() - tickedServiceMs;
+    tickedServiceMs += newServiceMs;
+    holder.transit().advance(elapsedMs, holder.runningSlots(), newServiceMs);
     othersDemand = clock.demandBesides(shard.id());
-    if (reportedDemand > 0) {
+    if (!clock.poolFull()) {
+      // Short tasks can come and go between reports, which then show no demand.
+      holder.accrueDue((double) newServiceMs);
+    } else if (reportedDemand > 0) {
       holder.accrueDue(
           clock.serviceShare() * elapsedMs * reportedDemand / (reportedDemand + othersDemand));
     }
@@ -104,16 +115,10 @@ final class Contender {
             : Math.floor(target);
     holder.purse().holdDeposits(Math.clamp((long) whole - running, 0, waitingSlots));
     standing = Standing.of(running, target, rate, holder.purse().deposits() > 0, prompt);
-    if (heldBack(running, congested)) {
+    braked = running + 1 > clock.claimLimit() * part;
+    if (braked || running * clock.holderCount() > rush.limit(holder.lane())) {
       waitingSlots = 0;
     }
-  }
-
-  /** Whether its next task must wait, though a slot may be free. */
-  private boolean heldBack(long running, boolean congested) {
-    boolean takesOthersTime =
-        congested && standing.urgency() == Urgency.BORROW && clock.aheadOfAnother();
-    return takesOthersTime || running * clock.holderCount() > rush.limit(holder.lane());
   }
 
   /**
@@ -178,6 +183,7 @@ final class Contender {
         reportedServiceMs,
         clock.lagMs(),
         clock.starved() && waitsForParticularPeers(),
-        holder.waitingTasks());
+        holder.waitingTasks(),
+        holder.transit().meanRunMs());
   }
 }

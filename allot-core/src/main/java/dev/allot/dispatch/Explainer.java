@@ -75,6 +75,13 @@ final class Explainer {
   private static Explanation explainPlaceInLine(
       Contender contender, Lane lane, long running, long ahead, long eligible) {
     double due = contender.clock.rate();
+    if (contender.braked) {
+      return say(
+          Explanation.Cause.OVER_SHARE,
+          "The peers cannot keep up, and lane %s is ahead of one that they hold up. About %d of its tasks are ahead of this one.",
+          lane.path(),
+          ahead);
+    }
     if (contender.standing.urgency() == Urgency.BORROW && running > due) {
       return say(
           Explanation.Cause.OVER_SHARE,

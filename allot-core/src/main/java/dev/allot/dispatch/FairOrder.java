@@ -21,6 +21,7 @@ final class FairOrder {
   private final Map<Integer, LaneClock> clocks = new LinkedHashMap<>();
   private final Map<Shard, List<Contender>> contenders = new LinkedHashMap<>();
   private final Rush rush = new Rush();
+  private final Congestion congestion;
   private PoolLoad load;
   private int poolSlots;
   private long tickedAtMs;
@@ -29,7 +30,8 @@ final class FairOrder {
   FairOrder(Loop loop, Board board, View view) {
     this.loop = loop;
     this.board = board;
-    load = new PoolLoad(view.charter().lanes(), board);
+    congestion = new Congestion(loop, view.shards().count());
+    load = new PoolLoad(view.charter().lanes(), board, congestion, view.slots());
     widestPeerSlots = widestPeerSlots(view);
     poolSlots = view.slots();
     tickedAtMs = loop.nowMs();
@@ -54,7 +56,7 @@ final class FairOrder {
     poolSlots = view.slots();
     LaneTree tree = view.charter().lanes();
     if (tree.version() != load.tree().version()) {
-      load = new PoolLoad(tree, board);
+      load = new PoolLoad(tree, board, congestion, poolSlots);
       rush.end();
       contenders.values().forEach(list -> list.forEach(contender -> contender.follow(tree)));
     }
@@ -106,7 +108,7 @@ final class FairOrder {
     long nowMs = loop.nowMs();
     long elapsedMs = nowMs - tickedAtMs;
     tickedAtMs = nowMs;
-    load = new PoolLoad(load.tree(), board);
+    load = new PoolLoad(load.tree(), board, congestion, poolSlots);
     rush.tick(nowMs);
     BitSet held = new BitSet();
     contenders

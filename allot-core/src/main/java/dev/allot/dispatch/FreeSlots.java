@@ -20,12 +20,8 @@ final class FreeSlots {
   /** A slot, and when it came. */
   record Loan(Slot slot, long sinceMs) {}
 
-  /**
-   * A worker with at least one slot here.
-   *
-   * @param cold it has just joined, and is slow to start a task
-   */
-  record Lender(Member peer, boolean cold, Deque<Loan> loans) {
+  /** A worker with at least one slot here. */
+  record Lender(Member peer, Deque<Loan> loans) {
     Slot first() {
       return loans.getFirst().slot();
     }
@@ -39,8 +35,8 @@ final class FreeSlots {
     return ring.values();
   }
 
-  void add(Member peer, boolean cold, Loan loan) {
-    ring.computeIfAbsent(peer.id().bits(), _ -> new Lender(peer, cold, new ArrayDeque<>()))
+  void add(Member peer, Loan loan) {
+    ring.computeIfAbsent(peer.id().bits(), _ -> new Lender(peer, new ArrayDeque<>()))
         .loans()
         .add(loan);
     count++;

@@ -30,6 +30,7 @@ final class LaneClock {
   private final double[] serviceSeenMs;
   private PoolLoad load;
   private double rate = Double.NaN;
+  private double claimLimit = Double.POSITIVE_INFINITY;
 
   /** For how much longer the lane may run over its rate, with no debt, on slots that were idle. */
   private long graceMs;
@@ -48,15 +49,18 @@ final class LaneClock {
   void advance(PoolLoad next, Board board, long nowMs, long elapsedMs) {
     load = next;
     rate = Double.NaN;
-    // Rates are in claimed slots, so service is brought to the same measure.
-    double serviceMs = newService(board, nowMs) / load.efficiency();
+    claimLimit = load.claimLimit(lane);
+    Congestion congestion = load.congestion();
+    // Rates are parts of the capacity, so service is brought to the same measure.
+    double serviceMs = newService(board, nowMs) / congestion.usualPart();
     if (demand() == 0 && Math.abs(lag.ms()) < 1) {
       graceMs = load.full() ? Math.max(0, graceMs - elapsedMs) : GRACE_MS;
       return;
     }
-    double dueMs = rate() * elapsedMs * (1 - load.driftMs(lane) / DRIFT_FADES_MS);
+    double pace = congestion.servedPart() / congestion.usualPart();
+    double dueMs = rate() * pace * elapsedMs * (1 - load.driftMs(lane) / DRIFT_FADES_MS);
     lag.approach(load.lagMs(lane, lag.ms()), elapsedMs);
-    boolean backlogged = demand() > rate() * load.efficiency();
+    boolean backlogged = demand() > rate() * congestion.servedPart();
     lag.advance(elapsedMs, dueMs, serviceMs, rate(), backlogged);
     if (!backlogged && load.full()) {
       lag.creditWaiting(elapsedMs, load.waiting(lane), rate());
@@ -138,11 +142,16 @@ final class LaneClock {
 
   /** The lane's share, in slots that really run. */
   double serviceShare() {
-    return load.share(lane) * load.efficiency();
+    return load.share(lane) * load.congestion().servedPart();
   }
 
-  boolean aheadOfAnother() {
-    return load.aheadOfAnother(lane);
+  boolean poolFull() {
+    return load.full();
+  }
+
+  /** The most slots that the lane should claim while the peers are the limit. */
+  double claimLimit() {
+    return claimLimit;
   }
 
   long lagMs() {
@@ -162,7 +171,8 @@ final class LaneClock {
       holders[i] = holder;
       if (posted != null && holder != null) {
         double serviceMs =
-            holder.serviceMs() + holder.running() * load.efficiency() * (nowMs - posted.heardAtMs);
+            holder.serviceMs()
+                + holder.running() * load.congestion().efficiency() * (nowMs - posted.heardAtMs);
         added += Double.isNaN(serviceSeenMs[i]) ? 0 : serviceMs - serviceSeenMs[i];
         serviceSeenMs[i] = serviceMs;
       }

@@ -1,5 +1,6 @@
 package dev.allot.dispatch;
 
+import dev.allot.fair.Brake;
 import dev.allot.fair.Shares;
 import dev.allot.lane.Lane;
 import dev.allot.lane.LaneTree;
@@ -11,20 +12,12 @@ import java.util.List;
  */
 public final class PoolLoad {
 
-  private static final double MIN_EFFICIENCY = 0.1;
-
-  /** Below this the peers are the limit, and an idle slot does not show that nobody wants more. */
-  private static final double SATURATED_EFFICIENCY = 0.8;
-
-  /** Lags closer than this, for each slot of share, are level. */
-  private static final double LEVEL_MS = 250;
-
   private final LaneTree tree;
   private final Total[] totals;
-  private final double efficiency;
+  private final Congestion congestion;
   private final Shares shares;
   private final double driftMs;
-  private final double furthestBehindMs;
+  private final Brake brake = new Brake();
 
   /** One lane, over its holders. */
   private static final class Total {
@@ -32,6 +25,7 @@ public final class PoolLoad {
     long waiting;
     long waitingTasks;
     double lagSumMs;
+    long longestMeanRunMs;
     int holders;
     boolean starved;
 
@@ -40,6 +34,7 @@ public final class PoolLoad {
       waiting += load.waiting();
       waitingTasks += load.waitingTasks();
       lagSumMs += (double) load.lagMs();
+      longestMeanRunMs = Math.max(longestMeanRunMs, load.meanRunMs());
       holders++;
       starved |= load.starved();
     }
@@ -49,34 +44,33 @@ public final class PoolLoad {
     }
   }
 
-  PoolLoad(LaneTree tree, Board board) {
+  PoolLoad(LaneTree tree, Board board, Congestion congestion, int poolSlots) {
     this.tree = tree;
     List<Board.Posted> shards = board.allAsHeard();
     totals = sumByLane(tree, shards);
-    efficiency = efficiencyOf(shards);
+    this.congestion = congestion;
+    congestion.hear(shards, poolSlots);
 
-    // Capacity is what owners really hold, so spare slots and slots out of reach are due to nobody.
-    double capacity = board.notices().stream().mapToInt(notice -> notice.report.idleSlots()).sum();
+    // Under congestion most slots are on their way between owners, and no count of them is steady.
+    double capacity = congestion.inPool() ? poolSlots : heldSlots(board);
+
+    // Shares are of service. A lane is content only if all of its tasks could be really running.
     double[] demand = new double[tree.size()];
-    for (int lane = 0; lane < demand.length; lane++) {
-      capacity += (double) totals[lane].running;
-      // Shares are of service. A lane is content only if all of its tasks could be really running.
-      demand[lane] = totals[lane].usableSlots() / efficiency;
-    }
+    Arrays.setAll(demand, lane -> totals[lane].usableSlots() / congestion.servedPart());
     shares = new Shares(tree, demand, Math.max(1, capacity));
 
     double lagMs = 0;
     double slots = 0;
-    double furthestMs = Double.NEGATIVE_INFINITY;
     for (int lane = 0; lane < tree.size(); lane++) {
       if (competes(lane)) {
         lagMs += lagMs(lane, 0);
         slots += shares.share(lane);
-        furthestMs = Math.max(furthestMs, behindMs(lane));
+        if (congestion.slows(tree.get(lane))) {
+          brake.waitFor(behindMs(lane), (double) totals[lane].longestMeanRunMs);
+        }
       }
     }
     driftMs = slots > 0 ? lagMs / slots : 0;
-    furthestBehindMs = furthestMs;
   }
 
   public long running(int lane) {
@@ -97,16 +91,15 @@ public final class PoolLoad {
 
   /** Whether lanes ask for more than the pool can give. */
   boolean full() {
-    return shares.shortOfDemand(Lane.ROOT) || (efficiency < SATURATED_EFFICIENCY && !idle());
+    return shares.shortOfDemand(Lane.ROOT) || (congestion.inPool() && !idle());
   }
 
   boolean idle() {
     return shares.share(Lane.ROOT) == 0;
   }
 
-  /** The part of claimed slot-time that is not lost to congestion. */
-  double efficiency() {
-    return efficiency;
+  Congestion congestion() {
+    return congestion;
   }
 
   LaneTree tree() {
@@ -131,9 +124,12 @@ public final class PoolLoad {
     return competes(lane) ? driftMs : 0;
   }
 
-  /** Whether some lane that wants more than its share is clearly further behind than this one. */
-  boolean aheadOfAnother(int lane) {
-    return behindMs(lane) + LEVEL_MS < furthestBehindMs;
+  /** The most slots that a lane should claim, for the sake of those that congestion holds up. */
+  double claimLimit(int lane) {
+    long meanRunMs = totals[lane].longestMeanRunMs;
+    return competes(lane) && meanRunMs > 0
+        ? shares.share(lane) * brake.limit(behindMs(lane), (double) meanRunMs)
+        : Double.POSITIVE_INFINITY;
   }
 
   private double behindMs(int lane) {
@@ -149,6 +145,12 @@ public final class PoolLoad {
     return lane < totals.length ? totals[lane] : new Total();
   }
 
+  /** What owners really hold, so that spare slots and slots out of reach are due to nobody. */
+  private long heldSlots(Board board) {
+    return board.notices().stream().mapToLong(notice -> notice.report.idleSlots()).sum()
+        + Arrays.stream(totals).mapToLong(total -> total.running).sum();
+  }
+
   private static Total[] sumByLane(LaneTree tree, List<Board.Posted> shards) {
     Total[] totals = new Total[tree.size()];
     Arrays.setAll(totals, _ -> new Total());
@@ -160,15 +162,5 @@ public final class PoolLoad {
       }
     }
     return totals;
-  }
-
-  private static double efficiencyOf(List<Board.Posted> shards) {
-    double claimedSlots = 1;
-    double transitSlots = 0;
-    for (Board.Posted posted : shards) {
-      claimedSlots += posted.load.claimedSlots();
-      transitSlots += posted.load.transitSlots();
-    }
-    return Math.max(MIN_EFFICIENCY, 1 - transitSlots / claimedSlots);
   }
 }

@@ -61,9 +61,11 @@ final class Reporter {
     List<ShardLoad.LaneLoad> lanes = new ArrayList<>();
     double claimedSlots = 0;
     double transitSlots = 0;
+    double servedSlots = 0;
     for (Contender contender : order.of(shard)) {
       claimedSlots += contender.holder.transit().claimedSlots();
       transitSlots += contender.holder.transit().congestedSlots();
+      servedSlots += contender.holder.transit().servedSlots();
       ShardLoad.LaneLoad load = contender.report(nowMs);
       if (load != null) {
         lanes.add(load);
@@ -80,7 +82,8 @@ final class Reporter {
         (float) transitSlots,
         lanes,
         permits.wants(shard),
-        router.view().charter().lanes().version());
+        router.view().charter().lanes().version(),
+        servedSlots);
   }
 
   private List<Want> wants() {

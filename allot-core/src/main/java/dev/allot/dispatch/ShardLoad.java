@@ -14,6 +14,7 @@ import java.util.List;
  * @param transitSlots of those, the mean that congestion kept on their way to or from a worker
  * @param lanesVersion the version of the tree, and so of the caps, that it follows
  * @param lanes those with work, or that had some a moment ago
+ * @param servedSlots the mean that have really run lately
  */
 public record ShardLoad(
     int shard,
@@ -24,9 +25,14 @@ public record ShardLoad(
     double transitSlots,
     List<LaneLoad> lanes,
     List<PermitWant> permitWants,
-    long lanesVersion) {
+    long lanesVersion,
+    double servedSlots) {
 
-  /** One holder's slots, its cumulative service, and its reckoning of the whole lane's lag. */
+  /**
+   * One holder's slots, its cumulative service, and its reckoning of the whole lane's lag.
+   *
+   * @param meanRunMs of its recent tasks; 0 if not known
+   */
   public record LaneLoad(
       int lane,
       long running,
@@ -34,7 +40,8 @@ public record ShardLoad(
       long serviceMs,
       long lagMs,
       boolean starved,
-      long waitingTasks) {}
+      long waitingTasks,
+      long meanRunMs) {}
 
   /** Permits that the shard lacks under one cap. */
   public record PermitWant(Currency currency, Standing standing, long count) {}

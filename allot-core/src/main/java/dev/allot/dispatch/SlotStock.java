@@ -70,8 +70,7 @@ final class SlotStock {
       boolean copy = slot.hops() > MAX_HOPS_UNNOTED && !seenFromAfar.add(slot);
       if (!copy && router.takesTasks(slot.worker())) {
         Member worker = requireNonNull(router.view().member(slot.worker()));
-        (slot.ahead() ? ahead : firm)
-            .add(worker, newcomers.cold(worker.id()), new FreeSlots.Loan(slot, nowMs));
+        (slot.ahead() ? ahead : firm).add(worker, new FreeSlots.Loan(slot, nowMs));
       }
     }
   }
@@ -99,7 +98,7 @@ final class SlotStock {
       FreeSlots.Lender lender =
           requireNonNull(ahead.find(Shape.PLAIN, context.random().nextLong()));
       Slot slot = makeFirm(ahead.take(lender));
-      firm.add(lender.peer(), lender.cold(), new FreeSlots.Loan(slot, context.loop().nowMs()));
+      firm.add(lender.peer(), new FreeSlots.Loan(slot, context.loop().nowMs()));
     }
   }
 
@@ -111,7 +110,7 @@ final class SlotStock {
 
   /** Tasks that can wait use up cold workers' slots, which leaves warm ones as the spares. */
   Predicate<FreeSlots.Lender> suiting(boolean prompt) {
-    return newcomers.any() ? lender -> lender.cold() != prompt : _ -> true;
+    return newcomers.any() ? lender -> newcomers.cold(lender.peer().id()) != prompt : _ -> true;
   }
 
   boolean any() {

@@ -20,9 +20,11 @@ public final class Transit {
   private static final double QUICKEST_RISE = 1.0 / 60_000;
 
   private static final long STALE_AFTER_MS = 500;
+  private static final double LONGEST_MEAN_RUN_MS = 60_000;
 
   private double slots;
   private double claimedSlots;
+  private double servedSlots;
   private double runsPerMs;
   private double quickestMs = MAX_MS_PER_RUN;
   private long sinceLastRunMs;
@@ -36,7 +38,8 @@ public final class Transit {
     newRuns++;
   }
 
-  public void advance(long elapsedMs, long runningSlots) {
+  public void advance(long elapsedMs, long runningSlots, long newServiceMs) {
+    servedSlots = smooth(servedSlots, newServiceMs, elapsedMs);
     slots = smooth(slots, newMs, elapsedMs);
     runsPerMs = smooth(runsPerMs, newRuns, elapsedMs);
     claimedSlots = smooth(claimedSlots, runningSlots * elapsedMs, elapsedMs);
@@ -51,11 +54,25 @@ public final class Transit {
     return claimedSlots;
   }
 
-  /**
-   * Of those, the mean that were in transit, if it is congested. A wide task counts as one slot.
-   */
+  /** Of those, the mean that were in transit. A wide task counts as one slot. */
+  public double slots() {
+    return Math.min(slots, claimedSlots);
+  }
+
+  /** The same, but only if it is congested. */
   public double congestedSlots() {
-    return congested() ? Math.min(slots, claimedSlots) : 0;
+    return congested() ? slots() : 0;
+  }
+
+  /** Of those, the mean that really ran. */
+  public double servedSlots() {
+    return servedSlots;
+  }
+
+  /** The slot-time served lately for each run that ended, or 0 if runs are too long to tell. */
+  public long meanRunMs() {
+    boolean known = servedSlots < LONGEST_MEAN_RUN_MS * runsPerMs;
+    return known ? Math.max(1, Math.round(servedSlots / runsPerMs)) : 0;
   }
 
   /** Whether more claims would mostly lengthen the queues inside the peers. */

@@ -3,7 +3,6 @@ package dev.allot.gateway;
 import dev.allot.api.ApiError;
 import dev.allot.api.Reply;
 import dev.allot.api.ResultPage;
-import dev.allot.api.Task;
 import dev.allot.calls.CallMessage;
 import dev.allot.calls.Caller;
 import dev.allot.calls.Response;
@@ -12,11 +11,8 @@ import dev.allot.env.Loop;
 import dev.allot.env.PeerId;
 import dev.allot.routing.Router;
 import dev.allot.shard.FeedPart;
-import dev.allot.shard.ResultBlock;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.Deque;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -38,8 +34,7 @@ final class FeedReader {
   private static final long MIN_PERIOD_MS = 10;
 
   private static final long MAX_PERIOD_MS = 200;
-  private static final int BYTES_DECODED_PER_TURN = 64 << 10;
-  private static final int LARGE_PAGE = 1_000;
+  private static final int LARGE_PAGE_BYTES = 100 << 10;
 
   private final Loop loop;
   private final Router router;
@@ -70,14 +65,13 @@ final class FeedReader {
     private final Reply<ResultPage> reply;
     private final long startedAtMs = loop.nowMs();
     private final long waitMs;
-    private final List<Task> tasks = new ArrayList<>();
+    private final PageResults results;
     private final Set<PeerId> asked = new HashSet<>();
     private final BitSet heard = new BitSet();
 
     /** The shards whose last answer left results to read. */
     private final BitSet behind = new BitSet();
 
-    private final Deque<ResultBlock.LanePart> undecoded = new ArrayDeque<>();
     private boolean moved;
     private boolean answered;
 
@@ -87,6 +81,7 @@ final class FeedReader {
       this.blocks = blocks;
       this.waitMs = waitMs;
       this.reply = reply;
+      results = new PageResults(job);
     }
 
     void poll() {
@@ -162,24 +157,17 @@ final class FeedReader {
       moved = true;
       blocks[part.shard()] = part.nextBlock();
       behind.set(part.shard(), part.more());
-      undecoded.addAll(part.results());
+      results.addAll(part.results());
     }
 
-    /** A full page takes a tenth of a second to decode, which tasks must not wait for. */
-    private void decodeAndDecide() {
-      for (int bytes = 0; bytes < BYTES_DECODED_PER_TURN && !undecoded.isEmpty(); ) {
-        ResultBlock.LanePart results = undecoded.removeFirst();
-        bytes += results.encoded().length;
-        for (Task task : results.tasks()) {
-          if (job == null || job.equals(task.job())) {
-            tasks.add(task);
-          }
-        }
+    private void searchAndDecide() {
+      if (answered) {
+        return;
       }
-      if (undecoded.isEmpty()) {
+      if (results.search()) {
         decide();
       } else {
-        loop.afterMicros(0, this::decodeAndDecide);
+        loop.afterMicros(0, this::searchAndDecide);
       }
     }
 
@@ -187,10 +175,9 @@ final class FeedReader {
       long elapsedMs = loop.nowMs() - startedAtMs;
       // Other jobs' results and slow owners end an empty page only after a while.
       boolean caughtUp = behind.isEmpty() && unheard().isEmpty();
-      if (answered) {
-        return;
-      } else if (!tasks.isEmpty()) {
-        boolean pace = waitMs > 0 && tasks.size() < LARGE_PAGE && elapsedMs < MIN_PERIOD_MS;
+      if (results.any()) {
+        boolean small = results.undecodedBytes() < LARGE_PAGE_BYTES;
+        boolean pace = waitMs > 0 && small && elapsedMs < MIN_PERIOD_MS;
         answered = true;
         loop.afterMs(pace ? MIN_PERIOD_MS - elapsedMs : 0, this::answer);
       } else if (elapsedMs >= waitMs + (caughtUp ? 0 : OWNER_TIMEOUT_MS)) {
@@ -211,14 +198,14 @@ final class FeedReader {
 
     /** An empty page that names no shard says that the reader has caught up. */
     private void answer() {
-      boolean cutShort = tasks.isEmpty() && !behind.isEmpty();
+      boolean cutShort = !results.any() && !behind.isEmpty();
       if (cutShort) {
         heard.andNot(behind);
       }
       List<Integer> unheard = unheard();
       reply.ok(
           new ResultPage(
-              tasks,
+              results.handOver(),
               FeedCursor.of(blocks),
               unheard.isEmpty() ? null : unheard,
               cutShort ? true : null));
@@ -238,7 +225,7 @@ final class FeedReader {
         timeout.cancel();
         if (!ended) {
           ended = true;
-          decodeAndDecide();
+          searchAndDecide();
         }
       }
     }

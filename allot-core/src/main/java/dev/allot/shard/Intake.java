@@ -18,11 +18,12 @@ import java.util.function.Consumer;
  */
 final class Intake {
   /** In tasks; a large one counts for several. */
-  private static final int MAX_UNCOMMITTED = 250;
+  private static final int LEAST_WINDOW = 250;
 
   private static final int MAX_HELD = 20_000;
   private static final int CHARS_PER_TASK = 1_024;
 
+  private final ShardState state;
   private final Batch batch;
   private final Backlog backlog;
   private final Loop loop;
@@ -32,12 +33,18 @@ final class Intake {
 
   /** One lane's calls. */
   private static final class Line {
+    final int lane;
     final Deque<Call> held = new ArrayDeque<>();
     int heldSize;
     int uncommittedSize;
+
+    Line(int lane) {
+      this.lane = lane;
+    }
   }
 
-  Intake(Batch batch, Backlog backlog, Loop loop) {
+  Intake(ShardState state, Batch batch, Backlog backlog, Loop loop) {
+    this.state = state;
     this.batch = batch;
     this.backlog = backlog;
     this.loop = loop;
@@ -45,7 +52,7 @@ final class Intake {
 
   /** A call that mixes lanes is one client's, and counts toward the lane of its first task. */
   void submit(List<NewTask> tasks, Consumer<List<Admitted>> reply) {
-    Line line = lines.computeIfAbsent(tasks.getFirst().lane(), _ -> new Line());
+    Line line = lines.computeIfAbsent(tasks.getFirst().lane(), Line::new);
     if (line.heldSize >= MAX_HELD) {
       String refusal = "the lane is sent tasks faster than the pool can store them";
       reply.accept(
@@ -60,7 +67,7 @@ final class Intake {
   }
 
   private void advance(Line line) {
-    while (line.uncommittedSize < MAX_UNCOMMITTED && !line.held.isEmpty()) {
+    while (line.uncommittedSize < window(line.lane) && !line.held.isEmpty()) {
       Call call = line.held.removeFirst();
       line.heldSize -= call.size();
       line.uncommittedSize += call.size();
@@ -72,6 +79,15 @@ final class Intake {
             advance(line);
           });
     }
+  }
+
+  /**
+   * Tasks must come in as fast as they run. Where commits are slow, that takes room in proportion
+   * to the claims that are on their way to workers and back.
+   */
+  private double window(int lane) {
+    Holder holder = state.holders.get(lane);
+    return LEAST_WINDOW + (holder == null ? 0 : 2 * holder.transit().slots());
   }
 
   private List<Admitted> admit(List<NewTask> tasks) {

@@ -41,7 +41,7 @@ public final class Tasks {
       Loop loop) {
     this.state = state;
     this.batch = batch;
-    intake = new Intake(batch, backlog, loop);
+    intake = new Intake(state, batch, backlog, loop);
     this.jobs = jobs;
     cancellations = new Cancellations(state, batch, backlog, claims, results, loop);
     this.results = results;

@@ -116,7 +116,7 @@ final class TaskRoutes {
     long waitMs = waitMs(request);
     return request
         .pool()
-        .json((api, reply) -> api.results(lane, job, after, waitMs, reply), ResultPage::tasks);
+        .<ResultPage>largeJson((api, reply) -> api.results(lane, job, after, waitMs, reply));
   }
 
   private static CompletableFuture<Response> jobs(Request request) {

@@ -48,6 +48,12 @@ public final class PoolCalls {
     return call(call).thenApply(value -> Response.json(ok, value, records.apply(value).size()));
   }
 
+  /** For a reply whose records cost too much even to count on the loop. */
+  public <T> CompletableFuture<Response> largeJson(BiConsumer<PoolApi, Reply<T>> call) {
+    int ok = HttpResponseStatus.OK.code();
+    return call(call).thenApply(value -> Response.json(ok, value, Integer.MAX_VALUE));
+  }
+
   CompletableFuture<PoolCalls> forTeam(String tokenHash) {
     return this.<PoolApi>call((pool, reply) -> pool.forTeam(tokenHash, reply))
         .thenApply(team -> new PoolCalls(loop, team));

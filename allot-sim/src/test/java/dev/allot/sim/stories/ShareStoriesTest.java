@@ -132,6 +132,20 @@ class ShareStoriesTest {
   }
 
   @Test
+  void aLaneAloneOnAnIdlePoolIsDueWhatItRuns() {
+    Stage stage = new Stage(SHARDS, Map.of("a", lane(1)), peers(4, 8));
+    for (int burst = 0; burst < 20; burst++) {
+      stage.submit(3, sleep("a", 40));
+      stage.world.runForMs(4_700);
+    }
+
+    Usage usage = stage.call((api, reply) -> api.usage(200_000, 1, reply));
+
+    assertThat(usage.lanes().getFirst().receivedMs()).containsExactly(2_400L);
+    assertThat(usage.lanes().getFirst().dueMs().getFirst()).isCloseTo(2_400, withinPercentage(5));
+  }
+
+  @Test
   void usageKeepsWhatRanBeforeAShardsFirstSample() {
     Stage stage = new Stage(SHARDS, Map.of("a", lane(1)), peers(4, 8));
     stage.submit(32, sleep("a", 1_000));

@@ -1,0 +1,88 @@
+package dev.allot.dispatch;
+
+import dev.allot.env.Loop;
+import dev.allot.lane.Lane;
+import java.util.Arrays;
+import java.util.List;
+
+/** Where the peers, and not the slots, have lately been the limit, and how much they got to run. */
+final class Congestion {
+
+  /** Holding lanes back makes the signs of congestion come and go. */
+  private static final long REMEMBERED_MS = 4_000;
+
+  /** The pool is congested if its claims lose this much of their time to it. */
+  private static final double LOST_PART = 0.1;
+
+  private static final double MIN_PART = 0.001;
+  private static final double USUAL_FADES_MS = 10_000;
+
+  private final Loop loop;
+  private final long[] shardsUntilMs;
+  private long poolUntilMs = Long.MIN_VALUE;
+  private long heardAtMs;
+  private double efficiency = 1;
+  private double servedPart = 1;
+  private double usualPart = 1;
+
+  Congestion(Loop loop, int shardCount) {
+    this.loop = loop;
+    shardsUntilMs = new long[shardCount];
+    Arrays.fill(shardsUntilMs, Long.MIN_VALUE);
+    heardAtMs = loop.nowMs();
+  }
+
+  void hear(List<Board.Posted> shards, int poolSlots) {
+    long nowMs = loop.nowMs();
+    double claimedSlots = 0;
+    double transitSlots = 0;
+    double servedSlots = 0;
+    for (Board.Posted posted : shards) {
+      ShardLoad load = posted.load;
+      claimedSlots += load.claimedSlots();
+      transitSlots += load.transitSlots();
+      servedSlots += load.servedSlots();
+      if (load.transitSlots() > 0) {
+        shardsUntilMs[load.shard()] = nowMs + REMEMBERED_MS;
+      }
+    }
+    if (transitSlots > LOST_PART * (claimedSlots + 1)) {
+      poolUntilMs = nowMs + REMEMBERED_MS;
+    }
+    efficiency = partOf(servedSlots, claimedSlots);
+    servedPart = partOf(servedSlots, poolSlots);
+    usualPart =
+        Math.max(servedPart, usualPart * StrictMath.exp((heardAtMs - nowMs) / USUAL_FADES_MS));
+    heardAtMs = nowMs;
+  }
+
+  boolean inPool() {
+    return heardAtMs < poolUntilMs;
+  }
+
+  boolean slows(Lane lane) {
+    return inPool() && lane.shards().stream().anyMatch(shard -> heardAtMs < shardsUntilMs[shard]);
+  }
+
+  /** The part of claimed slots that really run. Without congestion, this and the next two are 1. */
+  double efficiency() {
+    return efficiency;
+  }
+
+  /** The part of the pool's slots that really run. */
+  double servedPart() {
+    return servedPart;
+  }
+
+  /**
+   * The most of late, which is the measure of lags. By the part of the moment, a lane that was
+   * served during a stall would seem far ahead, and braking it would deepen the stall.
+   */
+  double usualPart() {
+    return usualPart;
+  }
+
+  private double partOf(double servedSlots, double slots) {
+    return inPool() ? Math.clamp(servedSlots / Math.max(1, slots), MIN_PART, 1) : 1;
+  }
+}

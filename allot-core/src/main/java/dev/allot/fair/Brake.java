@@ -1,0 +1,52 @@
+package dev.allot.fair;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Bounds a lane's lead while the peers are the limit. Slots are then plentiful, so the order in
+ * which they are given out decides nothing; only starting less leaves the peers' time to others.
+ */
+public final class Brake {
+
+  /** Lags closer than this are level. */
+  private static final double LEVEL_MS = 250;
+
+  /** A lane with this lead may claim just its share of the slots. */
+  private static final double LEAD_AT_SHARE_MS = 750;
+
+  /** Each further lead of this much divides its claims by e. News of lags must be much quicker. */
+  private static final double E_FOLD_MS = 1_500;
+
+  /**
+   * Long tasks take little of the peers' time, so holding them would idle slots and help nobody.
+   * Nor can a team stop the pool by sending tasks that end at once.
+   */
+  private static final double MAX_TIMES_LONGER = 10;
+
+  private final List<Laggard> laggards = new ArrayList<>();
+
+  private record Laggard(double behindMs, double meanRunMs) {}
+
+  /**
+   * Notes a lane that wants more than its share, and is slowed by congestion.
+   *
+   * @param behindMs its lag, for each slot of its share
+   */
+  public void waitFor(double behindMs, double meanRunMs) {
+    laggards.add(new Laggard(behindMs, meanRunMs));
+  }
+
+  /** The most that a lane should claim, as a multiple of its share. */
+  public double limit(double behindMs, double meanRunMs) {
+    double leadMs = 0;
+    for (Laggard laggard : laggards) {
+      if (meanRunMs <= MAX_TIMES_LONGER * laggard.meanRunMs()) {
+        leadMs = Math.max(leadMs, laggard.behindMs() - behindMs);
+      }
+    }
+    return leadMs <= LEVEL_MS
+        ? Double.POSITIVE_INFINITY
+        : StrictMath.exp((LEAD_AT_SHARE_MS - leadMs) / E_FOLD_MS);
+  }
+}

@@ -1,0 +1,60 @@
+package dev.allot.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
+
+import dev.allot.env.Address;
+import dev.allot.env.Envelope;
+import dev.allot.sim.world.Machine;
+import dev.allot.sim.world.Observer;
+import dev.allot.task.WorkerMessage;
+import dev.allot.workload.format.WorkloadFile;
+import dev.allot.workload.report.LaneShare;
+import dev.allot.workload.report.Report;
+import java.util.Map;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
+
+/** Shares when one lane's owners run out of CPU, and the other lanes' owners do not. */
+class BusyOwnersTest {
+  private static final String WORKLOAD =
+      """
+      {"about": "The heavy lane's four owners can start 500 tasks a second, for 50 slots.",
+       "seed": 1, "run_s": 100, "warmup_s": 40,
+       "pool": [{"peers": 32, "slots": 12}],
+       "lanes": {"heavy": 6, "light": 1, "lighter": 1, "long": 1},
+       "streams": [
+         {"lane": "heavy", "arrival": {"outstanding": 144}, "duration_ms": {"fixed": 100}},
+         {"lane": "light", "arrival": {"outstanding": 24}, "duration_ms": {"fixed": 200}},
+         {"lane": "lighter", "arrival": {"outstanding": 24}, "duration_ms": {"fixed": 300}},
+         {"lane": "long", "arrival": {"outstanding": 24}, "duration_ms": {"fixed": 5000}}]}
+      """;
+
+  private static final long CPU_MICROS_A_START = 8_000;
+
+  @Test
+  void shortTasksKeepToTheirSharesAndLongOnesUseTheIdleSlots() {
+    Simulation simulation = new Simulation(WorkloadFile.parse(WORKLOAD));
+    simulation.world().watch(new CostlyStarts());
+
+    Report report = simulation.run(_ -> {});
+
+    Map<String, Double> served =
+        report.lanes().stream().collect(Collectors.toMap(LaneShare::lane, LaneShare::servedSlots));
+    double onePart = served.get("heavy") / 6;
+    assertThat(report.violations()).isEmpty();
+    assertThat(served.get("heavy")).isGreaterThan(40);
+    assertThat(served.get("light")).isCloseTo(onePart, withinPercentage(5));
+    assertThat(served.get("lighter")).isCloseTo(onePart, withinPercentage(5));
+    assertThat(served.get("long")).isGreaterThan(22);
+  }
+
+  private static final class CostlyStarts implements Observer {
+    @Override
+    public void sent(Machine from, Address to, Envelope envelope) {
+      if (envelope.body() instanceof WorkerMessage.Orders orders) {
+        from.occupyMicros(orders.assignments().size() * CPU_MICROS_A_START);
+      }
+    }
+  }
+}
