@@ -1,9 +1,9 @@
 package dev.allot.dispatch;
 
 import dev.allot.env.Loop;
-import dev.allot.lane.Lane;
-import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /** Where the peers, and not the slots, have lately been the limit, and how much they got to run. */
 final class Congestion {
@@ -18,17 +18,15 @@ final class Congestion {
   private static final double USUAL_FADES_MS = 10_000;
 
   private final Loop loop;
-  private final long[] shardsUntilMs;
+  private final Map<Integer, Long> lanesUntilMs = new HashMap<>();
   private long poolUntilMs = Long.MIN_VALUE;
   private long heardAtMs;
   private double efficiency = 1;
   private double servedPart = 1;
   private double usualPart = 1;
 
-  Congestion(Loop loop, int shardCount) {
+  Congestion(Loop loop) {
     this.loop = loop;
-    shardsUntilMs = new long[shardCount];
-    Arrays.fill(shardsUntilMs, Long.MIN_VALUE);
     heardAtMs = loop.nowMs();
   }
 
@@ -42,10 +40,13 @@ final class Congestion {
       claimedSlots += load.claimedSlots();
       transitSlots += load.transitSlots();
       servedSlots += load.servedSlots();
-      if (load.transitSlots() > 0) {
-        shardsUntilMs[load.shard()] = nowMs + REMEMBERED_MS;
+      for (ShardLoad.LaneLoad lane : load.lanes()) {
+        if (lane.heldUp()) {
+          lanesUntilMs.put(lane.lane(), nowMs + REMEMBERED_MS);
+        }
       }
     }
+    lanesUntilMs.values().removeIf(untilMs -> untilMs <= nowMs);
     if (transitSlots > LOST_PART * (claimedSlots + 1)) {
       poolUntilMs = nowMs + REMEMBERED_MS;
     }
@@ -60,8 +61,8 @@ final class Congestion {
     return heardAtMs < poolUntilMs;
   }
 
-  boolean slows(Lane lane) {
-    return inPool() && lane.shards().stream().anyMatch(shard -> heardAtMs < shardsUntilMs[shard]);
+  boolean holdsUp(int lane) {
+    return inPool() && lanesUntilMs.containsKey(lane);
   }
 
   /** The part of claimed slots that really run. Without congestion, this and the next two are 1. */

@@ -184,6 +184,7 @@ final class Contender {
         clock.lagMs(),
         clock.starved() && waitsForParticularPeers(),
         holder.waitingTasks(),
-        holder.transit().meanRunMs());
+        holder.transit().meanRunMs(),
+        holder.transit().congested() && caps.isEmpty() && !paused && !waitsForParticularPeers());
   }
 }

@@ -30,7 +30,7 @@ final class FairOrder {
   FairOrder(Loop loop, Board board, View view) {
     this.loop = loop;
     this.board = board;
-    congestion = new Congestion(loop, view.shards().count());
+    congestion = new Congestion(loop);
     load = new PoolLoad(view.charter().lanes(), board, congestion, view.slots());
     widestPeerSlots = widestPeerSlots(view);
     poolSlots = view.slots();

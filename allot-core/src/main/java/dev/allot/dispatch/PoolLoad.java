@@ -1,6 +1,7 @@
 package dev.allot.dispatch;
 
 import dev.allot.fair.Brake;
+import dev.allot.fair.Lag;
 import dev.allot.fair.Shares;
 import dev.allot.lane.Lane;
 import dev.allot.lane.LaneTree;
@@ -17,7 +18,7 @@ public final class PoolLoad {
   private final Congestion congestion;
   private final Shares shares;
   private final double driftMs;
-  private final Brake brake = new Brake();
+  private final Brake brake;
 
   /** One lane, over its holders. */
   private static final class Total {
@@ -57,7 +58,8 @@ public final class PoolLoad {
     // Shares are of service. A lane is content only if all of its tasks could be really running.
     double[] demand = new double[tree.size()];
     Arrays.setAll(demand, lane -> totals[lane].usableSlots() / congestion.servedPart());
-    shares = new Shares(tree, demand, Math.max(1, capacity));
+    double capScale = congestion.efficiency() / congestion.servedPart();
+    shares = new Shares(tree, demand, Math.max(1, capacity), capScale);
 
     double lagMs = 0;
     double slots = 0;
@@ -65,12 +67,15 @@ public final class PoolLoad {
       if (competes(lane)) {
         lagMs += lagMs(lane, 0);
         slots += shares.share(lane);
-        if (congestion.slows(tree.get(lane))) {
-          brake.waitFor(behindMs(lane), (double) totals[lane].longestMeanRunMs);
-        }
       }
     }
     driftMs = slots > 0 ? lagMs / slots : 0;
+    brake = new Brake(congestion.usualPart());
+    for (int lane = 0; lane < tree.size(); lane++) {
+      if (competes(lane) && congestion.holdsUp(lane)) {
+        brake.waitFor(behindMs(lane), (double) totals[lane].longestMeanRunMs);
+      }
+    }
   }
 
   public long running(int lane) {
@@ -133,7 +138,8 @@ public final class PoolLoad {
   }
 
   private double behindMs(int lane) {
-    return lagMs(lane, 0) / Math.max(1, shares.share(lane));
+    double share = shares.share(lane);
+    return Lag.perSlotMs(lagMs(lane, 0) - share * driftMs, share);
   }
 
   private boolean competes(int lane) {

@@ -32,6 +32,7 @@ public record ShardLoad(
    * One holder's slots, its cumulative service, and its reckoning of the whole lane's lag.
    *
    * @param meanRunMs of its recent tasks; 0 if not known
+   * @param heldUp whether congestion slows it, and no cap, pause or scarce peer could be the cause
    */
   public record LaneLoad(
       int lane,
@@ -41,7 +42,8 @@ public record ShardLoad(
       long lagMs,
       boolean starved,
       long waitingTasks,
-      long meanRunMs) {}
+      long meanRunMs,
+      boolean heldUp) {}
 
   /** Permits that the shard lacks under one cap. */
   public record PermitWant(Currency currency, Standing standing, long count) {}

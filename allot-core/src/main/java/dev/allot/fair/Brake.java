@@ -16,7 +16,7 @@ public final class Brake {
   private static final double LEAD_AT_SHARE_MS = 750;
 
   /** Each further lead of this much divides its claims by e. News of lags must be much quicker. */
-  private static final double E_FOLD_MS = 1_500;
+  private static final double E_FOLD_MS = 2_000;
 
   /**
    * Long tasks take little of the peers' time, so holding them would idle slots and help nobody.
@@ -24,9 +24,18 @@ public final class Brake {
    */
   private static final double MAX_TIMES_LONGER = 10;
 
+  /** A lane keeps this much of its usual service, so a passing lag cannot stall the pool. */
+  private static final double LEAST_OF_USUAL = 0.5;
+
   private final List<Laggard> laggards = new ArrayList<>();
+  private final double leastLimit;
 
   private record Laggard(double behindMs, double meanRunMs) {}
+
+  /** Takes the part of the pool's slots that has really run of late. */
+  public Brake(double usualPart) {
+    leastLimit = LEAST_OF_USUAL * usualPart;
+  }
 
   /**
    * Notes a lane that wants more than its share, and is slowed by congestion.
@@ -47,6 +56,6 @@ public final class Brake {
     }
     return leadMs <= LEVEL_MS
         ? Double.POSITIVE_INFINITY
-        : StrictMath.exp((LEAD_AT_SHARE_MS - leadMs) / E_FOLD_MS);
+        : Math.max(leastLimit, StrictMath.exp((LEAD_AT_SHARE_MS - leadMs) / E_FOLD_MS));
   }
 }

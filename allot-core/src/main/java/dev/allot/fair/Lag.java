@@ -65,6 +65,11 @@ public final class Lag {
     return ms >= STARVED_PART * boundMs(rate);
   }
 
+  /** A lag in a measure that compares across lanes, and has the same bounds for all. */
+  public static double perSlotMs(double lagMs, double rate) {
+    return lagMs / Math.max(rate, MIN_SLOTS);
+  }
+
   private static double boundMs(double rate) {
     return MAX_LAG_MS * Math.max(rate, MIN_SLOTS);
   }

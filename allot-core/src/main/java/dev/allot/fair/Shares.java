@@ -13,12 +13,19 @@ public final class Shares {
 
   private final LaneTree tree;
   private final double capacity;
+  private final double capScale;
   private final double[] usable;
   private final double[] share;
 
   /** Takes the slots that each leaf could use, by lane id. */
   public Shares(LaneTree tree, double[] demand, double capacity) {
+    this(tree, demand, capacity, 1);
+  }
+
+  /** The same, with each cap multiplied by {@code capScale}. */
+  public Shares(LaneTree tree, double[] demand, double capacity, double capScale) {
     this.tree = tree;
+    this.capScale = capScale;
     this.capacity = capacity;
     usable = new double[tree.size()];
     share = new double[tree.size()];
@@ -88,7 +95,7 @@ public final class Shares {
     }
   }
 
-  private static double limit(Lane lane) {
-    return lane.paused() ? 0 : lane.cap();
+  private double limit(Lane lane) {
+    return lane.paused() ? 0 : lane.cap() * capScale;
   }
 }
