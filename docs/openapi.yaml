@@ -552,6 +552,7 @@ components:
           additionalProperties: {$ref: "#/components/schemas/LedgerReport.Lane"}
         holders: {type: array, items: {$ref: "#/components/schemas/LedgerReport.Holder"}}
         unreachable_shards: {type: array, items: {type: integer}}
+        frozen_ms: {type: integer, description: "What the unreachable shards held, by their last reports."}
     LedgerReport.Lane:
       type: object
       required: [spent_ms]

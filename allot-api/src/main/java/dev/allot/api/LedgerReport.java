@@ -9,6 +9,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param heldMs the sum of the holders' balances, after merging their counters
  * @param unreachableShards shards whose spending and holdings are left out, as they did not answer
+ * @param frozenMs what those shards held, by their last reports; null if there are none, or if no
+ *     owner remembers a report of each
  */
 public record LedgerReport(
     long mintedMs,
@@ -16,7 +18,21 @@ public record LedgerReport(
     long heldMs,
     Map<String, Lane> lanes,
     List<Holder> holders,
-    List<Integer> unreachableShards) {
+    List<Integer> unreachableShards,
+    @Nullable Long frozenMs) {
+  public LedgerReport(
+      long mintedMs,
+      long spentMs,
+      long heldMs,
+      Map<String, Lane> lanes,
+      List<Holder> holders,
+      List<Integer> unreachableShards) {
+    this(mintedMs, spentMs, heldMs, lanes, holders, unreachableShards, null);
+  }
+
+  public LedgerReport withFrozenMs(@Nullable Long ms) {
+    return new LedgerReport(mintedMs, spentMs, heldMs, lanes, holders, unreachableShards, ms);
+  }
 
   /** What was charged to a lane and the lanes under it. */
   public record Lane(long spentMs) {}

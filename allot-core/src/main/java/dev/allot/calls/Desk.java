@@ -156,7 +156,9 @@ public final class Desk {
       case Request.CancelJob cancel ->
           tasks.cancelJob(
               cancel.lane(), cancel.job(), jobs -> reply.accept(new Response.Jobs(jobs)));
-      case Request.Audit _ -> shard.audit(audit -> reply.accept(new Response.Audited(audit)));
+      case Request.Audit _ ->
+          shard.audit(
+              audit -> reply.accept(new Response.Audited(audit, dispatcher.silentShards())));
       case Request.UsageBetween usage ->
           reply.accept(new Response.Used(usage.firstStep(), shard.usageBetween(usage.wallMs())));
       case Request.RecentWaits _ -> reply.accept(new Response.Waited(shard.dials().recentWaits()));

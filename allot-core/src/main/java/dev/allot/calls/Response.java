@@ -5,6 +5,7 @@ import dev.allot.api.Explanation;
 import dev.allot.api.Job;
 import dev.allot.api.PoolStatus;
 import dev.allot.api.Task;
+import dev.allot.dispatch.SilentShard;
 import dev.allot.env.Runner;
 import dev.allot.shard.Admitted;
 import dev.allot.shard.FeedPart;
@@ -35,8 +36,8 @@ public sealed interface Response {
   /** One entry for each queue, so a job may have several. */
   record Jobs(List<Job> jobs) implements Response {}
 
-  /** The shard's committed ledger. */
-  record Audited(ShardAudit audit) implements Response {}
+  /** The shard's committed ledger, and what its owner last heard of shards that are lost. */
+  record Audited(ShardAudit audit, @Nullable List<SilentShard> silent) implements Response {}
 
   /** Leaves out lanes that were neither due nor given anything. */
   record Used(int firstStep, List<LaneUsage> lanes) implements Response {}

@@ -20,6 +20,7 @@ final class Board {
   private final Router router;
   private final Map<PeerId, Notice> notices = new LinkedHashMap<>();
   private final @Nullable Posted[] shards;
+  private final Map<Integer, SilentShard> silent = new LinkedHashMap<>();
 
   /** This owner's own reports, as they come back from a relay. */
   private final Map<Integer, Posted> echoes = new LinkedHashMap<>();
@@ -126,8 +127,16 @@ final class Board {
       Posted posted = shards[shard];
       if (posted != null && posted.heardAtMs < oldest) {
         shards[shard] = null;
+        Long spentMs = posted.load.spentMs();
+        if (spentMs != null) {
+          silent.put(shard, new SilentShard(shard, spentMs));
+        }
       }
     }
+  }
+
+  List<SilentShard> silentShards() {
+    return silent.values().stream().filter(each -> shards[each.shard()] == null).toList();
   }
 
   Collection<Notice> notices() {

@@ -100,6 +100,10 @@ public final class Dispatcher {
     return board.shard(shard) != null;
   }
 
+  public List<SilentShard> silentShards() {
+    return board.silentShards();
+  }
+
   /** Null if there is no such task. */
   public @Nullable Explanation explain(Shard shard, TaskRef ref) {
     Task task = shard.tasks().find(ref);

@@ -62,10 +62,12 @@ final class Reporter {
     double claimedSlots = 0;
     double transitSlots = 0;
     double servedSlots = 0;
+    long spentMs = 0;
     for (Contender contender : order.of(shard)) {
       claimedSlots += contender.holder.transit().claimedSlots();
       transitSlots += contender.holder.transit().congestedSlots();
       servedSlots += contender.holder.transit().servedSlots();
+      spentMs += contender.holder.purse().spentMs();
       ShardLoad.LaneLoad load = contender.report(nowMs);
       if (load != null) {
         lanes.add(load);
@@ -83,7 +85,8 @@ final class Reporter {
         lanes,
         permits.wants(shard),
         router.view().charter().lanes().version(),
-        servedSlots);
+        servedSlots,
+        spentMs);
   }
 
   private List<Want> wants() {

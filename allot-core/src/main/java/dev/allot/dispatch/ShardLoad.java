@@ -3,6 +3,7 @@ package dev.allot.dispatch;
 import dev.allot.fair.Standing;
 import dev.allot.ledger.Currency;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One shard's part of a load report.
@@ -15,6 +16,7 @@ import java.util.List;
  * @param lanesVersion the version of the tree, and so of the caps, that it follows
  * @param lanes those with work, or that had some a moment ago
  * @param servedSlots the mean that have really run lately
+ * @param spentMs all that it has ever charged; release 0.2.0 does not say
  */
 public record ShardLoad(
     int shard,
@@ -26,7 +28,8 @@ public record ShardLoad(
     List<LaneLoad> lanes,
     List<PermitWant> permitWants,
     long lanesVersion,
-    double servedSlots) {
+    double servedSlots,
+    @Nullable Long spentMs) {
 
   /**
    * One holder's slots, its cumulative service, and its reckoning of the whole lane's lag.

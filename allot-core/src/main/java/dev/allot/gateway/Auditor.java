@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Audits the whole ledger. It merges counters first, so a unit in transit counts exactly once. */
 final class Auditor {
@@ -52,6 +53,7 @@ final class Auditor {
     private final int number;
     private final Ledger merged = new Ledger();
     private final List<ShardAudit> audits = new ArrayList<>();
+    private final Map<Integer, Long> lastSpentMs = new HashMap<>();
 
     Attempt(Reply<LedgerReport> reply, int number) {
       this.reply = reply;
@@ -59,7 +61,7 @@ final class Auditor {
     }
 
     void begin() {
-      var gather = new Gather<>(caller, Response.Audited.class, answer -> merge(answer.audit()));
+      var gather = new Gather<>(caller, Response.Audited.class, this::merge);
       List<Gather.Question> questions = Gather.everyShard(router.view(), new Request.Audit());
       if (number == 1) {
         gather.inTurn(loop, questions, this::gathered);
@@ -68,9 +70,12 @@ final class Auditor {
       }
     }
 
-    private void merge(ShardAudit audit) {
-      audits.add(audit);
-      audit.counters().forEach(merged::merge);
+    private void merge(Response.Audited answer) {
+      audits.add(answer.audit());
+      answer.audit().counters().forEach(merged::merge);
+      if (answer.silent() != null) {
+        answer.silent().forEach(each -> lastSpentMs.merge(each.shard(), each.spentMs(), Math::max));
+      }
     }
 
     private void gathered(List<Integer> unreachable) {
@@ -90,8 +95,18 @@ final class Auditor {
       if (torn && number < MAX_TRIES) {
         new Attempt(reply, number + 1).begin();
       } else {
-        reply.ok(report);
+        reply.ok(report.withFrozenMs(frozenMs(report)));
       }
+    }
+
+    /** What the audit lacks is with the lost shards, and is frozen unless they had spent it. */
+    private @Nullable Long frozenMs(LedgerReport report) {
+      List<Integer> lost = report.unreachableShards();
+      if (lost.isEmpty() || !lastSpentMs.keySet().containsAll(lost)) {
+        return null;
+      }
+      long spentThereMs = lost.stream().mapToLong(lastSpentMs::get).sum();
+      return Math.max(0, report.mintedMs() - report.spentMs() - report.heldMs() - spentThereMs);
     }
   }
 

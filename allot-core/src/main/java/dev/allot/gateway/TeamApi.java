@@ -190,7 +190,13 @@ public final class TeamApi implements PoolApi {
     Map<String, LedgerReport.Lane> own =
         new TreeMap<>(Maps.filterKeys(all.lanes(), lane -> Lane.within(lane, subtree)));
     return new LedgerReport(
-        all.mintedMs(), all.spentMs(), all.heldMs(), own, all.holders(), all.unreachableShards());
+        all.mintedMs(),
+        all.spentMs(),
+        all.heldMs(),
+        own,
+        all.holders(),
+        all.unreachableShards(),
+        all.frozenMs());
   }
 
   private PoolStatus ownStatus(PoolStatus all) {

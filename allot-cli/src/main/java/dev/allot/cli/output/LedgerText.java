@@ -27,6 +27,9 @@ public final class LedgerText {
                 TreeMap::new,
                 Collectors.summingLong(LedgerReport.Holder::heldMs)))
         .forEach((role, heldMs) -> table.add("  by " + role + "s", Text.seconds(heldMs)));
+    if (ledger.frozenMs() != null) {
+      table.add("frozen", Text.seconds(ledger.frozenMs()));
+    }
     table.print(out);
 
     long unaccountedMs = ledger.mintedMs() - ledger.spentMs() - ledger.heldMs();

@@ -1,5 +1,6 @@
 package dev.allot.sim.frozen;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Lists;
@@ -12,6 +13,7 @@ import dev.allot.api.Submission;
 import dev.allot.api.TaskRequest;
 import dev.allot.env.PeerId;
 import dev.allot.gateway.PoolApi;
+import dev.allot.shard.ShardFacts;
 import dev.allot.sim.check.AuditCheck;
 import dev.allot.sim.check.CommitCheck;
 import dev.allot.sim.check.ViewCheck;
@@ -49,6 +51,7 @@ final class BusyPool implements Observer {
   final SimulatedPool pool = new SimulatedPool(world);
   private final ViewCheck views = new ViewCheck(_ -> {});
   private final Map<Attempt, Run> running = new HashMap<>();
+  private final long[] chargedMs = new long[SHARDS];
 
   private record Attempt(String taskId, int number) {}
 
@@ -94,6 +97,11 @@ final class BusyPool implements Observer {
     return running.values().stream().filter(run -> run.lane().equals(lane)).count();
   }
 
+  /** By the results that the shard has committed. */
+  long chargedMs(int shard) {
+    return chargedMs[shard];
+  }
+
   private void submitBacklog() {
     SplittableRandom random = world.forkRandom();
     List<TaskRequest> tasks = new ArrayList<>();
@@ -128,6 +136,15 @@ final class BusyPool implements Observer {
 
   private void await(List<?> answers, int count) {
     assertThat(world.runUntil(() -> answers.size() == count, CALL_LIMIT_MS)).isTrue();
+  }
+
+  @Override
+  public void fact(Machine machine, PeerId peer, Record fact) {
+    if (fact instanceof ShardFacts.Committed batch) {
+      batch
+          .results()
+          .forEach(task -> chargedMs[batch.shard()] += requireNonNull(task.result()).chargedMs());
+    }
   }
 
   @Override

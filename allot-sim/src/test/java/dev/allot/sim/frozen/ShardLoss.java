@@ -20,6 +20,7 @@ public final class ShardLoss {
   static final String UNDER_MINTED = "less was minted than is frozen";
   static final String OVER_MINTED = "more was minted than is frozen";
   static final String NOT_FROZEN = "the amount out of reach changed";
+  static final String MISREPORTED = "the audit does not say how much is frozen";
   static final String UNBALANCED = "the audit does not balance after the return";
 
   private static final int LOST_WORKERS = 3;
@@ -59,6 +60,7 @@ public final class ShardLoss {
     checkSharesOfNextWindow();
     LedgerReport recovered = busy.audit();
     checkLiveLanesAreFunded(recovered);
+    checkFrozenIsShown(recovered);
 
     List<LedgerReport> audits = busy.auditEverySecond(OUTAGE_MS);
     checkNothingThaws(recovered, audits);
@@ -109,6 +111,14 @@ public final class ShardLoss {
     require(audit.heldMs() >= AHEAD_MS, UNFUNDED, audit.heldMs() + " held");
   }
 
+  /** The shard's last report may have missed its last few results. */
+  private void checkFrozenIsShown(LedgerReport audit) {
+    long frozenMs = outOfReachMs(audit) - busy.chargedMs(shard);
+    Long shownMs = audit.frozenMs();
+    boolean close = shownMs != null && Math.abs(shownMs - frozenMs) <= 0.02 * frozenMs;
+    require(close, MISREPORTED, shownMs + " for " + frozenMs);
+  }
+
   private void checkNothingThaws(LedgerReport first, List<LedgerReport> later) {
     LongSummaryStatistics ms =
         later.stream().mapToLong(ShardLoss::outOfReachMs).summaryStatistics();
@@ -128,6 +138,7 @@ public final class ShardLoss {
   private void checkReturn(LedgerReport audit) {
     AuditCheck.checkReclaimed(audit, busy.view());
     require(audit.unreachableShards().isEmpty(), UNBALANCED, audit.unreachableShards());
+    require(audit.frozenMs() == null, MISREPORTED, "some after the return");
     require(outOfReachMs(audit) == 0, UNBALANCED, outOfReachMs(audit));
   }
 
