@@ -3,10 +3,32 @@ package dev.allot.codec;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.allot.api.Lanes;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class CodecTest {
+  record Earlier(int lane) {}
+
+  record Later(int lane, double slots, boolean heldUp) {}
+
+  record EarlierReport(List<Earlier> lanes, long version) {}
+
+  record LaterReport(List<Later> lanes, long version, long addedMs) {}
+
+  /** A rolling upgrade rests on this. */
+  @Test
+  void componentsAddedAtTheEndAreReadBothWays() {
+    EarlierReport earlier = new EarlierReport(List.of(new Earlier(1), new Earlier(2)), 7);
+    LaterReport later =
+        new LaterReport(List.of(new Later(1, 2, true), new Later(2, 3, true)), 7, 9);
+
+    assertThat(Codec.PLAIN.decode(Codec.PLAIN.encode(later), EarlierReport.class))
+        .isEqualTo(earlier);
+    assertThat(Codec.PLAIN.decode(Codec.PLAIN.encode(earlier), LaterReport.class))
+        .isEqualTo(new LaterReport(List.of(new Later(1, 0, false), new Later(2, 0, false)), 7, 0));
+  }
+
   @Test
   void aTreeOfLanesSurvivesAtAnyDepth() {
     Map<String, Lanes.Node> level = Map.of("leaf", new Lanes.Node(1, 4, true, 2, null, 10L));
