@@ -4,8 +4,9 @@ import dev.allot.env.PeerId;
 
 /**
  * How short of CPU the pool is, as a proposer sees it: by how many applicants and suspects have
- * lately said that they are starved. Every view costs every peer some work, and so on full
- * processors each false suspicion brings on the next, unless the proposer slows down.
+ * lately said that they are starved, or answered nothing but a probe. Every view costs every peer
+ * some work, and so on full processors each false suspicion brings on the next, unless the proposer
+ * slows down.
  */
 final class Crowding {
   private static final int PEERS_PER_LEVEL = 4;

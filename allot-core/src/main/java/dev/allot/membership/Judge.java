@@ -1,7 +1,6 @@
 package dev.allot.membership;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.Objects.requireNonNullElse;
 
 import dev.allot.env.PeerId;
 import dev.allot.membership.Petition.Accusation;
@@ -43,12 +42,6 @@ final class Judge {
 
   private static final long LONGEST_DISPUTE_MS = 40_000;
 
-  /** In a crowded pool most silent members are only slow, and nothing waits for an idle one. */
-  private static final long WAIT_PER_CROWDING_LEVEL_MS = 1500;
-
-  /** Starved accusers repeat themselves late, which must not start that wait again. */
-  private static final long LONGEST_LULL_MS = 3000;
-
   private static final int MAX_REMEMBERED = 65_536;
 
   private record Dispute(PeerId accuser, PeerId subject) {}
@@ -58,20 +51,16 @@ final class Judge {
   private final Self self;
   private final Witnesses witnesses;
   private final Probation probation;
-  private final Crowding crowding;
-  private final Expiring<PeerId, Long> accusedSince;
   private final Expiring<PeerId, Boolean> present;
   private final Expiring<Dispute, Charge> charges;
 
   private long calmAtMs;
   private boolean manyAccused;
 
-  Judge(Self self, Witnesses witnesses, Probation probation, Crowding crowding) {
+  Judge(Self self, Witnesses witnesses, Probation probation) {
     this.self = self;
     this.witnesses = witnesses;
     this.probation = probation;
-    this.crowding = crowding;
-    accusedSince = new Expiring<>(self, MAX_REMEMBERED);
     present = new Expiring<>(self, MAX_REMEMBERED);
     charges = new Expiring<>(self, MAX_REMEMBERED);
   }
@@ -89,9 +78,6 @@ final class Judge {
     if (accusation.evidence() != Evidence.REFUSED) {
       notePresent(accusation.accuser());
     }
-    PeerId subject = accusation.subject();
-    accusedSince.put(
-        subject, requireNonNullElse(accusedSince.get(subject), self.nowMs()), LONGEST_LULL_MS);
     Dispute dispute = new Dispute(accusation.accuser(), accusation.subject());
     Charge earlier = charges.get(dispute);
     long sinceMs = earlier == null ? self.nowMs() : earlier.sinceMs();
@@ -175,10 +161,6 @@ final class Judge {
 
   /** Weighs the word of neighbours, who can work without the subject. */
   private boolean silenceSuffices(PeerId subject, List<Charge> standing, Set<PeerId> accused) {
-    long sinceMs = requireNonNullElse(accusedSince.get(subject), self.nowMs());
-    if (self.nowMs() - sinceMs < crowding.level() * WAIT_PER_CROWDING_LEVEL_MS) {
-      return false;
-    }
     long ageMs = ageMs(standing);
     boolean lone = standing.size() == 1;
     if (present.has(subject)) {

@@ -29,9 +29,9 @@ final class Parts {
     feed = new ViewFeed(self, watch::neighbours, install);
     joiner = new Joiner(self, strain);
     acceptor = new Acceptor(self, feed, joiner);
-    probation = new Probation(self, strain);
     Crowding crowding = new Crowding(self);
-    Judge judge = new Judge(self, witnesses, probation, crowding);
+    probation = new Probation(self, strain, crowding);
+    Judge judge = new Judge(self, witnesses, probation);
     chair = new Chair(self, judge, probation, crowding, feed, joiner);
     courier = new Courier(self, chair, strain);
     doorman = new Doorman(self, joiner, courier::submit, chair::waitingFor);

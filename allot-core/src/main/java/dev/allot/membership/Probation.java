@@ -25,6 +25,7 @@ final class Probation {
 
   private final Self self;
   private final Strain strain;
+  private final Crowding crowding;
   private final Expiring<PeerId, Long> pardons;
   private final Expiring<PeerId, Long> restoredInEpoch;
 
@@ -39,9 +40,10 @@ final class Probation {
   /** Runs only while a suspect could have been heard: this peer is awake and hears a majority. */
   private long clockMs;
 
-  Probation(Self self, Strain strain) {
+  Probation(Self self, Strain strain, Crowding crowding) {
     this.self = self;
     this.strain = strain;
+    this.crowding = crowding;
     pardons = new Expiring<>(self, MAX_REMEMBERED);
     restoredInEpoch = new Expiring<>(self, MAX_REMEMBERED);
     opponents = new Expiring<>(self, MAX_REMEMBERED);
@@ -159,7 +161,12 @@ final class Probation {
       Suspicion suspicion = suspicions.get(suspect.id());
       if (suspicion != null && suspicion.probeDue(clockMs)) {
         suspicion.probeBegan(clockMs);
-        self.probe(suspect.address(), running -> suspicion.probeEnded(running, clockMs));
+        self.probe(
+            suspect.address(),
+            running -> {
+              suspicion.probeEnded(running, clockMs);
+              crowding.hear(suspect.id(), running);
+            });
       }
     }
   }
@@ -175,9 +182,10 @@ final class Probation {
       return;
     }
     probeSilent();
+    int crowdingLevel = crowding.level();
     suspicions.forEach(
         (id, suspicion) -> {
-          if (suspicion.warrantsRemoval(clockMs) && !draft.trusts(id)) {
+          if (suspicion.warrantsRemoval(crowdingLevel, clockMs) && !draft.trusts(id)) {
             draft.remove(id);
           }
         });

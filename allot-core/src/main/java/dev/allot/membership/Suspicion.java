@@ -11,8 +11,11 @@ final class Suspicion {
   /** With the 2 s that suspicion takes, this is 15 s of silence. */
   private static final long REMOVE_AFTER_MS = 13_000;
 
-  /** A peer whose protocol hangs answers probes too, and its holdings must be back within 60 s. */
-  private static final long LONGEST_MS = 45_000;
+  /** A peer whose protocol hangs answers probes too, so they excuse it only for this long. */
+  private static final long HUNG_AFTER_MS = 45_000;
+
+  /** Where many are starved, a backlog is far likelier than a hang. */
+  private static final long HUNG_LATER_PER_LEVEL_MS = 20_000;
 
   /** Leaves a probe the time to fail before the removal is due. */
   private static final long PROBE_EVERY_MS = 4000;
@@ -81,16 +84,16 @@ final class Suspicion {
     }
   }
 
-  /** Whether only the lack of a probe may stand in the way of its removal. */
+  /** Whether it is time for a proposer to weigh its removal. */
   boolean ranOut(long nowMs) {
-    return nowMs - excusedAtMs >= REMOVE_AFTER_MS || hung(nowMs);
+    return nowMs - excusedAtMs >= REMOVE_AFTER_MS || hung(0, nowMs);
   }
 
-  boolean warrantsRemoval(long nowMs) {
-    return ranOut(nowMs) && (notJustSlow || hung(nowMs));
+  boolean warrantsRemoval(int crowdingLevel, long nowMs) {
+    return (notJustSlow && nowMs - excusedAtMs >= REMOVE_AFTER_MS) || hung(crowdingLevel, nowMs);
   }
 
-  private boolean hung(long nowMs) {
-    return nowMs - workedAtMs >= LONGEST_MS;
+  private boolean hung(int crowdingLevel, long nowMs) {
+    return nowMs - workedAtMs >= HUNG_AFTER_MS + crowdingLevel * HUNG_LATER_PER_LEVEL_MS;
   }
 }

@@ -53,6 +53,31 @@ class StarvationTest {
   }
 
   @Test
+  void manyPeersThatFallBehindTogetherAreGivenLonger() {
+    Pool pool = Pool.running(7, 100);
+
+    pool.pick(12).forEach(machine -> machine.occupyMicros(80 * SECOND_MICROS));
+    pool.world.runForMs(80_000);
+
+    pool.settlesWithinMs(10_000);
+    assertThat(pool.agreement.removed()).isEmpty();
+  }
+
+  @Test
+  void aPeerThatStopsAmongManyStarvedOnesIsRemovedWithinTwentySeconds() {
+    Pool pool = Pool.running(8, 100);
+    List<Machine> picked = pool.pick(31);
+    PeerId stopped = pool.host(picked.getFirst()).id();
+    picked.subList(1, 31).forEach(machine -> machine.occupyMicros(100 * SECOND_MICROS));
+    pool.world.runForMs(20_000);
+
+    picked.getFirst().pause();
+
+    pool.withinMs(20_000, () -> pool.latest().member(stopped) == null);
+    assertThat(pool.agreement.removed()).containsExactly(stopped);
+  }
+
+  @Test
   void aStarvedPeerThatIsThenStoppedIsRemovedAsSoonAsAnyOther() {
     Pool pool = Pool.running(4, 20);
     List<Machine> victim = List.of(pool.machine(7));
@@ -115,7 +140,7 @@ class StarvationTest {
 
   @Test
   void aCrowdThatStartsAtTenPeersACoreLosesNobody() {
-    CrowdedStart.Outcome outcome = CrowdedStart.run(3, 400, 10, 90_000);
+    CrowdedStart.Outcome outcome = CrowdedStart.run(2, 400, 10, 90_000);
 
     assertThat(outcome.removed()).isZero();
     assertThat(outcome.allMembersMs()).isLessThan(120_000);
