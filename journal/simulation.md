@@ -59,6 +59,20 @@ Seeds name runs of the code of the time. Replayed on later code, they are differ
   it was then allowed 60 s. Both were [tightened again](teeth.md#checks-that-were-too-kind).
 - The checker first held a cancelled task's charge to its run time. The owner meters those, and charges even if the worker never started the task.
 
+## The answer that a lane is gone
+
+A 400 for a guest lane was believed, unless the task had been seen before the request left. A gateway could therefore deny a lane that existed, and a stored task that was denied and never ran was never missed.
+The answer is now held to the agreed views, and a trial counts results against the tasks that shards committed.
+
+| Planted bug | Caught before, of 1,500 seeds | Now |
+| --- | --- | --- |
+| The gateway denies a lane on its own stale view | 6 | 26 |
+| It takes a shard that does not answer for one that lacks the key | 15 | 16 |
+
+The first attempt (9343a60) had no count. It went on resending unless the denial answered the task's latest send, which changed the load of 186 seeds in 4,000. The count (77bfc39) only watches:
+seeds 1 to 2,000 keep their fingerprints. Seeds 1 to 20,000 passed with it on the peer of 0.2.0, so the gap hid no bug in those.
+A wrong denial still passes if the task first shows after its lane has come back, as a late copy of an earlier send would.
+
 ## The long run
 
 Seeds 1 to 100,000 ran on 0935487, with 3.3 million faults and 16.5 million results. None broke a safety check. Two failed on progress:
