@@ -4,6 +4,7 @@ from blackbox.checks.replies import HTTP_OF_STATUS
 from blackbox.history import History
 from blackbox.record import AUDITOR, Call, Effect, Event, Json, LoggedStart, Mark
 from blackbox.tasks import exit_code_of
+from blackbox.timing import DAY_S
 
 TREE = {"lanes": {"a": {"weight": 1}, "b": {"weight": 1, "cap": 1}}}
 HOSTS = {"10.0.0.1:7400": "peer1", "10.0.0.2:7400": "peer2"}
@@ -106,6 +107,12 @@ class Sample:
         self.feed.append(task | {"accepted_at_ms": sent * 1000, "result": result})
         self.call(end, f"GET /v1/tasks/{id}", self.feed[-1])
         return self.feed[-1]
+
+    def age(self, days: int) -> None:
+        """Days pass at 10 s, after which lane `a` may forget task 1."""
+        self.mark("clock", 10, host="peer1", ahead_s=days * DAY_S, timers=True)
+        self.mark("aged", 30, lanes=["a"])
+        self.run(9, "b", 40, 41)
 
     def audit(self, at: float, actor: str = "auditor", **changes: Json) -> None:
         lanes = {"a": {"spent_ms": 0}, "b": {"spent_ms": 0}}

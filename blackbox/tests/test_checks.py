@@ -6,9 +6,12 @@ from pathlib import Path
 
 from blackbox import record
 from blackbox.checks import CHECKS, judge
-from tests import five_promises, manual  # noqa: F401
+from blackbox.scenarios import SCENARIOS
+from tests import stories  # noqa: F401
 from tests.planted import ALLOWED, VIOLATIONS, Story
 from tests.sample import Sample
+
+README = (Path(__file__).parents[1] / "README.md").read_text()
 
 
 def fired(story: Story) -> set[str]:
@@ -32,11 +35,13 @@ class ChecksTest(unittest.TestCase):
         self.assertEqual({check.__name__ for check in CHECKS}, {name for name, _ in VIOLATIONS})
 
     def test_readme_names_every_check(self) -> None:
-        readme = (Path(__file__).parents[1] / "README.md").read_text()
-        self.assertEqual([], [c.__name__ for c in CHECKS if f"`{c.__name__}`" not in readme])
+        self.assertEqual([], [c.__name__ for c in CHECKS if f"`{c.__name__}`" not in README])
+
+    def test_readme_names_every_scenario(self) -> None:
+        self.assertEqual([], [name for name in SCENARIOS if f"`{name}`" not in README])
 
     def test_record_reads_back_as_written(self) -> None:
-        events = Sample().events
+        events = [*Sample().events, record.LoggedStart("t1", 1, "p1")]
         with tempfile.TemporaryDirectory() as folder:
             file = Path(folder) / "record.jsonl"
             recorder = record.Recorder(file)

@@ -7,13 +7,17 @@ from collections.abc import Iterator
 from pathlib import Path
 
 
+def allowed() -> list[int]:
+    return sorted(os.sched_getaffinity(0))
+
+
 def choose(count: int) -> list[int]:
     """Sets CPUs aside for peers. The clients that start from now on keep to the others."""
-    allowed = sorted(os.sched_getaffinity(0))
-    if len(allowed) <= count:
-        raise RuntimeError(f"this scenario needs {count + 1} CPUs, and has {len(allowed)}")
-    os.sched_setaffinity(0, allowed[count:])
-    return allowed[:count]
+    cpus = allowed()
+    if len(cpus) <= count:
+        raise RuntimeError(f"this scenario needs {count + 1} CPUs, and has {len(cpus)}")
+    os.sched_setaffinity(0, cpus[count:])
+    return cpus[:count]
 
 
 def pinned(cpus: list[int], command: list[str]) -> list[str]:

@@ -12,7 +12,7 @@ from pathlib import Path
 from urllib.parse import urlsplit
 
 from blackbox.record import LoggedStart, Recorder
-from blackbox.rig.cpu import pinned
+from blackbox.rig import cpu
 
 SLOTS = 8
 _START_LINE = re.compile(r"^S\t\d+\t(\S+)\t(\S+)\t(\d+)\t", re.MULTILINE)
@@ -41,7 +41,7 @@ class Peer:
         self.options: list[str] = []
         self.env: dict[str, str] = {}
         self.slots = SLOTS
-        self.cpus = sorted(os.sched_getaffinity(0))
+        self.cpus = cpu.allowed()
         self.may_exit = False
         self.paused = False
         self._build = build
@@ -67,7 +67,7 @@ class Peer:
         self._run_logs.append(self.log.with_suffix(f".runs{len(self._run_logs)}"))
         self._run_logs[-1].touch()
         command = [
-            *pinned(self.cpus, named),
+            *cpu.pinned(self.cpus, named),
             *(str(allot), "peer", "--key", str(self.key), "--data", str(self.data)),
             *("--listen", self.address, "--http", urlsplit(self.url).netloc),
             *("--join", ",".join(self.join), "--slots", str(self.slots), *self.options),

@@ -198,11 +198,11 @@ class Pool:
         call = self.client.get(peer.url, "/v1/status")
         return call.reply if call.status == 200 else {}
 
-    def await_health(self, peers: list[Peer] | None = None, limit_s: float = HEAL_S) -> None:
+    def await_health(self, peers: list[Peer] | None = None) -> None:
         """Waits until `peers` are the only members, all ready, and nothing is stuck."""
         members = peers or self.peers
-        if not wait_until(lambda: not self._ailment(members), limit_s):
-            raise StuckError(f"not healthy within {limit_s} s: {self._ailment(members)}")
+        if not wait_until(lambda: not self._ailment(members), HEAL_S):
+            raise StuckError(f"not healthy within {HEAL_S} s: {self._ailment(members)}")
         self._recorder.mark("healthy")
 
     def _ailment(self, members: list[Peer]) -> str | None:

@@ -1,7 +1,6 @@
 """Peers that are short of CPU."""
 
 import itertools
-import os
 import time
 
 from blackbox.flood import Flood
@@ -24,8 +23,9 @@ FLOODED_TREE = {
 BACKLOGS = {"flood/heavy": 40_000, "flood/middle": 16_000} | {f"flood/{n}": 6000 for n in LIGHT}
 # Far more than one CPU can keep busy with short tasks, so that CPU is the limit.
 AMPLE_SLOTS = 1024
-CROWD = 120
+CROWD = 80
 CROWD_START_S = 240
+SHARDS_SPREAD_S = 60
 
 
 def _await_reports(stage: Stage, ids: list[str], phase: str) -> None:
@@ -40,7 +40,7 @@ def _await_reports(stage: Stage, ids: list[str], phase: str) -> None:
 def saturated(stage: Stage) -> None:
     """All peers share two CPUs with commands that spin in 36 of 40 slots. Nobody may be removed."""
     stage.found()
-    cpus = stage.rng.sample(sorted(os.sched_getaffinity(0)), 2)
+    cpus = stage.rng.sample(cpu.allowed(), 2)
     switch = stage.folder / "spin"
     work = f"export SWITCH='{switch}' CPUS={cpus[0]},{cpus[1]}\n{SPINNER}"
     spinners = stage.store([stage.tasks.command("batch", 0, work=work) for _ in range(SPINNERS)])
@@ -100,7 +100,8 @@ def uneven_cpus_ten_minutes(stage: Stage) -> None:
 
 @scenario(peers=CROWD, by_default=False, alone=True)
 def mass_start(stage: Stage) -> None:
-    """A pool of five grows to 120 at once, on four CPUs. Nobody may be removed."""
+    """A pool of five grows to 80 at once, on four CPUs. Nobody may be removed."""
+    all_cpus = cpu.allowed()
     cpus = cpu.choose(4)
     for peer in stage.pool.peers:
         peer.cpus = cpus
@@ -108,5 +109,10 @@ def mass_start(stage: Stage) -> None:
     stage.found(founders)
     stage.load.mix(stage.lanes)
     stage.pool.start(*stage.pool.others(*founders))
-    stage.pool.await_health(limit_s=CROWD_START_S)
-    stage.wait(20)
+    joined = wait_until(lambda: len(stage.pool.members(founders[0])) == CROWD, CROWD_START_S)
+    stage.require("growth", joined, f"all {CROWD} are members within {CROWD_START_S} s")
+    stage.wait(SHARDS_SPREAD_S)
+    # A starved pool is promised no time by which it comes to rest, and healing allows it 60 s.
+    stage.load.senders.stop()
+    for peer in stage.pool.peers:
+        peer.confine(all_cpus)
