@@ -38,7 +38,7 @@ def main(lane: str) -> None:
     print(f"read one: {median_ms(lambda: pool.task(task_id)):.2f} ms")
     report_rate("submit many", lambda: sum(s.stored for s in pool.submit([task] * MANY_TASKS)))
     cursor = pool.results(lane)
-    while cursor.tasks:
+    while cursor.tasks or cursor.more:
         cursor = pool.results(lane, cursor.next)
     pool.cancel_job(lane, job)
 

@@ -19,6 +19,8 @@ _MOST_DOUBLINGS = 4
 
 
 class Transport:
+    """What all calls share: the peers, and which of them served last."""
+
     def __init__(
         self, urls: Sequence[str], token: str, ca_file: str | None, patience_s: float
     ) -> None:
@@ -27,10 +29,10 @@ class Transport:
             raise ValueError("no URL of a peer was given; set ALLOT_URL")
         needs_tls = any(url.scheme == "https" for url in parsed)
         tls = ssl.create_default_context(cafile=ca_file) if needs_tls else None
-        self._peers = [Peer(url, token, tls) for url in parsed]
-        self._patience_s = patience_s
-        self._current = random.randrange(len(self._peers))
-        self._ever_connected = False
+        self.peers = [Peer(url, token, tls) for url in parsed]
+        self.patience_s = patience_s
+        self.current = random.randrange(len(self.peers))
+        self.ever_connected = False
 
     def call(
         self,
@@ -60,25 +62,25 @@ class Attempts:
     def __init__(self, transport: Transport) -> None:
         self._transport = transport
         self._last = Reply(None, {}, None)
-        self._peer_index = transport._current
+        self._peer_index = transport.current
         self._silent_peers = 0
         self.failure = AllotError("unavailable", "not sent")
 
     def __iter__(self) -> Iterator[None]:
         transport = self._transport
-        peers = len(transport._peers)
-        deadline = time.monotonic() + transport._patience_s
+        peers = len(transport.peers)
+        deadline = time.monotonic() + transport.patience_s
         pause_s = _FIRST_PAUSE_S
         tries = 0
         while True:
             yield
             tries += 1
-            self._peer_index = transport._current = (self._peer_index + 1) % peers
+            self._peer_index = transport.current = (self._peer_index + 1) % peers
             if not self._last.was_sent and tries < peers:
                 continue
             left_s = deadline - time.monotonic()
             # URLs that have never led anywhere are more likely a mistake than an outage.
-            if not transport._ever_connected or left_s <= 0:
+            if not transport.ever_connected or left_s <= 0:
                 return
             if tries % min(peers, _PEERS_BETWEEN_PAUSES) == 0:
                 jittered_s = random.uniform(pause_s / 2, pause_s)
@@ -87,15 +89,15 @@ class Attempts:
 
     def send(self, request: Request) -> Reply:
         transport = self._transport
-        peer = transport._peers[self._peer_index]
-        if len(transport._peers) == 1:
+        peer = transport.peers[self._peer_index]
+        if len(transport.peers) == 1:
             reply = peer.send(request)
         else:
             doublings = min(self._silent_peers // 2, _MOST_DOUBLINGS)
             reply = peer.send_unless_silent(request, _FIRST_PROBE_LIMIT_S * 2**doublings)
-            transport._ever_connected |= reply.silent
+            transport.ever_connected |= reply.silent
         self._silent_peers += reply.silent
-        transport._ever_connected |= reply.was_sent
+        transport.ever_connected |= reply.was_sent
         self._last = reply
         if reply.error is not None:
             self.failure = reply.error

@@ -160,9 +160,8 @@ class Client:
 
     def create_token(self, name: str, lane: str) -> str:
         """Returns the secret of a new token for a lane and those under it."""
-        return str(
-            self._transport.call("POST", "/v1/tokens", {"name": name, "lane": lane})["token"]
-        )
+        made = self._transport.call("POST", "/v1/tokens", {"name": name, "lane": lane})
+        return str(made["token"])
 
     def tokens(self) -> dict[str, str]:
         """Each token's lane, by its name."""

@@ -1,14 +1,13 @@
 """Silent peers and kept connections. A socket that nobody accepts on is like a paused peer."""
 
-import json
 import os
 import socket
 import threading
 import unittest
 from collections.abc import Callable
-from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 from allot import Client, TaskRequest
+from tests.fake_peer import FakePeer
 
 TASK = TaskRequest("batch", sleep_ms=1)
 # Shorter than the wait for a reply, so that waiting that out fails the call.
@@ -21,9 +20,7 @@ class ConnectionsTest(unittest.TestCase):
         self.keys: list[str] = []
         keys, probes = self.keys, threading.Semaphore(0)
 
-        class Peer(BaseHTTPRequestHandler):
-            protocol_version = "HTTP/1.1"
-
+        class Peer(FakePeer):
             def do_GET(self) -> None:
                 self.reply({"port": self.client_address[1]})
                 probes.release()
@@ -32,24 +29,13 @@ class ConnectionsTest(unittest.TestCase):
                 self.reply({})
 
             def do_POST(self) -> None:
-                [task] = json.loads(self.rfile.read(int(self.headers["Content-Length"])))["tasks"]
-                keys.append(task["key"])
+                [key] = self.read_keys()
+                keys.append(key)
                 for _ in range(probes_before_accepting):
                     probes.acquire()
-                self.reply({"tasks": [{"key": task["key"], "status": "accepted"}]})
+                self.reply({"tasks": [{"key": key, "status": "accepted"}]})
 
-            def reply(self, body: object) -> None:
-                text = json.dumps(body).encode()
-                self.send_response_only(200)
-                self.send_header("Content-Length", str(len(text)))
-                self.end_headers()
-                self.wfile.write(text)
-
-        server = ThreadingHTTPServer(("127.0.0.1", 0), Peer)
-        threading.Thread(target=server.serve_forever, daemon=True).start()
-        self.addCleanup(server.server_close)
-        self.addCleanup(server.shutdown)
-        return f"127.0.0.1:{server.server_port}"
+        return Peer.serve(self)
 
     def left_with_a_paused_peer(self, call: Callable[[Client], object]) -> list[str]:
         """A client starts at a random peer, so this calls until one has met the paused one."""

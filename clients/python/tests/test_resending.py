@@ -1,11 +1,9 @@
 """The failures that a real pool cannot be made to give on cue, from a scripted server."""
 
-import json
-import threading
 import unittest
-from http.server import BaseHTTPRequestHandler, HTTPServer
 
 from allot import Client, TaskRequest
+from tests.fake_peer import FakePeer
 
 HANG_UP = "hang up"
 
@@ -16,23 +14,17 @@ class ResendingTest(unittest.TestCase):
         self.keys: list[list[str]] = []
         keys = self.keys
 
-        class Peer(BaseHTTPRequestHandler):
-            def do_POST(self) -> None:
-                tasks = json.loads(self.rfile.read(int(self.headers["Content-Length"])))["tasks"]
-                status = script[min(len(keys), len(script) - 1)]
-                keys.append([task["key"] for task in tasks])
-                if status == HANG_UP:
-                    return
-                self.send_response_only(200 if status == "duplicate" else 503)
-                self.end_headers()
-                replies = [{"key": task["key"], "status": status} for task in tasks]
-                self.wfile.write(json.dumps({"tasks": replies}).encode())
+        class Peer(FakePeer):
+            protocol_version = "HTTP/1.0"
 
-        server = HTTPServer(("127.0.0.1", 0), Peer)
-        threading.Thread(target=server.serve_forever, daemon=True).start()
-        self.addCleanup(server.server_close)
-        self.addCleanup(server.shutdown)
-        return f"http://127.0.0.1:{server.server_port}"
+            def do_POST(self) -> None:
+                status = script[min(len(keys), len(script) - 1)]
+                keys.append(self.read_keys())
+                if status != HANG_UP:
+                    replies = [{"key": key, "status": status} for key in keys[-1]]
+                    self.reply({"tasks": replies}, 200 if status == "duplicate" else 503)
+
+        return f"http://{Peer.serve(self)}"
 
     def test_a_lost_reply_is_resent_with_the_same_key(self) -> None:
         client = Client(self.serve(HANG_UP, "unknown", "duplicate"), "token")
