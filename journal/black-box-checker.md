@@ -12,8 +12,8 @@ and the manual alone.
 
 | option | verdict |
 | --- | --- |
-| The peers' own `--record-runs` | Only reasoned about. It is the accused's own testimony. |
-| Any crash or removal in the task's life excuses a second start | Kept for synthetic tasks, which leave no trace. Under many faults it excuses nearly everything. |
+| The peers' own `--record-runs` | It is the accused's own testimony, so it is used only for synthetic tasks, which leave no other trace. |
+| Any crash or removal in the task's life excuses a second start | Under many faults it excuses nearly everything, so it is only a first check. |
 | A host name for each peer, which its commands write to a file | Chosen. It costs one UTS namespace a peer, and ties each start to the very peer that must have been lost. |
 
 ## Reaching what seemed out of reach
@@ -27,6 +27,33 @@ Three promises had been listed as impossible to check from outside.
 | No promise rests on a clock. | The same library. Tasks get a clean environment, so their side effects keep the true time. | Dates that jump by -400 to +30 days, and timers that leap by up to 60 s, broke nothing. Checks that compare peers' own stamps are off in those runs. |
 
 The checks of isolation were tried against `--no-isolation`: 24 of 24 commands saw the peers' processes, and 5 children outlived their tasks.
+
+## Fairness on uneven CPUs
+
+Shares were known to fail on separate machines that run out of CPU. To see that on one machine, each peer gets one CPU, and some share theirs with busy loops.
+Half a million tasks are too many to record one by one, so service is read from the ledger, which every other scenario ties to the results.
+
+These are single runs of 0.2.0, on CPUs that other work also used. Tasks last 50 ms. The other set-ups were constants, and have no commit.
+
+| peers, and slots of each | lanes | busy loops | window | worst share error |
+| --- | --- | --- | --- | --- |
+| 5, 256 | 20:4:1 | 5 and 2, at random | 60 s | 0.4%, 2.8% |
+| 7, 256 | 20:4:1 | 5 and 2, at the heavy lane's owners | 60 s | 1.4% |
+| 7, 256 | 50:8, and four of weight 1 on one shard each | the same | 60 s | 7.5%, 3.7% |
+| 7, 96 | the same | 5 | 30 s | 4.8% |
+| 7, 256 | the same | 8 | 30 s | 15.7% |
+| 7, 1,024 | the same | 2 | 30 s | 147% |
+| 7, 1,024 (chosen) | the same | 3 and 1 | 60 s | 242% |
+
+The first guess, that starving a peer harder would show it, was mostly wrong. What matters is that slots idle, and that light lanes can lie wholly on quick peers.
+
+A starved owner takes tasks in no faster than it runs them. With 150,000 stored in advance, the heavy lane was empty after 50 s while its submissions
+went unanswered. No client can keep tasks `waiting` against that, so a lane also counts as backlogged while the pool holds a submission of its.
+
+## A lost shard
+
+A pool is founded with at least 46,080 slot-seconds, which 32 surviving slots would spend in 24 minutes, so a mint that stopped would go unseen.
+`shard-lost` therefore adds a peer of 1,000 slots after the kill, and demands that the live shards spend more than had been minted before it.
 
 ## What it found
 
@@ -61,3 +88,10 @@ On a shared 32-core machine with a load average of 40 to 200, which matters for 
 - **A demand that nobody had promised.** `saturated` first gave 36 commands 20 s of spinning each, on two CPUs, and 60 s to finish. Nobody was removed,
   but starts trickled and the wait ran out. The load is as heavy now, and ends at one moment for all.
 - **A group's spending includes its children's.** That showed only when a lane that had tasks of its own was given a child.
+- **A saturation that was never shown.** `saturated` sent 36 spinners into a lane with a fifth of the weight, and looked at none. Asked to prove it,
+  it could not: beside the other lanes' load, 2 of 36 had not started after 60 s. They now take their slots first and start together,
+  each loop reports before and after the 30 s, and the CPUs' idle time is read from the kernel.
+- **An excuse with no witness.** A claim that returned to `waiting` was excused if no start had been seen, and a synthetic task's start never is.
+  Refusing the excuse would fail what the manual allows. The peers' run logs are now the witness, and a check holds those logs to the results.
+- **A second demand that nobody had promised.** `mass-start` first wanted every shard serving and all peers in one epoch within 240 s. With 120 peers on four CPUs
+  (0.2.0) and with 80 (a later build) nobody was removed, but shards were still moving. The peers now get all CPUs back before they must be healthy.
