@@ -6,9 +6,11 @@ import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
@@ -18,20 +20,30 @@ import java.util.function.Consumer;
  */
 final class Cell {
   private static final int SET_UP_LIMIT_SECONDS = 30;
+  private static final int BRIEF_LIMIT_MS = 250;
 
   private final Process process;
   private final ProcessHandle init;
   private final CellFiles files;
   private final MountPlan plan;
   private final Isolation isolation;
+  private final List<String> lowerCommand;
+  private final TaskLengths lengths;
   private boolean frozen;
 
   /** Waits until the cell is ready, and throws with the system's own words if it fails. */
-  Cell(Process process, CellFiles files, MountPlan plan, Isolation isolation) throws IOException {
+  Cell(
+      Process process,
+      CellFiles files,
+      MountPlan plan,
+      Isolation isolation,
+      List<String> lowerCommand)
+      throws IOException {
     this.process = process;
     this.files = files;
     this.plan = plan;
     this.isolation = isolation;
+    this.lowerCommand = lowerCommand;
     CompletableFuture<Boolean> ready = new CompletableFuture<>();
     var _ =
         ready
@@ -55,6 +67,7 @@ final class Cell {
                         ? found.parent().equals(Optional.of(process.toHandle()))
                         : found.pid() == process.pid())
             .orElseThrow(() -> abandon(process));
+    lengths = new TaskLengths(() -> ProcessTree.endedChildrenTime(init));
   }
 
   private static IOException abandon(Process process) {
@@ -71,9 +84,40 @@ final class Cell {
   }
 
   /** Runs the task that {@link CellFiles#prepare} wrote, until its main process ends. */
-  CellOutput.End run(Consumer<ByteBuffer> onOutput) throws IOException {
+  CellOutput.End run(Consumer<ByteBuffer> onOutput, Executor background) throws IOException {
+    boolean presumedBrief = lengths.areBrief() && !lowerCommand.isEmpty();
+    CompletableFuture<Void> ended = new CompletableFuture<>();
+    if (presumedBrief) {
+      var _ =
+          ended
+              .orTimeout(BRIEF_LIMIT_MS, TimeUnit.MILLISECONDS)
+              .exceptionally(
+                  _ -> {
+                    background.execute(this::lowerLate);
+                    return null;
+                  });
+    }
+    try {
+      return runUnder(presumedBrief ? List.of() : lowerCommand, onOutput);
+    } finally {
+      ended.complete(null);
+      lengths.taskEnded();
+    }
+  }
+
+  private void lowerLate() {
+    lengths.taskRanLong();
+    try {
+      ProcessTree.lowerDescendants(init, plan.user());
+    } catch (IOException e) {
+      files.log().sayRarely("priority", "a task keeps the peer's priority: " + e);
+    }
+  }
+
+  private CellOutput.End runUnder(List<String> prefix, Consumer<ByteBuffer> onOutput)
+      throws IOException {
     String mark = UUID.randomUUID().toString();
-    process.getOutputStream().write((mark + "\n").getBytes(UTF_8));
+    process.getOutputStream().write((mark + " " + String.join(" ", prefix) + "\n").getBytes(UTF_8));
     process.getOutputStream().flush();
     return CellOutput.copy(process.getInputStream(), mark, onOutput);
   }

@@ -96,7 +96,7 @@ final class CommandRun implements Runner.Run {
     }
     CellOutput.End end;
     try {
-      end = taken.run(this::keep);
+      end = taken.run(this::keep, background);
     } catch (IOException e) {
       if (!killWanted) {
         throw e;

@@ -88,7 +88,7 @@ final class CpuPriority {
     join("tasks");
   }
 
-  /** Puts all of the peer in the group. For some milliseconds, nothing on the machine can fork. */
+  /** Puts all of the peer in the group. That can take tens of milliseconds. */
   void admitPeer() {
     join("cgroup.procs");
   }

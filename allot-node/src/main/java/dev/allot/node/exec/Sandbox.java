@@ -166,8 +166,7 @@ final class Sandbox implements AutoCloseable {
       words.addAll(List.of(cellScript.toString(), inside.toString(), planFile(plan, files)));
       words.add(group == null ? "" : group.joinFile().toString());
       words.addAll(plan.user().dropCommand());
-      words.addAll(priority.lowerCommand());
-      return new Cell(spawn(words), files, plan, isolation);
+      return new Cell(spawn(words), files, plan, isolation, priority.lowerCommand());
     } catch (IOException e) {
       files.remove();
       throw e;

@@ -170,9 +170,9 @@ open(STDERR, '>&', \*STDOUT) or die "output: $!\n";
 $serving = 1;
 print "$$\n";
 
-while (my $mark = <STDIN>) {
-    chomp $mark;
-    my $code = await_end(start('/bin/sh', "$folder/task.sh"));
+while (my $line = <STDIN>) {
+    my ($mark, @lower) = split ' ', $line;
+    my $code = await_end(start(@lower, '/bin/sh', "$folder/task.sh"));
     kill_children();
     printf '%s%03d%s', $mark, $code // KILLED, defined $code ? '+' : '-';
 }

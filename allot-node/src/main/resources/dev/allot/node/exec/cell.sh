@@ -6,9 +6,9 @@
 #   MOUNTS  a table of mounts to make; empty if the operator opted out of isolation
 #   GROUP   the file that joins the memory cgroup; empty if there is none
 #
-# It prints its pid on the host when ready. Each line of input is a random mark, which starts a
-# task. The task's output follows, then the mark, a three-digit exit code, and "+" if no process is
-# left or "-" if the cell must go.
+# It prints its pid on the host when ready. Each line of input starts a task: a random mark, then
+# any words that lower the task's priority. The task's output follows, then the mark, a three-digit
+# exit code, and "+" if no process is left or "-" if the cell must go.
 folder=$1 mounts=$2 group=$3
 shift 3
 
@@ -28,7 +28,7 @@ echo "$host_pid"
 
 run_task() {
   # Opened afresh, so that flags such as O_NONBLOCK do not reach the next task.
-  "$@" /bin/sh "$folder/task.sh" </dev/null >/proc/self/fd/1 2>&1
+  "$@" $lower /bin/sh "$folder/task.sh" </dev/null >/proc/self/fd/1 2>&1
 }
 
 report() {
@@ -36,7 +36,7 @@ report() {
 }
 
 if [ -z "$mounts" ]; then
-  read -r mark || exit
+  read -r mark lower || exit
   # With no namespace to die with, the process group dies when the peer's pipe closes.
   exec 3<&0
   ( (trap '' PIPE; read -r _ <&3; report 137 -; kill -s KILL 0) & )
@@ -46,7 +46,7 @@ if [ -z "$mounts" ]; then
   kill -s KILL 0
 fi
 
-while read -r mark; do
+while read -r mark lower; do
   run_task "$@"
   code=$?
   # Signal 0 only asks whether the namespace holds another process.
