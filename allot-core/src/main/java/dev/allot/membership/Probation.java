@@ -182,10 +182,10 @@ final class Probation {
       return;
     }
     probeSilent();
-    int crowdingLevel = crowding.level();
+    boolean crowded = crowding.level() > 0;
     suspicions.forEach(
         (id, suspicion) -> {
-          if (suspicion.warrantsRemoval(crowdingLevel, clockMs) && !draft.trusts(id)) {
+          if (suspicion.warrantsRemoval(crowded, clockMs) && !draft.trusts(id)) {
             draft.remove(id);
           }
         });

@@ -14,8 +14,8 @@ final class Suspicion {
   /** A peer whose protocol hangs answers probes too, so they excuse it only for this long. */
   private static final long HUNG_AFTER_MS = 45_000;
 
-  /** Where many are starved, a backlog is far likelier than a hang. */
-  private static final long HUNG_LATER_PER_LEVEL_MS = 20_000;
+  /** Where several are starved, a backlog is far likelier than a hang. */
+  private static final long HUNG_IN_A_CROWD_AFTER_MS = 180_000;
 
   /** Leaves a probe the time to fail before the removal is due. */
   private static final long PROBE_EVERY_MS = 4000;
@@ -86,14 +86,14 @@ final class Suspicion {
 
   /** Whether it is time for a proposer to weigh its removal. */
   boolean ranOut(long nowMs) {
-    return nowMs - excusedAtMs >= REMOVE_AFTER_MS || hung(0, nowMs);
+    return nowMs - excusedAtMs >= REMOVE_AFTER_MS || hung(false, nowMs);
   }
 
-  boolean warrantsRemoval(int crowdingLevel, long nowMs) {
-    return (notJustSlow && nowMs - excusedAtMs >= REMOVE_AFTER_MS) || hung(crowdingLevel, nowMs);
+  boolean warrantsRemoval(boolean crowded, long nowMs) {
+    return (notJustSlow && nowMs - excusedAtMs >= REMOVE_AFTER_MS) || hung(crowded, nowMs);
   }
 
-  private boolean hung(int crowdingLevel, long nowMs) {
-    return nowMs - workedAtMs >= HUNG_AFTER_MS + crowdingLevel * HUNG_LATER_PER_LEVEL_MS;
+  private boolean hung(boolean crowded, long nowMs) {
+    return nowMs - workedAtMs >= (crowded ? HUNG_IN_A_CROWD_AFTER_MS : HUNG_AFTER_MS);
   }
 }

@@ -53,14 +53,24 @@ class StarvationTest {
   }
 
   @Test
-  void manyPeersThatFallBehindTogetherAreGivenLonger() {
+  void severalPeersThatFallBehindTogetherAreGivenLonger() {
     Pool pool = Pool.running(7, 100);
 
-    pool.pick(12).forEach(machine -> machine.occupyMicros(80 * SECOND_MICROS));
-    pool.world.runForMs(80_000);
+    pool.pick(5).forEach(machine -> machine.occupyMicros(120 * SECOND_MICROS));
+    pool.world.runForMs(120_000);
 
     pool.settlesWithinMs(10_000);
     assertThat(pool.agreement.removed()).isEmpty();
+  }
+
+  @Test
+  void severalPeersThatHangAreRemovedInTheEnd() {
+    Pool pool = Pool.running(7, 20);
+    List<Machine> hung = pool.pick(5);
+
+    hung.forEach(machine -> machine.occupyMicros(3600 * SECOND_MICROS));
+
+    pool.withinMs(190_000, () -> pool.settled(pool.allBut(hung)));
   }
 
   @Test
