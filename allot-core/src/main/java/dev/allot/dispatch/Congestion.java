@@ -15,15 +15,15 @@ final class Congestion {
   private static final double LOST_PART = 0.1;
 
   private static final double MIN_PART = 0.001;
-  private static final double USUAL_FADES_MS = 10_000;
+  private static final double USUAL_FADES_MS = 30_000;
 
   private final Loop loop;
   private final Map<Integer, Long> lanesUntilMs = new HashMap<>();
   private long poolUntilMs = Long.MIN_VALUE;
   private long heardAtMs;
-  private double efficiency = 1;
-  private double servedPart = 1;
-  private double usualPart = 1;
+  private double efficiency;
+  private double servedPart;
+  private double usualPart;
 
   Congestion(Loop loop) {
     this.loop = loop;
@@ -67,23 +67,23 @@ final class Congestion {
 
   /** The part of claimed slots that really run. Without congestion, this and the next two are 1. */
   double efficiency() {
-    return efficiency;
+    return inPool() ? efficiency : 1;
   }
 
   /** The part of the pool's slots that really run. */
   double servedPart() {
-    return servedPart;
+    return inPool() ? servedPart : 1;
   }
 
   /**
-   * The most of late, which is the measure of lags. By the part of the moment, a lane that was
+   * The most of late, against which lags are measured. By the part of the moment, a lane that was
    * served during a stall would seem far ahead, and braking it would deepen the stall.
    */
   double usualPart() {
-    return usualPart;
+    return inPool() ? usualPart : 1;
   }
 
-  private double partOf(double servedSlots, double slots) {
-    return inPool() ? Math.clamp(servedSlots / Math.max(1, slots), MIN_PART, 1) : 1;
+  private static double partOf(double servedSlots, double slots) {
+    return Math.clamp(servedSlots / Math.max(1, slots), MIN_PART, 1);
   }
 }

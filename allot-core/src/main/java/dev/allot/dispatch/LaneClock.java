@@ -50,20 +50,19 @@ final class LaneClock {
     load = next;
     rate = Double.NaN;
     claimLimit = load.claimLimit(lane);
-    Congestion congestion = load.congestion();
-    // Rates are parts of the capacity, so service is brought to the same measure.
-    double serviceMs = newService(board, nowMs) / congestion.usualPart();
+    double serviceMs = newService(board, nowMs);
     if (demand() == 0 && Math.abs(lag.ms()) < 1) {
       graceMs = load.full() ? Math.max(0, graceMs - elapsedMs) : GRACE_MS;
       return;
     }
-    double pace = congestion.servedPart() / congestion.usualPart();
-    double dueMs = rate() * pace * elapsedMs * (1 - load.driftMs(lane) / DRIFT_FADES_MS);
+    double servedRate = rate() * load.congestion().servedPart();
+    double driftMs = load.driftMs(lane) / load.congestion().usualPart();
+    double dueMs = servedRate * elapsedMs * (1 - driftMs / DRIFT_FADES_MS);
     lag.approach(load.lagMs(lane, lag.ms()), elapsedMs);
-    boolean backlogged = demand() > rate() * congestion.servedPart();
-    lag.advance(elapsedMs, dueMs, serviceMs, rate(), backlogged);
+    boolean backlogged = demand() > servedRate;
+    lag.advance(elapsedMs, dueMs, serviceMs, usualRate(), backlogged);
     if (!backlogged && load.full()) {
-      lag.creditWaiting(elapsedMs, load.waiting(lane), rate());
+      lag.creditWaiting(elapsedMs, load.waiting(lane), usualRate());
     }
     spendGrace(elapsedMs);
   }
@@ -90,9 +89,14 @@ final class LaneClock {
     return rate;
   }
 
+  /** Of those, as many as the peers have lately got to run. */
+  private double usualRate() {
+    return rate() * load.congestion().usualPart();
+  }
+
   /** The slots that the lane's float and lag pay for. */
   double target(boolean congested) {
-    double lagMs = lag.ms() - rate() * load.driftMs(lane);
+    double lagMs = (lag.ms() - rate() * load.driftMs(lane)) / load.congestion().usualPart();
     return Standing.target(rate(), congested ? CONGESTED_GAIN * lagMs : lagMs);
   }
 
@@ -159,7 +163,7 @@ final class LaneClock {
   }
 
   boolean starved() {
-    return lag.ms() > 0 && lag.starved(rate());
+    return lag.ms() > 0 && lag.starved(usualRate());
   }
 
   /** Each holder's counter is carried forward to now; its next report corrects the guess. */

@@ -139,7 +139,7 @@ public final class PoolLoad {
 
   private double behindMs(int lane) {
     double share = shares.share(lane);
-    return Lag.perSlotMs(lagMs(lane, 0) - share * driftMs, share);
+    return Lag.perSlotMs(lagMs(lane, 0) - share * driftMs, share * congestion.usualPart());
   }
 
   private boolean competes(int lane) {

@@ -16,7 +16,7 @@ public final class Brake {
   private static final double LEAD_AT_SHARE_MS = 750;
 
   /** Each further lead of this much divides its claims by e. News of lags must be much quicker. */
-  private static final double E_FOLD_MS = 2_000;
+  private static final double E_FOLD_MS = 1_500;
 
   /**
    * Long tasks take little of the peers' time, so holding them would idle slots and help nobody.

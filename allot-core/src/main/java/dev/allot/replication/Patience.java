@@ -1,9 +1,12 @@
 package dev.allot.replication;
 
+import dev.allot.view.ShardTable;
+
 /**
- * How long this peer bears a silent replica before it asks for a swap. A swap copies all that the
- * replica holds, and where everything is slow it only adds load. So patience grows with the hiccups
- * that this peer has lately seen pass, its own among them, and begins high while the process warms.
+ * How long this peer bears a silent or slow replica before it asks for a swap. A swap copies all
+ * that the replica holds, and where everything is slow it only adds load. So patience grows with
+ * the hiccups that this peer has lately seen pass, its own among them, and begins high while the
+ * process warms.
  */
 final class Patience {
   /** Longer than membership takes to suspect a peer that is really gone. */
@@ -16,17 +19,33 @@ final class Patience {
 
   private static final int TICKS_TO_FORGET_ONE = 4;
 
+  private static final int SLOW_TICKS = 20;
+  private static final int SLOW_TICKS_UNDER_STRAIN = 400;
+
+  /** A peer whose ticks are this late on average is short of CPU. */
+  private static final double BUSY_LATE_MS = 4;
+
+  private static final int LATENESS_WINDOW_TICKS = 100;
+
   private int ticks = MOST_TICKS;
+  private double meanLateMs;
   private long clock;
 
-  int ticks() {
-    return ticks;
+  /** Copying history slows both ends, and swapping them for that would call for more copying. */
+  int silentTicks(ShardTable shards) {
+    return shards.copying() ? MOST_TICKS : ticks;
+  }
+
+  /** Where CPU is short, some replica's writing always falls behind, though no disk is slow. */
+  int slowTicks(ShardTable shards) {
+    return meanLateMs > BUSY_LATE_MS || shards.copying() ? SLOW_TICKS_UNDER_STRAIN : SLOW_TICKS;
   }
 
   void tick(long lateMs) {
     if (++clock % TICKS_TO_FORGET_ONE == 0 && ticks > LEAST_TICKS) {
       ticks--;
     }
+    meanLateMs += (lateMs - meanLateMs) / LATENESS_WINDOW_TICKS;
     noteHiccup(Math.ceilDiv(lateMs, Term.TICK_MS));
   }
 

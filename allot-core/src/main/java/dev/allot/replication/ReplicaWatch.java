@@ -14,8 +14,6 @@ final class ReplicaWatch {
   /** From here on the log refuses new work. */
   static final int UNWRITABLE_TICKS = 10;
 
-  private static final int SLOW_TICKS = 20;
-
   private final Term term;
   private final List<Progress> replicas;
   private long lastAtLastTick;
@@ -55,7 +53,8 @@ final class ReplicaWatch {
           .filter(peer -> !peer.equals(term.self()))
           .forEach(term.site().membership()::need);
     }
-    int limit = open ? term.site().patience().ticks() : Patience.MOST_TICKS;
+    int limit =
+        open ? term.site().patience().silentTicks(term.view().shards()) : Patience.MOST_TICKS;
     if (ticks < limit || !silent.stream().allMatch(term::present)) {
       return;
     }
@@ -86,7 +85,8 @@ final class ReplicaWatch {
       } else if (last > lastAtLastTick && replica.slowTicks > 0) {
         replica.slowTicks--;
       }
-      if (replica.slowTicks >= SLOW_TICKS) {
+      if (replica.slowTicks > 0
+          && replica.slowTicks >= term.site().patience().slowTicks(term.view().shards())) {
         bench(term, replica.peer);
       }
     }

@@ -18,4 +18,9 @@ public record ShardTable(List<ReplicaSet> sets, List<PeerId> benched) {
   public ReplicaSet set(int shard) {
     return sets.get(shard);
   }
+
+  /** Whether some shard's history is being copied to a new replica. */
+  public boolean copying() {
+    return sets.stream().anyMatch(set -> !set.whole() && set.waiting() == null);
+  }
 }

@@ -139,6 +139,27 @@ class ReplicationUnfitReplicaTest {
   }
 
   @Test
+  void anOwnerThatIsShortOfCpuBearsALaggingDiskLongerButNotForEver() {
+    Rig rig = Rig.founded(4, 1);
+    Machine owner = rig.machinesOf(0).getFirst();
+    Machine lagging = rig.machinesOf(0).get(1);
+    keepBusy(rig, owner);
+    rig.world().runForMs(Rig.WARM_UP_MS);
+
+    lagging.disk().setSlowMs(200);
+    rig.loadForMs(10_000);
+    assertThat(rig.machinesOf(0)).contains(lagging);
+
+    rig.loadForMs(50_000);
+    assertThat(rig.machinesOf(0)).doesNotContain(lagging);
+  }
+
+  private static void keepBusy(Rig rig, Machine machine) {
+    machine.occupyMicros(20_000);
+    rig.world().afterMicros(23_000, () -> keepBusy(rig, machine));
+  }
+
+  @Test
   void aNewOwnerSwapsASlowDiskWithinFourSeconds() {
     Rig rig = Rig.founded(4, 1);
     Machine slow = rig.machinesOf(0).get(1);

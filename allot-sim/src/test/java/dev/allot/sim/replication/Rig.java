@@ -17,6 +17,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -127,7 +128,8 @@ final class Rig implements Observer {
   void onLogs(int shard, Consumer<Writer> action) {
     for (Host host : hosts.values()) {
       if (host.writer(shard) != null && !host.machine().paused()) {
-        host.run(() -> action.accept(requireNonNull(host.writer(shard))));
+        // A busy host gets to it later, and may have closed the log by then.
+        host.run(() -> Optional.ofNullable(host.writer(shard)).ifPresent(action));
       }
     }
   }
