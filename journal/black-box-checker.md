@@ -93,5 +93,6 @@ On a shared 32-core machine with a load average of 40 to 200, which matters for 
   each loop reports before and after the 30 s, and the CPUs' idle time is read from the kernel.
 - **An excuse with no witness.** A claim that returned to `waiting` was excused if no start had been seen, and a synthetic task's start never is.
   Refusing the excuse would fail what the manual allows. The peers' run logs are now the witness, and a check holds those logs to the results.
+  Its first real case, in `mass-start`, was a false alarm: the check wanted `peers` on a finished task of one attempt, which has none.
 - **A second demand that nobody had promised.** `mass-start` first wanted every shard serving and all peers in one epoch within 240 s. With 120 peers on four CPUs
   (0.2.0) and with 80 (a later build) nobody was removed, but shards were still moving. The peers now get all CPUs back before they must be healthy.

@@ -83,9 +83,7 @@ class Sample:
         """Adds a synthetic task that ends on p1, with the attempt and peer of each logged start."""
         self.events += [LoggedStart(f"t{number}", *each) for each in logged]
         synthetic = {"lane": "a", "key": f"k{number}", "sleep_ms": 100}
-        task = self._finish(synthetic, 1, start, end, attempt, "p1")
-        task["peers"] = ["p1"] * attempt
-        return task
+        return self._finish(synthetic, 1, start, end, attempt, "p1")
 
     def _finish(
         self, request: Json, sent: float, start: float, end: float, attempt: int, peer: str

@@ -88,7 +88,9 @@ def _had_not_started(history: History, claim: Json, later: Sighting) -> bool:
         return False
     # The number is given out again, so the one start that it may have is the next claim's.
     logged = [start.peer for start in history.synthetic_starts[id] if start.attempt == attempt]
-    return logged in ([], history.finished[id].get("peers", [])[attempt - 1 : attempt])
+    # A finished task lists its peers only if it had several.
+    peers = history.finished[id].get("peers") or [result.get("peer")]
+    return logged in ([], peers[attempt - 1 : attempt])
 
 
 def unwitnessed_steps_back(history: History) -> int:
