@@ -102,7 +102,7 @@ final class Probation {
     boolean slow = plea.starved() || strain.starved(self.nowMs());
     suspicion.pleaded(slow, clockMs);
     if (plea.starved()) {
-      suspicion.pleadedStarvation(clockMs);
+      suspicion.pleadedStarvation();
     }
     if (slow) {
       noteNoQuarrel(plea.member());

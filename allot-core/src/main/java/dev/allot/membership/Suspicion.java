@@ -12,7 +12,7 @@ final class Suspicion {
   private static final long REMOVE_AFTER_MS = 13_000;
 
   /** A peer whose protocol hangs answers probes too, so they excuse it only for this long. */
-  private static final long HUNG_AFTER_MS = 45_000;
+  private static final long HUNG_AFTER_MS = 40_000;
 
   /** Where several are starved, a backlog is far likelier than a hang. */
   private static final long HUNG_IN_A_CROWD_AFTER_MS = 180_000;
@@ -22,10 +22,15 @@ final class Suspicion {
 
   private final long epoch;
   private final long sinceMs;
-  private long workedAtMs;
   private long excusedAtMs;
   private long nextProbeAtMs;
   private boolean probing;
+
+  /**
+   * For how long this voter itself has been excusing it. Pleas go only to the chair, so a voter
+   * that takes over knows nothing of the time before.
+   */
+  private long excusedForMs;
 
   /** Whether anything has shown, since it was last excused, that slowness is not the cause. */
   private boolean notJustSlow;
@@ -33,8 +38,8 @@ final class Suspicion {
   Suspicion(long epoch, long nowMs) {
     this.epoch = epoch;
     sinceMs = nowMs;
-    workedAtMs = nowMs;
-    excuse(nowMs);
+    excusedAtMs = nowMs;
+    nextProbeAtMs = nowMs + PROBE_EVERY_MS;
   }
 
   long epoch() {
@@ -46,6 +51,7 @@ final class Suspicion {
   }
 
   private void excuse(long nowMs) {
+    excusedForMs += Math.min(nowMs - excusedAtMs, 2 * PROBE_EVERY_MS);
     excusedAtMs = nowMs;
     nextProbeAtMs = nowMs + PROBE_EVERY_MS;
     notJustSlow = false;
@@ -62,8 +68,8 @@ final class Suspicion {
   }
 
   /** Its protocol runs, if slowly. It will be restored, so this cannot go on for ever. */
-  void pleadedStarvation(long nowMs) {
-    workedAtMs = nowMs;
+  void pleadedStarvation() {
+    excusedForMs = 0;
   }
 
   boolean probeDue(long nowMs) {
@@ -86,14 +92,14 @@ final class Suspicion {
 
   /** Whether it is time for a proposer to weigh its removal. */
   boolean ranOut(long nowMs) {
-    return nowMs - excusedAtMs >= REMOVE_AFTER_MS || hung(false, nowMs);
+    return nowMs - excusedAtMs >= REMOVE_AFTER_MS || hung(false);
   }
 
   boolean warrantsRemoval(boolean crowded, long nowMs) {
-    return (notJustSlow && nowMs - excusedAtMs >= REMOVE_AFTER_MS) || hung(crowded, nowMs);
+    return (notJustSlow && nowMs - excusedAtMs >= REMOVE_AFTER_MS) || hung(crowded);
   }
 
-  private boolean hung(boolean crowded, long nowMs) {
-    return nowMs - workedAtMs >= (crowded ? HUNG_IN_A_CROWD_AFTER_MS : HUNG_AFTER_MS);
+  private boolean hung(boolean crowded) {
+    return excusedForMs >= (crowded ? HUNG_IN_A_CROWD_AFTER_MS : HUNG_AFTER_MS);
   }
 }

@@ -43,6 +43,27 @@ class StarvationTest {
   }
 
   @Test
+  void aNewChairDoesNotTakeAPeerForHungWhosePleasItNeverHeard() {
+    Pool pool = Pool.running(2, 20);
+    Machine chair = pool.voter(0);
+    List<PeerId> dead = pool.ids(List.of(chair));
+    Machine starved = pool.voter(5);
+
+    // It learns that it is suspect in the first gap, and pleads in the second.
+    for (int stall = 0; stall < 2; stall++) {
+      starved.occupyMicros(10 * SECOND_MICROS);
+      pool.world.runForMs(10_005);
+    }
+    starved.occupyMicros(35 * SECOND_MICROS);
+    pool.world.runForMs(28_000);
+    chair.crash();
+    pool.world.runForMs(7000);
+
+    pool.settlesWithinMs(10_000);
+    assertThat(pool.agreement.removed()).containsExactlyElementsOf(dead);
+  }
+
+  @Test
   void aPeerWhoseProtocolHangsIsRemovedWithinFiftySeconds() {
     Pool pool = Pool.running(3, 20);
     List<Machine> hung = List.of(pool.machine(7));
