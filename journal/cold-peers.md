@@ -62,6 +62,9 @@ families at the start did not shrink that share, probably as the slow ones are n
 With the host at its fastest, a new pool's p99 was 18.5 ms with the cache and the parallel collector, and 32.3 with neither, in one
 run each. Both ran about 1,450 commands a second on the 8 cores, so cold code is not what limits that.
 
+In six later new pools, the three slowest of 300 commands took 69 to 176, 48 to 84 and 26 to 71 ms to reach a worker, and the sixth slowest 13 to 22.
+So most of the gap lies before the runner, and warming the runner alone cannot close it.
+
 ## Tasks that use their cores
 
 The benchmarks' tasks sleep. With a busy loop on every core, light load's median wait went from 5 ms to between 19 and 39.
@@ -73,5 +76,5 @@ The benchmarks' tasks sleep. With a busy loop on every core, light load's median
 | Loops at nice 19; at nice 0 | 13, 75 | 19, 71 |
 | Loops in the idle class; at nice 10 | 9, 35 | 13, 73 |
 
-Nothing was adopted. Short slices cost about 6% more CPU when cores are free, and the idle class would let any other program
-starve the tasks. A CPU weight for the peer's cgroup is the next thing to try.
+None of these was adopted. Short slices cost about 6% more CPU when cores are free, and the idle class would let any other program
+starve the tasks. [Busy cores](busy-cores.md) says why nice did nothing here, and what worked.
