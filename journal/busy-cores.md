@@ -69,6 +69,7 @@ So since 1a1c3fe a cell whose last eight tasks were brief lowers nothing, unless
 | The same: the next burst | 68, 222, 205 | 71, 212, 213 |
 
 The first pair of bursts stalled on something else, with both pools' cores mostly idle. The rate on 16 cores has not been measured since.
+With six loops on three cores, three cancelled loops were gone after 81, 62 and 30 ms.
 
 ## Not built
 
