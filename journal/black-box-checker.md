@@ -43,7 +43,9 @@ These are single runs of 0.2.0, on CPUs that other work also used. Tasks last 50
 | 7, 96 | the same | 5 | 30 s | 4.8% |
 | 7, 256 | the same | 8 | 30 s | 15.7% |
 | 7, 1,024 | the same | 2 | 30 s | 147% |
-| 7, 1,024 (chosen) | the same | 3 and 1 | 60 s | 242% |
+| 7, 1,024 (chosen) | the same | 3 and 1 | 60 s | 242%, 201% |
+
+The chosen set-up gave 4.2% and 3.2% at `4ea3b38`, and 1.1% at `26977f2`, with twice as many slots in use. It stays on request, as it needs 8 CPUs.
 
 The first guess, that starving a peer harder would show it, was mostly wrong. What matters is that slots idle, and that light lanes can lie wholly on quick peers.
 
@@ -96,3 +98,4 @@ On a shared 32-core machine with a load average of 40 to 200, which matters for 
   Its first real case, in `mass-start`, was a false alarm: the check wanted `peers` on a finished task of one attempt, which has none.
 - **A second demand that nobody had promised.** `mass-start` first wanted every shard serving and all peers in one epoch within 240 s. With 120 peers on four CPUs
   (0.2.0) and with 80 (a later build) nobody was removed, but shards were still moving. The peers now get all CPUs back before they must be healthy.
+  No build has removed a peer in it, 0.2.0 included, so it guards the promise and does not reproduce the removals seen among 4,000.
