@@ -25,11 +25,7 @@ final class HistoryPacer {
   }
 
   void add(Repair repair) {
-    if (repair.urgent()) {
-      waiting.addFirst(repair);
-    } else {
-      waiting.addLast(repair);
-    }
+    waiting.addLast(repair);
     if (timer == null || (asked != null && !asked.needsHistory())) {
       askNext();
     }
@@ -43,8 +39,22 @@ final class HistoryPacer {
     }
   }
 
-  /** Stays with one shard until it is whole, which frees an earlier set the soonest. */
+  /**
+   * A shard that cannot open goes first. Otherwise it stays with one shard until that is whole,
+   * which frees an earlier set the soonest.
+   */
   private void askNext() {
+    waiting.removeIf(repair -> !repair.needsHistory());
+    waiting.stream().filter(Repair::urgent).findFirst().ifPresent(this::moveToFront);
+    askFirst();
+  }
+
+  private void moveToFront(Repair repair) {
+    waiting.remove(repair);
+    waiting.addFirst(repair);
+  }
+
+  private void askFirst() {
     if (timer != null) {
       timer.cancel();
       timer = null;
@@ -62,6 +72,6 @@ final class HistoryPacer {
       asked.doubtSource();
       waiting.addLast(asked);
     }
-    askNext();
+    askFirst();
   }
 }

@@ -87,6 +87,12 @@ final class Recovery {
     }
     ReplicaWatch.judgeSilence(term, unheardReplicas(), ticks, false);
     decide();
+    if (!finished && ticks == PATIENCE_TICKS && blockedBy == null && !copy.whole()) {
+      term.site()
+          .context()
+          .trace()
+          .log("shard " + term.shard() + " opens once its history is copied here");
+    }
     if (!finished && ticks >= PATIENCE_TICKS && !Objects.equals(blockedBy, term.set().waiting())) {
       term.propose(new ShardAmendment.Waiting(term.shard(), term.number(), blockedBy));
     }

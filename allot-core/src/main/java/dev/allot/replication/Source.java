@@ -18,6 +18,9 @@ final class Source {
 
   private static final int HISTORY_ROWS = 512;
 
+  /** An owner's shard is closed until it has the history, so it gets more for each round trip. */
+  private static final int TIMES_MORE_FOR_OWNER = 4;
+
   private Source() {}
 
   static boolean canPatch(Copy copy, ShardMessage.FetchPatch request) {
@@ -64,8 +67,9 @@ final class Source {
       return;
     }
     byte[] end = copy.keys().endOfRows();
+    int times = term.set().owner().equals(asker) ? TIMES_MORE_FOR_OWNER : 1;
     List<Store.Row> found =
-        term.site().disk().scan(request.from(), end, HISTORY_ROWS, HISTORY_BYTES);
+        term.site().disk().scan(request.from(), end, times * HISTORY_ROWS, times * HISTORY_BYTES);
     List<Mutation> rows = found.stream().map(row -> Mutation.put(row.key(), row.value())).toList();
     byte[] next = found.isEmpty() ? null : Keys.following(found.getLast().key());
     term.send(

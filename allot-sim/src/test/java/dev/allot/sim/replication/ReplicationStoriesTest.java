@@ -7,6 +7,7 @@ import dev.allot.env.Address;
 import dev.allot.env.Envelope;
 import dev.allot.env.Mutation;
 import dev.allot.replication.ReplicationMessage;
+import dev.allot.replication.ReplicationMessage.Parcel;
 import dev.allot.replication.ShardFact;
 import dev.allot.replication.ShardMessage;
 import dev.allot.sim.world.Disk;
@@ -89,6 +90,41 @@ class ReplicationStoriesTest {
     rig.loadForMs(100);
     assertThat(rig.set(0).whole()).isFalse();
     rig.awaitHealthy(5000);
+  }
+
+  /** An owner lacks history only if all three seats have changed hands during a copy. */
+  @Test
+  void anOwnerFetchesItsOwnHistoryFirstEvenAfterALatePiece() {
+    Rig rig = Rig.founded(3, 6);
+    rig.addBacklog(0, 200_000);
+    IntStream.range(1, 6).forEach(shard -> rig.addBacklog(shard, 40_000));
+    List<Machine> first = List.copyOf(rig.world().machines());
+    first.forEach(_ -> rig.start(rig.world().addMachine()));
+    first.forEach(machine -> rig.views().mark(rig.host(machine).id(), Member.State.SUSPECT));
+    rig.world().runForMs(100);
+    Machine owner = rig.machinesOf(0).getFirst();
+    assertThat(rig.open(0)).isFalse();
+
+    first.forEach(Machine::pause);
+    rig.world().runForMs(300);
+    first.forEach(Machine::resume);
+    List<ShardMessage> forOthers = new ArrayList<>();
+    rig.world()
+        .watch(
+            new Observer() {
+              @Override
+              public void sent(Machine from, Address to, Envelope envelope) {
+                if (from.equals(owner) && envelope.body() instanceof Parcel parcel) {
+                  parcel.messages().stream()
+                      .filter(message -> message instanceof ShardMessage.FetchHistory)
+                      .filter(message -> !rig.machinesOf(message.shard()).getFirst().equals(owner))
+                      .forEach(forOthers::add);
+                }
+              }
+            });
+
+    assertThat(rig.world().runUntil(() -> rig.open(0), 10_000)).isTrue();
+    assertThat(forOthers).hasSizeLessThan(3);
   }
 
   @Test
