@@ -15,12 +15,9 @@ public interface Network {
 
   /**
    * Finds out whether a peer's process runs at the address, and answers once. A process shows that
-   * even while its protocol is busy, but not while it is stopped. A network that cannot tell says
-   * no.
+   * even while its protocol is busy, but not while it is stopped.
    */
-  default void probe(Address to, Consumer<Boolean> running) {
-    running.accept(false);
-  }
+  void probe(Address to, Consumer<Boolean> running);
 
   /** The protocol's side of the network. */
   interface Listener {

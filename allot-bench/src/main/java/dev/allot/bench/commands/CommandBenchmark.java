@@ -98,7 +98,7 @@ public final class CommandBenchmark {
 
   private String endOfFeed() {
     ResultPage page = client.results(null, null, Duration.ZERO);
-    while (!page.tasks().isEmpty()) {
+    while (!page.endsListing()) {
       page = client.results(null, page.next(), Duration.ZERO);
     }
     return page.next();

@@ -199,7 +199,6 @@ final class Endpoint implements Network {
 
     @Override
     public void run() {
-      to.traffic().messagesReceived++;
       requireNonNull(requireNonNull(to.endpoint()).listener).receive(envelope);
     }
   }

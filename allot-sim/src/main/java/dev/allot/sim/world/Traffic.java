@@ -1,18 +1,13 @@
 package dev.allot.sim.world;
 
-/** What one machine has sent and received, over all its processes. */
+/** What one machine has sent, over all its processes. */
 public final class Traffic {
   long messagesSent;
-  long messagesReceived;
   long bytesSent;
   long linksOpened;
 
   public long messagesSent() {
     return messagesSent;
-  }
-
-  public long messagesReceived() {
-    return messagesReceived;
   }
 
   /** Zero unless messages pass through a codec: see {@link Fabric#encodeWith}. */

@@ -13,6 +13,7 @@ import dev.allot.view.Seat;
 import dev.allot.view.ShardTable;
 import dev.allot.view.View;
 import java.util.List;
+import java.util.function.Consumer;
 
 /** Mistakes planted around the shipped code, to show that the checks would notice them. */
 enum Bug {
@@ -60,6 +61,11 @@ enum Bug {
       @Override
       public void warm(Address to) {
         real.warm(to);
+      }
+
+      @Override
+      public void probe(Address to, Consumer<Boolean> running) {
+        real.probe(to, running);
       }
     };
   }
