@@ -123,6 +123,8 @@ With shards and load on top (`larkspur.json`, links of up to 1 s; the harness wa
 Far peers now stay trusted for longer, so they are picked as replacements, and a set that is shuffled often enough ends up wholly on one side. That is our reading, and we did not trace it. A replica is still benched after 0.5 s, before its word can arrive.
 Ignoring benches while a cut spreads is the next thing to try.
 
+Starved peers were still removed after all this. [Starved or stopped](starved-or-stopped.md) goes on from here.
+
 ## Not done: removing a killed peer early
 
 A refused connection makes a suspect at once, but removal still takes 13 s. A firewall refuses connections too, and the peer behind it needs up to 10 s to freeze its tasks.
