@@ -55,4 +55,4 @@ Transit now counts only when it is well above the quickest that the holder has s
 
 - A holder that has only ever known overload takes that for distance, and one that stays overloaded slowly comes to.
 - If the client alone is slow, the peers are not congested and nobody is held back.
-- Not measured on separate machines, where the error had been up to 36%.
+- On separate machines this was not enough, and [the brake](brake.md) replaced the rule on borrowing.

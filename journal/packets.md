@@ -42,12 +42,12 @@ Tried in turn on 27 machines, on later code, that rule gave 77,000 and 87,000, a
 ## What is left
 
 With turns of 25 ms the machines were from 8 to 73% idle. Shards are dealt by count, lanes differ thirtyfold in weight, and processors twofold in speed. A lane moves at the pace of
-its slowest shard, and a shard at that of its slowest replica. Moving shards by measured load is the next design; it is not built.
+its slowest shard, and a shard at that of its slowest replica. Moving shards by measured load is the next design; it is not built. [The brake](brake.md) later mended the shares.
 
 ## A collapse that this found
 
 Four of eight pools of 5 machines stalled, and did not recover while we watched. Each time a slow peer had given up its shards, so many copies needed patches at once. Thread dumps showed the sources doing nothing but reading
-patches: a request is repeated every 200 ms, and each repeat was answered in full. Our first guess, a full heap, was wrong. A source now answers only the 4th, the 16th and every 64th repeat (`84ae357`).
+patches: a request is repeated every 200 ms, and each repeat was answered in full. Our first guess, a full heap, was wrong. A source now answers only the 4th, the 16th and every 64th repeat (`84ae357`; [probes](patch-requests.md) have since replaced that).
 With that, none of six pools of 5 to 40 machines collapsed, though only two had 5. Dips remain: a 5-machine pool nearly stopped for 5 s, and one of 10 for the last 10 s of its load.
 
 ## Where it stands

@@ -81,3 +81,15 @@ Links and bytes are from 42 peers. The target of 100 MB is missed; these peers h
 | 156 s | 1,275 peers are cut off for 35 s; probes saw the cut everywhere within a second | As few as 33 shards served after 4 s, 60 after 10 s, and 63 after 13 s. One stayed down until the healing, and the load's closed loops slowed to a third of their rate. The far side was removed after 16 s. All peers were back, and all shards served, 7 s after the healing. |
 
 All 12,353 repeated runs were of removed peers. The longest stall of a lane was 5.3 s, and the slowest return of a removed peer's allowance that the audits could show took 30.5 s.
+
+## The same start, with probes
+
+At `2af5f2c`, after [probes and paced views](starved-or-stopped.md), 4,000 peers were started at once on 50 machines of eight cores: ten a core again, but on larger machines. One run.
+
+| | `efda4d1` | `2af5f2c` |
+| --- | --- | --- |
+| Founded; all are members; the view is at rest | 45, 80, 175 s | 43, 83, 112 s |
+| Epochs, suspicions | 735, 925 | 208, 112 |
+| Healthy peers removed | 70 | 0 |
+
+Four busy loops on every core for 35 s afterwards caused no suspicion. The pool had no tasks.
