@@ -16,9 +16,11 @@ import dev.allot.shard.ShardRecord;
 import dev.allot.sim.world.Machine;
 import dev.allot.sim.world.Observer;
 import dev.allot.task.TaskId;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
@@ -65,9 +67,19 @@ public final class CommitCheck implements Observer {
         taskId);
   }
 
-  /** How many tasks the shards have committed, whatever their senders were told. */
-  public long storedTasks() {
-    return shards.values().stream().mapToLong(ShardModel::storedTasks).sum();
+  /** The tasks that shards committed and that have no result among these, and the other way. */
+  public List<TaskId> unmatched(List<Task> results) {
+    Set<TaskId> stored = new HashSet<>();
+    shards.values().forEach(shard -> stored.addAll(shard.storedTasks()));
+    List<TaskId> unmatched = new ArrayList<>();
+    for (Task result : results) {
+      TaskId id = requireNonNull(TaskId.parse(result.id()));
+      if (!stored.remove(id) && !model(id.shard()).mayBeInheritedUnseen(id.ref())) {
+        unmatched.add(id);
+      }
+    }
+    unmatched.addAll(stored);
+    return unmatched;
   }
 
   private void check(Term term, ShardRecord changes) {

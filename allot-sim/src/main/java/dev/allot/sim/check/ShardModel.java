@@ -12,10 +12,13 @@ import dev.allot.ledger.Currency;
 import dev.allot.shard.Claim;
 import dev.allot.shard.QueueRow;
 import dev.allot.shard.ShardRecord;
+import dev.allot.task.TaskId;
 import dev.allot.task.TaskRef;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 
 /** What one shard's owners have said is committed, kept apart from the shipped ledger's code. */
@@ -42,8 +45,25 @@ final class ShardModel {
     return totals.getOrDefault(new Flow(from, to), 0L);
   }
 
-  long storedTasks() {
-    return tailByQueue.values().stream().mapToLong(Long::longValue).sum();
+  Set<TaskId> storedTasks() {
+    Set<TaskId> stored = new HashSet<>();
+    tailByQueue.forEach(
+        (queue, tail) -> {
+          for (long index = 0; index < tail; index++) {
+            stored.add(new TaskId(shard, new TaskRef(queue, index)));
+          }
+        });
+    return stored;
+  }
+
+  /**
+   * Whether a new owner may have inherited the task in a batch that nobody acknowledged. It would
+   * have listed the task's queue, unless that was already shelved.
+   */
+  boolean mayBeInheritedUnseen(TaskRef task) {
+    return openings.values().stream()
+        .filter(state -> task.queue() < state.nextQueue())
+        .anyMatch(state -> state.queues().stream().noneMatch(row -> row.id() == task.queue()));
   }
 
   /** A new owner may know more than was acknowledged, but never less. */

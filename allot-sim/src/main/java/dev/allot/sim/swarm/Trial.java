@@ -163,21 +163,18 @@ public final class Trial {
     AuditCheck.checkReclaimed(audit(_ -> true), whole);
     if (!pool.await(this::everyTaskHasEnded, DRAIN_MS)) {
       throw PROGRESS.broken(
-          "%d results for %d stored tasks, and none for %s; %s",
-          tasks.outcomes().size(),
-          commits.storedTasks(),
-          tasks.unfinished(),
-          operator.complaints());
+          "%s are only stored or only ended, and there is no result for %s; %s",
+          commits.unmatched(tasks.outcomes()), tasks.unfinished(), operator.complaints());
     }
     // A cancelled task keeps its deposit until its worker says that it has stopped.
     AuditCheck.checkAtRest(audit(AuditCheck::workersHoldNothing), tasks.outcomes());
   }
 
-  /** The count also covers the tasks that their senders have given up, as their lanes went. */
+  /** The last part also covers the tasks that their senders have given up, as their lanes went. */
   private boolean everyTaskHasEnded() {
     return teams.probesAccepted()
         && tasks.unfinished().isEmpty()
-        && tasks.outcomes().size() == commits.storedTasks();
+        && commits.unmatched(tasks.outcomes()).isEmpty();
   }
 
   /** The first complete audit that is settled, or else the one at the deadline. */
