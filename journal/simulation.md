@@ -63,7 +63,7 @@ Seeds name runs of the code of the time. Replayed on later code, they are differ
 
 A 400 for a guest lane was believed, unless the task had been seen before the request left. A gateway could therefore deny a lane that existed, and a stored task that was denied and never ran was never missed.
 The answer is now held to the agreed views, and a trial counts results against the tasks that shards committed.
-Seed 628723 showed that count to be wrong: a new owner inherited an unacknowledged batch that accepted a task and shelved its queue, so no fact named it. Results are now matched by id, and only that case is excused.
+Seed 628723 showed that count to be wrong: a new owner inherited 88 unacknowledged batches, which had accepted a task and shelved its queue, so no fact named it. Results are now matched by id. A result past the known end of a queue that was shelved when a term opened, and not used since, is excused.
 
 | Planted bug | Caught before, of 1,500 seeds | Now |
 | --- | --- | --- |

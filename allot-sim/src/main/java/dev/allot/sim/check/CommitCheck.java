@@ -72,9 +72,11 @@ public final class CommitCheck implements Observer {
     Set<TaskId> stored = new HashSet<>();
     shards.values().forEach(shard -> stored.addAll(shard.storedTasks()));
     List<TaskId> unmatched = new ArrayList<>();
+    Set<TaskId> ended = new HashSet<>();
     for (Task result : results) {
       TaskId id = requireNonNull(TaskId.parse(result.id()));
-      if (!stored.remove(id) && !model(id.shard()).mayBeInheritedUnseen(id.ref())) {
+      boolean known = stored.remove(id) || model(id.shard()).mayBeInheritedUnseen(id.ref());
+      if (!ended.add(id) || !known) {
         unmatched.add(id);
       }
     }

@@ -14,6 +14,7 @@ import dev.allot.shard.QueueRow;
 import dev.allot.shard.ShardRecord;
 import dev.allot.task.TaskId;
 import dev.allot.task.TaskRef;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -27,6 +28,7 @@ final class ShardModel {
   private final Map<Flow, Long> totals = new HashMap<>();
   private final Map<TaskRef, Long> chargedByOpenTask = new HashMap<>();
   private final Map<Integer, Long> tailByQueue = new HashMap<>();
+  private final BitSet shelvedSinceOpening = new BitSet();
   private final Map<Account, Long> balances = new HashMap<>();
 
   /** The state that each term began with. */
@@ -57,13 +59,11 @@ final class ShardModel {
   }
 
   /**
-   * Whether a new owner may have inherited the task in a batch that nobody acknowledged. It would
-   * have listed the task's queue, unless that was already shelved.
+   * Whether a new owner may have inherited the task in batches that nobody acknowledged. No fact
+   * shows that if they also shelved its queue, until the queue is used again.
    */
   boolean mayBeInheritedUnseen(TaskRef task) {
-    return openings.values().stream()
-        .filter(state -> task.queue() < state.nextQueue())
-        .anyMatch(state -> state.queues().stream().noneMatch(row -> row.id() == task.queue()));
+    return shelvedSinceOpening.get(task.queue());
   }
 
   /** A new owner may know more than was acknowledged, but never less. */
@@ -80,6 +80,7 @@ final class ShardModel {
       requireKept(term, queue.key(), tailByQueue.getOrDefault(queue.id(), 0L), queue.tail());
     }
     chargedByOpenTask.clear();
+    shelvedSinceOpening.set(0, state.nextQueue());
     apply(state);
   }
 
@@ -122,7 +123,10 @@ final class ShardModel {
   /** Returns by how much the charges of unfinished tasks, for their failed attempts, have risen. */
   private long apply(ShardRecord changes) {
     nextBlock = changes.nextBlock();
-    changes.queues().forEach(queue -> tailByQueue.put(queue.id(), queue.tail()));
+    for (QueueRow queue : changes.queues()) {
+      tailByQueue.put(queue.id(), queue.tail());
+      shelvedSinceOpening.clear(queue.id());
+    }
     slotTimeIn(changes).forEach(this::raise);
     balances.forEach(
         (account, balance) -> {

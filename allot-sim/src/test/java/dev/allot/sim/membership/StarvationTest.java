@@ -171,7 +171,7 @@ class StarvationTest {
 
   @Test
   void aCrowdThatStartsAtTenPeersACoreLosesNobody() {
-    CrowdedStart.Outcome outcome = CrowdedStart.run(2, 400, 10, 90_000);
+    CrowdedStart.Outcome outcome = CrowdedStart.run(3, 400, 10, 90_000);
 
     assertThat(outcome.removed()).isZero();
     assertThat(outcome.allMembersMs()).isLessThan(120_000);
