@@ -25,6 +25,7 @@ final class Contender {
   private static final long MAX_PROMPT_SLOTS = 16;
   private static final long PROMPT_AFTER_MS = 3_000;
 
+  private static final double BAND = Double.parseDouble(System.getProperty("band", "0"));
   private static final double MAX_SKEW = 1.6;
   private static final double DEMAND_KEPT_PER_TICK = 0.93;
 
@@ -109,10 +110,11 @@ final class Contender {
     rate = clock.rate() * part;
     overShareAtMs = underShare ? overShareAtMs : nowMs;
     boolean prompt = waitingSlots <= MAX_PROMPT_SLOTS && nowMs - overShareAtMs >= PROMPT_AFTER_MS;
-    double whole =
-        underShare || clock.roundsUp(shard.id(), running, running + waitingSlots, laneTarget)
-            ? Math.ceil(target)
-            : Math.floor(target);
+    double shortfall = clock.shortfallFor(shard.id(), running, running + waitingSlots, laneTarget);
+    if (!underShare && BAND > 0) {
+      target = Math.clamp(running + shortfall, target - BAND, target + BAND);
+    }
+    double whole = underShare || BAND > 0 || shortfall > 0 ? Math.ceil(target) : Math.floor(target);
     holder.purse().holdDeposits(Math.clamp((long) whole - running, 0, waitingSlots));
     standing = Standing.of(running, target, rate, holder.purse().deposits() > 0, prompt);
     braked = running + 1 > clock.claimLimit() * part;

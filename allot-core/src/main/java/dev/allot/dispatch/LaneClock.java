@@ -105,7 +105,7 @@ final class LaneClock {
    * this holder among those furthest below their parts. If all rounded up, a small lane would now
    * and then start several long tasks too many, and no preemption could undo that.
    */
-  boolean roundsUp(int shard, long running, long demand, double target) {
+  double shortfallFor(int shard, long running, long demand, double target) {
     long laneRunning = running;
     long laneDemand = demand;
     for (int i = 0; i < holders.length; i++) {
@@ -127,7 +127,7 @@ final class LaneClock {
         }
       }
     }
-    return laneRunning + ahead < target;
+    return target - laneRunning - ahead;
   }
 
   long demandBesides(int shard) {
