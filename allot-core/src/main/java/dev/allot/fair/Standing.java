@@ -11,6 +11,8 @@ public record Standing(Urgency urgency, double deadline) implements Comparable<S
   /** Deadlines closer than this count as equal between owners, whose news of each other is old. */
   public static final double MARGIN = 0.2;
 
+  private static final double DEAD = Double.parseDouble(System.getProperty("dead", "0"));
+
   /**
    * Each running task counts as a request of one deposit that has been served already.
    *
@@ -34,7 +36,9 @@ public record Standing(Urgency urgency, double deadline) implements Comparable<S
    * The slots that a lane may hold: one for each slot of its rate, and one for each deposit of lag.
    */
   public static double target(double rate, double lagMs) {
-    return rate + lagMs / Purse.DEPOSIT_MS;
+    double target = rate + lagMs / Purse.DEPOSIT_MS;
+    double knee = Math.ceil(rate + 0.1);
+    return target <= knee ? target : Math.max(knee, target - DEAD);
   }
 
   /** Whether a slot is worth sending elsewhere, to this taker, when {@code local} could have it. */
