@@ -25,7 +25,9 @@ final class Contender {
   private static final long MAX_PROMPT_SLOTS = 16;
   private static final long PROMPT_AFTER_MS = 3_000;
 
-  private static final double BAND = Double.parseDouble(System.getProperty("band", "0"));
+  /** News of the other holders may be old, so it moves a target by no more slots than this. */
+  private static final double MAX_ROUNDING = 1.5;
+
   private static final double MAX_SKEW = 1.6;
   private static final double DEMAND_KEPT_PER_TICK = 0.93;
 
@@ -106,21 +108,28 @@ final class Contender {
     double part = partOf(running + waitingSlots, underShare);
     boolean congested = holder.transit().congested();
     double laneTarget = clock.target(congested);
-    target = laneTarget * part;
+    target = underShare ? laneTarget * part : roundedWithOthers(laneTarget, part);
     rate = clock.rate() * part;
     overShareAtMs = underShare ? overShareAtMs : nowMs;
     boolean prompt = waitingSlots <= MAX_PROMPT_SLOTS && nowMs - overShareAtMs >= PROMPT_AFTER_MS;
-    double shortfall = clock.shortfallFor(shard.id(), running, running + waitingSlots, laneTarget);
-    if (!underShare && BAND > 0) {
-      target = Math.clamp(running + shortfall, target - BAND, target + BAND);
-    }
-    double whole = underShare || BAND > 0 || shortfall > 0 ? Math.ceil(target) : Math.floor(target);
-    holder.purse().holdDeposits(Math.clamp((long) whole - running, 0, waitingSlots));
+    holder.purse().holdDeposits(Math.clamp((long) Math.ceil(target) - running, 0, waitingSlots));
     standing = Standing.of(running, target, rate, holder.purse().deposits() > 0, prompt);
     braked = running + 1 > clock.claimLimit() * part;
     if (braked || running * clock.holderCount() > rush.limit(holder.lane())) {
       waitingSlots = 0;
     }
+  }
+
+  /**
+   * If each holder rounded its own part, a small lane would now and then start a long task too
+   * many, and no preemption could undo that. So the last slot or two follow the lane's count.
+   */
+  private double roundedWithOthers(double laneTarget, double part) {
+    long running = holder.servingSlots();
+    double shortfall =
+        clock.shortfallLeftFor(shard.id(), running, running + waitingSlots, laneTarget);
+    double own = laneTarget * part;
+    return Math.clamp(running + shortfall, own - MAX_ROUNDING, own + MAX_ROUNDING);
   }
 
   /**

@@ -101,11 +101,10 @@ final class LaneClock {
   }
 
   /**
-   * Whether a holder may round its part of the target up: the lane must be short as a whole, and
-   * this holder among those furthest below their parts. If all rounded up, a small lane would now
-   * and then start several long tasks too many, and no preemption could undo that.
+   * The slots that the whole lane still lacks, once each holder that is further below its part than
+   * this one has had one.
    */
-  double shortfallFor(int shard, long running, long demand, double target) {
+  double shortfallLeftFor(int shard, long running, long demand, double target) {
     long laneRunning = running;
     long laneDemand = demand;
     for (int i = 0; i < holders.length; i++) {

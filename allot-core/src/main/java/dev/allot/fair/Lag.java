@@ -20,7 +20,6 @@ public final class Lag {
 
   private static final double STARVED_PART = 0.9;
 
-  private static final double DEBT = Double.parseDouble(System.getProperty("debt", "0"));
   private double ms;
 
   public Lag(double ms) {
@@ -44,7 +43,7 @@ public final class Lag {
         backlogged
             ? boundMs(rate)
             : Math.max(0, ms) * StrictMath.exp(-elapsedMs / IDLE_CREDIT_FADES_MS);
-    ms = Math.clamp(ms + dueMs - serviceMs, -boundMs(Math.max(rate, DEBT)), ceiling);
+    ms = Math.clamp(ms + dueMs - serviceMs, -boundMs(rate), ceiling);
   }
 
   /** Tasks that wait are owed their time, even in a lane that asks for less than its rate. */

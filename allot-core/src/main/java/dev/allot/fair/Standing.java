@@ -11,7 +11,8 @@ public record Standing(Urgency urgency, double deadline) implements Comparable<S
   /** Deadlines closer than this count as equal between owners, whose news of each other is old. */
   public static final double MARGIN = 0.2;
 
-  private static final double DEAD = Double.parseDouble(System.getProperty("dead", "0"));
+  /** The part of a slot over its rate with which a lane can work off a lag. */
+  private static final double LEAST_CATCH_UP = 0.1;
 
   /**
    * Each running task counts as a request of one deposit that has been served already.
@@ -34,11 +35,13 @@ public record Standing(Urgency urgency, double deadline) implements Comparable<S
 
   /**
    * The slots that a lane may hold: one for each slot of its rate, and one for each deposit of lag.
+   * Going past its rate rounded up costs a deposit more, as that many slots repay it in time, and a
+   * further task may run for minutes.
    */
   public static double target(double rate, double lagMs) {
-    double target = rate + lagMs / Purse.DEPOSIT_MS;
-    double knee = Math.ceil(rate + 0.1);
-    return target <= knee ? target : Math.max(knee, target - DEAD);
+    double paidFor = rate + lagMs / Purse.DEPOSIT_MS;
+    double enough = Math.ceil(rate + LEAST_CATCH_UP);
+    return paidFor <= enough ? paidFor : Math.max(enough, paidFor - 1);
   }
 
   /** Whether a slot is worth sending elsewhere, to this taker, when {@code local} could have it. */

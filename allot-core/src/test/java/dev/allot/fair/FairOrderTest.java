@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.within;
 import dev.allot.api.Lanes;
 import dev.allot.lane.Lane;
 import dev.allot.lane.LaneTree;
+import dev.allot.ledger.Purse;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -88,6 +89,16 @@ class FairOrderTest {
 
     assertThat(idle.ms()).isZero();
     assertThat(indebted.ms()).isEqualTo(-4_000);
+  }
+
+  @Test
+  void aSlotPastTheRoundedUpRateCostsADepositMore() {
+    assertThat(Standing.target(4.5, -Purse.DEPOSIT_MS)).isEqualTo(3.5);
+    assertThat(Standing.target(4.5, 0.5 * Purse.DEPOSIT_MS)).isEqualTo(5);
+    assertThat(Standing.target(4.5, 1.5 * Purse.DEPOSIT_MS)).isEqualTo(5);
+    assertThat(Standing.target(4.5, 2.5 * Purse.DEPOSIT_MS)).isEqualTo(6);
+    // At a whole rate, only a slot more can work off a lag.
+    assertThat(Standing.target(5, Purse.DEPOSIT_MS)).isEqualTo(6);
   }
 
   /**
