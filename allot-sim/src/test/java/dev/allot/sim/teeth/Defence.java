@@ -8,7 +8,7 @@ enum Defence {
   LAG_FROM_COUNTERS(
       Ordeal.STALE_DEMAND,
       Ordeal.SHARES,
-      new Patch("fair/Standing", "return rate + lagMs / Purse.DEPOSIT_MS;", "return rate;")),
+      new Patch("fair/Standing", "= rate + lagMs / Purse.DEPOSIT_MS;", "= rate;")),
   DIRECT_LOAN_REQUESTS(
       Ordeal.STALE_DEMAND,
       Ordeal.SHARES,
