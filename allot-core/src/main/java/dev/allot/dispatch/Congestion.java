@@ -21,6 +21,7 @@ final class Congestion {
   private final Map<Integer, Long> lanesUntilMs = new HashMap<>();
   private long poolUntilMs = Long.MIN_VALUE;
   private long heardAtMs;
+  private double capacity;
   private double efficiency;
   private double servedPart;
   private double usualPart;
@@ -51,7 +52,8 @@ final class Congestion {
       poolUntilMs = nowMs + REMEMBERED_MS;
     }
     efficiency = partOf(servedSlots, claimedSlots);
-    servedPart = partOf(servedSlots, poolSlots);
+    capacity = Math.max(poolSlots, claimedSlots);
+    servedPart = partOf(servedSlots, capacity);
     usualPart =
         Math.max(servedPart, usualPart * StrictMath.exp((heardAtMs - nowMs) / USUAL_FADES_MS));
     heardAtMs = nowMs;
@@ -65,12 +67,20 @@ final class Congestion {
     return inPool() && lanesUntilMs.containsKey(lane);
   }
 
+  /**
+   * The slots to share out under congestion. Workers ask for short tasks ahead, so claims can
+   * outnumber the pool's slots; holders would then all seem to borrow, and pass slots in circles.
+   */
+  double capacity() {
+    return capacity;
+  }
+
   /** The part of claimed slots that really run. Without congestion, this and the next two are 1. */
   double efficiency() {
     return inPool() ? efficiency : 1;
   }
 
-  /** The part of the pool's slots that really run. */
+  /** The part of the capacity that really runs. */
   double servedPart() {
     return inPool() ? servedPart : 1;
   }

@@ -53,7 +53,7 @@ public final class PoolLoad {
     congestion.hear(shards, poolSlots);
 
     // Under congestion most slots are on their way between owners, and no count of them is steady.
-    double capacity = congestion.inPool() ? poolSlots : heldSlots(board);
+    double capacity = congestion.inPool() ? congestion.capacity() : heldSlots(board);
 
     // Shares are of service. A lane is content only if all of its tasks could be really running.
     double[] demand = new double[tree.size()];
