@@ -14,7 +14,7 @@ These are records of their time. [docs/performance.md](../docs/performance.md) h
 
 | Area | Entries |
 | --- | --- |
-| Scheduling | [fair order](fair-order.md), [getting a slot to the right task](slots.md), [noisy neighbours](noisy-neighbours.md), [what a cancelled task pays](cancelling.md), [spreading load among owners](gossip.md), [shares when the peers are the limit](congestion.md), [the brake](brake.md) |
+| Scheduling | [fair order](fair-order.md), [small lanes](small-lanes.md), [getting a slot to the right task](slots.md), [noisy neighbours](noisy-neighbours.md), [what a cancelled task pays](cancelling.md), [spreading load among owners](gossip.md), [shares when the peers are the limit](congestion.md), [the brake](brake.md) |
 | Storage | [what a shard writes](shard-layout.md), [the write path](write-path.md), [reconciling copies](replication-footprints.md), [placing shards](shard-placement.md), [a slow third replica](slow-replica.md), [swaps under strain](swaps-under-strain.md), [requests for patches](patch-requests.md), [a shard out of reach](lost-shard.md), [RocksDB](store-on-rocksdb.md) |
 | Membership | [quorums when a disk can be old](membership-quorums.md), [suspecting a peer](membership-detection.md), [starved or stopped](starved-or-stopped.md) |
 | The process | [links](links.md), [JVM flags](jvm-flags.md), [cold peers](cold-peers.md), [busy cores](busy-cores.md), [isolating tasks](task-isolation.md), [monitoring](monitoring.md) |

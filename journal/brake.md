@@ -45,6 +45,9 @@ Only reasoned about:
 
 - **That owners' reports could count the capacity.** Under congestion most slots are between owners, and the count swung from 1,800 to 43,000 of 32,000, and every lag with it.
 - **That lags could be kept as parts of the capacity.** A lag from a slow minute was then repaid in a fast one, up to eight times over. They are now in real slot-time, and scaled only when read.
+- **That the pool's slots were then the capacity.** Workers ask for short tasks ahead, so one busy lane can claim more than there are. Its holders would then all seem to borrow, and pass slots among themselves.
+  We saw it only as a loss in `one-lane.json`: 47,400 to 51,200 tasks a second in five runs, against 53,300 to 57,600 for 0.2.0. We blamed the wider intake and the feed's pacing, and undoing either changed nothing.
+  The capacity is now the larger of the slots and the smoothed claims (`112b453`). Medians of six runs on ten cores: 0.2.0 51,900, before 47,100, after 51,600.
 - **That an earlier trial had cleared the feed.** One follower for each lane had changed nothing in throughput, but nobody had looked at shares.
 - **That a simulator with a cost for each byte would do.** It takes each message as a turn of its own, so nothing batches, and a run took as long as a real one. `BusyOwnersTest` charges only for starts.
 
