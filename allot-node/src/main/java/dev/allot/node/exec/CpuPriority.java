@@ -41,7 +41,11 @@ final class CpuPriority {
   static CpuPriority find(Log log) throws IOException {
     boolean autogroups =
         Files.exists(AUTOGROUP_SWITCH) && Files.readAllLines(AUTOGROUP_SWITCH).contains("1");
-    return of(Cgroup.ofPeer("cpu"), autogroups, log);
+    try {
+      return of(Cgroup.ofPeer("cpu"), autogroups, log);
+    } catch (IOException e) {
+      return withoutGroup(e, autogroups, log);
+    }
   }
 
   static CpuPriority of(Cgroup own, boolean autogroups, Log log) {
@@ -51,11 +55,15 @@ final class CpuPriority {
     try {
       return new CpuPriority(createSharedGroup(own), true, log);
     } catch (IOException e) {
-      if (autogroups) {
-        log.say("tasks get the CPU as the peer's equals, as it has no CPU cgroup: " + e);
-      }
-      return new CpuPriority(null, !autogroups, log);
+      return withoutGroup(e, autogroups, log);
     }
+  }
+
+  private static CpuPriority withoutGroup(IOException cause, boolean autogroups, Log log) {
+    if (autogroups) {
+      log.say("tasks get the CPU as the peer's equals, as it has no CPU cgroup: " + cause);
+    }
+    return new CpuPriority(null, !autogroups, log);
   }
 
   /** Only the machine's root group has a release agent in version 1, and no weight in version 2. */

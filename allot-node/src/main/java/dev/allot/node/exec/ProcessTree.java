@@ -1,5 +1,7 @@
 package dev.allot.node.exec;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import com.google.common.base.Splitter;
 import com.google.common.collect.Lists;
 import java.io.IOException;
@@ -22,6 +24,9 @@ final class ProcessTree {
   /** In {@code /proc/PID/stat}, counted from the process's name. */
   private static final int CHILDREN_TIME_FIELD = 14;
 
+  private static final int NICE_FIELD = 17;
+  private static final String LOWEST_NICE = "19";
+
   private ProcessTree() {}
 
   private interface Action {
@@ -35,10 +40,26 @@ final class ProcessTree {
   /** Acts as the account, since root needs a capability to lower another's threads. */
   static void lowerDescendants(ProcessHandle root, TaskUser account) throws IOException {
     List<String> renice = new ArrayList<>(account.dropCommand());
-    renice.addAll(List.of("renice", "19", "-p"));
+    renice.addAll(List.of("renice", LOWEST_NICE, "-p"));
     reachAll(
-        () -> members(root).skip(1).flatMap(ProcessTree::threads),
+        () ->
+            members(root).skip(1).flatMap(ProcessTree::threads).filter(ProcessTree::needsLowering),
         threads -> call(renice, threads));
+  }
+
+  /** What a lowered thread starts is low already. */
+  private static boolean needsLowering(String thread) {
+    try {
+      return !statFields(thread).get(NICE_FIELD).equals(LOWEST_NICE);
+    } catch (IOException ended) {
+      return false;
+    }
+  }
+
+  /** The name before them may hold any bytes. */
+  private static List<String> statFields(String id) throws IOException {
+    String stat = Files.readString(Path.of("/proc", id, "stat"), ISO_8859_1);
+    return Splitter.on(' ').splitToList(stat.substring(stat.lastIndexOf(')')));
   }
 
   /** Repeats until a pass finds nobody new, since a process may fork before its turn comes. */
@@ -56,8 +77,7 @@ final class ProcessTree {
 
   /** The CPU time of the children that the process has waited for, and of theirs. */
   static Duration endedChildrenTime(ProcessHandle process) throws IOException {
-    String stat = Files.readString(Path.of("/proc", id(process), "stat"));
-    List<String> fields = Splitter.on(' ').splitToList(stat.substring(stat.lastIndexOf(')')));
+    List<String> fields = statFields(id(process));
     long user = Long.parseLong(fields.get(CHILDREN_TIME_FIELD));
     long system = Long.parseLong(fields.get(CHILDREN_TIME_FIELD + 1));
     return TICK.multipliedBy(user + system);
