@@ -17,7 +17,7 @@ final class Probation {
   /** A suspect that is starved and still pleads is restored by now, rather than removed. */
   private static final long MERCY_AFTER_MS = 30_000;
 
-  /** A member that loses this many quarrels in a row is not restored, and so is removed. */
+  /** A member that loses this many quarrels in a row is removed, unless it is starved. */
   private static final int MAX_QUARRELS = 3;
 
   private static final long MEMORY_MS = 120_000;
@@ -119,12 +119,14 @@ final class Probation {
       }
     } else if (suspicion != null
         && plea.epoch() >= suspicion.epoch()
-        && quarrelsOf(plea.member()) < MAX_QUARRELS
-        && (fitAgain(plea, manyAccused)
-            || pardon(plea.member(), suspicion)
-            || mercy(plea, suspicion))) {
+        && (believed(plea, manyAccused, suspicion) || mercy(plea, suspicion))) {
       draft.mark(plea.member(), plea.state());
     }
+  }
+
+  private boolean believed(Plea plea, boolean manyAccused, Suspicion suspicion) {
+    return quarrelsOf(plea.member()) < MAX_QUARRELS
+        && (fitAgain(plea, manyAccused) || pardon(plea.member(), suspicion));
   }
 
   /**
