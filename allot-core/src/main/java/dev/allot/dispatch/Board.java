@@ -135,6 +135,12 @@ final class Board {
     }
   }
 
+  /** A peer that owns nothing hears no reports, so their end does not mean that shards are lost. */
+  void stopListening() {
+    Arrays.fill(shards, null);
+    silent.clear();
+  }
+
   List<SilentShard> silentShards() {
     return silent.values().stream().filter(each -> shards[each.shard()] == null).toList();
   }

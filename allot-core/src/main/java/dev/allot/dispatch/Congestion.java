@@ -1,6 +1,7 @@
 package dev.allot.dispatch;
 
-import dev.allot.env.Loop;
+import static java.util.Objects.requireNonNullElse;
+
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -17,7 +18,6 @@ final class Congestion {
   private static final double MIN_PART = 0.001;
   private static final double USUAL_FADES_MS = 30_000;
 
-  private final Loop loop;
   private final Map<Integer, Long> lanesUntilMs = new HashMap<>();
   private long poolUntilMs = Long.MIN_VALUE;
   private long heardAtMs;
@@ -26,13 +26,11 @@ final class Congestion {
   private double servedPart;
   private double usualPart;
 
-  Congestion(Loop loop) {
-    this.loop = loop;
-    heardAtMs = loop.nowMs();
+  Congestion(long nowMs) {
+    heardAtMs = nowMs;
   }
 
-  void hear(List<Board.Posted> shards, int poolSlots) {
-    long nowMs = loop.nowMs();
+  void hear(List<Board.Posted> shards, int poolSlots, long nowMs) {
     double claimedSlots = 0;
     double transitSlots = 0;
     double servedSlots = 0;
@@ -40,7 +38,8 @@ final class Congestion {
       ShardLoad load = posted.load;
       claimedSlots += load.claimedSlots();
       transitSlots += load.transitSlots();
-      servedSlots += load.servedSlots();
+      servedSlots +=
+          requireNonNullElse(load.servedSlots(), load.claimedSlots() - load.transitSlots());
       for (ShardLoad.LaneLoad lane : load.lanes()) {
         if (lane.heldUp()) {
           lanesUntilMs.put(lane.lane(), nowMs + REMEMBERED_MS);

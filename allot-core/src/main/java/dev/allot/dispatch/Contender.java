@@ -83,7 +83,7 @@ final class Contender {
   void tick(long nowMs, long elapsedMs) {
     long newServiceMs = holder.serviceMs() - tickedServiceMs;
     tickedServiceMs += newServiceMs;
-    holder.transit().advance(elapsedMs, holder.runningSlots(), newServiceMs);
+    holder.advanceTransit(elapsedMs, newServiceMs);
     othersDemand = clock.demandBesides(shard.id());
     if (!clock.poolFull()) {
       // Short tasks can come and go between reports, which then show no demand.

@@ -214,6 +214,7 @@ public final class Dispatcher {
   private void tick(long elapsedMs) {
     if (shards.isEmpty() && !router.owners().contains(context.self())) {
       ticking = false;
+      board.stopListening();
       return;
     }
     board.forgetStale();

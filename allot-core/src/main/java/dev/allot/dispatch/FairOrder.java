@@ -30,8 +30,8 @@ final class FairOrder {
   FairOrder(Loop loop, Board board, View view) {
     this.loop = loop;
     this.board = board;
-    congestion = new Congestion(loop);
-    load = new PoolLoad(view.charter().lanes(), board, congestion, view.slots());
+    congestion = new Congestion(loop.nowMs());
+    load = new PoolLoad(view.charter().lanes(), board, congestion);
     widestPeerSlots = widestPeerSlots(view);
     poolSlots = view.slots();
     tickedAtMs = loop.nowMs();
@@ -56,7 +56,7 @@ final class FairOrder {
     poolSlots = view.slots();
     LaneTree tree = view.charter().lanes();
     if (tree.version() != load.tree().version()) {
-      load = new PoolLoad(tree, board, congestion, poolSlots);
+      load = new PoolLoad(tree, board, congestion);
       rush.end();
       contenders.values().forEach(list -> list.forEach(contender -> contender.follow(tree)));
     }
@@ -108,7 +108,8 @@ final class FairOrder {
     long nowMs = loop.nowMs();
     long elapsedMs = nowMs - tickedAtMs;
     tickedAtMs = nowMs;
-    load = new PoolLoad(load.tree(), board, congestion, poolSlots);
+    congestion.hear(board.allAsHeard(), poolSlots, nowMs);
+    load = new PoolLoad(load.tree(), board, congestion);
     rush.tick(nowMs);
     BitSet held = new BitSet();
     contenders

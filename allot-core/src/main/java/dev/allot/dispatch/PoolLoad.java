@@ -45,12 +45,10 @@ public final class PoolLoad {
     }
   }
 
-  PoolLoad(LaneTree tree, Board board, Congestion congestion, int poolSlots) {
+  PoolLoad(LaneTree tree, Board board, Congestion congestion) {
     this.tree = tree;
-    List<Board.Posted> shards = board.allAsHeard();
-    totals = sumByLane(tree, shards);
     this.congestion = congestion;
-    congestion.hear(shards, poolSlots);
+    totals = sumByLane(tree, board.allAsHeard());
 
     // Under congestion most slots are on their way between owners, and no count of them is steady.
     double capacity = congestion.inPool() ? congestion.capacity() : heldSlots(board);

@@ -15,8 +15,8 @@ import org.jspecify.annotations.Nullable;
  * @param transitSlots of those, the mean that congestion kept on their way to or from a worker
  * @param lanesVersion the version of the tree, and so of the caps, that it follows
  * @param lanes those with work, or that had some a moment ago
- * @param servedSlots the mean that have really run lately
- * @param spentMs all that it has ever charged; release 0.2.0 does not say
+ * @param servedSlots the mean that have really run lately; release 0.2.0 does not say
+ * @param spentMs all that it has ever charged; nor this
  */
 public record ShardLoad(
     int shard,
@@ -28,7 +28,7 @@ public record ShardLoad(
     List<LaneLoad> lanes,
     List<PermitWant> permitWants,
     long lanesVersion,
-    double servedSlots,
+    @Nullable Double servedSlots,
     @Nullable Long spentMs) {
 
   /**

@@ -24,7 +24,9 @@ public final class Brake {
    */
   private static final double MAX_TIMES_LONGER = 10;
 
-  /** A lane keeps this much of its usual service, so a passing lag cannot stall the pool. */
+  /**
+   * The limit is at least this much of the usual service, so a passing lag cannot stall the pool.
+   */
   private static final double LEAST_OF_USUAL = 0.5;
 
   private final List<Laggard> laggards = new ArrayList<>();

@@ -44,8 +44,11 @@ final class HistoryPacer {
    * which frees an earlier set the soonest.
    */
   private void askNext() {
-    waiting.removeIf(repair -> !repair.needsHistory());
-    waiting.stream().filter(Repair::urgent).findFirst().ifPresent(this::moveToFront);
+    waiting.stream()
+        .filter(Repair::needsHistory)
+        .filter(Repair::urgent)
+        .findFirst()
+        .ifPresent(this::moveToFront);
     askFirst();
   }
 

@@ -180,7 +180,7 @@ public final class Replicas implements Replication {
     }
   }
 
-  /** A peer that holds nothing has no timer. */
+  /** A peer that holds nothing needs no ticks. */
   private void keepTicking() {
     if (!ticking
         && (fitness.failing() || fitness.benched() || holdings.stream().anyMatch(Holding::busy))) {

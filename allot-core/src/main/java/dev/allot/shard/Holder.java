@@ -25,6 +25,7 @@ public final class Holder {
   private long doubtfulSlots;
 
   private long doubtfulMeterMs;
+  private boolean doubtsChanged;
 
   Holder(int lane, Purse purse) {
     this.lane = lane;
@@ -82,8 +83,16 @@ public final class Holder {
 
   /** Counts a claim at a suspected worker in, or with negative slots out. */
   void doubt(Claim claim, long slots) {
+    doubtsChanged = true;
     doubtfulSlots += slots;
     doubtfulMeterMs += slots * claim.meterMs();
+  }
+
+  /** A change of doubt moves minutes of past service at once, which says nothing of the pace. */
+  public void advanceTransit(long elapsedMs, long newServiceMs) {
+    long usualMs = Math.round(transit.servedSlots() * elapsedMs);
+    transit.advance(elapsedMs, runningSlots, doubtsChanged ? usualMs : newServiceMs);
+    doubtsChanged = false;
   }
 
   /** Keeps count of this holder's part of the lane's share, for usage reports. */

@@ -74,7 +74,7 @@ class WireTest {
     return switch (type.getSimpleName()) {
       case "int", "Integer" -> random.nextInt(1, 1_000);
       case "long", "Long" -> random.nextLong();
-      case "double" -> random.nextDouble();
+      case "double", "Double" -> random.nextDouble();
       case "boolean", "Boolean" -> random.nextBoolean();
       case "String" -> "t\u00e9xt" + random.nextInt();
       case "byte[]" -> new byte[] {1, 2, (byte) random.nextInt()};

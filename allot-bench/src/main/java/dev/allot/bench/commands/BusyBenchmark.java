@@ -2,13 +2,11 @@ package dev.allot.bench.commands;
 
 import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
-import static java.util.Objects.requireNonNull;
 
-import com.google.common.base.Splitter;
 import dev.allot.api.TaskRequest;
 import dev.allot.client.AllotClient;
 import dev.allot.client.ClientConfig;
-import java.net.URI;
+import java.io.IOException;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
@@ -37,17 +35,11 @@ final class BusyBenchmark {
     this.steps = steps;
   }
 
-  public static void main(String[] arguments) {
+  public static void main(String[] arguments) throws IOException {
     checkArgument(arguments.length == 3, "arguments: SPINNERS STEPS_OF_EACH SAMPLES");
-    List<URI> urls =
-        Splitter.on(',').splitToStream(variable("ALLOT_URL")).map(URI::create).toList();
-    var client = new AllotClient(new ClientConfig(urls, variable("ALLOT_TOKEN")));
+    var client = new AllotClient(ClientConfig.fromEnvironment());
     new BusyBenchmark(client, Integer.parseInt(arguments[1]))
         .run(Integer.parseInt(arguments[0]), Integer.parseInt(arguments[2]));
-  }
-
-  private static String variable(String name) {
-    return requireNonNull(System.getenv(name), name + " is not set");
   }
 
   private void run(int spinners, int samples) {
