@@ -84,6 +84,9 @@ Seeds 1 to 100,000 ran on 0935487, with 3.3 million faults and 16.5 million resu
   and the trial was wrong to count four. Its first correction believed the peers' status, which would also have excused peers that forgot a view. It now checks that every disk that synced the view was harmed,
   and that a status asks for `allot recover`. `RecoveryTest` holds the story.
 
+Seeds 700,000 to 799,999 on `112b453` had four failures of progress, all alike (713846, 729385, 745104, 782824). One of three peers leaves, and within seconds another is lost for good.
+The last member's status rightly asked for `allot recover`, which refused for want of a second peer, though two were waiting to join. It called only seeds and voters. It now calls those that have knocked too.
+
 ## Cost
 
 A seed averages about 45 simulated seconds, 35 faults and 170 results. Six threads ran about 60 seeds a second. `larkspur.json`, with 4,000 peers for 15 minutes, took 12 minutes on one core.

@@ -19,6 +19,8 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,7 +35,7 @@ final class Rescue {
   private static final long EPOCH_LEAP = 1_000_000;
 
   private final Self self;
-  private final Joiner joiner;
+  private final Supplier<Stream<Member>> waitingPeers;
   private final boolean confirmed;
   private final Reply<String> reply;
   private final long nonce;
@@ -41,9 +43,9 @@ final class Rescue {
   private final Map<Long, Present> byDisk = new LinkedHashMap<>();
   private boolean done;
 
-  Rescue(Self self, Joiner joiner, boolean confirmed, Reply<String> reply) {
+  Rescue(Self self, Supplier<Stream<Member>> waitingPeers, boolean confirmed, Reply<String> reply) {
     this.self = self;
-    this.joiner = joiner;
+    this.waitingPeers = waitingPeers;
     this.confirmed = confirmed;
     this.reply = reply;
     nonce = self.random().nextLong();
@@ -61,7 +63,7 @@ final class Rescue {
     }
     Set<Address> everyone = new LinkedHashSet<>(self.seeds());
     everyone.add(self.address());
-    joiner.restartedVoters().forEach(voter -> everyone.add(voter.address()));
+    waitingPeers.get().forEach(peer -> everyone.add(peer.address()));
     if (self.hasView()) {
       self.view().voters().forEach(voter -> everyone.add(voter.address()));
     }

@@ -154,6 +154,22 @@ class RecoveryTest {
   }
 
   @Test
+  void theLastMemberGoesOnWithAPeerThatWaitsToJoin() {
+    Pool pool = Pool.running(8, 3);
+    Machine last = pool.machine(0);
+    pool.machine(1).powerOff();
+    pool.machine(2).powerOff();
+    Machine newcomer = pool.world.addMachine();
+    pool.start(newcomer);
+    pool.world.runForMs(20_000);
+
+    Answer<String> forced = pool.call(last, (keeper, reply) -> keeper.forceRecovery(true, reply));
+
+    assertThat(forced.value).contains("1 of its 3");
+    pool.settlesWithinMs(20_000);
+  }
+
+  @Test
   void forcingAHealthyPoolChangesNothing() {
     Pool pool = Pool.running(6, 5);
     long epoch = pool.latest().epoch();
