@@ -130,9 +130,11 @@ public final class PoolLoad {
   /** The most slots that a lane should claim, for the sake of those that congestion holds up. */
   double claimLimit(int lane) {
     long meanRunMs = totals[lane].longestMeanRunMs;
-    return competes(lane) && meanRunMs > 0
-        ? shares.share(lane) * brake.limit(behindMs(lane), (double) meanRunMs)
-        : Double.POSITIVE_INFINITY;
+    double share = shares.share(lane);
+    if (!competes(lane) || meanRunMs == 0 || share == 0) {
+      return Double.POSITIVE_INFINITY;
+    }
+    return share * brake.limit(behindMs(lane), (double) meanRunMs, running(lane) / share);
   }
 
   private double behindMs(int lane) {

@@ -2,6 +2,7 @@ package dev.allot.fair;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalDouble;
 
 /**
  * Bounds a lane's lead while the peers are the limit. Slots are then plentiful, so the order in
@@ -11,6 +12,12 @@ public final class Brake {
 
   /** Lags closer than this are level. */
   private static final double LEVEL_MS = 250;
+
+  /**
+   * A level lane's claims grow by no more than this between reports. A small lane could otherwise
+   * take thousands of idle slots at once, which is more debt than its lag can hold.
+   */
+  private static final double GROWTH = 2;
 
   /** A lane with this lead may claim just its share of the slots. */
   private static final double LEAD_AT_SHARE_MS = 750;
@@ -48,16 +55,22 @@ public final class Brake {
     laggards.add(new Laggard(behindMs, meanRunMs));
   }
 
-  /** The most that a lane should claim, as a multiple of its share. */
-  public double limit(double behindMs, double meanRunMs) {
-    double leadMs = 0;
-    for (Laggard laggard : laggards) {
-      if (meanRunMs <= MAX_TIMES_LONGER * laggard.meanRunMs()) {
-        leadMs = Math.max(leadMs, laggard.behindMs() - behindMs);
-      }
+  /**
+   * The most that a lane should claim, as a multiple of its share.
+   *
+   * @param claimed what it last had claimed, in the same measure
+   */
+  public double limit(double behindMs, double meanRunMs, double claimed) {
+    OptionalDouble furthestBehindMs =
+        laggards.stream()
+            .filter(laggard -> meanRunMs <= MAX_TIMES_LONGER * laggard.meanRunMs())
+            .mapToDouble(Laggard::behindMs)
+            .max();
+    if (furthestBehindMs.isEmpty()) {
+      return Double.POSITIVE_INFINITY;
     }
-    return leadMs <= LEVEL_MS
-        ? Double.POSITIVE_INFINITY
-        : Math.max(leastLimit, StrictMath.exp((LEAD_AT_SHARE_MS - leadMs) / E_FOLD_MS));
+    double leadMs = Math.max(0, furthestBehindMs.getAsDouble() - behindMs);
+    double least = leadMs <= LEVEL_MS ? GROWTH * claimed : leastLimit;
+    return Math.max(least, StrictMath.exp((LEAD_AT_SHARE_MS - leadMs) / E_FOLD_MS));
   }
 }
