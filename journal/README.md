@@ -8,7 +8,17 @@ These are records of their time. [docs/performance.md](../docs/performance.md) h
 `5a4bc7f` is the first commit that runs the main job end to end within its targets. Later versions are measured against it, with `allot bench FILE --json`.
 `03c0d38` already ran on real processes, but `smoke.json` could be over 5% off until `d7969da`, and by then `thin-lanes.json` had gone wrong ([fair order](fair-order.md)).
 
-[docs/performance.md](../docs/performance.md) has its figures beside today's. Simulated, it had a share error of 1.4% on `larkspur-400.json` and 0.12% on `thin-lanes.json`.
+Simulated, it had a share error of 1.4% on `larkspur-400.json` and 0.12% on `thin-lanes.json`. On real peers it ran in turn with `15e1f48`, which became 0.2.0:
+
+| | `5a4bc7f` | `15e1f48` |
+| --- | --- | --- |
+| `main-job`: p99 start wait | 15.4, 19.3, 12.9 ms | 18.4, 10.6, 11.3 ms |
+| Worst share error | 7.7, 3.5, 3.9% | 1.5, 0.8, 1.8% |
+| `short-tasks`: tasks a second | 91,200, 95,400, 100,000 | 105,900, 107,300, 108,400 |
+| CPU for a task | 0.115, 0.111, 0.107 ms | 0.117, 0.118, 0.118 ms |
+| Worst share error | 19, 10, 9.9% | 2.0, 2.3, 2.1% |
+
+[docs/performance.md](../docs/performance.md) has 0.2.0 beside today's code.
 
 ## Decisions
 

@@ -30,6 +30,7 @@ The last is the [guard against floods](noisy-neighbours.md). It may be why later
 | That, and [fewer swaps](swaps-under-strain.md); no swaps | 10 min | 4.2; 4.8% | 55,200; 57,100 |
 | **Lags in real slot-time, and fewer swaps** (`4680fe9`), two pools | 10 min | **5.8**, 3.0% | 53,600, 51,000 |
 | The same on 10 machines | 10 min | 3.8% | 30,000 |
+| With [small lanes rounded together](small-lanes.md) (`112b453`), three pools | 10 min | 1.6, 1.5, 3.0% | 67,200, 61,700, 58,900 |
 
 Rows that name no commit were working copies. Five more runs were spoilt by our script, which deleted records or replaced the pool too soon.
 
@@ -57,5 +58,22 @@ A slow owner now slows every lane of short tasks, where it slowed only its own. 
 at least partly because the relieved owner was swapped out later. The promise is of shares, so we pay that. Three guards bound it: the brake leaves half of recent service, needs congestion in the very lane that it waits for,
 and spares tasks that are ten times longer. So a lane of long tasks does run over its share while another's owners are saturated.
 
-**One of the last three runs still broke the promise**: a lane due 5.7 slots got 5.8% too much, and the other 59 were within 3.5%. That pool stalled for 10 s, and the others for under 4.
-We believe that the lanes whose submissions were stuck then looked idle, and earned nothing. We did not confirm it.
+## A lane that takes everything at once
+
+One run of `4680fe9` broke the promise: a lane due 5.7 slots got 5.8% too much, and the other 59 were within 3.5%. That pool had stalled for 10 s, and we blamed the stall.
+
+The black-box check then caught a lane due 50 slots running 4,000, twice in ten minutes, which put it 4.1% over. The run records showed how. The lane had fallen behind, and a lane that did not lead had no limit, so it took every idle slot.
+In the next second it took them again, and all other lanes fell to a quarter of their pace. Our reading, from the code: its claims were metered while still in transit, which overflowed the bound on its debt,
+and the correction of the meter then counted as credit. So the lane that was furthest ahead seemed furthest behind. The 5.8% may have been the same; its records are gone.
+
+A fixed limit would starve a small lane at a slow owner, which needs many claims in transit. So a level lane may now double its claims from one report to the next (`7cfe25d`).
+
+| `blackbox/run`, three pools side by side | `542dd23` | `7cfe25d` |
+| --- | --- | --- |
+| `uneven-cpus-ten-minutes`: worst share error | 4.1%, one run | 0.4, 0.4, 0.7% |
+| `uneven-cpus`, a window of 60 s | **19.9, 14.7**, 2.1% | 1.7, 1.6, **6.6%** |
+| The same: slots in use | 1,730, 1,740, 2,130 | 1,840, 1,910, 2,440 |
+
+The 6.6% fails that scenario, which asks more than the promise does. The lane had been held at a lead of about 3 s while the peers were cold, and repaid it inside the window. The brake needs such a lead, so a short window can still be off.
+
+A review of the code found two more false signals, which `542dd23` mends: a report from 0.2.0 read as serving nothing, and suspecting a worker read as minutes of negative service.
