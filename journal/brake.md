@@ -74,6 +74,8 @@ A fixed limit would starve a small lane at a slow owner, which needs many claims
 | `uneven-cpus`, a window of 60 s | **19.9, 14.7**, 2.1% | 1.7, 1.6, **6.6%** |
 | The same: slots in use | 1,730, 1,740, 2,130 | 1,840, 1,910, 2,440 |
 
+On 20 separate machines `7cfe25d` was 2.3 and 1.4% off over ten minutes, at 52,600 tasks a second. Those were other machines than the last row's above, so a cost in throughput is neither shown nor ruled out.
+
 The 6.6% fails that scenario, which asks more than the promise does. The lane had been held at a lead of about 3 s while the peers were cold, and repaid it inside the window. The brake needs such a lead, so a short window can still be off.
 
 A review of the code found two more false signals, which `542dd23` mends: a report from 0.2.0 read as serving nothing, and suspecting a worker read as minutes of negative service.

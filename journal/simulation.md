@@ -85,7 +85,7 @@ Seeds 1 to 100,000 ran on 0935487, with 3.3 million faults and 16.5 million resu
   and that a status asks for `allot recover`. `RecoveryTest` holds the story.
 
 Seeds 700,000 to 799,999 on `112b453` had four failures of progress, all alike (713846, 729385, 745104, 782824). One of three peers leaves, and within seconds another is lost for good.
-The last member's status rightly asked for `allot recover`, which refused for want of a second peer, though two were waiting to join. It called only seeds and voters. It now calls those that have knocked too.
+The last member's status rightly asked for `allot recover`, which refused for want of a second peer, though two were waiting to join. It called only seeds and voters. It now calls those that have knocked too, and seeds 700,000 to 849,999 pass on `7cfe25d`.
 
 ## Cost
 
