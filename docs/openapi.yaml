@@ -434,7 +434,7 @@ components:
         message: {type: string, description: Names the cause and the field.}
     TaskRequest:
       type: object
-      description: Has either `command` or `sleep_ms`.
+      description: Has `command`, `script` or `sleep_ms`.
       additionalProperties: false
       required: [lane]
       properties:
@@ -452,6 +452,14 @@ components:
         retries: {type: integer, description: How often a failed command is run again.}
         at_most_once: {type: boolean, description: "End as lost, not run again, if its peer dies."}
         job: {type: string}
+        script: {type: string, description: "The text of a file to run by its `#!` line. `command` then holds its arguments."}
+        stdout: {type: string, description: "A file on the peer that takes the whole stream. Absolute, or under `cwd`."}
+        stderr: {type: string, description: "As `stdout`. Both may name one file."}
+        stdin_base64: {type: string, contentEncoding: base64, description: "Input that is not text, in place of `stdin`."}
+        memory_mb: {type: integer, description: "Its memory limit in MiB. By default, its slots' part of the peer's memory."}
+        suspend: {type: boolean, default: true, description: "If false it is never suspended, and runs only within its lane's sure share."}
+        near: {type: string, description: Tasks with the same text prefer the same peers.}
+        followed: {type: boolean, description: "Its sender reads the output with `reader=true`. The task waits for that reader, and no byte is dropped."}
     Outcomes:
       type: object
       required: [tasks]
@@ -482,18 +490,24 @@ components:
         peers: {type: array, items: {type: string}, description: The peer of each attempt.}
         request: {$ref: "#/components/schemas/TaskRequest", description: Kept if it did not succeed.}
         job: {type: string}
+        suspended: {type: boolean, description: Present while a running task is suspended.}
     Result:
       type: object
       required: [output, attempt, finished_at_ms, charged_ms]
       properties:
         exit_code: {type: integer, description: Missing if the task was cancelled or lost.}
-        output: {type: string, description: The tail of what it printed.}
+        output: {type: string, description: The tail of its standard output.}
         peer: {type: string}
         attempt: {type: integer}
         started_at_ms: {type: integer}
         finished_at_ms: {type: integer}
         charged_ms: {type: integer, description: Slot-milliseconds.}
         reason: {type: string, description: "Why it ended, if not by itself."}
+        stderr: {type: string, description: The tail of its standard error. Missing if it printed none.}
+        suspended_ms: {type: integer, description: The part of the time from start to finish for which it was suspended.}
+        host: {type: string, description: The machine that ran it.}
+        cpu_ms: {type: integer}
+        peak_memory_mb: {type: integer}
     ResultPage:
       type: object
       required: [tasks, next]

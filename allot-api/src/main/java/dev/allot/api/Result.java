@@ -6,10 +6,13 @@ import org.jspecify.annotations.Nullable;
  * The one recorded result of a task.
  *
  * @param exitCode null if the task was cancelled or lost
- * @param output the tail of what it printed
+ * @param output the tail of its standard output
  * @param peer the incarnation that ran it; null if it was cancelled while waiting
  * @param chargedMs slot-milliseconds charged for the task, its failed attempts included
  * @param reason why it ended, if not by itself: a time limit, say
+ * @param stderr the tail of its standard error; null if it printed none
+ * @param suspendedMs the part of the time from start to finish for which it was suspended
+ * @param host the name of the machine that ran it
  */
 public record Result(
     @Nullable Integer exitCode,
@@ -19,4 +22,36 @@ public record Result(
     @Nullable Long startedAtMs,
     long finishedAtMs,
     long chargedMs,
-    @Nullable String reason) {}
+    @Nullable String reason,
+    @Nullable String stderr,
+    @Nullable Long suspendedMs,
+    @Nullable String host,
+    @Nullable Long cpuMs,
+    @Nullable Long peakMemoryMb) {
+
+  /** A result with no standard error, of a run that nobody measured. */
+  public Result(
+      @Nullable Integer exitCode,
+      String output,
+      @Nullable String peer,
+      int attempt,
+      @Nullable Long startedAtMs,
+      long finishedAtMs,
+      long chargedMs,
+      @Nullable String reason) {
+    this(
+        exitCode,
+        output,
+        peer,
+        attempt,
+        startedAtMs,
+        finishedAtMs,
+        chargedMs,
+        reason,
+        null,
+        null,
+        null,
+        null,
+        null);
+  }
+}

@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param peers the peer of each attempt; left out when the result's peer says it all
  * @param request what was submitted; kept for a task that did not succeed, so that it can be rerun
+ * @param suspended true while a running task is suspended; otherwise null
  */
 public record Task(
     String id,
@@ -19,7 +20,8 @@ public record Task(
     @Nullable Result result,
     @Nullable String job,
     @Nullable List<String> peers,
-    @Nullable TaskRequest request) {
+    @Nullable TaskRequest request,
+    @Nullable Boolean suspended) {
 
   public Task(
       String id,
@@ -30,7 +32,7 @@ public record Task(
       int attempts,
       @Nullable Result result,
       @Nullable String job) {
-    this(id, key, lane, state, acceptedAtMs, attempts, result, job, null, null);
+    this(id, key, lane, state, acceptedAtMs, attempts, result, job, null, null, null);
   }
 
   /** Every state but waiting and running is final. */

@@ -1,11 +1,14 @@
 package dev.allot.api;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A task as its team sends it. It has either a command or a sleep; null means the default.
+ * A task as its team sends it. It has a command, a script or a sleep; null means the default.
  *
  * @param key makes a resend harmless: a lane accepts each key once
  * @param priority higher starts first, within the lane only
@@ -13,6 +16,15 @@ import org.jspecify.annotations.Nullable;
  * @param retries how often a failed command is run again; a lost machine uses none
  * @param atMostOnce end as lost, rather than run again, if the peer dies
  * @param job groups tasks of one lane so that they can be counted, listed and cancelled together
+ * @param script the text of a file to run by its {@code #!} line, with {@code command} as its
+ *     arguments
+ * @param stdout a file on the peer that takes the whole stream; absolute, or under {@code cwd}
+ * @param stdinBase64 standard input that is not text, in place of {@code stdin}
+ * @param memoryMb its memory limit in MiB; by default, its slots' part of the peer's memory
+ * @param suspend false if it must never be suspended
+ * @param near tasks with the same text prefer the same peers
+ * @param followed its sender reads the output as it comes, so the task waits for that reader where
+ *     its peer would otherwise drop unread bytes
  */
 public record TaskRequest(
     String lane,
@@ -28,7 +40,15 @@ public record TaskRequest(
     @Nullable List<String> needs,
     @Nullable Integer retries,
     @Nullable Boolean atMostOnce,
-    @Nullable String job) {
+    @Nullable String job,
+    @Nullable String script,
+    @Nullable String stdout,
+    @Nullable String stderr,
+    @Nullable String stdinBase64,
+    @Nullable Integer memoryMb,
+    @Nullable Boolean suspend,
+    @Nullable String near,
+    @Nullable Boolean followed) {
 
   /** Starts a task of this lane, with every other field at its default. */
   public static Builder builder(String lane) {
@@ -57,7 +77,15 @@ public record TaskRequest(
         .needs(needs)
         .retries(retries)
         .atMostOnce(atMostOnce)
-        .job(job);
+        .job(job)
+        .script(script)
+        .stdout(stdout)
+        .stderr(stderr)
+        .stdinBase64(stdinBase64)
+        .memoryMb(memoryMb)
+        .suspend(suspend)
+        .near(near)
+        .followed(followed);
   }
 
   public TaskRequest withKey(String newKey) {
@@ -66,6 +94,18 @@ public record TaskRequest(
 
   public int slotsOrDefault() {
     return slots == null ? 1 : slots;
+  }
+
+  public boolean maySuspend() {
+    return !Boolean.FALSE.equals(suspend);
+  }
+
+  /** Its standard input, from whichever field has it. */
+  public byte[] stdinBytes() {
+    if (stdinBase64 != null) {
+      return Base64.getDecoder().decode(stdinBase64);
+    }
+    return stdin == null ? new byte[0] : stdin.getBytes(UTF_8);
   }
 
   /** Sets a task's fields by name. Null puts a field back to its default. */
@@ -84,6 +124,14 @@ public record TaskRequest(
     private @Nullable Integer retries;
     private @Nullable Boolean atMostOnce;
     private @Nullable String job;
+    private @Nullable String script;
+    private @Nullable String stdout;
+    private @Nullable String stderr;
+    private @Nullable String stdinBase64;
+    private @Nullable Integer memoryMb;
+    private @Nullable Boolean suspend;
+    private @Nullable String near;
+    private @Nullable Boolean followed;
 
     private Builder(String lane) {
       this.lane = lane;
@@ -159,6 +207,46 @@ public record TaskRequest(
       return this;
     }
 
+    public Builder script(@Nullable String script) {
+      this.script = script;
+      return this;
+    }
+
+    public Builder stdout(@Nullable String stdout) {
+      this.stdout = stdout;
+      return this;
+    }
+
+    public Builder stderr(@Nullable String stderr) {
+      this.stderr = stderr;
+      return this;
+    }
+
+    public Builder stdinBase64(@Nullable String stdinBase64) {
+      this.stdinBase64 = stdinBase64;
+      return this;
+    }
+
+    public Builder memoryMb(@Nullable Integer memoryMb) {
+      this.memoryMb = memoryMb;
+      return this;
+    }
+
+    public Builder suspend(@Nullable Boolean suspend) {
+      this.suspend = suspend;
+      return this;
+    }
+
+    public Builder near(@Nullable String near) {
+      this.near = near;
+      return this;
+    }
+
+    public Builder followed(@Nullable Boolean followed) {
+      this.followed = followed;
+      return this;
+    }
+
     public TaskRequest build() {
       return new TaskRequest(
           lane,
@@ -174,7 +262,15 @@ public record TaskRequest(
           needs,
           retries,
           atMostOnce,
-          job);
+          job,
+          script,
+          stdout,
+          stderr,
+          stdinBase64,
+          memoryMb,
+          suspend,
+          near,
+          followed);
     }
   }
 }

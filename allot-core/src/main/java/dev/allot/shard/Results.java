@@ -67,7 +67,8 @@ final class Results {
         result,
         request.job(),
         resultNamesPeer ? null : attempts.stream().map(PeerId::toString).toList(),
-        mayBeRerun ? request : null);
+        mayBeRerun ? request : null,
+        null);
   }
 
   /** The caller closes the task's claim and charges it, in the same batch. */

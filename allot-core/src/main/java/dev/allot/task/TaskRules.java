@@ -22,6 +22,8 @@ public final class TaskRules {
   private static final int MAX_CHARS = 256 << 10;
   private static final int MAX_NAME_CHARS = 200;
   private static final int MAX_SLOTS = 65_536;
+  private static final int MAX_MEMORY_MB = 64 << 20;
+  private static final int MAX_PATH_CHARS = 4_095;
   private static final int MAX_LABELS = 16;
   private static final int MAX_RETRIES = 100;
   private static final long MAX_MS = Duration.ofDays(30).toMillis();
@@ -45,8 +47,17 @@ public final class TaskRules {
     if (task.lane() == null || task.lane().isEmpty()) {
       return "lane: is required";
     }
+    String programProblem = programProblem(task);
+    if (programProblem != null) {
+      return programProblem;
+    }
     return firstOf(
         textProblem(task),
+        stdinProblem(task),
+        fileProblem("stdout", task.stdout(), task),
+        fileProblem("stderr", task.stderr(), task),
+        nameProblem("near", task.near()),
+        rangeProblem("memory_mb", task.memoryMb(), 1, MAX_MEMORY_MB),
         nameProblem("key", task.key()),
         nameProblem("job", task.job()),
         rangeProblem("sleep_ms", task.sleepMs(), 0, MAX_MS),
@@ -71,9 +82,17 @@ public final class TaskRules {
     return rangeProblem("retries", task.retries(), 0, MAX_RETRIES);
   }
 
-  private static @Nullable String textProblem(TaskRequest task) {
-    if ((task.command() == null) == (task.sleepMs() == null)) {
-      return "command: give either command or sleep_ms";
+  private static @Nullable String programProblem(TaskRequest task) {
+    if ((task.command() == null && task.script() == null) == (task.sleepMs() == null)) {
+      return "command: give either command or sleep_ms, or a script";
+    }
+    if (task.script() != null) {
+      if (task.script().isBlank() || !plain(task.script())) {
+        return "script: must be text with no NUL, and not empty";
+      }
+      return task.command() == null || allPlain(task.command())
+          ? null
+          : "command: a script's arguments are text with no NUL";
     }
     if (task.command() != null
         && (task.command().isEmpty()
@@ -81,6 +100,39 @@ public final class TaskRules {
             || task.command().getFirst().isEmpty())) {
       return "command: needs a program, and words that are text with no NUL";
     }
+    return null;
+  }
+
+  private static @Nullable String stdinProblem(TaskRequest task) {
+    if (task.stdin() != null) {
+      if (task.stdinBase64() != null) {
+        return "stdin: give either stdin or stdin_base64";
+      }
+      return encodable(task.stdin()) ? null : "stdin: is not text; use stdin_base64";
+    }
+    try {
+      var _ = task.stdinBytes();
+      return null;
+    } catch (IllegalArgumentException e) {
+      return "stdin_base64: is not base64: " + e.getMessage();
+    }
+  }
+
+  private static @Nullable String fileProblem(
+      String field, @Nullable String path, TaskRequest task) {
+    if (path == null) {
+      return null;
+    }
+    if (path.isEmpty() || path.length() > MAX_PATH_CHARS || path.endsWith("/") || !plain(path)) {
+      return field + ": must name a file, in at most " + MAX_PATH_CHARS + " characters";
+    }
+    // The default folder is scratch space, which goes when the task ends.
+    return path.startsWith("/") || task.cwd() != null
+        ? null
+        : field + ": must be an absolute path, unless the task has a cwd";
+  }
+
+  private static @Nullable String textProblem(TaskRequest task) {
     if (task.env() != null && !validEnv(task.env())) {
       return "env: a name is not empty and has no '=', and names and values are text with no NUL";
     }
@@ -97,7 +149,7 @@ public final class TaskRules {
           + " characters each";
     }
     if (size(task) > MAX_CHARS) {
-      return "command: with env and stdin, it has "
+      return "command: with env, script and stdin, it has "
           + size(task)
           + " characters, and the limit is "
           + MAX_CHARS;
@@ -107,7 +159,8 @@ public final class TaskRules {
 
   /** The characters of the parts that can be large. */
   public static int size(TaskRequest task) {
-    int chars = length(task.stdin()) + length(task.cwd());
+    int chars = length(task.stdin()) + length(task.cwd()) + length(task.script());
+    chars += length(task.stdinBase64()) / 4 * 3 + length(task.stdout()) + length(task.stderr());
     if (task.command() != null) {
       chars += task.command().stream().mapToInt(word -> word.length() + 1).sum();
     }
@@ -122,7 +175,7 @@ public final class TaskRules {
 
   /**
    * Equal for requests that mean the same. Digests are stored, so a field that is added must add
-   * nothing while it has its default.
+   * nothing while it has its default. Who reads the output, {@code followed}, is no part of it.
    */
   public static long digest(TaskRequest task) {
     Hasher hasher = Hashing.murmur3_128().newHasher();
@@ -140,6 +193,13 @@ public final class TaskRules {
     put(hasher, task.cwd());
     put(hasher, task.stdin());
     put(hasher, task.job());
+    putIfSet(hasher, "script", task.script());
+    putIfSet(hasher, "stdout", task.stdout());
+    putIfSet(hasher, "stderr", task.stderr());
+    putIfSet(hasher, "stdin_base64", task.stdinBase64());
+    putIfSet(hasher, "memory_mb", task.memoryMb());
+    putIfSet(hasher, "suspend", task.maySuspend() ? null : Boolean.FALSE);
+    putIfSet(hasher, "near", task.near());
     return hasher.hash().asLong();
   }
 
@@ -171,11 +231,13 @@ public final class TaskRules {
     return texts.stream().allMatch(TaskRules::plain);
   }
 
-  /** Half a surrogate pair has no UTF-8 form, so two different keys would be stored as one. */
   private static boolean plain(@Nullable String text) {
-    return text != null
-        && text.indexOf(0) < 0
-        && (ASCII.matchesAllOf(text) || UTF_8.newEncoder().canEncode(text));
+    return text != null && text.indexOf(0) < 0 && encodable(text);
+  }
+
+  /** Half a surrogate pair has no UTF-8 form, so two different keys would be stored as one. */
+  private static boolean encodable(String text) {
+    return ASCII.matchesAllOf(text) || UTF_8.newEncoder().canEncode(text);
   }
 
   private static int length(@Nullable String text) {
@@ -186,6 +248,12 @@ public final class TaskRules {
     hasher.putInt(texts == null ? 0 : texts.size());
     if (texts != null) {
       texts.forEach(text -> put(hasher, text));
+    }
+  }
+
+  private static void putIfSet(Hasher hasher, String field, @Nullable Object value) {
+    if (value != null) {
+      put(hasher, field + "=" + value);
     }
   }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.allot.api.TaskRequest;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class TaskRulesTest {
@@ -17,6 +18,44 @@ class TaskRulesTest {
     assertThat(TaskRules.problem(echo().env(Map.of("a=b", "")).build())).startsWith("env:");
     assertThat(TaskRules.problem(echo().cwd("/a\0").build())).startsWith("cwd:");
     assertThat(TaskRules.problem(echo().key("a\0").build())).startsWith("key:");
+  }
+
+  @Test
+  void aScriptNeedsNoCommand() {
+    TaskRequest.Builder script = TaskRequest.builder("a").script("#!/bin/sh\n");
+
+    assertThat(TaskRules.problem(script.build())).isNull();
+    assertThat(TaskRules.problem(script.command(List.of("", "b")).build())).isNull();
+    assertThat(TaskRules.problem(script.sleepMs(1L).build())).startsWith("command:");
+    assertThat(TaskRules.problem(echo().script(" ").build())).startsWith("script:");
+  }
+
+  @Test
+  void inputAndOutputThatWouldBeChangedOrLostAreRefused() {
+    assertThat(TaskRules.problem(echo().stdin("\ud800").build())).startsWith("stdin:");
+    assertThat(TaskRules.problem(echo().stdinBase64("*").build())).startsWith("stdin_base64:");
+    assertThat(TaskRules.problem(echo().stdin("a").stdinBase64("YQ==").build()))
+        .startsWith("stdin:");
+    assertThat(TaskRules.problem(echo().stdout("out").build())).startsWith("stdout:");
+    assertThat(TaskRules.problem(echo().stdout("out").cwd("/a").build())).isNull();
+  }
+
+  @Test
+  void everyFieldThatChangesTheWorkChangesTheDigest() {
+    assertThat(
+            Stream.of(
+                    echo(),
+                    echo().script("a"),
+                    echo().stdout("a"),
+                    echo().stderr("a"),
+                    echo().stdinBase64("a"),
+                    echo().memoryMb(1),
+                    echo().suspend(false),
+                    echo().near("a"))
+                .map(task -> TaskRules.digest(task.build())))
+        .doesNotHaveDuplicates();
+    assertThat(TaskRules.digest(echo().suspend(true).followed(true).build()))
+        .isEqualTo(TaskRules.digest(echo().build()));
   }
 
   private static TaskRequest.Builder echo() {
