@@ -9,21 +9,53 @@ public interface Runner {
   /** Calls {@code onExit} exactly once, when no process of the run is left, even after a kill. */
   Run start(Launch launch, Consumer<Exit> onExit);
 
+  /** The memory that this peer has for all tasks together. */
+  long memoryMb();
+
   /** Reads the output that this peer kept of a run, or answers null if it has none. */
   void readOutput(String taskId, int attempt, long offset, Consumer<@Nullable Output> onRead);
 
-  /** One attempt at a task. The worker, not the runner, enforces the time limit. */
-  record Launch(String taskId, int attempt, TaskRequest request) {}
+  /**
+   * One attempt at a task. The worker, not the runner, enforces the time limit.
+   *
+   * @param laneId never used for a second lane, so the lane's identity on the host comes from it
+   * @param account the account that the lane file names, in place of that identity
+   * @param memoryMb the limit, beyond which the task fails
+   */
+  record Launch(
+      String taskId,
+      int attempt,
+      TaskRequest request,
+      int laneId,
+      @Nullable String account,
+      long memoryMb) {}
 
   /**
    * How a run ended.
    *
-   * @param output the tail of its output, marked if it was cut
+   * @param output the tail of its standard output
+   * @param errors the tail of its standard error
+   * @param reason why the runner failed it, as at a limit; the code is then not 0
    * @param peerFault why this peer could not run it, if the command is not to blame
    */
-  record Exit(int code, String output, @Nullable String peerFault, boolean mayHaveRun) {
-    public Exit(int code, String output, @Nullable String peerFault) {
-      this(code, output, peerFault, true);
+  record Exit(
+      int code,
+      String output,
+      String errors,
+      @Nullable String reason,
+      long cpuMs,
+      long peakMemoryMb,
+      @Nullable String peerFault,
+      boolean mayHaveRun) {
+    private static final int CANNOT_RUN = 126;
+
+    /** The end of a run that had no process to measure. */
+    public static Exit of(int code, String output) {
+      return new Exit(code, output, "", null, 0, 0, null, true);
+    }
+
+    public static Exit ofPeerFault(String fault, boolean mayHaveRun) {
+      return new Exit(CANNOT_RUN, "", "", null, 0, 0, fault, mayHaveRun);
     }
   }
 
@@ -31,12 +63,20 @@ public interface Runner {
   @SuppressWarnings("ArrayRecordComponent") // Never compared.
   record Output(long offset, byte[] bytes, boolean ended) {}
 
-  /** A running command. */
+  /** A running command. No method blocks, and each may be called at any time after the start. */
   interface Run {
+    /** Ends every process, frozen or not. */
     void kill();
 
+    /** Sends SIGTERM to every process. A frozen run acts on it once it is thawed. */
+    void terminate();
+
+    /** Stops every process. A run that has none yet gets none until it is thawed. */
     void freeze();
 
     void thaw();
+
+    /** What it holds now and cannot give back: all its memory but the clean page cache. */
+    long memoryMb();
   }
 }

@@ -70,7 +70,9 @@ final class Execution {
     if (assignment.request().command() != null) {
       process =
           runner.start(
-              new Runner.Launch(taskId, assignment.attempt(), assignment.request()), this::end);
+              new Runner.Launch(
+                  taskId, assignment.attempt(), assignment.request(), 0, null, runner.memoryMb()),
+              this::end);
     }
   }
 
@@ -103,7 +105,7 @@ final class Execution {
     killedBecause = reason;
     killedExitCode = exitCode;
     if (process == null) {
-      end(new Runner.Exit(exitCode, "", null));
+      end(Runner.Exit.of(exitCode, ""));
     } else {
       process.kill();
     }
@@ -115,8 +117,7 @@ final class Execution {
     Long sleepMs = assignment.request().sleepMs();
     Long limitMs = assignment.request().timeLimitMs();
     if (sleepMs != null && (limitMs == null || sleepMs <= limitMs)) {
-      timer =
-          afterRunning(sleepMs, () -> end(new Runner.Exit(0, "slept " + sleepMs + " ms\n", null)));
+      timer = afterRunning(sleepMs, () -> end(Runner.Exit.of(0, "slept " + sleepMs + " ms\n")));
     } else if (limitMs != null) {
       timer =
           afterRunning(
@@ -158,7 +159,7 @@ final class Execution {
             kindOf(exit),
             killed ? killedExitCode : exit.code(),
             exit.output(),
-            killed ? killedBecause : exit.peerFault(),
+            killed ? killedBecause : exit.peerFault() != null ? exit.peerFault() : exit.reason(),
             startedAtMs,
             context.loop().wallMs(),
             Math.round(ranMicros * slots() / 1000.0)));

@@ -45,6 +45,16 @@ final class CommandRun implements Runner.Run {
   }
 
   @Override
+  public void terminate() {
+    kill();
+  }
+
+  @Override
+  public long memoryMb() {
+    return launch.memoryMb();
+  }
+
+  @Override
   public void freeze() {
     freezeWanted = true;
     background.execute(this::applyWishes);
@@ -150,6 +160,6 @@ final class CommandRun implements Runner.Run {
   }
 
   private Runner.Exit exit(int code) {
-    return new Runner.Exit(code, tail.text(), null);
+    return Runner.Exit.of(code, tail.text());
   }
 }

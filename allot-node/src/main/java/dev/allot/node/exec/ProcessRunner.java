@@ -119,6 +119,11 @@ public final class ProcessRunner implements Runner, AutoCloseable {
   }
 
   @Override
+  public long memoryMb() {
+    return Sandbox.slotBytes(1) >> 20;
+  }
+
+  @Override
   public void readOutput(
       String taskId, int attempt, long offset, Consumer<@Nullable Output> onRead) {
     keeper.execute(
@@ -136,7 +141,7 @@ public final class ProcessRunner implements Runner, AutoCloseable {
       String cause = e.getClass() == IOException.class ? e.getMessage() : e.toString();
       String fault =
           "this peer cannot run commands" + (config.isolate() ? " in isolation: " : ": ") + cause;
-      return new Exit(TaskScript.CANNOT_RUN, "", fault, run.launched());
+      return Exit.ofPeerFault(fault, run.launched());
     }
   }
 

@@ -120,7 +120,7 @@ final class Sandbox implements AutoCloseable {
     }
   }
 
-  private static long slotBytes(int slots) {
+  static long slotBytes(int slots) {
     long total =
         ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
     return Math.max(LEAST_SLOT_BYTES, (long) (total * TASKS_SHARE_OF_MEMORY) / Math.max(1, slots));

@@ -20,7 +20,7 @@ class CommandTest extends RunnerCase {
   @Test
   void reportsTheExitCodeAndBothStreamsInOrder() {
     assertThat(peer.sh("echo out; echo err >/dev/stderr; printf end; exit 3"))
-        .isEqualTo(new Runner.Exit(3, "out\nerr\nend", null));
+        .isEqualTo(Runner.Exit.of(3, "out\nerr\nend"));
     assertThat(peer.sh("kill -TERM $$").code()).isEqualTo(143);
   }
 
@@ -80,20 +80,20 @@ class CommandTest extends RunnerCase {
   @Test
   void scratchStartsEmpty() {
     assertThat(peer.sh("mkdir -p a/b && touch a/b/c $TMPDIR/d && chmod 0 a/b a .").code()).isZero();
-    assertThat(peer.sh("ls -A")).isEqualTo(new Runner.Exit(0, "", null));
+    assertThat(peer.sh("ls -A")).isEqualTo(Runner.Exit.of(0, ""));
   }
 
   @Test
   void aTaskThatWrecksItsCellIsNotThePeersFault() {
     peer.sh("cd .. && rm -f task.sh && mkdir -p task.sh/a stdin/a && chmod 0 .");
     assertThat(peer.run(request(List.of("cat"), null, null, "in")))
-        .isEqualTo(new Runner.Exit(0, "in", null));
+        .isEqualTo(Runner.Exit.of(0, "in"));
   }
 
   @Test
   void whatCannotRunIsTheTasksFailure() {
     assertThat(peer.run(request(List.of("no-such"), null, null, null)))
-        .isEqualTo(new Runner.Exit(127, "allot: command not found: no-such\n", null));
+        .isEqualTo(Runner.Exit.of(127, "allot: command not found: no-such\n"));
     assertTaskFails(
         request(List.of("true"), null, "/no/such", null),
         "cannot enter the working folder: /no/such");
@@ -116,7 +116,7 @@ class CommandTest extends RunnerCase {
     assertThat(peer.read(task, 0).ended()).isFalse();
 
     task.run().kill();
-    assertThat(task.exit().join()).isEqualTo(new Runner.Exit(137, "started", null));
+    assertThat(task.exit().join()).isEqualTo(Runner.Exit.of(137, "started"));
     assertThat(peer.read(task, 0).ended()).isTrue();
   }
 
@@ -140,6 +140,6 @@ class CommandTest extends RunnerCase {
         .forEach(
             number ->
                 assertThat(peer.run(shell("lane" + number % 3, "printf $1; exit $1", number)))
-                    .isEqualTo(new Runner.Exit(number, Integer.toString(number), null)));
+                    .isEqualTo(Runner.Exit.of(number, Integer.toString(number))));
   }
 }

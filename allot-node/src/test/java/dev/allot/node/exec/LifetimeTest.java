@@ -40,7 +40,7 @@ class LifetimeTest extends RunnerCase {
       TestRunner.Started task = peer.start(shell("a", "sleep $1", seconds));
       TimeUnit.MICROSECONDS.sleep(micros);
       task.run().kill();
-      assertThat(task.exit().join()).isEqualTo(new Runner.Exit(137, "", null));
+      assertThat(task.exit().join()).isEqualTo(Runner.Exit.of(137, ""));
     }
   }
 
@@ -111,7 +111,7 @@ class LifetimeTest extends RunnerCase {
   void withoutIsolationATaskIsStillUnprivilegedAndKillable() throws Exception {
     try (TestRunner open = new TestRunner(folder.resolve("open"), Isolation.NONE)) {
       assertThat(open.sh("touch file && [ $(id -u) != 0 ] && printf ok"))
-          .isEqualTo(new Runner.Exit(0, "ok", null));
+          .isEqualTo(Runner.Exit.of(0, "ok"));
       TestRunner.Started task = open.start(shell("a", STUBBORN + "wait", seconds));
       await(() -> sleepers(seconds).size() == 3);
       task.run().kill();

@@ -65,7 +65,8 @@ final class TestRunner implements AutoCloseable {
   Started start(TaskRequest request) {
     String id = UUID.randomUUID().toString();
     CompletableFuture<Runner.Exit> exit = new CompletableFuture<>();
-    return new Started(id, runner.start(new Runner.Launch(id, 2, request), exit::complete), exit);
+    return new Started(
+        id, runner.start(new Runner.Launch(id, 2, request, 0, null, 0), exit::complete), exit);
   }
 
   Runner.Exit run(TaskRequest request) {

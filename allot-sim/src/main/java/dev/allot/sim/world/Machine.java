@@ -20,9 +20,9 @@ public final class Machine {
   private final SplittableRandom random;
   private final Disk disk;
   private final Traffic traffic = new Traffic();
+  private final Commands commands = new Commands();
   private @Nullable Endpoint endpoint;
   private boolean poweredOff;
-  private boolean launchesFail;
   private long wallOffsetMicros;
 
   Machine(World world, int index, Address address, SplittableRandom random) {
@@ -52,6 +52,10 @@ public final class Machine {
     return disk;
   }
 
+  public Commands commands() {
+    return commands;
+  }
+
   public Traffic traffic() {
     return traffic;
   }
@@ -67,7 +71,7 @@ public final class Machine {
             network,
             new SimulatedStore(disk, loop),
             new SimulatedStateFile(disk, loop),
-            new SimulatedRunner(loop, () -> launchesFail),
+            new SimulatedRunner(loop, commands),
             random.split(),
             new ObservedTrace(world, this));
     poweredOff = false;
@@ -137,7 +141,7 @@ public final class Machine {
 
   /** While it is set, no command can be launched. */
   public void setLaunchesFail(boolean fail) {
-    launchesFail = fail;
+    commands.launchesFail = fail;
   }
 
   public void moveWallClockMs(long deltaMs) {
