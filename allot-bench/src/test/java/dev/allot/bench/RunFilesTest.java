@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.allot.api.Peers;
 import dev.allot.bench.http.Pinger.Reading;
+import dev.allot.workload.format.Span;
 import dev.allot.workload.history.Members;
 import dev.allot.workload.history.RunLog;
 import dev.allot.workload.history.TaskLog;
@@ -38,6 +39,17 @@ class RunFilesTest {
     assertThat(runs.killed(0)).isTrue();
     assertThat(runs.endedAt(1)).isEqualTo(TaskLog.NEVER);
     assertThat(notes).singleElement().asString().startsWith("2 lines");
+  }
+
+  @Test
+  void aSuspendedRunHoldsNoSlotsAndMayEndWithoutResuming() throws IOException {
+    RunLog runs =
+        read(
+            "S 1 p t 1 4\nP 2 p t 1 0\nS 2 p u 1 3\nE 3 p u 1 0\nR 4 p t 1 0\nP 5 p t 1 0\nE 7 p t 1 1\n",
+            RunFiles.Correction.NONE);
+
+    assertThat(runs.pauses(0)).containsExactly(new Span(2, 4), new Span(5, 7));
+    assertThat(runs.peaks()).containsExactly(new RunLog.Peak("p", 4, 1));
   }
 
   @Test

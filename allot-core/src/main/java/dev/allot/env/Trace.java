@@ -10,6 +10,15 @@ public interface Trace {
   /** The worker's own record of a start, from which benchmarks take their figures. */
   void runStarted(PeerId peer, String taskId, int attempt, TaskRequest request);
 
+  /**
+   * The run was stopped for a while, to make room or because its peer is out of touch. This comes
+   * before the start or resumption of the run that gets its slots.
+   */
+  void runSuspended(PeerId peer, String taskId, int attempt);
+
+  /** A suspended run goes on. One that is killed while suspended just ends. */
+  void runResumed(PeerId peer, String taskId, int attempt);
+
   /** The run ended, by itself or because it was killed. */
   void runEnded(PeerId peer, String taskId, int attempt, boolean killed);
 

@@ -81,6 +81,16 @@ public final class Simulation {
     }
 
     @Override
+    public void runSuspended(Machine machine, PeerId peer, String taskId, int attempt) {
+      runs.suspended(world.nowMicros(), peer.toString(), taskId, attempt);
+    }
+
+    @Override
+    public void runResumed(Machine machine, PeerId peer, String taskId, int attempt) {
+      runs.resumed(world.nowMicros(), peer.toString(), taskId, attempt);
+    }
+
+    @Override
     public void runEnded(Machine machine, PeerId peer, String taskId, int attempt, boolean killed) {
       runs.ended(world.nowMicros(), peer.toString(), taskId, attempt, killed);
     }

@@ -68,6 +68,7 @@ class CheckerTest {
           INVENTS_A_RUN             | a result names a run that no peer recorded
           CHARGES_THE_LEDGER_TWICE  | a lane spent more than its results were charged
           CHARGES_A_TASK_TWICE      | a task was charged for more than it ran
+          OVERFILLS_A_PEER          | a peer ran more than its slots at once
           CHARGES_NOTHING           | a task ran without being paid for
           SKIPS_THE_LEDGER          | a result's charge is missing from the ledger
           OVERSPENDS                | spent and held exceed minted
@@ -100,6 +101,40 @@ class CheckerTest {
     assertThat(report.figures().utilisation()).isLessThan(healthy - 0.0005);
     assertThat(requireNonNull(report.withRunsLostLater()).utilisation())
         .isCloseTo(healthy, within(0.00001));
+  }
+
+  private static Report runWithPauses(Bug bug) {
+    String json =
+        """
+        {"seed": 1, "run_s": 110, "warmup_s": 10, "pool": [{"peers": 5, "slots": 8}],
+         "lanes": {"a": 1, "b": 1},
+         "streams": [
+          {"lane": "a", "arrival": {"outstanding": 100}, "duration_ms": {"fixed": 4000}},
+          {"lane": "b", "arrival": {"outstanding": 100}, "duration_ms": {"fixed": 3000}}]}
+        """;
+    FakeDriver driver = new FakeDriver(WorkloadFile.parse(json), bug);
+    driver.pool.pauseMicros = 1_000_000;
+    return driver.runAndJudge();
+  }
+
+  @Test
+  void timeSuspendedIsNoService() {
+    Report report = runWithPauses(Bug.NONE);
+
+    assertThat(report.violations()).isEmpty();
+    assertThat(report.lanes().getLast().servedSlots()).isCloseTo(15, within(0.01));
+    assertThat(report.figures().utilisation()).isCloseTo(35 / 40.0, within(0.001));
+    assertThat(report.suspension().suspendedTasks()).isCloseTo(0.5, within(0.001));
+    assertThat(report.suspension().longestPauseS()).isEqualTo(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "CHARGES_FOR_A_PAUSE, a task was charged for time suspended",
+    "ONLY_PRETENDS_TO_SUSPEND, a task went on while it was suspended"
+  })
+  void namesABugInSuspension(Bug bug, String what) {
+    assertThat(runWithPauses(bug).violations()).extracting(Violation::what).containsExactly(what);
   }
 
   @Test

@@ -50,7 +50,10 @@ final class FakePool {
     LEAKS_ALLOWANCE,
     DOES_NOT_FENCE,
     DOES_NOT_RECLAIM,
-    IGNORES_WEIGHTS
+    IGNORES_WEIGHTS,
+    OVERFILLS_A_PEER,
+    CHARGES_FOR_A_PAUSE,
+    ONLY_PRETENDS_TO_SUSPEND
   }
 
   static final long REMOVAL_MICROS = 15_000_000;
@@ -63,6 +66,7 @@ final class FakePool {
     int attempt;
     String peer;
     long startedAt;
+    long pausedMicros;
     Task outcome;
   }
 
@@ -70,6 +74,9 @@ final class FakePool {
   final List<Task> feed = new ArrayList<>();
   boolean refusing;
   boolean split;
+
+  /** Each task of lane b is suspended for this long, a second into its run. Its slot idles. */
+  long pauseMicros;
 
   /** The feed is still passing over others' results. */
   boolean passingOver;
@@ -166,7 +173,9 @@ final class FakePool {
   private void fill() {
     running.forEach(
         (peer, busy) -> {
-          while (!stopped.contains(peer) && busy.size() < slots && nextLane().isPresent()) {
+          while (!stopped.contains(peer)
+              && busy.size() < slots + (bug == Bug.OVERFILLS_A_PEER ? 1 : 0)
+              && nextLane().isPresent()) {
             start(queues.get(nextLane().get()).removeFirst(), peer);
           }
         });
@@ -196,8 +205,20 @@ final class FakePool {
     if (!strikes(Bug.INVENTS_A_RUN, job)) {
       runs.started(job.startedAt, peer, job.id, attempt, 1);
     }
+    boolean pauses = pauseMicros > 0 && job.request.lane().equals("b");
+    if (pauses) {
+      driver.afterMicros(
+          1_000_000, () -> runs.suspended(driver.nowMicros(), peer, job.id, attempt));
+      driver.afterMicros(
+          1_000_000 + pauseMicros,
+          () -> {
+            runs.resumed(driver.nowMicros(), peer, job.id, attempt);
+            job.pausedMicros = bug == Bug.CHARGES_FOR_A_PAUSE ? 0 : pauseMicros;
+          });
+    }
     driver.afterMicros(
-        job.request.sleepMs() * 1000,
+        job.request.sleepMs() * 1000
+            + (pauses && bug != Bug.ONLY_PRETENDS_TO_SUSPEND ? pauseMicros : 0),
         () -> {
           if (job.outcome == null && job.attempt == attempt && !stopped.contains(peer)) {
             finish(job, strikes(Bug.FAILS_A_TASK, job) ? Task.State.FAILED : Task.State.SUCCEEDED);
@@ -213,7 +234,7 @@ final class FakePool {
       if (running.getOrDefault(job.peer, new ArrayList<>()).remove(job)) {
         runningByLane.merge(lane, -1, Integer::sum);
       }
-      chargedMs = (driver.nowMicros() - job.startedAt) / 1000;
+      chargedMs = (driver.nowMicros() - job.startedAt - job.pausedMicros) / 1000;
     }
     chargedMs *= strikes(Bug.CHARGES_A_TASK_TWICE, job) ? 2 : 1;
     chargedMs *= strikes(Bug.CHARGES_NOTHING, job) ? 0 : 1;

@@ -183,6 +183,8 @@ class RunTest {
             "worst_share_error_at_finish",
             "utilisation",
             "time_to_share_s",
+            "suspended_tasks",
+            "longest_pause_s",
             "tasks_per_s",
             "accept_p99_ms",
             "cpu_ms_per_task",

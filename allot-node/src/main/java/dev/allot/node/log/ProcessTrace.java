@@ -18,6 +18,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * S wallMicros peer taskId attempt slots
+ * P wallMicros peer taskId attempt 0 (suspended)
+ * R wallMicros peer taskId attempt 0 (resumed)
  * E wallMicros peer taskId attempt killed(0|1)
  * </pre>
  *
@@ -44,6 +46,16 @@ public final class ProcessTrace implements Trace, AutoCloseable {
   @Override
   public void runStarted(PeerId peer, String taskId, int attempt, TaskRequest request) {
     append('S', peer, taskId, attempt, request.slotsOrDefault());
+  }
+
+  @Override
+  public void runSuspended(PeerId peer, String taskId, int attempt) {
+    append('P', peer, taskId, attempt, 0);
+  }
+
+  @Override
+  public void runResumed(PeerId peer, String taskId, int attempt) {
+    append('R', peer, taskId, attempt, 0);
   }
 
   @Override

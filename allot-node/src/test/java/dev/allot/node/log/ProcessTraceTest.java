@@ -24,12 +24,14 @@ class ProcessTraceTest {
           () -> {
             test.loop.closeEveryTurnWith(() -> sizeAtFlush.add(file.toFile().length()));
             trace.runStarted(new PeerId(10), "t1", 2, TaskRequest.sleep("a", null, 5));
+            trace.runSuspended(new PeerId(10), "t1", 2);
+            trace.runResumed(new PeerId(10), "t1", 2);
             trace.runEnded(new PeerId(10), "t1", 2, false);
           });
 
       assertThat(TestLoop.next(sizeAtFlush)).isEqualTo(Files.size(file));
-      assertThat(Files.readString(file))
-          .matches("earlier\nS\t\\d{16}\t0{15}a\tt1\t2\t1\nE\t\\d{16}\t0{15}a\tt1\t2\t0\n");
+      assertThat(Files.readString(file).replaceAll("\t\\d{16}\t0{15}a\tt1\t2\t", " "))
+          .isEqualTo("earlier\nS 1\nP 0\nR 0\nE 0\n");
     }
   }
 

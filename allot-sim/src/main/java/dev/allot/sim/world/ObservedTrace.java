@@ -21,6 +21,20 @@ record ObservedTrace(World world, Machine machine) implements Trace {
   }
 
   @Override
+  public void runSuspended(PeerId peer, String taskId, int attempt) {
+    for (Observer observer : world.observers()) {
+      observer.runSuspended(machine, peer, taskId, attempt);
+    }
+  }
+
+  @Override
+  public void runResumed(PeerId peer, String taskId, int attempt) {
+    for (Observer observer : world.observers()) {
+      observer.runResumed(machine, peer, taskId, attempt);
+    }
+  }
+
+  @Override
   public void runEnded(PeerId peer, String taskId, int attempt, boolean killed) {
     for (Observer observer : world.observers()) {
       observer.runEnded(machine, peer, taskId, attempt, killed);

@@ -14,6 +14,10 @@ public interface Observer {
   default void runStarted(
       Machine machine, PeerId peer, String taskId, int attempt, TaskRequest request) {}
 
+  default void runSuspended(Machine machine, PeerId peer, String taskId, int attempt) {}
+
+  default void runResumed(Machine machine, PeerId peer, String taskId, int attempt) {}
+
   default void runEnded(Machine machine, PeerId peer, String taskId, int attempt, boolean killed) {}
 
   /** A fact from {@link Trace#observe}, given at once, so the disks are as the peer left them. */

@@ -19,6 +19,7 @@ public final class Members {
   public static final class Life {
     private final String id;
     private final String address;
+    private final int slots;
     private final long firstSeenAt;
     private long lastSeenAt;
     private long goneAt = TaskLog.NEVER;
@@ -29,9 +30,11 @@ public final class Members {
     Life(
         @JsonProperty("id") String id,
         @JsonProperty("address") String address,
+        @JsonProperty("slots") int slots,
         @JsonProperty("first_seen_at") long firstSeenAt) {
       this.id = id;
       this.address = address;
+      this.slots = slots;
       this.firstSeenAt = firstSeenAt;
     }
 
@@ -41,6 +44,10 @@ public final class Members {
 
     public String address() {
       return address;
+    }
+
+    public int slots() {
+      return slots;
     }
 
     public long firstSeenAt() {
@@ -84,7 +91,8 @@ public final class Members {
     Set<String> present = new HashSet<>();
     for (Peers.Peer peer : view.peers()) {
       present.add(peer.id());
-      lives.computeIfAbsent(peer.id(), id -> new Life(id, peer.address(), seenAt)).lastSeenAt =
+      lives.computeIfAbsent(peer.id(), id -> new Life(id, peer.address(), peer.slots(), seenAt))
+              .lastSeenAt =
           askedAt;
     }
     for (Life life : lives.values()) {

@@ -1,6 +1,7 @@
 package dev.allot.workload.judge;
 
 import dev.allot.workload.format.Arrivals;
+import dev.allot.workload.format.Span;
 import dev.allot.workload.format.Workload;
 import dev.allot.workload.history.History;
 import dev.allot.workload.report.Figures;
@@ -144,7 +145,7 @@ final class IdealScheduler {
       freeSlots -= slots;
       order.change(leaf, -slots, slots, now);
       meter.started(first.stream, first.since, now);
-      meter.served(first.stream, now, endsAt, slots);
+      meter.served(first.stream, List.of(new Span(now, endsAt)), endsAt, slots);
       events.add(new Event(endsAt, first.stream, true));
     }
   }

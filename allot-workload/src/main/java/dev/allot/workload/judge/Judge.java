@@ -5,6 +5,7 @@ import dev.allot.workload.format.Span;
 import dev.allot.workload.format.Workload;
 import dev.allot.workload.history.Findings;
 import dev.allot.workload.history.History;
+import dev.allot.workload.history.Members;
 import dev.allot.workload.history.RunLog;
 import dev.allot.workload.history.TaskLog;
 import dev.allot.workload.judge.TaskRuns.Attempt;
@@ -32,6 +33,7 @@ public final class Judge {
   private final Meter meter;
 
   private final Service service;
+  private final Pauses pauses;
   private final Stalls stalls = new Stalls();
   private final Sample acceptWaits = new Sample();
   private final long[] chargedMsByStream;
@@ -51,8 +53,10 @@ public final class Judge {
     checks = new TaskChecks(history, removals, findings);
     meter = new Meter(workload);
     service = new Service(history, removals, meter);
+    pauses = new Pauses(window);
     chargedMsByStream = new long[workload.streams().size()];
     notes = new ArrayList<>(history.notes());
+    runs.peaks().forEach(this::checkSlots);
     TaskRuns joined = new TaskRuns(history, runs);
     for (int task = 0; task < tasks.size(); task++) {
       take(task, joined.of(task));
@@ -86,6 +90,7 @@ public final class Judge {
       Attempt recorded = recordedAttempt(task, attempts);
       checks.check(task, attempts, recorded);
       service.add(task, Math.min(startedAt, tasks.storedAt(task)), attempts, recorded);
+      pauses.add(attempts, attempt -> service.endOf(task, attempt));
     }
     if (tasks.isFinished(task)) {
       countResult(task);
@@ -134,6 +139,7 @@ public final class Judge {
         windowS,
         meter.figures(shares),
         service.withRunsLostLater(),
+        pauses.figures(),
         resultsInWindow / windowS,
         acceptWaits.percentileMs(99),
         acceptWaits.percentileMs(100),
@@ -154,6 +160,22 @@ public final class Judge {
         notes,
         ideal,
         shares.lanes());
+  }
+
+  private void checkSlots(RunLog.Peak peak) {
+    Members.Life life = history.members().life(peak.peer());
+    if (life != null && peak.slots() > life.slots()) {
+      findings.add(
+          Promise.CAPACITY,
+          "a peer ran more than its slots at once",
+          () ->
+              "%s has %s slots, and ran %s at %s"
+                  .formatted(
+                      peak.peer(),
+                      life.slots(),
+                      peak.slots(),
+                      History.seconds(peak.atMicros() - history.originMicros())));
+    }
   }
 
   /** With a result missing, the ledger may rightly hold a charge that the load never saw. */

@@ -53,12 +53,15 @@ final class Meter {
     byStream.get(stream).demand.change(atMicros, slots);
   }
 
-  void served(int stream, long fromMicros, long toMicros, int slots) {
+  /** One run, which ran in these stretches and ended at that time. */
+  void served(int stream, List<Span> running, long endedAt, int slots) {
     Lane lane = byStream.get(stream);
-    lane.service.change(fromMicros, slots);
-    lane.service.change(toMicros, -slots);
-    if (window.contains(toMicros)) {
-      lane.creditedAtFinish += (double) slots * (toMicros - fromMicros);
+    for (Span span : running) {
+      lane.service.change(span.fromMicros(), slots);
+      lane.service.change(span.toMicros(), -slots);
+      if (window.contains(endedAt)) {
+        lane.creditedAtFinish += (double) slots * span.lengthMicros();
+      }
     }
   }
 

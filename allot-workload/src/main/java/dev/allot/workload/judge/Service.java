@@ -65,7 +65,7 @@ final class Service {
     long endedAt = tasks.resultAt(task);
     if (recorded != null) {
       endedAt = endOf(task, recorded);
-      into.served(stream, recorded.startedAt(), endedAt, slots);
+      into.served(stream, recorded.runningUntil(endedAt), endedAt, slots);
     }
     into.changeDemand(stream, sinceMicros, slots);
     into.changeDemand(stream, endedAt, -slots);
@@ -78,17 +78,22 @@ final class Service {
     long endedAt = endOf(task, discarded);
     if (lostLater && window.overlaps(new Span(discarded.startedAt(), endedAt))) {
       runsLostLater++;
-      lenientMeter.served(tasks.stream(task), discarded.startedAt(), endedAt, discarded.slots());
+      lenientMeter.served(
+          tasks.stream(task), discarded.runningUntil(endedAt), endedAt, discarded.slots());
     }
   }
 
   /** An end is not on record if the run's peer crashed, or had yet to hear of the cancel. */
-  private long endOf(int task, Attempt attempt) {
+  long endOf(int task, Attempt attempt) {
     if (attempt.endedAt() != TaskLog.NEVER) {
       return attempt.endedAt();
     }
-    long endedAt =
-        Math.min(tasks.resultAt(task), attempt.startedAt() + 1000L * tasks.durationMs(task));
+    long endedAt = attempt.startedAt() + 1000L * tasks.durationMs(task);
+    long latest = Math.min(tasks.resultAt(task), history.endedAt());
+    for (Span pause : attempt.pauses()) {
+      endedAt = pause.toMicros() == TaskLog.NEVER ? latest : endedAt + pause.lengthMicros();
+    }
+    endedAt = Math.min(endedAt, latest);
     History.Strike strike = removals.fatalStrike(attempt.peer());
     if (strike != null && strike.kind().crashes()) {
       endedAt = Math.min(endedAt, strike.span().fromMicros());

@@ -57,6 +57,9 @@ final class TaskChecks {
         || tasks.resultAt(task) < Workload.micros(history.workload().runS())) {
       findings.add(Promise.ONE_RESULT, "a sleeping task was dropped or failed", evidence);
     }
+    if (recorded != null && recorded.endedAt() != TaskLog.NEVER && !recorded.pauses().isEmpty()) {
+      checkSuspension(task, recorded, evidence);
+    }
   }
 
   Report.RepeatRuns repeatRuns() {
@@ -124,11 +127,22 @@ final class TaskChecks {
   /** The ledger's sums catch a charge made twice; this catches one whose result hides it. */
   private void checkCharge(int task, Attempt recorded, Supplier<String> evidence) {
     double chargedMs = (double) tasks.chargedMs(task) / recorded.slots();
-    double ranMs = (recorded.endedAt() - recorded.startedAt()) / 1e3;
+    double ranMs = recorded.ranMicros() / 1e3;
     if (chargedMs > 1.5 * ranMs + CHARGE_SLACK_MS) {
       findings.add(Promise.CONSERVATION, OVERCHARGED, evidence);
     } else if (chargedMs < 0.5 * tasks.durationMs(task) - 1) {
       findings.add(Promise.CONSERVATION, "a task ran without being paid for", evidence);
+    }
+  }
+
+  /** Both the meter and the task itself must stand still. */
+  private void checkSuspension(int task, Attempt recorded, Supplier<String> evidence) {
+    double mostMs = 1.01 * recorded.ranMicros() / 1e3 + CHARGE_SLACK_MS;
+    if ((double) tasks.chargedMs(task) / recorded.slots() > mostMs) {
+      findings.add(Promise.CONSERVATION, "a task was charged for time suspended", evidence);
+    }
+    if (tasks.state(task) == Task.State.SUCCEEDED && tasks.durationMs(task) > mostMs) {
+      findings.add(Promise.CAPACITY, "a task went on while it was suspended", evidence);
     }
   }
 

@@ -22,6 +22,7 @@ public record Report(
     double windowS,
     @JsonUnwrapped Figures figures,
     @Nullable WithRunsLostLater withRunsLostLater,
+    @JsonUnwrapped Suspension suspension,
     double tasksPerS,
     @Nullable Double acceptP99Ms,
     @Nullable Double acceptMaxMs,
@@ -49,6 +50,13 @@ public record Report(
       @Nullable Double worstShareError,
       @JsonProperty("worst_share_error_20") @Nullable Double worstShareError20,
       double utilisation) {}
+
+  /**
+   * What suspension did to the tasks that ran in the window.
+   *
+   * @param suspendedTasks the fraction that were ever suspended
+   */
+  public record Suspension(double suspendedTasks, long suspensions, double longestPauseS) {}
 
   /** Resident memory of the peers. */
   public record Memory(double median, double max) {}

@@ -47,6 +47,8 @@ public final class ReportText {
     }
     compare("time to share, median", f -> number("%.1f s", f.timeToShareP50S()));
     compare("time to share, worst", f -> number("%.1f s", f.timeToShareS()));
+    row("tasks ever suspended", percent(report.suspension().suspendedTasks()));
+    row("longest pause", "%.1f s", report.suspension().longestPauseS());
     row("tasks a second", "%.1f", report.tasksPerS());
     row("accept p99", "%.2f ms", report.acceptP99Ms());
     row("accept, longest", "%.2f ms", report.acceptMaxMs());

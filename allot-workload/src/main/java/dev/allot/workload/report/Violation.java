@@ -9,13 +9,14 @@ import java.util.List;
  * @param records the first few cases
  */
 public record Violation(Promise promise, String what, long count, List<String> records) {
-  /** The five promises, and the demand that a run gets far enough to check them. */
+  /** The five promises, the limits of a peer, and that a run gets far enough to check them. */
   public enum Promise {
     CONSERVATION,
     DURABILITY,
     ONE_RESULT,
     FAIRNESS,
     RECOVERY,
+    CAPACITY,
     PROGRESS
   }
 }
