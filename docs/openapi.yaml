@@ -536,6 +536,8 @@ components:
         cap: {type: integer, description: The most slots that it and all under it may use.}
         paused: {type: boolean}
         max_waiting: {type: integer, description: The most tasks that may wait in it.}
+        time_limit: {type: string, description: "The longest that its tasks may run, such as `1h30m`. Inherited by lanes under it that have none."}
+        account: {type: string, description: The Unix account that its tasks run under. Inherited in the same way.}
         shards: {type: integer, description: How many shards a new lane is spread over.}
         lanes: {type: object, additionalProperties: {$ref: "#/components/schemas/Lanes.Node"}}
     Peers:

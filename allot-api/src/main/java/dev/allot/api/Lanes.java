@@ -18,6 +18,9 @@ public record Lanes(Map<String, Node> lanes) {
    * @param paused nothing under it starts
    * @param shards how many shards a new lane is spread over
    * @param maxWaiting the most tasks that may wait in a lane
+   * @param account the Unix account that tasks under it run as, unless a lane below names another
+   * @param timeLimit the longest that tasks under it may run, unless a lane below says otherwise,
+   *     as {@link Times} reads it
    */
   @JsonFormat(
       shape = JsonFormat.Shape.OBJECT) // Jackson cannot read a recursive record as an array.
@@ -27,7 +30,19 @@ public record Lanes(Map<String, Node> lanes) {
       @Nullable Boolean paused,
       @Nullable Integer shards,
       @Nullable Map<String, Node> lanes,
-      @Nullable Long maxWaiting) {
+      @Nullable Long maxWaiting,
+      @Nullable String account,
+      @Nullable String timeLimit) {
+    public Node(
+        double weight,
+        @Nullable Integer cap,
+        @Nullable Boolean paused,
+        @Nullable Integer shards,
+        @Nullable Map<String, Node> lanes,
+        @Nullable Long maxWaiting) {
+      this(weight, cap, paused, shards, lanes, maxWaiting, null, null);
+    }
+
     public Node(
         double weight,
         @Nullable Integer cap,
@@ -50,7 +65,22 @@ public record Lanes(Map<String, Node> lanes) {
     /** The same node over these children; with none, a leaf. */
     public Node withChildren(Map<String, Node> children) {
       return new Node(
-          weight, cap, paused, shards, children.isEmpty() ? null : children, maxWaiting);
+          weight,
+          cap,
+          paused,
+          shards,
+          children.isEmpty() ? null : children,
+          maxWaiting,
+          account,
+          timeLimit);
+    }
+
+    public Node withAccount(@Nullable String name) {
+      return new Node(weight, cap, paused, shards, lanes, maxWaiting, name, timeLimit);
+    }
+
+    public Node withTimeLimit(@Nullable String time) {
+      return new Node(weight, cap, paused, shards, lanes, maxWaiting, account, time);
     }
 
     /** Empty for a leaf. */

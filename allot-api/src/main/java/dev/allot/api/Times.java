@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -19,6 +20,20 @@ public final class Times {
       Map.of("ms", 1L, "s", 1_000L, "m", 60_000L, "h", 3_600_000L, "d", 86_400_000L);
 
   private Times() {}
+
+  /** The text that {@link #parse} reads as exactly this many milliseconds. */
+  public static String format(long ms) {
+    StringBuilder text = new StringBuilder();
+    long left = ms;
+    for (String unit : List.of("d", "h", "m", "s", "ms")) {
+      long unitMs = requireNonNull(UNIT_MS.get(unit));
+      if (left >= unitMs) {
+        text.append(left / unitMs).append(unit);
+        left %= unitMs;
+      }
+    }
+    return text.isEmpty() ? "0" : text.toString();
+  }
 
   /** Rounds up to a millisecond. Null if the text is not a time. */
   public static @Nullable Duration parse(String text) {

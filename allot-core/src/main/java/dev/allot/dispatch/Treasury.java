@@ -115,7 +115,7 @@ final class Treasury {
       long fairMs = (long) ((freeMs + roundMs) * ((posted.load.neededSlots() + 1) / allSlots));
       needs.set(posted.load.shard(), Math.max(0, fairMs - freeMs(posted.load, mint)));
     }
-    propose.accept(new CharterAmendment.MintRound(mint.round() + 1, List.copyOf(needs)));
+    propose.accept(new CharterAmendment.Minted(mint.nextRound(needs, router.view().slots())));
   }
 
   /** A peer that owned nothing, or was paused, has heard no reports meanwhile. */

@@ -53,7 +53,7 @@ final class Submitter {
   void submit(List<TaskRequest> tasks, Reply<List<Submission>> reply) {
     check(tasks);
     LaneTree known = router.view().charter().lanes();
-    if (tasks.stream().allMatch(task -> isLeaf(known.open(task.lane())))) {
+    if (tasks.stream().allMatch(task -> Admissibility.problem(task, known) == null)) {
       send(tasks, known, reply);
     } else {
       fresh.then(reply, view -> sendUnlessInvalid(tasks, view.charter().lanes(), reply));
@@ -62,29 +62,7 @@ final class Submitter {
 
   private void sendUnlessInvalid(
       List<TaskRequest> tasks, LaneTree lanes, Reply<List<Submission>> reply) {
-    RemovedLanes.mayHoldAny(
-        caller,
-        lanes,
-        tasks,
-        resent -> {
-          for (int i = 0; i < tasks.size(); i++) {
-            String path = tasks.get(i).lane();
-            Lane lane = lanes.leaf(path);
-            if (lane == null || !(lane.open() || resent)) {
-              String problem =
-                  lanes.open(path) == null
-                      ? "there is no lane '" + path + "'"
-                      : "'" + path + "' is a group; tasks go to a lane under it";
-              reply.fail(new ApiError(ApiError.Code.INVALID, "tasks[" + i + "].lane: " + problem));
-              return;
-            }
-          }
-          send(tasks, lanes, reply);
-        });
-  }
-
-  private static boolean isLeaf(@Nullable Lane lane) {
-    return lane != null && lane.leaf();
+    Admissibility.check(caller, lanes, tasks, reply, () -> send(tasks, lanes, reply));
   }
 
   private static void check(List<TaskRequest> tasks) {

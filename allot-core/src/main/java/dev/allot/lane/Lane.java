@@ -2,6 +2,7 @@ package dev.allot.lane;
 
 import com.google.common.hash.Hashing;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A node of the weight tree: a leaf, which holds tasks, or a group. Its id and shards never change.
@@ -10,6 +11,9 @@ import java.util.List;
  * @param capVersion the tree version that last changed the cap
  * @param shards where a leaf's tasks live; empty for a group
  * @param open false once it has left the lane file: it takes no tasks, but runs those that it has
+ * @param account its own setting; see {@link LaneTree#accountOf}
+ * @param timeLimitMs its own setting; see {@link LaneTree#timeLimitMsOf}
+ * @param serial counts the lanes that the pool has made, so no two ever share one
  */
 public record Lane(
     int id,
@@ -21,11 +25,19 @@ public record Lane(
     boolean paused,
     List<Integer> shards,
     long maxWaiting,
-    boolean open) {
+    boolean open,
+    @Nullable String account,
+    @Nullable Long timeLimitMs,
+    long serial) {
 
   public static final int ROOT = 0;
   public static final int NO_CAP = Integer.MAX_VALUE;
   public static final long DEFAULT_MAX_WAITING = 20_000_000;
+
+  /** A lane that was stored without a serial is from when ids never repeated. */
+  public Lane {
+    serial = serial == 0 ? id : serial;
+  }
 
   public boolean leaf() {
     return !shards.isEmpty();

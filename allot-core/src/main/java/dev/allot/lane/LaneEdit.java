@@ -81,7 +81,10 @@ final class LaneEdit {
             Boolean.TRUE.equals(node.paused()),
             shards,
             requireNonNullElse(node.maxWaiting(), Lane.DEFAULT_MAX_WAITING),
-            true);
+            true,
+            node.account(),
+            LaneRules.timeLimitMs(node),
+            entry.id());
     if (old == null) {
       lanes.add(lane);
       known.put(new Identity(lane.path(), node.isLeaf()), lane);
@@ -137,6 +140,9 @@ final class LaneEdit {
             false,
             lane.shards(),
             lane.maxWaiting(),
-            false));
+            false,
+            lane.account(),
+            lane.timeLimitMs(),
+            lane.serial()));
   }
 }

@@ -4,8 +4,11 @@ import static java.util.Objects.requireNonNull;
 
 import dev.allot.api.ApiException;
 import dev.allot.api.Lanes;
+import dev.allot.api.Times;
+import java.time.Duration;
 import java.util.Map;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** The limits on a weight tree. */
 final class LaneRules {
@@ -18,6 +21,8 @@ final class LaneRules {
   private static final double MIN_WEIGHT = 0.001;
   private static final double MAX_WEIGHT = 1_000_000;
   private static final Pattern NAME = Pattern.compile("[\\p{L}\\p{N}_][\\p{L}\\p{N}_.-]{0,63}");
+  private static final Pattern ACCOUNT = Pattern.compile("\\w[\\w.@-]{0,63}\\$?");
+  private static final Duration MAX_TIME_LIMIT = Duration.ofDays(365);
 
   private int count;
 
@@ -53,6 +58,13 @@ final class LaneRules {
                   + " for another number, make a lane with a new name");
           checkShardsKept(node.children(), path, tree, shardCount);
         });
+  }
+
+  /** Null if the node has none, or none that is valid. */
+  static @Nullable Long timeLimitMs(Lanes.Node node) {
+    Duration time = node.timeLimit() == null ? null : Times.parse(node.timeLimit());
+    boolean valid = time != null && time.isPositive() && time.compareTo(MAX_TIME_LIMIT) <= 0;
+    return valid ? requireNonNull(time).toMillis() : null;
   }
 
   static String join(String parent, String name) {
@@ -92,6 +104,14 @@ final class LaneRules {
         node.maxWaiting() == null || node.maxWaiting() >= 1,
         path,
         "max_waiting must be at least 1");
+    require(
+        node.account() == null || ACCOUNT.matcher(node.account()).matches(),
+        path,
+        "account must be the name of a Unix account");
+    require(
+        node.timeLimit() == null || timeLimitMs(node) != null,
+        path,
+        "time_limit must be a time from 1ms to 365d, with its unit, such as 90s or 1h30m");
     require(
         node.isLeaf() || (node.shards() == null && node.maxWaiting() == null),
         path,

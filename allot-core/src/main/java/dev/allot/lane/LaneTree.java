@@ -3,11 +3,13 @@ package dev.allot.lane;
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonValue;
 import dev.allot.api.Lanes;
+import dev.allot.api.Times;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,7 +40,9 @@ public final class LaneTree {
   }
 
   public static LaneTree of(Lanes lanes, int shardCount) {
-    Lane root = new Lane(Lane.ROOT, Lane.ROOT, "", 1, Lane.NO_CAP, 0, false, List.of(), 0, true);
+    Lane root =
+        new Lane(
+            Lane.ROOT, Lane.ROOT, "", 1, Lane.NO_CAP, 0, false, List.of(), 0, true, null, null, 0);
     return new LaneTree(new Stored(0, List.of(root))).edit(lanes, shardCount);
   }
 
@@ -102,6 +106,21 @@ public final class LaneTree {
     return lineage;
   }
 
+  /** The account that the lane, or the nearest group above it, names for its tasks. */
+  public @Nullable String accountOf(int id) {
+    return inherited(id, Lane::account);
+  }
+
+  /** The longest that a task may run, as the lane or the nearest group above it says. */
+  public @Nullable Long timeLimitMsOf(int id) {
+    return inherited(id, Lane::timeLimitMs);
+  }
+
+  private <T> @Nullable T inherited(int id, Function<Lane, @Nullable T> setting) {
+    T own = setting.apply(get(id));
+    return own != null || id == Lane.ROOT ? own : inherited(get(id).parent(), setting);
+  }
+
   /** The paths whose totals include this lane. A closed leaf may share one with its group. */
   public List<String> pathsTo(int id) {
     List<String> paths = new ArrayList<>();
@@ -141,7 +160,9 @@ public final class LaneTree {
         lane.paused() ? true : null,
         usualShards ? null : lane.shards().size(),
         lane.leaf() ? null : nodesUnder(lane.id()),
-        lane.maxWaiting() == Lane.DEFAULT_MAX_WAITING ? null : lane.maxWaiting());
+        lane.maxWaiting() == Lane.DEFAULT_MAX_WAITING ? null : lane.maxWaiting(),
+        lane.account(),
+        lane.timeLimitMs() == null ? null : Times.format(lane.timeLimitMs()));
   }
 
   @Override

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 final class Self {
   private final Context context;
   private final PeerConfig config;
+  private final long memoryMb;
   private final VoterDisk disk;
   private final Consumer<MembershipMessage> inbox;
   private final StandingLinks links;
@@ -28,9 +29,15 @@ final class Self {
   private boolean ended;
   private long lastRound;
 
-  Self(Context context, PeerConfig config, VoterDisk disk, Consumer<MembershipMessage> inbox) {
+  Self(
+      Context context,
+      PeerConfig config,
+      long memoryMb,
+      VoterDisk disk,
+      Consumer<MembershipMessage> inbox) {
     this.context = context;
     this.config = config;
+    this.memoryMb = memoryMb;
     this.disk = disk;
     this.inbox = inbox;
     links = new StandingLinks(context);
@@ -61,7 +68,10 @@ final class Self {
         config.slots(),
         config.labels(),
         config.zone(),
-        Member.State.UP);
+        Member.State.UP,
+        memoryMb,
+        config.host(),
+        config.url());
   }
 
   void hold(AgreedView next) {

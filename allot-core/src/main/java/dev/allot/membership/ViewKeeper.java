@@ -29,8 +29,10 @@ public final class ViewKeeper implements Membership {
   private long tickedAtMs;
   private long ticks;
 
-  public ViewKeeper(Context context, PeerConfig config, Listener listener) {
-    self = new Self(context, config, new VoterDisk(context), own -> receive(context.self(), own));
+  public ViewKeeper(Context context, PeerConfig config, long memoryMb, Listener listener) {
+    self =
+        new Self(
+            context, config, memoryMb, new VoterDisk(context), own -> receive(context.self(), own));
     parts = new Parts(self, this::install);
     installer = new Installer(self, parts, listener);
     inbox = new Inbox(self, parts, installer);

@@ -41,7 +41,7 @@ final class Incarnation implements Membership.Listener, ShardLog.Listener {
     ScopedDisk disk = new ScopedDisk(world.store(), world.stateFile(), scope);
     PeerId id = PeerId.draw(world.random(), config.listen());
     context = new Context(id, scope, world.network(), disk, disk, world.random(), world.trace());
-    membership = new ViewKeeper(context, config, this);
+    membership = new ViewKeeper(context, config, runner.memoryMb(), this);
     replication = new Replicas(context, membership, this);
   }
 

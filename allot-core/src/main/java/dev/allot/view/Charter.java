@@ -44,14 +44,9 @@ public record Charter(
   /** Returns this very object if the amendment changes nothing. */
   public Charter amend(CharterAmendment amendment, int slots) {
     return switch (amendment) {
-      case CharterAmendment.MintRound next when next.round() == mint.round() + 1 ->
-          new Charter(
-              lanes,
-              mint.nextRound(next.needs(), slots),
-              adminTokenHash,
-              tokens,
-              revision,
-              recentChanges);
+      case CharterAmendment.Minted(Mint next) when next.round() == mint.round() + 1 ->
+          new Charter(lanes, next, adminTokenHash, tokens, revision, recentChanges);
+      case CharterAmendment.MintRound old -> amend(StoredInputs.outcome(old, mint, slots), slots);
       case CharterAmendment.Revise change when change.fromRevision() == revision -> revise(change);
       default -> this;
     };

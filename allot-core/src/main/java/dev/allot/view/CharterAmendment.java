@@ -1,12 +1,16 @@
 package dev.allot.view;
 
 import dev.allot.api.Lanes;
+import dev.allot.ledger.Mint;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A change to the {@link Charter}. */
 public sealed interface CharterAmendment extends Amendment {
-  /** Mints the given round, if it is the next, sliced among the shards in proportion to needs. */
+  /** The totals after another round. It applies only if that round is the next. */
+  record Minted(Mint mint) implements CharterAmendment {}
+
+  /** A round as data format 1 has it in stored decrees: by its inputs. Nothing proposes one. */
   record MintRound(long round, List<Long> needs) implements CharterAmendment {}
 
   /**

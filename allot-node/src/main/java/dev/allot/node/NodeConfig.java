@@ -6,6 +6,8 @@ import dev.allot.env.Address;
 import dev.allot.env.PeerConfig;
 import dev.allot.node.exec.ExecConfig;
 import dev.allot.node.exec.TaskUsers;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -45,7 +47,9 @@ public record NodeConfig(
     return new ExecConfig(data.resolve("tasks"), hidden, slots, isolate, taskUsers);
   }
 
-  PeerConfig peerConfig() {
-    return new PeerConfig(requireNonNullElse(advertise, listen), join, slots, labels, zone);
+  PeerConfig peerConfig() throws IOException {
+    String host = Files.readString(Path.of("/proc/sys/kernel/hostname")).strip();
+    return new PeerConfig(
+        requireNonNullElse(advertise, listen), join, slots, labels, zone, host, "");
   }
 }

@@ -27,7 +27,7 @@ public final class LaneFile {
 
   private static final int MAX_DEPTH = 64;
   private static final List<String> LANE_KEYS =
-      List.of("weight", "cap", "paused", "shards", "max_waiting", "lanes");
+      List.of("weight", "cap", "paused", "shards", "max_waiting", "time_limit", "account", "lanes");
 
   private final YamlFile yaml;
   private final Map<String, Node> nameByPath = new HashMap<>();
@@ -105,7 +105,9 @@ public final class LaneFile {
         lanes == null || YamlFile.isNull(lanes.getValueNode())
             ? null
             : children(lanes.getValueNode(), path + "/", depth + 1),
-        yaml.scalar(fields, path, "max_waiting", "a whole number", LaneFile::largeWholeNumber));
+        yaml.scalar(fields, path, "max_waiting", "a whole number", LaneFile::largeWholeNumber),
+        yaml.scalar(fields, path, "account", "a name", text -> text),
+        yaml.scalar(fields, path, "time_limit", "a time", text -> text));
   }
 
   private static double number(String text) {

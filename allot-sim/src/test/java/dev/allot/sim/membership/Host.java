@@ -48,6 +48,7 @@ final class Host implements Network.Listener, Membership.Listener {
                 environment.random(),
                 environment.trace()),
             config,
+            0,
             this);
     keeper.start();
   }

@@ -1,0 +1,87 @@
+package dev.allot.gateway;
+
+import dev.allot.api.ApiError;
+import dev.allot.api.Reply;
+import dev.allot.api.TaskRequest;
+import dev.allot.api.Times;
+import dev.allot.calls.Caller;
+import dev.allot.calls.Request;
+import dev.allot.calls.Response;
+import dev.allot.lane.Lane;
+import dev.allot.lane.LaneTree;
+import dev.allot.shard.LaneKey;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Whether tasks' lanes take them. A task that was sent before its lane was removed, or its time
+ * limit lowered, may be stored and run. So a resend must get its id, and only a new task is
+ * invalid.
+ */
+final class Admissibility {
+  private Admissibility() {}
+
+  /** Why the task's lane takes no such task now, starting with the field at fault, or null. */
+  static @Nullable String problem(TaskRequest task, LaneTree lanes) {
+    Lane lane = lanes.open(task.lane());
+    if (lane == null) {
+      return "lane: there is no lane '" + task.lane() + "'";
+    }
+    if (!lane.leaf()) {
+      return "lane: '" + task.lane() + "' is a group; tasks go to a lane under it";
+    }
+    Long limitMs = lanes.timeLimitMsOf(lane.id());
+    if (limitMs != null && task.timeLimitMs() != null && task.timeLimitMs() > limitMs) {
+      return "time_limit_ms: %s is more than the %s that lane '%s' allows"
+          .formatted(Times.format(task.timeLimitMs()), Times.format(limitMs), task.lane());
+    }
+    return null;
+  }
+
+  /** Fails the reply, or runs {@code send} if the tasks are admissible or may be a resend. */
+  static void check(
+      Caller caller, LaneTree lanes, List<TaskRequest> tasks, Reply<?> reply, Runnable send) {
+    mayHoldAny(
+        caller,
+        lanes,
+        tasks.stream().filter(task -> problem(task, lanes) != null).toList(),
+        resent -> {
+          for (int i = 0; i < tasks.size(); i++) {
+            String problem = problem(tasks.get(i), lanes);
+            if (problem != null && (!resent || lanes.leaf(tasks.get(i).lane()) == null)) {
+              reply.fail(new ApiError(ApiError.Code.INVALID, "tasks[" + i + "]." + problem));
+              return;
+            }
+          }
+          send.run();
+        });
+  }
+
+  /** Answers false only if the lanes surely hold none of these tasks, and never will. */
+  private static void mayHoldAny(
+      Caller caller, LaneTree lanes, List<TaskRequest> tasks, Consumer<Boolean> answer) {
+    Map<Integer, List<LaneKey>> keysByShard = new TreeMap<>();
+    for (TaskRequest task : tasks) {
+      Lane lane = lanes.leaf(task.lane());
+      if (lane != null && task.key() != null) {
+        keysByShard
+            .computeIfAbsent(lane.shardOf(task.key()), _ -> new ArrayList<>())
+            .add(new LaneKey(lane.id(), task.key()));
+      }
+    }
+    List<Gather.Question> questions = new ArrayList<>();
+    keysByShard.forEach(
+        (shard, keys) ->
+            questions.add(new Gather.Question(shard, new Request.FindKeys(lanes.version(), keys))));
+    List<Boolean> found = new ArrayList<>();
+    new Gather<>(caller, Response.KeysFound.class, keys -> found.add(keys.any()))
+        .atOnce(
+            questions,
+            0,
+            unreachable -> answer.accept(found.contains(true) || !unreachable.isEmpty()));
+  }
+}
