@@ -2,31 +2,36 @@ package dev.allot.shard;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.math.LongMath;
 import dev.allot.api.Submission;
 import dev.allot.api.TaskRequest;
-import dev.allot.codec.Codec;
-import dev.allot.env.Store;
 import dev.allot.lane.Lane;
 import dev.allot.task.TaskRef;
 import dev.allot.task.TaskRules;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Takes tasks in, once for each key, and keeps the queues that hold them. */
 final class Backlog {
-  /** Each open queue costs memory and a look at every start. */
   private static final int MAX_QUEUES_PER_LANE = 1_000;
 
+  /** Each shape that waits is looked at for every start. */
+  private static final int MAX_SHAPES_PER_LANE = 100;
+
+  // A lane's limit on waiting tasks is also one on their size.
+  private static final long BYTES_PER_WAITING_TASK = 1 << 10;
+  private static final long LEAST_WAITING_BYTES = 1 << 30;
+
   private static final long SHELVE_AFTER_MS = 30_000;
+  private static final int MAX_SHELVED_PER_TICK = 200;
 
   private final ShardState state;
   private final Batch batch;
-  private final Runnable flush;
+  private final JobRows jobs;
 
-  Backlog(ShardState state, Batch batch, Runnable flush) {
+  Backlog(ShardState state, Batch batch, JobRows jobs) {
     this.state = state;
     this.batch = batch;
-    this.flush = flush;
+    this.jobs = jobs;
   }
 
   Admitted admit(NewTask task, long nowMs) {
@@ -38,12 +43,15 @@ final class Backlog {
       return new Admitted(statusOfRepeat(known, digest, task.origin()), known.task(), null);
     }
     QueueKey key = QueueKey.of(task.lane(), request);
-    String refusal = refusal(key);
+    TaskQueue queue = state.queuesByKey.get(key);
+    String refusal = refusal(key, queue);
     if (refusal != null) {
       return new Admitted(Submission.Status.REFUSED, null, refusal);
     }
-    TaskQueue queue = queue(key);
-    TaskRef ref = queue.append(request, nowMs, batch);
+    if (queue == null) {
+      queue = state.addQueue(QueueRow.empty(state.nextQueue++, key));
+    }
+    TaskRef ref = queue.append(request, nowMs);
     batch.insert(keyRow, new KeyRow(ref, digest, task.origin()));
     state.changed(queue);
     state.acceptedInTerm++;
@@ -52,34 +60,51 @@ final class Backlog {
 
   /** Reads a task that must have no result yet. */
   OpenTask load(TaskRef task) {
-    byte[] row = batch.require(Rows.task(task));
-    return requireNonNull(OpenTask.read(task, row), "the task has a result");
+    return OpenTask.load(task, batch);
   }
 
+  /** Takes the next task of a startable queue, which has then had its turn. */
   OpenTask take(TaskQueue queue) {
-    return queue.returned.isEmpty()
-        ? queue.take(batch, flush)
-        : load(queue.returned.iterator().next());
+    OpenTask task = queue.take();
+    queue.holder.waiting().served(queue);
+    skipCancelled(queue);
+    return task;
   }
 
-  /** The first lane from this one on that has a shelved queue, or else the largest int. */
-  int firstShelvedLaneFrom(int lane) {
-    flush.run();
-    List<Store.Row> rows =
-        batch.scan(
-            Rows.queue(lane, "", Integer.MAX_VALUE), Rows.afterQueuesOf(Integer.MAX_VALUE), 1, 1);
-    return rows.isEmpty()
-        ? Integer.MAX_VALUE
-        : Codec.PLAIN.decode(rows.getFirst().value(), QueueRow.class).key().lane();
+  /** Holds a queue back for as many batches as it takes to find its next task. */
+  void skipCancelled(TaskQueue queue) {
+    if (queue.skipping || queue.seek()) {
+      return;
+    }
+    queue.skipping = true;
+    state.hold(queue, 1);
+    batch.afterCommit(
+        () -> {
+          queue.skipping = false;
+          state.hold(queue, -1);
+          state.changed(queue);
+          batch.use();
+          skipCancelled(queue);
+        });
   }
 
-  /** Moves queues that have long been empty out of memory. */
+  /** Moves some of the queues that have long been empty out of memory. */
   void shelveIdleQueues() {
-    List<TaskQueue> idle =
-        state.queues.values().stream()
-            .filter(queue -> empty(queue) && state.ageMs - queue.usedAtMs > SHELVE_AFTER_MS)
-            .toList();
-    idle.forEach(this::shelve);
+    int left = MAX_SHELVED_PER_TICK;
+    for (Holder holder : state.holders.values()) {
+      while (left > 0 && shelveOne(holder.waiting(), SHELVE_AFTER_MS)) {
+        left--;
+      }
+    }
+  }
+
+  private boolean shelveOne(LaneQueues queues, long idleMs) {
+    TaskQueue queue = queues.longestIdle();
+    if (queue == null || state.ageMs - queue.usedAtMs < idleMs) {
+      return false;
+    }
+    jobs.shelve(queue);
+    return true;
   }
 
   private static Submission.Status statusOfRepeat(KeyRow known, long digest, long origin) {
@@ -89,64 +114,35 @@ final class Backlog {
     return known.origin() == origin ? Submission.Status.ACCEPTED : Submission.Status.DUPLICATE;
   }
 
-  private @Nullable String refusal(QueueKey key) {
+  private @Nullable String refusal(QueueKey key, @Nullable TaskQueue queue) {
     Lane lane = state.lanes.get(key.lane());
     if (!lane.open()) {
       return "lane " + lane.path() + " was removed, and takes no new tasks";
     }
-    Holder holder = state.holder(key.lane());
-    if (holder.waitingTasks() >= lane.maxWaitingOn(state.shard)) {
-      return "lane " + lane.path() + " is at its limit of " + lane.maxWaiting() + " waiting tasks";
+    String limit = limitReached(lane, key, queue);
+    return limit == null ? null : "lane " + lane.path() + " is at its limit of " + limit;
+  }
+
+  private @Nullable String limitReached(Lane lane, QueueKey key, @Nullable TaskQueue queue) {
+    LaneQueues queues = state.holder(key.lane()).waiting();
+    if (queues.waitingTasks() >= lane.maxWaitingOn(state.shard)) {
+      return lane.maxWaiting() + " waiting tasks";
     }
-    if (holder.queues.size() >= MAX_QUEUES_PER_LANE && !state.queuesByKey.containsKey(key)) {
-      holder.queues.stream().filter(Backlog::empty).toList().forEach(this::shelve);
-      if (holder.queues.size() >= MAX_QUEUES_PER_LANE) {
-        return "lane "
-            + lane.path()
-            + " is at its limit of "
-            + MAX_QUEUES_PER_LANE
-            + " unfinished combinations of job, priority, slots and needs";
-      }
+    long maxBytes =
+        Math.max(
+            LEAST_WAITING_BYTES,
+            LongMath.saturatedMultiply(lane.maxWaiting(), BYTES_PER_WAITING_TASK));
+    if (queues.waitingBytes() >= maxBytes / lane.shards().size()) {
+      return (maxBytes >> 20) + " MiB of waiting tasks, which follows from its max_waiting";
+    }
+    if (queues.shapes().size() >= MAX_SHAPES_PER_LANE && queues.of(key.shape()) == null) {
+      return MAX_SHAPES_PER_LANE + " different sizes and needs among its waiting tasks";
+    }
+    int open = queues.all().size();
+    boolean full = open >= MAX_QUEUES_PER_LANE || !state.queueSpace.admits(queues.heapBytes());
+    if (queue == null && full && !shelveOne(queues, 0)) {
+      return open + " unfinished combinations of job, priority, size and needs";
     }
     return null;
-  }
-
-  private TaskQueue queue(QueueKey key) {
-    TaskQueue queue = state.queuesByKey.get(key);
-    if (queue != null) {
-      return queue;
-    }
-    for (QueueRow row : shelved(key.lane(), key.job())) {
-      if (row.key().equals(key)) {
-        batch.delete(Rows.queue(key.lane(), key.job(), row.id()));
-        return state.addQueue(row);
-      }
-    }
-    return state.addQueue(QueueRow.empty(state.nextQueue++, key));
-  }
-
-  /** Those of one job, or of all if it is null. Past the most that are listed, only some. */
-  List<QueueRow> shelved(int lane, @Nullable String job) {
-    byte[] from = job == null ? Rows.queue(lane, "", Integer.MAX_VALUE) : Rows.queue(lane, job, 0);
-    byte[] to = job == null ? Rows.afterQueuesOf(lane) : Rows.queue(lane, job, Integer.MAX_VALUE);
-    flush.run();
-    return batch
-        .scan(
-            from,
-            to,
-            job == null ? Tasks.MAX_JOBS_LISTED + 1 : Integer.MAX_VALUE,
-            Integer.MAX_VALUE)
-        .stream()
-        .map(row -> Codec.PLAIN.decode(row.value(), QueueRow.class))
-        .toList();
-  }
-
-  private static boolean empty(TaskQueue queue) {
-    return queue.waiting() == 0 && queue.claims == 0 && queue.holds == 0;
-  }
-
-  private void shelve(TaskQueue queue) {
-    batch.put(Rows.queue(queue.key().lane(), queue.key().job(), queue.id), queue.row());
-    state.removeQueue(queue);
   }
 }

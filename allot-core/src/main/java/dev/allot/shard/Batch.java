@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The writes that the shard will append next, and what must wait until they are committed. */
@@ -25,6 +26,7 @@ final class Batch {
   private final Map<ByteBuffer, Change> latest = new HashMap<>();
   private List<Change> changes = new ArrayList<>();
   private List<Runnable> onCommit = new ArrayList<>();
+  private long number;
   private int bytes;
   private int uncommitted;
   private boolean used;
@@ -69,6 +71,21 @@ final class Batch {
     }
   }
 
+  /** As {@link #guarded}, for a read. Null if the disk has failed. */
+  <T> @Nullable T unlessLost(Supplier<T> read) {
+    try {
+      return lost ? null : read.get();
+    } catch (LogLost _) {
+      lost = true;
+      return null;
+    }
+  }
+
+  /** Changes whenever the open batch is appended. */
+  long number() {
+    return number;
+  }
+
   boolean writable() {
     return log.writable() && !lost;
   }
@@ -80,6 +97,12 @@ final class Batch {
   /** Sees only what has been appended. */
   List<Store.Row> scan(byte[] from, byte[] to, int maxRows, int maxBytes) {
     return log.scan(from, to, maxRows, maxBytes);
+  }
+
+  /** What a row that a scan found holds after the open batch. */
+  byte @Nullable [] latest(Store.Row row) {
+    Change pending = latest.get(ByteBuffer.wrap(row.key()));
+    return pending == null ? row.value() : pending.after();
   }
 
   /** It costs a read, of what it overwrites. */
@@ -139,6 +162,7 @@ final class Batch {
     latest.clear();
     bytes = 0;
     used = false;
+    number++;
     uncommitted++;
     log.append(writes, () -> committed(actions));
   }

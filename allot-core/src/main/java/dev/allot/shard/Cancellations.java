@@ -1,12 +1,15 @@
 package dev.allot.shard;
 
 import dev.allot.api.Task;
-import dev.allot.env.Countdown;
 import dev.allot.env.Loop;
 import dev.allot.task.TaskRef;
-import java.util.ArrayDeque;
-import java.util.Deque;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.SequencedMap;
+import java.util.SequencedSet;
 import java.util.function.Consumer;
 
 /**
@@ -18,8 +21,9 @@ public final class Cancellations {
   /** After this long, a task is cancelled without its worker's word, and so at no charge. */
   public static final long WORKER_PATIENCE_MS = 2_000;
 
-  /** Cancelling a job yields after this many tasks, so that a large one delays no other lane. */
+  // Cancelling jobs yields after this much, so that large ones delay no other lane.
   private static final int CANCELS_PER_BATCH = 200;
+  private static final int BYTES_PER_BATCH = 512 << 10;
 
   private final ShardState state;
   private final Batch batch;
@@ -27,6 +31,13 @@ public final class Cancellations {
   private final Claims claims;
   private final Results results;
   private final Loop loop;
+
+  /** The jobs that are being cancelled, which take turns. */
+  private final SequencedMap<JobName, Sweep> sweeps = new LinkedHashMap<>();
+
+  private boolean sweeping;
+
+  private record JobName(int lane, String job) {}
 
   Cancellations(
       ShardState state, Batch batch, Backlog backlog, Claims claims, Results results, Loop loop) {
@@ -40,10 +51,20 @@ public final class Cancellations {
 
   /** Answers with the task, which must be unfinished, once a result of any kind is committed. */
   void cancel(TaskRef task, Consumer<? super Task> reply) {
+    cancel(backlog.load(task), reply);
+  }
+
+  private void cancel(OpenTask open, Consumer<? super Task> reply) {
+    TaskRef task = open.ref();
     results.watch(task, reply::accept);
     Claim claim = state.claims.get(task);
     if (claim == null || claim.worker() == null) {
-      claims.cancel(backlog.load(task));
+      TaskQueue queue = state.queueOf(task);
+      if (claim == null) {
+        queue.leave(open);
+      }
+      claims.cancel(open);
+      backlog.skipCancelled(queue);
     } else {
       claims.askToStop(claim);
       loop.afterMs(WORKER_PATIENCE_MS, () -> batch.guarded(() -> claims.cancelIfUnanswered(task)));
@@ -52,26 +73,92 @@ public final class Cancellations {
 
   /** Runs {@code then} once every task of the job has a committed result. */
   void cancelJob(int lane, String job, Runnable then) {
-    List<TaskQueue> queues =
-        state.holder(lane).queues.stream().filter(queue -> queue.key().job().equals(job)).toList();
-    queues.forEach(queue -> queue.holds++);
-    List<Claim> claimed =
-        state.claims.values().stream()
-            .filter(claim -> !claim.stopping() && queues.contains(state.queueOf(claim.task())))
-            .toList();
-    Countdown parts = new Countdown(claimed.size() + 1, then);
-    claimed.forEach(claim -> cancel(claim.task(), _ -> parts.done()));
-    cancelWaiting(new ArrayDeque<>(queues), parts::done);
+    sweeps.computeIfAbsent(new JobName(lane, job), Sweep::new).join(then);
+    if (!sweeping) {
+      sweepOn();
+    }
   }
 
-  private void cancelWaiting(Deque<TaskQueue> queues, Runnable then) {
-    for (int count = 0; count < CANCELS_PER_BATCH && !queues.isEmpty(); count++) {
-      if (queues.getFirst().waiting() > 0) {
-        claims.cancel(backlog.take(queues.getFirst()));
-      } else {
-        queues.removeFirst().holds--;
+  private void sweepOn() {
+    Map.Entry<JobName, Sweep> next = sweeps.pollFirstEntry();
+    sweeping = next != null;
+    if (next != null) {
+      if (!next.getValue().step()) {
+        sweeps.put(next.getKey(), next.getValue());
+      }
+      batch.afterCommit(this::sweepOn);
+    }
+  }
+
+  /** Cancels one job, for all who have asked. Its queues are held, so it gains no new claims. */
+  private final class Sweep {
+    private final JobName name;
+    private final SequencedSet<TaskQueue> held = new LinkedHashSet<>();
+    private final SequencedSet<TaskRef> claimed = new LinkedHashSet<>();
+    private final List<Runnable> askers = new ArrayList<>();
+    private boolean claimsListed;
+
+    /** Results that are not committed yet, and one more until the last step is. */
+    private int awaited = 1;
+
+    Sweep(JobName name) {
+      this.name = name;
+    }
+
+    void join(Runnable then) {
+      askers.add(then);
+      for (TaskQueue queue : state.holder(name.lane()).waiting().ofJob(name.job())) {
+        if (held.add(queue)) {
+          state.hold(queue, 1);
+          claimsListed = false;
+        }
       }
     }
-    batch.afterCommit(queues.isEmpty() ? then : () -> cancelWaiting(queues, then));
+
+    /** Answers whether it has dealt with every task. */
+    boolean step() {
+      if (!claimsListed) {
+        claimsListed = true;
+        state.claims.keySet().stream()
+            .filter(task -> held.contains(state.queueOf(task)))
+            .forEach(claimed::add);
+      }
+      for (int count = 0, bytes = 0;
+          count < CANCELS_PER_BATCH && bytes < BYTES_PER_BATCH;
+          count++) {
+        if (!claimed.isEmpty()) {
+          bytes += cancelClaimed(claimed.removeFirst());
+        } else if (held.isEmpty()) {
+          batch.afterCommit(this::recorded);
+          return true;
+        } else if (held.getFirst().waiting() == 0) {
+          state.hold(held.removeFirst(), -1);
+        } else if (held.getFirst().skipping) {
+          break;
+        } else {
+          OpenTask task = backlog.take(held.getFirst());
+          claims.cancel(task);
+          bytes += task.row().length;
+        }
+      }
+      return false;
+    }
+
+    private int cancelClaimed(TaskRef task) {
+      Claim claim = state.claims.get(task);
+      if (claim == null || claim.stopping()) {
+        return 0;
+      }
+      OpenTask open = backlog.load(task);
+      awaited++;
+      cancel(open, _ -> recorded());
+      return open.row().length;
+    }
+
+    private void recorded() {
+      if (--awaited == 0) {
+        askers.forEach(Runnable::run);
+      }
+    }
   }
 }

@@ -2,14 +2,13 @@ package dev.allot.shard;
 
 import dev.allot.fair.Transit;
 import dev.allot.ledger.Purse;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.Collection;
 
 /** One lane on one shard: its queues, its allowance, and the meter of its running tasks. */
 public final class Holder {
   private final int lane;
   private final Purse purse;
-  final List<TaskQueue> queues = new ArrayList<>();
+  private final LaneQueues queues = new LaneQueues();
   final StartWaits waits = new StartWaits();
   private final Transit transit = new Transit();
 
@@ -44,8 +43,12 @@ public final class Holder {
     return transit;
   }
 
-  public List<TaskQueue> queues() {
+  public LaneQueues waiting() {
     return queues;
+  }
+
+  public Collection<TaskQueue> queues() {
+    return queues.all();
   }
 
   public long runningSlots() {
@@ -53,19 +56,11 @@ public final class Holder {
   }
 
   public long waitingTasks() {
-    long tasks = 0;
-    for (TaskQueue queue : queues) {
-      tasks += queue.waiting();
-    }
-    return tasks;
+    return queues.waitingTasks();
   }
 
   public long waitingSlots() {
-    long slots = 0;
-    for (TaskQueue queue : queues) {
-      slots += queue.waiting() * queue.key().shape().slots();
-    }
-    return slots;
+    return queues.waitingSlots();
   }
 
   /**

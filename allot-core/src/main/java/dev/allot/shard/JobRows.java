@@ -2,51 +2,55 @@ package dev.allot.shard;
 
 import static java.util.Objects.requireNonNullElse;
 
+import dev.allot.codec.Codec;
+import dev.allot.env.Store;
 import dev.allot.lane.Lane;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** Finds the queues of jobs, in memory and on the shelf. */
+/**
+ * Finds the counts of jobs: in their open queues, and on the shelf, where all the queues that a job
+ * has emptied are added up in one row. Data of format 1 may have a row for each.
+ */
 final class JobRows {
+  private static final int ROWS_PER_PAGE = 500;
+
+  /** Looking at a lane costs about as much as reading this many rows. */
+  private static final int ROWS_PER_LANE = 8;
+
   private final ShardState state;
   private final Batch batch;
-  private final Backlog backlog;
+  private final Runnable flush;
 
   /** Where a job's results are: from one block up to another, in some lanes. */
   record Span(long fromBlock, long toBlock, Set<Integer> lanes) {}
 
-  JobRows(ShardState state, Batch batch, Backlog backlog) {
+  /** {@code flush} appends the open batch, so that a scan sees its rows. */
+  JobRows(ShardState state, Batch batch, Runnable flush) {
     this.state = state;
     this.batch = batch;
-    this.backlog = backlog;
+    this.flush = flush;
+  }
+
+  /** Moves an idle queue out of memory for good. Later tasks of its kind get a new one. */
+  void shelve(TaskQueue queue) {
+    byte[] key = shelfOf(queue.key().lane(), queue.key().job());
+    QueueRow earlier = batch.get(key, QueueRow.class);
+    batch.put(key, earlier == null ? queue.row() : earlier.plus(queue.row()));
+    state.removeQueue(queue);
   }
 
   /** The queues of one job, or of all if it is null, in lanes that are given in rising order. */
-  List<QueueRow> of(List<Integer> lanes, @Nullable String job) {
-    List<QueueRow> rows = new ArrayList<>();
-    int nextShelvedLane = -1;
-    for (int lane : lanes) {
-      // Most lanes of a large tree have nothing, and one look at the disk passes over them all.
-      if (nextShelvedLane < lane) {
-        nextShelvedLane = backlog.firstShelvedLaneFrom(lane);
-      }
-      if (nextShelvedLane == lane) {
-        rows.addAll(backlog.shelved(lane, job));
-      }
-      Holder holder = state.holders.get(lane);
-      for (TaskQueue queue : holder == null ? List.<TaskQueue>of() : holder.queues) {
-        if (job == null || job.equals(queue.key().job())) {
-          rows.add(queue.row());
-        }
-      }
-    }
-    return rows;
+  Cursor of(List<Integer> lanes, @Nullable String job) {
+    return new Cursor(lanes, job);
   }
 
-  /** Null if the disk may have failed, as it then reads as empty. */
+  /** Null if that is too long to find, or the disk may have failed, as it then reads as empty. */
   @Nullable Span spanOf(String subtree, String job) {
     List<Integer> lanes =
         state.lanes.leavesWithin(subtree).stream()
@@ -56,13 +60,90 @@ final class JobRows {
     long fromBlock = Long.MAX_VALUE;
     long toBlock = 0;
     Set<Integer> withResults = new HashSet<>();
-    for (QueueRow queue : of(lanes, job)) {
+    Cursor queues = of(lanes, job);
+    for (QueueRow queue : queues.nextPage()) {
       if (queue.lastBlock() > 0) {
         fromBlock = Math.min(fromBlock, requireNonNullElse(queue.firstBlock(), FeedPart.OLDEST));
         toBlock = Math.max(toBlock, queue.lastBlock() + 1);
         withResults.add(queue.key().lane());
       }
     }
-    return batch.writable() ? new Span(fromBlock, toBlock, withResults) : null;
+    return queues.done() && batch.writable() ? new Span(fromBlock, toBlock, withResults) : null;
+  }
+
+  private static byte[] shelfOf(int lane, String job) {
+    return Rows.queue(lane, job, 0);
+  }
+
+  /**
+   * Reads in pages, between which the shard may change. An open queue is read in the same page as
+   * the row that it would be shelved in, so none is missed or counted twice.
+   */
+  final class Cursor {
+    private final List<Integer> lanes;
+    private final @Nullable String job;
+    private int laneIndex;
+    private byte @Nullable [] resumeAt;
+
+    private Cursor(List<Integer> lanes, @Nullable String job) {
+      this.lanes = lanes;
+      this.job = job;
+    }
+
+    boolean done() {
+      return laneIndex == lanes.size();
+    }
+
+    List<QueueRow> nextPage() {
+      flush.run();
+      List<QueueRow> page = new ArrayList<>();
+      int nextShelvedLane = -1;
+      for (int cost = 0; !done() && cost + page.size() < ROWS_PER_PAGE; ) {
+        int lane = lanes.get(laneIndex);
+        // Most lanes of a large tree have nothing, and one look at the disk passes over them all.
+        if (nextShelvedLane < lane) {
+          nextShelvedLane = firstShelvedLaneFrom(lane);
+          cost += ROWS_PER_LANE;
+        }
+        readOn(lane, nextShelvedLane == lane, page);
+      }
+      return page;
+    }
+
+    private void readOn(int lane, boolean anyShelved, List<QueueRow> page) {
+      byte[] from = resumeAt != null ? resumeAt : shelfOf(lane, requireNonNullElse(job, ""));
+      byte[] to = job == null ? Rows.afterQueuesOf(lane) : Rows.queue(lane, job, Integer.MAX_VALUE);
+      List<Store.Row> rows =
+          anyShelved ? batch.scan(from, to, ROWS_PER_PAGE + 1, Integer.MAX_VALUE) : List.of();
+      resumeAt = rows.size() > ROWS_PER_PAGE ? rows.getLast().key() : null;
+      laneIndex += resumeAt == null ? 1 : 0;
+      rows.stream().limit(ROWS_PER_PAGE).map(JobRows::decode).forEach(page::add);
+      for (TaskQueue queue : openQueuesOf(lane)) {
+        byte[] shelf = shelfOf(lane, queue.key().job());
+        if (Arrays.compareUnsigned(from, shelf) <= 0
+            && (resumeAt == null || Arrays.compareUnsigned(shelf, resumeAt) < 0)) {
+          page.add(queue.row());
+        }
+      }
+    }
+
+    private Collection<TaskQueue> openQueuesOf(int lane) {
+      Holder holder = state.holders.get(lane);
+      if (holder == null) {
+        return List.of();
+      }
+      return job == null ? holder.waiting().all() : holder.waiting().ofJob(job);
+    }
+  }
+
+  /** The first lane from this one on that has a shelved queue, or else the largest int. */
+  private int firstShelvedLaneFrom(int lane) {
+    List<Store.Row> rows =
+        batch.scan(shelfOf(lane, ""), Rows.afterQueuesOf(Integer.MAX_VALUE), 1, 1);
+    return rows.isEmpty() ? Integer.MAX_VALUE : decode(rows.getFirst()).key().lane();
+  }
+
+  private static QueueRow decode(Store.Row row) {
+    return Codec.PLAIN.decode(row.value(), QueueRow.class);
   }
 }

@@ -1,5 +1,7 @@
 package dev.allot.shard;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.allot.api.TaskRequest;
 import dev.allot.codec.Codec;
 import dev.allot.task.TaskRef;
@@ -11,7 +13,12 @@ import org.jspecify.annotations.Nullable;
  * @param row as it is stored, which the batch that finishes the task must be able to put back
  */
 @SuppressWarnings("ArrayRecordComponent") // Never compared.
-record OpenTask(TaskRef ref, TaskRequest request, long acceptedAtMs, byte[] row) {
+public record OpenTask(TaskRef ref, TaskRequest request, long acceptedAtMs, byte[] row) {
+  /** Reads a task that must have no result yet. */
+  static OpenTask load(TaskRef ref, Batch batch) {
+    return requireNonNull(read(ref, batch.require(Rows.task(ref))), "the task has a result");
+  }
+
   /** Null if the row is that of a finished task. */
   static @Nullable OpenTask read(TaskRef ref, byte[] row) {
     TaskRow stored = Codec.PLAIN.decode(row, TaskRow.class);

@@ -13,6 +13,18 @@ import java.util.List;
  * @param job empty for tasks of no job
  */
 public record QueueKey(int lane, String job, int priority, Shape shape) {
+  private static final int BYTES_PER_QUEUE = 800;
+  private static final int BYTES_PER_LABEL = 50;
+
+  /** About what an open queue with this key takes in memory. */
+  int heapBytes() {
+    int bytes = BYTES_PER_QUEUE + 2 * job.length();
+    for (String label : shape.labels()) {
+      bytes += BYTES_PER_LABEL + 2 * label.length();
+    }
+    return bytes;
+  }
+
   static QueueKey of(int lane, TaskRequest request) {
     Shape shape =
         new Shape(request.slotsOrDefault(), requireNonNullElse(request.needs(), List.of()));

@@ -1,5 +1,7 @@
 package dev.allot.shard;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.allot.api.Job;
 import org.jspecify.annotations.Nullable;
 
@@ -10,9 +12,10 @@ import org.jspecify.annotations.Nullable;
  * @param tail the next task's index
  * @param lastBlock the block of its latest result
  * @param firstBlock that of its first; null if it has none, or had before this was recorded
+ * @param waitingBytes the stored size of its tasks that were never claimed
  */
 public record QueueRow(
-    int id,
+    long id,
     QueueKey key,
     long head,
     long tail,
@@ -22,9 +25,30 @@ public record QueueRow(
     long cancelled,
     long lost,
     long lastBlock,
-    @Nullable Long firstBlock) {
-  static QueueRow empty(int id, QueueKey key) {
-    return new QueueRow(id, key, 0, 0, 0, 0, 0, 0, 0, 0, null);
+    @Nullable Long firstBlock,
+    long waitingBytes) {
+  static QueueRow empty(long id, QueueKey key) {
+    return new QueueRow(id, key, 0, 0, 0, 0, 0, 0, 0, 0, null, 0);
+  }
+
+  /** The counts of two emptied queues of one job. */
+  QueueRow plus(QueueRow other) {
+    boolean firstKnown = firstBlock != null && other.firstBlock != null;
+    return new QueueRow(
+        id,
+        key,
+        tail + other.tail,
+        tail + other.tail,
+        0,
+        succeeded + other.succeeded,
+        failed + other.failed,
+        cancelled + other.cancelled,
+        lost + other.lost,
+        Math.max(lastBlock, other.lastBlock),
+        firstKnown
+            ? Long.valueOf(Math.min(requireNonNull(firstBlock), requireNonNull(other.firstBlock)))
+            : null,
+        0);
   }
 
   Job toJob(String lane) {

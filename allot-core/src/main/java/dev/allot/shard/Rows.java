@@ -35,12 +35,17 @@ final class Rows {
     return ByteBuffer.wrap(key).getLong(key.length - Long.BYTES);
   }
 
+  /** A queue's number takes four bytes while it fits, and then eight, marked by the top bit. */
   static byte[] task(TaskRef task) {
-    return ByteBuffer.allocate(1 + Integer.BYTES + Long.BYTES)
-        .put(TASK)
-        .putInt(task.queue())
-        .putLong(task.index())
-        .array();
+    ByteBuffer key =
+        task.queue() <= Integer.MAX_VALUE
+            ? ByteBuffer.allocate(1 + Integer.BYTES + Long.BYTES)
+                .put(TASK)
+                .putInt((int) task.queue())
+            : ByteBuffer.allocate(1 + 2 * Long.BYTES)
+                .put(TASK)
+                .putLong(task.queue() | Long.MIN_VALUE);
+    return key.putLong(task.index()).array();
   }
 
   static byte[] key(int lane, String key) {

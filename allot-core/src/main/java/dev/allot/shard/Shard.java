@@ -56,9 +56,11 @@ public final class Shard {
     loop = new Scope(context.loop());
     batch = new Batch(log, onChange);
     journal = new Journal(batch);
-    state = new ShardState(id, log.term(), router.view().charter().lanes(), journal.read());
-    backlog = new Backlog(state, batch, this::flush);
-    JobRows jobs = new JobRows(state, batch, backlog);
+    state =
+        new ShardState(
+            id, log.term(), router.view().charter().lanes(), new TaskCache(batch), journal.read());
+    JobRows jobs = new JobRows(state, batch, this::flush);
+    backlog = new Backlog(state, batch, jobs);
     results = new Results(state, batch, jobs);
     outbox = new WorkerOrders(id, batch, router);
     claims = new Claims(state, backlog, results, outbox, loop);
@@ -73,6 +75,7 @@ public final class Shard {
     loop.atEndOfTurn(() -> context.trace().observe(context.self(), opened));
     viewChanged(router.view());
     claims.checkAll();
+    state.queues.values().forEach(backlog::skipCancelled);
   }
 
   public int id() {
@@ -195,8 +198,8 @@ public final class Shard {
     if (state.ageMs - sampledAtAgeMs >= History.USAGE_SAMPLE_MS) {
       sampledAtAgeMs = state.ageMs;
       history.sampleUsage(loop.wallMs());
-      backlog.shelveIdleQueues();
     }
+    backlog.shelveIdleQueues();
     if (ageUnsaved()) {
       batch.use();
     }

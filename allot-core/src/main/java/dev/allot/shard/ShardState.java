@@ -3,6 +3,7 @@ package dev.allot.shard;
 import static java.util.Objects.requireNonNull;
 
 import dev.allot.env.PeerId;
+import dev.allot.env.SharedSpace;
 import dev.allot.lane.LaneTree;
 import dev.allot.ledger.Currency;
 import dev.allot.ledger.Purse;
@@ -25,10 +26,15 @@ final class ShardState {
   /** Claim numbers restart above this many bits of the term, so no two terms share one. */
   private static final int CLAIM_BITS_IN_TERM = 32;
 
+  /** This also bounds a snapshot, and so the time to write one or to take the shard over. */
+  private static final int MAX_BYTES_OF_QUEUES = 16 << 20;
+
   final int shard;
+  final TaskCache cache;
+  final SharedSpace queueSpace = new SharedSpace(MAX_BYTES_OF_QUEUES);
   final Books books;
   final Map<Integer, Holder> holders = new LinkedHashMap<>();
-  final Map<Integer, TaskQueue> queues = new LinkedHashMap<>();
+  final Map<Long, TaskQueue> queues = new LinkedHashMap<>();
   final Map<QueueKey, TaskQueue> queuesByKey = new HashMap<>();
   final Map<TaskRef, Claim> claims = new LinkedHashMap<>();
 
@@ -36,7 +42,7 @@ final class ShardState {
   long ageMs;
   long fencedEpoch;
   long nextClaim;
-  int nextQueue;
+  long nextQueue;
   long firstBlock = 1;
   long nextBlock = 1;
 
@@ -48,11 +54,12 @@ final class ShardState {
   private final Set<TaskQueue> changedQueues = new LinkedHashSet<>();
   private final Set<TaskRef> changedClaims = new LinkedHashSet<>();
   private final Set<Holder> changedHolders = new LinkedHashSet<>();
-  private final List<Integer> shelvedQueues = new ArrayList<>();
+  private final List<Long> shelvedQueues = new ArrayList<>();
   private final Set<PeerId> suspects = new HashSet<>();
 
-  ShardState(int shard, long term, LaneTree lanes, List<ShardRecord> journal) {
+  ShardState(int shard, long term, LaneTree lanes, TaskCache cache, List<ShardRecord> journal) {
     this.shard = shard;
+    this.cache = cache;
     this.lanes = lanes;
     books = new Books(shard);
     restore(journal);
@@ -94,11 +101,12 @@ final class ShardState {
   }
 
   TaskQueue addQueue(QueueRow row) {
-    TaskQueue queue = new TaskQueue(row, holder(row.key().lane()));
+    TaskQueue queue = new TaskQueue(row, holder(row.key().lane()), cache);
     queues.put(queue.id, queue);
     queuesByKey.put(row.key(), queue);
-    queue.holder.queues.add(queue);
-    shelvedQueues.remove(Integer.valueOf(queue.id));
+    queue.holder.waiting().add(queue);
+    queueSpace.add(row.key().heapBytes());
+    cache.countQueues(1);
     changed(queue);
     return queue;
   }
@@ -106,7 +114,9 @@ final class ShardState {
   void removeQueue(TaskQueue queue) {
     queues.remove(queue.id);
     queuesByKey.remove(queue.key());
-    queue.holder.queues.remove(queue);
+    queue.holder.waiting().remove(queue);
+    queueSpace.add(-queue.key().heapBytes());
+    cache.countQueues(-1);
     changedQueues.remove(queue);
     shelvedQueues.add(queue.id);
   }
@@ -128,6 +138,13 @@ final class ShardState {
   void changed(TaskQueue queue) {
     queue.usedAtMs = ageMs;
     changedQueues.add(queue);
+    queue.holder.waiting().update(queue);
+  }
+
+  /** Keeps a queue's tasks from starting, or with -1 takes that back. A new term holds none. */
+  void hold(TaskQueue queue, int sign) {
+    queue.holds += sign;
+    queue.holder.waiting().update(queue);
   }
 
   void changed(Holder holder) {
@@ -215,7 +232,7 @@ final class ShardState {
   }
 
   private void restore(List<ShardRecord> journal) {
-    Map<Integer, QueueRow> queueRows = new LinkedHashMap<>();
+    Map<Long, QueueRow> queueRows = new LinkedHashMap<>();
     Map<TaskRef, Claim> openClaims = new LinkedHashMap<>();
     for (ShardRecord entry : journal) {
       entry.shelvedQueues().forEach(queueRows::remove);

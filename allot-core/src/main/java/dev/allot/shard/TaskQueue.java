@@ -3,55 +3,58 @@ package dev.allot.shard;
 import com.google.common.hash.Hashing;
 import dev.allot.api.Task;
 import dev.allot.api.TaskRequest;
-import dev.allot.env.Store;
 import dev.allot.task.TaskRef;
-import java.util.ArrayDeque;
-import java.util.Deque;
+import java.util.Comparator;
 import java.util.LinkedHashSet;
-import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Tasks of one {@link QueueKey}, in order of arrival. Only its first few are ever on the heap. */
 public final class TaskQueue {
-  private static final int MAX_CACHED_BYTES = 64 << 10;
-  private static final int ROWS_PER_LOAD = 256;
+  /** Within a lane, higher priorities go first, and equal ones take turns. */
+  static final Comparator<TaskQueue> ORDER =
+      Comparator.comparingLong((TaskQueue queue) -> -(long) queue.key.priority())
+          .thenComparingLong(queue -> queue.entry.turn());
 
-  final int id;
+  /** One step passes over about this many tasks that were cancelled in their places. */
+  private static final int MAX_SKIPPED = 500;
+
+  final long id;
+  final LaneQueues.Entry entry = new LaneQueues.Entry();
   final Holder holder;
 
   /** Tasks that were claimed once and wait again. They go first. */
   final Set<TaskRef> returned = new LinkedHashSet<>();
 
-  /** While positive, its job is being cancelled and nothing in it starts. */
+  /** While positive, nothing in it starts. Change it through {@link ShardState#hold}. */
   int holds;
+
+  /** Whether it is held until its head has passed a long run of cancelled tasks. */
+  boolean skipping;
 
   int claims;
   long running;
   long usedAtMs;
 
   private final QueueKey key;
-  private final Deque<OpenTask> front = new ArrayDeque<>();
-  private int cachedBytes;
-  private long cachedUpTo;
-  private long head;
-  private long tail;
+  private final Batch batch;
+  private final QueueFront front;
+  private long waitingBytes;
   private long succeeded;
   private long failed;
   private long cancelled;
   private long lost;
   private long lastBlock;
   private @Nullable Long firstBlock;
-  private long oldestMs;
 
   /** Its running count is left for the claims to restore. */
-  TaskQueue(QueueRow row, Holder holder) {
+  TaskQueue(QueueRow row, Holder holder, TaskCache cache) {
     this.holder = holder;
     id = row.id();
     key = row.key();
-    head = row.head();
-    cachedUpTo = head;
-    tail = row.tail();
+    batch = cache.batch;
+    front = new QueueFront(row, cache);
+    waitingBytes = row.waitingBytes();
     succeeded = row.succeeded();
     failed = row.failed();
     cancelled = row.cancelled();
@@ -65,73 +68,86 @@ public final class TaskQueue {
   }
 
   public long waiting() {
-    return tail - running - succeeded - failed - cancelled - lost;
+    return front.tail() - running - succeeded - failed - cancelled - lost;
   }
 
   public boolean startable() {
     return holds == 0 && waiting() > 0;
   }
 
-  /** Whether it goes before another queue of its lane: by priority, and then by age. */
+  /** Whether it goes before another startable queue of its lane. */
   public boolean before(TaskQueue other) {
-    return key.priority() != other.key.priority()
-        ? key.priority() > other.key.priority()
-        : oldestMs < other.oldestMs;
+    return ORDER.compare(this, other) < 0;
+  }
+
+  /** The task that a grant would take. The queue must be startable. Null if the disk has failed. */
+  public @Nullable OpenTask peek() {
+    return batch.unlessLost(this::next);
   }
 
   /** The next task's point on the placement ring. */
   public long ringPoint() {
-    return Hashing.murmur3_128().hashLong((long) id << 40 ^ head).asLong();
+    return Hashing.murmur3_128().hashLong(id << 40 ^ head()).asLong();
   }
 
   long head() {
-    return head;
+    return front.head();
+  }
+
+  long waitingBytes() {
+    return waitingBytes;
+  }
+
+  boolean idle() {
+    return waiting() == 0 && claims == 0 && holds == 0;
   }
 
   QueueRow row() {
     return new QueueRow(
-        id, key, head, tail, running, succeeded, failed, cancelled, lost, lastBlock, firstBlock);
+        id,
+        key,
+        head(),
+        front.tail(),
+        running,
+        succeeded,
+        failed,
+        cancelled,
+        lost,
+        lastBlock,
+        firstBlock,
+        waitingBytes);
   }
 
-  TaskRef append(TaskRequest request, long nowMs, Batch batch) {
-    if (waiting() == 0) {
-      oldestMs = nowMs;
-    }
-    TaskRef ref = new TaskRef(id, tail++);
-    byte[] row = batch.insert(Rows.task(ref), new TaskRow(request, nowMs, 0));
-    if (cachedUpTo == ref.index() && cachedBytes < MAX_CACHED_BYTES) {
-      cache(new OpenTask(ref, request, nowMs, row));
-      cachedUpTo = tail;
-    }
-    return ref;
+  TaskRef append(TaskRequest request, long nowMs) {
+    OpenTask task = front.append(request, nowMs);
+    waitingBytes += task.row().length;
+    return task.ref();
   }
 
-  /**
-   * Takes the first task that was never claimed. There must be one.
-   *
-   * @param flush appends the open batch, so that a scan sees its rows
-   */
-  OpenTask take(Batch batch, Runnable flush) {
-    while (front.isEmpty()) {
-      if (cachedUpTo == tail) {
-        throw batch.rowMissing();
-      }
-      flush.run();
-      load(batch);
+  /** There must be a waiting task. One that was returned stays so until its claim changes. */
+  OpenTask take() {
+    if (!returned.isEmpty()) {
+      return next();
     }
-    OpenTask first = front.removeFirst();
-    cachedBytes -= first.row().length;
-    head = first.ref().index() + 1;
-    oldestMs = first.acceptedAtMs();
-    return first;
+    OpenTask task = front.removeFirst();
+    leave(task);
+    return task;
+  }
+
+  /** Stops counting the bytes of a task that was never claimed. Format 1 did not count them in. */
+  void leave(OpenTask task) {
+    waitingBytes = Math.max(0, waitingBytes - task.row().length);
   }
 
   /** Forgets a task that was cancelled in its place. */
   void drop(TaskRef task) {
-    if (task.index() >= head && task.index() < cachedUpTo) {
-      front.removeIf(cached -> cached.ref().equals(task));
-      cachedBytes = front.stream().mapToInt(cached -> cached.row().length).sum();
-    }
+    front.drop(task);
+  }
+
+  /** Does a bounded part of finding the next task, and answers whether the rest is quick. */
+  boolean seek() {
+    long cancelledInPlace = front.tail() - head() - (waiting() - returned.size());
+    return cancelledInPlace <= MAX_SKIPPED || front.skipCancelled(MAX_SKIPPED);
   }
 
   void finished(Task.State state, long block) {
@@ -148,24 +164,7 @@ public final class TaskQueue {
     lastBlock = block;
   }
 
-  private void load(Batch batch) {
-    List<Store.Row> rows =
-        batch.scan(
-            Rows.task(new TaskRef(id, cachedUpTo)),
-            Rows.task(new TaskRef(id, tail)),
-            ROWS_PER_LOAD,
-            MAX_CACHED_BYTES);
-    cachedUpTo = rows.isEmpty() ? tail : Rows.numberOf(rows.getLast().key()) + 1;
-    for (Store.Row row : rows) {
-      OpenTask task = OpenTask.read(new TaskRef(id, Rows.numberOf(row.key())), row.value());
-      if (task != null) {
-        cache(task);
-      }
-    }
-  }
-
-  private void cache(OpenTask task) {
-    front.add(task);
-    cachedBytes += task.row().length;
+  private OpenTask next() {
+    return returned.isEmpty() ? front.first() : OpenTask.load(returned.iterator().next(), batch);
   }
 }

@@ -2,14 +2,11 @@ package dev.allot.shard;
 
 import static java.util.Objects.requireNonNullElse;
 
-import com.google.common.collect.Lists;
 import dev.allot.api.Job;
 import dev.allot.api.Task;
 import dev.allot.codec.Codec;
 import dev.allot.env.Loop;
 import dev.allot.task.TaskRef;
-import java.util.ArrayList;
-import java.util.Iterator;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -21,12 +18,10 @@ public final class Tasks {
   /** A shard's list of all jobs is whole only if it is no longer than this. */
   public static final int MAX_JOBS_LISTED = 10_000;
 
-  private static final int LANES_PER_TURN = 32;
-
   private final ShardState state;
   private final Batch batch;
   private final Intake intake;
-  private final JobRows jobs;
+  private final JobCounts jobCounts;
   private final Cancellations cancellations;
   private final Results results;
   private final Loop loop;
@@ -42,7 +37,7 @@ public final class Tasks {
     this.state = state;
     this.batch = batch;
     intake = new Intake(state, batch, backlog, loop);
-    this.jobs = jobs;
+    jobCounts = new JobCounts(state, batch, jobs, loop);
     cancellations = new Cancellations(state, batch, backlog, claims, results, loop);
     this.results = results;
     this.loop = loop;
@@ -80,24 +75,7 @@ public final class Tasks {
 
   /** Counts one job of these lanes, or each of their jobs if {@code job} is null. */
   public void countJobs(List<Integer> lanes, @Nullable String job, Consumer<List<Job>> reply) {
-    countOn(Lists.partition(lanes, LANES_PER_TURN).iterator(), job, new ArrayList<>(), reply);
-  }
-
-  private void countOn(
-      Iterator<List<Integer>> lanes,
-      @Nullable String job,
-      List<Job> counts,
-      Consumer<List<Job>> reply) {
-    if (!lanes.hasNext() || (job == null && counts.size() > MAX_JOBS_LISTED)) {
-      batch.afterCommit(() -> reply.accept(counts));
-      return;
-    }
-    for (QueueRow row : jobs.of(lanes.next(), job)) {
-      if (!row.key().job().isEmpty()) {
-        counts.add(row.toJob(state.lanes.get(row.key().lane()).path()));
-      }
-    }
-    loop.afterMicros(0, () -> batch.guarded(() -> countOn(lanes, job, counts, reply)));
+    jobCounts.count(lanes, job, reply);
   }
 
   public void cancelJob(int lane, String job, Consumer<List<Job>> reply) {
@@ -113,11 +91,15 @@ public final class Tasks {
   public long tasksAhead(TaskRef task) {
     TaskQueue queue = state.queueOf(task);
     long ahead = Math.clamp(task.index() - queue.head(), 0, queue.waiting() - 1);
-    return ahead
-        + queue.holder.queues.stream()
-            .filter(other -> other.before(queue))
-            .mapToLong(TaskQueue::waiting)
-            .sum();
+    long turns = ahead;
+    for (TaskQueue other : queue.holder.waiting().all()) {
+      if (other.key().priority() > queue.key().priority()) {
+        ahead += other.waiting();
+      } else if (other.key().priority() == queue.key().priority() && !other.equals(queue)) {
+        ahead += Math.min(other.waiting(), turns + (other.before(queue) ? 1 : 0));
+      }
+    }
+    return ahead;
   }
 
   /** What the shard knows of a task now, committed or not. */

@@ -7,16 +7,16 @@ import org.jspecify.annotations.Nullable;
 public record TaskId(int shard, TaskRef ref) {
   private static final int RADIX = 36;
   private static final Pattern TEXT =
-      Pattern.compile("([0-9a-z]{1,2})-([0-9a-z]{1,6})-([0-9a-z]{1,12})");
+      Pattern.compile("([0-9a-z]{1,2})-([0-9a-z]{1,12})-([0-9a-z]{1,12})");
 
   /** Null if no task could have this id. */
   public static @Nullable TaskId parse(String text) {
     var parts = TEXT.matcher(text);
-    if (!parts.matches() || Long.parseLong(parts.group(2), RADIX) > Integer.MAX_VALUE) {
+    if (!parts.matches()) {
       return null;
     }
     TaskRef ref =
-        new TaskRef(Integer.parseInt(parts.group(2), RADIX), Long.parseLong(parts.group(3), RADIX));
+        new TaskRef(Long.parseLong(parts.group(2), RADIX), Long.parseLong(parts.group(3), RADIX));
     return new TaskId(Integer.parseInt(parts.group(1), RADIX), ref);
   }
 
@@ -24,7 +24,7 @@ public record TaskId(int shard, TaskRef ref) {
   public String toString() {
     return Integer.toString(shard, RADIX)
         + "-"
-        + Integer.toString(ref.queue(), RADIX)
+        + Long.toString(ref.queue(), RADIX)
         + "-"
         + Long.toString(ref.index(), RADIX);
   }

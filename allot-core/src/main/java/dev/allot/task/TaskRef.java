@@ -1,4 +1,4 @@
 package dev.allot.task;
 
 /** Names a task within its shard: a queue, and a place in it. */
-public record TaskRef(int queue, long index) {}
+public record TaskRef(long queue, long index) {}

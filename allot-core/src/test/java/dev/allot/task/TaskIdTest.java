@@ -7,9 +7,9 @@ import org.junit.jupiter.api.Test;
 class TaskIdTest {
   @Test
   void theLastQueueThatAShardCanOpenHasIdsThatReadBack() {
-    TaskId id = new TaskId(1023, new TaskRef(Integer.MAX_VALUE, 1L << 60));
+    TaskId id = new TaskId(1023, new TaskRef(1L << 60, 1L << 60));
 
     assertThat(TaskId.parse(id.toString())).isEqualTo(id);
-    assertThat(TaskId.parse("0-zzzzzz-0")).isNull();
+    assertThat(TaskId.parse("0-zzzzzzzzzzzzz-0")).isNull();
   }
 }

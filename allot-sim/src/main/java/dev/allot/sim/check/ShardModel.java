@@ -27,7 +27,7 @@ final class ShardModel {
   private final int shard;
   private final Map<Flow, Long> totals = new HashMap<>();
   private final Map<TaskRef, Long> chargedByOpenTask = new HashMap<>();
-  private final Map<Integer, Long> tailByQueue = new HashMap<>();
+  private final Map<Long, Long> tailByQueue = new HashMap<>();
   private final BitSet shelvedSinceOpening = new BitSet();
   private final Map<Account, Long> balances = new HashMap<>();
 
@@ -60,10 +60,10 @@ final class ShardModel {
 
   /**
    * Whether a new owner may have inherited the task in batches that nobody acknowledged. No fact
-   * shows that if they also shelved its queue, until the queue is used again.
+   * shows that if they also shelved its queue.
    */
   boolean mayBeInheritedUnseen(TaskRef task) {
-    return shelvedSinceOpening.get(task.queue());
+    return shelvedSinceOpening.get(Math.toIntExact(task.queue()));
   }
 
   /** A new owner may know more than was acknowledged, but never less. */
@@ -80,7 +80,7 @@ final class ShardModel {
       requireKept(term, queue.key(), tailByQueue.getOrDefault(queue.id(), 0L), queue.tail());
     }
     chargedByOpenTask.clear();
-    shelvedSinceOpening.set(0, state.nextQueue());
+    shelvedSinceOpening.set(0, Math.toIntExact(state.nextQueue()));
     apply(state);
   }
 
@@ -125,7 +125,7 @@ final class ShardModel {
     nextBlock = changes.nextBlock();
     for (QueueRow queue : changes.queues()) {
       tailByQueue.put(queue.id(), queue.tail());
-      shelvedSinceOpening.clear(queue.id());
+      shelvedSinceOpening.clear(Math.toIntExact(queue.id()));
     }
     slotTimeIn(changes).forEach(this::raise);
     balances.forEach(
