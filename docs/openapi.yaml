@@ -85,12 +85,53 @@ paths:
           in: query
           description: The first byte wanted; 0 if left out.
           schema: {type: integer}
+        - name: stream
+          in: query
+          schema: {enum: [stdout, stderr], default: stdout}
+        - name: wait
+          in: query
+          description: Holds the reply, for 5s at most, while a running task has printed nothing new.
+          schema: {type: string}
+        - name: reader
+          in: query
+          description: >-
+            The caller has every byte before `offset` and wants every one after it. For the next
+            minute, the task waits where its peer would otherwise drop some.
+          schema: {type: boolean, default: false}
       responses:
         "200":
           description: The piece.
           content:
             application/json:
               schema: {$ref: "#/components/schemas/Output"}
+        default: {$ref: "#/components/responses/Failure"}
+  /v1/conflicts:
+    post:
+      operationId: conflicts
+      summary: Which of these tasks have a key that belongs to a different task. It stores nothing.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [tasks]
+              properties:
+                tasks:
+                  type: array
+                  maxItems: 10000
+                  items: {$ref: "#/components/schemas/TaskRequest"}
+      responses:
+        "200":
+          description: Their places in `tasks`, counted from 0.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [conflicts]
+                properties:
+                  conflicts: {type: array, items: {type: integer}}
         default: {$ref: "#/components/responses/Failure"}
   /v1/jobs:
     get:

@@ -1,11 +1,22 @@
 package dev.allot.api;
 
 /**
- * A piece of what one attempt printed.
+ * A piece of what one attempt printed on one stream.
  *
  * @param offset where the piece starts; later than was asked for if output was cut
  * @param bytes base64 in JSON, as output need not be text
  * @param ended the attempt is over, and nothing follows this piece
  */
 @SuppressWarnings("ArrayRecordComponent") // Never compared.
-public record Output(int attempt, long offset, byte[] bytes, boolean ended) {}
+public record Output(int attempt, long offset, byte[] bytes, boolean ended) {
+  /** A command's two streams, which are kept apart. */
+  public enum Stream {
+    STDOUT,
+    STDERR
+  }
+
+  /** The offset of the next piece. */
+  public long end() {
+    return offset + bytes.length;
+  }
+}

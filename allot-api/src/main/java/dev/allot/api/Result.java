@@ -1,5 +1,7 @@
 package dev.allot.api;
 
+import static java.util.Objects.requireNonNullElse;
+
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,5 +55,10 @@ public record Result(
         null,
         null,
         null);
+  }
+
+  /** The text of a {@link Tail}. */
+  public String tail(Output.Stream stream) {
+    return stream == Output.Stream.STDOUT ? output : requireNonNullElse(stderr, "");
   }
 }

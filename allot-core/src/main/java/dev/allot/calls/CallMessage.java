@@ -1,5 +1,6 @@
 package dev.allot.calls;
 
+import dev.allot.api.OutputQuery;
 import dev.allot.env.Message;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -15,7 +16,7 @@ public sealed interface CallMessage extends Message {
       implements CallMessage {}
 
   /** Asks a worker for a piece of an attempt's output. */
-  record ReadOutput(long id, String taskId, int attempt, long offset) implements CallMessage {}
+  record ReadOutput(long id, String taskId, OutputQuery query) implements CallMessage {}
 
   /** Asks an owner for the pool's load, as only owners hear the gossip. */
   record ReadLoad(long id) implements CallMessage {}

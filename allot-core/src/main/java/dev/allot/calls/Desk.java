@@ -81,8 +81,7 @@ public final class Desk {
   public void receive(PeerId from, CallMessage.ReadOutput read) {
     runner.readOutput(
         read.taskId(),
-        read.attempt(),
-        read.offset(),
+        read.query(),
         output ->
             router.send(from, new CallMessage.Answer(read.id(), new Response.Printed(output))));
   }
@@ -146,6 +145,11 @@ public final class Desk {
           tasks.submit(submit.tasks(), admitted -> reply.accept(new Response.Admissions(admitted)));
       case Request.FindKeys find ->
           tasks.findKeys(find.keys(), any -> reply.accept(new Response.KeysFound(any)));
+      case Request.CompareKeys compare ->
+          tasks.compareKeys(
+              compare.keys(),
+              compare.digests(),
+              places -> reply.accept(new Response.Conflicts(places)));
       case Request.Read read ->
           tasks.read(read.task(), read.waitMs(), task -> reply.accept(new Response.Found(task)));
       case Request.Cancel cancel ->

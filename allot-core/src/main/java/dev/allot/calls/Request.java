@@ -16,6 +16,9 @@ public sealed interface Request {
   /** Answered with {@link Response.KeysFound}, by an owner that knows this version of the tree. */
   record FindKeys(long laneVersion, List<LaneKey> keys) implements Request {}
 
+  /** Each key comes with a task's digest. Answered with {@link Response.Conflicts}. */
+  record CompareKeys(List<LaneKey> keys, List<Long> digests) implements Request {}
+
   /** Answered with {@link Response.Found}. */
   record Read(TaskRef task, long waitMs) implements Request {}
 

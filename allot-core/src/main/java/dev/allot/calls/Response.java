@@ -27,6 +27,9 @@ public sealed interface Response {
   /** Whether the shard has accepted any of the keys. */
   record KeysFound(boolean any) implements Response {}
 
+  /** The places of the keys that were accepted with another digest. */
+  record Conflicts(List<Integer> places) implements Response {}
+
   /** Null if the task surely does not exist. */
   record Found(@Nullable Task task) implements Response {}
 

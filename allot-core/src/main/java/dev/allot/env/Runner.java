@@ -1,5 +1,6 @@
 package dev.allot.env;
 
+import dev.allot.api.OutputQuery;
 import dev.allot.api.TaskRequest;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -12,8 +13,8 @@ public interface Runner {
   /** The memory that this peer has for all tasks together. */
   long memoryMb();
 
-  /** Reads the output that this peer kept of a run, or answers null if it has none. */
-  void readOutput(String taskId, int attempt, long offset, Consumer<@Nullable Output> onRead);
+  /** Reads what this peer kept of the run that the query names, or answers null if it has none. */
+  void readOutput(String taskId, OutputQuery query, Consumer<@Nullable Output> onRead);
 
   /**
    * One attempt at a task. The worker, not the runner, enforces the time limit.

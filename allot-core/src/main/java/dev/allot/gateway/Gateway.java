@@ -7,6 +7,7 @@ import dev.allot.api.Job;
 import dev.allot.api.Lanes;
 import dev.allot.api.LedgerReport;
 import dev.allot.api.Output;
+import dev.allot.api.OutputQuery;
 import dev.allot.api.Peers;
 import dev.allot.api.PoolStatus;
 import dev.allot.api.Reply;
@@ -36,6 +37,7 @@ public final class Gateway {
 
   private final FreshViews fresh;
   private final Submitter submitter;
+  private final KeyConflicts conflicts;
   private final TaskCalls tasks;
   private final FeedReader feed;
   private final OutputReader output;
@@ -52,6 +54,7 @@ public final class Gateway {
 
     fresh = new FreshViews(router, membership);
     submitter = new Submitter(context, router, caller, fresh);
+    conflicts = new KeyConflicts(router, caller);
     tasks = new TaskCalls(context.loop(), router, caller);
     feed = new FeedReader(context.loop(), router, caller);
     output = new OutputReader(router, caller, tasks);
@@ -71,6 +74,10 @@ public final class Gateway {
     submitter.submit(requests, reply);
   }
 
+  public void conflicts(List<TaskRequest> tasks, Reply<List<Integer>> reply) {
+    conflicts.find(tasks, reply);
+  }
+
   public void task(String id, long waitMs, Reply<Task> reply) {
     tasks.read(id, waitMs, reply);
   }
@@ -83,8 +90,8 @@ public final class Gateway {
     tasks.why(id, reply);
   }
 
-  public void output(String id, @Nullable Integer attempt, long offset, Reply<Output> reply) {
-    output.read(id, attempt, offset, reply);
+  public void output(String id, OutputQuery query, Reply<Output> reply) {
+    output.read(id, query, reply);
   }
 
   public void results(

@@ -1,12 +1,14 @@
 package dev.allot.gateway;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.allot.api.ApiError;
 import dev.allot.api.Output;
+import dev.allot.api.OutputQuery;
 import dev.allot.api.Reply;
+import dev.allot.api.Result;
+import dev.allot.api.Tail;
 import dev.allot.api.Task;
 import dev.allot.calls.CallMessage;
 import dev.allot.calls.Caller;
@@ -15,12 +17,14 @@ import dev.allot.env.PeerId;
 import dev.allot.env.Runner;
 import dev.allot.routing.Router;
 import dev.allot.view.Member;
+import java.util.Arrays;
 import java.util.HexFormat;
 import org.jspecify.annotations.Nullable;
 
-/** Fetches what an attempt printed from the peer that ran it. */
+/** Fetches what an attempt printed: from its result if that has it all, or else from its peer. */
 final class OutputReader {
   private static final long TIMEOUT_MS = 5_000;
+  private static final long MAX_HOLD_MS = 5_000;
 
   private final Router router;
   private final Caller caller;
@@ -32,39 +36,49 @@ final class OutputReader {
     this.tasks = tasks;
   }
 
-  void read(String text, @Nullable Integer attempt, long offset, Reply<Output> reply) {
+  void read(String text, OutputQuery query, Reply<Output> reply) {
     tasks.read(
         text,
         0,
         Reply.of(
             task -> {
-              int wanted = requireNonNullElse(attempt, task.attempts());
+              int wanted = requireNonNullElse(query.attempt(), task.attempts());
               if (wanted < 1 || wanted > task.attempts()) {
                 reply.fail(
                     new ApiError(
                         ApiError.Code.NOT_FOUND,
                         "attempt: task " + text + " has had " + task.attempts() + " attempts"));
               } else {
-                fetch(task, wanted, Math.max(0, offset), reply);
+                fetch(task, wanted, query, reply);
               }
             },
             reply::fail));
   }
 
-  private void fetch(Task task, int attempt, long offset, Reply<Output> reply) {
+  private void fetch(Task task, int attempt, OutputQuery query, Reply<Output> reply) {
+    Output recorded = fromResult(task, attempt, query);
+    // A result with no exit code may be the owner's, whose tails are empty whatever was printed.
+    if (recorded != null
+        && recorded.offset() <= query.offset()
+        && requireNonNull(task.result()).exitCode() != null) {
+      reply.ok(recorded);
+      return;
+    }
     String ranOn =
         task.peers() != null
             ? task.peers().get(attempt - 1)
             : requireNonNull(requireNonNull(task.result()).peer());
     PeerId worker = presentLifeOf(new PeerId(HexFormat.fromHexDigitsToLong(ranOn)));
     if (worker == null) {
-      answerWithoutWorker(task, attempt, offset, reply);
+      answerWithoutWorker(task, attempt, query, reply);
       return;
     }
+    long holdMs = Math.min(query.waitMs(), MAX_HOLD_MS);
+    var exact = new OutputQuery(attempt, query.stream(), query.offset(), holdMs, query.reader());
     caller.ask(
         worker,
-        id -> new CallMessage.ReadOutput(id, task.id(), attempt, offset),
-        TIMEOUT_MS,
+        id -> new CallMessage.ReadOutput(id, task.id(), exact),
+        holdMs + TIMEOUT_MS,
         response -> {
           if (!(response instanceof Response.Printed printed)) {
             reply.fail(
@@ -75,7 +89,7 @@ final class OutputReader {
             Runner.Output piece = printed.output();
             reply.ok(new Output(attempt, piece.offset(), piece.bytes(), piece.ended()));
           } else {
-            answerWithoutWorker(task, attempt, offset, reply);
+            answerWithoutWorker(task, attempt, query, reply);
           }
         });
   }
@@ -94,19 +108,32 @@ final class OutputReader {
 
   /** The result's tail is all that is left once the worker's copy is gone. */
   private static void answerWithoutWorker(
-      Task task, int attempt, long offset, Reply<Output> reply) {
-    boolean latest = attempt == task.attempts();
-    if (latest && task.state() == Task.State.RUNNING) {
-      reply.ok(new Output(attempt, offset, new byte[0], false));
-    } else if (latest && task.result() != null && offset == 0) {
-      reply.ok(new Output(attempt, 0, task.result().output().getBytes(UTF_8), true));
+      Task task, int attempt, OutputQuery query, Reply<Output> reply) {
+    Output recorded = fromResult(task, attempt, query);
+    if (recorded != null) {
+      reply.ok(recorded);
+    } else if (attempt == task.attempts() && task.state() == Task.State.RUNNING) {
+      reply.ok(new Output(attempt, query.offset(), new byte[0], false));
     } else {
       reply.fail(
           new ApiError(
               ApiError.Code.NOT_FOUND,
-              "attempt: the output of attempt "
-                  + attempt
-                  + " has expired, or is gone with its peer"));
+              "the output of attempt " + attempt + " has expired, or is gone with its peer"));
     }
+  }
+
+  /** The bytes that the result has from the query's offset on; null unless they are exact. */
+  private static @Nullable Output fromResult(Task task, int attempt, OutputQuery query) {
+    Result result = task.result();
+    if (result == null || attempt != task.attempts() || task.state() == Task.State.LOST) {
+      return null;
+    }
+    Tail tail = Tail.parse(result.tail(query.stream()));
+    if (tail == null) {
+      return null;
+    }
+    int from = Math.clamp(query.offset() - tail.offset(), 0, tail.bytes().length);
+    byte[] rest = Arrays.copyOfRange(tail.bytes(), from, tail.bytes().length);
+    return new Output(attempt, tail.offset() + from, rest, true);
   }
 }

@@ -5,6 +5,7 @@ import dev.allot.api.Job;
 import dev.allot.api.Lanes;
 import dev.allot.api.LedgerReport;
 import dev.allot.api.Output;
+import dev.allot.api.OutputQuery;
 import dev.allot.api.Peers;
 import dev.allot.api.PoolStatus;
 import dev.allot.api.Reply;
@@ -28,14 +29,17 @@ public interface PoolApi {
   /** Fails as a whole, storing nothing, if any task is invalid. */
   void submit(List<TaskRequest> tasks, Reply<List<Submission>> reply);
 
+  /** The places of the tasks whose keys belong to different tasks. It stores nothing. */
+  void conflicts(List<TaskRequest> tasks, Reply<List<Integer>> reply);
+
   void task(String id, long waitMs, Reply<Task> reply);
 
   void cancel(String id, Reply<Task> reply);
 
   void why(String id, Reply<Explanation> reply);
 
-  /** A piece of what an attempt printed; of the latest if {@code attempt} is null. */
-  void output(String id, @Nullable Integer attempt, long offset, Reply<Output> reply);
+  /** A piece of what an attempt printed. */
+  void output(String id, OutputQuery query, Reply<Output> reply);
 
   void results(
       @Nullable String lane,

@@ -9,6 +9,7 @@ import dev.allot.api.Job;
 import dev.allot.api.Lanes;
 import dev.allot.api.LedgerReport;
 import dev.allot.api.Output;
+import dev.allot.api.OutputQuery;
 import dev.allot.api.Peers;
 import dev.allot.api.PoolStatus;
 import dev.allot.api.Reply;
@@ -39,12 +40,25 @@ public final class TeamApi implements PoolApi {
 
   @Override
   public void submit(List<TaskRequest> tasks, Reply<List<Submission>> reply) {
+    if (allAllowed(tasks, reply)) {
+      pool.submit(tasks, reply);
+    }
+  }
+
+  @Override
+  public void conflicts(List<TaskRequest> tasks, Reply<List<Integer>> reply) {
+    if (allAllowed(tasks, reply)) {
+      pool.conflicts(tasks, reply);
+    }
+  }
+
+  private boolean allAllowed(List<TaskRequest> tasks, Reply<?> reply) {
     for (int i = 0; i < tasks.size(); i++) {
       if (!allowed(tasks.get(i).lane(), "tasks[" + i + "].lane", reply)) {
-        return;
+        return false;
       }
     }
-    pool.submit(tasks, reply);
+    return true;
   }
 
   @Override
@@ -72,8 +86,8 @@ public final class TeamApi implements PoolApi {
   }
 
   @Override
-  public void output(String id, @Nullable Integer attempt, long offset, Reply<Output> reply) {
-    ifOwn(id, reply, _ -> pool.output(id, attempt, offset, reply));
+  public void output(String id, OutputQuery query, Reply<Output> reply) {
+    ifOwn(id, reply, _ -> pool.output(id, query, reply));
   }
 
   @Override

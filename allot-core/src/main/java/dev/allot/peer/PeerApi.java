@@ -8,6 +8,7 @@ import dev.allot.api.Job;
 import dev.allot.api.Lanes;
 import dev.allot.api.LedgerReport;
 import dev.allot.api.Output;
+import dev.allot.api.OutputQuery;
 import dev.allot.api.Peers;
 import dev.allot.api.PoolStatus;
 import dev.allot.api.Reply;
@@ -93,8 +94,13 @@ final class PeerApi implements PoolApi {
   }
 
   @Override
-  public void output(String id, @Nullable Integer attempt, long offset, Reply<Output> reply) {
-    serve(reply, (gateway, once) -> gateway.output(id, attempt, offset, once));
+  public void conflicts(List<TaskRequest> tasks, Reply<List<Integer>> reply) {
+    serve(reply, (gateway, once) -> gateway.conflicts(tasks, once));
+  }
+
+  @Override
+  public void output(String id, OutputQuery query, Reply<Output> reply) {
+    serve(reply, (gateway, once) -> gateway.output(id, query, once));
   }
 
   @Override

@@ -7,6 +7,7 @@ import dev.allot.api.Task;
 import dev.allot.codec.Codec;
 import dev.allot.env.Loop;
 import dev.allot.task.TaskRef;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -71,6 +72,18 @@ public final class Tasks {
     boolean any =
         keys.stream().anyMatch(key -> batch.read(Rows.key(key.lane(), key.key())) != null);
     batch.afterCommit(() -> reply.accept(any));
+  }
+
+  /** Answers with the places of the keys that were accepted with other digests than these. */
+  public void compareKeys(List<LaneKey> keys, List<Long> digests, Consumer<List<Integer>> reply) {
+    List<Integer> places = new ArrayList<>();
+    for (int i = 0; i < keys.size(); i++) {
+      KeyRow known = batch.get(Rows.key(keys.get(i).lane(), keys.get(i).key()), KeyRow.class);
+      if (known != null && known.digest() != digests.get(i)) {
+        places.add(i);
+      }
+    }
+    batch.afterCommit(() -> reply.accept(places));
   }
 
   /** Counts one job of these lanes, or each of their jobs if {@code job} is null. */

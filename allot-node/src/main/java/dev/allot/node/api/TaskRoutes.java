@@ -7,6 +7,7 @@ import dev.allot.api.ApiException;
 import dev.allot.api.Explanation;
 import dev.allot.api.Job;
 import dev.allot.api.Output;
+import dev.allot.api.OutputQuery;
 import dev.allot.api.Reply;
 import dev.allot.api.ResultPage;
 import dev.allot.api.Submission;
@@ -36,6 +37,8 @@ final class TaskRoutes {
   /** The error is that of the task which decides the HTTP status. */
   private record Outcomes(List<Submission> tasks, @Nullable ApiError error) {}
 
+  private record Conflicts(List<Integer> conflicts) {}
+
   private record JobName(String lane, String job) {}
 
   private record Jobs(List<Job> jobs) {}
@@ -45,18 +48,19 @@ final class TaskRoutes {
   static List<Route> routes() {
     return List.of(
         Route.post("/v1/tasks", Access.TEAM, TaskRoutes::submit),
+        Route.post("/v1/conflicts", Access.TEAM, TaskRoutes::conflicts),
         Route.get("/v1/results", Access.TEAM, TaskRoutes::results)
             .withQuery("lane", "job", "after", "wait"),
         Route.get("/v1/tasks/{id}", Access.TEAM, TaskRoutes::task).withQuery("wait"),
         Route.post("/v1/tasks/{id}/cancel", Access.TEAM, TaskRoutes::cancel),
         Route.get("/v1/tasks/{id}/why", Access.TEAM, TaskRoutes::why),
         Route.get("/v1/tasks/{id}/output", Access.TEAM, TaskRoutes::output)
-            .withQuery("attempt", "offset"),
+            .withQuery("attempt", "stream", "offset", "wait", "reader"),
         Route.get("/v1/jobs", Access.TEAM, TaskRoutes::jobs).withQuery("lane", "job"),
         Route.post("/v1/jobs/cancel", Access.TEAM, TaskRoutes::cancelJob));
   }
 
-  private static CompletableFuture<Response> submit(Request request) {
+  private static List<TaskRequest> tasksOf(Request request) {
     List<TaskRequest> tasks = Request.required(request.json(Batch.class).tasks(), "tasks");
     TaskRules.checkCount(tasks.size());
 
@@ -65,10 +69,24 @@ final class TaskRoutes {
         throw ApiException.invalid("tasks[" + i + "].lane: missing");
       }
     }
+    return tasks;
+  }
+
+  private static CompletableFuture<Response> submit(Request request) {
+    List<TaskRequest> tasks = tasksOf(request);
     return request
         .pool()
         .<List<Submission>>call((api, reply) -> api.submit(tasks, reply))
         .thenApply(TaskRoutes::outcomes);
+  }
+
+  private static CompletableFuture<Response> conflicts(Request request) {
+    List<TaskRequest> tasks = tasksOf(request);
+    int ok = HttpResponseStatus.OK.code();
+    return request
+        .pool()
+        .<List<Integer>>call((api, reply) -> api.conflicts(tasks, reply))
+        .thenApply(places -> Response.json(ok, new Conflicts(places), places.size()));
   }
 
   /** The highest status wins, so anything worth sending again outranks a conflict. */
@@ -104,9 +122,24 @@ final class TaskRoutes {
     Long asked = request.number("attempt", 1, Integer.MAX_VALUE);
     Integer attempt = asked == null ? null : Math.toIntExact(asked);
     long offset = requireNonNullElse(request.number("offset", 0, Long.MAX_VALUE), 0L);
+    Output.Stream stream =
+        isSecond(request, "stream", "stdout", "stderr")
+            ? Output.Stream.STDERR
+            : Output.Stream.STDOUT;
+    boolean reader = isSecond(request, "reader", "false", "true");
+    var query = new OutputQuery(attempt, stream, offset, waitMs(request), reader);
     return request
         .pool()
-        .<Output>json((api, reply) -> api.output(request.path("id"), attempt, offset, reply));
+        .<Output>json((api, reply) -> api.output(request.path("id"), query, reply));
+  }
+
+  /** Reads a parameter that has two values, of which the first is the default. */
+  private static boolean isSecond(Request request, String name, String first, String second) {
+    String value = requireNonNullElse(request.query(name), first);
+    if (!value.equals(first) && !value.equals(second)) {
+      throw ApiException.invalid(name + ": must be " + first + " or " + second);
+    }
+    return value.equals(second);
   }
 
   private static CompletableFuture<Response> results(Request request) {

@@ -6,6 +6,7 @@ import dev.allot.env.Runner;
 import dev.allot.node.log.Log;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
@@ -19,7 +20,6 @@ final class CommandRun implements Runner.Run {
   private final Executor background;
   private final Log log;
   private final OutputLog kept;
-  private final OutputTail tail = new OutputTail();
 
   private volatile boolean killWanted;
   private volatile boolean freezeWanted;
@@ -41,6 +41,7 @@ final class CommandRun implements Runner.Run {
   @Override
   public void kill() {
     killWanted = true;
+    background.execute(kept::release);
     background.execute(this::applyWishes);
   }
 
@@ -155,11 +156,14 @@ final class CommandRun implements Runner.Run {
   }
 
   private void keep(ByteBuffer output) {
-    tail.append(output.duplicate());
-    kept.append(output);
+    if (!kept.append(output)) {
+      var room = new CompletableFuture<@Nullable Void>();
+      kept.whenRoom(() -> room.complete(null));
+      room.join();
+    }
   }
 
   private Runner.Exit exit(int code) {
-    return Runner.Exit.of(code, tail.text());
+    return Runner.Exit.of(code, kept.tail());
   }
 }

@@ -1,114 +1,133 @@
 package dev.allot.node.exec;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import dev.allot.api.Output;
+import dev.allot.api.OutputQuery;
 import dev.allot.env.Runner;
 import dev.allot.node.log.Log;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.URLEncoder;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.BasicFileAttributes;
-import java.time.Duration;
 import java.time.InstantSource;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.Deque;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** The output of this peer's runs. The oldest goes when it is too old or the store too large. */
-final class OutputStore {
-  static final Duration LIFE = Duration.ofDays(7);
+/**
+ * The output of this peer's runs, while they run and after. Output that fits in a result is served
+ * from there once the run has ended, and never has a file.
+ */
+final class OutputStore implements AutoCloseable {
   static final long BUDGET_BYTES = 1L << 30;
 
-  /** Counting each file as at least this bounds the number of files, and the index in memory. */
-  private static final long LEAST_FILE_BYTES = 16 * 1024;
+  private static final int THREADS = 2;
+  private static final long WAKE_PERIOD_MS = 1_000;
+  private static final long EXPIRY_PERIOD_MS = 60_000;
 
-  private record Kept(String name, long bytes, long endedAtMs) {}
+  private record Attempt(String taskId, int number) {
+    static Attempt of(Runner.Launch launch) {
+      return new Attempt(launch.taskId(), launch.attempt());
+    }
 
-  private final Path folder;
-  private final long budgetBytes;
+    /** The id may come from a request, so it is encoded to stay one file name. */
+    String fileName(Output.Stream stream) {
+      String suffix = stream == Output.Stream.STDOUT ? ".out" : ".err";
+      return URLEncoder.encode(taskId, UTF_8) + "." + number + suffix;
+    }
+  }
+
+  private final OutputArchive archive;
   private final InstantSource clock;
   private final Log log;
-  private final Map<Path, OutputLog> running = new ConcurrentHashMap<>();
-  private final Deque<Kept> oldestFirst = new ArrayDeque<>();
-  private long keptBytes;
-  private boolean loaded;
+  private final Map<Attempt, RunOutput> running = new ConcurrentHashMap<>();
+  private final ScheduledExecutorService keeper =
+      new ScheduledThreadPoolExecutor(
+          THREADS,
+          Thread.ofPlatform().daemon().name("allot-output-", 1).factory(),
+          new ThreadPoolExecutor.DiscardPolicy());
 
   OutputStore(Path folder, long budgetBytes, InstantSource clock, Log log) {
-    this.log = log;
-    this.folder = folder;
-    this.budgetBytes = budgetBytes;
     this.clock = clock;
-  }
-
-  boolean exists() {
-    return Files.exists(folder);
-  }
-
-  /** Creates the folder and finds what earlier starts kept. Must come before the first append. */
-  synchronized void load() throws IOException {
-    if (loaded) {
-      return;
-    }
-    List<Kept> found = new ArrayList<>();
-    for (Path file : Folders.list(Folders.create(folder, "rwx------"))) {
-      BasicFileAttributes attributes = Files.readAttributes(file, BasicFileAttributes.class);
-      found.add(kept(file, attributes.size(), attributes.lastModifiedTime().toMillis()));
-    }
-    found.sort(Comparator.comparingLong(Kept::endedAtMs));
-    found.forEach(this::remember);
-    loaded = true;
+    this.log = log;
+    archive = new OutputArchive(folder, budgetBytes, clock);
+    var _ = keeper.scheduleWithFixedDelay(this::wake, WAKE_PERIOD_MS, WAKE_PERIOD_MS, MILLISECONDS);
+    var _ = keeper.scheduleWithFixedDelay(this::expire, 0, EXPIRY_PERIOD_MS, MILLISECONDS);
   }
 
   /** Touches no disk. */
-  OutputLog begin(String taskId, int attempt) {
-    OutputLog output = new OutputLog(path(taskId, attempt), log);
-    running.put(output.path(), output);
+  RunOutput begin(Runner.Launch launch) {
+    var output =
+        new RunOutput(
+            launch, logOf(launch, Output.Stream.STDOUT), logOf(launch, Output.Stream.STDERR));
+    running.put(Attempt.of(launch), output);
     return output;
   }
 
-  void end(OutputLog output) {
-    long bytes = output.close();
-    running.remove(output.path());
-    if (bytes > 0) {
-      remember(kept(output.path(), bytes, clock.millis()));
-      expire();
+  /** May write to the disk. */
+  void end(RunOutput output, boolean succeeded) {
+    Runner.Launch launch = output.launch();
+    boolean mayBeRetried = !succeeded && requireNonNullElse(launch.request().retries(), 0) > 0;
+    for (Output.Stream stream : Output.Stream.values()) {
+      OutputLog ending = output.of(stream);
+      // A read that finds the log ended must find its file in the archive.
+      synchronized (ending) {
+        long size = ending.end(!mayBeRetried);
+        if (size > 0) {
+          archive.add(launch.request().lane(), Attempt.of(launch).fileName(stream), size);
+        }
+      }
+    }
+    running.remove(Attempt.of(launch));
+  }
+
+  /** Does not block. The reply comes on a thread of the store's, with null if nothing is kept. */
+  void read(String taskId, OutputQuery query, Consumer<Runner.@Nullable Output> reply) {
+    var attempt = new Attempt(taskId, requireNonNull(query.attempt()));
+    keeper.execute(
+        () -> {
+          RunOutput output = running.get(attempt);
+          if (output == null || !output.of(query.stream()).read(query, reply)) {
+            reply.accept(archive.read(attempt.fileName(query.stream()), query.offset()));
+          }
+        });
+  }
+
+  void expire() {
+    try {
+      archive.load();
+      archive.expire();
+    } catch (IOException | UncheckedIOException e) {
+      log.say("cannot expire old output: " + e);
     }
   }
 
-  Runner.@Nullable Output read(String taskId, int attempt, long offset) {
-    Path path = path(taskId, attempt);
-    OutputLog output = running.get(path);
-    return output == null ? OutputLog.read(path, offset, true) : output.readWhileRunning(offset);
+  @Override
+  public void close() {
+    keeper.shutdown();
   }
 
-  synchronized void expire() {
-    long tooOldMs = clock.millis() - LIFE.toMillis();
-    while (!oldestFirst.isEmpty()
-        && (keptBytes > budgetBytes || oldestFirst.getFirst().endedAtMs() < tooOldMs)) {
-      Kept oldest = oldestFirst.removeFirst();
-      keptBytes -= oldest.bytes();
-      // What cannot be deleted now is found again at the next start.
-      var _ = folder.resolve(oldest.name()).toFile().delete();
+  private void wake() {
+    for (RunOutput output : running.values()) {
+      output.stdout().wake();
+      output.stderr().wake();
     }
   }
 
-  private synchronized void remember(Kept output) {
-    oldestFirst.addLast(output);
-    keptBytes += output.bytes();
-  }
-
-  private static Kept kept(Path file, long bytes, long endedAtMs) {
-    return new Kept(file.getFileName().toString(), Math.max(bytes, LEAST_FILE_BYTES), endedAtMs);
-  }
-
-  /** The id may come from a request, so it is encoded to stay one file name. */
-  private Path path(String taskId, int attempt) {
-    return folder.resolve(URLEncoder.encode(taskId, UTF_8) + "." + attempt + ".out");
+  private OutputLog logOf(Runner.Launch launch, Output.Stream stream) {
+    return new OutputLog(
+        () -> archive.prepare(launch.request().lane(), Attempt.of(launch).fileName(stream)),
+        Boolean.TRUE.equals(launch.request().followed()),
+        clock,
+        keeper,
+        log);
   }
 }

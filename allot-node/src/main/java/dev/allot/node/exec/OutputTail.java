@@ -1,39 +1,39 @@
 package dev.allot.node.exec;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
+import dev.allot.api.Tail;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 
-/** The end of a run's output, for its result. */
+/** The end of a stream, in memory. */
 final class OutputTail {
-  static final int KEPT_BYTES = 4096;
-
   private byte[] tail = new byte[0];
   private long totalBytes;
 
+  /** Leaves the buffer's position where it is. */
   void append(ByteBuffer output) {
     totalBytes += output.remaining();
-    int fresh = Math.min(output.remaining(), KEPT_BYTES);
-    int old = Math.min(tail.length, KEPT_BYTES - fresh);
+    int fresh = Math.min(output.remaining(), Tail.MAX_BYTES);
+    int old = Math.min(tail.length, Tail.MAX_BYTES - fresh);
     tail = Arrays.copyOfRange(tail, tail.length - old, tail.length + fresh);
     output.get(output.limit() - fresh, tail, old, fresh);
   }
 
-  /** Bytes that are not UTF-8 become the replacement character. */
+  long totalBytes() {
+    return totalBytes;
+  }
+
+  byte[] bytes() {
+    return tail;
+  }
+
+  /** For the result. A tail that was cut starts at a whole character. */
   String text() {
-    if (totalBytes == tail.length) {
-      return new String(tail, UTF_8);
-    }
     int start = 0;
-    while (start < 3 && continuesCharacter(tail[start])) {
+    while (totalBytes > tail.length && start < 3 && continuesCharacter(tail[start])) {
       start++;
     }
-    long cutBytes = totalBytes - tail.length + start;
-    return "[allot: the first "
-        + cutBytes
-        + " bytes were cut]\n"
-        + new String(tail, start, tail.length - start, UTF_8);
+    long offset = totalBytes - tail.length + start;
+    return new Tail(offset, Arrays.copyOfRange(tail, start, tail.length)).text();
   }
 
   private static boolean continuesCharacter(byte value) {

@@ -1,6 +1,7 @@
 package dev.allot.node.exec;
 
 import dev.allot.api.Output;
+import dev.allot.api.OutputQuery;
 import dev.allot.env.Runner;
 import dev.allot.node.log.Log;
 import java.io.IOException;
@@ -25,7 +26,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ProcessRunner implements Runner, AutoCloseable {
   private static final int EXPIRY_PERIOD_SECONDS = 60;
-  private static final int READER_THREADS = 2;
 
   /** Its cell suits every lane that has no account of its own. */
   private static final String NO_LANE = "";
@@ -41,9 +41,9 @@ public final class ProcessRunner implements Runner, AutoCloseable {
   /** One thread for each running command, so the worker's slots bound it. */
   private final Executor background = Executors.newCachedThreadPool(threads("allot-task"));
 
-  /** Reads and expires output. */
+  /** Expires idle cells. */
   private final ScheduledExecutorService keeper =
-      Executors.newScheduledThreadPool(READER_THREADS, threads("allot-output"));
+      Executors.newSingleThreadScheduledExecutor(threads("allot-cells"));
 
   private @Nullable CellPool cells;
   private boolean expiring;
@@ -85,9 +85,6 @@ public final class ProcessRunner implements Runner, AutoCloseable {
     } catch (IOException e) {
       log.say("other peers on this host cannot learn what to hide of this one: " + e);
     }
-    if (runner.outputs.exists()) {
-      runner.startExpiry();
-    }
     return runner;
   }
 
@@ -105,13 +102,13 @@ public final class ProcessRunner implements Runner, AutoCloseable {
 
   @Override
   public Run start(Launch launch, Consumer<Exit> onExit) {
-    OutputLog output = outputs.begin(launch.taskId(), launch.attempt());
-    CommandRun run = new CommandRun(launch, output, background, log);
+    RunOutput output = outputs.begin(launch);
+    CommandRun run = new CommandRun(launch, output.stdout(), background, log);
     runs.add(run);
     background.execute(
         () -> {
           Exit exit = execute(run);
-          outputs.end(output);
+          outputs.end(output, exit.code() == 0);
           runs.remove(run);
           answer(() -> onExit.accept(exit));
         });
@@ -124,13 +121,8 @@ public final class ProcessRunner implements Runner, AutoCloseable {
   }
 
   @Override
-  public void readOutput(
-      String taskId, int attempt, long offset, Consumer<@Nullable Output> onRead) {
-    keeper.execute(
-        () -> {
-          Output output = outputs.read(taskId, attempt, offset);
-          answer(() -> onRead.accept(output));
-        });
+  public void readOutput(String taskId, OutputQuery query, Consumer<@Nullable Output> onRead) {
+    outputs.read(taskId, query, output -> answer(() -> onRead.accept(output)));
   }
 
   private Exit execute(CommandRun run) {
@@ -150,7 +142,6 @@ public final class ProcessRunner implements Runner, AutoCloseable {
       throw new IOException("it is stopping");
     }
     if (cells == null) {
-      outputs.load();
       cells =
           new CellPool(
               new Sandbox(config, isolation.find(), hidden, log), config.slots(), background);
@@ -174,12 +165,6 @@ public final class ProcessRunner implements Runner, AutoCloseable {
         cells.expire();
       }
     }
-    try {
-      outputs.load();
-      outputs.expire();
-    } catch (IOException e) {
-      log.say("cannot expire old output: " + e);
-    }
   }
 
   private void answer(Runnable callback) {
@@ -195,6 +180,7 @@ public final class ProcessRunner implements Runner, AutoCloseable {
   public synchronized void close() {
     closed = true;
     keeper.shutdown();
+    outputs.close();
     runs.forEach(CommandRun::kill);
     try {
       if (cells != null) {

@@ -3,6 +3,6 @@
  *
  * <p>A {@code CommandRun} takes a {@code Cell} from the {@code CellPool}. The {@code Sandbox} makes
  * cells with the best {@code Isolation} that the host has. A cell runs one lane's tasks one after
- * another. Output flows to an {@code OutputLog} on disk and an {@code OutputTail} for the result.
+ * another. Output flows to the {@code OutputStore}.
  */
 package dev.allot.node.exec;

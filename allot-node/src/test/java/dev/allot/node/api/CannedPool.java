@@ -6,6 +6,7 @@ import dev.allot.api.Job;
 import dev.allot.api.Lanes;
 import dev.allot.api.LedgerReport;
 import dev.allot.api.Output;
+import dev.allot.api.OutputQuery;
 import dev.allot.api.Peers;
 import dev.allot.api.PoolStatus;
 import dev.allot.api.Reply;
@@ -144,9 +145,14 @@ final class CannedPool implements PoolApi {
   }
 
   @Override
-  public void output(String id, Integer attempt, long offset, Reply<Output> reply) {
-    asked.add(attempt + " " + offset);
-    reply.ok(new Output(1, offset, new byte[] {-1, 0}, true));
+  public void conflicts(List<TaskRequest> tasks, Reply<List<Integer>> reply) {
+    reply.ok(List.of(0));
+  }
+
+  @Override
+  public void output(String id, OutputQuery query, Reply<Output> reply) {
+    asked.add(query.attempt() + " " + query.offset());
+    reply.ok(new Output(1, query.offset(), new byte[] {-1, 0}, true));
   }
 
   @Override

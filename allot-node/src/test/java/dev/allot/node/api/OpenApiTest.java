@@ -29,6 +29,8 @@ class OpenApiTest {
       Map.of(
           "submit",
           "{\"tasks\": [{\"lane\": \"a\", \"command\": [\"true\"]}]}",
+          "conflicts",
+          "{\"tasks\": [{\"lane\": \"a\", \"key\": \"k\", \"command\": [\"true\"]}]}",
           "setLanes",
           LANES,
           "previewLanes",

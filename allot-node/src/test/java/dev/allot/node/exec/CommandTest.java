@@ -117,7 +117,7 @@ class CommandTest extends RunnerCase {
 
     task.run().kill();
     assertThat(task.exit().join()).isEqualTo(Runner.Exit.of(137, "started"));
-    assertThat(peer.read(task, 0).ended()).isTrue();
+    assertThat(peer.read(task, 0)).as("the result has it all").isNull();
   }
 
   @Test
@@ -127,10 +127,10 @@ class CommandTest extends RunnerCase {
     assertThat(task.exit().join().output())
         .startsWith("[allot: the first 99995907 bytes were cut]\n")
         .endsWith("\0end");
-    assertThat(peer.read(task, OutputLog.HEAD_BYTES).offset())
-        .isEqualTo(100_000_003 - OutputLog.RING_BYTES);
-    assertThat(Files.size(Folders.list(peer.data.resolve("tasks/output")).getFirst()))
-        .isLessThan(9 << 20);
+    assertThat(peer.read(task, OutputFile.HEAD_BYTES).offset())
+        .isEqualTo(100_000_003 - OutputFile.RING_BYTES);
+    Path laneFolder = Folders.list(peer.data.resolve("tasks/output")).getFirst();
+    assertThat(Files.size(Folders.list(laneFolder).getFirst())).isLessThan(9 << 20);
   }
 
   @Test

@@ -2,6 +2,8 @@ package dev.allot.node.exec;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.allot.api.Output;
+import dev.allot.api.OutputQuery;
 import dev.allot.api.TaskRequest;
 import dev.allot.env.Runner;
 import dev.allot.node.log.Log;
@@ -79,7 +81,7 @@ final class TestRunner implements AutoCloseable {
 
   Runner.Output read(Started task, long offset) {
     CompletableFuture<Runner.Output> output = new CompletableFuture<>();
-    runner.readOutput(task.id(), 2, offset, output::complete);
+    runner.readOutput(task.id(), OutputQuery.of(2, Output.Stream.STDOUT, offset), output::complete);
     return output.join();
   }
 

@@ -2,6 +2,7 @@ package dev.allot.sim.world;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.allot.api.OutputQuery;
 import dev.allot.env.Loop;
 import dev.allot.env.Runner;
 import java.util.List;
@@ -56,8 +57,7 @@ final class SimulatedRunner implements Runner {
   }
 
   @Override
-  public void readOutput(
-      String taskId, int attempt, long offset, Consumer<@Nullable Output> onRead) {
+  public void readOutput(String taskId, OutputQuery query, Consumer<@Nullable Output> onRead) {
     loop.afterMicros(0, () -> onRead.accept(null));
   }
 

@@ -1,0 +1,20 @@
+package dev.allot.api;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Which piece of a task's output is wanted.
+ *
+ * @param attempt null for the latest
+ * @param waitMs how long the reply may be held while a running task has printed nothing new
+ * @param reader the caller has every byte before {@code offset} and wants every one after it, so
+ *     the task waits for it where its peer would otherwise drop some
+ */
+public record OutputQuery(
+    @Nullable Integer attempt, Output.Stream stream, long offset, long waitMs, boolean reader) {
+
+  /** What there is by now. */
+  public static OutputQuery of(@Nullable Integer attempt, Output.Stream stream, long offset) {
+    return new OutputQuery(attempt, stream, offset, 0, false);
+  }
+}

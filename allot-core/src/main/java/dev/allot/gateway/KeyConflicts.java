@@ -1,0 +1,83 @@
+package dev.allot.gateway;
+
+import com.google.common.collect.Lists;
+import dev.allot.api.ApiException;
+import dev.allot.api.Reply;
+import dev.allot.api.TaskRequest;
+import dev.allot.calls.Caller;
+import dev.allot.calls.Request;
+import dev.allot.calls.Response;
+import dev.allot.lane.Lane;
+import dev.allot.routing.Router;
+import dev.allot.shard.LaneKey;
+import dev.allot.task.TaskRules;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * Finds the tasks that would be refused as conflicts, and stores none. A submission takes the other
+ * tasks of its batch, which is wrong if a conflict means that a job's keys have shifted.
+ */
+final class KeyConflicts {
+  private static final int MAX_KEYS_PER_PIECE = 250;
+
+  private record Item(int place, LaneKey key, long digest) {}
+
+  private record Piece(int shard, List<Item> items) {}
+
+  private final Router router;
+  private final Caller caller;
+
+  KeyConflicts(Router router, Caller caller) {
+    this.router = router;
+    this.caller = caller;
+  }
+
+  void find(List<TaskRequest> tasks, Reply<List<Integer>> reply) {
+    TaskRules.checkCount(tasks.size());
+    Map<Integer, List<Item>> byShard = new TreeMap<>();
+    for (int i = 0; i < tasks.size(); i++) {
+      TaskRequest task = tasks.get(i);
+      String problem = TaskRules.problem(task);
+      if (problem != null) {
+        throw ApiException.invalid("tasks[" + i + "]." + problem);
+      }
+      Lane lane = router.view().charter().lanes().leaf(task.lane());
+      if (lane != null && task.key() != null) {
+        byShard
+            .computeIfAbsent(lane.shardOf(task.key()), _ -> new ArrayList<>())
+            .add(new Item(i, new LaneKey(lane.id(), task.key()), TaskRules.digest(task)));
+      }
+    }
+    Deque<Piece> pieces = new ArrayDeque<>();
+    byShard.forEach(
+        (shard, items) ->
+            Lists.partition(items, MAX_KEYS_PER_PIECE)
+                .forEach(piece -> pieces.add(new Piece(shard, piece))));
+    askNext(pieces, new ArrayList<>(), reply);
+  }
+
+  private void askNext(Deque<Piece> left, List<Integer> found, Reply<List<Integer>> reply) {
+    if (left.isEmpty()) {
+      reply.ok(found.stream().sorted().toList());
+      return;
+    }
+    Piece piece = left.removeFirst();
+    List<Item> items = piece.items();
+    caller.call(
+        piece.shard(),
+        new Request.CompareKeys(
+            items.stream().map(Item::key).toList(), items.stream().map(Item::digest).toList()),
+        0,
+        Response.Conflicts.class,
+        conflicts -> {
+          conflicts.places().forEach(place -> found.add(items.get(place).place()));
+          askNext(left, found, reply);
+        },
+        failure -> reply.fail(failure.toError()));
+  }
+}
