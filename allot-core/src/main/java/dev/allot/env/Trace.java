@@ -7,6 +7,11 @@ public interface Trace {
   /** A rare event that an operator should know of. */
   void log(String event);
 
+  /** A defect that the peer has confined, and can outlive. Wherever it is tested, it must not. */
+  default void bug(String event, RuntimeException failure) {
+    throw failure;
+  }
+
   /** The worker's own record of a start, from which benchmarks take their figures. */
   void runStarted(PeerId peer, String taskId, int attempt, TaskRequest request);
 

@@ -62,7 +62,8 @@ final class Draft {
         shardChanges(table, _ -> true),
         table.benched(),
         List.of(),
-        Charter.founding(lanes, adminTokenHash, shards, roster.slots()));
+        Charter.founding(lanes, adminTokenHash, shards, roster.slots()),
+        table.tightDisks());
   }
 
   /** The member as the next view will have it. */
@@ -173,7 +174,8 @@ final class Draft {
         shardChanges(table, shard -> !table.set(shard).equals(before.set(shard))),
         table.benched(),
         List.copyOf(ofCharter),
-        null);
+        null,
+        table.tightDisks());
   }
 
   private static List<Decree.ShardChange> shardChanges(ShardTable table, IntPredicate changed) {

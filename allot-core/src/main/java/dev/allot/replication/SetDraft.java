@@ -69,6 +69,10 @@ final class SetDraft {
     }
   }
 
+  void quarantine(String error) {
+    base = base.quarantinedBy(error);
+  }
+
   void force() {
     forced = base.waiting() != null;
     renewed |= forced;

@@ -3,6 +3,7 @@ package dev.allot.replication;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import dev.allot.env.PeerId;
+import dev.allot.env.Room;
 import dev.allot.view.Member;
 import dev.allot.view.ReplicaSet;
 import dev.allot.view.ShardAmendment;
@@ -10,8 +11,11 @@ import dev.allot.view.ShardTable;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /**
@@ -63,20 +67,32 @@ public final class ShardPlanner {
             .mapToObj(s -> new SetDraft(s, previous.set(s)))
             .toList();
     Set<PeerId> benched = new TreeSet<>(previous.benched());
+    Map<PeerId, Room> rooms = new TreeMap<>();
+    previous.tightDisks().forEach(disk -> rooms.put(disk.member(), disk.room()));
     for (ShardAmendment amendment : amendments) {
       int shard = amendment.shard();
       if (shard >= 0 && shard < drafts.size() && previous.set(shard).term() == amendment.term()) {
-        amend(drafts.get(shard), amendment, benched, members.size());
+        amend(drafts.get(shard), amendment, benched, rooms, members.size());
       }
     }
-    benched.removeIf(id -> members.stream().noneMatch(member -> member.id().equals(id)));
+    Predicate<PeerId> gone = id -> members.stream().noneMatch(member -> member.id().equals(id));
+    benched.removeIf(gone);
+    List<ShardTable.TightDisk> tightDisks =
+        rooms.entrySet().stream()
+            .filter(disk -> disk.getValue() != Room.AMPLE && !gone.test(disk.getKey()))
+            .map(disk -> new ShardTable.TightDisk(disk.getKey(), disk.getValue()))
+            .toList();
     List<ReplicaSet> sets = new ShardPlanner(drafts, members, benched, newEpoch).plan();
-    ShardTable next = new ShardTable(sets, List.copyOf(benched));
+    ShardTable next = new ShardTable(sets, List.copyOf(benched), tightDisks);
     return next.equals(previous) ? previous : next;
   }
 
   private static void amend(
-      SetDraft draft, ShardAmendment amendment, Set<PeerId> benched, int members) {
+      SetDraft draft,
+      ShardAmendment amendment,
+      Set<PeerId> benched,
+      Map<PeerId, Room> rooms,
+      int members) {
     switch (amendment) {
       case ShardAmendment.Whole _ -> draft.markWhole();
       case ShardAmendment.Lacks lacks -> draft.markLacking(lacks.replica());
@@ -87,6 +103,8 @@ public final class ShardPlanner {
         }
       }
       case ShardAmendment.Unbench unbench -> benched.remove(unbench.member());
+      case ShardAmendment.DiskRoom disk -> rooms.put(disk.member(), disk.room());
+      case ShardAmendment.Quarantine stop -> draft.quarantine(stop.error());
       case ShardAmendment.Waiting waiting -> draft.markWaiting(waiting.reason());
       case ShardAmendment.Force _ -> draft.force();
     }

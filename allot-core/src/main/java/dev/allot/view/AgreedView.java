@@ -119,12 +119,14 @@ public final class AgreedView implements View {
   }
 
   private ShardTable shardsAfter(Decree decree) {
-    if (decree.shards().isEmpty() && decree.benched().equals(shards.benched())) {
+    if (decree.shards().isEmpty()
+        && decree.benched().equals(shards.benched())
+        && decree.tightDisks().equals(shards.tightDisks())) {
       return shards;
     }
     List<ReplicaSet> sets = new ArrayList<>(shards.sets());
     decree.shards().forEach(change -> sets.set(change.shard(), change.set()));
-    return new ShardTable(List.copyOf(sets), decree.benched());
+    return new ShardTable(List.copyOf(sets), decree.benched(), decree.tightDisks());
   }
 
   @JsonValue

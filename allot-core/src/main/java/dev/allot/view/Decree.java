@@ -1,5 +1,7 @@
 package dev.allot.view;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.allot.env.PeerId;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -23,7 +25,12 @@ public record Decree(
     List<ShardChange> shards,
     List<PeerId> benched,
     List<CharterAmendment> amendments,
-    @Nullable Charter charter) {
+    @Nullable Charter charter,
+    List<ShardTable.TightDisk> tightDisks) {
+
+  public Decree {
+    tightDisks = requireNonNullElse(tightDisks, List.of());
+  }
 
   /** A shard's new replicas. */
   public record ShardChange(int shard, ReplicaSet set) {}

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param wholeTerm the last term in which all three replicas were known to be whole, or 0
  * @param forced whether an operator has let this term start from the disks that can be reached
  * @param waiting why the owner cannot open the shard, if it has said so
+ * @param quarantine the internal error that has stopped the shard for the rest of this term
  */
 public record ReplicaSet(
     long term,
@@ -21,14 +22,15 @@ public record ReplicaSet(
     List<Earlier> earlier,
     long wholeTerm,
     boolean forced,
-    @Nullable String waiting) {
+    @Nullable String waiting,
+    @Nullable String quarantine) {
   public static final int COPIES = 3;
 
   /** A set that has been replaced. */
   public record Earlier(long term, List<Seat> seats) {}
 
   public static ReplicaSet founding(long term, List<Seat> seats) {
-    return new ReplicaSet(term, seats, List.of(), 0, false, null);
+    return new ReplicaSet(term, seats, List.of(), 0, false, null, null);
   }
 
   public PeerId owner() {
@@ -64,15 +66,19 @@ public record ReplicaSet(
   public ReplicaSet succeededBy(long newTerm, List<Seat> newSeats, boolean byForce) {
     List<Earlier> sets = new ArrayList<>(earlier);
     sets.add(new Earlier(term, seats));
-    return new ReplicaSet(newTerm, newSeats, List.copyOf(sets), wholeTerm, byForce, null);
+    return new ReplicaSet(newTerm, newSeats, List.copyOf(sets), wholeTerm, byForce, null, null);
   }
 
   public ReplicaSet madeWhole() {
     List<Seat> wholeSeats = seats.stream().map(seat -> seat.withWhole(true)).toList();
-    return new ReplicaSet(term, wholeSeats, List.of(), term, false, null);
+    return new ReplicaSet(term, wholeSeats, List.of(), term, false, null, quarantine);
   }
 
   public ReplicaSet waitingFor(@Nullable String reason) {
-    return new ReplicaSet(term, seats, earlier, wholeTerm, forced, reason);
+    return new ReplicaSet(term, seats, earlier, wholeTerm, forced, reason, quarantine);
+  }
+
+  public ReplicaSet quarantinedBy(String error) {
+    return new ReplicaSet(term, seats, earlier, wholeTerm, forced, waiting, error);
   }
 }

@@ -1,6 +1,7 @@
 package dev.allot.view;
 
 import dev.allot.env.PeerId;
+import dev.allot.env.Room;
 import org.jspecify.annotations.Nullable;
 
 /** What replicas and operators tell the view about shards. */
@@ -25,6 +26,12 @@ public sealed interface ShardAmendment extends Amendment {
 
   /** A benched member is fit again. The shard and term only keep a late copy from counting. */
   record Unbench(int shard, long term, PeerId member) implements ShardAmendment {}
+
+  /** How much room a member's disk has. The shard and term only keep a late copy from counting. */
+  record DiskRoom(int shard, long term, PeerId member, Room room) implements ShardAmendment {}
+
+  /** The owner has stopped serving the shard, because of an internal error. */
+  record Quarantine(int shard, long term, String error) implements ShardAmendment {}
 
   /** Why the owner cannot open the shard, or null once it can. */
   record Waiting(int shard, long term, @Nullable String reason) implements ShardAmendment {}

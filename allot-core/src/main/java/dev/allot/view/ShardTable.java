@@ -1,15 +1,39 @@
 package dev.allot.view;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.allot.env.PeerId;
+import dev.allot.env.Room;
 import java.util.List;
 
 /**
  * Which peers hold each shard.
  *
  * @param benched members whose disks are full or slow, which hold shards only if no others can
+ * @param tightDisks members that say that their disks are short of room
  */
-public record ShardTable(List<ReplicaSet> sets, List<PeerId> benched) {
+public record ShardTable(List<ReplicaSet> sets, List<PeerId> benched, List<TightDisk> tightDisks) {
   public static final int USUAL_COUNT = 64;
+
+  /** What a member has last said of its disk. */
+  public record TightDisk(PeerId member, Room room) {}
+
+  public ShardTable {
+    tightDisks = requireNonNullElse(tightDisks, List.of());
+  }
+
+  public ShardTable(List<ReplicaSet> sets, List<PeerId> benched) {
+    this(sets, benched, List.of());
+  }
+
+  public Room room(PeerId member) {
+    for (TightDisk disk : tightDisks) {
+      if (disk.member().equals(member)) {
+        return disk.room();
+      }
+    }
+    return Room.AMPLE;
+  }
 
   public int count() {
     return sets.size();

@@ -44,6 +44,11 @@ public final class ProcessTrace implements Trace, AutoCloseable {
   }
 
   @Override
+  public void bug(String event, RuntimeException failure) {
+    log.bug(event, failure);
+  }
+
+  @Override
   public void runStarted(PeerId peer, String taskId, int attempt, TaskRequest request) {
     append('S', peer, taskId, attempt, request.slotsOrDefault());
   }

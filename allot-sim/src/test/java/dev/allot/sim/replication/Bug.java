@@ -92,7 +92,8 @@ enum Bug {
                         old.term(), old.seats().stream().map(seat -> usurp(seat, view)).toList()))
             .toList();
     long wholeTerm = this == SKIP_SEAL ? 0 : set.wholeTerm();
-    return new ReplicaSet(set.term(), set.seats(), earlier, wholeTerm, set.forced(), set.waiting());
+    return new ReplicaSet(
+        set.term(), set.seats(), earlier, wholeTerm, set.forced(), set.waiting(), set.quarantine());
   }
 
   private static Seat usurp(Seat seat, View view) {

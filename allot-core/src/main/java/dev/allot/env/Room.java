@@ -1,0 +1,22 @@
+package dev.allot.env;
+
+/** How much room a store has left. Each step gives up more, so that the rest can go on. */
+public enum Room {
+  AMPLE,
+
+  /** No new tasks are taken. Those that wait still run. */
+  LOW,
+
+  /** No task starts either, which leaves the rest of the disk to expiry. */
+  SHORT,
+
+  /** The store lives on its reserve, which is for cancels and the results of running tasks. */
+  RESERVE,
+
+  /** Nothing can be written. */
+  NONE;
+
+  public boolean atLeast(Room other) {
+    return compareTo(other) <= 0;
+  }
+}
