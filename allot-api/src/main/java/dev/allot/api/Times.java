@@ -13,11 +13,14 @@ import org.jspecify.annotations.Nullable;
 
 /** Lengths of time as options and query parameters give them: {@code 200ms}, {@code 1h30m}. */
 public final class Times {
-  private static final String PART_SYNTAX = "(\\d{1,9}(?:\\.\\d{1,9})?)(ms|s|m|h|d)";
+  private static final String PART_SYNTAX = "(\\d{1,19}(?:\\.\\d{1,9})?)(ms|s|m|h|d)";
   private static final Pattern PART = Pattern.compile(PART_SYNTAX);
   private static final Pattern WHOLE = Pattern.compile("(?:" + PART_SYNTAX + "){1,5}");
   private static final Map<String, Long> UNIT_MS =
       Map.of("ms", 1L, "s", 1_000L, "m", 60_000L, "h", 3_600_000L, "d", 86_400_000L);
+
+  /** Far beyond any real time, and safe to add to another. */
+  private static final BigDecimal MAX_MS = BigDecimal.valueOf(Long.MAX_VALUE / 4);
 
   private Times() {}
 
@@ -48,6 +51,8 @@ public final class Times {
       long unitMs = requireNonNull(UNIT_MS.get(part.group(2)));
       ms = ms.add(new BigDecimal(part.group(1)).multiply(BigDecimal.valueOf(unitMs)));
     }
-    return Duration.ofMillis(ms.setScale(0, RoundingMode.UP).longValueExact());
+    return ms.compareTo(MAX_MS) > 0
+        ? null
+        : Duration.ofMillis(ms.setScale(0, RoundingMode.UP).longValue());
   }
 }
