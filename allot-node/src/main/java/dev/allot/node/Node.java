@@ -1,7 +1,5 @@
 package dev.allot.node;
 
-import com.google.common.net.InetAddresses;
-import dev.allot.env.Address;
 import dev.allot.env.Environment;
 import dev.allot.env.PeerConfig;
 import dev.allot.node.api.Metrics;
@@ -19,6 +17,8 @@ import dev.allot.node.log.ProcessTrace;
 import dev.allot.node.loop.NettyLoop;
 import dev.allot.node.net.TlsNetwork;
 import dev.allot.node.page.Page;
+import dev.allot.node.tls.HttpsCertificates;
+import dev.allot.node.tls.PeerTls;
 import dev.allot.peer.Peer;
 import dev.allot.peer.Wire;
 import java.io.IOException;
@@ -85,14 +85,20 @@ public final class Node implements AutoCloseable {
       NodeConfig config, UnaryOperator<Environment> faults, Consumer<Throwable> crash)
       throws IOException {
     PeerConfig peerConfig = config.peerConfig();
-    checkDialable(peerConfig.listen());
-    PoolKey key = PoolKey.load(config.key());
+    config.checkAddresses();
+    KeyFile keys = own(new KeyFile(config.key(), log));
+    var endpoint = HttpEndpoint.of(config.http(), config.httpNames(), peerConfig.listen().host());
     DataFolder data = own(DataFolder.open(config.data(), log));
     NettyLoop loop = own(new NettyLoop(crash));
     var network =
         own(
             new TlsNetwork(
-                loop, Wire.CODEC, key.identity(), config.listen(), peerConfig.listen(), log));
+                loop,
+                Wire.CODEC,
+                new PeerTls(() -> keys.key().identities()),
+                config.listen(),
+                peerConfig.listen(),
+                log));
     RocksStore store = own(new RocksStore(data.store(), loop, log));
     StateFiles state = own(new StateFiles(data.state(), loop, log));
     ProcessRunner runner = own(ProcessRunner.open(config.execConfig(), loop, log));
@@ -113,26 +119,25 @@ public final class Node implements AutoCloseable {
     var leaving = new Departure(peer, loop, log);
 
     Metrics metrics = metricsOf(network);
-    List<Route> routes = new ArrayList<>(Routes.all(metrics, snapshot::ready, leaving::drain));
+    List<Route> routes =
+        new ArrayList<>(
+            Routes.all(metrics, snapshot::ready, leaving::drain, () -> keys.key().ids()));
     routes.addAll(Page.routes());
     var pool = new PoolCalls(loop, peer.api());
-    var tokens = new Tokens(pool, key.operatorToken(), snapshot::adminTokenHash);
+    var tokens =
+        new Tokens(pool, () -> keys.key().acceptedOperatorTokens(), snapshot::adminTokenHash);
     HttpServer http = own(new HttpServer(routes, tokens, metrics, log));
-    var tls = HttpServer.tlsFor(config.http(), key.identity(), peerConfig.listen().host());
+    var tls =
+        endpoint.secure()
+            ? HttpsCertificates.serving(() -> keys.key().identity(), endpoint.hosts())
+            : null;
     String url = http.listen(config.http(), tls);
+    keys.follow();
     log.say("listening for peers on " + config.listen() + " and for clients on " + url);
     if (peerConfig.slots() > 0) {
       runner.prepare();
     }
     return leaving;
-  }
-
-  private static void checkDialable(Address address) throws IOException {
-    if (InetAddresses.isInetAddress(address.host())
-        && InetAddresses.forString(address.host()).isAnyLocalAddress()) {
-      throw new IOException(
-          "other peers cannot dial " + address + "; name its address with --advertise");
-    }
   }
 
   private static Peer startPeer(PeerConfig config, Environment world, TlsNetwork network) {

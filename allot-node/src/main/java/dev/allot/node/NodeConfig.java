@@ -2,6 +2,7 @@ package dev.allot.node;
 
 import static java.util.Objects.requireNonNullElse;
 
+import com.google.common.net.InetAddresses;
 import dev.allot.env.Address;
 import dev.allot.env.PeerConfig;
 import dev.allot.node.exec.ExecConfig;
@@ -20,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param key the pool key's file
  * @param data the folder that holds everything the peer keeps
  * @param advertise the address that other peers dial, if it is not {@code listen}
+ * @param httpNames further names and addresses by which clients reach {@code http}
  * @param grace how long running tasks get to finish after SIGTERM
  * @param hide what tasks must not read, besides the key and the data folder
  * @param isolate false if the operator opts out of isolating tasks
@@ -32,6 +34,7 @@ public record NodeConfig(
     Address listen,
     @Nullable Address advertise,
     Address http,
+    List<String> httpNames,
     List<Address> join,
     int slots,
     List<String> labels,
@@ -41,6 +44,23 @@ public record NodeConfig(
     boolean isolate,
     TaskUsers taskUsers,
     @Nullable Path recordRuns) {
+
+  void checkAddresses() throws MisconfiguredException {
+    Address self = requireNonNullElse(advertise, listen);
+    if (isWildcard(self)) {
+      throw new MisconfiguredException(
+          "other peers cannot dial " + self + "; name this machine with --advertise HOST:PORT");
+    }
+    if (listen.port() == http.port()
+        && (listen.host().equals(http.host()) || isWildcard(listen) || isWildcard(http))) {
+      throw new MisconfiguredException("--listen and --http need different ports");
+    }
+  }
+
+  private static boolean isWildcard(Address address) {
+    return InetAddresses.isInetAddress(address.host())
+        && InetAddresses.forString(address.host()).isAnyLocalAddress();
+  }
 
   ExecConfig execConfig() {
     List<Path> hidden = Stream.concat(Stream.of(key, data), hide.stream()).toList();

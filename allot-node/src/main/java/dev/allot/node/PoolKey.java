@@ -1,6 +1,7 @@
 package dev.allot.node;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
 
 import com.google.common.hash.Hashing;
 import dev.allot.node.log.Failures;
@@ -15,20 +16,18 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.security.GeneralSecurityException;
+import java.util.List;
 import java.util.Set;
 
 /**
  * The secret that makes a process a peer of one pool. Its file is PEM: a P-256 private key and the
  * self-signed certificate that goes with it.
+ *
+ * @param identities several while the key is being replaced; the first is used, and all accepted
  */
-public final class PoolKey {
+public record PoolKey(List<Identity> identities) {
   private static final int MAX_FILE_BYTES = 64 * 1024;
-
-  private final Identity identity;
-
-  private PoolKey(Identity identity) {
-    this.identity = identity;
-  }
+  private static final int ID_LENGTH = 12;
 
   /** Writes a new key that only its owner can read. It never overwrites a file. */
   public static PoolKey generate(Path file) throws IOException {
@@ -44,14 +43,14 @@ public final class PoolKey {
     } catch (IOException e) {
       throw new IOException("cannot write the pool key " + file + ": " + Failures.reason(e), e);
     }
-    return new PoolKey(identity);
+    return new PoolKey(List.of(identity));
   }
 
   /** Reads a key. The message of a failure names the file and the cause. */
   public static PoolKey load(Path file) throws IOException {
     try (var in = Files.newInputStream(file)) {
       String text = new String(in.readNBytes(MAX_FILE_BYTES), UTF_8);
-      return new PoolKey(new Identity(Pem.privateKey(text), Pem.certificate(text)));
+      return new PoolKey(Pem.identities(text).stream().distinct().toList());
     } catch (IOException e) {
       throw new IOException("cannot read the pool key " + file + ": " + Failures.reason(e), e);
     } catch (GeneralSecurityException | IllegalArgumentException e) {
@@ -64,17 +63,37 @@ public final class PoolKey {
    * A bearer token with the admin's rights that also founds the pool. It doesn't reveal the key.
    */
   public String operatorToken() {
+    return operatorTokenOf(identity());
+  }
+
+  List<String> acceptedOperatorTokens() {
+    return identities.stream().map(PoolKey::operatorTokenOf).toList();
+  }
+
+  private static String operatorTokenOf(Identity identity) {
     return Hashing.hmacSha256(identity.key().getEncoded())
         .hashString("allot operator token", UTF_8)
         .toString();
   }
 
-  /** The authority that signs every peer's HTTPS certificate. It is not secret. */
+  /** The authorities that may sign a peer's HTTPS certificate. They are not secret. */
   public String certificatePem() {
-    return Pem.of(identity.certificate());
+    return identities.stream().map(each -> Pem.of(each.certificate())).collect(joining());
+  }
+
+  /** The same, good only for hosts within these domains. */
+  public String certificatePem(List<String> domains) {
+    return identities.stream()
+        .map(each -> Pem.of(Certificates.limitedTo(each, domains)))
+        .collect(joining());
+  }
+
+  /** Short names of the keys, which are not secret. */
+  public List<String> ids() {
+    return identities.stream().map(each -> each.fingerprint().substring(0, ID_LENGTH)).toList();
   }
 
   public Identity identity() {
-    return identity;
+    return identities.getFirst();
   }
 }

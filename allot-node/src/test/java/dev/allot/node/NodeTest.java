@@ -60,6 +60,7 @@ class NodeTest {
         listen,
         null,
         http,
+        List.of(),
         join,
         2,
         List.of(),

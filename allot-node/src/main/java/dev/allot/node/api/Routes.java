@@ -12,18 +12,27 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 
 /** The whole table of routes. {@code docs/openapi.yaml} describes it, and a test compares them. */
 public final class Routes {
   private record Probe(String status) {}
 
+  private record Keys(List<String> keys) {}
+
   private Routes() {}
 
-  /** {@code ready} and {@code drain} are called off the loop. */
-  public static List<Route> all(Metrics metrics, BooleanSupplier ready, Runnable drain) {
+  /** The functions are called off the loop. */
+  public static List<Route> all(
+      Metrics metrics, BooleanSupplier ready, Runnable drain, Supplier<List<String>> keyIds) {
     List<Route> routes = new ArrayList<>(TaskRoutes.routes());
     routes.addAll(new PoolRoutes(drain).routes());
     routes.addAll(TokenRoutes.routes());
+    routes.add(
+        Route.get(
+            "/v1/keys",
+            Access.TEAM,
+            _ -> CompletableFuture.completedFuture(Response.json(new Keys(keyIds.get())))));
     routes.add(Route.get("/healthz", Access.ANYONE, _ -> health()));
     routes.add(Route.get("/readyz", Access.ANYONE, _ -> readiness(ready)));
     routes.add(

@@ -4,29 +4,20 @@ import dev.allot.env.Address;
 import dev.allot.node.log.Log;
 import dev.allot.node.loop.Threads;
 import dev.allot.node.net.Sockets;
-import dev.allot.node.tls.Identity;
-import dev.allot.node.tls.Tls;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoopGroup;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.timeout.IdleStateHandler;
-import io.netty.util.NetUtil;
 import java.io.IOException;
-import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.net.NetworkInterface;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import org.jspecify.annotations.Nullable;
 
-/** Serves a table of routes: plain on a loopback address, and over TLS on any other. */
+/** Serves a table of routes. */
 public final class HttpServer implements AutoCloseable {
   private static final int IDLE_SECONDS = 120;
   private static final int MAX_CONNECTIONS = 10_000;
@@ -53,32 +44,11 @@ public final class HttpServer implements AutoCloseable {
     this.log = log;
   }
 
-  /** Null for a loopback address. The certificate is also valid for {@code otherHost}. */
-  public static @Nullable SslContext tlsFor(Address address, Identity pool, String otherHost)
-      throws IOException {
-    InetAddress host = Sockets.resolve(address).getAddress();
-    return host.isLoopbackAddress() ? null : Tls.httpServer(pool, names(host, address, otherHost));
-  }
-
   /** Opens the port and returns its URL. */
   public String listen(Address address, @Nullable SslContext tls) throws IOException {
     Channel port = Sockets.listen(thread.next(), address, channel -> accept(channel, tls));
     var bound = new Address(address.host(), ((InetSocketAddress) port.localAddress()).getPort());
     return (tls == null ? "http://" : "https://") + bound;
-  }
-
-  private static Set<String> names(InetAddress host, Address address, String otherHost)
-      throws IOException {
-    Set<String> names = new LinkedHashSet<>(List.of(address.host(), otherHost));
-    names.add(Files.readString(Path.of("/proc/sys/kernel/hostname")).strip());
-    List<InetAddress> addresses = List.of(host);
-    if (host.isAnyLocalAddress()) {
-      names.add("localhost");
-      addresses =
-          NetworkInterface.networkInterfaces().flatMap(NetworkInterface::inetAddresses).toList();
-    }
-    addresses.forEach(each -> names.add(NetUtil.toAddressString(each)));
-    return names;
   }
 
   private void accept(Channel channel, @Nullable SslContext tls) {

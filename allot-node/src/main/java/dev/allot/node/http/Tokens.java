@@ -8,6 +8,7 @@ import dev.allot.api.ApiException;
 import java.security.MessageDigest;
 import java.security.SecureRandom;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -18,13 +19,14 @@ public final class Tokens {
   private static final int SECRET_BYTES = 24;
 
   private final PoolCalls pool;
-  private final String operatorHash;
+  private final Supplier<List<String>> operatorTokens;
   private final Supplier<@Nullable String> adminHash;
 
   /** The admin token's hash is null until this peer has first seen its pool. */
-  public Tokens(PoolCalls pool, String operatorToken, Supplier<@Nullable String> adminHash) {
+  public Tokens(
+      PoolCalls pool, Supplier<List<String>> operatorTokens, Supplier<@Nullable String> adminHash) {
     this.pool = pool;
-    this.operatorHash = hash(operatorToken);
+    this.operatorTokens = operatorTokens;
     this.adminHash = adminHash;
   }
 
@@ -51,13 +53,13 @@ public final class Tokens {
           ApiError.Code.UNAUTHORIZED, "no token: send the header `Authorization: Bearer TOKEN`");
     }
     String given = hash(header.substring(BEARER.length()).strip());
-    if (same(given, operatorHash)) {
+    if (operatorTokens.get().stream().anyMatch(token -> same(given, hash(token)))) {
       return CompletableFuture.completedFuture(pool);
     }
     if (needed == Access.OPERATOR) {
       return refuse(
           ApiError.Code.UNAUTHORIZED,
-          "this call needs the pool key that the peer was started with");
+          "this call needs the pool key that is in the peer's --key file");
     }
     String admin = adminHash.get();
     if (admin == null) {

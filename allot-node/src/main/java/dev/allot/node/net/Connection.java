@@ -67,6 +67,10 @@ final class Connection extends ByteToMessageDecoder {
     return dialledWith == null ? Sockets.caller(channel) : dialledWith.to().toString();
   }
 
+  Channel channel() {
+    return channel;
+  }
+
   boolean greeted() {
     return greeted;
   }

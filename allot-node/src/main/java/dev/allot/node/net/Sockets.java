@@ -7,8 +7,7 @@ import dev.allot.env.Network;
 import dev.allot.node.log.Failures;
 import dev.allot.node.loop.NettyLoop;
 import dev.allot.node.loop.Threads;
-import dev.allot.node.tls.Identity;
-import dev.allot.node.tls.Tls;
+import dev.allot.node.tls.PeerTls;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
@@ -23,7 +22,6 @@ import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.unix.Errors;
-import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
 import java.net.ConnectException;
@@ -42,17 +40,15 @@ public final class Sockets {
   private static final int CONNECT_TIMEOUT_MS = 2500;
 
   private final NettyLoop loop;
-  private final SslContext serverTls;
-  private final SslContext clientTls;
+  private final PeerTls tls;
   private final Address listen;
   private final InetSocketAddress local;
   private final EventLoopGroup handshakes;
   private final Executor resolvers = Threads.onDemand("resolve", 4);
 
-  Sockets(NettyLoop loop, Identity pool, Address listen) throws IOException {
+  Sockets(NettyLoop loop, PeerTls tls, Address listen) throws IOException {
     this.loop = loop;
-    this.serverTls = Tls.peerServer(pool);
-    this.clientTls = Tls.peerClient(pool);
+    this.tls = tls;
     this.listen = listen;
     this.local = resolve(listen);
     this.handshakes = Threads.eventLoop("handshake");
@@ -90,7 +86,7 @@ public final class Sockets {
           String caller = caller(channel);
           var handover =
               new Handover(loop, newConnection, cause -> onFailure.accept(caller, cause));
-          secure(channel, serverTls, handover);
+          secure(channel, tls.asServer(channel), handover);
         });
   }
 
@@ -99,7 +95,8 @@ public final class Sockets {
       Address to, Function<Channel, Connection> newConnection, Consumer<Throwable> onFailure) {
     connect(
         to,
-        channel -> secure(channel, clientTls, new Handover(loop, newConnection, onFailure)),
+        channel ->
+            secure(channel, tls.asClient(channel), new Handover(loop, newConnection, onFailure)),
         onFailure);
   }
 
@@ -112,15 +109,16 @@ public final class Sockets {
   }
 
   private void shakeHands(Channel channel, Consumer<Boolean> succeeded) {
-    SslHandler tls = clientTls.newHandler(channel.alloc());
-    tls.setHandshakeTimeoutMillis(Network.PROBE_TIMEOUT_MS);
-    tls.handshakeFuture()
+    SslHandler handler = tls.asClient(channel);
+    handler.setHandshakeTimeoutMillis(Network.PROBE_TIMEOUT_MS);
+    handler
+        .handshakeFuture()
         .addListener(
             handshake -> {
               var _ = channel.close();
               loop.execute(() -> succeeded.accept(handshake.isSuccess()));
             });
-    channel.pipeline().addLast(tls, new CloseOnFailure());
+    channel.pipeline().addLast(handler, new CloseOnFailure());
   }
 
   /** Calls {@code onConnected} on the handshake thread, or {@code onFailure} on the loop. */
@@ -186,8 +184,8 @@ public final class Sockets {
         });
   }
 
-  private static void secure(Channel channel, SslContext tls, Handover handover) {
-    channel.pipeline().addLast(handover).addFirst(tls.newHandler(channel.alloc()));
+  private static void secure(Channel channel, SslHandler handler, Handover handover) {
+    channel.pipeline().addLast(handover).addFirst(handler);
   }
 
   private static ChannelInitializer<Channel> initializer(Consumer<Channel> setUp) {

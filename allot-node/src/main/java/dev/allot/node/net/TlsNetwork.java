@@ -12,7 +12,7 @@ import dev.allot.env.Network;
 import dev.allot.node.log.Failures;
 import dev.allot.node.log.Log;
 import dev.allot.node.loop.NettyLoop;
-import dev.allot.node.tls.Identity;
+import dev.allot.node.tls.PeerTls;
 import io.netty.handler.ssl.NotSslRecordException;
 import java.io.IOException;
 import java.net.ProtocolException;
@@ -36,6 +36,7 @@ public final class TlsNetwork implements Network, AutoCloseable {
   private final Address self;
   private final Log log;
   private final LinkLimits limits;
+  private final PeerTls tls;
   private final Sockets sockets;
   private final Pacer pacer = new Pacer();
   private final Events events = new Events();
@@ -52,16 +53,15 @@ public final class TlsNetwork implements Network, AutoCloseable {
   private final AtomicLong droppedMessages = new AtomicLong();
 
   /** Other peers know this one as {@code self}, which may differ from {@code listen}. */
-  public TlsNetwork(
-      NettyLoop loop, Codec codec, Identity pool, Address listen, Address self, Log log)
+  public TlsNetwork(NettyLoop loop, Codec codec, PeerTls tls, Address listen, Address self, Log log)
       throws IOException {
-    this(loop, codec, pool, listen, self, log, LinkLimits.DEFAULT);
+    this(loop, codec, tls, listen, self, log, LinkLimits.DEFAULT);
   }
 
   TlsNetwork(
       NettyLoop loop,
       Codec codec,
-      Identity pool,
+      PeerTls tls,
       Address listen,
       Address self,
       Log log,
@@ -72,7 +72,8 @@ public final class TlsNetwork implements Network, AutoCloseable {
     this.self = self;
     this.log = log;
     this.limits = limits;
-    this.sockets = new Sockets(loop, pool, listen);
+    this.tls = tls;
+    this.sockets = new Sockets(loop, tls, listen);
   }
 
   /** Opens the port. Messages that come before {@link #start} are dropped. */
@@ -191,6 +192,7 @@ public final class TlsNetwork implements Network, AutoCloseable {
       boolean alias = link == null && connection.greeted();
       int patience = alias ? limits.idleTicks() : SPARE_TICKS;
       if (connection.ticksUnanswered() > limits.silentTicks()
+          || tls.isOutdated(connection.channel())
           || (!carriesLink && connection.ticksSinceData() > patience)) {
         connection.close(null);
       }
@@ -202,7 +204,10 @@ public final class TlsNetwork implements Network, AutoCloseable {
     Throwable cause = Throwables.getRootCause(failure);
     String turnedAway = "turned away " + remote + ": ";
     if (Sockets.isWrongKey(failure)) {
-      log.sayRarely("key", turnedAway + "it has a different pool key; give both the same --key");
+      log.sayRarely(
+          "key",
+          turnedAway
+              + "it has a different pool key; give both the same --key, or finish the step of replacing it");
     } else if (cause instanceof NotSslRecordException) {
       log.sayRarely("tls", turnedAway + "it is no allot peer; are --listen and --http mixed up?");
     } else if (cause instanceof ProtocolException

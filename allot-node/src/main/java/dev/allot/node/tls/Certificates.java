@@ -7,20 +7,24 @@ import java.security.GeneralSecurityException;
 import java.security.KeyPair;
 import java.security.KeyPairGenerator;
 import java.security.PrivateKey;
+import java.security.PublicKey;
 import java.security.SecureRandom;
 import java.security.cert.X509Certificate;
 import java.security.spec.ECGenParameterSpec;
 import java.time.Instant;
 import java.util.Collection;
 import java.util.Date;
+import java.util.List;
 import javax.security.auth.x500.X500Principal;
 import org.bouncycastle.asn1.x509.BasicConstraints;
 import org.bouncycastle.asn1.x509.ExtendedKeyUsage;
 import org.bouncycastle.asn1.x509.Extension;
 import org.bouncycastle.asn1.x509.GeneralName;
 import org.bouncycastle.asn1.x509.GeneralNames;
+import org.bouncycastle.asn1.x509.GeneralSubtree;
 import org.bouncycastle.asn1.x509.KeyPurposeId;
 import org.bouncycastle.asn1.x509.KeyUsage;
+import org.bouncycastle.asn1.x509.NameConstraints;
 import org.bouncycastle.cert.X509v3CertificateBuilder;
 import org.bouncycastle.cert.jcajce.JcaX509CertificateConverter;
 import org.bouncycastle.cert.jcajce.JcaX509ExtensionUtils;
@@ -42,15 +46,39 @@ public final class Certificates {
       KeyPair keys = newKeys();
       // A name of its own lets one trust store hold several pools.
       var name = new X500Principal("CN=allot pool " + Long.toHexString(RANDOM.nextLong()));
-      var usage = new KeyUsage(KeyUsage.keyCertSign | KeyUsage.digitalSignature);
-      X509v3CertificateBuilder draft =
-          draft(name, name, keys)
-              .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
-              .addExtension(Extension.keyUsage, true, usage);
+      X509v3CertificateBuilder draft = authorityDraft(name, keys.getPublic());
       return new Identity(keys.getPrivate(), sign(draft, keys.getPrivate()));
     } catch (GeneralSecurityException | IOException | OperatorCreationException e) {
       throw new IllegalStateException("cannot make a pool key", e);
     }
+  }
+
+  /**
+   * The same authority, good only for HTTPS servers within these domains. A browser can trust it
+   * without letting the pool key speak for any other site.
+   */
+  public static X509Certificate limitedTo(Identity authority, Collection<String> domains) {
+    X509Certificate whole = authority.certificate();
+    GeneralSubtree[] permitted = subtrees(GeneralName.dNSName, domains);
+    // A kind of name that is not mentioned would be permitted.
+    GeneralSubtree[] excluded = subtrees(GeneralName.iPAddress, List.of("0.0.0.0/0", "::/0"));
+    var usage = new ExtendedKeyUsage(KeyPurposeId.id_kp_serverAuth);
+    try {
+      X509v3CertificateBuilder draft =
+          authorityDraft(whole.getSubjectX500Principal(), whole.getPublicKey())
+              .addExtension(Extension.extendedKeyUsage, false, usage)
+              .addExtension(
+                  Extension.nameConstraints, true, new NameConstraints(permitted, excluded));
+      return sign(draft, authority.key());
+    } catch (GeneralSecurityException | IOException | OperatorCreationException e) {
+      throw new IllegalStateException("cannot make a certificate", e);
+    }
+  }
+
+  private static GeneralSubtree[] subtrees(int kind, Collection<String> names) {
+    return names.stream()
+        .map(name -> new GeneralSubtree(new GeneralName(kind, name)))
+        .toArray(GeneralSubtree[]::new);
   }
 
   /** An HTTPS server's identity for these host names and IP addresses. */
@@ -64,7 +92,10 @@ public final class Certificates {
           new JcaX509ExtensionUtils().createAuthorityKeyIdentifier(issuer.getPublicKey());
       var usage = new ExtendedKeyUsage(KeyPurposeId.id_kp_serverAuth);
       X509v3CertificateBuilder draft =
-          draft(issuer.getSubjectX500Principal(), new X500Principal("CN=allot peer"), keys)
+          draft(
+                  issuer.getSubjectX500Principal(),
+                  new X500Principal("CN=allot peer"),
+                  keys.getPublic())
               .addExtension(Extension.authorityKeyIdentifier, false, issuerId)
               .addExtension(Extension.extendedKeyUsage, false, usage)
               .addExtension(Extension.subjectAlternativeName, false, names);
@@ -85,17 +116,25 @@ public final class Certificates {
     return generator.generateKeyPair();
   }
 
-  private static X509v3CertificateBuilder draft(
-      X500Principal issuer, X500Principal subject, KeyPair keys)
+  private static X509v3CertificateBuilder authorityDraft(X500Principal name, PublicKey key)
       throws GeneralSecurityException, IOException {
-    var keyId = new JcaX509ExtensionUtils().createSubjectKeyIdentifier(keys.getPublic());
+    var usage = new KeyUsage(KeyUsage.keyCertSign | KeyUsage.digitalSignature);
+    return draft(name, name, key)
+        .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
+        .addExtension(Extension.keyUsage, true, usage);
+  }
+
+  private static X509v3CertificateBuilder draft(
+      X500Principal issuer, X500Principal subject, PublicKey key)
+      throws GeneralSecurityException, IOException {
+    var keyId = new JcaX509ExtensionUtils().createSubjectKeyIdentifier(key);
     return new JcaX509v3CertificateBuilder(
             issuer,
             new BigInteger(120, RANDOM),
             Date.from(VALID_FROM),
             Date.from(VALID_UNTIL),
             subject,
-            keys.getPublic())
+            key)
         .addExtension(Extension.subjectKeyIdentifier, false, keyId);
   }
 

@@ -8,8 +8,9 @@ import java.security.cert.CertificateEncodingException;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
 import java.security.spec.PKCS8EncodedKeySpec;
+import java.util.ArrayList;
 import java.util.Base64;
-import java.util.regex.Matcher;
+import java.util.List;
 import java.util.regex.Pattern;
 
 /** PEM text. The JDK's own PEM classes are still a preview in Java 25. */
@@ -27,13 +28,22 @@ public final class Pem {
     return block(CERTIFICATE, encoded(certificate));
   }
 
-  public static PrivateKey privateKey(String text) throws GeneralSecurityException {
-    return KeyFactory.getInstance("EC").generatePrivate(new PKCS8EncodedKeySpec(find(KEY, text)));
-  }
-
-  public static X509Certificate certificate(String text) throws GeneralSecurityException {
-    var der = new ByteArrayInputStream(find(CERTIFICATE, text));
-    return (X509Certificate) CertificateFactory.getInstance("X.509").generateCertificate(der);
+  /** Pairs the text's keys with its certificates, in their order. */
+  public static List<Identity> identities(String text) throws GeneralSecurityException {
+    List<byte[]> keys = find(KEY, text);
+    List<byte[]> certificates = find(CERTIFICATE, text);
+    if (keys.size() != certificates.size()) {
+      throw new GeneralSecurityException("it must have one certificate for each key");
+    }
+    List<Identity> identities = new ArrayList<>();
+    for (int i = 0; i < keys.size(); i++) {
+      PrivateKey key =
+          KeyFactory.getInstance("EC").generatePrivate(new PKCS8EncodedKeySpec(keys.get(i)));
+      var der = new ByteArrayInputStream(certificates.get(i));
+      var certificate = CertificateFactory.getInstance("X.509").generateCertificate(der);
+      identities.add(new Identity(key, (X509Certificate) certificate));
+    }
+    return identities;
   }
 
   static byte[] encoded(X509Certificate certificate) {
@@ -49,11 +59,16 @@ public final class Pem {
     return "-----BEGIN " + label + "-----\n" + body + "\n-----END " + label + "-----\n";
   }
 
-  private static byte[] find(String label, String text) throws GeneralSecurityException {
-    Matcher block = Pattern.compile("-----BEGIN " + label + "-----([^-]+)-----END").matcher(text);
-    if (!block.find()) {
+  private static List<byte[]> find(String label, String text) throws GeneralSecurityException {
+    List<byte[]> blocks =
+        Pattern.compile("-----BEGIN " + label + "-----([^-]+)-----END")
+            .matcher(text)
+            .results()
+            .map(block -> Base64.getMimeDecoder().decode(block.group(1)))
+            .toList();
+    if (blocks.isEmpty()) {
       throw new GeneralSecurityException("it has no " + label + " block");
     }
-    return Base64.getMimeDecoder().decode(block.group(1));
+    return blocks;
   }
 }

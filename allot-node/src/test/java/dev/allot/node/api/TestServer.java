@@ -8,6 +8,7 @@ import dev.allot.node.http.Route;
 import dev.allot.node.http.Tokens;
 import dev.allot.node.page.Page;
 import dev.allot.node.tls.Certificates;
+import dev.allot.node.tls.HttpsCertificates;
 import dev.allot.node.tls.Identity;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -44,10 +45,15 @@ final class TestServer implements AutoCloseable {
     var metrics = new Metrics();
     metrics.addCounter("allot_things", "Things.", () -> 3);
     var calls = new PoolCalls(test.loop, pool);
-    routes = Routes.all(metrics, ready::get, () -> draining.set(true));
+    routes = Routes.all(metrics, ready::get, () -> draining.set(true), () -> List.of("k1"));
     var served = Stream.concat(routes.stream(), Page.routes().stream()).toList();
-    server = new HttpServer(served, new Tokens(calls, OPERATOR, adminHash::get), metrics, test.log);
-    var tls = HttpServer.tlsFor(new Address(host, 0), KEY, host);
+    server =
+        new HttpServer(
+            served, new Tokens(calls, () -> List.of(OPERATOR), adminHash::get), metrics, test.log);
+    var tls =
+        host.equals("127.0.0.1")
+            ? null
+            : HttpsCertificates.serving(() -> KEY, List.of(host, "127.0.0.1"));
     url = URI.create(server.listen(new Address("127.0.0.1", 0), tls));
   }
 

@@ -8,6 +8,7 @@ import dev.allot.env.Network;
 import dev.allot.env.PeerId;
 import dev.allot.node.TestLoop;
 import dev.allot.node.tls.Identity;
+import dev.allot.node.tls.PeerTls;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
@@ -22,13 +23,17 @@ final class TestPeer implements Network.Listener, AutoCloseable {
   final TestLoop test = new TestLoop();
   final Address address;
   final TlsNetwork network;
+  volatile List<Identity> keys;
   final BlockingQueue<String> received = new LinkedBlockingQueue<>();
   final BlockingQueue<Address> refusals = new LinkedBlockingQueue<>();
 
   TestPeer(Identity key, Address address, LinkLimits limits) throws IOException {
     this.address = address;
+    keys = List.of(key);
     var codec = new Codec(List.of(TestMessage.class));
-    network = new TlsNetwork(test.loop, codec, key, address, address, test.log, limits);
+    network =
+        new TlsNetwork(
+            test.loop, codec, new PeerTls(() -> keys), address, address, test.log, limits);
     network.listen();
     test.run(() -> network.start(this));
   }

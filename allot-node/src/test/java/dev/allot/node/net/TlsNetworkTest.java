@@ -6,9 +6,9 @@ import static dev.allot.node.TestLoop.next;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.allot.env.Address;
+import dev.allot.node.TestLoop;
 import dev.allot.node.tls.Certificates;
 import dev.allot.node.tls.Identity;
-import dev.allot.node.tls.Tls;
 import dev.allot.peer.Wire;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
@@ -195,13 +195,7 @@ class TlsNetworkTest {
   @Test
   void aCallerWithoutTheKeyIsNotHeardEvenIfItTrustsThePool() throws Exception {
     TestPeer a = start(LinkLimits.DEFAULT);
-    Identity own = Certificates.newAuthority();
-    SslContext tls =
-        SslContextBuilder.forClient()
-            .keyManager(own.key(), own.certificate())
-            .trustManager(KEY.certificate())
-            .endpointIdentificationAlgorithm(null)
-            .build();
+    SslContext tls = callerWith(Certificates.newAuthority());
 
     assertThat(sendVersion(a, tls, Wire.VERSION)).as("bytes answered").isZero();
   }
@@ -210,9 +204,48 @@ class TlsNetworkTest {
   void aWrongVersionIsNamed() throws Exception {
     TestPeer a = start(LinkLimits.DEFAULT);
 
-    assertThat(sendVersion(a, Tls.peerClient(KEY), 99)).as("its own version").isEqualTo(4);
+    assertThat(sendVersion(a, callerWith(KEY), 99)).as("its own version").isEqualTo(4);
     assertThat(next(a.test.logged))
         .contains("format version 99", "this peer speaks " + Wire.VERSION);
+  }
+
+  @Test
+  void peersTalkAtEveryStepOfReplacingTheKey() throws Exception {
+    TestPeer a = start(LinkLimits.DEFAULT);
+    Identity next = Certificates.newAuthority();
+    List<List<Identity>> steps =
+        List.of(List.of(KEY), List.of(KEY, next), List.of(next, KEY), List.of(next));
+
+    for (int step = 1; step < steps.size(); step++) {
+      a.keys = steps.get(step);
+      TestPeer behind = start(LinkLimits.DEFAULT);
+      behind.keys = steps.get(step - 1);
+      behind.send(a.address, "step " + step);
+      assertThat(a.next()).isEqualTo("step " + step);
+      assertThat(a.probe(behind.address)).isTrue();
+    }
+  }
+
+  @Test
+  void aRetiredKeyLosesItsOpenConnectionsToo() throws Exception {
+    TestPeer a = start(QUICK);
+    TestPeer old = start(QUICK);
+    old.send(a.address, "before");
+    assertThat(a.next()).isEqualTo("before");
+
+    a.keys = List.of(Certificates.newAuthority());
+    TestLoop.eventually(() -> a.network.connectionCount() + old.network.connectionCount() == 0);
+    old.send(a.address, "after");
+    assertThat(next(a.test.logged)).contains("different pool key");
+    assertThat(a.received).isEmpty();
+  }
+
+  private static SslContext callerWith(Identity own) throws IOException {
+    return SslContextBuilder.forClient()
+        .keyManager(own.key(), own.certificate())
+        .trustManager(KEY.certificate())
+        .endpointIdentificationAlgorithm(null)
+        .build();
   }
 
   /** Returns how many bytes the peer said before it hung up. */

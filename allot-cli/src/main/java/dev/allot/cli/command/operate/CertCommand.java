@@ -1,9 +1,12 @@
 package dev.allot.cli.command.operate;
 
 import dev.allot.cli.command.Subcommand;
+import dev.allot.cli.input.HostNames;
 import dev.allot.node.PoolKey;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -14,9 +17,18 @@ public final class CertCommand extends Subcommand {
   @Option(names = "--key", paramLabel = "FILE", required = true, description = "The pool key.")
   Path key;
 
+  @Option(
+      names = "--domain",
+      paramLabel = "DOMAIN",
+      split = ",",
+      converter = HostNames.Domains.class,
+      description = "Make it good only for this host or domain. Give a browser no other kind.")
+  List<String> domains = new ArrayList<>();
+
   @Override
   public Integer call() throws IOException {
-    out().print(PoolKey.load(key).certificatePem());
+    PoolKey pool = PoolKey.load(key);
+    out().print(domains.isEmpty() ? pool.certificatePem() : pool.certificatePem(domains));
     return OK;
   }
 }

@@ -3,11 +3,14 @@ package dev.allot.cli.command.operate;
 import com.google.common.net.HostAndPort;
 import dev.allot.bench.fault.Tampering;
 import dev.allot.cli.command.Subcommand;
+import dev.allot.cli.input.HostNames;
 import dev.allot.env.Address;
+import dev.allot.node.MisconfiguredException;
 import dev.allot.node.Node;
 import dev.allot.node.NodeConfig;
 import dev.allot.node.exec.TaskUsers;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -56,6 +59,15 @@ public final class PeerCommand extends Subcommand {
       converter = Addresses.class,
       description = "Where it serves clients: HTTP on loopback, HTTPS elsewhere.")
   Address http;
+
+  @Option(
+      names = "--http-name",
+      paramLabel = "HOST",
+      split = ",",
+      converter = HostNames.class,
+      description =
+          "Another name or address by which clients reach it, for its certificate. The first stands in its URL.")
+  List<String> httpNames = new ArrayList<>();
 
   @Option(
       names = "--join",
@@ -121,29 +133,46 @@ public final class PeerCommand extends Subcommand {
 
   @Override
   public Integer call() throws IOException {
+    NodeConfig config;
+    // A supervisor tells a mistake, which no restart mends, by the exit status.
+    try {
+      config = config();
+    } catch (IllegalArgumentException e) {
+      throw usage(String.valueOf(e.getMessage()));
+    }
+    Path faults = tampering;
+    try {
+      Node.run(config, real -> faults == null ? real : Tampering.wrap(real, faults));
+    } catch (MisconfiguredException e) {
+      throw usage(String.valueOf(e.getMessage()));
+    }
+    return OK;
+  }
+
+  private NodeConfig config() {
     int slotCount = slots == null ? Runtime.getRuntime().availableProcessors() : slots;
     if (slotCount < 0) {
       throw usage("--slots must not be negative");
     }
-    var config =
-        new NodeConfig(
-            key,
-            data,
-            listen,
-            advertise,
-            http,
-            join,
-            slotCount,
-            labels,
-            zone,
-            grace,
-            hide,
-            !noIsolation,
-            TaskUsers.parse(taskUsers),
-            recordRuns);
-    Path faults = tampering;
-    Node.run(config, real -> faults == null ? real : Tampering.wrap(real, faults));
-    return 0;
+    if (Files.exists(data) && !Files.isDirectory(data)) {
+      throw usage("--data: " + data + " is not a folder");
+    }
+    return new NodeConfig(
+        key,
+        data,
+        listen,
+        advertise,
+        http,
+        httpNames,
+        join,
+        slotCount,
+        labels,
+        zone,
+        grace,
+        hide,
+        !noIsolation,
+        TaskUsers.parse(taskUsers),
+        recordRuns);
   }
 
   static final class Addresses implements ITypeConverter<Address> {
@@ -151,7 +180,7 @@ public final class PeerCommand extends Subcommand {
     public Address convert(String text) {
       try {
         var parsed = HostAndPort.fromString(text.strip()).requireBracketsForIPv6();
-        if (parsed.hasPort() && parsed.getPort() > 0 && !parsed.getHost().isEmpty()) {
+        if (parsed.hasPort() && parsed.getPort() > 0 && HostNames.isValid(parsed.getHost())) {
           return new Address(parsed.getHost(), parsed.getPort());
         }
       } catch (IllegalArgumentException e) {
