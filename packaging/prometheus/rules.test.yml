@@ -102,18 +102,24 @@ tests:
   - name: only a backlogged lane beyond 5% is unfair
     interval: 15s
     input_series:
+      - series: 'allot_lane_shards{job="allot", instance="a", lane="near", shard="0"}'
+        values: 1x100
       - series: 'allot_lane_due_slot_seconds{job="allot", instance="a", lane="near", shard="0"}'
         values: 0+150x100
       - series: 'allot_lane_received_slot_seconds{job="allot", instance="a", lane="near", shard="0"}'
         values: 0+144x100
       - series: 'allot_lane_waiting_tasks{job="allot", instance="a", lane="near", shard="0"}'
         values: 9x100
+      - series: 'allot_lane_shards{job="allot", instance="a", lane="behind", shard="0"}'
+        values: 1x100
       - series: 'allot_lane_due_slot_seconds{job="allot", instance="a", lane="behind", shard="0"}'
         values: 0+150x100
       - series: 'allot_lane_received_slot_seconds{job="allot", instance="a", lane="behind", shard="0"}'
         values: 0+135x100
       - series: 'allot_lane_waiting_tasks{job="allot", instance="a", lane="behind", shard="0"}'
         values: 9x100
+      - series: 'allot_lane_shards{job="allot", instance="a", lane="unqueued", shard="0"}'
+        values: 1x100
       - series: 'allot_lane_due_slot_seconds{job="allot", instance="a", lane="unqueued", shard="0"}'
         values: 0+150x100
       - series: 'allot_lane_received_slot_seconds{job="allot", instance="a", lane="unqueued", shard="0"}'
@@ -144,7 +150,70 @@ tests:
           - {labels: '{alertname="AllotHoldingsNotReturned", shard="0"}', value: 1}
           - {labels: '{alertname="AllotShardBehindTheView", shard="1"}', value: 1}
 
-  - name: a peer never joins
+  - name: a backlog is unknown while one of the lane's shards is silent
+    interval: 15s
+    input_series:
+      - series: 'allot_lane_shards{job="allot", instance="a", lane="split", shard="0"}'
+        values: 2x20
+      - series: 'allot_lane_shards{job="allot", instance="b", lane="split", shard="1"}'
+        values: 2x10 stale
+      - series: 'allot_lane_waiting_tasks{job="allot", instance="a", lane="split", shard="0"}'
+        values: 0x20
+      - series: 'allot_lane_waiting_tasks{job="allot", instance="b", lane="split", shard="1"}'
+        values: 900x10 stale
+      - series: 'allot_lane_shards{job="allot", instance="a", lane="unused", shard="0"}'
+        values: 1x20
+    promql_expr_test:
+      - expr: max by (lane) (lane:allot_lane_waiting_tasks:sum)
+        eval_time: 2m
+        exp_samples:
+          - {labels: '{lane="split"}', value: 900}
+          - {labels: '{lane="unused"}', value: 0}
+      - expr: max by (lane) (lane:allot_lane_waiting_tasks:sum)
+        eval_time: 4m
+        exp_samples:
+          - {labels: '{lane="unused"}', value: 0}
+
+  - name: a peer never joins, so its scrape fails
+    interval: 15s
+    input_series:
+      - series: 'allot_ready{job="allot", instance="a"}'
+        values: 1x40
+      - series: 'up{job="allot", instance="a"}'
+        values: 1x40
+      - series: 'up{job="allot", instance="b"}'
+        values: 0x40
+      - series: 'up{job="other", instance="c"}'
+        values: 0x40
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 10m
+        exp_samples:
+          - {labels: '{alertname="AllotPeerNotReady", instance="b"}', value: 1}
+
+  - name: no scrape has ever worked
+    interval: 15s
+    input_series:
+      - series: 'up{job="allot", instance="a"}'
+        values: 0x40
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 4m
+        exp_samples:
+          - {labels: '{alertname="AllotPoolSilent"}', value: 1}
+
+  - name: a peer dies and is forgotten
+    interval: 15s
+    input_series:
+      - series: 'allot_peers{job="allot", instance="a"}'
+        values: 5x4 4x60
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 15m
+        exp_samples:
+          - {labels: '{alertname="AllotPoolShrank"}', value: 1}
+
+  - name: a peer is out of touch
     interval: 15s
     input_series:
       - series: 'allot_ready{job="allot", instance="a"}'

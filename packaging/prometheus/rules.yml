@@ -1,4 +1,4 @@
-# Alerts for allot's five promises. The label `job` names a pool.
+# Alerts for allot's five promises. The label `job` names a pool, and must begin with "allot".
 #
 # While a shard changes owner, two peers may report it. So each figure is first taken as the
 # maximum for its shard, and only then summed.
@@ -9,14 +9,29 @@ groups:
         expr: max by (job, lane, shard) (allot_lane_due_slot_seconds)
       - record: lane_shard:allot_lane_received_slot_seconds:max
         expr: max by (job, lane, shard) (allot_lane_received_slot_seconds)
+      # A lane's sums are recorded only while all of its shards report: a gap means "unknown".
+      - record: lane:allot_lane_all_shards_report:bool
+        expr: |
+          count by (job, lane) (max by (job, lane, shard) (allot_lane_shards))
+          >= bool max by (job, lane) (allot_lane_shards)
       - record: lane:allot_lane_waiting_tasks:sum
-        expr: sum by (job, lane) (max by (job, lane, shard) (allot_lane_waiting_tasks))
+        expr: |
+          (sum by (job, lane) (max by (job, lane, shard) (allot_lane_waiting_tasks))
+            or lane:allot_lane_all_shards_report:bool * 0)
+          and lane:allot_lane_all_shards_report:bool == 1
       - record: lane:allot_lane_due_slots:mean10m
-        expr: sum by (job, lane) (delta(lane_shard:allot_lane_due_slot_seconds:max[10m])) / 600
+        expr: |
+          sum by (job, lane) (delta(lane_shard:allot_lane_due_slot_seconds:max[10m])) / 600
+          and lane:allot_lane_all_shards_report:bool == 1
       - record: lane:allot_lane_received_slots:mean10m
-        expr: sum by (job, lane) (delta(lane_shard:allot_lane_received_slot_seconds:max[10m])) / 600
+        expr: |
+          sum by (job, lane) (delta(lane_shard:allot_lane_received_slot_seconds:max[10m])) / 600
+          and lane:allot_lane_all_shards_report:bool == 1
       - record: lane:allot_lane_start_wait_seconds:p99_5m
-        expr: histogram_quantile(0.99, sum by (job, lane, le) (rate(allot_lane_start_wait_seconds_bucket[5m])))
+        expr: |
+          histogram_quantile(0.99, sum by (job, lane, le) (rate(allot_lane_start_wait_seconds_bucket[5m])))
+          and lane:allot_lane_all_shards_report:bool == 1
+      # With shards out of reach this is too low, so it can miss an excess but not invent one.
       - record: job:allot_spent_and_held_slot_seconds:sum
         expr: |
           sum by (job) (max by (job, lane, shard) (allot_lane_spent_slot_seconds))
@@ -32,6 +47,7 @@ groups:
         labels: {severity: critical, promise: conservation}
         annotations:
           summary: Spent plus held allowance is more than was minted.
+          description: If `allot ledger` agrees, this is a defect. Keep its output and the logs, and report it.
 
       - alert: AllotShardsNotServing
         expr: |
@@ -42,6 +58,7 @@ groups:
         labels: {severity: critical, promise: durability}
         annotations:
           summary: "{{ $value }} shards cannot store a task on three disks, or their owners are not scraped."
+          description: Submissions may be refused. Run `allot status`, and start the peers that it names.
 
       - alert: AllotShardShortOfCopies
         expr: max by (job, shard) (allot_shard_whole) == 0
@@ -49,6 +66,7 @@ groups:
         labels: {severity: warning, promise: durability}
         annotations:
           summary: Shard {{ $labels.shard }} has not had three whole copies for 15 minutes.
+          description: Check the disks and logs of its replicas, which `allot status --json` lists.
 
       - alert: AllotTasksUnaccounted
         expr: |
@@ -59,6 +77,7 @@ groups:
         labels: {severity: critical, promise: one-result}
         annotations:
           summary: Shard {{ $labels.shard }} has dropped a task, or recorded a second result.
+          description: This is a defect. Keep the log and data folder of {{ $labels.instance }}, and report it.
 
       # Only lanes that had a backlog throughout, and were due at least a slot.
       - alert: AllotLaneOffItsShare
@@ -70,6 +89,7 @@ groups:
         labels: {severity: warning, promise: fairness}
         annotations:
           summary: Lane {{ $labels.lane }} is {{ $value | humanizePercentage }} off its share over 10 minutes.
+          description: Run `allot why` on one of its waiting tasks.
 
       - alert: AllotHoldingsNotReturned
         expr: max by (job, shard) (allot_shard_held_by_removed_slot_seconds) > 0
@@ -77,6 +97,7 @@ groups:
         labels: {severity: critical, promise: recovery}
         annotations:
           summary: Removed peers have held allowance of shard {{ $labels.shard }} for a minute.
+          description: Restart the shard's owner, which is its first replica in `allot status --json`.
 
       - alert: AllotShardBehindTheView
         expr: |
@@ -86,18 +107,33 @@ groups:
         labels: {severity: critical, promise: recovery}
         annotations:
           summary: Shard {{ $labels.shard }} has not acted on a view that is over a minute old.
+          description: Restart the shard's owner, which is its first replica in `allot status --json`.
 
+      # A peer that has never joined cannot check the token, so its scrape fails.
       - alert: AllotPeerNotReady
-        expr: allot_ready == 0
+        expr: max by (job, instance) (allot_ready == 0 or up{job=~"allot.*"} == 0)
         for: 5m
         labels: {severity: warning, promise: recovery}
         annotations:
-          summary: "{{ $labels.instance }} runs, but is not a caught-up member."
+          summary: "{{ $labels.instance }} is down, or is not a caught-up member."
+          description: Read its log, and run `allot status --url URL --key FILE` with its URL.
+
+      # A dead peer is removed from the pool within seconds, and discovery then forgets it.
+      - alert: AllotPoolShrank
+        expr: max by (job) (max_over_time(allot_peers[1h])) - max by (job) (allot_peers) > 0
+        for: 10m
+        labels: {severity: info, promise: recovery}
+        annotations:
+          summary: The pool has {{ $value }} fewer peers than it had within the last hour.
+          description: Unless they were drained, start the machines that `allot peers` no longer lists.
 
       # Without this, a pool that is wholly down would silence every alert above.
       - alert: AllotPoolSilent
-        expr: max by (job) (max_over_time(allot_ready[1d])) unless max by (job) (allot_ready)
+        expr: |
+          (max by (job) (max_over_time(allot_ready[1d])) or max by (job) (up{job=~"allot.*"}))
+          unless max by (job) (allot_ready)
         for: 2m
         labels: {severity: critical, promise: recovery}
         annotations:
           summary: No peer of this pool answers a scrape.
+          description: If the peers run, the Targets page of Prometheus says why, such as a wrong token or certificate.

@@ -10,6 +10,10 @@ import java.util.List;
 public record Usage(long fromMs, long stepMs, List<Lane> lanes, List<Integer> unreachableShards) {
   public static final int MAX_STEPS = 120;
 
-  /** One leaf's slot-milliseconds in each step. */
-  public record Lane(String lane, List<Long> dueMs, List<Long> receivedMs) {}
+  /**
+   * One leaf's slot-milliseconds in each step.
+   *
+   * @param partial one of its shards did not answer, so the true figures may be higher
+   */
+  public record Lane(String lane, List<Long> dueMs, List<Long> receivedMs, boolean partial) {}
 }

@@ -1,5 +1,6 @@
 package dev.allot.gateway;
 
+import dev.allot.lane.Lane;
 import dev.allot.shard.ShardReadings;
 import dev.allot.view.Member;
 import dev.allot.view.View;
@@ -12,9 +13,9 @@ import java.util.List;
  */
 public record PeerReadings(boolean ready, int waitingFor, Pool pool, List<ShardReadings> shards) {
   /** The pool in this peer's view. */
-  public record Pool(long epoch, int peers, int suspects, int slots, int shards, long mintedMs) {
+  public record Pool(long epoch, int peers, int suspects, int slots, int shards, long mintedMs, List<Lane> leaves) {
     /** For a peer that has no view. */
-    public static final Pool UNKNOWN = new Pool(0, 0, 0, 0, 0, 0);
+    public static final Pool UNKNOWN = new Pool(0, 0, 0, 0, 0, 0, List.of());
 
     public static Pool of(View view) {
       long suspects =
@@ -25,7 +26,7 @@ public record PeerReadings(boolean ready, int waitingFor, Pool pool, List<ShardR
           (int) suspects,
           view.slots(),
           view.shards().count(),
-          view.charter().mint().mintedMs().stream().mapToLong(Long::longValue).sum());
+          view.charter().mint().mintedMs().stream().mapToLong(Long::longValue).sum(), view.charter().lanes().leavesWithin(""));
     }
   }
 }

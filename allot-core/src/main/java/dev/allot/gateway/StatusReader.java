@@ -1,5 +1,9 @@
 package dev.allot.gateway;
 
+import java.util.Map;
+import java.util.Set;
+import java.util.LinkedHashMap;
+import dev.allot.lane.Lane;
 import dev.allot.api.Peers;
 import dev.allot.api.PoolStatus;
 import dev.allot.api.Reply;
@@ -38,12 +42,8 @@ public final class StatusReader {
                   ? heard
                   : new Response.Loads(List.of(), List.of());
           View view = router.view();
-          List<PoolStatus.Shard> shards = new ArrayList<>();
-          for (int shard = 0; shard < view.shards().count(); shard++) {
-            List<String> replicas =
-                view.shards().set(shard).replicas().stream().map(PeerId::toString).toList();
-            shards.add(new PoolStatus.Shard(shard, replicas, loads.serving().contains(shard)));
-          }
+          Set<Integer> serving = Set.copyOf(loads.serving());
+          List<PoolStatus.Lane> lanes = lanesOf(view, loads.lanes(), serving);
           reply.ok(
               new PoolStatus(
                   self.toString(),
@@ -51,10 +51,36 @@ public final class StatusReader {
                   view.epoch(),
                   view.members().size(),
                   view.slots(),
-                  loads.lanes(),
-                  shards,
+                  PoolStatus.Lane.sum("", lanes).running(),
+                  lanes,
+                  shardsOf(view, serving),
                   waitingFor));
         });
+  }
+
+  /** A removed lane is unknown too, as a silent shard may still hold tasks of it. */
+  private static List<PoolStatus.Lane> lanesOf(
+      View view, List<PoolStatus.Lane> heard, Set<Integer> serving) {
+    Map<String, PoolStatus.Lane> byPath = new LinkedHashMap<>();
+    for (PoolStatus.Lane load : heard) {
+      byPath.merge(load.lane(), load, (one, other) -> PoolStatus.Lane.sum(one.lane(), List.of(one, other)));
+    }
+    for (Lane leaf : view.charter().lanes().leavesWithin("")) {
+      if (!serving.containsAll(leaf.shards())) {
+        byPath.put(leaf.path(), PoolStatus.Lane.unknown(leaf.path()));
+      }
+    }
+    return List.copyOf(byPath.values());
+  }
+
+  private static List<PoolStatus.Shard> shardsOf(View view, Set<Integer> serving) {
+    List<PoolStatus.Shard> shards = new ArrayList<>();
+    for (int shard = 0; shard < view.shards().count(); shard++) {
+      List<String> replicas =
+          view.shards().set(shard).replicas().stream().map(PeerId::toString).toList();
+      shards.add(new PoolStatus.Shard(shard, replicas, serving.contains(shard)));
+    }
+    return shards;
   }
 
   public static Peers peersOf(View view) {

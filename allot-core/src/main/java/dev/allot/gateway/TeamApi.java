@@ -214,16 +214,7 @@ public final class TeamApi implements PoolApi {
   }
 
   private PoolStatus ownStatus(PoolStatus all) {
-    List<PoolStatus.Lane> own = own(all.lanes(), PoolStatus.Lane::lane);
-    return new PoolStatus(
-        all.peer(),
-        all.ready(),
-        all.epoch(),
-        all.peers(),
-        all.slots(),
-        own,
-        all.shards(),
-        all.waitingFor());
+    return all.withLanes(own(all.lanes(), PoolStatus.Lane::lane));
   }
 
   private <T> List<T> own(List<T> entries, Function<T, String> laneOf) {

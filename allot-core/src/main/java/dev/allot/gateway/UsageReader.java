@@ -1,5 +1,6 @@
 package dev.allot.gateway;
 
+import java.util.Collections;
 import com.google.common.primitives.Longs;
 import dev.allot.api.ApiException;
 import dev.allot.api.Reply;
@@ -56,7 +57,7 @@ final class UsageReader {
         .inTurn(
             loop,
             questions(tree, times),
-            unreachable -> reply.ok(new Usage(fromMs, stepMs, sums.lanes(), unreachable)));
+            unreachable -> reply.ok(new Usage(fromMs, stepMs, sums.lanes(unreachable), unreachable)));
   }
 
   private static List<Gather.Question> questions(LaneTree tree, List<Long> times) {
@@ -91,17 +92,17 @@ final class UsageReader {
     }
 
     /** Every open leaf, and the closed ones that were used. */
-    List<Usage.Lane> lanes() {
+    List<Usage.Lane> lanes(List<Integer> unreachable) {
       return tree.leavesWithin("").stream()
           .filter(lane -> lane.open() || byLane.containsKey(lane.id()))
-          .map(this::report)
+          .map(lane -> report(lane, !Collections.disjoint(lane.shards(), unreachable)))
           .sorted(Comparator.comparing(Usage.Lane::lane))
           .toList();
     }
 
-    private Usage.Lane report(Lane lane) {
+    private Usage.Lane report(Lane lane, boolean partial) {
       LaneUsage sum = sumOf(lane.id());
-      return new Usage.Lane(lane.path(), Longs.asList(sum.dueMs()), Longs.asList(sum.serviceMs()));
+      return new Usage.Lane(lane.path(), Longs.asList(sum.dueMs()), Longs.asList(sum.serviceMs()), partial);
     }
 
     private LaneUsage sumOf(int lane) {

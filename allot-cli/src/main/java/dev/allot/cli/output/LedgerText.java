@@ -36,6 +36,8 @@ public final class LedgerText {
     if (!isConserved(ledger)) {
       out.println(
           "VIOLATION: spent + held exceeds minted by " + Text.seconds(-unaccountedMs) + ".");
+    } else if (!ledger.unreachableShards().isEmpty()) {
+      out.println("Not a full audit: more may be spent and held than is shown.");
     } else if (unaccountedMs == 0) {
       out.println("Conserved: spent + held = minted.");
     } else {

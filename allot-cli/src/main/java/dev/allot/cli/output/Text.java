@@ -1,5 +1,8 @@
 package dev.allot.cli.output;
 
+import dev.allot.api.Outage;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import java.math.BigDecimal;
 import java.time.Instant;
 import java.time.ZoneId;
@@ -12,6 +15,8 @@ import java.util.stream.Collectors;
 
 /** Values as people read them. */
 public final class Text {
+  static final String UNKNOWN = "unknown";
+
   private static final Pattern CONTROL = Pattern.compile("[\\p{Cc}\\u202a-\\u202e\\u2066-\\u2069]");
 
   private Text() {}
@@ -42,6 +47,11 @@ public final class Text {
     return count(count) + " " + noun + (count == 1 ? "" : "s");
   }
 
+  /** Null is a figure that could not be reached. */
+  public static <T> String orUnknown(@Nullable T figure, Function<T, String> format) {
+    return figure == null ? UNKNOWN : format.apply(figure);
+  }
+
   public static String decimal(double value) {
     return String.format(Locale.ROOT, "%,.1f", value);
   }
@@ -66,7 +76,7 @@ public final class Text {
   }
 
   public static String leftOut(List<Integer> unreachableShards) {
-    return "Left out, as they did not answer: shards " + unreachableShards + ".";
+    return "Some figures are missing, as " + Outage.ofShards(unreachableShards) + ".";
   }
 
   public static String word(Enum<?> constant) {

@@ -9,16 +9,21 @@ import java.util.List;
 
 /** Due against received slot-time, a row for each lane and step. */
 public final class UsageText {
-  private record Row(String lane, Instant from, Instant to, long dueMs, long receivedMs) {}
+  private record Row(String lane, Instant from, Instant to, long dueMs, long receivedMs, boolean partial) {}
 
   private UsageText() {}
 
   public static void printTable(Usage usage, PrintWriter out) {
     var table = new Table("LANE", "FROM", ">DUE (SLOT-S)", ">RECEIVED (SLOT-S)", ">OF DUE");
     for (Row row : rows(usage)) {
+      Instant from = row.from().truncatedTo(ChronoUnit.SECONDS);
+      if (row.partial()) {
+        table.add(row.lane(), from, Text.UNKNOWN, Text.UNKNOWN, Text.UNKNOWN);
+        continue;
+      }
       table.add(
           row.lane(),
-          row.from().truncatedTo(ChronoUnit.SECONDS),
+          from,
           Text.decimal(row.dueMs() / 1000.0),
           Text.decimal(row.receivedMs() / 1000.0),
           row.dueMs() == 0 ? "-" : Text.percent((double) row.receivedMs() / row.dueMs()));
@@ -26,7 +31,7 @@ public final class UsageText {
     table.print(out);
   }
 
-  /** No cell needs quoting: a lane's name holds no comma or quote, and cannot start a formula. */
+  /** An unknown figure is an empty cell. No cell needs quoting: a lane's name holds no comma or quote, and cannot start a formula. */
   public static void printCsv(Usage usage, PrintWriter out) {
     out.println("lane,from,to,due_ms,received_ms");
     for (Row row : rows(usage)) {
@@ -37,9 +42,7 @@ public final class UsageText {
               + ","
               + row.to()
               + ","
-              + row.dueMs()
-              + ","
-              + row.receivedMs());
+              + (row.partial() ? "," : row.dueMs() + "," + row.receivedMs()));
     }
   }
 
@@ -54,7 +57,7 @@ public final class UsageText {
                 from,
                 from.plusMillis(usage.stepMs()),
                 lane.dueMs().get(step),
-                lane.receivedMs().get(step)));
+                lane.receivedMs().get(step), lane.partial()));
       }
     }
     return rows;

@@ -1,5 +1,6 @@
 package dev.allot.node.api;
 
+import dev.allot.lane.Lane;
 import com.google.common.collect.Maps;
 import dev.allot.gateway.PeerReadings;
 import dev.allot.shard.ShardReadings;
@@ -35,11 +36,16 @@ final class PoolMetrics {
 
   private PoolMetrics(PeerReadings peer) {
     for (ShardReadings shard : peer.shards()) {
-      Labels labels = Labels.of("shard", Integer.toString(shard.shard()));
+      Labels labels = labelsOf(shard.shard());
       shards.put(labels, shard);
       shard.lanes().forEach(lane -> lanes.put(labels.add("lane", lane.lane()), lane));
     }
-    addView(Map.of(Labels.EMPTY, peer));
+    addPeer(Map.of(Labels.EMPTY, peer));
+    // A peer with no view knows nothing of the pool, which is not the same as an empty pool.
+    if (!peer.pool().equals(PeerReadings.Pool.UNKNOWN)) {
+      addView(Map.of(Labels.EMPTY, peer));
+    }
+    addPlacement(peer.pool().leaves());
     addShards();
     addTasks();
     addLanes();
@@ -50,15 +56,34 @@ final class PoolMetrics {
     return new PoolMetrics(peer).metrics;
   }
 
-  private void addView(Map<Labels, PeerReadings> peer) {
+  private void addPeer(Map<Labels, PeerReadings> peer) {
     gauge("allot_ready", "1 if this peer is a caught-up member.", peer, p -> flag(p.ready()));
     gauge("allot_waiting_for", "Things that status lists as stuck.", peer, p -> p.waitingFor());
+  }
+
+  private void addView(Map<Labels, PeerReadings> peer) {
     gauge("allot_epoch", "The epoch of this peer's view.", peer, p -> (double) p.pool().epoch());
     gauge("allot_peers", "Members of the pool.", peer, p -> p.pool().peers());
     gauge("allot_suspect_peers", "Members that are silent.", peer, p -> p.pool().suspects());
     gauge("allot_slots", "Slots of all members.", peer, p -> p.pool().slots());
     gauge("allot_shards", "Shards of the task store.", peer, p -> p.pool().shards());
     gauge("allot_minted_slot_seconds", "All minted.", peer, p -> seconds(p.pool().mintedMs()));
+  }
+
+  /** Lets a query tell whether a sum over a lane's shards has them all. */
+  private void addPlacement(List<Lane> leaves) {
+    Map<Labels, Lane> placed = new LinkedHashMap<>();
+    for (Lane leaf : leaves) {
+      leaf.shards().stream()
+          .map(PoolMetrics::labelsOf)
+          .filter(shards::containsKey)
+          .forEach(shard -> placed.put(shard.add("lane", leaf.path()), leaf));
+    }
+    gauge("allot_lane_shards", "How many shards hold the lane.", placed, l -> l.shards().size());
+  }
+
+  private static Labels labelsOf(int shard) {
+    return Labels.of("shard", Integer.toString(shard));
   }
 
   private void addShards() {

@@ -10,8 +10,11 @@ const UNITS = [
   { ms: 1000, name: "s" },
 ];
 
-/** @param {number} value */
+/** @param {number} value NaN if it could not be reached, as is any sum that includes it */
 export function amount(value) {
+  if (Number.isNaN(value)) {
+    return "unknown";
+  }
   return (Math.abs(value) < 100 ? FINE : WHOLE).format(value);
 }
 

@@ -75,9 +75,13 @@ export function problems(status, failures) {
 }
 
 /** @param {Status} status */
-export function summary({ lanes, shards, slots, peers, epoch }) {
-  const running = sum(lanes.map((lane) => lane.running));
-  const backlogged = lanes.filter((lane) => lane.waiting > 0);
+export function summary({ lanes, shards, slots, slots_in_use: running = NaN, peers, epoch }) {
+  if (peers === 0) {
+    return note("This peer is not in a pool now, so it has no figures. Open another peer's page.");
+  }
+  const backlogs = lanes.map((lane) => lane.waiting ?? NaN);
+  const unknown = backlogs.filter(Number.isNaN).length;
+  const among = `of ${counted(lanes.length, "lane")}`;
   const down = shards.filter((shard) => !shard.serving).length;
   return html(
     "div",
@@ -85,12 +89,14 @@ export function summary({ lanes, shards, slots, peers, epoch }) {
     tile(
       "Slots in use",
       amount(running),
-      `${percent(running, slots)} of the pool's ${amount(slots)}`,
+      `${Number.isNaN(running) ? "" : percent(running, slots)} of the pool's ${amount(slots)}`,
     ),
     tile(
       "Backlog",
-      amount(sum(backlogged.map((lane) => lane.waiting))),
-      `tasks wait, in ${amount(backlogged.length)} of ${counted(lanes.length, "lane")}`,
+      amount(sum(backlogs)),
+      unknown > 0
+        ? `${amount(unknown)} ${among} out of reach`
+        : `tasks wait, in ${amount(backlogs.filter((waiting) => waiting > 0).length)} ${among}`,
     ),
     tile("Peers", amount(peers), `at epoch ${amount(epoch)}`),
     tile(

@@ -31,7 +31,7 @@ export function laneColumns(charted, period) {
       title: "Now",
       hint: "The bar is slots in use; the mark is slots due",
       class: "drawing",
-      cell: ({ lane }) => tinted(lane, gauge(lane.running, lane.due)),
+      cell: ({ lane }) => Number.isNaN(lane.running) ? "" : tinted(lane, gauge(lane.running, lane.due)),
     },
     { title: "Running", class: "number", cell: ({ lane }) => amount(lane.running) },
     { title: "Due", class: "number", cell: ({ lane }) => amount(lane.due) },
@@ -70,6 +70,9 @@ function nameCell({ lane, depth, open, name }) {
 
 /** @param {Row} row */
 function shareCell({ lane }) {
+  if (lane.partial) {
+    return "unknown";
+  }
   const text = percent(sum(lane.history.received), sum(lane.history.due));
   return html("span", { class: receivedOfDue(lane) < 0.95 && "warn" }, text);
 }

@@ -5,11 +5,12 @@ import { sum } from "./format.js";
 /** @import {LaneNode, Lanes, LaneWaits, Status, Usage, Waits} from "./types.js" */
 
 /**
- * @typedef {object} Load
+ * @typedef {object} Load The present figures are NaN while a shard is out of reach.
  * @property {number} running
  * @property {number} due
  * @property {number} waiting
  * @property {{received: number[], due: number[]}} history mean slots in each step
+ * @property {boolean} partial the history lacks a shard
  */
 
 /**
@@ -71,10 +72,10 @@ function leafLoads(status, usage) {
   /** @param {number[]} stepsMs */
   const slots = (stepsMs = none) => stepsMs.map((ms) => ms / (usage?.step_ms ?? 1));
   return new Map(
-    status.lanes.map(({ lane, running, due, waiting }) => {
+    status.lanes.map(({ lane, running = NaN, due = NaN, waiting = NaN }) => {
       const used = usageOf.get(lane);
       const history = { received: slots(used?.received_ms), due: slots(used?.due_ms) };
-      return [lane, { running, due, waiting, history }];
+      return [lane, { running, due, waiting, history, partial: used?.partial ?? false }];
     }),
   );
 }
@@ -94,6 +95,7 @@ export function total(loads) {
     due: sum(loads.map((load) => load.due)),
     waiting: sum(loads.map((load) => load.waiting)),
     history: { received: steps("received"), due: steps("due") },
+    partial: loads.some((load) => load.partial),
   };
 }
 

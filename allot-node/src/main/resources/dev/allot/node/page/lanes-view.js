@@ -91,7 +91,9 @@ export class LanesView {
    */
   #rows(roots) {
     const filter = this.settings["lane-filter"].trim();
-    const rank = ORDERS[this.settings["lane-order"]];
+    const order = ORDERS[this.settings["lane-order"]];
+    /** @param {Lane} lane an unknown figure may be the largest, so it comes first */
+    const rank = (lane) => (Number.isNaN(order(lane)) ? Number.MAX_VALUE : order(lane));
     /** @param {Lane[]} lanes */
     const sorted = (lanes) => lanes.toSorted((one, other) => rank(other) - rank(one));
     const all = everyLane(roots);

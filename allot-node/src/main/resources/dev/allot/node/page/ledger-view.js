@@ -55,13 +55,26 @@ function balance(ledger) {
   ];
   return card(
     "Balance",
-    [restMs >= 0 ? badge("within what was minted", "up") : badge("more than was minted", "bad")],
+    [verdict(ledger, restMs)],
     html("p", { class: "lead" }, `${slotTime(ledger.minted_ms)} minted`),
     splitBar(parts, Math.max(ledger.minted_ms, ledger.spent_ms + ledger.held_ms)),
     legend(parts.map((part) => ({ ...part, name: `${amount(part.value / 1000)} ${part.name}` }))),
     restMs < 0 && note(`Spent plus held is ${amount(-restMs)} slot-ms too much.`),
     leftOut(ledger.unreachable_shards),
   );
+}
+
+/**
+ * @param {Ledger} ledger
+ * @param {number} restMs
+ */
+function verdict(ledger, restMs) {
+  if (restMs < 0) {
+    return badge("more than was minted", "bad");
+  }
+  return ledger.unreachable_shards.length > 0
+    ? badge("not a full audit", "suspect")
+    : badge("within what was minted", "up");
 }
 
 /**

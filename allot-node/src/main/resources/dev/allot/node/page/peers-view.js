@@ -35,8 +35,8 @@ export class PeersView {
         byAddress(one.address, other.address),
     );
     const matches = matcher(this.settings["peer-filter"]);
-    const found = peers.filter(({ id, address, state, zone, labels }) =>
-      [id, address, state, zone, ...labels].some(matches),
+    const found = peers.filter(({ id, host = "", address, state, zone, labels }) =>
+      [id, host, address, state, zone, ...labels].some(matches),
     );
     const states = STATES.toReversed().map((state) => ({
       name: `${amount(peers.filter((peer) => peer.state === state).length)} ${state}`,
@@ -105,6 +105,7 @@ function shards(all, peers) {
  */
 function columns(all) {
   return [
+    { title: "Host", cell: (peer) => peer.host ?? "" },
     { title: "Address", cell: (peer) => peer.address },
     { title: "State", cell: (peer) => badge(peer.state) },
     { title: "Id", cell: (peer) => html("code", {}, peer.id) },

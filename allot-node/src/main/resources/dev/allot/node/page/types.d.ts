@@ -23,7 +23,8 @@ export interface Status {
   epoch: number;
   peers: number;
   slots: number;
-  lanes: { lane: string; running: number; waiting: number; due: number }[];
+  slots_in_use?: number;
+  lanes: { lane: string; running?: number; waiting?: number; due?: number }[];
   shards: Shard[];
   waiting_for: string[];
 }
@@ -31,7 +32,7 @@ export interface Status {
 export interface Usage {
   from_ms: number;
   step_ms: number;
-  lanes: { lane: string; due_ms: number[]; received_ms: number[] }[];
+  lanes: { lane: string; due_ms: number[]; received_ms: number[]; partial?: boolean }[];
   unreachable_shards: number[];
 }
 
@@ -50,6 +51,8 @@ export interface Waits {
 export interface Peer {
   id: string;
   address: string;
+  host?: string;
+  url?: string;
   slots: number;
   state: string;
   labels: string[];

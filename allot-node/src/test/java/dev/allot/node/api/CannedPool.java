@@ -129,7 +129,7 @@ final class CannedPool implements PoolApi {
 
   @Override
   public void status(Reply<PoolStatus> reply) {
-    var lanes = List.of(new PoolStatus.Lane("a/b", 4, 5, 2.5));
+    var lanes = List.of(new PoolStatus.Lane("a/b", 4L, 5L, 2.5));
     var shards = List.of(new PoolStatus.Shard(0, List.of("p"), true));
     reply.ok(new PoolStatus("p", true, 7, 1, 8, lanes, shards, List.of()));
   }

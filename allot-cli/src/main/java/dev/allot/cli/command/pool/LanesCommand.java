@@ -24,21 +24,26 @@ public final class LanesCommand extends ReportCommand<Lanes> {
   @Override
   protected void print(Lanes lanes, AllotClient client) {
     NavigableMap<String, PoolStatus.Lane> loads = new TreeMap<>();
-    client.status().lanes().forEach(load -> loads.put(load.lane() + "/", load));
+    PoolStatus status = client.status();
+    status.lanes().forEach(load -> loads.put(load.lane() + "/", load));
     var table = new Table("LANE", ">WEIGHT", ">SHARE", ">CAP", ">DUE", ">RUNNING", ">WAITING", "");
     for (LaneShares.Share share : LaneShares.of(lanes).values()) {
       // '0' is the character after '/'.
       var leaves = loads.subMap(share.path() + "/", share.path() + "0").values();
+      var sum = status.peers() == 0 ? PoolStatus.Lane.unknown(share.path()) : PoolStatus.Lane.sum(share.path(), leaves);
       table.add(
           share.path(),
           Text.weight(share.node().weight()),
           Text.percent(share.fraction()),
           share.node().cap(),
-          Text.decimal(leaves.stream().mapToDouble(PoolStatus.Lane::due).sum()),
-          Text.count(leaves.stream().mapToLong(PoolStatus.Lane::running).sum()),
-          Text.count(leaves.stream().mapToLong(PoolStatus.Lane::waiting).sum()),
+          Text.orUnknown(sum.due(), Text::decimal),
+          Text.orUnknown(sum.running(), Text::count),
+          Text.orUnknown(sum.waiting(), Text::count),
           share.isPaused() ? "paused" : "");
     }
     table.print(out());
+    if (!status.unreachableShards().isEmpty()) {
+      err().println(Text.leftOut(status.unreachableShards()));
+    }
   }
 }

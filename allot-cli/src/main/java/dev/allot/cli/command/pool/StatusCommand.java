@@ -1,5 +1,7 @@
 package dev.allot.cli.command.pool;
 
+import java.util.List;
+import dev.allot.api.Outage;
 import dev.allot.api.PoolStatus;
 import dev.allot.cli.command.OperatorKey;
 import dev.allot.cli.command.ReportCommand;
@@ -28,33 +30,45 @@ public final class StatusCommand extends ReportCommand<PoolStatus> {
 
   @Override
   protected void print(PoolStatus status, AllotClient client) {
-    long running = status.lanes().stream().mapToLong(PoolStatus.Lane::running).sum();
-    long waiting = status.lanes().stream().mapToLong(PoolStatus.Lane::waiting).sum();
-    long serving = status.shards().stream().filter(PoolStatus.Shard::serving).count();
     var summary = Table.ofFields();
     summary.add("asked", status.peer() + (status.ready() ? ", ready" : ", not ready"));
     if (status.peers() > 0) {
-      summary.add("pool", Text.count(status.peers(), "peer") + ", epoch " + status.epoch());
-      summary.add("slots", Text.count(running) + " of " + Text.count(status.slots()) + " in use");
-      summary.add("backlog", Text.count(waiting, "task"));
-      summary.add("shards", serving + " of " + status.shards().size() + " serving");
+      summarize(status, summary);
     }
     status.waitingFor().forEach(sentence -> summary.add("stuck", sentence));
     summary.print(out());
 
-    if (running + waiting > 0) {
+    List<PoolStatus.Lane> busy = status.lanes().stream().filter(lane -> !lane.surelyIdle()).toList();
+    if (!busy.isEmpty()) {
       var lanes = new Table("LANE", ">DUE", ">RUNNING", ">WAITING");
-      status.lanes().stream()
-          .filter(lane -> lane.running() + lane.waiting() > 0)
-          .forEach(
-              lane ->
-                  lanes.add(
-                      lane.lane(),
-                      Text.decimal(lane.due()),
-                      Text.count(lane.running()),
-                      Text.count(lane.waiting())));
+      for (PoolStatus.Lane lane : busy) {
+        lanes.add(
+            lane.lane(),
+            Text.orUnknown(lane.due(), Text::decimal),
+            Text.orUnknown(lane.running(), Text::count),
+            Text.orUnknown(lane.waiting(), Text::count));
+      }
       out().println();
       lanes.print(out());
+    }
+  }
+
+  private static void summarize(PoolStatus status, Table summary) {
+    Long waiting = PoolStatus.Lane.sum("", status.lanes()).waiting();
+    List<Integer> unreachable = status.unreachableShards();
+    int shards = status.shards().size();
+    summary.add("pool", Text.count(status.peers(), "peer") + ", epoch " + status.epoch());
+    summary.add(
+        "slots",
+        Text.orUnknown(status.slotsInUse(), Text::count) + " of " + Text.count(status.slots()) + " in use");
+    summary.add("backlog", Text.orUnknown(waiting, tasks -> Text.count(tasks, "task")));
+    summary.add("shards", (shards - unreachable.size()) + " of " + shards + " serving");
+    if (!unreachable.isEmpty()) {
+      summary.add(
+          "note",
+          "Tasks are kept but cannot be counted or started where "
+              + Outage.describe(unreachable)
+              + ". After a crash this passes in seconds. If it lasts, start the peers that are down.");
     }
   }
 }
