@@ -3,6 +3,12 @@ info:
   title: allot
   version: "1"
   description: Any peer answers any call. docs/http.md explains tokens, TLS, limits and retries.
+servers:
+  - url: "{scheme}://{peer}"
+    description: Any peer's URL, as `allot peers` shows it.
+    variables:
+      scheme: {enum: [https, http], default: http, description: Only a loopback address serves http.}
+      peer: {default: "127.0.0.1:8001"}
 security:
   - bearer: []
 paths:
@@ -212,6 +218,39 @@ paths:
           content:
             application/json:
               schema: {$ref: "#/components/schemas/Peers"}
+        default: {$ref: "#/components/responses/Failure"}
+  /v1/targets:
+    get:
+      operationId: targets
+      summary: The peers, for the HTTP service discovery of Prometheus.
+      responses:
+        "200":
+          description: One group for each peer.
+          content:
+            application/json:
+              schema:
+                type: array
+                items:
+                  type: object
+                  required: [targets, labels]
+                  properties:
+                    targets: {type: array, items: {type: string}}
+                    labels: {type: object, additionalProperties: {type: string}}
+        default: {$ref: "#/components/responses/Failure"}
+  /v1/keys:
+    get:
+      operationId: keys
+      summary: The pool keys that the answering peer accepts. It uses the first.
+      responses:
+        "200":
+          description: The keys' ids, which are not secret.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [keys]
+                properties:
+                  keys: {type: array, items: {type: string}}
         default: {$ref: "#/components/responses/Failure"}
   /v1/ledger:
     get:
@@ -592,7 +631,9 @@ components:
       required: [id, address, slots, state]
       properties:
         id: {type: string, description: Names one incarnation.}
-        address: {type: string}
+        address: {type: string, description: Where it listens for other peers.}
+        host: {type: string, description: Its machine's name.}
+        url: {type: string, description: Where it serves clients.}
         slots: {type: integer}
         state: {enum: [up, suspect, draining]}
         labels: {type: array, items: {type: string}}
@@ -632,12 +673,14 @@ components:
         epoch: {type: integer}
         peers: {type: integer}
         slots: {type: integer}
+        slots_in_use: {type: integer, description: "By all lanes, whatever the token. Left out if any lane's load is unknown."}
         lanes: {type: array, items: {$ref: "#/components/schemas/PoolStatus.Lane"}}
         shards: {type: array, items: {$ref: "#/components/schemas/PoolStatus.Shard"}}
         waiting_for: {type: array, items: {type: string}, description: "What is stuck, and why."}
     PoolStatus.Lane:
       type: object
-      required: [lane, running, waiting, due]
+      description: While one of the lane's shards is out of reach, its figures are unknown and left out.
+      required: [lane]
       properties:
         lane: {type: string}
         running: {type: integer, description: Slots in use.}
@@ -713,4 +756,5 @@ components:
       properties:
         lane: {type: string}
         due_ms: {type: array, items: {type: integer}, description: Slot-milliseconds in each step.}
+        partial: {type: boolean, description: "One of its shards did not answer, so the true figures may be higher."}
         received_ms: {type: array, items: {type: integer}}

@@ -45,6 +45,7 @@ export const LARGE_POOL = {
     epoch: 9000,
     peers: members.length,
     slots: 8 * members.length,
+    slots_in_use: leaves.reduce((slots, lane) => slots + lane.running, 0),
     lanes: leaves,
     shards: upTo(64).map((shard) => ({
       shard,

@@ -195,6 +195,18 @@ test("of 1,000 lanes, the one that is behind is easy to find", async (t) => {
   assert.equal(await page.evaluate(() => document.documentElement.scrollWidth), 390);
 });
 
+test("a backlog that is out of reach reads unknown, as does every sum over it", async (t) => {
+  const page = await visitLargePool(t);
+  const lanes = [{ lane: "team-0/lane-0" }, ...LARGE_POOL.status.lanes.slice(1)];
+  const json = { ...LARGE_POOL.status, slots_in_use: undefined, lanes };
+  await page.route("**/v1/status", (route) => route.fulfill({ json }));
+  await see(page, "1 of 1,000 lanes out of reach");
+  assert.equal(await page.locator(".tiles").getByText("unknown").count(), 2);
+  assert.equal(await row(page, "team-0").getByText("unknown").count(), 3);
+  assert.equal(await row(page, "team-1").getByText("unknown").count(), 0);
+  await photograph(page, "unknown");
+});
+
 test("of 4,000 peers, those in trouble come first", async (t) => {
   const page = await visitLargePool(t);
   await page.getByRole("link", { name: "Peers" }).click();

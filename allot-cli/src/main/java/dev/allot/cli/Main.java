@@ -18,6 +18,7 @@ import dev.allot.cli.command.operate.CertCommand;
 import dev.allot.cli.command.operate.DrainCommand;
 import dev.allot.cli.command.operate.InitCommand;
 import dev.allot.cli.command.operate.KeygenCommand;
+import dev.allot.cli.command.operate.KeysCommand;
 import dev.allot.cli.command.operate.PeerCommand;
 import dev.allot.cli.command.operate.RecoverCommand;
 import dev.allot.cli.command.operate.TokenCommand;
@@ -74,6 +75,7 @@ public final class Main implements Host, Runnable {
           LedgerCommand.class,
           TokenCommand.class,
           KeygenCommand.class,
+          KeysCommand.class,
           CertCommand.class,
           PeerCommand.class,
           InitCommand.class,

@@ -65,6 +65,28 @@ class UsageTest {
     return new Shell(home).write("workload.json", json.replace("LANE", lane));
   }
 
+  /** The systemd unit starts a peer again after any other status. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          --listen 0.0.0.0:1                                | --advertise
+          --listen 127.0.0.1:2                              | different ports
+          --listen 127.0.0.1:1 --task-user batch/=games     | batch/
+          --listen 127.0.0.1:1 --http-name https://a        | not a name or an address
+          --listen 127.0.0.1:1 --advertise a/b:1            | not HOST:PORT
+          --listen 127.0.0.1:1                              | cannot read the pool key
+          """)
+  void aMistakeInAPeersOptionsEndsWithStatus2(String options, String cause) {
+    String common = "peer --http 127.0.0.1:2 --join 127.0.0.1:1 ";
+    Shell.Outcome outcome =
+        new Shell(home).run(common + options, "--key=" + home.resolve("key"), "--data=" + home);
+
+    assertThat(outcome.exitCode()).isEqualTo(2);
+    assertThat(outcome.err()).contains(cause);
+  }
+
   @Test
   void helpOnHelpIsTheHelp() {
     assertThat(new Shell(home).ok("help help")).startsWith("Usage: allot");

@@ -181,7 +181,7 @@ final class Failover {
     }
     if (cause instanceof SSLHandshakeException
         && cause.getCause() instanceof CertificateException) {
-      return "its certificate is not trusted for that name. Use the host of a peer's --http, and in ALLOT_CA what `allot cert` prints for this pool's key";
+      return "its certificate is not trusted for that name. Use a URL that `allot peers` shows, or add the name to the peer's --http-name. ALLOT_CA must hold what `allot cert` prints for the pool's present key";
     }
     return String.valueOf(failure.getMessage());
   }

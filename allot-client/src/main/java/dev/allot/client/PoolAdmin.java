@@ -10,6 +10,8 @@ import org.jspecify.annotations.Nullable;
 public final class PoolAdmin {
   private record Tokens(List<Token> tokens) {}
 
+  private record Keys(List<String> keys) {}
+
   private final Failover failover;
 
   PoolAdmin(Failover failover) {
@@ -45,6 +47,11 @@ public final class PoolAdmin {
     Map<String, Object> body =
         shard == null ? Map.of("confirm", confirm) : Map.of("shard", shard, "confirm", confirm);
     return failover.send(Call.post("/v1/recover", body)).body().path("message").asText();
+  }
+
+  /** The ids of the pool keys that the answering peer accepts. It uses the first. */
+  public List<String> keys() {
+    return failover.send(Call.get("/v1/keys")).as(Keys.class).keys();
   }
 
   /**

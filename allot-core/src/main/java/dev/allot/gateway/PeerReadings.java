@@ -13,7 +13,14 @@ import java.util.List;
  */
 public record PeerReadings(boolean ready, int waitingFor, Pool pool, List<ShardReadings> shards) {
   /** The pool in this peer's view. */
-  public record Pool(long epoch, int peers, int suspects, int slots, int shards, long mintedMs, List<Lane> leaves) {
+  public record Pool(
+      long epoch,
+      int peers,
+      int suspects,
+      int slots,
+      int shards,
+      long mintedMs,
+      List<Lane> leaves) {
     /** For a peer that has no view. */
     public static final Pool UNKNOWN = new Pool(0, 0, 0, 0, 0, 0, List.of());
 
@@ -26,7 +33,8 @@ public record PeerReadings(boolean ready, int waitingFor, Pool pool, List<ShardR
           (int) suspects,
           view.slots(),
           view.shards().count(),
-          view.charter().mint().mintedMs().stream().mapToLong(Long::longValue).sum(), view.charter().lanes().leavesWithin(""));
+          view.charter().mint().mintedMs().stream().mapToLong(Long::longValue).sum(),
+          view.charter().lanes().leavesWithin(""));
     }
   }
 }

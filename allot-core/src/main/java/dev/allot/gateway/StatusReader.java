@@ -1,9 +1,5 @@
 package dev.allot.gateway;
 
-import java.util.Map;
-import java.util.Set;
-import java.util.LinkedHashMap;
-import dev.allot.lane.Lane;
 import dev.allot.api.Peers;
 import dev.allot.api.PoolStatus;
 import dev.allot.api.Reply;
@@ -11,11 +7,15 @@ import dev.allot.calls.CallMessage;
 import dev.allot.calls.Caller;
 import dev.allot.calls.Response;
 import dev.allot.env.PeerId;
+import dev.allot.lane.Lane;
 import dev.allot.routing.Router;
 import dev.allot.view.View;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
 
 /** Describes the pool from this peer's view, and from the load that its home owner has heard. */
 public final class StatusReader {
@@ -63,7 +63,8 @@ public final class StatusReader {
       View view, List<PoolStatus.Lane> heard, Set<Integer> serving) {
     Map<String, PoolStatus.Lane> byPath = new LinkedHashMap<>();
     for (PoolStatus.Lane load : heard) {
-      byPath.merge(load.lane(), load, (one, other) -> PoolStatus.Lane.sum(one.lane(), List.of(one, other)));
+      byPath.merge(
+          load.lane(), load, (one, other) -> PoolStatus.Lane.sum(one.lane(), List.of(one, other)));
     }
     for (Lane leaf : view.charter().lanes().leavesWithin("")) {
       if (!serving.containsAll(leaf.shards())) {
@@ -94,7 +95,9 @@ public final class StatusReader {
                         peer.slots(),
                         peer.state().name().toLowerCase(Locale.ROOT),
                         peer.labels(),
-                        peer.zone()))
+                        peer.zone(),
+                        peer.host(),
+                        peer.url()))
             .toList();
     return new Peers(view.epoch(), peers);
   }

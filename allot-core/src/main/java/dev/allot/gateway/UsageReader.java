@@ -1,6 +1,5 @@
 package dev.allot.gateway;
 
-import java.util.Collections;
 import com.google.common.primitives.Longs;
 import dev.allot.api.ApiException;
 import dev.allot.api.Reply;
@@ -15,6 +14,7 @@ import dev.allot.routing.Router;
 import dev.allot.shard.LaneUsage;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -57,7 +57,8 @@ final class UsageReader {
         .inTurn(
             loop,
             questions(tree, times),
-            unreachable -> reply.ok(new Usage(fromMs, stepMs, sums.lanes(unreachable), unreachable)));
+            unreachable ->
+                reply.ok(new Usage(fromMs, stepMs, sums.lanes(unreachable), unreachable)));
   }
 
   private static List<Gather.Question> questions(LaneTree tree, List<Long> times) {
@@ -102,7 +103,8 @@ final class UsageReader {
 
     private Usage.Lane report(Lane lane, boolean partial) {
       LaneUsage sum = sumOf(lane.id());
-      return new Usage.Lane(lane.path(), Longs.asList(sum.dueMs()), Longs.asList(sum.serviceMs()), partial);
+      return new Usage.Lane(
+          lane.path(), Longs.asList(sum.dueMs()), Longs.asList(sum.serviceMs()), partial);
     }
 
     private LaneUsage sumOf(int lane) {

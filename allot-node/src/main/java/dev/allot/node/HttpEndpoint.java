@@ -6,8 +6,6 @@ import io.netty.util.NetUtil;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.NetworkInterface;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -17,13 +15,14 @@ import java.util.List;
  * @param hosts the names and addresses that its certificate holds; the first stands in its URL
  */
 record HttpEndpoint(boolean secure, List<String> hosts, int port) {
-  static HttpEndpoint of(Address http, List<String> names, String advertisedHost)
-      throws IOException {
+  static HttpEndpoint of(NodeConfig config, String machine) throws IOException {
+    Address http = config.http();
+    String advertisedHost = config.advertised().host();
     InetAddress bound = Sockets.resolve(http).getAddress();
     if (bound.isLoopbackAddress()) {
       return new HttpEndpoint(false, List.of(http.host()), http.port());
     }
-    List<String> hosts = new ArrayList<>(names);
+    List<String> hosts = new ArrayList<>(config.httpNames());
     if (bound.isAnyLocalAddress()) {
       hosts.addAll(List.of(advertisedHost, http.host(), "localhost"));
       NetworkInterface.networkInterfaces()
@@ -32,7 +31,7 @@ record HttpEndpoint(boolean secure, List<String> hosts, int port) {
     } else {
       hosts.addAll(List.of(http.host(), advertisedHost, NetUtil.toAddressString(bound)));
     }
-    hosts.add(Files.readString(Path.of("/proc/sys/kernel/hostname")).strip());
+    hosts.add(machine);
     return new HttpEndpoint(true, hosts, http.port());
   }
 

@@ -22,6 +22,8 @@ import dev.allot.node.tls.PeerTls;
 import dev.allot.peer.Peer;
 import dev.allot.peer.Wire;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -84,10 +86,11 @@ public final class Node implements AutoCloseable {
   private Departure start(
       NodeConfig config, UnaryOperator<Environment> faults, Consumer<Throwable> crash)
       throws IOException {
-    PeerConfig peerConfig = config.peerConfig();
     config.checkAddresses();
     KeyFile keys = own(new KeyFile(config.key(), log));
-    var endpoint = HttpEndpoint.of(config.http(), config.httpNames(), peerConfig.listen().host());
+    String machine = machineName();
+    var endpoint = HttpEndpoint.of(config, machine);
+    PeerConfig peerConfig = config.peerConfig(machine, endpoint.url());
     DataFolder data = own(DataFolder.open(config.data(), log));
     NettyLoop loop = own(new NettyLoop(crash));
     var network =
@@ -138,6 +141,11 @@ public final class Node implements AutoCloseable {
       runner.prepare();
     }
     return leaving;
+  }
+
+  /** The host name, with no look-up that could block. */
+  public static String machineName() throws IOException {
+    return Files.readString(Path.of("/proc/sys/kernel/hostname")).strip();
   }
 
   private static Peer startPeer(PeerConfig config, Environment world, TlsNetwork network) {

@@ -7,8 +7,6 @@ import dev.allot.env.Address;
 import dev.allot.env.PeerConfig;
 import dev.allot.node.exec.ExecConfig;
 import dev.allot.node.exec.TaskUsers;
-import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -46,10 +44,11 @@ public record NodeConfig(
     @Nullable Path recordRuns) {
 
   void checkAddresses() throws MisconfiguredException {
-    Address self = requireNonNullElse(advertise, listen);
-    if (isWildcard(self)) {
+    if (isWildcard(advertised())) {
       throw new MisconfiguredException(
-          "other peers cannot dial " + self + "; name this machine with --advertise HOST:PORT");
+          "other peers cannot dial "
+              + advertised()
+              + "; name this machine with --advertise HOST:PORT");
     }
     if (listen.port() == http.port()
         && (listen.host().equals(http.host()) || isWildcard(listen) || isWildcard(http))) {
@@ -67,9 +66,11 @@ public record NodeConfig(
     return new ExecConfig(data.resolve("tasks"), hidden, slots, isolate, taskUsers);
   }
 
-  PeerConfig peerConfig() throws IOException {
-    String host = Files.readString(Path.of("/proc/sys/kernel/hostname")).strip();
-    return new PeerConfig(
-        requireNonNullElse(advertise, listen), join, slots, labels, zone, host, "");
+  Address advertised() {
+    return requireNonNullElse(advertise, listen);
+  }
+
+  PeerConfig peerConfig(String host, String url) {
+    return new PeerConfig(advertised(), join, slots, labels, zone, host, url);
   }
 }

@@ -1,9 +1,11 @@
 package dev.allot.cli.command;
 
+import dev.allot.api.Peers;
 import dev.allot.bench.pool.LocalPool;
 import dev.allot.cli.input.UserFiles;
 import dev.allot.client.AllotClient;
 import dev.allot.client.ClientConfig;
+import dev.allot.node.Node;
 import dev.allot.node.PoolKey;
 import java.io.IOException;
 import java.net.URI;
@@ -39,6 +41,24 @@ public final class Connection {
   public AllotClient open(Host host, @Nullable Path keyFile) throws IOException {
     try {
       return new AllotClient(config(host, keyFile));
+    } catch (IllegalArgumentException e) {
+      throw new CommandException(String.valueOf(e.getMessage()));
+    }
+  }
+
+  /** Calls that one peer and no other, with the credentials that the pool would get. */
+  public AllotClient openAt(Peers.Peer peer, Host host, @Nullable Path keyFile) throws IOException {
+    boolean outOfReach =
+        peer.url().startsWith("http://") && !peer.host().equals(Node.machineName());
+    if (outOfReach || peer.url().isEmpty()) {
+      throw new CommandException(
+          "that peer serves clients on its own machine only; run this on " + peer.host());
+    }
+    try {
+      ClientConfig pool = config(host, keyFile);
+      return new AllotClient(
+          new ClientConfig(
+              ClientConfig.parseUrls(peer.url()), pool.token(), pool.caPem(), patience));
     } catch (IllegalArgumentException e) {
       throw new CommandException(String.valueOf(e.getMessage()));
     }

@@ -9,7 +9,8 @@ import java.util.List;
 
 /** Due against received slot-time, a row for each lane and step. */
 public final class UsageText {
-  private record Row(String lane, Instant from, Instant to, long dueMs, long receivedMs, boolean partial) {}
+  private record Row(
+      String lane, Instant from, Instant to, long dueMs, long receivedMs, boolean partial) {}
 
   private UsageText() {}
 
@@ -31,7 +32,10 @@ public final class UsageText {
     table.print(out);
   }
 
-  /** An unknown figure is an empty cell. No cell needs quoting: a lane's name holds no comma or quote, and cannot start a formula. */
+  /**
+   * An unknown figure is an empty cell. No cell needs quoting: a lane's name holds no comma or
+   * quote, and cannot start a formula.
+   */
   public static void printCsv(Usage usage, PrintWriter out) {
     out.println("lane,from,to,due_ms,received_ms");
     for (Row row : rows(usage)) {
@@ -57,7 +61,8 @@ public final class UsageText {
                 from,
                 from.plusMillis(usage.stepMs()),
                 lane.dueMs().get(step),
-                lane.receivedMs().get(step), lane.partial()));
+                lane.receivedMs().get(step),
+                lane.partial()));
       }
     }
     return rows;

@@ -1,8 +1,8 @@
 package dev.allot.node.api;
 
-import dev.allot.lane.Lane;
 import com.google.common.collect.Maps;
 import dev.allot.gateway.PeerReadings;
+import dev.allot.lane.Lane;
 import dev.allot.shard.ShardReadings;
 import dev.allot.shard.WaitCounts;
 import io.prometheus.metrics.model.snapshots.ClassicHistogramBuckets;

@@ -46,6 +46,7 @@ final class PoolRoutes {
         Route.put("/v1/lanes", Access.ADMIN, PoolRoutes::setLanes),
         Route.post("/v1/lanes/preview", Access.TEAM, PoolRoutes::previewLanes),
         Route.get("/v1/peers", Access.TEAM, in -> in.pool().json(PoolApi::peers, Peers::peers)),
+        Route.get("/v1/targets", Access.TEAM, PoolRoutes::scrapeTargets),
         Route.get(
             "/v1/ledger",
             Access.TEAM,
@@ -71,6 +72,13 @@ final class PoolRoutes {
   private static CompletableFuture<Response> previewLanes(Request request) {
     Lanes lanes = lanesOf(request);
     return request.pool().<Lanes>json((api, reply) -> api.previewLanes(lanes, reply));
+  }
+
+  private static CompletableFuture<Response> scrapeTargets(Request request) {
+    return request
+        .pool()
+        .<List<ScrapeTargets.Group>>largeJson(
+            (api, reply) -> api.peers(reply.mapping(ScrapeTargets::of)));
   }
 
   private static CompletableFuture<Response> usage(Request request) {

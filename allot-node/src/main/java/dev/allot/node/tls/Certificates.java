@@ -14,8 +14,8 @@ import java.security.spec.ECGenParameterSpec;
 import java.time.Instant;
 import java.util.Collection;
 import java.util.Date;
-import java.util.List;
 import javax.security.auth.x500.X500Principal;
+import org.bouncycastle.asn1.DEROctetString;
 import org.bouncycastle.asn1.x509.BasicConstraints;
 import org.bouncycastle.asn1.x509.ExtendedKeyUsage;
 import org.bouncycastle.asn1.x509.Extension;
@@ -36,6 +36,8 @@ import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 public final class Certificates {
   private static final Instant VALID_FROM = Instant.parse("2000-01-01T00:00:00Z");
   private static final Instant VALID_UNTIL = Instant.parse("9999-12-31T23:59:59Z");
+  private static final int IPV4_BYTES = 4;
+  private static final int IPV6_BYTES = 16;
   private static final SecureRandom RANDOM = new SecureRandom();
 
   private Certificates() {}
@@ -59,9 +61,12 @@ public final class Certificates {
    */
   public static X509Certificate limitedTo(Identity authority, Collection<String> domains) {
     X509Certificate whole = authority.certificate();
-    GeneralSubtree[] permitted = subtrees(GeneralName.dNSName, domains);
+    GeneralSubtree[] permitted =
+        domains.stream()
+            .map(domain -> new GeneralSubtree(new GeneralName(GeneralName.dNSName, domain)))
+            .toArray(GeneralSubtree[]::new);
     // A kind of name that is not mentioned would be permitted.
-    GeneralSubtree[] excluded = subtrees(GeneralName.iPAddress, List.of("0.0.0.0/0", "::/0"));
+    GeneralSubtree[] excluded = {everyAddressOf(IPV4_BYTES), everyAddressOf(IPV6_BYTES)};
     var usage = new ExtendedKeyUsage(KeyPurposeId.id_kp_serverAuth);
     try {
       X509v3CertificateBuilder draft =
@@ -75,10 +80,10 @@ public final class Certificates {
     }
   }
 
-  private static GeneralSubtree[] subtrees(int kind, Collection<String> names) {
-    return names.stream()
-        .map(name -> new GeneralSubtree(new GeneralName(kind, name)))
-        .toArray(GeneralSubtree[]::new);
+  /** An address and a mask, both of zeros. */
+  private static GeneralSubtree everyAddressOf(int bytes) {
+    var range = new DEROctetString(new byte[2 * bytes]);
+    return new GeneralSubtree(new GeneralName(GeneralName.iPAddress, range));
   }
 
   /** An HTTPS server's identity for these host names and IP addresses. */

@@ -31,7 +31,8 @@ export function laneColumns(charted, period) {
       title: "Now",
       hint: "The bar is slots in use; the mark is slots due",
       class: "drawing",
-      cell: ({ lane }) => Number.isNaN(lane.running) ? "" : tinted(lane, gauge(lane.running, lane.due)),
+      cell: ({ lane }) =>
+        Number.isNaN(lane.running) ? "" : tinted(lane, gauge(lane.running, lane.due)),
     },
     { title: "Running", class: "number", cell: ({ lane }) => amount(lane.running) },
     { title: "Due", class: "number", cell: ({ lane }) => amount(lane.due) },

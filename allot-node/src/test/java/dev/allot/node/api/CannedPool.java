@@ -21,6 +21,7 @@ import dev.allot.api.Waits;
 import dev.allot.gateway.PeerReadings;
 import dev.allot.gateway.PoolApi;
 import dev.allot.gateway.TeamApi;
+import dev.allot.lane.LaneTree;
 import dev.allot.shard.ShardReadings;
 import dev.allot.shard.WaitCounts;
 import java.util.List;
@@ -42,7 +43,9 @@ final class CannedPool implements PoolApi {
           new Result(0, "hi", "p", 1, 2L, 3, 1, null),
           null);
   private static final Peers PEERS =
-      new Peers(7, List.of(new Peers.Peer("p", "127.0.0.1:1", 8, "up", List.of(), "")));
+      new Peers(
+          7,
+          List.of(new Peers.Peer("p", "127.0.0.1:1", 8, "up", List.of(), "", "h", "https://h:2")));
 
   final BlockingQueue<Object> asked = new LinkedBlockingQueue<>();
   final BlockingQueue<Reply<Task>> held = new LinkedBlockingQueue<>();
@@ -168,7 +171,8 @@ final class CannedPool implements PoolApi {
   @Override
   public void usage(long sinceMs, int steps, Reply<Usage> reply) {
     asked.add(sinceMs + " " + steps);
-    reply.ok(new Usage(0, 1, List.of(new Usage.Lane("a", List.of(2L), List.of(3L))), List.of()));
+    reply.ok(
+        new Usage(0, 1, List.of(new Usage.Lane("a", List.of(2L), List.of(3L), false)), List.of()));
   }
 
   @Override
@@ -178,13 +182,15 @@ final class CannedPool implements PoolApi {
 
   @Override
   public void readings(Reply<PeerReadings> reply) {
+    var leaves = LaneTree.of(new Lanes(Map.of("a", Lanes.Node.of(3))), 1).leavesWithin("");
     var waits =
         new WaitCounts(LongStream.generate(() -> 1).limit(WaitCounts.BUCKETS).toArray(), 1_500);
     var lane = new ShardReadings.LanePart("a/b", 4, 5, 2_500, 2_000, 1_000, waits);
     var tasks = new ShardReadings.TaskCounts(1, 9, 1, 9, 0);
     var shard = new ShardReadings(0, true, true, 7, 6_000, 0, tasks, List.of(lane));
     reply.ok(
-        new PeerReadings(true, 0, new PeerReadings.Pool(7, 1, 0, 8, 1, 7_000), List.of(shard)));
+        new PeerReadings(
+            true, 0, new PeerReadings.Pool(7, 1, 0, 8, 1, 7_000, leaves), List.of(shard)));
   }
 
   @Override

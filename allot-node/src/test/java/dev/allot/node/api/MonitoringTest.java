@@ -44,6 +44,12 @@ class MonitoringTest {
   }
 
   @Test
+  void discoveryGivesEachPeersHttpAddress() {
+    assertThat(server.get("/v1/targets").body())
+        .contains("\"targets\":[\"h:2\"]", "\"__scheme__\":\"https\"");
+  }
+
+  @Test
   void waitsKeepEverySecondBound() {
     String bucket = "allot_lane_start_wait_seconds_bucket{lane=\"a/b\",shard=\"0\",le=\"%s\"} %d";
 

@@ -30,7 +30,10 @@ public final class LanesCommand extends ReportCommand<Lanes> {
     for (LaneShares.Share share : LaneShares.of(lanes).values()) {
       // '0' is the character after '/'.
       var leaves = loads.subMap(share.path() + "/", share.path() + "0").values();
-      var sum = status.peers() == 0 ? PoolStatus.Lane.unknown(share.path()) : PoolStatus.Lane.sum(share.path(), leaves);
+      var sum =
+          status.peers() == 0
+              ? PoolStatus.Lane.unknown(share.path())
+              : PoolStatus.Lane.sum(share.path(), leaves);
       table.add(
           share.path(),
           Text.weight(share.node().weight()),

@@ -15,13 +15,15 @@ public final class PeersCommand extends ReportCommand<Peers> {
 
   @Override
   protected void print(Peers peers, AllotClient client) {
-    var table = new Table("ID", "ADDRESS", "STATE", ">SLOTS", "ZONE", "LABELS");
+    var table = new Table("ID", "ADDRESS", "STATE", ">SLOTS", "HOST", "URL", "ZONE", "LABELS");
     for (Peers.Peer peer : peers.peers()) {
       table.add(
           peer.id(),
           peer.address(),
           peer.state(),
           peer.slots(),
+          peer.host(),
+          peer.url(),
           peer.zone(),
           String.join(",", peer.labels()));
     }

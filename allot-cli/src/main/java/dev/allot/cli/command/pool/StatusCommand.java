@@ -1,6 +1,5 @@
 package dev.allot.cli.command.pool;
 
-import java.util.List;
 import dev.allot.api.Outage;
 import dev.allot.api.PoolStatus;
 import dev.allot.cli.command.OperatorKey;
@@ -9,6 +8,7 @@ import dev.allot.cli.output.Table;
 import dev.allot.cli.output.Text;
 import dev.allot.client.AllotClient;
 import java.io.IOException;
+import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
@@ -38,7 +38,8 @@ public final class StatusCommand extends ReportCommand<PoolStatus> {
     status.waitingFor().forEach(sentence -> summary.add("stuck", sentence));
     summary.print(out());
 
-    List<PoolStatus.Lane> busy = status.lanes().stream().filter(lane -> !lane.surelyIdle()).toList();
+    List<PoolStatus.Lane> busy =
+        status.lanes().stream().filter(lane -> !lane.surelyIdle()).toList();
     if (!busy.isEmpty()) {
       var lanes = new Table("LANE", ">DUE", ">RUNNING", ">WAITING");
       for (PoolStatus.Lane lane : busy) {
@@ -60,7 +61,10 @@ public final class StatusCommand extends ReportCommand<PoolStatus> {
     summary.add("pool", Text.count(status.peers(), "peer") + ", epoch " + status.epoch());
     summary.add(
         "slots",
-        Text.orUnknown(status.slotsInUse(), Text::count) + " of " + Text.count(status.slots()) + " in use");
+        Text.orUnknown(status.slotsInUse(), Text::count)
+            + " of "
+            + Text.count(status.slots())
+            + " in use");
     summary.add("backlog", Text.orUnknown(waiting, tasks -> Text.count(tasks, "task")));
     summary.add("shards", (shards - unreachable.size()) + " of " + shards + " serving");
     if (!unreachable.isEmpty()) {

@@ -1,5 +1,6 @@
 package dev.allot.cli.command.task;
 
+import dev.allot.api.Outage;
 import dev.allot.api.ResultPage;
 import dev.allot.api.Task;
 import dev.allot.cli.command.CommandException;
@@ -65,7 +66,7 @@ public final class ResultsCommand extends Subcommand {
     err().println("To carry on from here: --after=" + cursor);
     if (page.unreachableShards() != null) {
       throw new CommandException(
-          "the listing is not whole, as shards " + page.unreachableShards() + " did not answer");
+          "the listing is not whole, as " + Outage.ofShards(page.unreachableShards()));
     }
     return OK;
   }
