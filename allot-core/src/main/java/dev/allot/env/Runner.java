@@ -13,6 +13,11 @@ public interface Runner {
   /** The memory that this peer has for all tasks together. */
   long memoryMb();
 
+  /** What a sleep holds. It has no process, but in a simulation it stands in for a command. */
+  default long memoryOfSleepMb(TaskRequest request) {
+    return 0;
+  }
+
   /** Reads what this peer kept of the run that the query names, or answers null if it has none. */
   void readOutput(String taskId, OutputQuery query, Consumer<@Nullable Output> onRead);
 

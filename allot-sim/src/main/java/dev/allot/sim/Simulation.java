@@ -1,19 +1,27 @@
 package dev.allot.sim;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.allot.api.TaskRequest;
 import dev.allot.env.PeerId;
 import dev.allot.peer.Wire;
+import dev.allot.sim.pool.CpuCost;
+import dev.allot.sim.pool.MemoryUse;
 import dev.allot.sim.pool.SimulatedDriver;
 import dev.allot.sim.pool.SimulatedPool;
 import dev.allot.sim.world.Machine;
 import dev.allot.sim.world.Observer;
 import dev.allot.sim.world.World;
 import dev.allot.view.ShardTable;
+import dev.allot.workload.format.TaskStream;
 import dev.allot.workload.format.Workload;
+import dev.allot.workload.history.History;
 import dev.allot.workload.history.RunLog;
+import dev.allot.workload.history.TaskLog;
 import dev.allot.workload.judge.Judge;
 import dev.allot.workload.load.Run;
 import dev.allot.workload.report.Report;
+import dev.allot.workload.report.Violation.Promise;
 import java.util.List;
 import java.util.function.LongConsumer;
 
@@ -64,12 +72,37 @@ public final class Simulation {
 
     pool.form(workload.initialLanes(), ShardTable.USUAL_COUNT);
     Run run = new Run(workload, new SimulatedDriver(pool, workload), Run.Options.DEFAULT);
+    History history = run.history();
+    MemoryUse.install(
+        pool,
+        request -> memoryOf(request, history.tasks()),
+        excess ->
+            history
+                .findings()
+                .add(
+                    Promise.CAPACITY,
+                    "tasks used more memory than their peer has",
+                    () ->
+                        excess
+                            + " at "
+                            + History.seconds(world.nowMicros() - history.originMicros())));
+    if (workload.pool().stream().anyMatch(group -> group.cpuMsPerTask() > 0)) {
+      world.watch(new CpuCost(pool));
+    }
     run.start();
     world.afterMicros(Workload.micros(workload.warmupS()), this::meterTraffic);
     for (long second = 1; !world.runUntil(run::finished, SECOND_MS); second++) {
       progress.accept(second);
     }
-    return Judge.judge(run.history(), runs);
+    return Judge.judge(history, runs);
+  }
+
+  private MemoryUse.Profile memoryOf(TaskRequest request, TaskLog tasks) {
+    int task = tasks.numberOf(request.key());
+    TaskStream stream = workload.streams().get(tasks.stream(task));
+    int lastMb = stream.memoryMbOrDefault();
+    return new MemoryUse.Profile(
+        requireNonNullElse(stream.growsFromMb(), lastMb), lastMb, tasks.durationMs(task));
   }
 
   /** Stamps the workers' records with true time, which no clock fault moves. */

@@ -1,6 +1,7 @@
 package dev.allot.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 
 import dev.allot.workload.format.Workload;
 import dev.allot.workload.format.WorkloadFile;
@@ -27,6 +28,36 @@ class SimulationTest {
     Report report = Simulation.run(workload("every-fault"));
     assertThat(report.violations()).isEmpty();
     assertThat(report.results()).isPositive().isEqualTo(report.accepted());
+  }
+
+  private static Report runOneStream(String groupKeys, String streamKeys) {
+    String json =
+        """
+        {"seed": 1, "run_s": 12, "warmup_s": 4, "pool": [{"peers": 3, "slots": 8%s}], "lanes": {"a": 1},
+         "streams": [{"lane": "a", "duration_ms": {"fixed": 50}, %s}]}
+        """
+            .formatted(groupKeys, streamKeys);
+    Report report = Simulation.run(WorkloadFile.parse(json));
+    assertThat(report.violations()).isEmpty();
+    return report;
+  }
+
+  @Test
+  void aCommandStartsWhenItSaysSo() {
+    String trickle = "\"arrival\": {\"per_s\": 20}, \"watch_wait\": true";
+    Report sleeps = runOneStream("", trickle);
+    Report commands = runOneStream("", trickle + ", \"work\": \"compute\"");
+    assertThat(commands.figures().startWaitP50Ms() - sleeps.figures().startWaitP50Ms())
+        .as("the time that a simulated spawn takes")
+        .isCloseTo(3, within(0.5));
+  }
+
+  @Test
+  void peersFinishNoMoreTasksThanTheyHaveCpuFor() {
+    String backlog = "\"arrival\": {\"outstanding\": 100}";
+    assertThat(runOneStream("", backlog).tasksPerS()).isGreaterThan(400);
+    assertThat(runOneStream(", \"cpu_ms_per_task\": 20", backlog).tasksPerS())
+        .isBetween(50.0, 3 * 1000 / 20.0 + 5);
   }
 
   @Test

@@ -104,14 +104,20 @@ class CheckerTest {
   }
 
   private static Report runWithPauses(Bug bug) {
+    return runWithPauses(bug, true);
+  }
+
+  private static Report runWithPauses(Bug bug, boolean allowed) {
     String json =
         """
         {"seed": 1, "run_s": 110, "warmup_s": 10, "pool": [{"peers": 5, "slots": 8}],
          "lanes": {"a": 1, "b": 1},
          "streams": [
           {"lane": "a", "arrival": {"outstanding": 100}, "duration_ms": {"fixed": 4000}},
-          {"lane": "b", "arrival": {"outstanding": 100}, "duration_ms": {"fixed": 3000}}]}
-        """;
+          {"lane": "b", "arrival": {"outstanding": 100}, "duration_ms": {"fixed": 3000},
+           "suspend": %s}]}
+        """
+            .formatted(allowed);
     FakeDriver driver = new FakeDriver(WorkloadFile.parse(json), bug);
     driver.pool.pauseMicros = 1_000_000;
     return driver.runAndJudge();
@@ -135,6 +141,13 @@ class CheckerTest {
   })
   void namesABugInSuspension(Bug bug, String what) {
     assertThat(runWithPauses(bug).violations()).extracting(Violation::what).containsExactly(what);
+  }
+
+  @Test
+  void namesASuspensionThatTheTaskForbade() {
+    assertThat(runWithPauses(Bug.NONE, false).violations())
+        .extracting(Violation::what)
+        .containsExactly("a task was suspended against its wish");
   }
 
   @Test

@@ -160,6 +160,15 @@ class RunTest {
   }
 
   @Test
+  void tasksThatAreNeverSuspendedAreDueOnlyTheSureShare() {
+    Report report =
+        driver(1, BACKLOG.replace("\"a\",", "\"b\", \"suspend\": false,"), "").runAndJudge();
+
+    assertThat(report.lanes().getFirst().dueSlots()).isCloseTo(10, within(1e-6));
+    assertThat(report.figures().worstShareError()).isCloseTo(3, within(1e-6));
+  }
+
+  @Test
   void sendsEveryTaskOfABurst() {
     String bursts =
         """

@@ -9,7 +9,6 @@ import dev.allot.env.Address;
 import dev.allot.env.PeerConfig;
 import dev.allot.gateway.PoolApi;
 import dev.allot.peer.Peer;
-import dev.allot.sim.world.Commands;
 import dev.allot.sim.world.Machine;
 import dev.allot.sim.world.World;
 import dev.allot.workload.format.Workload;
@@ -33,7 +32,7 @@ public final class Host {
     this.world = world;
     this.machine = machine;
     this.group = group;
-    machine.commands().setMemoryMb(Commands.DEFAULT_SLOT_MEMORY_MB * group.slots());
+    machine.commands().setMemoryMb(group.memoryMbOrDefault());
   }
 
   public Machine machine() {

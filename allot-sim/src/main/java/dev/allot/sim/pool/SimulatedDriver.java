@@ -51,6 +51,11 @@ public final class SimulatedDriver implements Driver, Machines {
   }
 
   @Override
+  public List<String> computeCommand(long cpuMs) {
+    return List.of("compute", Double.toString(cpuMs / 1e3));
+  }
+
+  @Override
   public Machines machines() {
     return this;
   }

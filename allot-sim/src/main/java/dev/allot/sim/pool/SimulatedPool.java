@@ -14,6 +14,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 
 /** One host for each machine of a world, in the same order. */
 public final class SimulatedPool {
@@ -26,6 +27,7 @@ public final class SimulatedPool {
   private final SplittableRandom random;
   private final List<Host> hosts = new ArrayList<>();
   private final List<Host> inService = new ArrayList<>();
+  private final List<Consumer<Host>> setUps = new ArrayList<>();
 
   public SimulatedPool(World world) {
     this.world = world;
@@ -57,7 +59,14 @@ public final class SimulatedPool {
     Host host = new Host(world, world.addMachine(), group);
     hosts.add(host);
     inService.add(host);
+    setUps.forEach(setUp -> setUp.accept(host));
     return host;
+  }
+
+  /** Sets up the hosts that there are, and those yet to be added. */
+  void forEveryHost(Consumer<Host> setUp) {
+    hosts.forEach(setUp);
+    setUps.add(setUp);
   }
 
   /** Powers a host off for good. */

@@ -5,11 +5,11 @@ import java.util.function.ToLongFunction;
 
 /** How commands fare on one machine, across restarts of its process. */
 public final class Commands {
-  public static final long DEFAULT_SLOT_MEMORY_MB = 4096;
+  private static final long DEFAULT_MEMORY_MB = 4096;
   private static final long DEFAULT_USE_MB = 100;
 
   boolean launchesFail;
-  long memoryMb = DEFAULT_SLOT_MEMORY_MB;
+  long memoryMb = DEFAULT_MEMORY_MB;
   ToLongFunction<TaskRequest> useMb = _ -> DEFAULT_USE_MB;
 
   /** Sets the memory that the machine has for all tasks together. */
@@ -17,7 +17,7 @@ public final class Commands {
     this.memoryMb = memoryMb;
   }
 
-  /** Sets how much memory a run really takes. It fails if that is over its limit. */
+  /** Sets how much memory a run takes just now. A command fails if it starts over its limit. */
   public void setUseMb(ToLongFunction<TaskRequest> useMb) {
     this.useMb = useMb;
   }

@@ -3,15 +3,18 @@ package dev.allot.sim.world;
 import static java.util.Objects.requireNonNull;
 
 import dev.allot.api.OutputQuery;
+import dev.allot.api.TaskRequest;
 import dev.allot.env.Loop;
 import dev.allot.env.Runner;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Pretends to run commands. {@code sleep SECONDS} takes that long, {@code false} exits with 1, and
- * anything else succeeds at once. No output is kept.
+ * Pretends to run commands. {@code sleep SECONDS} takes that long, {@code compute SECONDS} also
+ * prints the microsecond at which it began, {@code false} exits with 1, and anything else succeeds
+ * at once. No output is kept.
  */
 final class SimulatedRunner implements Runner {
   private static final long SPAWN_MICROS = 3000;
@@ -36,19 +39,26 @@ final class SimulatedRunner implements Runner {
   private Command command(Launch launch, Consumer<Exit> onExit) {
     if (commands.launchesFail) {
       Exit fault = Exit.ofPeerFault("this peer cannot run commands", false);
-      return new Command(0, 0, 0, _ -> onExit.accept(fault));
+      return new Command(0, 0, () -> 0, false, _ -> onExit.accept(fault));
     }
-    long useMb = commands.useMb.applyAsLong(launch.request());
+    LongSupplier useMb = () -> commands.useMb.applyAsLong(launch.request());
     long limitMb = launch.memoryMb();
-    if (useMb > limitMb) {
+    if (useMb.getAsLong() > limitMb) {
       String reason = "over its memory limit of " + limitMb + " MiB";
       Exit killed = new Exit(KILLED_EXIT_CODE, "", "", reason, 0, limitMb, null, true);
-      return new Command(0, 0, limitMb, _ -> onExit.accept(killed));
+      return new Command(0, 0, () -> limitMb, false, _ -> onExit.accept(killed));
     }
     List<String> command = requireNonNull(launch.request().command());
-    long sleepMicros =
-        command.getFirst().equals("sleep") ? (long) (Double.parseDouble(command.get(1)) * 1e6) : 0;
-    return new Command(sleepMicros, command.getFirst().equals("false") ? 1 : 0, useMb, onExit);
+    String program = command.getFirst();
+    boolean computes = program.equals("compute");
+    long micros =
+        computes || program.equals("sleep") ? (long) (Double.parseDouble(command.get(1)) * 1e6) : 0;
+    return new Command(micros, program.equals("false") ? 1 : 0, useMb, computes, onExit);
+  }
+
+  @Override
+  public long memoryOfSleepMb(TaskRequest request) {
+    return commands.useMb.applyAsLong(request);
   }
 
   @Override
@@ -63,14 +73,24 @@ final class SimulatedRunner implements Runner {
 
   private final class Command implements Run {
     private final Consumer<Exit> onExit;
-    private final long useMb;
+    private final LongSupplier useMb;
+    private final long durationMicros;
+    private final boolean printsItsStart;
+    private long beganAtMicros;
     private int code;
     private long remainingMicros;
     private long thawedAtMicros;
     private Loop.@Nullable Timer exit;
     private boolean ending;
 
-    Command(long durationMicros, int code, long useMb, Consumer<Exit> onExit) {
+    Command(
+        long durationMicros,
+        int code,
+        LongSupplier useMb,
+        boolean printsItsStart,
+        Consumer<Exit> onExit) {
+      this.durationMicros = durationMicros;
+      this.printsItsStart = printsItsStart;
       this.remainingMicros = SPAWN_MICROS + durationMicros;
       this.useMb = useMb;
       this.code = code;
@@ -103,7 +123,7 @@ final class SimulatedRunner implements Runner {
 
     @Override
     public long memoryMb() {
-      return useMb;
+      return useMb.getAsLong();
     }
 
     @Override
@@ -119,13 +139,17 @@ final class SimulatedRunner implements Runner {
     public void thaw() {
       if (exit == null) {
         thawedAtMicros = loop.nowMicros();
+        if (remainingMicros > durationMicros) {
+          beganAtMicros = thawedAtMicros + remainingMicros - durationMicros;
+        }
         exit = loop.afterMicros(remainingMicros, this::end);
       }
     }
 
     private void end() {
       ending = true;
-      onExit.accept(new Exit(code, "", "", null, 0, useMb, null, true));
+      String output = printsItsStart && code == 0 ? beganAtMicros + "\n" : "";
+      onExit.accept(new Exit(code, output, "", null, 0, memoryMb(), null, true));
     }
   }
 }

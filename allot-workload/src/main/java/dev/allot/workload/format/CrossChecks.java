@@ -1,6 +1,7 @@
 package dev.allot.workload.format;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNullElse;
 
 import dev.allot.workload.format.Workload.Group;
 import java.util.Comparator;
@@ -44,13 +45,24 @@ final class CrossChecks {
           fromS <= stream.fromS(), "streams[%s] starts before a reweight creates %s", i, lane);
       checkArgument(
           pool.stream().anyMatch(group -> fits(stream, group)),
-          "streams[%s]: no peer has the slots and labels that its tasks need",
+          "streams[%s]: no peer has the slots, labels and memory that its tasks need",
+          i);
+      checkArgument(
+          pool.stream().noneMatch(group -> fits(stream, group) && exceedsItsPart(stream, group)),
+          "streams[%s].memory_mb: is over its slots' part of a peer's memory; give memory_limit_mb",
           i);
     }
   }
 
   private static boolean fits(TaskStream stream, Group group) {
-    return group.slots() >= stream.slotsOrDefault() && group.labels().containsAll(stream.needs());
+    return group.slots() >= stream.slotsOrDefault()
+        && group.labels().containsAll(stream.needs())
+        && group.memoryMbOrDefault() >= requireNonNullElse(stream.memoryLimitMb(), 0);
+  }
+
+  private static boolean exceedsItsPart(TaskStream stream, Group group) {
+    long partMb = group.memoryMbOrDefault() * stream.slotsOrDefault() / group.slots();
+    return stream.memoryLimitMb() == null && stream.memoryMbOrDefault() > partMb;
   }
 
   private static void addLanes(

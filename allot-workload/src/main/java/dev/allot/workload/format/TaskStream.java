@@ -5,11 +5,16 @@ import static java.util.Objects.requireNonNullElse;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Tasks that one client sends to one lane.
  *
+ * @param memoryMb the most that each task really uses, in a simulation
+ * @param growsFromMb what it uses at its start, if it grows evenly to {@code memoryMb} by its end
+ * @param memoryLimitMb the limit that each task declares
+ * @param suspend false if its tasks ask never to be suspended
  * @param resubmit the fraction of tasks sent a second time, with the same key, to another peer
  * @param watchWait its tasks count toward the start wait
  */
@@ -23,8 +28,26 @@ public record TaskStream(
     @Nullable Double offS,
     @Nullable Integer slots,
     List<String> needs,
+    @Nullable Work work,
+    @Nullable Integer memoryMb,
+    @Nullable Integer growsFromMb,
+    @Nullable Integer memoryLimitMb,
+    @Nullable Boolean suspend,
+    @Nullable String near,
     double resubmit,
     boolean watchWait) {
+  private static final int DEFAULT_MEMORY_MB = 100;
+
+  /** What a task does for its duration. */
+  public enum Work {
+    SLEEP,
+    COMPUTE;
+
+    @Override
+    public String toString() {
+      return name().toLowerCase(Locale.ROOT);
+    }
+  }
 
   public TaskStream {
     checkArgument(lane != null, "lane is missing");
@@ -37,11 +60,33 @@ public record TaskStream(
     checkArgument(offS == null || offS >= 0.001, "off_s must be 0.001 or more");
     checkArgument(slots == null || slots > 0, "slots must be 1 or more");
     checkArgument(resubmit >= 0 && resubmit <= 1, "resubmit must be from 0 to 1");
+    checkArgument(memoryMb == null || memoryMb >= 0, "memory_mb must not be negative");
+    int mostMb = requireNonNullElse(memoryMb, DEFAULT_MEMORY_MB);
+    checkArgument(
+        growsFromMb == null || (growsFromMb >= 0 && growsFromMb <= mostMb),
+        "grows_from_mb must be from 0 to memory_mb");
+    checkArgument(
+        memoryLimitMb == null || memoryLimitMb >= Math.max(1, mostMb),
+        "memory_limit_mb must be at least the %s MB that its tasks use",
+        mostMb);
+    checkArgument(near == null || !near.isEmpty(), "near must not be empty");
     needs = List.copyOf(requireNonNullElse(needs, List.of()));
   }
 
   public int slotsOrDefault() {
     return slots == null ? 1 : slots;
+  }
+
+  public int memoryMbOrDefault() {
+    return requireNonNullElse(memoryMb, DEFAULT_MEMORY_MB);
+  }
+
+  public boolean computes() {
+    return work == Work.COMPUTE;
+  }
+
+  public boolean maySuspend() {
+    return !Boolean.FALSE.equals(suspend);
   }
 
   /** The spans in which it submits, in order, in a run of that length. */

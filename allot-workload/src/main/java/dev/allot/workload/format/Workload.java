@@ -30,14 +30,37 @@ public record Workload(
   /** The longest window over which figures are taken, and the span of the fairness promise. */
   public static final double FULL_WINDOW_S = 600;
 
-  /** Peers that are alike. */
+  /**
+   * Peers that are alike.
+   *
+   * @param memoryMb what each simulated peer has for its tasks
+   * @param cpuMsPerTask how long a task keeps the simulated peers' own threads busy
+   */
   public record Group(
-      int peers, @JsonProperty(required = true) int slots, List<String> labels, String zone) {
+      int peers,
+      @JsonProperty(required = true) int slots,
+      List<String> labels,
+      String zone,
+      @Nullable Long memoryMb,
+      double cpuMsPerTask) {
+    private static final long DEFAULT_SLOT_MEMORY_MB = 4096;
+
     public Group {
       checkArgument(peers > 0, "peers must be 1 or more");
       checkArgument(slots >= 0, "slots must not be negative");
       labels = List.copyOf(requireNonNullElse(labels, List.of()));
       zone = requireNonNullElse(zone, "");
+      checkArgument(memoryMb == null || memoryMb > 0, "memory_mb must be 1 or more");
+      checkArgument(
+          cpuMsPerTask >= 0 && cpuMsPerTask <= 1000, "cpu_ms_per_task must be from 0 to 1,000");
+    }
+
+    public Group(int peers, int slots, List<String> labels, String zone) {
+      this(peers, slots, labels, zone, null, 0);
+    }
+
+    public long memoryMbOrDefault() {
+      return memoryMb == null ? DEFAULT_SLOT_MEMORY_MB * slots : memoryMb;
     }
   }
 

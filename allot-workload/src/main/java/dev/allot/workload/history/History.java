@@ -31,6 +31,7 @@ public final class History {
   private final TaskLog tasks;
   private final Members members = new Members();
   private final Audits audits = new Audits();
+  private final Findings findings = new Findings();
   private final List<Strike> strikes = new ArrayList<>();
   private final List<Capacity> capacities = new ArrayList<>();
   private final List<Weights> weights = new ArrayList<>();
@@ -71,6 +72,11 @@ public final class History {
 
   public Audits audits() {
     return audits;
+  }
+
+  /** What the driver saw go wrong on the machines, which no client can. */
+  public Findings findings() {
+    return findings;
   }
 
   public List<Strike> strikes() {

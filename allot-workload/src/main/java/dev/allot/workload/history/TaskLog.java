@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.google.common.primitives.Ints;
+import com.google.common.primitives.Longs;
 import dev.allot.api.Result;
 import dev.allot.api.Task;
 import dev.allot.workload.report.Violation.Promise;
@@ -14,6 +15,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Every task that the load made, by number, and what the pool said about it. */
@@ -30,6 +32,7 @@ public final class TaskLog {
   private final Names peers = new Names();
   private final Map<Integer, Long> abandonedAt = new HashMap<>();
 
+  private final Map<Integer, Long> reportedStartAt = new HashMap<>();
   private final IntArrayList stream = new IntArrayList();
   private final IntArrayList durationMs = new IntArrayList();
   private final LongArrayList meantAt = new LongArrayList();
@@ -110,7 +113,24 @@ public final class TaskLog {
     peer.set(task, result.peer() == null ? NONE : peers.numberOf(result.peer()));
     attempt.set(task, result.attempt());
     chargedMs.set(task, result.chargedMs());
+    Long printed = Longs.tryParse(result.output().strip());
+    if (printed != null) {
+      reportedStartAt.put(task, printed);
+    }
     return true;
+  }
+
+  /**
+   * When the recorded run's command said that it ran, on the driver's clock; null if it did not.
+   */
+  public @Nullable Long reportedStartAt(int task) {
+    return reportedStartAt.isEmpty() ? null : reportedStartAt.get(task);
+  }
+
+  /** Moves those times from the clocks of the peers that ran the commands. */
+  public void correctReportedStarts(BiFunction<String, Long, Long> correction) {
+    reportedStartAt.replaceAll(
+        (task, micros) -> correction.apply(requireNonNull(resultPeer(task)), micros));
   }
 
   public String key(int task) {

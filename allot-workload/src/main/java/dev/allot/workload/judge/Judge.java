@@ -77,6 +77,10 @@ public final class Judge {
       startedAt = Math.min(startedAt, attempt.startedAt());
       stalls.progressed(lane, attempt.startedAt());
     }
+    Long reportedAt = tasks.reportedStartAt(task);
+    if (reportedAt != null && attempts.size() == 1) {
+      startedAt = reportedAt - history.originMicros();
+    }
     // A task that never started has waited at least until its cancel, or the end of the run.
     long waitedUntil = Math.min(startedAt, Math.min(tasks.resultAt(task), history.endedAt()));
     meter.started(stream, tasks.meantAt(task), waitedUntil);
@@ -133,6 +137,7 @@ public final class Judge {
     Span loaded = new Span(window.fromMicros(), Workload.micros(workload.runS()));
     List<Violation> violations = new ArrayList<>(findings.violations());
     violations.addAll(history.audits().findings().violations());
+    violations.addAll(history.findings().violations());
     return new Report(
         workload.seed(),
         workload.initialPeers().size(),

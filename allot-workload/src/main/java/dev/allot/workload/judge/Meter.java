@@ -24,6 +24,10 @@ final class Meter {
   static final class Lane {
     final String path;
     final StepSeries demand;
+
+    /** The part of the demand that may not borrow, as it could not give the slots back. */
+    final StepSeries confinedDemand;
+
     final StepSeries service;
     final Sample waits = new Sample();
     double creditedAtFinish;
@@ -31,6 +35,7 @@ final class Meter {
     Lane(String path, Span window) {
       this.path = path;
       this.demand = new StepSeries(window);
+      this.confinedDemand = new StepSeries(window);
       this.service = new StepSeries(window);
     }
   }
@@ -51,6 +56,11 @@ final class Meter {
 
   void changeDemand(int stream, long atMicros, long slots) {
     byStream.get(stream).demand.change(atMicros, slots);
+  }
+
+  /** Says of a change in demand that it counts only up to the lane's sure share. */
+  void confineDemand(int stream, long atMicros, long slots) {
+    byStream.get(stream).confinedDemand.change(atMicros, slots);
   }
 
   /** One run, which ran in these stretches and ended at that time. */

@@ -69,6 +69,10 @@ final class Service {
     }
     into.changeDemand(stream, sinceMicros, slots);
     into.changeDemand(stream, endedAt, -slots);
+    if (!history.workload().streams().get(stream).maySuspend()) {
+      into.confineDemand(stream, sinceMicros, slots);
+      into.confineDemand(stream, endedAt, -slots);
+    }
   }
 
   private void addIfLostLater(int task, Attempt discarded) {

@@ -23,6 +23,7 @@ final class Shares {
     final int node;
     final Deque<Span> wakes = new ArrayDeque<>();
     long demandNow;
+    long confinedNow;
     long serviceNow;
     double due;
     double service;
@@ -99,9 +100,11 @@ final class Shares {
     for (Tally tally : tallies) {
       tally.demandNow += tally.meter.demand.rise(step);
       tally.serviceNow += tally.meter.service.rise(step);
+      tally.confinedNow += tally.meter.confinedDemand.rise(step);
       demand[tally.node] = (double) tally.demandNow;
       serviceNow += (double) tally.serviceNow;
     }
+    confine(demand, capacityNow);
     double part = (double) span.lengthMicros() / StepSeries.STEP_MICROS;
     capacity += part * (double) capacityNow;
     service += part * serviceNow;
@@ -112,7 +115,8 @@ final class Shares {
       tally.due += part * due[tally.node];
       tally.service += part * (double) tally.serviceNow;
       // Either test alone would let off a lane: one given too little, or one given all it asks.
-      if (demand[tally.node] > Math.min(due[tally.node], (double) tally.serviceNow) + halfASlot) {
+      if ((double) tally.demandNow
+          > Math.min(due[tally.node], (double) tally.serviceNow) + halfASlot) {
         tally.backloggedSteps++;
       }
     }
@@ -120,6 +124,16 @@ final class Shares {
       // Of the live slots, not of the service: a pool that starts little must not look quick.
       double[] dueOfPool = tree.dues(demand, (double) capacityNow);
       tallies.forEach(tally -> timeWake(tally, span, dueOfPool[tally.node]));
+    }
+  }
+
+  /** Tasks that are never suspended ask for no more than their lane's sure share. */
+  private void confine(double[] demand, long capacityNow) {
+    if (tallies.stream().anyMatch(tally -> tally.confinedNow > 0)) {
+      double[] sure = tree.sureShares((double) capacityNow);
+      for (Tally tally : tallies) {
+        demand[tally.node] -= Math.max(0, (double) tally.confinedNow - sure[tally.node]);
+      }
     }
   }
 

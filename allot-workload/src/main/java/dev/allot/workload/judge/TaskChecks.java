@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import dev.allot.api.Task;
 import dev.allot.workload.format.Fault;
+import dev.allot.workload.format.TaskStream;
 import dev.allot.workload.format.Workload;
 import dev.allot.workload.history.Findings;
 import dev.allot.workload.history.History;
@@ -30,6 +31,10 @@ final class TaskChecks {
   private final TaskLog tasks;
   private final Removals removals;
   private final Findings findings;
+
+  /** Otherwise a peer may have lost touch, and frozen all its tasks. */
+  private final boolean undisturbed;
+
   private long crashed;
   private long removed;
   private long left;
@@ -41,6 +46,7 @@ final class TaskChecks {
     this.tasks = history.tasks();
     this.removals = removals;
     this.findings = findings;
+    undisturbed = history.strikes().isEmpty() && history.clockUncertaintyMicros() == null;
   }
 
   /** {@code recorded} is the attempt that the task's result names, if it is on record. */
@@ -57,9 +63,18 @@ final class TaskChecks {
         || tasks.resultAt(task) < Workload.micros(history.workload().runS())) {
       findings.add(Promise.ONE_RESULT, "a sleeping task was dropped or failed", evidence);
     }
+    if (undisturbed
+        && !streamOf(task).maySuspend()
+        && attempts.stream().anyMatch(attempt -> !attempt.pauses().isEmpty())) {
+      findings.add(Promise.CAPACITY, "a task was suspended against its wish", evidence);
+    }
     if (recorded != null && recorded.endedAt() != TaskLog.NEVER && !recorded.pauses().isEmpty()) {
       checkSuspension(task, recorded, evidence);
     }
+  }
+
+  private TaskStream streamOf(int task) {
+    return history.workload().streams().get(tasks.stream(task));
   }
 
   Report.RepeatRuns repeatRuns() {

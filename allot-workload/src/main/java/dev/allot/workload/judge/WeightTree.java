@@ -68,6 +68,13 @@ final class WeightTree {
     return due;
   }
 
+  /** What each node is due when every lane is busy. */
+  double[] sureShares(double total) {
+    double[] demand = new double[size()];
+    Arrays.fill(demand, total);
+    return dues(demand, total);
+  }
+
   /** What a unit of weight gets, once the siblings that want less have taken only that. */
   private double waterLevel(int[] siblings, double[] demand, double total) {
     double level = 0;

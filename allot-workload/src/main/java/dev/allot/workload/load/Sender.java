@@ -192,10 +192,14 @@ final class Sender {
   private TaskRequest request(int task) {
     TaskStream stream = streamOf(task);
     List<String> needs = stream.needs().isEmpty() ? null : stream.needs();
-    long sleepMs = tasks.durationMs(task);
+    long durationMs = tasks.durationMs(task);
     return TaskRequest.builder(stream.lane())
         .key(tasks.key(task))
-        .sleepMs(sleepMs)
+        .sleepMs(stream.computes() ? null : durationMs)
+        .command(stream.computes() ? client.driver().computeCommand(durationMs) : null)
+        .memoryMb(stream.memoryLimitMb())
+        .suspend(stream.suspend())
+        .near(stream.near())
         .slots(stream.slots())
         .needs(needs)
         .build();

@@ -27,7 +27,8 @@ class WorkloadFileTest {
   @Test
   void readsEveryShippedWorkload() throws IOException {
     try (Stream<Path> files = Files.list(Path.of("../workloads"))) {
-      assertThat(files.map(WorkloadFile::read)).hasSizeGreaterThan(9);
+      assertThat(files.filter(file -> file.toString().endsWith(".json")).map(WorkloadFile::read))
+          .hasSizeGreaterThan(9);
     }
   }
 
@@ -53,6 +54,11 @@ class WorkloadFileTest {
           "a": 1          | "a": 0                | weight of a
           "lane": "a/x"   | "lane": "a"           | a is not a leaf
           "lane": "a/x"   | "lane": "a/x", "slots": 3 | no peer has the slots
+          "lane": "a/x"   | "lane": "a/x", "memory_mb": 4097 | over its slots' part
+          "lane": "a/x"   | "lane": "a/x", "memory_limit_mb": 99 | at least the 100 MB
+          "lane": "a/x"   | "lane": "a/x", "memory_limit_mb": 8193 | no peer has the slots, labels and memory
+          "lane": "a/x"   | "lane": "a/x", "grows_from_mb": 101 | grows_from_mb must be
+          "lane": "a/x"   | "lane": "a/x", "work": "idle" | work: expected one of [sleep, compute]
           {"fixed": 5}    | {"log_uniform": [9, 1]} | log_uniform is [MIN, MAX]
           "kill"          | "melt"                | faults[0].do: expected one of [kill
           "kill"          | "rollback"            | age_s and rollback

@@ -1,0 +1,149 @@
+package dev.allot.sim.pool;
+
+import dev.allot.api.TaskRequest;
+import dev.allot.env.PeerId;
+import dev.allot.sim.world.Machine;
+import dev.allot.sim.world.Observer;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/**
+ * The memory that runs really take, and the check that it fits their peer. A run keeps its memory
+ * while it is suspended, and grows only while it is not.
+ */
+public final class MemoryUse implements Observer {
+  /** A run grows evenly from the one size to the other, over that much running time. */
+  public record Profile(long firstMb, long lastMb, long overMs) {}
+
+  private static final long NOT_RUNNING = -1;
+
+  private record Attempt(String taskId, int number) {}
+
+  private static final class Use {
+    final TaskRequest request;
+    final Profile profile;
+    long ranMicros;
+    long runningSince;
+
+    Use(TaskRequest request, Profile profile, long now) {
+      this.request = request;
+      this.profile = profile;
+      runningSince = now;
+    }
+
+    long ranMicrosAt(long now) {
+      return ranMicros + (runningSince == NOT_RUNNING ? 0 : now - runningSince);
+    }
+
+    long mbAt(long now) {
+      double grown = Math.min(1, ranMicrosAt(now) / 1e3 / profile.overMs());
+      return profile.firstMb() + (long) (grown * (profile.lastMb() - profile.firstMb()));
+    }
+  }
+
+  /** The runs of one process. */
+  private static final class Runs {
+    final Map<Attempt, Use> uses = new HashMap<>();
+    long mostMb;
+  }
+
+  private final SimulatedPool pool;
+  private final Function<TaskRequest, Profile> profiles;
+  private final Consumer<String> onExcess;
+  private final Map<Machine, Runs> byMachine = new HashMap<>();
+
+  private MemoryUse(
+      SimulatedPool pool, Function<TaskRequest, Profile> profiles, Consumer<String> onExcess) {
+    this.pool = pool;
+    this.profiles = profiles;
+    this.onExcess = onExcess;
+  }
+
+  /** From now on the pool's runs use this memory, and each excess is described to the consumer. */
+  public static void install(
+      SimulatedPool pool, Function<TaskRequest, Profile> profiles, Consumer<String> onExcess) {
+    MemoryUse memory = new MemoryUse(pool, profiles, onExcess);
+    pool.world().watch(memory);
+    pool.forEveryHost(
+        host ->
+            host.machine().commands().setUseMb(request -> memory.useMb(host.machine(), request)));
+  }
+
+  private long useMb(Machine machine, TaskRequest request) {
+    Profile profile = profiles.apply(request);
+    if (profile.firstMb() == profile.lastMb()) {
+      return profile.firstMb();
+    }
+    return runsOn(machine).uses.values().stream()
+        .filter(use -> use.request.equals(request))
+        .mapToLong(use -> use.mbAt(now()))
+        .max()
+        .orElse(profile.firstMb());
+  }
+
+  @Override
+  public void runStarted(
+      Machine machine, PeerId peer, String taskId, int attempt, TaskRequest request) {
+    Runs runs = runsOn(machine);
+    Use use = new Use(request, profiles.apply(request), now());
+    runs.uses.put(new Attempt(taskId, attempt), use);
+    runs.mostMb += use.profile.lastMb();
+  }
+
+  @Override
+  public void runSuspended(Machine machine, PeerId peer, String taskId, int attempt) {
+    setRunningSince(machine, new Attempt(taskId, attempt), NOT_RUNNING);
+  }
+
+  @Override
+  public void runResumed(Machine machine, PeerId peer, String taskId, int attempt) {
+    setRunningSince(machine, new Attempt(taskId, attempt), now());
+  }
+
+  private void setRunningSince(Machine machine, Attempt attempt, long since) {
+    Use use = runsOn(machine).uses.get(attempt);
+    if (use != null) {
+      use.ranMicros = use.ranMicrosAt(now());
+      use.runningSince = since;
+    }
+  }
+
+  @Override
+  public void runEnded(Machine machine, PeerId peer, String taskId, int attempt, boolean killed) {
+    Runs runs = runsOn(machine);
+    check(machine, runs);
+    Use ended = runs.uses.remove(new Attempt(taskId, attempt));
+    if (ended != null) {
+      runs.mostMb -= ended.profile.lastMb();
+    }
+  }
+
+  @Override
+  public void crashed(Machine machine) {
+    check(machine, runsOn(machine));
+    byMachine.remove(machine);
+  }
+
+  /** The sum falls only when a run ends, so every peak is just before an end. */
+  private void check(Machine machine, Runs runs) {
+    long memoryMb = pool.host(machine.index()).group().memoryMbOrDefault();
+    if (runs.mostMb > memoryMb) {
+      long usedMb = runs.uses.values().stream().mapToLong(use -> use.mbAt(now())).sum();
+      if (usedMb > memoryMb) {
+        onExcess.accept(
+            "%s has %s MB, and its %s runs use %s"
+                .formatted(machine, memoryMb, runs.uses.size(), usedMb));
+      }
+    }
+  }
+
+  private Runs runsOn(Machine machine) {
+    return byMachine.computeIfAbsent(machine, _ -> new Runs());
+  }
+
+  private long now() {
+    return pool.world().nowMicros();
+  }
+}

@@ -1,0 +1,68 @@
+package dev.allot.sim.pool;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.allot.api.TaskRequest;
+import dev.allot.env.Environment;
+import dev.allot.env.PeerConfig;
+import dev.allot.env.PeerId;
+import dev.allot.peer.Peer;
+import dev.allot.sim.world.Machine;
+import dev.allot.sim.world.World;
+import dev.allot.workload.format.Workload;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** The test plays a worker whose peer has 1,000 MB. Each task grows from 100 to 900 MB in 8 s. */
+class MemoryUseTest {
+  private static final PeerId PEER = new PeerId(1);
+  private static final TaskRequest FIRST = TaskRequest.sleep("a", "first", 8000);
+  private static final TaskRequest SECOND = TaskRequest.sleep("a", "second", 8000);
+
+  private final World world = new World(1);
+  private final List<String> excesses = new ArrayList<>();
+  private final List<Environment> started = new ArrayList<>();
+
+  private Environment suspendFirstForSecondAfterMs(long ms) {
+    SimulatedPool pool = new SimulatedPool(world);
+    MemoryUse.install(pool, _ -> new MemoryUse.Profile(100, 900, 8000), excesses::add);
+    Machine machine = pool.add(new Workload.Group(1, 1, List.of(), "", 1000L, 0)).machine();
+    machine.start(
+        environment -> {
+          started.add(environment);
+          return new Peer(
+              new PeerConfig(machine.address(), List.of(machine.address()), 1, List.of(), ""),
+              environment);
+        });
+    Environment worker = started.getFirst();
+    worker.trace().runStarted(PEER, "1", 1, FIRST);
+    world.runForMs(ms);
+    worker.trace().runSuspended(PEER, "1", 1);
+    worker.trace().runStarted(PEER, "2", 1, SECOND);
+    return worker;
+  }
+
+  @Test
+  void aSuspendedRunKeepsItsMemoryAndDoesNotGrow() {
+    Environment worker = suspendFirstForSecondAfterMs(2000);
+    world.runForMs(6000);
+
+    assertThat(worker.runner().memoryOfSleepMb(FIRST)).isEqualTo(300);
+    assertThat(worker.runner().memoryOfSleepMb(SECOND)).isEqualTo(700);
+    worker.trace().runEnded(PEER, "2", 1, true);
+    assertThat(excesses).isEmpty();
+  }
+
+  @Test
+  void aRunThatGrowsIntoASuspendedOneIsReported() {
+    Environment worker = suspendFirstForSecondAfterMs(2000);
+    world.runForMs(8000);
+    worker.trace().runEnded(PEER, "2", 1, false);
+
+    assertThat(excesses)
+        .singleElement()
+        .asString()
+        .endsWith("has 1000 MB, and its 2 runs use 1200");
+  }
+}
