@@ -1,4 +1,4 @@
-# Use one job for each pool, and list all its peers: any of them may come to own a shard.
+# One job for each pool, with a name that begins with "allot". Change the host names to yours.
 global:
   scrape_interval: 15s
   evaluation_interval: 15s
@@ -9,9 +9,18 @@ rule_files:
 scrape_configs:
   - job_name: allot
     scheme: https
-    tls_config:
+    tls_config: &trust
       ca_file: /etc/prometheus/allot-ca.pem # What `allot cert` prints.
-    authorization:
-      credentials_file: /etc/prometheus/allot-token # The admin token.
+    authorization: &token
+      credentials_file: /etc/prometheus/allot-token # From `allot token create prometheus --read-only`.
+
+    # Any member lists all the others. Name a few, so that one may be down.
+    http_sd_configs:
+      - {url: "https://host1:7401/v1/targets", refresh_interval: 15s, tls_config: *trust, authorization: *token}
+      - {url: "https://host2:7401/v1/targets", refresh_interval: 15s, tls_config: *trust, authorization: *token}
+      - {url: "https://host3:7401/v1/targets", refresh_interval: 15s, tls_config: *trust, authorization: *token}
+
+    # Members list only members. A machine named here also raises an alert if it never joins.
+    # Spell it as `allot peers` does, or it is scraped twice.
     static_configs:
-      - targets: ["peer1.example.com:8001", "peer2.example.com:8001", "peer3.example.com:8001"]
+      - targets: ["host1:7401", "host2:7401", "host3:7401"]

@@ -137,7 +137,9 @@ class Client:
             yield from page.tasks
             after = page.next
         if page.unreachable_shards:
-            raise AllotError("unavailable", f"shards {page.unreachable_shards} did not answer")
+            cause = f"part of the task store (shards {page.unreachable_shards}) is out of reach"
+            advice = "try again, and if it lasts, see `allot status`"
+            raise AllotError("unavailable", f"{cause}; {advice}")
 
     def jobs(self, lane: str | None = None, job: str | None = None) -> list[Job]:
         """The counts of one job or of all, in each lane under `lane`."""
@@ -184,6 +186,7 @@ class Client:
         return self._get("/v1/ledger")
 
     def status(self) -> Json:
+        """A figure that is unknown, as a shard is out of reach, has no key. It is not 0."""
         return self._get("/v1/status")
 
     def _get(self, path: str, wait_s: float = 0, **parameters: str | int | None) -> Json:

@@ -44,6 +44,7 @@ class UsageTest {
     String urlsInUtf16 = Files.writeString(home.resolve("urls"), "peer", UTF_16).toString();
 
     assertThat(shell.fails("status --url 127.0.0.1:99999")).contains("port over 65535");
+    assertThat(shell.fails("status --url https://my_host:99999")).contains("port over 65535");
     assertThat(shell.fails(bench, "--url=ftp://peer")).contains("not a URL");
     assertThat(shell.fails(bench, "--url-file", urlsInUtf16)).contains("not a URL");
     assertThat(shell.fails(bench, "--url-file", home.toString())).contains(home + " is a folder");

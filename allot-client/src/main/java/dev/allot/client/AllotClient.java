@@ -6,6 +6,7 @@ import dev.allot.api.Explanation;
 import dev.allot.api.Job;
 import dev.allot.api.Lanes;
 import dev.allot.api.LedgerReport;
+import dev.allot.api.Outage;
 import dev.allot.api.Output;
 import dev.allot.api.Peers;
 import dev.allot.api.PoolStatus;
@@ -207,8 +208,7 @@ public final class AllotClient {
 
   private static boolean hasCaughtUp(ResultPage page) {
     if (page.endsListing() && page.unreachableShards() != null) {
-      throw new ApiException(
-          ApiError.Code.UNAVAILABLE, "shards " + page.unreachableShards() + " did not answer");
+      throw new ApiException(ApiError.Code.UNAVAILABLE, Outage.ofShards(page.unreachableShards()));
     }
     return page.endsListing();
   }

@@ -2,8 +2,10 @@ package dev.allot.client;
 
 import java.io.IOException;
 import java.net.InetAddress;
+import java.net.MalformedURLException;
 import java.net.URI;
 import java.net.URISyntaxException;
+import java.net.URL;
 import java.net.UnknownHostException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -80,10 +82,11 @@ public record ClientConfig(
 
   private static void checkUrl(URI url) {
     boolean plain = "http".equals(url.getScheme());
-    if (url.getHost() == null || !(plain || "https".equals(url.getScheme()))) {
+    URL parsed = hostAndPort(url);
+    if (parsed == null || !(plain || "https".equals(url.getScheme()))) {
       throw new IllegalArgumentException("'" + url + "' is not a URL such as https://HOST:PORT");
     }
-    if (url.getPort() > HIGHEST_PORT) {
+    if (parsed.getPort() > HIGHEST_PORT) {
       throw new IllegalArgumentException("'" + url + "' has a port over " + HIGHEST_PORT);
     }
     if (plain && !isLoopback(url)) {
@@ -92,10 +95,22 @@ public record ClientConfig(
     }
   }
 
-  private static boolean isLoopback(URI url) {
+  /** URI finds no host in a name with an underscore, which containers often have. URL does. */
+  private static @Nullable URL hostAndPort(URI url) {
     try {
-      return Arrays.stream(InetAddress.getAllByName(url.getHost()))
-          .allMatch(InetAddress::isLoopbackAddress);
+      URL parsed = url.toURL();
+      return parsed.getHost().isEmpty() ? null : parsed;
+    } catch (MalformedURLException | IllegalArgumentException _) {
+      return null;
+    }
+  }
+
+  private static boolean isLoopback(URI url) {
+    URL parsed = hostAndPort(url);
+    try {
+      return parsed != null
+          && Arrays.stream(InetAddress.getAllByName(parsed.getHost()))
+              .allMatch(InetAddress::isLoopbackAddress);
     } catch (UnknownHostException e) {
       return false;
     }

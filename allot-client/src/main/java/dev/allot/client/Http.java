@@ -110,6 +110,9 @@ final class Http {
         (HttpURLConnection) peer.resolve(call.target()).toURL().openConnection(Proxy.NO_PROXY);
     if (tls != null && connection instanceof HttpsURLConnection secure) {
       secure.setSSLSocketFactory(tls);
+      if (peer.getHost() == null) {
+        secure.setHostnameVerifier(Trust.EXACT_NAME);
+      }
     }
     connection.setConnectTimeout((int) CONNECT_LIMIT.toMillis());
     connection.setReadTimeout(Math.clamp(limitOf(call).toMillis(), 1, Integer.MAX_VALUE));

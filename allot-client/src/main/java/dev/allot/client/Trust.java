@@ -8,13 +8,36 @@ import java.security.GeneralSecurityException;
 import java.security.KeyStore;
 import java.security.cert.Certificate;
 import java.security.cert.CertificateFactory;
+import java.security.cert.CertificateParsingException;
+import java.security.cert.X509Certificate;
+import java.util.List;
+import java.util.Locale;
+import javax.net.ssl.HostnameVerifier;
 import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLPeerUnverifiedException;
+import javax.net.ssl.SSLSession;
 import javax.net.ssl.SSLSocketFactory;
 import javax.net.ssl.TrustManagerFactory;
 
 /** TLS that trusts one pool's certificate and no other. */
 final class Trust {
+  private static final int DNS_NAME = 2;
+
+  /**
+   * For a host name with an underscore, which Java's own check refuses whatever the certificate.
+   */
+  static final HostnameVerifier EXACT_NAME = Trust::namesHost;
+
   private Trust() {}
+
+  private static boolean namesHost(String host, SSLSession session) {
+    try {
+      var names = ((X509Certificate) session.getPeerCertificates()[0]).getSubjectAlternativeNames();
+      return names != null && names.contains(List.of(DNS_NAME, host.toLowerCase(Locale.ROOT)));
+    } catch (SSLPeerUnverifiedException | CertificateParsingException _) {
+      return false;
+    }
+  }
 
   static SSLSocketFactory only(String pem) {
     try {

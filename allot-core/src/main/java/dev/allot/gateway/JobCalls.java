@@ -3,6 +3,7 @@ package dev.allot.gateway;
 import dev.allot.api.ApiError;
 import dev.allot.api.ApiException;
 import dev.allot.api.Job;
+import dev.allot.api.Outage;
 import dev.allot.api.Reply;
 import dev.allot.calls.Caller;
 import dev.allot.calls.Request;
@@ -100,8 +101,7 @@ final class JobCalls {
 
     void answer(List<Integer> unreachable) {
       if (!unreachable.isEmpty()) {
-        reply.fail(
-            new ApiError(ApiError.Code.UNAVAILABLE, "shards " + unreachable + " did not answer"));
+        reply.fail(new ApiError(ApiError.Code.UNAVAILABLE, Outage.ofShards(unreachable)));
       } else if (tooMany) {
         reply.fail(
             new ApiError(

@@ -70,7 +70,11 @@ final class TaskCalls {
             reply.ok(
                 new Explanation(
                     Explanation.Cause.SHARD_UNREACHABLE,
-                    "Its shard, " + id.shard() + ", is out of reach: " + failure.reason() + ".")));
+                    "Its shard, "
+                        + id.shard()
+                        + ", is out of reach: "
+                        + failure.reason()
+                        + ". If this lasts, see `allot status`.")));
   }
 
   private static ApiError notFound(String id) {

@@ -273,16 +273,16 @@ final class Chair implements Election.Question {
     Map<Long, PeerId> answers = election.answers();
     List<Member> voters = self.view().voters();
     return Optional.of(
-        ("The view after epoch %d needs %d of its %d voters still running, or %d of their disks; %d"
-                + " answered. Start the peers at %s on their data folders. If those are lost, run"
-                + " `allot recover`.")
+        ("Too few peers run for the pool to go on. Start the peers at %s on their data folders. If"
+                + " those are lost, run `allot recover`. (The view after epoch %d needs %d of its %d"
+                + " voters still running, or %d of their disks; %d answered.)")
             .formatted(
+                unanswered(answers),
                 self.epoch(),
                 Seats.majority(voters.size()),
                 voters.size(),
                 Seats.recoveryQuorum(voters.size()),
-                answers.size(),
-                unanswered(answers)));
+                answers.size()));
   }
 
   /** Whether this peer is one of the {@link #WARM_CHAIRS}. */

@@ -214,7 +214,9 @@ final class Joiner {
   String waitingFor() {
     String why =
         failures > 0 || lastReason.isEmpty()
-            ? "No member answers at " + self.seeds() + "."
+            ? "No member answers at "
+                + self.seeds()
+                + ". Start one, or check --join and the firewall. A new pool needs `allot init`."
             : lastReason;
     return "This peer is not a member yet. " + why;
   }

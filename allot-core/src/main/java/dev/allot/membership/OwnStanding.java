@@ -131,17 +131,17 @@ final class OwnStanding {
     List<String> reasons = new ArrayList<>();
     if (adrift()) {
       reasons.add(
-          "This peer has not heard a majority of the %d voters of epoch %d for %d s."
-              .formatted(
-                  self.view().voters().size(),
-                  self.epoch(),
-                  (self.nowMs() - pulse.majorityAtMs()) / 1000));
+          ("This peer has been cut off from most of the pool for %d s. Start the peers that are down,"
+                  + " or check the network between them; `allot peers` lists them.")
+              .formatted((self.nowMs() - pulse.majorityAtMs()) / 1000));
     }
     if (suspect) {
-      reasons.add("The pool suspects this peer, and restores it once its links are steady.");
+      reasons.add(
+          "Other peers lost touch with this one, so it gets no work until its links are steady. If this lasts, check its network and its load.");
     }
     if (leaving) {
-      reasons.add("This peer has asked to leave, which needs a working majority to stay behind.");
+      reasons.add(
+          "This peer has asked to leave, and can once most of the other peers run. If this lasts, start them, or add a peer.");
     }
     return reasons;
   }

@@ -82,7 +82,9 @@ record ShardOverview(View view) {
             .collect(Collectors.joining(", "));
     return absent.isEmpty()
         ? set.waiting()
-        : "needs 3 replicas to take work, and waits for " + absent + " or for a new peer";
+        : "takes no work without 3 copies, and lacks "
+            + absent
+            + ". Start what is down, or add a peer";
   }
 
   private Stream<ReplicaSet> sets() {
