@@ -10,6 +10,9 @@ public sealed interface CallMessage extends Message {
   /** One attempt at a request. A sender's ids grow, and each retry has a new one. */
   record Call(long id, long epoch, int shard, Request request) implements CallMessage {}
 
+  /** Asks after a submission, as sending it again would add to the load that delays it. */
+  record FindCall(long id, int shard, long call) implements CallMessage {}
+
   /** Reads on in the results of all the shards that one owner has. */
   record ReadFeed(
       long id, String lane, @Nullable String job, List<FeedPosition> positions, int maxBytesEach)

@@ -44,9 +44,14 @@ public final class Caller {
    *
    * @param mayHaveActed some attempt went unanswered, so the shard may have acted on it
    */
-  public record Failure(String reason, boolean mayHaveActed) {
+  public record Failure(String reason, boolean mayHaveActed, boolean overloaded) {
+    public static final Failure OVERLOADED =
+        new Failure("the lane is sent tasks faster than the pool can store them", false, true);
+
     public ApiError toError() {
-      return new ApiError(ApiError.Code.UNAVAILABLE, reason);
+      return new ApiError(
+          overloaded && !mayHaveActed ? ApiError.Code.LANE_FULL : ApiError.Code.UNAVAILABLE,
+          reason);
     }
   }
 
@@ -128,6 +133,13 @@ public final class Caller {
     private Loop.@Nullable Timer timer;
     private long term;
     private @Nullable PeerId via;
+    private long lastId = -1;
+
+    /**
+     * Whether the present owner was sent the request, and so may have it or may refuse it again.
+     */
+    private boolean inDoubt;
+
     private long pauseMs = 1;
     private String reason;
 
@@ -163,15 +175,15 @@ public final class Caller {
       } else if (!router.answers(set.owner())) {
         reason = "shard " + shard + " is out of reach";
         retryAfter(ATTEMPT_MS, this::attempt);
-      } else if (request instanceof Request.Submit && silent.contains(set.owner())) {
-        // Tasks are held back until it answers something, so that the failure is a plain refusal.
-        ask(set.owner(), CallMessage.ReadLoad::new, ATTEMPT_MS, _ -> {});
-        retryAfter(MAX_PAUSE_MS, this::attempt);
+      } else if (request instanceof Request.Submit && (inDoubt || silent.contains(set.owner()))) {
+        askBeforeSending(set.owner());
       } else {
         long id = nextId++;
         unanswered.add(id);
         awaited.put(id, response -> answered(id, response));
         router.send(set.owner(), new CallMessage.Call(id, router.view().epoch(), shard, request));
+        lastId = id;
+        inDoubt = true;
         retryAfter(
             holdMs + ATTEMPT_MS,
             () -> {
@@ -182,6 +194,38 @@ public final class Caller {
     }
 
     /**
+     * Tasks are costly to send, and would add to the load that delays an answer. So they wait until
+     * the owner says that it would serve them, and does not have them already. If it never does,
+     * and they were never sent, the failure is a plain refusal.
+     */
+    private void askBeforeSending(PeerId owner) {
+      retryAfter(MAX_PAUSE_MS, this::attempt);
+      long askedInTerm = term;
+      long askedOf = lastId;
+      ask(
+          owner,
+          id -> new CallMessage.FindCall(id, shard, askedOf),
+          ATTEMPT_MS,
+          answer -> {
+            if (!open.contains(this) || term != askedInTerm || lastId != askedOf) {
+              return;
+            }
+            if (answer instanceof Response.NotServed refusal) {
+              pauseAfter(refusal);
+            } else if (answer instanceof Response.CallKnown known && !known.pending()) {
+              inDoubt = false;
+              attempt();
+            }
+          });
+    }
+
+    private void pauseAfter(Response.NotServed refusal) {
+      reason = refusal.reason();
+      retryAfter(pauseMs, this::attempt);
+      pauseMs = Math.min(MAX_PAUSE_MS, pauseMs + 1 + pauseMs / 4);
+    }
+
+    /**
      * A shard drops its pending answers when its term ends, and a relay that is gone forwards none.
      */
     void viewChanged() {
@@ -189,6 +233,7 @@ public final class Caller {
       if (open.contains(this)
           && (tooFewPeers || set.term() != term || !router.nextHop(set.owner()).equals(via))) {
         pauseMs = 1;
+        inDoubt = false;
         attempt();
       }
     }
@@ -196,9 +241,10 @@ public final class Caller {
     private void answered(long id, Response response) {
       unanswered.remove(Long.valueOf(id));
       if (response instanceof Response.NotServed refusal) {
-        reason = refusal.reason();
-        retryAfter(pauseMs, this::attempt);
-        pauseMs = Math.min(MAX_PAUSE_MS, pauseMs + 1 + pauseMs / 4);
+        pauseAfter(refusal);
+      } else if (response instanceof Response.Overloaded) {
+        end();
+        onFailure.accept(new Failure(Failure.OVERLOADED.reason(), !unanswered.isEmpty(), true));
       } else if (!unanswered.isEmpty() && refusesAny(response)) {
         // Another attempt could still store a task that this one refused.
         fail("a lane is at its limit, but another attempt may have got in");
@@ -223,7 +269,7 @@ public final class Caller {
 
     private void fail(String cause) {
       end();
-      onFailure.accept(new Failure(cause, !unanswered.isEmpty()));
+      onFailure.accept(new Failure(cause, !unanswered.isEmpty(), false));
     }
 
     private void end() {

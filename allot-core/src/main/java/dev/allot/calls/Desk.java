@@ -3,6 +3,7 @@ package dev.allot.calls;
 import dev.allot.api.PoolStatus;
 import dev.allot.dispatch.Dispatcher;
 import dev.allot.dispatch.PoolLoad;
+import dev.allot.env.Loop;
 import dev.allot.env.PeerId;
 import dev.allot.env.Runner;
 import dev.allot.lane.Lane;
@@ -24,14 +25,16 @@ public final class Desk {
   private final Router router;
   private final Dispatcher dispatcher;
   private final Runner runner;
+  private final Intake intake;
   private final Map<PeerId, LastSubmit> lastSubmits = new HashMap<>();
 
   private record LastSubmit(long id, long epoch) {}
 
-  public Desk(Router router, Dispatcher dispatcher, Runner runner) {
+  public Desk(Loop loop, Router router, Dispatcher dispatcher, Runner runner) {
     this.router = router;
     this.dispatcher = dispatcher;
     this.runner = runner;
+    intake = new Intake(loop, () -> router.view().charter().lanes(), dispatcher::shard);
   }
 
   public void viewChanged(View view) {
@@ -45,19 +48,29 @@ public final class Desk {
     Consumer<Response> reply =
         response -> router.send(from, new CallMessage.Answer(call.id(), response));
     Shard shard = dispatcher.shard(call.shard());
-    if (shard == null) {
-      reply.accept(new Response.NotServed("shard " + call.shard() + " is changing owner"));
-    } else if (!shard.writable()) {
-      reply.accept(
-          new Response.NotServed(
-              "fewer than 3 replicas of shard " + call.shard() + " are reachable"));
+    if (shard == null || !shard.writable()) {
+      reply.accept(notServed(call.shard()));
     } else if (!knowsLanes(call)) {
       reply.accept(
           new Response.NotServed(
               "the owner of shard " + call.shard() + " has not heard of the lane yet"));
     } else {
-      shard.guarded(() -> serve(shard, call.request(), reply));
+      shard.guarded(() -> serve(shard, from, call, reply));
     }
+  }
+
+  public void receive(PeerId from, CallMessage.FindCall find) {
+    boolean pending = intake.has(new IntakeLine.CallId(from, find.call()));
+    Shard shard = dispatcher.shard(find.shard());
+    boolean served = pending || (shard != null && shard.writable());
+    Response response = served ? new Response.CallKnown(pending) : notServed(find.shard());
+    router.send(from, new CallMessage.Answer(find.id(), response));
+  }
+
+  private Response notServed(int shard) {
+    return dispatcher.shard(shard) == null
+        ? new Response.NotServed("shard " + shard + " is changing owner")
+        : Response.NotServed.tooFewReplicas(shard);
   }
 
   public void receive(PeerId from, CallMessage.ReadFeed read) {
@@ -138,11 +151,11 @@ public final class Desk {
     };
   }
 
-  private void serve(Shard shard, Request request, Consumer<Response> reply) {
+  private void serve(Shard shard, PeerId from, CallMessage.Call call, Consumer<Response> reply) {
     Tasks tasks = shard.tasks();
-    switch (request) {
+    switch (call.request()) {
       case Request.Submit submit ->
-          tasks.submit(submit.tasks(), admitted -> reply.accept(new Response.Admissions(admitted)));
+          intake.submit(new IntakeLine.CallId(from, call.id()), shard, submit.tasks(), reply);
       case Request.FindKeys find ->
           tasks.findKeys(find.keys(), any -> reply.accept(new Response.KeysFound(any)));
       case Request.CompareKeys compare ->

@@ -19,7 +19,17 @@ import org.jspecify.annotations.Nullable;
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, include = JsonTypeInfo.As.WRAPPER_ARRAY)
 public sealed interface Response {
   /** This attempt did nothing, and never will. */
-  record NotServed(String reason) implements Response {}
+  record NotServed(String reason) implements Response {
+    static NotServed tooFewReplicas(int shard) {
+      return new NotServed("fewer than 3 replicas of shard " + shard + " are reachable");
+    }
+  }
+
+  /** As {@link NotServed}, but another attempt now would only add to the load. */
+  record Overloaded() implements Response {}
+
+  /** Whether the owner has the call that was asked about, and has yet to answer it. */
+  record CallKnown(boolean pending) implements Response {}
 
   /** In the order of the tasks. */
   record Admissions(List<Admitted> tasks) implements Response {}

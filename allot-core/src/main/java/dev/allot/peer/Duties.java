@@ -40,7 +40,7 @@ final class Duties {
     router = new Router(context, view, this::receive);
     worker = new Worker(context, runner, router, membership::inTouch, slots);
     dispatcher = new Dispatcher(context, router, membership::propose);
-    desk = new Desk(router, dispatcher, runner);
+    desk = new Desk(context.loop(), router, dispatcher, runner);
     caller = new Caller(context.loop(), router, membership::inTouch);
     gateway = new Gateway(context, router, caller, membership);
   }
@@ -75,6 +75,7 @@ final class Duties {
       case CallMessage.Answer answer -> caller.receive(from, answer);
       case CallMessage.ReadFeed read -> desk.receive(from, read);
       case CallMessage.ReadOutput read -> desk.receive(from, read);
+      case CallMessage.FindCall find -> desk.receive(from, find);
       case CallMessage.ReadLoad read -> desk.receive(from, read);
       case CallMessage.Call call -> {
         if (call.epoch() > router.view().epoch()) {

@@ -29,6 +29,7 @@ final class Batch {
   private long number;
   private int bytes;
   private int uncommitted;
+  private long appendedBytes;
   private boolean used;
   private boolean lost;
 
@@ -145,6 +146,10 @@ final class Batch {
     }
   }
 
+  long uncommittedBytes() {
+    return appendedBytes + bytes;
+  }
+
   boolean used() {
     return used;
   }
@@ -160,14 +165,17 @@ final class Batch {
     changes = new ArrayList<>();
     onCommit = new ArrayList<>();
     latest.clear();
+    int size = bytes;
+    appendedBytes += size;
     bytes = 0;
     used = false;
     number++;
     uncommitted++;
-    log.append(writes, () -> committed(actions));
+    log.append(writes, () -> committed(actions, size));
   }
 
-  private void committed(List<Runnable> actions) {
+  private void committed(List<Runnable> actions, int size) {
+    appendedBytes -= size;
     uncommitted--;
     actions.forEach(this::guarded);
     if (due()) {

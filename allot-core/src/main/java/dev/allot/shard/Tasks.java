@@ -21,7 +21,8 @@ public final class Tasks {
 
   private final ShardState state;
   private final Batch batch;
-  private final Intake intake;
+  private final Backlog backlog;
+  private final CommitWindow window;
   private final JobCounts jobCounts;
   private final Cancellations cancellations;
   private final Results results;
@@ -37,15 +38,36 @@ public final class Tasks {
       Loop loop) {
     this.state = state;
     this.batch = batch;
-    intake = new Intake(state, batch, backlog, loop);
+    this.backlog = backlog;
+    window = new CommitWindow(batch);
     jobCounts = new JobCounts(state, batch, jobs, loop);
     cancellations = new Cancellations(state, batch, backlog, claims, results, loop);
     this.results = results;
     this.loop = loop;
   }
 
-  public void submit(List<NewTask> tasks, Consumer<List<Admitted>> reply) {
-    intake.submit(tasks, reply);
+  public CommitWindow window() {
+    return window;
+  }
+
+  public long resultsInTerm() {
+    return state.resultsInTerm;
+  }
+
+  /** Puts the tasks in the open batch, whether or not the {@link #window} has room. */
+  public void submit(List<NewTask> tasks, int cost, Consumer<List<Admitted>> reply) {
+    batch.guarded(
+        () -> {
+          long beganMicros = loop.nowMicros();
+          long wallMs = loop.wallMs();
+          boolean light = window.begin(cost);
+          List<Admitted> answers = tasks.stream().map(task -> backlog.admit(task, wallMs)).toList();
+          batch.afterCommit(
+              () -> {
+                window.end(cost, light, (loop.nowMicros() - beganMicros) / 1e3);
+                reply.accept(answers);
+              });
+        });
   }
 
   /** Answers when the task has a result or the wait is over; with null if there is no such task. */

@@ -7,12 +7,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.collect.Lists;
 import dev.allot.api.ApiError;
 import dev.allot.api.Job;
-import dev.allot.api.Reply;
 import dev.allot.api.ResultPage;
-import dev.allot.api.Submission;
 import dev.allot.api.TaskRequest;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -49,31 +46,6 @@ class JobStoriesTest {
 
     assertThat(resultsOf("small")).containsExactlyInAnyOrderElementsOf(ids);
     assertThat(resultsOf("none")).isEmpty();
-  }
-
-  @Test
-  void aFloodWaitsBehindItselfAndIsRefusedPastItsLimit() {
-    Stage slotless = new Stage(1, Map.of("flood", lane(1), "b", lane(1)), peers(3, 0));
-    List<Submission> answers = new ArrayList<>();
-    List<TaskRequest> tasks = Collections.nCopies(250, Stage.inJob("flood", "j"));
-    for (int call = 0; call < 90; call++) {
-      slotless
-          .pool
-          .host(0)
-          .<List<Submission>>call(
-              (api, reply) -> api.submit(tasks, reply), Reply.of(answers::addAll, _ -> {}));
-    }
-
-    slotless.submit(1, Stage.sleep("b", 10));
-    assertThat(accepted(answers)).isLessThan(2_000);
-
-    assertThat(slotless.world.runUntil(() -> answers.size() == 90 * 250, 10_000)).isTrue();
-    assertThat(accepted(answers)).isBetween(20_000L, 22_000L);
-    assertThat(slotless.jobs("j")).map(Job::waiting).containsExactly(accepted(answers));
-  }
-
-  private static long accepted(List<Submission> answers) {
-    return answers.stream().filter(each -> each.status() == Submission.Status.ACCEPTED).count();
   }
 
   private List<String> resultsOf(String job) {

@@ -49,8 +49,8 @@ enum PlantedBug {
       Promise.CONSERVATION),
   DENY_A_LANE_ON_A_STALE_VIEW(
       "gateway/Submitter",
-      "fresh.then(reply, view -> sendUnlessInvalid(tasks, view.charter().lanes(), reply));",
-      "sendUnlessInvalid(tasks, known, reply);",
+      "fresh.then(reply, view -> sendUnlessInvalid(view.charter().lanes(), reply));",
+      "sendUnlessInvalid(lanes);",
       Promise.PROGRESS),
   DECIDE_ON_HALF_THE_VOTES(
       "membership/Seats",
