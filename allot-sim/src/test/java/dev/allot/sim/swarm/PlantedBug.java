@@ -49,7 +49,7 @@ enum PlantedBug {
       Promise.CONSERVATION),
   DENY_A_LANE_ON_A_STALE_VIEW(
       "gateway/Submitter",
-      "fresh.then(reply, view -> sendUnlessInvalid(view.charter().lanes(), reply));",
+      "fresh.then(reply, view -> sendUnlessInvalid(view.charter().lanes()));",
       "sendUnlessInvalid(lanes);",
       Promise.PROGRESS),
   DECIDE_ON_HALF_THE_VOTES(
