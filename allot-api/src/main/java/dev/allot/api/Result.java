@@ -2,6 +2,7 @@ package dev.allot.api;
 
 import static java.util.Objects.requireNonNullElse;
 
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -57,8 +58,18 @@ public record Result(
         null);
   }
 
-  /** The text of a {@link Tail}. */
-  public String tail(Output.Stream stream) {
-    return stream == Output.Stream.STDOUT ? output : requireNonNullElse(stderr, "");
+  /**
+   * What the tail has of a stream from this offset on, which may start later. Null if the tail does
+   * not give the exact bytes.
+   */
+  public @Nullable Output output(Output.Stream stream, long offset) {
+    Tail tail =
+        Tail.parse(stream == Output.Stream.STDOUT ? output : requireNonNullElse(stderr, ""));
+    if (tail == null) {
+      return null;
+    }
+    int from = Math.clamp(offset - tail.offset(), 0, tail.bytes().length);
+    byte[] rest = Arrays.copyOfRange(tail.bytes(), from, tail.bytes().length);
+    return new Output(attempt, tail.offset() + from, rest, true);
   }
 }

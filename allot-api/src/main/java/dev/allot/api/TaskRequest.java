@@ -96,6 +96,10 @@ public record TaskRequest(
     return slots == null ? 1 : slots;
   }
 
+  public boolean hasRetries() {
+    return retries != null && retries > 0;
+  }
+
   public boolean maySuspend() {
     return !Boolean.FALSE.equals(suspend);
   }

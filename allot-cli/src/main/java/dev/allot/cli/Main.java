@@ -2,8 +2,11 @@ package dev.allot.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.allot.api.ApiException;
+import dev.allot.cli.command.CommandException;
 import dev.allot.cli.command.CompletionCommand;
 import dev.allot.cli.command.Host;
+import dev.allot.cli.command.Stdio;
 import dev.allot.cli.command.Subcommand;
 import dev.allot.cli.command.WarmUp;
 import dev.allot.cli.command.local.DemoCommand;
@@ -35,12 +38,11 @@ import dev.allot.cli.command.task.SubmitCommand;
 import dev.allot.cli.command.task.TaskCommand;
 import dev.allot.cli.command.task.WhyCommand;
 import dev.allot.cli.input.Durations;
-import java.io.FileDescriptor;
-import java.io.FileOutputStream;
-import java.io.InputStream;
-import java.io.OutputStream;
+import dev.allot.cli.input.SystemText;
+import dev.allot.cli.output.Text;
 import java.io.PrintWriter;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -101,34 +103,40 @@ public final class Main implements Host, Runnable {
   @CommandLine.Spec CommandLine.Model.CommandSpec spec;
 
   private final Map<String, String> environment;
-  private final InputStream input;
-  private final OutputStream output;
+  private final Stdio stdio;
 
-  public Main(Map<String, String> environment, InputStream input, OutputStream output) {
+  public Main(Map<String, String> environment, Stdio stdio) {
     this.environment = environment;
-    this.input = input;
-    this.output = output;
+    this.stdio = stdio;
   }
 
   public static void main(String[] arguments) {
-    // Unlike System.out, this stream shows when its reader has gone, as after `| head`.
-    var output = new FileOutputStream(FileDescriptor.out);
-    var err = new PrintWriter(System.err, true, UTF_8);
-    System.exit(new Main(System.getenv(), System.in, output).run(err, arguments));
+    System.exit(new Main(callersEnvironment(), Stdio.ofProcess()).run(arguments));
+  }
+
+  /** The start script sets LC_ALL for Java's sake, and passes the caller's value aside. */
+  private static Map<String, String> callersEnvironment() {
+    Map<String, String> environment = new HashMap<>(System.getenv());
+    String locale = System.getProperty("allot.callers.LC_ALL");
+    if (locale != null) {
+      environment.compute("LC_ALL", (_, _) -> locale.isEmpty() ? null : locale);
+    }
+    return environment;
   }
 
   /** Returns the exit code. */
-  public int run(PrintWriter err, String... arguments) {
+  public int run(String... arguments) {
     if (commandName(arguments).equals("help")) {
       Stream<String> topic = Stream.of(arguments).skip(1);
-      return run(err, Stream.concat(topic, Stream.of("--help")).distinct().toArray(String[]::new));
+      return run(Stream.concat(topic, Stream.of("--help")).distinct().toArray(String[]::new));
     }
     WarmUp.startFor(commandName(arguments), this);
     // Each of these would load classes that no option needs.
     System.setProperty("picocli.converters.excludes", "java.sql.*,java.time.*");
     System.setProperty("picocli.disable.closures", "true");
 
-    var out = new PrintWriter(output, false, UTF_8);
+    var out = new PrintWriter(stdio.out(), false, UTF_8);
+    var err = new PrintWriter(stdio.err(), true, UTF_8);
     var commandLine = new CommandLine(this);
     commandsNeededFor(arguments).forEach(commandLine::addSubcommand);
     commandLine
@@ -143,7 +151,17 @@ public final class Main implements Host, Runnable {
     Optional.ofNullable(commandLine.getSubcommands().get("submit"))
         .ifPresent(submit -> submit.setStopAtPositional(true));
     try {
-      return commandLine.execute(arguments);
+      for (String argument : arguments) {
+        var _ = SystemText.exact("the argument '" + argument + "'", argument);
+      }
+      int exitCode = commandLine.execute(arguments);
+      if (exitCode == 0 && out.checkError()) {
+        throw new CommandException("the output could not be written");
+      }
+      return exitCode;
+    } catch (ApiException | CommandException e) {
+      err.println("allot: " + Text.printable(String.valueOf(e.getMessage())));
+      return CommandLine.ExitCode.SOFTWARE;
     } finally {
       out.flush();
       err.flush();
@@ -162,13 +180,8 @@ public final class Main implements Host, Runnable {
   }
 
   @Override
-  public InputStream input() {
-    return input;
-  }
-
-  @Override
-  public OutputStream output() {
-    return output;
+  public Stdio stdio() {
+    return stdio;
   }
 
   /** Modelling every command's options would take a good part of a short command's time. */

@@ -1,5 +1,6 @@
 package dev.allot.cli;
 
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -12,6 +13,7 @@ import dev.allot.bench.pool.LocalPool;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.MethodOrderer;
@@ -97,6 +99,55 @@ class EndToEndTest {
   }
 
   @Test
+  void aJobWithNoNameRunsEachTime() {
+    String first = shell.ok("submit --lane batch --array 1-2 --wait -- true");
+    Shell.Outcome second = shell.run("submit --lane batch --array 1-2 --wait -- true");
+
+    assertThat(second.out().strip()).isNotEqualTo(first);
+    assertThat(second.err()).isEqualTo("2 tasks accepted.\n2 succeeded\n");
+  }
+
+  @Test
+  void aJobWhoseLinesHaveMovedSendsNothing() {
+    String submit = "submit --lane batch --job moved --each-line - -- echo";
+    shell.typing("a\nc\n").ok(submit);
+
+    assertThat(shell.typing("a\nb\nc\n").fails(submit)).contains("line 2", "Nothing was sent");
+    assertThat(shell.run("job wait moved").err()).isEqualTo("2 succeeded\n");
+  }
+
+  @Test
+  void aJobHasSucceededOnceItsRerunHas() {
+    shell.run(
+        "submit --lane batch --job flaky --array 1-2 -- sh -c",
+        "echo $ALLOT_TASK_KEY | grep -v ^flaky:2");
+    assertThat(shell.run("job wait flaky").exitCode()).isEqualTo(1);
+
+    shell.ok("job rerun flaky");
+    shell.ok("job wait flaky");
+  }
+
+  @Test
+  void aCommandListMeansWhatItMeansInBash() {
+    shell
+        .typing("echo kept &> log; [[ $(<log) == kept ]]\n")
+        .ok("submit --lane batch --wait --each-line -");
+    Shell.Outcome late =
+        shell
+            .typing("sh -c 'sleep 0.2; exit 3' &\n")
+            .run("submit --lane batch --wait --each-line -");
+
+    assertThat(late.err()).endsWith("1 failed\n");
+  }
+
+  @Test
+  void inputThatCannotBeSentIsNotDroppedInSilence() {
+    assertThat(shell.typing("a\n").run("submit --lane batch --wait -- wc -l").err())
+        .contains("piped input is not sent");
+    assertThat(shell.fails("submit --lane batch -- cat caf\ufffd")).contains("not UTF-8");
+  }
+
+  @Test
   void aJobWithAFailedTaskFails() {
     Shell.Outcome outcome =
         shell.typing("true\nexit 3\n").run("submit --lane batch --wait --each-line -");
@@ -138,8 +189,24 @@ class EndToEndTest {
   }
 
   @Test
-  void waitGivesMoreOutputThanAResultHolds() {
-    assertThat(shell.ok("submit --lane batch --wait -- seq 100000").lines()).hasSize(100_000);
+  void waitGivesMoreOutputThanAPeerKeeps() {
+    String expected =
+        IntStream.rangeClosed(1, 3_000_000).mapToObj(Integer::toString).collect(joining("\n"));
+    String submit = "submit --lane batch --key long --wait -- seq 3000000";
+    assertThat(shell.ok(submit).equals(expected)).isTrue();
+
+    Shell.Outcome again = shell.run(submit);
+    assertThat(again.exitCode()).isEqualTo(125);
+    assertThat(again.err()).contains("stdout is missing from byte 1048576");
+    assertThat(expected.startsWith(again.out())).isTrue();
+  }
+
+  @Test
+  void waitGivesTheOutputOfTheAttemptThatCounts() {
+    String script = "echo try $ALLOT_ATTEMPT; sleep 0.3; [ $ALLOT_ATTEMPT = 2 ]";
+
+    assertThat(shell.ok("submit --lane batch --retries 1 --wait -- sh -c", script))
+        .isEqualTo("try 2");
   }
 
   @Test

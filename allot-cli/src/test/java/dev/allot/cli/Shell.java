@@ -3,11 +3,10 @@ package dev.allot.cli;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.allot.cli.command.Stdio;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.io.PrintWriter;
-import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
@@ -35,13 +34,13 @@ record Shell(Path home, Map<String, String> variables, String input) {
   /** Splits the words at spaces, and adds the rest as they are. */
   Outcome run(String words, String... rest) {
     var out = new ByteArrayOutputStream();
-    var err = new StringWriter();
+    var err = new ByteArrayOutputStream();
     String[] arguments =
         Stream.concat(Stream.of(words.split(" ", -1)), Stream.of(rest)).toArray(String[]::new);
     int exitCode =
-        new Main(variables, new ByteArrayInputStream(input.getBytes(UTF_8)), out)
-            .run(new PrintWriter(err), arguments);
-    return new Outcome(exitCode, out.toString(UTF_8), err.toString());
+        new Main(variables, new Stdio(new ByteArrayInputStream(input.getBytes(UTF_8)), out, err))
+            .run(arguments);
+    return new Outcome(exitCode, out.toString(UTF_8), err.toString(UTF_8));
   }
 
   /** Returns the output of a command that must succeed. */

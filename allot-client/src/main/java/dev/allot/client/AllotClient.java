@@ -1,5 +1,7 @@
 package dev.allot.client;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.allot.api.ApiError;
 import dev.allot.api.ApiException;
 import dev.allot.api.Explanation;
@@ -8,6 +10,7 @@ import dev.allot.api.Lanes;
 import dev.allot.api.LedgerReport;
 import dev.allot.api.Outage;
 import dev.allot.api.Output;
+import dev.allot.api.OutputQuery;
 import dev.allot.api.Peers;
 import dev.allot.api.PoolStatus;
 import dev.allot.api.ResultPage;
@@ -15,9 +18,12 @@ import dev.allot.api.Submission;
 import dev.allot.api.Task;
 import dev.allot.api.TaskRequest;
 import dev.allot.api.Usage;
+import java.io.IOException;
+import java.io.OutputStream;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -79,6 +85,31 @@ public final class AllotClient {
     return submit(List.of(task)).getFirst();
   }
 
+  /** The places of the tasks whose keys belong to different tasks. It stores nothing. */
+  public List<Integer> conflicts(List<TaskRequest> tasks) {
+    return Batch.split(tasks).stream().flatMap(batch -> batch.conflicts(failover)).toList();
+  }
+
+  /**
+   * Submits a task, writes every byte of its two streams, and returns it with its result. {@code
+   * out} gets the output of the attempt that counts: as it comes or, if the task has retries, at
+   * the end. {@code err} gets every attempt's.
+   *
+   * @throws OutputLostException if what was written is not all of it
+   */
+  public Task run(TaskRequest task, OutputStream out, OutputStream err) throws IOException {
+    Submission sent = submit(task.toBuilder().followed(true).build());
+    if (sent.error() != null) {
+      throw new ApiException(
+          sent.error().code(),
+          "%s (key %s): %s".formatted(sent.status(), sent.key(), sent.error().message()));
+    }
+    try (OutputSink sink =
+        task.hasRetries() ? OutputSink.lastAttempt(out) : OutputSink.oneCopy(out)) {
+      return await(requireNonNull(sent.id()), sink, OutputSink.everyAttempt(err));
+    }
+  }
+
   public Task task(String id) {
     return task(id, Duration.ZERO);
   }
@@ -97,6 +128,16 @@ public final class AllotClient {
     return task;
   }
 
+  /**
+   * Waits for the task's result, and gives its streams to the sinks as they come, each on a thread
+   * of its own. Output of over 8 MiB is sure to be there only if the task is {@code followed}.
+   *
+   * @throws OutputLostException if a sink did not get all of its stream
+   */
+  public Task await(String id, OutputSink out, OutputSink err) throws IOException {
+    return new Follower(this, id, out, err).follow();
+  }
+
   /** Returns the task with the result that stands, which is not the cancellation if it had one. */
   public Task cancel(String id) {
     return failover.send(Call.idempotentPost(taskPath(id) + "/cancel", Map.of())).as(Task.class);
@@ -106,11 +147,20 @@ public final class AllotClient {
     return failover.send(Call.get(taskPath(id) + "/why")).as(Explanation.class);
   }
 
-  /** A piece of what an attempt printed; of the latest if {@code attempt} is null. */
+  /** A piece of an attempt's standard output; of the latest if {@code attempt} is null. */
   public Output output(String id, @Nullable Integer attempt, long offset) {
-    return failover
-        .send(Call.get(taskPath(id) + "/output").with("attempt", attempt).with("offset", offset))
-        .as(Output.class);
+    return output(id, OutputQuery.of(attempt, Output.Stream.STDOUT, offset));
+  }
+
+  public Output output(String id, OutputQuery query) {
+    Call call =
+        Call.get(taskPath(id) + "/output")
+            .with("attempt", query.attempt())
+            .with("stream", query.stream().name().toLowerCase(Locale.ROOT))
+            .with("offset", query.offset())
+            .with("reader", query.reader())
+            .holding(Duration.ofMillis(query.waitMs()));
+    return failover.send(call).as(Output.class);
   }
 
   /**

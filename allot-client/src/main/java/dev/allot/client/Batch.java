@@ -29,6 +29,8 @@ final class Batch {
 
   private record Reply(List<Submission> tasks) {}
 
+  private record Conflicts(List<Integer> conflicts) {}
+
   private final int firstIndex;
 
   /** As the caller gave them, so some have no key. */
@@ -79,6 +81,16 @@ final class Batch {
 
   List<Submission> outcomes() {
     return outcomes;
+  }
+
+  /** The places, in the caller's list, of the tasks that would conflict. */
+  Stream<Integer> conflicts(Failover failover) {
+    try {
+      Response response = failover.send(Call.idempotentPost("/v1/conflicts", new Request(tasks)));
+      return response.as(Conflicts.class).conflicts().stream().map(place -> firstIndex + place);
+    } catch (ApiException e) {
+      throw renumber(e, unsettled());
+    }
   }
 
   /** Returns whether every task got a final status. */

@@ -8,7 +8,6 @@ import dev.allot.api.Output;
 import dev.allot.api.OutputQuery;
 import dev.allot.api.Reply;
 import dev.allot.api.Result;
-import dev.allot.api.Tail;
 import dev.allot.api.Task;
 import dev.allot.calls.CallMessage;
 import dev.allot.calls.Caller;
@@ -17,7 +16,6 @@ import dev.allot.env.PeerId;
 import dev.allot.env.Runner;
 import dev.allot.routing.Router;
 import dev.allot.view.Member;
-import java.util.Arrays;
 import java.util.HexFormat;
 import org.jspecify.annotations.Nullable;
 
@@ -128,12 +126,6 @@ final class OutputReader {
     if (result == null || attempt != task.attempts() || task.state() == Task.State.LOST) {
       return null;
     }
-    Tail tail = Tail.parse(result.tail(query.stream()));
-    if (tail == null) {
-      return null;
-    }
-    int from = Math.clamp(query.offset() - tail.offset(), 0, tail.bytes().length);
-    byte[] rest = Arrays.copyOfRange(tail.bytes(), from, tail.bytes().length);
-    return new Output(attempt, tail.offset() + from, rest, true);
+    return result.output(query.stream(), query.offset());
   }
 }

@@ -19,7 +19,9 @@ import org.jspecify.annotations.Nullable;
 public final class TaskRules {
   public static final int MAX_TASKS_PER_CALL = 10_000;
 
-  private static final int MAX_CHARS = 256 << 10;
+  /** See {@link #size}. */
+  public static final int MAX_CHARS = 256 << 10;
+
   private static final int MAX_NAME_CHARS = 200;
   private static final int MAX_SLOTS = 65_536;
   private static final int MAX_MEMORY_MB = 64 << 20;

@@ -3,7 +3,6 @@ package dev.allot.cli.command;
 import dev.allot.cli.input.UserFiles;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.OutputStream;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.Optional;
@@ -12,14 +11,11 @@ import java.util.Optional;
 public interface Host {
   Map<String, String> environment();
 
-  InputStream input();
-
-  /** Standard output, for bytes that need not be text. */
-  OutputStream output();
+  Stdio stdio();
 
   /** Opens a file that the user named, where {@code -} is standard input. */
   default InputStream open(Path file) throws IOException {
-    return file.toString().equals("-") ? input() : UserFiles.open(file);
+    return file.toString().equals("-") ? stdio().in() : UserFiles.open(file);
   }
 
   /** An empty variable counts as unset. */

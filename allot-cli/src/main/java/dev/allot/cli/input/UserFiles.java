@@ -2,6 +2,7 @@ package dev.allot.cli.input;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.collect.Iterables;
 import dev.allot.api.ApiException;
 import java.io.IOException;
 import java.io.InputStream;
@@ -17,6 +18,17 @@ public final class UserFiles {
       throw ApiException.invalid(file + " is a folder, not a file");
     }
     return Files.newInputStream(file);
+  }
+
+  /**
+   * The path for a peer, which has another working folder. A {@code ..} stays, as after a link it
+   * does not undo the name before it.
+   */
+  public static String absolute(Path path) {
+    Path absolute = path.toAbsolutePath();
+    boolean goesUp = Iterables.contains(absolute, Path.of(".."));
+    return SystemText.exact(
+        "the path " + absolute, (goesUp ? absolute : absolute.normalize()).toString());
   }
 
   /** Bytes that are not UTF-8 are replaced, and so left for the text's reader to refuse. */

@@ -7,9 +7,12 @@ import dev.allot.api.ApiError;
 import dev.allot.api.ApiException;
 import dev.allot.api.Json;
 import dev.allot.api.Submission;
+import dev.allot.api.TaskRequest;
+import dev.allot.cli.command.ExitGuard;
 import dev.allot.cli.output.Progress;
 import dev.allot.cli.output.Text;
 import dev.allot.client.AllotClient;
+import dev.allot.task.TaskRules;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
@@ -17,6 +20,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.UUID;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -35,8 +40,9 @@ public final class JobSender {
   private final Set<String> lanes = new TreeSet<>();
   private final List<JobSource.Item> batch = new ArrayList<>();
   private long total;
+  private long withOwnKeys;
   private long largestBytes = 1;
-  private long stored;
+  private final AtomicLong stored = new AtomicLong();
   private long known;
 
   private JobSender(AllotClient client, JobSource source) {
@@ -45,7 +51,8 @@ public final class JobSender {
   }
 
   /**
-   * A job with no name is named after its contents, so that the same command finds the same keys.
+   * Sends what the pool lacks of the job that has this name. With no name it is a new job, unless
+   * all its tasks bring keys, which say that sending them again means the same tasks.
    */
   public static SentJob send(
       AllotClient client, JobSource source, @Nullable String name, PrintWriter err)
@@ -58,24 +65,80 @@ public final class JobSender {
     if (total == 0) {
       throw ApiException.invalid("the job has no tasks");
     }
-    String job =
-        name != null ? name : "job-" + fingerprint.hash().toString().substring(0, NAME_DIGITS);
-    int batchTasks = Math.clamp(BATCH_BYTES / largestBytes, 1, BATCH_TASKS);
-    try (var progress = new Progress(err, "accepted", total)) {
-      source.forEach(
-          item -> {
-            batch.add(item);
-            if (batch.size() == batchTasks) {
-              flush(job);
-              progress.show(stored);
-            }
-          });
-      flush(job);
+    String job = name != null ? name : newName();
+    if (total > 1 && (withOwnKeys > 0 || (name != null && isKnown(name)))) {
+      inBatches(() -> check(job));
     }
-    return new SentJob(job, lanes, stored, known);
+    try (var _ = new ExitGuard(() -> err.println("\nallot: " + standing(job) + howToResume(job)));
+        var progress = new Progress(err, "accepted", total)) {
+      inBatches(
+          () -> {
+            flush(job);
+            progress.show(stored.get());
+          });
+    }
+    return new SentJob(job, lanes, stored.get(), known);
+  }
+
+  private String newName() {
+    if (withOwnKeys < total) {
+      fingerprint.putUnencodedChars(UUID.randomUUID().toString());
+    }
+    return "job-" + fingerprint.hash().toString().substring(0, NAME_DIGITS);
+  }
+
+  /** A large job that is new need not be read by the pool twice. */
+  private boolean isKnown(String job) {
+    return total <= BATCH_TASKS
+        || lanes.stream().anyMatch(lane -> !client.jobs(lane, job).isEmpty());
+  }
+
+  private void inBatches(Runnable onBatch) throws IOException {
+    int batchTasks = Math.clamp(BATCH_BYTES / largestBytes, 1, BATCH_TASKS);
+    source.forEach(
+        item -> {
+          batch.add(item);
+          if (batch.size() == batchTasks) {
+            onBatch.run();
+            batch.clear();
+          }
+        });
+    onBatch.run();
+    batch.clear();
+  }
+
+  private List<TaskRequest> batchIn(String job) {
+    return batch.stream().map(item -> Templates.inJob(item.task(), job, item.number())).toList();
+  }
+
+  /**
+   * A line that was added or removed shifts the keys after it. Sending those that then look new
+   * would run some tasks twice and others never.
+   */
+  private void check(String job) {
+    List<Integer> conflicts;
+    try {
+      conflicts = client.conflicts(batchIn(job));
+    } catch (ApiException e) {
+      throw new ApiException(e.error().code(), withOrigin(e.error().message()));
+    }
+    if (!conflicts.isEmpty()) {
+      throw new ApiException(
+          ApiError.Code.CONFLICT,
+          batch.get(conflicts.getFirst()).origin().get()
+              + ": conflict: the lane has a different task under its key, "
+              + batchIn(job).get(conflicts.getFirst()).key()
+              + "\nNothing was sent. A job's tasks cannot change, and new lines go at the end of"
+              + " its file. To run these as a new job, give another name with --job.");
+    }
   }
 
   private void survey(JobSource.Item item) {
+    String problem = TaskRules.problem(item.task());
+    if (problem != null) {
+      throw ApiException.invalid(item.origin().get() + ": " + problem);
+    }
+    withOwnKeys += item.task().key() == null ? 0 : 1;
     try {
       byte[] json = JSON.writeValueAsBytes(item.task());
       fingerprint.putLong(item.number()).putBytes(json);
@@ -90,15 +153,11 @@ public final class JobSender {
   private void flush(String job) {
     List<Submission> outcomes;
     try {
-      outcomes =
-          client.submit(
-              batch.stream()
-                  .map(item -> Templates.inJob(item.task(), job, item.number()))
-                  .toList());
+      outcomes = client.submit(batchIn(job));
     } catch (ApiException e) {
       throw stopped(e.error().code(), withOrigin(e.error().message()), job);
     }
-    stored += outcomes.stream().filter(outcome -> outcome.error() == null).count();
+    stored.addAndGet(outcomes.stream().filter(outcome -> outcome.error() == null).count());
     known +=
         outcomes.stream()
             .filter(outcome -> outcome.status() == Submission.Status.DUPLICATE)
@@ -109,7 +168,6 @@ public final class JobSender {
         throw stopped(error.code(), batch.get(i).origin().get() + ": " + error.message(), job);
       }
     }
-    batch.clear();
   }
 
   private String withOrigin(String message) {
@@ -126,22 +184,20 @@ public final class JobSender {
     String advice =
         switch (code) {
           case CONFLICT -> " The name is taken by other tasks; give another with --job.";
-          case UNAVAILABLE, LANE_FULL -> " Run the same command again to send the rest.";
-          default ->
-              stored == 0
-                  ? ""
-                  : " Once it is mended, run it again with --job " + job + " to send the rest.";
+          case UNAVAILABLE, LANE_FULL -> howToResume(job);
+          default -> stored.get() == 0 ? "" : howToResume(job);
         };
-    return new ApiException(
-        code,
-        cause
-            + "\n"
-            + Text.count(stored)
-            + " of "
-            + Text.count(total, "task")
-            + " of "
-            + job
-            + " are known to be accepted."
-            + advice);
+    return new ApiException(code, cause + "\n" + standing(job) + advice);
+  }
+
+  private String standing(String job) {
+    return "%s of %s of %s are known to be accepted."
+        .formatted(Text.count(stored.get()), Text.count(total, "task"), job);
+  }
+
+  private String howToResume(String job) {
+    return withOwnKeys == total
+        ? " Run the command again to send the rest."
+        : " Run the command again with --job " + job + " to send the rest.";
   }
 }

@@ -5,7 +5,9 @@ import dev.allot.api.ApiException;
 import dev.allot.api.Job;
 import dev.allot.cli.output.JobText;
 import dev.allot.cli.output.Progress;
+import dev.allot.cli.output.Text;
 import dev.allot.client.AllotClient;
+import dev.allot.task.TaskRules;
 import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.List;
@@ -49,13 +51,32 @@ public final class JobWatcher {
     }
   }
 
-  /** Shows progress, then the counts, and returns whether every task succeeded. */
-  public static boolean await(Supplier<Job> counts, PrintWriter err) {
+  /**
+   * Shows progress, then the counts, and returns whether every task succeeded: in the job itself,
+   * or when {@code allot job rerun} ran it again.
+   *
+   * @param parts reads the job's counts in each of its lanes
+   */
+  public static boolean await(
+      AllotClient client, String name, Supplier<List<Job>> parts, PrintWriter err) {
     Job ended;
-    try (var progress = new Progress(err, "finished", counts.get().total())) {
-      ended = watch(counts, job -> progress.show(job.total() - job.unfinished()));
+    try (var progress = new Progress(err, "finished", sum(parts.get()).total())) {
+      ended = watch(() -> sum(parts.get()), job -> progress.show(job.total() - job.unfinished()));
     }
     err.println(JobText.summary(ended));
-    return ended.succeeded() == ended.total();
+    long unsuccessful = ended.total() - ended.succeeded();
+    if (unsuccessful == 0) {
+      return true;
+    }
+    String rerun = Rerun.nameAfter(name);
+    List<String> lanes = parts.get().stream().map(Job::lane).toList();
+    Supplier<List<Job>> rerunParts =
+        () -> lanes.stream().flatMap(lane -> client.jobs(lane, rerun).stream()).toList();
+    if (TaskRules.nameProblem("job", rerun) != null
+        || rerunParts.get().stream().mapToLong(Job::total).sum() != unsuccessful) {
+      return false;
+    }
+    err.println("What did not succeed was run again, as " + Text.printable(rerun) + ":");
+    return await(client, rerun, rerunParts, err);
   }
 }

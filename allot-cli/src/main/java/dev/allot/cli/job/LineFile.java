@@ -19,9 +19,19 @@ import org.snakeyaml.engine.v2.api.YamlUnicodeReader;
 public final class LineFile implements AutoCloseable {
   private static final int MAX_LINE_CHARS = 1 << 20;
 
-  /** Makes a task from a line, or throws {@link ApiException}. */
+  /** Makes tasks from lines. */
   interface Parser {
-    TaskRequest parse(String line);
+    /** Throws {@link ApiException} for a bad line. The number is the task's place, from 1. */
+    TaskRequest parse(String line, long number);
+
+    default boolean skips(String line) {
+      return line.isBlank();
+    }
+
+    /** Whether the next line belongs to the same task. */
+    default boolean joinsNext(String line) {
+      return false;
+    }
   }
 
   private final String name;
@@ -73,10 +83,17 @@ public final class LineFile implements AutoCloseable {
         if (line == null) {
           return;
         }
-        if (line.isBlank()) {
+        if (parser.skips(line)) {
           continue;
         }
-        task = parser.parse(line);
+        var whole = new StringBuilder(line);
+        while (parser.joinsNext(line)
+            && whole.length() < MAX_LINE_CHARS
+            && (line = readBoundedLine(reader)) != null) {
+          whole.append('\n').append(line);
+          lineNumber++;
+        }
+        task = parser.parse(whole.toString(), tasks + 1);
       } catch (ApiException e) {
         throw ApiException.invalid(origin.get() + ": " + e.getMessage());
       }

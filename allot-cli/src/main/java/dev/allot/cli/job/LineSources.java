@@ -14,11 +14,14 @@ public final class LineSources {
   private LineSources() {}
 
   /**
-   * The line replaces each placeholder, or else is the last argument. With no command, the line is
-   * itself a shell command.
+   * The line replaces each placeholder, or else is the last argument. With no command and no
+   * script, the line is itself a command for bash.
    */
   public static JobSource eachLine(LineFile file, TaskRequest template) {
-    List<String> command = requireNonNullElse(template.command(), List.of("sh", "-c"));
+    if (template.command() == null && template.script() == null && template.sleepMs() == null) {
+      return commandList(file, template);
+    }
+    List<String> command = requireNonNullElse(template.command(), List.of());
     command.forEach(LineSources::checkIsNoScript);
     boolean hasPlaceholder =
         command.stream().anyMatch(argument -> argument.contains(JobSource.PLACEHOLDER));
@@ -26,27 +29,46 @@ public final class LineSources {
         hasPlaceholder
             ? command
             : Stream.concat(command.stream(), Stream.of(JobSource.PLACEHOLDER)).toList();
-    boolean sleeps = template.sleepMs() != null;
     return file.asTasks(
-        line -> Templates.forItem(template, line, sleeps ? null : Templates.fill(pattern, line)));
+        (line, _) -> Templates.forItem(template, line, Templates.fill(pattern, line)));
+  }
+
+  /** A command makes no file name, so there the placeholder is the task's place. */
+  private static JobSource commandList(LineFile file, TaskRequest template) {
+    return file.asTasks(
+        new LineFile.Parser() {
+          @Override
+          public TaskRequest parse(String line, long number) {
+            TaskRequest numbered = Templates.filled(template, Long.toString(number)).build();
+            return Templates.forItem(numbered, line, CommandList.commandOf(line));
+          }
+
+          @Override
+          public boolean skips(String line) {
+            return line.isBlank() || CommandList.isComment(line);
+          }
+
+          @Override
+          public boolean joinsNext(String line) {
+            return CommandList.isContinued(line);
+          }
+        });
   }
 
   /** Each line is a task as in {@code POST /v1/tasks}; the options give what it leaves out. */
   public static JobSource jsonLines(LineFile file, TaskRequest defaults) {
     return file.asTasks(
-        line -> {
+        (line, number) -> {
           TaskRequest own = parse(line);
           if (own.job() != null && !own.job().equals(defaults.job())) {
             throw ApiException.invalid("job: one command sends one job; name it with --job");
           }
-          TaskRequest task = Templates.merge(own, defaults);
+          TaskRequest numbered = Templates.filled(defaults, Long.toString(number)).build();
+          TaskRequest task = Templates.merge(own, numbered);
           if (task.lane().isEmpty()) {
             throw ApiException.invalid("lane: missing, and no --lane was given");
           }
-          if ((task.command() == null) == (task.sleepMs() == null)) {
-            throw ApiException.invalid("a task needs either command or sleep_ms");
-          }
-          return task;
+          return Templates.withFilesLocated(task).build();
         });
   }
 

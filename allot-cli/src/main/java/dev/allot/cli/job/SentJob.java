@@ -4,6 +4,7 @@ import dev.allot.api.Job;
 import dev.allot.cli.output.Text;
 import dev.allot.client.AllotClient;
 import java.io.PrintWriter;
+import java.util.List;
 import java.util.Set;
 
 /**
@@ -27,14 +28,13 @@ public record SentJob(String job, Set<String> lanes, long tasks, long known) {
       String earlier = known == 0 ? "" : ", " + Text.count(known) + " of them earlier";
       err.println(Text.count(tasks, "task") + " accepted" + earlier + ".");
     }
-    return !wait || JobWatcher.await(() -> counts(client), err);
+    return !wait || JobWatcher.await(client, job, () -> parts(client), err);
   }
 
-  private Job counts(AllotClient client) {
+  private List<Job> parts(AllotClient client) {
     String onlyLane = lanes.size() == 1 ? lanes.iterator().next() : null;
-    return JobWatcher.sum(
-        JobWatcher.find(client, onlyLane, job).stream()
-            .filter(part -> lanes.contains(part.lane()))
-            .toList());
+    return JobWatcher.find(client, onlyLane, job).stream()
+        .filter(part -> lanes.contains(part.lane()))
+        .toList();
   }
 }

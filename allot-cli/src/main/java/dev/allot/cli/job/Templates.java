@@ -2,27 +2,69 @@ package dev.allot.cli.job;
 
 import static java.util.Objects.requireNonNullElse;
 
+import dev.allot.api.ApiException;
 import dev.allot.api.TaskRequest;
+import dev.allot.cli.input.UserFiles;
+import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** Makes a job's tasks from the task that the options describe. */
-final class Templates {
+public final class Templates {
   private Templates() {}
 
-  /** The template with a command and an item of its own. */
+  /** The template with an item of its own, and these words as its command or arguments. */
   static TaskRequest forItem(TaskRequest template, String item, @Nullable List<String> command) {
-    if (command == null) {
+    if (template.sleepMs() != null) {
       return template;
     }
-    var own =
-        TaskRequest.builder(template.lane())
-            .command(command)
-            .env(Map.of(JobSource.ITEM_VARIABLE, item))
-            .build();
-    return merge(own, template);
+    return withFilesLocated(
+            filled(template, item)
+                .command(command)
+                .env(mergeVariables(Map.of(JobSource.ITEM_VARIABLE, item), template.env()))
+                .build())
+        .build();
+  }
+
+  /** Puts the item in the fields that take one, but for the command. */
+  static TaskRequest.Builder filled(TaskRequest template, String item) {
+    return template.toBuilder()
+        .stdout(fill(template.stdout(), item))
+        .stderr(fill(template.stderr(), item))
+        .near(fill(template.near(), item));
+  }
+
+  /** A task with no working folder of its own means its files as the user's shell would. */
+  public static TaskRequest.Builder withFilesLocated(TaskRequest task) {
+    return task.toBuilder().stdout(locate(task.stdout(), task)).stderr(locate(task.stderr(), task));
+  }
+
+  /** Throws {@link ApiException} if a job's tasks would overwrite each other's output. */
+  public static void checkFilesDiffer(TaskRequest template) {
+    for (String file : Arrays.asList(template.stdout(), template.stderr())) {
+      if (file != null && !file.contains(JobSource.PLACEHOLDER) && !file.equals("/dev/null")) {
+        throw ApiException.invalid(
+            "every task would overwrite " + file + "; put {} in the name, as in out-{}.txt");
+      }
+    }
+  }
+
+  private static @Nullable String locate(@Nullable String file, TaskRequest task) {
+    // What names no file is left for the pool to refuse.
+    boolean asItIs =
+        file == null
+            || task.cwd() != null
+            || file.isEmpty()
+            || file.endsWith("/")
+            || file.contains("\0");
+    return asItIs ? file : UserFiles.absolute(Path.of(file));
+  }
+
+  private static @Nullable String fill(@Nullable String text, String item) {
+    return text == null ? null : text.replace(JobSource.PLACEHOLDER, item);
   }
 
   static List<String> fill(List<String> command, String item) {
@@ -31,15 +73,25 @@ final class Templates {
 
   /** The task's own fields, and the defaults' where it has none. */
   static TaskRequest merge(TaskRequest task, TaskRequest defaults) {
-    boolean hasOwnWork = task.command() != null || task.sleepMs() != null;
+    boolean hasOwnWork = task.command() != null || task.script() != null || task.sleepMs() != null;
     TaskRequest work = hasOwnWork ? task : defaults;
+    // With --script, a line's command is the script's arguments, as on the command line.
+    String script = work.sleepMs() != null ? null : either(task.script(), defaults.script());
+    TaskRequest input = task.stdin() != null || task.stdinBase64() != null ? task : defaults;
     return TaskRequest.builder(requireNonNullElse(task.lane(), defaults.lane()))
         .key(task.key())
         .command(work.command())
         .sleepMs(work.sleepMs())
         .env(mergeVariables(task.env(), defaults.env()))
         .cwd(either(task.cwd(), defaults.cwd()))
-        .stdin(either(task.stdin(), defaults.stdin()))
+        .script(script)
+        .stdin(input.stdin())
+        .stdinBase64(input.stdinBase64())
+        .stdout(either(task.stdout(), defaults.stdout()))
+        .stderr(either(task.stderr(), defaults.stderr()))
+        .memoryMb(either(task.memoryMb(), defaults.memoryMb()))
+        .suspend(either(task.suspend(), defaults.suspend()))
+        .near(either(task.near(), defaults.near()))
         .timeLimitMs(either(task.timeLimitMs(), defaults.timeLimitMs()))
         .priority(either(task.priority(), defaults.priority()))
         .slots(either(task.slots(), defaults.slots()))
@@ -52,7 +104,7 @@ final class Templates {
 
   static TaskRequest inJob(TaskRequest task, String job, long number) {
     String key = requireNonNullElse(task.key(), job + ":" + number);
-    return task.toBuilder().job(job).key(key).build();
+    return task.toBuilder().job(job).key(key).followed(null).build();
   }
 
   private static @Nullable Map<String, String> mergeVariables(

@@ -6,7 +6,7 @@ import java.time.Duration;
 /** A line that redraws itself on a terminal, and is printed every few seconds anywhere else. */
 public final class StatusLine implements AutoCloseable {
   /** The launcher says whether standard error is a terminal, as Java cannot tell. */
-  static final boolean ON_TERMINAL = Boolean.getBoolean("allot.terminal");
+  public static final boolean ON_TERMINAL = Boolean.getBoolean("allot.terminal");
 
   private static final Duration INTERVAL =
       ON_TERMINAL ? Duration.ofMillis(100) : Duration.ofSeconds(5);

@@ -7,6 +7,7 @@ import dev.allot.api.Task;
 import java.io.PrintWriter;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Tasks for people. */
 public final class TaskText {
@@ -30,6 +31,12 @@ public final class TaskText {
           "started", result.startedAtMs() == null ? null : Text.time(result.startedAtMs()));
       table.add("finished", Text.time(result.finishedAtMs()));
       table.addUnlessNull("peer", result.peer());
+      table.addUnlessNull("host", result.host());
+      table.addUnlessNull("suspended", seconds(result.suspendedMs()));
+      table.addUnlessNull("cpu", seconds(result.cpuMs()));
+      table.addUnlessNull(
+          "peak memory",
+          result.peakMemoryMb() == null ? null : Text.count(result.peakMemoryMb()) + " MiB");
       table.add("charged", Text.seconds(result.chargedMs()) + " slot-seconds");
     }
     table.print(out);
@@ -37,6 +44,15 @@ public final class TaskText {
       out.println();
       out.println(Text.printableLines(result.output()));
     }
+    if (result != null && result.stderr() != null) {
+      out.println();
+      out.println("Standard error:");
+      out.println(Text.printableLines(result.stderr()));
+    }
+  }
+
+  private static @Nullable String seconds(@Nullable Long ms) {
+    return ms == null || ms == 0 ? null : Text.seconds(ms) + " seconds";
   }
 
   /** One line with tabs between its fields, as a stream cannot be aligned. */
@@ -55,6 +71,9 @@ public final class TaskText {
       return result.reason();
     }
     var words = new StringBuilder(state);
+    if (Boolean.TRUE.equals(task.suspended())) {
+      words.append(", suspended");
+    }
     if (result != null && result.exitCode() != null && result.exitCode() != 0) {
       words.append(", exit code ").append(result.exitCode());
     }

@@ -1,7 +1,6 @@
 package dev.allot.cli.training;
 
 import static com.google.common.base.Preconditions.checkState;
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import dev.allot.api.Lanes;
@@ -11,11 +10,11 @@ import dev.allot.bench.pool.LocalPool;
 import dev.allot.bench.pool.PeerSpec;
 import dev.allot.bench.pool.PoolOptions;
 import dev.allot.cli.Main;
+import dev.allot.cli.command.Stdio;
 import dev.allot.client.AllotClient;
 import dev.allot.client.ClientConfig;
 import java.io.InputStream;
 import java.io.OutputStream;
-import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collections;
@@ -109,10 +108,10 @@ final class Rehearsal {
   /** Their exit codes do not matter, as a failure trains the JVM too. */
   private void runCommands(Map<String, String> environment) {
     String id = requireNonNull(client.submit(TaskRequest.sleep("quick", null, 1)).id());
-    var err = new PrintWriter(System.err, true, UTF_8);
+    var stdio =
+        new Stdio(InputStream.nullInputStream(), OutputStream.nullOutputStream(), System.err);
     for (String command : COMMANDS) {
-      new Main(environment, InputStream.nullInputStream(), OutputStream.nullOutputStream())
-          .run(err, command.replace("ID", id).split(" ", -1));
+      new Main(environment, stdio).run(command.replace("ID", id).split(" ", -1));
     }
   }
 

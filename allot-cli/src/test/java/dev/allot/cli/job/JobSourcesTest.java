@@ -7,11 +7,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.allot.api.TaskRequest;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class JobSourcesTest {
@@ -25,10 +27,86 @@ class JobSourcesTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"", "9-1", "1-5,5-6", "1-5:0", "a", "0-999999999999"})
+  @ValueSource(
+      strings = {
+        "",
+        "9-1",
+        "1-5,5-6",
+        "1-5:0",
+        "a",
+        "0-999999999999",
+        "1-10,000",
+        "1 -5",
+        "1:10",
+        "8,009",
+        "1,,2"
+      })
   void aBadArrayIsRefused(String ranges) {
     assertThatThrownBy(() -> new ArraySource(ranges, command("run")))
         .hasMessageStartingWith("--array: ");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          008-010       | 008 009 010
+          8-010         | 008 009 010
+          09-10,12      | 09 10 12
+          0-2           | 0 1 2
+          {1..5..2}     | 1 3 5
+          [1-2, 7]      | 1 2 7
+          1 - 3         | 1 2 3
+          1–2           | 1 2
+          3 1 2,        | 1 2 3
+          """)
+  void anArrayIsReadAsItWasTyped(String ranges, String items) throws IOException {
+    assertThat(itemsOf(new ArraySource(ranges, command("{}"))))
+        .extracting(item -> item.task().command().getFirst())
+        .containsExactly(items.split(" ", -1));
+  }
+
+  @Test
+  void anItemNamesItsFilesAndGoesToItsScript() throws IOException {
+    TaskRequest template =
+        TaskRequest.builder("batch").script("cat $1").stdout("{}.out").stderr("/dev/null").build();
+    try (LineFile file = file("/data/a\nb")) {
+      List<JobSource.Item> items = itemsOf(LineSources.eachLine(file, template));
+
+      assertThat(items)
+          .extracting(item -> item.task().stdout())
+          .containsExactly("/data/a.out", Path.of("b.out").toAbsolutePath().toString());
+      assertThat(items.getLast().task().command()).containsExactly("b");
+      assertThat(items.getLast().task().script()).isEqualTo("cat $1");
+    }
+    assertThatThrownBy(() -> Templates.checkFilesDiffer(template.toBuilder().stdout("log").build()))
+        .hasMessageContaining("overwrite log");
+  }
+
+  @Test
+  void aCommandListIsCutWhereBashWouldCutIt() throws IOException {
+    String list = "#!/bin/bash\n # note\na \\\n b\nc &&\n d\ne \\\\\nX=1 f\ng &\n";
+    try (LineFile file = file(list)) {
+      assertThat(itemsOf(LineSources.eachLine(file, TaskRequest.builder("batch").build())))
+          .extracting(item -> String.join(" ", item.task().command()))
+          .containsExactly(
+              "bash -c a \\\n b",
+              "bash -c c &&\n d",
+              "bash -c e \\\\",
+              "bash -c X=1 f",
+              "bash -c g &\nwait $! && wait");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"cd /data", "export A=1", "OUT=/data"})
+  void aLineThatOnlySetsUpTheNextIsRefused(String line) throws IOException {
+    try (LineFile file = file(line + " && run\n" + line + "\nrun")) {
+      JobSource source = LineSources.eachLine(file, TaskRequest.builder("batch").build());
+
+      assertThatThrownBy(() -> itemsOf(source)).hasMessageStartingWith("input, line 2: each line");
+    }
   }
 
   @Test

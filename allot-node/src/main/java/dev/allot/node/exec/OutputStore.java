@@ -2,7 +2,6 @@ package dev.allot.node.exec;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
-import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.allot.api.Output;
@@ -75,7 +74,7 @@ final class OutputStore implements AutoCloseable {
   /** May write to the disk. */
   void end(RunOutput output, boolean succeeded) {
     Runner.Launch launch = output.launch();
-    boolean mayBeRetried = !succeeded && requireNonNullElse(launch.request().retries(), 0) > 0;
+    boolean mayBeRetried = !succeeded && launch.request().hasRetries();
     for (Output.Stream stream : Output.Stream.values()) {
       OutputLog ending = output.of(stream);
       // A read that finds the log ended must find its file in the archive.

@@ -62,7 +62,7 @@ public final class JobCommand extends Subcommand {
     @Override
     public Integer call() throws IOException {
       AllotClient client = connection.open(host());
-      return JobWatcher.await(() -> job.counts(client), err()) ? OK : FAILED;
+      return JobWatcher.await(client, job.name, () -> job.parts(client), err()) ? OK : FAILED;
     }
   }
 

@@ -10,6 +10,7 @@ import dev.allot.cli.job.JobSource;
 import dev.allot.cli.job.LineFile;
 import dev.allot.cli.job.LineSources;
 import dev.allot.cli.job.SentJob;
+import dev.allot.cli.job.Templates;
 import dev.allot.client.AllotClient;
 import java.io.IOException;
 import java.io.InputStream;
@@ -48,6 +49,7 @@ final class JobOptions {
 
   SentJob send(AllotClient client, TaskRequest template, Host host, PrintWriter err)
       throws IOException {
+    Templates.checkFilesDiffer(template);
     if (array != null) {
       return JobSender.send(client, new ArraySource(array, template), template.job(), err);
     }

@@ -1,8 +1,7 @@
 package dev.allot.cli.command.task;
 
-import dev.allot.api.ApiError;
-import dev.allot.api.ApiException;
 import dev.allot.api.Task;
+import dev.allot.cli.command.CommandException;
 import dev.allot.cli.command.Connection;
 import dev.allot.cli.command.Subcommand;
 import dev.allot.cli.output.Text;
@@ -14,7 +13,10 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-@Command(name = "logs", description = "Print what a task has printed.")
+@Command(
+    name = "logs",
+    description =
+        "Print a task's output, and its errors to standard error. Fails if part is missing.")
 public final class LogsCommand extends Subcommand {
   @Parameters(paramLabel = "ID", description = "The task.")
   String id;
@@ -35,20 +37,22 @@ public final class LogsCommand extends Subcommand {
   @Override
   public Integer call() throws IOException {
     AllotClient client = connection.open(host());
-    var copier = new OutputCopier(client, host().output(), err());
-    if (attempt != null) {
-      copier.copy(id, attempt, follow);
-      return OK;
-    }
+    var copier = new OutputCopier(client, host().stdio(), err());
     Task task = client.task(id);
-    if (follow) {
+    if (attempt != null) {
+      if (attempt < 1 || attempt > task.attempts()) {
+        throw new CommandException(
+            "task " + id + " has had " + Text.count(task.attempts(), "attempt"));
+      }
+      copier.copy(id, attempt, follow);
+    } else if (follow) {
       followAttempts(client, copier, task);
     } else if (task.attempts() > 0) {
       copier.copy(id, task.attempts(), false);
     } else {
       err().println("The task has not started; it is " + Text.word(task.state()) + ".");
     }
-    return OK;
+    return copier.wasWhole() ? OK : FAILED;
   }
 
   private void followAttempts(AllotClient client, OutputCopier copier, Task first)
@@ -62,19 +66,8 @@ public final class LogsCommand extends Subcommand {
         if (next > firstShown) {
           err().println("[allot: attempt " + next + "]");
         }
-        followAttempt(copier, next);
+        copier.copy(id, next, true);
       }
-    }
-  }
-
-  private void followAttempt(OutputCopier copier, int number) throws IOException {
-    try {
-      copier.copy(id, number, true);
-    } catch (ApiException e) {
-      if (e.error().code() != ApiError.Code.NOT_FOUND) {
-        throw e;
-      }
-      err().println("[allot: " + e.getMessage() + "]");
     }
   }
 }

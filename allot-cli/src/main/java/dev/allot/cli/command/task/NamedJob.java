@@ -22,12 +22,16 @@ final class NamedJob {
   @Nullable String lane;
 
   Job counts(AllotClient client) {
-    return JobWatcher.sum(JobWatcher.find(client, lane, name));
+    return JobWatcher.sum(parts(client));
+  }
+
+  List<Job> parts(AllotClient client) {
+    return JobWatcher.find(client, lane, name);
   }
 
   /** Two teams may use one name, so a change reaches across lanes only when told to. */
   List<Job> partsToChange(AllotClient client) {
-    List<Job> parts = JobWatcher.find(client, lane, name);
+    List<Job> parts = parts(client);
     if (lane == null && parts.size() > 1) {
       String lanes = parts.stream().map(Job::lane).collect(Collectors.joining(", "));
       throw new CommandException(

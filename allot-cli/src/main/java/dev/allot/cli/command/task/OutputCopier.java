@@ -1,46 +1,100 @@
 package dev.allot.cli.command.task;
 
+import dev.allot.api.ApiError;
+import dev.allot.api.ApiException;
 import dev.allot.api.Output;
+import dev.allot.api.OutputQuery;
+import dev.allot.cli.command.Stdio;
 import dev.allot.cli.output.Text;
 import dev.allot.client.AllotClient;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.PrintWriter;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.locks.LockSupport;
 
-/** Copies what one attempt printed, byte for byte and a piece at a time. */
+/** Copies what is kept of an attempt's streams to their like, and says where some is missing. */
 final class OutputCopier {
   static final Duration POLL_INTERVAL = Duration.ofMillis(200);
 
   private final AllotClient client;
-  private final OutputStream out;
+  private final Stdio stdio;
   private final PrintWriter err;
+  private boolean whole = true;
 
-  OutputCopier(AllotClient client, OutputStream out, PrintWriter err) {
+  OutputCopier(AllotClient client, Stdio stdio, PrintWriter err) {
     this.client = client;
-    this.out = out;
+    this.stdio = stdio;
     this.err = err;
   }
 
   /** Copies what there is by now or, when following, all until the attempt ends. */
   void copy(String id, int attempt, boolean follow) throws IOException {
-    long offset = 0;
+    whole = true;
+    List<Copy> copies =
+        List.of(
+            new Copy(id, attempt, Output.Stream.STDOUT, stdio.out()),
+            new Copy(id, attempt, Output.Stream.STDERR, stdio.err()));
     while (true) {
-      Output piece = client.output(id, attempt, offset);
+      for (Copy copy : copies) {
+        copy.catchUp();
+      }
+      if (!follow || copies.stream().allMatch(copy -> copy.ended)) {
+        return;
+      }
+      LockSupport.parkNanos(POLL_INTERVAL.toNanos());
+    }
+  }
+
+  /** Whether nothing was missing from the attempt that was copied last. */
+  boolean wasWhole() {
+    return whole;
+  }
+
+  private final class Copy {
+    final String id;
+    final int attempt;
+    final Output.Stream stream;
+    final OutputStream out;
+    long offset;
+    boolean ended;
+
+    Copy(String id, int attempt, Output.Stream stream, OutputStream out) {
+      this.id = id;
+      this.attempt = attempt;
+      this.stream = stream;
+      this.out = out;
+    }
+
+    void catchUp() throws IOException {
+      try {
+        while (!ended && copyPiece()) {}
+      } catch (ApiException e) {
+        if (e.error().code() != ApiError.Code.NOT_FOUND) {
+          throw e;
+        }
+        missing(e.error().message());
+        ended = true;
+      }
+    }
+
+    /** Returns whether it had any bytes. */
+    private boolean copyPiece() throws IOException {
+      Output piece = client.output(id, OutputQuery.of(attempt, stream, offset));
       if (piece.offset() > offset) {
-        err.println("\n[allot: " + Text.count(piece.offset() - offset, "byte") + " cut]");
+        missing(Text.count(piece.offset() - offset, "byte") + " cut");
       }
       out.write(piece.bytes());
       out.flush();
-      offset = piece.offset() + piece.bytes().length;
-      boolean caughtUp = piece.bytes().length == 0;
-      if (piece.ended() || (caughtUp && !follow)) {
-        return;
-      }
-      if (caughtUp) {
-        LockSupport.parkNanos(POLL_INTERVAL.toNanos());
-      }
+      offset = piece.end();
+      ended = piece.ended();
+      return piece.bytes().length > 0;
+    }
+
+    private void missing(String cause) {
+      whole = false;
+      err.println((offset > 0 ? "\n" : "") + "allot: " + Text.word(stream) + ": " + cause);
     }
   }
 }

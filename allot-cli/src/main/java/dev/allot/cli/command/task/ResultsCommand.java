@@ -6,6 +6,7 @@ import dev.allot.api.Task;
 import dev.allot.cli.command.CommandException;
 import dev.allot.cli.command.Connection;
 import dev.allot.cli.command.Subcommand;
+import dev.allot.cli.output.StatusLine;
 import dev.allot.cli.output.TaskText;
 import dev.allot.client.AllotClient;
 import java.io.IOException;
@@ -40,6 +41,9 @@ public final class ResultsCommand extends Subcommand {
       description = "Carry on from where an earlier listing ended.")
   @Nullable String after;
 
+  @Option(names = "--cursor", description = "End with the cursor, also on a terminal.")
+  boolean showCursor;
+
   @Option(
       names = {"-f", "--follow"},
       description = "Keep printing results as they come.")
@@ -52,6 +56,9 @@ public final class ResultsCommand extends Subcommand {
 
   @Override
   public Integer call() throws IOException {
+    if (states.contains(Task.State.WAITING) || states.contains(Task.State.RUNNING)) {
+      throw usage("only finished tasks have results; `allot job list` counts the others");
+    }
     AllotClient client = connection.open(host());
     String cursor = after;
     ResultPage page;
@@ -63,7 +70,9 @@ public final class ResultsCommand extends Subcommand {
         return FAILED;
       }
     } while (follow || !page.endsListing());
-    err().println("To carry on from here: --after=" + cursor);
+    if (showCursor || after != null || !StatusLine.ON_TERMINAL) {
+      err().println("To carry on from here: --after=" + cursor);
+    }
     if (page.unreachableShards() != null) {
       throw new CommandException(
           "the listing is not whole, as " + Outage.ofShards(page.unreachableShards()));

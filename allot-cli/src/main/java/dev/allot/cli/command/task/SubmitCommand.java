@@ -2,38 +2,29 @@ package dev.allot.cli.command.task;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.allot.api.ApiException;
-import dev.allot.api.Result;
 import dev.allot.api.Submission;
-import dev.allot.api.Task;
 import dev.allot.api.TaskRequest;
 import dev.allot.cli.command.CommandException;
 import dev.allot.cli.command.Connection;
-import dev.allot.cli.command.ExitGuard;
 import dev.allot.cli.command.Subcommand;
 import dev.allot.cli.job.SentJob;
-import dev.allot.cli.output.TaskText;
-import dev.allot.cli.output.Text;
+import dev.allot.cli.job.Templates;
 import dev.allot.client.AllotClient;
 import java.io.IOException;
+import java.util.List;
+import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 @Command(name = "submit", description = "Submit a task and print its id, or submit a job of many.")
 public final class SubmitCommand extends Subcommand {
-  /** For a task that did not succeed and has no failing exit code of its own. */
-  private static final int NO_EXIT_CODE = 125;
-
-  private static final int SURELY_WHOLE_CHARS = 1_000;
-  private static final char REPLACEMENT_CHARACTER = '\ufffd';
-
   @Mixin final TaskOptions task = new TaskOptions();
   @Mixin final JobOptions job = new JobOptions();
 
   @Option(
       names = "--wait",
-      description = "Print the task's output and exit with its code; for a job, wait for all.")
+      description = "Pass on the task's output and its exit code; for a job, wait for all.")
   boolean wait;
 
   @Mixin final Connection connection = new Connection();
@@ -43,6 +34,15 @@ public final class SubmitCommand extends Subcommand {
     checkOptions();
     AllotClient client = connection.open(host());
     TaskRequest template = task.template(host());
+    if (readersOfInput() == 0
+        && task.stdinFile == null
+        && task.sleep == null
+        && host().stdio().inputIsFed()) {
+      err().println("allot: piped input is not sent to the task; `--stdin -` sends it");
+    }
+    if (template.script() != null && template.script().contains("\n#SBATCH")) {
+      err().println("allot: the script's #SBATCH lines are not read; give them as options");
+    }
     return job.given() == 0 ? submitOne(client, template) : submitJob(client, template);
   }
 
@@ -56,13 +56,22 @@ public final class SubmitCommand extends Subcommand {
     if (task.lane == null && job.jsonLines == null) {
       throw usage("--lane is missing; `allot lanes` lists them");
     }
-    boolean hasCommand = !task.command.isEmpty();
+    if (readersOfInput() > 1) {
+      throw usage("only one option can read standard input");
+    }
+    boolean hasCommand = !task.command.isEmpty() || task.scriptFile != null;
     boolean linesGiveWork = job.eachLine != null || job.jsonLines != null;
     boolean both = hasCommand && task.sleep != null;
     boolean neither = !hasCommand && task.sleep == null && !linesGiveWork;
     if (both || neither) {
-      throw usage("give either a command after `--`, or --sleep");
+      throw usage("give either a command after `--`, or --script, or --sleep");
     }
+  }
+
+  private long readersOfInput() {
+    return Stream.of(task.stdinFile, task.scriptFile, job.eachLine, job.jsonLines)
+        .filter(file -> file != null && List.of("-", "/dev/stdin").contains(file.toString()))
+        .count();
   }
 
   private int submitJob(AllotClient client, TaskRequest template) throws IOException {
@@ -70,48 +79,14 @@ public final class SubmitCommand extends Subcommand {
     return sent.report(client, wait, out(), err()) ? OK : FAILED;
   }
 
-  private int submitOne(AllotClient client, TaskRequest request) throws IOException {
+  private int submitOne(AllotClient client, TaskRequest template) {
+    TaskRequest request = Templates.withFilesLocated(template).followed(wait ? true : null).build();
     String id = idOf(client.submit(request));
-    if (!wait) {
-      out().println(id);
-      return OK;
+    if (wait) {
+      return new TaskWaiter(client, host().stdio(), err()).await(id, request);
     }
-    Task finished = await(client, id);
-    Result result = requireNonNull(finished.result());
-    printOutput(client, id, result);
-    if (finished.state() == Task.State.SUCCEEDED) {
-      return OK;
-    }
-    boolean hasFailingCode = result.exitCode() != null && result.exitCode() != 0;
-    if (!hasFailingCode || result.reason() != null) {
-      err().println("allot: task " + id + " " + Text.printable(TaskText.outcome(finished)));
-    }
-    return hasFailingCode ? requireNonNull(result.exitCode()) : NO_EXIT_CODE;
-  }
-
-  /** A result holds only the output's tail, as text. The rest is on the peer that ran the task. */
-  private void printOutput(AllotClient client, String id, Result result) throws IOException {
-    String tail = result.output();
-    if (tail.length() >= SURELY_WHOLE_CHARS || tail.indexOf(REPLACEMENT_CHARACTER) >= 0) {
-      try {
-        new OutputCopier(client, host().output(), err()).copy(id, result.attempt(), true);
-        return;
-      } catch (ApiException e) {
-        err().println("allot: only the end of the output follows, as " + e.getMessage());
-      }
-    }
-    out().print(tail);
-    out().flush();
-  }
-
-  /** The task outlives this command, so whoever stops waiting is told its id. */
-  private Task await(AllotClient client, String id) {
-    String notice = "task " + id + " goes on; `allot task` shows it and `allot cancel` ends it";
-    try (var _ = new ExitGuard(() -> err().println("allot: " + notice))) {
-      return client.await(id);
-    } catch (ApiException e) {
-      throw new CommandException(e.getMessage() + "\n" + notice);
-    }
+    out().println(id);
+    return OK;
   }
 
   private static String idOf(Submission submission) {

@@ -3,26 +3,33 @@ package dev.allot.cli.command.task;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
 
+import com.google.common.base.Utf8;
 import dev.allot.api.TaskRequest;
 import dev.allot.cli.command.CommandException;
 import dev.allot.cli.command.Host;
+import dev.allot.cli.input.Sizes;
+import dev.allot.cli.input.SystemText;
+import dev.allot.cli.input.UserFiles;
+import dev.allot.task.TaskRules;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
+import org.snakeyaml.engine.v2.api.YamlUnicodeReader;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** The options that describe a task. */
 final class TaskOptions {
-  private static final int MAX_STDIN_BYTES = 1 << 20;
+  private static final int MAX_FILE_BYTES = TaskRules.MAX_CHARS;
 
   @Option(
       names = "--lane",
@@ -38,6 +45,12 @@ final class TaskOptions {
 
   @Option(names = "--job", paramLabel = "NAME", description = "The job that the tasks belong to.")
   @Nullable String job;
+
+  @Option(
+      names = "--script",
+      paramLabel = "FILE",
+      description = "Send this file and run it by its #! line. COMMAND is then its arguments.")
+  @Nullable Path scriptFile;
 
   @Option(
       names = "--sleep",
@@ -57,8 +70,20 @@ final class TaskOptions {
   @Option(
       names = "--stdin",
       paramLabel = "FILE",
-      description = "Text for its standard input; - passes yours on.")
+      description = "A file for its standard input; - passes yours on.")
   @Nullable Path stdinFile;
+
+  @Option(
+      names = "--stdout",
+      paramLabel = "FILE",
+      description = "Write its output to this file on the peer. {} is the item.")
+  @Nullable String stdout;
+
+  @Option(
+      names = "--stderr",
+      paramLabel = "FILE",
+      description = "The same for its standard error. Both may name one file.")
+  @Nullable String stderr;
 
   @Option(
       names = "--time-limit",
@@ -77,6 +102,24 @@ final class TaskOptions {
       paramLabel = "N",
       description = "Slots that it takes, on one peer. Default: 1.")
   @Nullable Integer slots;
+
+  @Option(
+      names = "--memory",
+      paramLabel = "SIZE",
+      converter = Sizes.class,
+      description = "Its memory limit, as in 4G. Default: its slots' part of the peer's.")
+  @Nullable Integer memoryMb;
+
+  @Option(
+      names = "--no-suspend",
+      description = "Never suspend it. It then runs only within its lane's sure share.")
+  boolean noSuspend;
+
+  @Option(
+      names = "--near",
+      paramLabel = "TEXT",
+      description = "Tasks with the same text prefer the same peers. {} is the item.")
+  @Nullable String near;
 
   @Option(
       names = "--needs",
@@ -103,17 +146,27 @@ final class TaskOptions {
 
   /** The task as far as the options describe it. Its lane is empty if they name none. */
   TaskRequest template(Host host) throws IOException {
+    byte[] stdin = stdinFile == null ? null : read("--stdin", stdinFile, host);
+    String stdinText = stdin == null ? null : textOf(stdin);
     return TaskRequest.builder(requireNonNullElse(lane, ""))
         .key(key)
         .command(command.isEmpty() ? null : command)
         .sleepMs(sleep == null ? null : sleep.toMillis())
         .env(variables.isEmpty() ? null : environment(host))
-        .cwd(cwd == null ? null : cwd.toAbsolutePath().normalize().toString())
-        .stdin(stdinFile == null ? null : readStdin(stdinFile, host))
+        .cwd(cwd == null ? null : UserFiles.absolute(cwd))
+        .script(scriptFile == null ? null : readScript(scriptFile, host))
+        .stdin(stdinText)
+        .stdinBase64(
+            stdin == null || stdinText != null ? null : Base64.getEncoder().encodeToString(stdin))
+        .stdout(stdout)
+        .stderr(stderr)
+        .memoryMb(memoryMb)
+        .suspend(noSuspend ? false : null)
+        .near(near)
         .timeLimitMs(timeLimit == null ? null : timeLimit.toMillis())
         .priority(priority)
         .slots(slots)
-        .needs(needs)
+        .needs(needs == null ? null : needs.stream().map(String::strip).toList())
         .retries(retries)
         .atMostOnce(atMostOnce)
         .job(job)
@@ -129,21 +182,36 @@ final class TaskOptions {
         throw new CommandException(
             "--env " + variable + ": that variable is not set here; write NAME=VALUE");
       }
-      environment.put(parts[0], value);
+      environment.put(parts[0], SystemText.exact("--env " + parts[0], value));
     }
     return environment;
   }
 
-  private static String readStdin(Path file, Host host) throws IOException {
-    try (InputStream in = host.open(file)) {
-      byte[] bytes = in.readNBytes(MAX_STDIN_BYTES + 1);
-      if (bytes.length > MAX_STDIN_BYTES) {
-        throw new CommandException(
-            "--stdin " + file + " is too large to travel with a task; put it on shared storage");
-      }
-      return UTF_8.newDecoder().decode(ByteBuffer.wrap(bytes)).toString();
-    } catch (CharacterCodingException e) {
-      throw new CommandException("--stdin " + file + " is not UTF-8 text");
+  /** A script that was saved on Windows would otherwise name an interpreter that ends in CR. */
+  private static String readScript(Path file, Host host) throws IOException {
+    var reader = new YamlUnicodeReader(new ByteArrayInputStream(read("--script", file, host)));
+    try {
+      String script = reader.readAllAsString();
+      int lineEnd = script.indexOf('\n');
+      return script.startsWith("\r", lineEnd - 1) ? script.replace("\r\n", "\n") : script;
+    } catch (CharacterCodingException _) {
+      throw new CommandException("--script " + file + " is not UTF-8 text");
     }
+  }
+
+  private static byte[] read(String option, Path file, Host host) throws IOException {
+    try (InputStream in = host.open(file)) {
+      byte[] bytes = in.readNBytes(MAX_FILE_BYTES + 1);
+      if (bytes.length > MAX_FILE_BYTES) {
+        throw new CommandException(
+            "%s %s is over the %d KiB that can travel with a task; put it on shared storage"
+                .formatted(option, file, MAX_FILE_BYTES >> 10));
+      }
+      return bytes;
+    }
+  }
+
+  private static @Nullable String textOf(byte[] bytes) {
+    return Utf8.isWellFormed(bytes) ? new String(bytes, UTF_8) : null;
   }
 }

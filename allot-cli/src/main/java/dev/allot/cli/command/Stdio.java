@@ -1,0 +1,125 @@
+package dev.allot.cli.command;
+
+import java.io.FileDescriptor;
+import java.io.FileOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+
+/** A command's standard streams, and what is at their other ends. */
+public final class Stdio {
+  private static final int FILE_TYPE = 0xf000;
+  private static final int PIPE = 0x1000;
+  private static final int DEVICE = 0x2000;
+  private static final int REGULAR_FILE = 0x8000;
+
+  private final InputStream in;
+  private final OutputStream out;
+  private final OutputStream err;
+
+  /** Null if the streams are not the process's own. */
+  private final @Nullable Path descriptors;
+
+  public Stdio(InputStream in, OutputStream out, OutputStream err) {
+    this(in, out, err, null);
+  }
+
+  private Stdio(InputStream in, OutputStream out, OutputStream err, @Nullable Path descriptors) {
+    this.in = in;
+    this.out = out;
+    this.err = err;
+    this.descriptors = descriptors;
+  }
+
+  /** Unlike System.out, these streams show when their reader has gone, as after {@code | head}. */
+  public static Stdio ofProcess() {
+    return new Stdio(
+        System.in,
+        new FileOutputStream(FileDescriptor.out),
+        new FileOutputStream(FileDescriptor.err),
+        Path.of("/proc/self/fd"));
+  }
+
+  public InputStream in() {
+    return in;
+  }
+
+  public OutputStream out() {
+    return out;
+  }
+
+  public OutputStream err() {
+    return err;
+  }
+
+  /**
+   * Whether someone means this process to read its input. It reads nothing, as the input may be a
+   * calling loop's. An idle pipe, as ssh and build tools pass on, does not count.
+   */
+  public boolean inputIsFed() {
+    try {
+      int type = typeOf(0);
+      return type != DEVICE && (in.available() > 0 || (type == PIPE && siblingWritesInput()));
+    } catch (IOException _) {
+      return false;
+    }
+  }
+
+  /** Whether the output goes to a terminal, or is thrown away. */
+  public boolean outputIsDevice() {
+    return typeOf(1) == DEVICE;
+  }
+
+  /** Whether both streams go to one place, as after {@code 2>&1}. */
+  public boolean outputIsMerged() {
+    return descriptors != null && isSame(descriptors.resolve("1"), descriptors.resolve("2"));
+  }
+
+  /** The size of the file that the output goes to; 0 if it is no file. */
+  public long outputSize() throws IOException {
+    return typeOf(1) == REGULAR_FILE ? outputFile().size() : 0;
+  }
+
+  /** Cuts the output's file to a size, unless it has another size than expected. */
+  public boolean truncateOutput(long expectedSize, long size) throws IOException {
+    if (typeOf(1) != REGULAR_FILE || outputFile().size() != expectedSize) {
+      return false;
+    }
+    outputFile().truncate(size);
+    return true;
+  }
+
+  private FileChannel outputFile() {
+    return ((FileOutputStream) out).getChannel();
+  }
+
+  /** The earlier command of a pipeline may not have printed anything yet. */
+  private boolean siblingWritesInput() {
+    Path input = Path.of("/proc/self/fd/0");
+    return ProcessHandle.current().parent().stream()
+        .flatMap(ProcessHandle::children)
+        .anyMatch(sibling -> isSame(input, Path.of("/proc/" + sibling.pid() + "/fd/1")));
+  }
+
+  private int typeOf(int descriptor) {
+    try {
+      return descriptors == null
+          ? 0
+          : (int) Files.getAttribute(descriptors.resolve("" + descriptor), "unix:mode") & FILE_TYPE;
+    } catch (IOException _) {
+      return 0;
+    }
+  }
+
+  private static boolean isSame(Path first, Path second) {
+    try {
+      return Files.isSameFile(first, second);
+    } catch (IOException _) {
+      return false;
+    }
+  }
+}

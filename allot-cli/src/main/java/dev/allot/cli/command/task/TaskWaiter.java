@@ -1,0 +1,85 @@
+package dev.allot.cli.command.task;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.allot.api.ApiException;
+import dev.allot.api.Result;
+import dev.allot.api.Task;
+import dev.allot.api.TaskRequest;
+import dev.allot.cli.command.ExitGuard;
+import dev.allot.cli.command.Stdio;
+import dev.allot.cli.output.TaskText;
+import dev.allot.cli.output.Text;
+import dev.allot.client.AllotClient;
+import dev.allot.client.OutputSink;
+import java.io.IOException;
+import java.io.PrintWriter;
+
+/**
+ * Makes a task behave as a local command does: its two streams as they come, then its exit code.
+ */
+final class TaskWaiter {
+  /** For a task that has no failing exit code of its own, and for output that is not whole. */
+  private static final int NO_EXIT_CODE = 125;
+
+  private final AllotClient client;
+  private final Stdio stdio;
+  private final PrintWriter err;
+
+  TaskWaiter(AllotClient client, Stdio stdio, PrintWriter err) {
+    this.client = client;
+    this.stdio = stdio;
+    this.err = err;
+  }
+
+  /** Returns the exit code. */
+  int await(String id, TaskRequest request) {
+    // The task outlives this command, so whoever stops waiting is told its id.
+    String notice = "task " + id + " may go on; `allot task` shows it and `allot cancel` ends it";
+    Task finished;
+    try (var _ = new ExitGuard(() -> err.println("allot: " + notice));
+        OutputSink out = outputSink(request)) {
+      finished = request.sleepMs() != null ? client.await(id) : client.await(id, out, errorSink());
+    } catch (IOException | ApiException e) {
+      err.println("allot: " + Text.printableLines(String.valueOf(e.getMessage())));
+      err.println("allot: " + notice);
+      return NO_EXIT_CODE;
+    }
+    if (finished.state() == Task.State.SUCCEEDED) {
+      return 0;
+    }
+    Result result = requireNonNull(finished.result());
+    boolean hasFailingCode = result.exitCode() != null && result.exitCode() != 0;
+    if (!hasFailingCode || result.reason() != null) {
+      err.println("allot: task " + id + " " + Text.printable(TaskText.outcome(finished)));
+    }
+    return hasFailingCode ? requireNonNull(result.exitCode()) : NO_EXIT_CODE;
+  }
+
+  /** A terminal or a log shows every attempt. Anything else is data, and gets one copy. */
+  private OutputSink outputSink(TaskRequest request) throws IOException {
+    if (request.hasRetries() && !stdio.outputIsDevice()) {
+      return OutputSink.lastAttempt(stdio.out());
+    }
+    if (stdio.outputIsDevice() || stdio.outputIsMerged()) {
+      return OutputSink.everyAttempt(stdio.out());
+    }
+    // If the file has grown by more than was written here, others write to it too.
+    long start = stdio.outputSize();
+    return OutputSink.oneCopy(stdio.out(), bytes -> stdio.truncateOutput(start + bytes, start));
+  }
+
+  private OutputSink errorSink() {
+    return new OutputSink() {
+      @Override
+      public void write(byte[] bytes) throws IOException {
+        stdio.err().write(bytes);
+      }
+
+      @Override
+      public void restart(int attempt) {
+        err.println("[allot: attempt " + attempt + "]");
+      }
+    };
+  }
+}
