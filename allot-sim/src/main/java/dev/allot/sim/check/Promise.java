@@ -12,8 +12,10 @@ public enum Promise {
   RECOVERY,
   /** Each epoch has one view. */
   AGREEMENT,
-  /** A task runs only on a peer that has its labels and its slots free, and within its caps. */
+  /** A task runs only on a peer that has its labels, free slots and memory, and within its caps. */
   PLACEMENT,
+  /** Only a task that allows it is suspended, and meanwhile its work and time limit stand still. */
+  SUSPENSION,
   /** Once the faults end, so does all the work. */
   PROGRESS;
 

@@ -2,13 +2,18 @@ package dev.allot.sim.check;
 
 import static dev.allot.sim.check.Promise.CONSERVATION;
 import static dev.allot.sim.check.Promise.ONE_RESULT;
+import static dev.allot.sim.check.Promise.PLACEMENT;
 import static dev.allot.sim.check.Promise.RECOVERY;
+import static dev.allot.sim.check.Promise.SUSPENSION;
 
 import dev.allot.api.Result;
 import dev.allot.api.Task;
+import java.util.Objects;
 
 /** Holds a task's result and its charge to the runs that the workers recorded. */
 final class ResultCheck {
+  private static final int TIME_LIMIT_EXIT_CODE = 124;
+
   private ResultCheck() {}
 
   static void check(TaskStory story, Task.State state, Result result, boolean cancelAsked) {
@@ -30,8 +35,23 @@ final class ResultCheck {
           "%s took its result from the superseded attempt %d",
           story,
           result.attempt());
+      story.runs.stream()
+          .filter(run -> gave(run, result))
+          .forEach(run -> checkTime(story, run, result));
     }
     checkCharge(story, state, result);
+  }
+
+  private static void checkTime(TaskStory story, TaskStory.Run run, Result result) {
+    long ranMs = run.ranMicros() / 1000;
+    Long sleepMs = story.request().sleepMs();
+    if (Objects.equals(result.exitCode(), TIME_LIMIT_EXIT_CODE)) {
+      SUSPENSION.require(
+          ranMs >= story.timeLimitMs, "%s met its time limit after running %d ms", story, ranMs);
+    } else if (sleepMs != null && Objects.equals(result.exitCode(), 0)) {
+      SUSPENSION.require(ranMs >= sleepMs, "%s slept %d ms, but ran %d", story, sleepMs, ranMs);
+      PLACEMENT.require(sleepMs <= story.timeLimitMs, "%s ran past its time limit", story);
+    }
   }
 
   /** A task pays for its recorded run, and for its failed attempts, and for each only once. */

@@ -2,6 +2,7 @@ package dev.allot.sim.check;
 
 import static dev.allot.sim.check.Promise.ONE_RESULT;
 import static dev.allot.sim.check.Promise.PLACEMENT;
+import static dev.allot.sim.check.Promise.SUSPENSION;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -18,7 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
-/** Judges each start of a task as it happens. */
+/** Judges each start, suspension and resumption of a task as it happens. */
 public final class RunCheck implements Observer {
   private final SimulatedPool pool;
   private final TaskCheck tasks;
@@ -29,6 +30,7 @@ public final class RunCheck implements Observer {
   private final Map<Machine, Set<PeerId>> workersOfProcess = new HashMap<>();
   private final Set<PeerId> crashed = new HashSet<>();
   private int repeatedRuns;
+  private int suspensions;
 
   private record Attempt(String taskId, int attempt) {}
 
@@ -46,7 +48,7 @@ public final class RunCheck implements Observer {
     TaskStory story = tasks.exists(request.key(), taskId);
     TaskStory.Run run = new TaskStory.Run(peer, attempt, request, pool.world().nowMicros());
     workersOfProcess.computeIfAbsent(machine, _ -> new HashSet<>()).add(peer);
-    checkPlacement(machine, story, run);
+    checkPlacement(machine, story);
     for (TaskStory.Run other : story.runs) {
       ONE_RESULT.require(other.attempt != attempt, "%s starts again as %s", story, run);
       ONE_RESULT.require(
@@ -60,7 +62,48 @@ public final class RunCheck implements Observer {
     }
     story.runs.add(run);
     running.put(new Attempt(taskId, attempt), run);
+    occupy(machine, run);
+  }
+
+  @Override
+  public void runSuspended(Machine machine, PeerId peer, String taskId, int attempt) {
+    TaskStory.Run run = open(taskId, attempt);
+    SUSPENSION.require(
+        run.maySuspend || !pool.host(machine.index()).ready(),
+        "%s is in touch, and suspends %s against its wish",
+        machine,
+        taskId);
+    if (!run.suspended()) {
+      suspensions++;
+      run.suspend(pool.world().nowMicros());
+      vacate(run);
+    }
+  }
+
+  @Override
+  public void runResumed(Machine machine, PeerId peer, String taskId, int attempt) {
+    TaskStory.Run run = open(taskId, attempt);
+    SUSPENSION.require(run.suspended(), "%s resumes %s, which is not suspended", machine, taskId);
+    run.resume(pool.world().nowMicros());
+    occupy(machine, run);
+  }
+
+  private TaskStory.Run open(String taskId, int attempt) {
+    TaskStory.Run run = running.get(new Attempt(taskId, attempt));
+    ONE_RESULT.require(
+        run != null, "attempt %d of %s has not started, or has ended", attempt, taskId);
+    return requireNonNull(run);
+  }
+
+  private void occupy(Machine machine, TaskStory.Run run) {
+    int inUse = slotsInUse.merge(run.peer, run.slots, Integer::sum);
+    int slots = pool.host(machine.index()).group().slots();
+    PLACEMENT.require(inUse <= slots, "%s uses %d slots with %s", machine, inUse, run);
     caps.forEach((lane, cap) -> checkCap(lane, cap, run));
+  }
+
+  private void vacate(TaskStory.Run run) {
+    slotsInUse.merge(run.peer, -run.slots, Integer::sum);
   }
 
   /** What a removed peer still runs is beyond the pool's reach, and does not count. */
@@ -68,7 +111,7 @@ public final class RunCheck implements Observer {
     if (Lane.within(started.lane, lane)) {
       int slots =
           running.values().stream()
-              .filter(run -> Lane.within(run.lane, lane) && !gone(run.peer))
+              .filter(run -> Lane.within(run.lane, lane) && !run.suspended() && !gone(run.peer))
               .mapToInt(run -> run.slots)
               .sum();
       PLACEMENT.require(slots <= cap, "%s runs %d slots under a cap of %d", lane, slots, cap);
@@ -79,12 +122,10 @@ public final class RunCheck implements Observer {
     return crashed.contains(peer) || views.removed(peer);
   }
 
-  private void checkPlacement(Machine machine, TaskStory story, TaskStory.Run run) {
+  private void checkPlacement(Machine machine, TaskStory story) {
     Workload.Group group = pool.host(machine.index()).group();
     List<String> needs = requireNonNullElse(story.request().needs(), List.of());
     PLACEMENT.require(group.labels().containsAll(needs), "%s lacks a label of %s", machine, story);
-    int inUse = slotsInUse.merge(run.peer, run.slots, Integer::sum);
-    PLACEMENT.require(inUse <= group.slots(), "%s uses %d slots with %s", machine, inUse, story);
   }
 
   private boolean mayBeRepeated(TaskRequest request, TaskStory.Run earlier) {
@@ -96,16 +137,21 @@ public final class RunCheck implements Observer {
 
   @Override
   public void runEnded(Machine machine, PeerId peer, String taskId, int attempt, boolean killed) {
-    TaskStory.Run run = running.remove(new Attempt(taskId, attempt));
-    ONE_RESULT.require(run != null, "attempt %d of %s ended, but was not running", attempt, taskId);
-    requireNonNull(run).endMicros = pool.world().nowMicros();
-
-    slotsInUse.merge(peer, -run.slots, Integer::sum);
+    TaskStory.Run run = open(taskId, attempt);
+    running.remove(new Attempt(taskId, attempt));
+    run.endMicros = pool.world().nowMicros();
+    if (!run.suspended()) {
+      vacate(run);
+    }
   }
 
   @Override
   public void crashed(Machine machine) {
     crashed.addAll(requireNonNullElse(workersOfProcess.remove(machine), Set.of()));
+  }
+
+  public int suspensions() {
+    return suspensions;
   }
 
   public int repeatedRuns() {

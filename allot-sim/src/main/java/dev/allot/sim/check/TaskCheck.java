@@ -4,6 +4,7 @@ import static dev.allot.sim.check.Promise.DURABILITY;
 import static dev.allot.sim.check.Promise.ONE_RESULT;
 import static dev.allot.sim.check.Promise.PROGRESS;
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import dev.allot.api.ApiError;
 import dev.allot.api.Result;
@@ -47,7 +48,8 @@ public final class TaskCheck {
 
   /** Gives the task a key, and opens its story. */
   public TaskStory create(TaskRequest request) {
-    TaskStory story = new TaskStory(request.withKey(Copies.key(byKey.size())));
+    long limitMs = requireNonNullElse(request.timeLimitMs(), Long.MAX_VALUE);
+    TaskStory story = new TaskStory(request.withKey(Copies.key(byKey.size())), limitMs);
     byKey.put(story.key(), story);
     return story;
   }

@@ -14,6 +14,10 @@ public final class TaskStory {
   static final long NEVER_DENIED = -1;
 
   private final TaskRequest request;
+
+  /** Its own limit or its lane's, whichever is less. */
+  final long timeLimitMs;
+
   final List<Run> runs = new ArrayList<>();
   @Nullable String id;
   @Nullable Task outcome;
@@ -30,7 +34,8 @@ public final class TaskStory {
   /** The epoch in which the latest such send left. */
   long deniedSinceEpoch = NEVER_DENIED;
 
-  TaskStory(TaskRequest request) {
+  TaskStory(TaskRequest request, long timeLimitMs) {
+    this.timeLimitMs = timeLimitMs;
     this.request = request;
   }
 
@@ -82,19 +87,41 @@ public final class TaskStory {
     final int attempt;
     final String lane;
     final int slots;
+    final boolean maySuspend;
     final long startMicros;
     long endMicros = -1;
+    private long suspendedSinceMicros = -1;
+    private long suspendedMicros;
 
     Run(PeerId peer, int attempt, TaskRequest request, long startMicros) {
       this.peer = peer;
       this.attempt = attempt;
       this.lane = request.lane();
       this.slots = request.slotsOrDefault();
+      this.maySuspend = request.maySuspend();
       this.startMicros = startMicros;
     }
 
+    boolean suspended() {
+      return suspendedSinceMicros >= 0;
+    }
+
+    void suspend(long nowMicros) {
+      suspendedSinceMicros = nowMicros;
+    }
+
+    void resume(long nowMicros) {
+      suspendedMicros += nowMicros - suspendedSinceMicros;
+      suspendedSinceMicros = -1;
+    }
+
+    /** Its time not suspended, once it has ended. */
+    long ranMicros() {
+      return (suspended() ? suspendedSinceMicros : endMicros) - startMicros - suspendedMicros;
+    }
+
     long slotMs() {
-      return Math.ceilDiv((endMicros - startMicros) * slots, 1000);
+      return Math.ceilDiv(ranMicros() * slots, 1000);
     }
 
     @Override

@@ -31,6 +31,16 @@ record Narrator(World world, Consumer<String> out, boolean withMessages) impleme
   }
 
   @Override
+  public void runSuspended(Machine machine, PeerId peer, String taskId, int attempt) {
+    say(machine + " suspends " + taskId + " #" + attempt);
+  }
+
+  @Override
+  public void runResumed(Machine machine, PeerId peer, String taskId, int attempt) {
+    say(machine + " resumes " + taskId + " #" + attempt);
+  }
+
+  @Override
   public void runEnded(Machine machine, PeerId peer, String taskId, int attempt, boolean killed) {
     say(machine + (killed ? " kills " : " ends ") + taskId + " #" + attempt);
   }

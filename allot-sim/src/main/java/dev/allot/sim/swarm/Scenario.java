@@ -10,6 +10,8 @@ import java.util.Locale;
  * trials are cheap.
  *
  * @param widestTask the most slots that one task takes
+ * @param slotMemoryMb the least memory that a peer has for each of its slots
+ * @param fussy how often a task is never to be suspended, has a {@code near}, or declares memory
  * @param faults the kinds of fault in play; leaving some out lets the others go deeper
  * @param storms how many times faults rage and are healed
  * @param encoded whether every message passes through the wire's codec
@@ -18,6 +20,8 @@ record Scenario(
     List<Workload.Group> peers,
     int shards,
     int widestTask,
+    int slotMemoryMb,
+    double fussy,
     LanePlan lanes,
     int batchGapMs,
     int longestTaskMs,
@@ -29,11 +33,14 @@ record Scenario(
   static Scenario draw(Dice dice) {
     int peerCount = dice.chance(0.03) ? dice.logBetween(10, 60) : dice.logBetween(3, 9);
     int zones = dice.between(1, 4);
+    int slotMemoryMb = dice.logBetween(128, 4096);
     List<Workload.Group> peers = new ArrayList<>();
     for (int i = 0; i < peerCount; i++) {
       List<String> labels = dice.chance(0.3) ? List.of("gpu") : List.of();
       String zone = zones == 1 ? "" : "zone" + dice.between(1, zones);
-      peers.add(new Workload.Group(1, dice.logBetween(1, 8), labels, zone));
+      int slots = dice.logBetween(1, 8);
+      long memoryMb = (long) slots * slotMemoryMb * dice.logBetween(1, 2);
+      peers.add(new Workload.Group(1, slots, labels, zone, memoryMb, 0));
     }
     int widestTask = dice.logBetween(1, 8);
     List<FaultKind> kinds = List.of(FaultKind.values());
@@ -41,6 +48,8 @@ record Scenario(
         peers,
         dice.chance(0.01) ? 64 : dice.logBetween(1, 8),
         widestTask,
+        slotMemoryMb,
+        dice.oneOf(List.of(0.0, 0.05, 0.3)),
         LanePlan.draw(dice, widestTask),
         dice.logBetween(50, 1000),
         dice.logBetween(100, 20_000),

@@ -1,11 +1,15 @@
 package dev.allot.sim.swarm;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.allot.api.TaskRequest;
 import dev.allot.lane.Lane;
 import dev.allot.sim.check.TaskCheck;
 import dev.allot.sim.check.TaskStory;
+import dev.allot.sim.pool.MemoryUse;
 import dev.allot.workload.format.Workload;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -27,6 +31,7 @@ final class TaskMaker {
   private final Set<String> capped;
   private final double poolSlots;
   private final Map<TaskStory, Double> poolMsOfUnfinished = new LinkedHashMap<>();
+  private final Map<String, MemoryUse.Profile> memoryByKey = new HashMap<>();
 
   TaskMaker(Scenario scenario, TaskCheck check, Dice dice) {
     this.scenario = scenario;
@@ -49,13 +54,30 @@ final class TaskMaker {
       long durationMs = dice.logBetween(5, scenario.longestTaskMs());
       TaskStory story = check.create(drawTask(dice.oneOf(lanes), durationMs));
       poolMsOfUnfinished.put(story, (durationMs + 100) / slotsOpenTo(story.request()));
+      memoryByKey.put(story.key(), drawUse(story.request(), durationMs));
       batch.add(story);
     }
     return batch;
   }
 
+  /** What a task really uses. One that was not drawn here uses nothing. */
+  MemoryUse.Profile memoryOf(TaskRequest task) {
+    return memoryByKey.getOrDefault(task.key(), new MemoryUse.Profile(0, 0, 1));
+  }
+
+  /** Most tasks are small. The others fill their limit, at once or only by their end. */
+  private MemoryUse.Profile drawUse(TaskRequest task, long durationMs) {
+    int limitMb =
+        requireNonNullElse(task.memoryMb(), scenario.slotMemoryMb() * task.slotsOrDefault());
+    int firstMb = dice.chance(0.1) ? limitMb : dice.logBetween(1, limitMb);
+    return new MemoryUse.Profile(firstMb, dice.chance(0.2) ? limitMb : firstMb, durationMs);
+  }
+
   /** About how many such tasks can run at once. */
   private double slotsOpenTo(TaskRequest task) {
+    if (!task.maySuspend() || task.memoryMb() != null) {
+      return 1;
+    }
     boolean confined =
         task.slots() != null || capped.stream().anyMatch(path -> Lane.within(task.lane(), path));
     return confined ? 3 : poolSlots;
@@ -79,6 +101,10 @@ final class TaskMaker {
         .atMostOnce(atMostOnce ? true : null)
         .stdin(dice.chance(0.002) ? LARGE_INPUT : null)
         .job(dice.chance(0.2) ? dice.oneOf(JOBS) : null)
+        .suspend(dice.chance(scenario.fussy()) ? false : null)
+        .near(dice.chance(scenario.fussy()) ? "near" + dice.logBetween(1, 4) : null)
+        .memoryMb(
+            dice.chance(scenario.fussy()) ? dice.logBetween(1, scenario.slotMemoryMb()) : null)
         .build();
   }
 }

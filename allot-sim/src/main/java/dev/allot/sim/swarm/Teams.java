@@ -1,5 +1,7 @@
 package dev.allot.sim.swarm;
 
+import static dev.allot.sim.check.Promise.PLACEMENT;
+
 import dev.allot.api.ApiError;
 import dev.allot.api.Explanation;
 import dev.allot.api.Job;
@@ -12,6 +14,7 @@ import dev.allot.sim.check.AuditCheck;
 import dev.allot.sim.check.Promise;
 import dev.allot.sim.check.TaskCheck;
 import dev.allot.sim.check.TaskStory;
+import dev.allot.sim.pool.MemoryUse;
 import dev.allot.sim.pool.SimulatedPool;
 import dev.allot.sim.world.World;
 import java.util.ArrayList;
@@ -41,6 +44,12 @@ final class Teams {
     this.admin = admin;
     this.dice = new Dice(world.forkRandom());
     this.maker = new TaskMaker(scenario, check, dice);
+    MemoryUse.install(
+        pool,
+        maker::memoryOf,
+        excess -> {
+          throw PLACEMENT.broken("%s", excess);
+        });
     this.submitter = new Submitter(pool, check, dice);
   }
 

@@ -198,6 +198,7 @@ public final class Trial {
             nemesis.strikes(),
             tasks.outcomes().size(),
             runs.repeatedRuns(),
+            runs.suspensions(),
             operator.acted() ? 1 : 0);
     return new Verdict(seed, scenario.toString(), failure, tally, fingerprint.value());
   }

@@ -21,8 +21,9 @@ public record Verdict(
       long faults,
       long results,
       long repeatedRuns,
+      long suspensions,
       long trialsWithOperator) {
-    public static final Tally NONE = new Tally(0, 0, 0, 0, 0, 0);
+    public static final Tally NONE = new Tally(0, 0, 0, 0, 0, 0, 0);
 
     public Tally plus(Tally other) {
       return new Tally(
@@ -31,6 +32,7 @@ public record Verdict(
           faults + other.faults,
           results + other.results,
           repeatedRuns + other.repeatedRuns,
+          suspensions + other.suspensions,
           trialsWithOperator + other.trialsWithOperator);
     }
 
@@ -38,12 +40,13 @@ public record Verdict(
     public String toString() {
       return String.format(
           Locale.ROOT,
-          "%,d simulated s, %,d events, %,d faults, %,d results, %,d repeated runs, %,d needed an operator",
+          "%,d simulated s, %,d events, %,d faults, %,d results, %,d repeated runs, %,d suspensions, %,d needed an operator",
           simulatedMs / 1000,
           events,
           faults,
           results,
           repeatedRuns,
+          suspensions,
           trialsWithOperator);
     }
   }
