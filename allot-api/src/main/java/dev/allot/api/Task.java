@@ -35,6 +35,11 @@ public record Task(
     this(id, key, lane, state, acceptedAtMs, attempts, result, job, null, null, null);
   }
 
+  public Task withRequest(TaskRequest shown) {
+    return new Task(
+        id, key, lane, state, acceptedAtMs, attempts, result, job, peers, shown, suspended);
+  }
+
   /** Every state but waiting and running is final. */
   public enum State {
     WAITING,

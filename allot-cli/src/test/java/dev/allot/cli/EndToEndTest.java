@@ -128,6 +128,23 @@ class EndToEndTest {
   }
 
   @Test
+  void aFailedTasksPasswordIsNotShownAndStillReachesItsRerun() {
+    String script = "[ $ALLOT_TASK_KEY != first ] && echo $DB_PASSWORD | wc -c";
+    String id =
+        shell.ok(
+            "submit --lane batch --job db --key first --env DB_PASSWORD=hunter2 -- sh -c", script);
+
+    assertThat(shell.ok("task --wait --json", id))
+        .contains("DB_PASSWORD")
+        .doesNotContain("hunter2");
+    assertThat(shell.ok("results --job db --json"))
+        .contains("DB_PASSWORD")
+        .doesNotContain("hunter2");
+    shell.ok("job rerun db --wait");
+    assertThat(shell.ok("results --job db.rerun-1 --json")).contains("\"output\":\"8\\n\"");
+  }
+
+  @Test
   void aCommandListMeansWhatItMeansInBash() {
     shell
         .typing("echo kept &> log; [[ $(<log) == kept ]]\n")

@@ -124,7 +124,12 @@ public final class Node implements AutoCloseable {
     Metrics metrics = metricsOf(network);
     List<Route> routes =
         new ArrayList<>(
-            Routes.all(metrics, snapshot::ready, leaving::drain, () -> keys.key().ids()));
+            Routes.all(
+                metrics,
+                snapshot::ready,
+                leaving::drain,
+                () -> keys.key().ids(),
+                () -> keys.key().acceptedOperatorTokens()));
     routes.addAll(Page.routes());
     var pool = new PoolCalls(loop, peer.api());
     var tokens =

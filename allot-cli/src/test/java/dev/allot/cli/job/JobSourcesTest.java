@@ -132,7 +132,7 @@ class JobSourcesTest {
 
   @Test
   void jsonLinesTakeTheOptionsAsDefaultsAndKeepTheirOwnKeys() throws IOException {
-    try (LineFile file = file("{}\n{\"lane\": \"web\", \"key\": \"own\", \"sleep_ms\": 5}")) {
+    try (LineFile file = file("{}\n{\"lane\": \"web\", \"key\": \"own\", \"sleep_ms\": 5.0}")) {
       List<TaskRequest> tasks =
           itemsOf(LineSources.jsonLines(file, command("run"))).stream()
               .map(item -> Templates.inJob(item.task(), "nightly", item.number()))
@@ -141,6 +141,7 @@ class JobSourcesTest {
       assertThat(tasks).extracting(TaskRequest::key).containsExactly("nightly:1", "own");
       assertThat(tasks).extracting(TaskRequest::lane).containsExactly("batch", "web");
       assertThat(tasks).extracting(TaskRequest::command).containsExactly(List.of("run"), null);
+      assertThat(tasks).extracting(TaskRequest::sleepMs).containsExactly(null, 5L);
       assertThat(tasks).extracting(TaskRequest::job).containsOnly("nightly");
     }
   }
@@ -151,6 +152,8 @@ class JobSourcesTest {
         "{\"sleep\": 1}",
         "{\"command\": \"ls\"}",
         "[]",
+        "{\"slots\": 2.5}",
+        "{\"slots\": 1e99}",
         "{} {}",
         "{\"job\": \"other\"}",
         "\0"

@@ -24,8 +24,12 @@ public final class Routes {
 
   /** The functions are called off the loop. */
   public static List<Route> all(
-      Metrics metrics, BooleanSupplier ready, Runnable drain, Supplier<List<String>> keyIds) {
-    List<Route> routes = new ArrayList<>(TaskRoutes.routes());
+      Metrics metrics,
+      BooleanSupplier ready,
+      Runnable drain,
+      Supplier<List<String>> keyIds,
+      Supplier<List<String>> poolSecrets) {
+    List<Route> routes = new ArrayList<>(new TaskRoutes(new Secrets(poolSecrets)).routes());
     routes.addAll(new PoolRoutes(drain).routes());
     routes.addAll(TokenRoutes.routes());
     routes.add(

@@ -2,6 +2,7 @@ package dev.allot.node.api;
 
 import static java.util.Objects.requireNonNullElse;
 
+import com.google.common.collect.Lists;
 import dev.allot.api.ApiError;
 import dev.allot.api.ApiException;
 import dev.allot.api.Explanation;
@@ -24,6 +25,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Submitting tasks and reading what became of them. */
@@ -43,16 +45,20 @@ final class TaskRoutes {
 
   private record Jobs(List<Job> jobs) {}
 
-  private TaskRoutes() {}
+  private final Secrets secrets;
 
-  static List<Route> routes() {
+  TaskRoutes(Secrets secrets) {
+    this.secrets = secrets;
+  }
+
+  List<Route> routes() {
     return List.of(
-        Route.post("/v1/tasks", Access.TEAM, TaskRoutes::submit),
-        Route.post("/v1/conflicts", Access.TEAM, TaskRoutes::conflicts),
-        Route.get("/v1/results", Access.TEAM, TaskRoutes::results)
+        Route.post("/v1/tasks", Access.TEAM, this::submit),
+        Route.post("/v1/conflicts", Access.TEAM, this::conflicts),
+        Route.get("/v1/results", Access.TEAM, this::results)
             .withQuery("lane", "job", "after", "wait"),
-        Route.get("/v1/tasks/{id}", Access.TEAM, TaskRoutes::task).withQuery("wait"),
-        Route.post("/v1/tasks/{id}/cancel", Access.TEAM, TaskRoutes::cancel),
+        Route.get("/v1/tasks/{id}", Access.TEAM, this::task).withQuery("wait"),
+        Route.post("/v1/tasks/{id}/cancel", Access.TEAM, this::cancel),
         Route.get("/v1/tasks/{id}/why", Access.TEAM, TaskRoutes::why),
         Route.get("/v1/tasks/{id}/output", Access.TEAM, TaskRoutes::output)
             .withQuery("attempt", "stream", "offset", "wait", "reader"),
@@ -60,7 +66,7 @@ final class TaskRoutes {
         Route.post("/v1/jobs/cancel", Access.TEAM, TaskRoutes::cancelJob));
   }
 
-  private static List<TaskRequest> tasksOf(Request request) {
+  private List<TaskRequest> tasksOf(Request request) {
     List<TaskRequest> tasks = Request.required(request.json(Batch.class).tasks(), "tasks");
     TaskRules.checkCount(tasks.size());
 
@@ -69,10 +75,10 @@ final class TaskRoutes {
         throw ApiException.invalid("tasks[" + i + "].lane: missing");
       }
     }
-    return tasks;
+    return IntStream.range(0, tasks.size()).mapToObj(i -> secrets.open(tasks.get(i), i)).toList();
   }
 
-  private static CompletableFuture<Response> submit(Request request) {
+  private CompletableFuture<Response> submit(Request request) {
     List<TaskRequest> tasks = tasksOf(request);
     return request
         .pool()
@@ -80,7 +86,7 @@ final class TaskRoutes {
         .thenApply(TaskRoutes::outcomes);
   }
 
-  private static CompletableFuture<Response> conflicts(Request request) {
+  private CompletableFuture<Response> conflicts(Request request) {
     List<TaskRequest> tasks = tasksOf(request);
     int ok = HttpResponseStatus.OK.code();
     return request
@@ -105,13 +111,17 @@ final class TaskRoutes {
     return Response.json(status, new Outcomes(tasks, summary), tasks.size());
   }
 
-  private static CompletableFuture<Response> task(Request request) {
+  private CompletableFuture<Response> task(Request request) {
     long waitMs = waitMs(request);
-    return request.pool().<Task>json((api, reply) -> api.task(request.path("id"), waitMs, reply));
+    return show(request, (api, reply) -> api.task(request.path("id"), waitMs, reply));
   }
 
-  private static CompletableFuture<Response> cancel(Request request) {
-    return request.pool().<Task>json((api, reply) -> api.cancel(request.path("id"), reply));
+  private CompletableFuture<Response> cancel(Request request) {
+    return show(request, (api, reply) -> api.cancel(request.path("id"), reply));
+  }
+
+  private CompletableFuture<Response> show(Request request, BiConsumer<PoolApi, Reply<Task>> call) {
+    return request.pool().call(call).thenApply(task -> Response.json(secrets.seal(task)));
   }
 
   private static CompletableFuture<Response> why(Request request) {
@@ -142,14 +152,27 @@ final class TaskRoutes {
     return value.equals(second);
   }
 
-  private static CompletableFuture<Response> results(Request request) {
+  private CompletableFuture<Response> results(Request request) {
     String lane = request.query("lane");
     String job = request.query("job");
     String after = request.query("after");
     long waitMs = waitMs(request);
     return request
         .pool()
-        .<ResultPage>largeJson((api, reply) -> api.results(lane, job, after, waitMs, reply));
+        .<ResultPage>largeJson(
+            (api, reply) ->
+                api.results(
+                    lane,
+                    job,
+                    after,
+                    waitMs,
+                    Reply.of(page -> reply.ok(sealed(page)), reply::fail)));
+  }
+
+  /** The work is done as the page is written, which is off the loop. */
+  private ResultPage sealed(ResultPage page) {
+    List<Task> tasks = Lists.transform(page.tasks(), secrets::seal);
+    return new ResultPage(tasks, page.next(), page.unreachableShards(), page.more());
   }
 
   private static CompletableFuture<Response> jobs(Request request) {

@@ -12,6 +12,7 @@ import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.core.StreamReadFeature;
 import com.fasterxml.jackson.core.exc.InputCoercionException;
 import com.fasterxml.jackson.core.exc.StreamConstraintsException;
+import com.fasterxml.jackson.core.util.JsonParserDelegate;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonMappingException;
 import com.fasterxml.jackson.databind.MapperFeature;
@@ -47,7 +48,6 @@ public final class StrictJson {
     ObjectMapper mapper =
         Json.builder()
             .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
-            .disable(DeserializationFeature.ACCEPT_FLOAT_AS_INT)
             .disable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
             .disable(MapperFeature.ALLOW_COERCION_OF_SCALARS)
             .defaultSetterInfo(JsonSetter.Value.forContentNulls(Nulls.FAIL))
@@ -74,7 +74,7 @@ public final class StrictJson {
 
   /** Throws {@link ApiException} if the bytes are not one object of this type. */
   public static <T> T read(byte[] body, Class<T> type) {
-    try (JsonParser parser = MAPPER.createParser(body)) {
+    try (JsonParser parser = new WholeNumbers(MAPPER.createParser(body))) {
       if (parser.nextToken() != JsonToken.START_OBJECT) {
         throw ApiException.invalid("the body must be a JSON object");
       }
@@ -85,6 +85,31 @@ public final class StrictJson {
       return value;
     } catch (IOException e) {
       throw explain(e);
+    }
+  }
+
+  /** Takes 2.0, as data frames write it, for 2. Jackson would take 2.5 as well. */
+  private static final class WholeNumbers extends JsonParserDelegate {
+    WholeNumbers(JsonParser parser) {
+      super(parser);
+    }
+
+    @Override
+    public int getValueAsInt() throws IOException {
+      checkWhole();
+      return getIntValue();
+    }
+
+    @Override
+    public long getValueAsLong() throws IOException {
+      checkWhole();
+      return getLongValue();
+    }
+
+    private void checkWhole() throws IOException {
+      if (getDoubleValue() != Math.rint(getDoubleValue())) {
+        throw MismatchedInputException.from(this, long.class, "a fraction");
+      }
     }
   }
 

@@ -45,7 +45,13 @@ final class TestServer implements AutoCloseable {
     var metrics = new Metrics();
     metrics.addCounter("allot_things", "Things.", () -> 3);
     var calls = new PoolCalls(test.loop, pool);
-    routes = Routes.all(metrics, ready::get, () -> draining.set(true), () -> List.of("k1"));
+    routes =
+        Routes.all(
+            metrics,
+            ready::get,
+            () -> draining.set(true),
+            () -> List.of("k1"),
+            () -> List.of("secret"));
     var served = Stream.concat(routes.stream(), Page.routes().stream()).toList();
     server =
         new HttpServer(

@@ -1,0 +1,165 @@
+package dev.allot.node.api;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.hash.Hashing;
+import com.google.common.primitives.Bytes;
+import dev.allot.api.ApiException;
+import dev.allot.api.Task;
+import dev.allot.api.TaskRequest;
+import dev.allot.codec.Codec;
+import java.security.GeneralSecurityException;
+import java.util.Arrays;
+import java.util.Base64;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import javax.crypto.Cipher;
+import javax.crypto.spec.GCMParameterSpec;
+import javax.crypto.spec.SecretKeySpec;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps a failed task's passwords from the others who hold its lane's token, and still lets them
+ * run it again. Its request is shown with those variables encrypted, and they are decrypted only
+ * for a submission that would run the same program on the same input.
+ */
+final class Secrets {
+  /** Its value is a job's index or line, by which people tell the failures apart. */
+  private static final String ITEM_VARIABLE = "ALLOT_ITEM";
+
+  private static final Pattern SECRET_NAME =
+      Pattern.compile("(?i)secret|pass|pw(?![a-z])|.pwd|token|key|cred|auth|cookie|private|dsn");
+  private static final Pattern SECRET_VALUE =
+      Pattern.compile("(?i)://[^/@\\s:]*+:[^/@\\s]++@|password=|PRIVATE KEY-----");
+  private static final String PREFIX = "allot-sealed:";
+  private static final Pattern SEALED = Pattern.compile(PREFIX + "([^:]+):([\\w-]+)");
+  private static final int NONCE_BYTES = 12;
+  private static final int TAG_BITS = 128;
+
+  private final Supplier<List<String>> poolSecrets;
+
+  /** The first secret seals, and any of them opens. */
+  Secrets(Supplier<List<String>> poolSecrets) {
+    this.poolSecrets = poolSecrets;
+  }
+
+  /** Every peer gives the same text for a task, so its result reads the same each time. */
+  Task seal(Task task) {
+    TaskRequest request = task.request();
+    if (request == null || request.env() == null) {
+      return task;
+    }
+    Map<String, String> open = new TreeMap<>(request.env());
+    Map<String, String> secret = new TreeMap<>(request.env());
+    secret.entrySet().removeIf(variable -> !isSecret(variable.getKey(), variable.getValue()));
+    if (secret.isEmpty()) {
+      return task;
+    }
+    secret.keySet().forEach(name -> open.put(name, PREFIX));
+    byte[] key = keyFor(poolSecrets.get().getFirst(), task.id(), request, open);
+    secret.forEach(
+        (name, value) -> open.put(name, PREFIX + task.id() + ":" + encrypt(key, name, value)));
+    return task.withRequest(request.toBuilder().env(open).build());
+  }
+
+  /**
+   * Throws {@link ApiException}, naming the task's place, if it is not the task that was sealed.
+   */
+  TaskRequest open(TaskRequest request, int place) {
+    if (request.env() == null
+        || request.env().values().stream().noneMatch(value -> value.startsWith(PREFIX))) {
+      return request;
+    }
+    Map<String, String> shape = new TreeMap<>(request.env());
+    shape.replaceAll((_, value) -> value.startsWith(PREFIX) ? PREFIX : value);
+    for (String poolSecret : poolSecrets.get()) {
+      try {
+        return request.toBuilder().env(open(request, shape, poolSecret)).build();
+      } catch (GeneralSecurityException | IllegalArgumentException _) {
+        // Another key may have sealed it.
+      }
+    }
+    throw ApiException.invalid(
+        "tasks["
+            + place
+            + "].env: a sealed value serves only the task that it came with, and this"
+            + " one's lane, command, input, files or variables differ; give the value itself");
+  }
+
+  private static Map<String, String> open(
+      TaskRequest request, Map<String, String> shape, String poolSecret)
+      throws GeneralSecurityException {
+    Map<String, String> env = new TreeMap<>(requireNonNull(request.env()));
+    byte[] key = null;
+    for (Map.Entry<String, String> variable : env.entrySet()) {
+      if (variable.getValue().startsWith(PREFIX)) {
+        Matcher sealed = SEALED.matcher(variable.getValue());
+        checkArgument(sealed.matches());
+        // One key for all, so that values from two tasks cannot be mixed.
+        key = key != null ? key : keyFor(poolSecret, sealed.group(1), request, shape);
+        variable.setValue(decrypt(key, variable.getKey(), sealed.group(2)));
+      }
+    }
+    return env;
+  }
+
+  private static boolean isSecret(String name, String value) {
+    return !name.equals(ITEM_VARIABLE)
+        && (SECRET_NAME.matcher(name).find() || SECRET_VALUE.matcher(value).find());
+  }
+
+  /** It depends on all that decides what the process does, and not on limits or placement. */
+  private static byte[] keyFor(
+      String poolSecret, String taskId, TaskRequest task, Map<String, String> shape) {
+    List<@Nullable Object> work =
+        Arrays.asList(
+            "allot sealed variables",
+            taskId,
+            task.lane(),
+            task.command(),
+            task.script(),
+            task.cwd(),
+            task.stdin(),
+            task.stdinBase64(),
+            task.stdout(),
+            task.stderr(),
+            shape);
+    return Hashing.hmacSha256(poolSecret.getBytes(UTF_8))
+        .hashBytes(Codec.PLAIN.encode(work))
+        .asBytes();
+  }
+
+  /** The nonce comes from the plain text, as an id may be used again in a pool founded anew. */
+  private static String encrypt(byte[] key, String name, String value) {
+    byte[] digest = Hashing.hmacSha256(key).hashString(name + "=" + value, UTF_8).asBytes();
+    byte[] nonce = Arrays.copyOf(digest, NONCE_BYTES);
+    try {
+      byte[] sealed = cipher(Cipher.ENCRYPT_MODE, key, nonce, name).doFinal(value.getBytes(UTF_8));
+      return Base64.getUrlEncoder().withoutPadding().encodeToString(Bytes.concat(nonce, sealed));
+    } catch (GeneralSecurityException e) {
+      throw new IllegalStateException(e);
+    }
+  }
+
+  private static String decrypt(byte[] key, String name, String text)
+      throws GeneralSecurityException {
+    byte[] bytes = Base64.getUrlDecoder().decode(text);
+    checkArgument(bytes.length >= NONCE_BYTES + TAG_BITS / Byte.SIZE);
+    Cipher cipher = cipher(Cipher.DECRYPT_MODE, key, Arrays.copyOf(bytes, NONCE_BYTES), name);
+    return new String(cipher.doFinal(bytes, NONCE_BYTES, bytes.length - NONCE_BYTES), UTF_8);
+  }
+
+  private static Cipher cipher(int mode, byte[] key, byte[] nonce, String name)
+      throws GeneralSecurityException {
+    Cipher cipher = Cipher.getInstance("AES/GCM/NoPadding");
+    cipher.init(mode, new SecretKeySpec(key, "AES"), new GCMParameterSpec(TAG_BITS, nonce));
+    cipher.updateAAD(name.getBytes(UTF_8));
+    return cipher;
+  }
+}

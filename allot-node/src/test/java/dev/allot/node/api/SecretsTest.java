@@ -1,0 +1,62 @@
+package dev.allot.node.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.allot.api.Task;
+import dev.allot.api.TaskRequest;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class SecretsTest {
+  private static final Map<String, String> ENV =
+      Map.of("DB_PASSWORD", "hunter2", "DB", "pg://me:hunter3@db/x", "SEED", "7", "PWD", "/a");
+
+  private final Secrets secrets = new Secrets(() -> List.of("old"));
+  private final TaskRequest shown = shown("1-0-0");
+
+  @Test
+  void secretsAreHiddenAndTheRestIsNot() {
+    assertThat(shown.env().toString()).doesNotContain("hunter");
+    assertThat(shown.env()).containsEntry("SEED", "7").containsEntry("PWD", "/a");
+    assertThat(shown).isEqualTo(shown("1-0-0"));
+  }
+
+  @Test
+  void theSameWorkGetsThemBackAlsoWithOtherLimitsAndANewPoolKey() {
+    TaskRequest again = shown.toBuilder().key("again").job("rerun").memoryMb(9).build();
+
+    assertThat(new Secrets(() -> List.of("new", "old")).open(again, 0).env()).isEqualTo(ENV);
+  }
+
+  @Test
+  void otherWorkDoesNot() {
+    List<TaskRequest.Builder> changed =
+        List.of(
+            shown.toBuilder().command(List.of("env")),
+            shown.toBuilder().lane("b"),
+            shown.toBuilder().stdin("env"),
+            with("BASH_ENV", "/tmp/mine"),
+            with("DB", "pg://mine"),
+            with("DB", shown("2-0-0").env().get("DB")),
+            with("DB", "allot-sealed:1-0-0:AA"));
+    for (TaskRequest.Builder task : changed) {
+      assertThatThrownBy(() -> secrets.open(task.build(), 3))
+          .hasMessageStartingWith("tasks[3].env: a sealed value");
+    }
+  }
+
+  private TaskRequest.Builder with(String name, String value) {
+    Map<String, String> env = new HashMap<>(shown.env());
+    env.put(name, value);
+    return shown.toBuilder().env(env);
+  }
+
+  private TaskRequest shown(String id) {
+    TaskRequest sent = TaskRequest.builder("a").command(List.of("bash")).env(ENV).build();
+    var failed = new Task(id, "k", "a", Task.State.FAILED, 0, 1, null, null);
+    return secrets.seal(failed.withRequest(sent)).request();
+  }
+}
