@@ -12,6 +12,7 @@ scrape_configs:
     tls_config: &trust
       ca_file: /etc/prometheus/allot-ca.pem # What `allot cert` prints.
     authorization: &token
+      type: Bearer # Discovery does not assume it in Prometheus 2.42.
       credentials_file: /etc/prometheus/allot-token # From `allot token create prometheus --read-only`.
 
     # Any member lists all the others. Name a few, so that one may be down.

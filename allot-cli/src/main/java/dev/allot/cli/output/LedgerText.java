@@ -3,6 +3,7 @@ package dev.allot.cli.output;
 import dev.allot.api.LedgerReport;
 import java.io.PrintWriter;
 import java.util.TreeMap;
+import java.util.function.LongFunction;
 import java.util.stream.Collectors;
 
 /** A ledger audit for people. */
@@ -14,19 +15,21 @@ public final class LedgerText {
   }
 
   public static void print(LedgerReport ledger, PrintWriter out) {
+    String bound = ledger.unreachableShards().isEmpty() ? "" : "at least ";
+    LongFunction<String> counted = ms -> bound + Text.seconds(ms);
     var table = new Table("", ">SLOT-SECONDS");
     table.add("minted", Text.seconds(ledger.mintedMs()));
-    table.add("spent", Text.seconds(ledger.spentMs()));
+    table.add("spent", counted.apply(ledger.spentMs()));
     new TreeMap<>(ledger.lanes())
-        .forEach((lane, account) -> table.add("  by " + lane, Text.seconds(account.spentMs())));
-    table.add("held", Text.seconds(ledger.heldMs()));
+        .forEach((lane, account) -> table.add("  by " + lane, counted.apply(account.spentMs())));
+    table.add("held", counted.apply(ledger.heldMs()));
     ledger.holders().stream()
         .collect(
             Collectors.groupingBy(
                 LedgerReport.Holder::role,
                 TreeMap::new,
                 Collectors.summingLong(LedgerReport.Holder::heldMs)))
-        .forEach((role, heldMs) -> table.add("  by " + role + "s", Text.seconds(heldMs)));
+        .forEach((role, heldMs) -> table.add("  by " + role + "s", counted.apply(heldMs)));
     if (ledger.frozenMs() != null) {
       table.add("frozen", Text.seconds(ledger.frozenMs()));
     }

@@ -50,6 +50,7 @@ final class Connection extends ByteToMessageDecoder {
   private int ticksUnanswered;
   private int ticksSinceData;
   private int ageTicks;
+  private int ticksOutdated;
 
   /** The side that dials speaks first; the other passes null. */
   Connection(Channel channel, Events events, @Nullable Hello dialledWith) {
@@ -85,6 +86,11 @@ final class Connection extends ByteToMessageDecoder {
 
   int ticksSinceData() {
     return ticksSinceData;
+  }
+
+  /** Counts one more tick since its key was retired, and returns them all. */
+  int tickOutdated() {
+    return ++ticksOutdated;
   }
 
   void greet(Hello hello) {

@@ -31,6 +31,8 @@ public final class TlsNetwork implements Network, AutoCloseable {
   /** How long a connection that no link sends on is still read. */
   private static final int SPARE_TICKS = 15;
 
+  private static final int OUTDATED_TICKS = 2;
+
   private final NettyLoop loop;
   private final Codec codec;
   private final Address self;
@@ -192,12 +194,26 @@ public final class TlsNetwork implements Network, AutoCloseable {
       boolean alias = link == null && connection.greeted();
       int patience = alias ? limits.idleTicks() : SPARE_TICKS;
       if (connection.ticksUnanswered() > limits.silentTicks()
-          || tls.isOutdated(connection.channel())
+          || retire(connection, link)
           || (!carriesLink && connection.ticksSinceData() > patience)) {
         connection.close(null);
       }
     }
     links.values().removeIf(Link::tick);
+  }
+
+  /**
+   * Moves the link off a connection that a retired key could have opened, and says when to close
+   * that. Closing it at once would lose the messages on their way.
+   */
+  private boolean retire(Connection connection, @Nullable Link link) {
+    if (!tls.isOutdated(connection.channel())) {
+      return false;
+    }
+    if (link != null && link.uses(connection)) {
+      link.broke();
+    }
+    return connection.tickOutdated() > OUTDATED_TICKS;
   }
 
   private void explain(String remote, Throwable failure) {

@@ -1,5 +1,6 @@
 package dev.allot.node.tls;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Ascii;
@@ -16,7 +17,6 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import javax.net.ssl.ExtendedSSLSession;
-import javax.net.ssl.SNIHostName;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.X509ExtendedKeyManager;
@@ -56,15 +56,11 @@ public final class HttpsCertificates extends X509ExtendedKeyManager {
   }
 
   private static List<String> namesAskedFor(SSLEngine engine) {
-    try {
-      return ((ExtendedSSLSession) engine.getHandshakeSession())
-          .getRequestedServerNames().stream()
-              .map(name -> Ascii.toLowerCase(((SNIHostName) name).getAsciiName()))
-              .toList();
-    } catch (IllegalArgumentException _) {
-      // Java refuses names that other clients send, such as one with an underscore.
-      return List.of();
-    }
+    // Not as SNIHostName, which cannot hold a name with an underscore.
+    return ((ExtendedSSLSession) engine.getHandshakeSession())
+        .getRequestedServerNames().stream()
+            .map(name -> Ascii.toLowerCase(new String(name.getEncoded(), US_ASCII)))
+            .toList();
   }
 
   @Override

@@ -3,6 +3,7 @@ package dev.allot.node.net;
 import static dev.allot.node.TestLoop.eventually;
 import static dev.allot.node.TestLoop.freeAddress;
 import static dev.allot.node.TestLoop.next;
+import static java.util.Comparator.comparing;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.allot.env.Address;
@@ -26,8 +27,10 @@ import java.net.SocketException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
 class TlsNetworkTest {
   private static final Identity KEY = Certificates.newAuthority();
@@ -224,6 +227,33 @@ class TlsNetworkTest {
       assertThat(a.next()).isEqualTo("step " + step);
       assertThat(a.probe(behind.address)).isTrue();
     }
+  }
+
+  @Test
+  @Timeout(60)
+  void retiringAKeyLosesNoMessageBetweenPeersThatHaveTheNewOne() throws Exception {
+    Identity next = Certificates.newAuthority();
+    // Two young connections count as dials that crossed, of which the lower address's is kept.
+    List<Address> addresses =
+        Stream.of(freeAddress(), freeAddress()).sorted(comparing(Address::toString)).toList();
+    TestPeer a = start(KEY, addresses.getLast(), LinkLimits.DEFAULT);
+    TestPeer b = start(KEY, addresses.getFirst(), LinkLimits.DEFAULT);
+    a.keys = List.of(next, KEY);
+    b.keys = a.keys;
+    int sent = 0;
+    a.send(b.address, "first");
+    assertThat(b.next()).isEqualTo("first");
+
+    b.keys = List.of(next);
+    // The old connection stands beside its successor for a while, and then closes.
+    for (int connections : new int[] {2, 1}) {
+      while (b.network.connectionCount() != connections) {
+        a.send(b.address, "message " + sent++);
+      }
+    }
+
+    int all = sent;
+    TestLoop.eventually(() -> b.received.size() == all);
   }
 
   @Test

@@ -70,7 +70,7 @@ public final class StatusCommand extends ReportCommand<PoolStatus> {
     if (!unreachable.isEmpty()) {
       summary.add(
           "note",
-          "Tasks are kept but cannot be counted or started where "
+          "Some tasks cannot be counted or started, as "
               + Outage.describe(unreachable)
               + ". After a crash this passes in seconds. If it lasts, start the peers that are down.");
     }
