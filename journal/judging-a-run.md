@@ -52,3 +52,21 @@ readings. This has been tested with made-up offsets and on one machine, not yet 
 A repeat was first blamed on the earliest fault that could have removed the peer. A peer that survived a
 short split and later left cleanly then counted as "removed". Reruns during a clean leave, which is what
 `churn.json` looks for, would have been hidden that way. It is now the latest such fault.
+
+## Suspension
+
+Once slots can be taken back, a scheduler has new ways to look good, and the judge had to close each.
+
+| Question | Chosen | Not chosen, and why |
+| --- | --- | --- |
+| When does a peer run too many slots? | Count in the order of its own records. | By timestamps: a suspension and the start that it makes room for share a microsecond, and a clock fault reorders them. |
+| How close must a charge be? | Within 1% and 100 ms for a run that was suspended. | The old 1.5 times would pass a 10-minute task that paid for 5 minutes of pauses. |
+| What memory does a simulated task use? | It may grow to its limit as it runs. The sum is checked just before each end, as it falls at no other time. | A constant cannot fail a rule that trusts a running task's present use. |
+| What is a lane due whose tasks are never suspended? | At most its sure share. | Plain max-min would call the pool unfair for not lending it idle slots, and fair for lending them. |
+| When does a command start? | When it prints the time. | The worker's record leaves out the launch, and the wait for a busy core. |
+| What does a task cost a peer that is short of CPU? | A fixed time at its start and at its result. | A cost for each message would change the load whenever the protocol changed. |
+
+The swarm's new checks were tried on the worker that only freezes when out of touch, over 500 seeds. Sound, it failed none. With 300 ms added to the meter at each thaw it failed 3,
+and frozen for half a second in every seven while in touch, 99. The sound worker suspended only 8 runs in all, so these checks see little unless the pool takes slots back.
+
+The load and the judge are 2% of the time of simulating `larkspur-400` (8,484 samples), so they were left as they are. The simulated world is 21%, and the peers' own code the rest.
