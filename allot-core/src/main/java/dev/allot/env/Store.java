@@ -16,6 +16,12 @@ public interface Store {
   /** Rows with {@code from <= key < to}, in order, until either limit is reached or passed. */
   List<Row> scan(byte[] from, byte[] to, int maxRows, int maxBytes);
 
+  /**
+   * Finds those of these rows that exist, without holding up the loop. None may be written until it
+   * calls back. If the store fails, it never does.
+   */
+  void fetch(List<byte[]> keys, Consumer<List<Row>> onFound);
+
   void write(List<Mutation> mutations);
 
   /**
@@ -39,6 +45,21 @@ public interface Store {
 
   /** Whether the disk holds a store, without opening it. */
   boolean exists();
+
+  /** As last measured. Asking does not open the store. */
+  Room room();
+
+  /** Names who is told, in a turn of its own, when {@link #room} changes. */
+  void onRoomChanged(Runnable listener);
+
+  /**
+   * Sets a damaged store's files aside, and goes on with a prefix of its writes: all before the
+   * torn end of its log, or else none. Waiting syncs never call back.
+   */
+  void salvage();
+
+  /** Deletes what {@link #salvage} has set aside. */
+  void discardDamaged();
 
   /**
    * Deletes the store, readable or not. Waiting syncs never call back. The next use starts empty.

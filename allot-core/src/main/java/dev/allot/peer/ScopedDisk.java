@@ -2,6 +2,7 @@ package dev.allot.peer;
 
 import dev.allot.env.DiskException;
 import dev.allot.env.Mutation;
+import dev.allot.env.Room;
 import dev.allot.env.Scope;
 import dev.allot.env.StateFile;
 import dev.allot.env.Store;
@@ -19,6 +20,11 @@ record ScopedDisk(Store store, StateFile stateFile, Scope scope) implements Stor
   @Override
   public List<Row> scan(byte[] from, byte[] to, int maxRows, int maxBytes) {
     return store.scan(from, to, maxRows, maxBytes);
+  }
+
+  @Override
+  public void fetch(List<byte[]> keys, Consumer<List<Row>> onFound) {
+    store.fetch(keys, rows -> scope.guard(() -> onFound.accept(rows)).run());
   }
 
   @Override
@@ -54,6 +60,26 @@ record ScopedDisk(Store store, StateFile stateFile, Scope scope) implements Stor
   @Override
   public boolean reopen() {
     return store.reopen();
+  }
+
+  @Override
+  public Room room() {
+    return store.room();
+  }
+
+  @Override
+  public void onRoomChanged(Runnable listener) {
+    store.onRoomChanged(scope.guard(listener));
+  }
+
+  @Override
+  public void salvage() {
+    store.salvage();
+  }
+
+  @Override
+  public void discardDamaged() {
+    store.discardDamaged();
   }
 
   @Override

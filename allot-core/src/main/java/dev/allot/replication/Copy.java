@@ -125,14 +125,17 @@ final class Copy {
   /** Forgets old footprints. Call it only while no earlier set's disk could need them. */
   void trim() {
     long floor = starts.getFirst().index();
-    long keepFrom;
     if (starts.size() > 2 * KEPT_TERMS) {
-      keepFrom = Math.min(committed, starts.get(starts.size() - KEPT_TERMS).index());
+      trimUpTo(starts.get(starts.size() - KEPT_TERMS).index());
     } else if (committed - floor > KEPT_FOOTPRINTS + TRIMMED_AT_ONCE) {
-      keepFrom = committed - KEPT_FOOTPRINTS;
-    } else {
-      return;
+      trimUpTo(committed - KEPT_FOOTPRINTS);
     }
+  }
+
+  /** As {@link #trim}, for those of the committed batches up to an index. */
+  void trimUpTo(long index) {
+    long floor = starts.getFirst().index();
+    long keepFrom = Math.min(committed, index);
     if (keepFrom > floor) {
       starts = new Lineage(starts, last).from(keepFrom).starts();
       disk.add(Mutation.deleteRange(keys.footprint(keepFrom), keys.footprint(floor)));

@@ -17,6 +17,9 @@ import org.jspecify.annotations.Nullable;
  * A seat whose disk fails is not taken up again in the same term.
  */
 final class Duty {
+  /** Footprints hold the values of deleted rows, which must leave a quiet shard's disks too. */
+  private static final int FOOTPRINT_LIFE_TICKS = 300_000 / Term.TICK_MS;
+
   private final Term term;
   private final Copy copy;
   private final Mender mender;
@@ -25,6 +28,8 @@ final class Duty {
   private @Nullable Follower follower;
   private boolean volunteering;
   private boolean ownerActive;
+  private long ticks;
+  private long agedIndex;
 
   Duty(Term term, Copy copy) {
     this.term = term;
@@ -89,6 +94,10 @@ final class Duty {
 
   void tick() {
     mender.tick();
+    if (++ticks % FOOTPRINT_LIFE_TICKS == 0 && term.set().whole()) {
+      copy.trimUpTo(agedIndex);
+      agedIndex = copy.last();
+    }
     if (recovery != null) {
       recovery.tick();
     } else if (log != null) {

@@ -1,15 +1,19 @@
 package dev.allot.replication;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.allot.env.Context;
 import dev.allot.env.DiskException;
 import dev.allot.env.Mutation;
+import dev.allot.env.Room;
+import dev.allot.view.Member;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The health of this peer's disk. A damaged store is erased, and heals from the other replicas. A
- * full or failing one keeps its data, and gives up its duties until it can be written again.
+ * The health of this peer's disk. A damaged store heals from the other replicas, and its files are
+ * kept until it has. One that is short of room or failing keeps its data, and gives up its duties.
  */
 final class Fitness {
   private static final long PROBE_PERIOD_MS = 1000;
@@ -21,8 +25,10 @@ final class Fitness {
   private static final int PROBE_BYTES = 256 << 10;
 
   private final Context context;
+  private final GroupCommit disk;
   private @Nullable String failure;
-  private @Nullable String damage;
+  private @Nullable Damage damage;
+  private boolean damageRead;
   private Lapses lapses = new Lapses(0, 0);
   private long nextProbeMs;
   private long benchedMs = MIN_BENCHED_MS / 2;
@@ -30,11 +36,13 @@ final class Fitness {
   private boolean benched;
   private boolean roomMade;
 
-  Fitness(Context context) {
+  Fitness(Context context, GroupCommit disk) {
     this.context = context;
+    this.disk = disk;
   }
 
   Lapses lapses() {
+    readDamage();
     return lapses;
   }
 
@@ -42,15 +50,68 @@ final class Fitness {
     return failure != null;
   }
 
+  Room room() {
+    return failing() ? Room.NONE : context.store().room();
+  }
+
   void faulted(DiskException cause, long epoch) {
     if (!cause.damaged()) {
       noteFailure(cause);
       return;
     }
-    damage = cause.getMessage();
-    lapses = new Lapses(epoch, lapses.reopenedEpoch());
-    context.trace().log("the store is damaged (" + damage + "); erasing it to copy it afresh");
-    erase();
+    remember(
+        new Damage(epoch, String.valueOf(cause.getMessage()), damage != null && damage.forced()));
+    context
+        .trace()
+        .log("the store is damaged (" + cause.getMessage() + "); it heals from the others");
+    attempt(
+        () -> {
+          context.store().salvage();
+          requireNonNull(damage).write(disk);
+        });
+  }
+
+  /** Lets go of a damaged store's files once no shard can need them. */
+  void followHealing(ShardOverview shards, Member self) {
+    if (!failing()) {
+      readDamage();
+    }
+    if (damage == null) {
+      return;
+    }
+    if (shards.anyForced() && !damage.forced()) {
+      damage = new Damage(damage.epoch(), damage.cause(), true);
+      damage.write(disk);
+    } else if (shards.wholeSince(damage.epoch(), self)) {
+      healed(damage.forced());
+    }
+  }
+
+  private void healed(boolean byForce) {
+    damage = null;
+    if (byForce) {
+      context.trace().log("recovery was forced, so the folder `damaged` stays until you delete it");
+    } else {
+      context.trace().log("every shard is whole again; deleting the damaged store");
+      attempt(context.store()::discardDamaged);
+    }
+    if (!failing()) {
+      Damage.delete(disk);
+    }
+  }
+
+  private void readDamage() {
+    Damage stored = damageRead ? null : Damage.read(disk);
+    damageRead = true;
+    if (stored != null) {
+      remember(stored);
+    }
+  }
+
+  private void remember(Damage found) {
+    damage = found;
+    damageRead = true;
+    lapses = new Lapses(found.epoch(), lapses.reopenedEpoch());
   }
 
   /** A full store cannot even write deletions, so the only way to make room is to erase it. */
@@ -59,18 +120,18 @@ final class Fitness {
       return false;
     }
     roomMade = true;
-    erase();
+    attempt(context.store()::erase);
     return true;
   }
 
   /** Tries a failing disk now and then. Reopening it also lets other peers read from it. */
-  void probe(GroupCommit disk, long epoch, Runnable onReopened, Runnable onRecovered) {
+  void probe(long epoch, Runnable onReopened, Runnable onRecovered) {
     if (failure == null || context.loop().nowMs() < nextProbeMs) {
       return;
     }
     nextProbeMs = context.loop().nowMs() + PROBE_PERIOD_MS;
     if (context.store().reopen()) {
-      lapses = new Lapses(lapses.erasedEpoch(), epoch);
+      lapses = new Lapses(lapses.damagedEpoch(), epoch);
       onReopened.run();
     }
     disk.add(Mutation.put(PROBE_KEY, new byte[PROBE_BYTES]));
@@ -102,11 +163,7 @@ final class Fitness {
   }
 
   boolean mayReturn() {
-    return benched && failure == null && context.loop().nowMs() >= benchedUntilMs;
-  }
-
-  void healed() {
-    damage = null;
+    return benched && room() == Room.AMPLE && context.loop().nowMs() >= benchedUntilMs;
   }
 
   List<String> complaints() {
@@ -116,14 +173,15 @@ final class Fitness {
           "This peer's disk cannot be written (" + failure + "), so it holds no shards.");
     }
     if (damage != null) {
-      complaints.add("This peer's store was damaged (" + damage + ") and heals from the others.");
+      complaints.add(
+          "This peer's store was damaged (" + damage.cause() + ") and heals from the others.");
     }
     return complaints;
   }
 
-  private void erase() {
+  private void attempt(Runnable onFiles) {
     try {
-      context.store().erase();
+      onFiles.run();
     } catch (DiskException e) {
       noteFailure(e);
     }

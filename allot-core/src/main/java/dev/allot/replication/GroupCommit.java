@@ -51,6 +51,11 @@ final class GroupCommit {
     return store.scan(from, to, maxRows, maxBytes);
   }
 
+  void fetch(List<byte[]> keys, Consumer<List<Store.Row>> onFound) {
+    write();
+    store.fetch(keys, rows -> guard(() -> onFound.accept(rows)));
+  }
+
   /** What is added between two reads is atomic. */
   void add(Mutation mutation) {
     unwritten.add(mutation);

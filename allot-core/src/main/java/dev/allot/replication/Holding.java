@@ -106,10 +106,6 @@ final class Holding {
     }
   }
 
-  boolean vacant() {
-    return vacant;
-  }
-
   /** Forgets all that was read from, or meant for, the disk. */
   void diskLost() {
     endDuty();

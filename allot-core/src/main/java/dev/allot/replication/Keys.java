@@ -2,8 +2,11 @@ package dev.allot.replication;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import dev.allot.env.Store;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 
 /**
  * Where a shard lies in the store: after its two-byte number come its rows, and then, behind 0xff,
@@ -64,8 +67,14 @@ final class Keys {
     return new Change(stored(change.key()), change.before(), change.after());
   }
 
-  static byte[] plain(byte[] stored) {
-    return Arrays.copyOfRange(stored, PREFIX_BYTES, stored.length);
+  static List<Store.Row> plain(List<Store.Row> stored) {
+    List<Store.Row> rows = new ArrayList<>(stored.size());
+    for (Store.Row row : stored) {
+      rows.add(
+          new Store.Row(
+              Arrays.copyOfRange(row.key(), PREFIX_BYTES, row.key().length), row.value()));
+    }
+    return rows;
   }
 
   static byte[] following(byte[] key) {

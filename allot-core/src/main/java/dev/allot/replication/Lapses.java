@@ -1,14 +1,14 @@
 package dev.allot.replication;
 
 /**
- * When this incarnation's store last failed to keep what it may have synced. Zero means never.
+ * When this store last failed to keep what it may have synced. Zero means never.
  *
- * @param erasedEpoch it was damaged, and is now as good as another disk
+ * @param damagedEpoch it was damaged, and what is left of it vouches for no earlier term
  * @param reopenedEpoch it was opened again after a failure, and is now as good as a restarted one
  */
-public record Lapses(long erasedEpoch, long reopenedEpoch) {
+public record Lapses(long damagedEpoch, long reopenedEpoch) {
   boolean sameDiskSince(long term) {
-    return erasedEpoch < term;
+    return damagedEpoch < term;
   }
 
   boolean unbrokenSince(long term) {

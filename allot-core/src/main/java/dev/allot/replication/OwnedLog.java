@@ -1,13 +1,17 @@
 package dev.allot.replication;
 
+import dev.allot.env.Context;
 import dev.allot.env.DiskException;
 import dev.allot.env.PeerId;
+import dev.allot.env.Room;
 import dev.allot.env.Store;
 import dev.allot.view.ShardAmendment;
+import dev.allot.view.ShardTable;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,6 +39,11 @@ final class OwnedLog implements ShardLog {
   private long pendingBytes;
   private boolean confirmScheduled;
   private boolean open;
+  private boolean served;
+  private ShardTable.@Nullable TightDisk tightest;
+  private @Nullable Quarantine quarantine;
+
+  private record Quarantine(String error, long untilMs) {}
 
   /** Waits for an index to be synced, and for a round to be confirmed if it has no batch. */
   private record Pending(
@@ -70,15 +79,65 @@ final class OwnedLog implements ShardLog {
   private void open() {
     open = true;
     term.observe(new ShardFact.LogOpened(term.shard(), term.number(), firstIndex));
+    served = true;
     term.site().listener().opened(term.shard(), this);
   }
 
   void close() {
     pending.clear();
-    if (open) {
-      open = false;
+    open = false;
+    stopServing();
+  }
+
+  private void stopServing() {
+    if (served) {
+      served = false;
       term.site().listener().closed(term.shard());
     }
+  }
+
+  /** Runs the shard's own code. */
+  private void confine(Runnable action) {
+    try {
+      if (live()) {
+        action.run();
+      }
+    } catch (RuntimeException e) {
+      quarantine(e);
+    }
+  }
+
+  @Override
+  public void quarantine(RuntimeException error) {
+    if (quarantine != null) {
+      return;
+    }
+    // Every team sees this, and the error's message may quote one team's task.
+    String name = error.getClass().getSimpleName();
+    quarantine = new Quarantine(name, term.site().quarantines().begin(term.shard()));
+    Context context = term.site().context();
+    context
+        .loop()
+        .atEndOfTurn(
+            () -> {
+              context.trace().bug("shard " + term.shard() + " is quarantined", error);
+              stopServing();
+            });
+  }
+
+  @Override
+  public boolean live() {
+    return term.live() && quarantine == null;
+  }
+
+  @Override
+  public Room room() {
+    return tightest == null ? Room.AMPLE : tightest.room();
+  }
+
+  @Override
+  public @Nullable String fullDisk() {
+    return tightest == null ? null : "the " + new ShardOverview(term.view()).describe(tightest);
   }
 
   @Override
@@ -89,7 +148,7 @@ final class OwnedLog implements ShardLog {
   @Override
   public byte @Nullable [] get(byte[] key) {
     try {
-      return term.live() ? disk.get(copy.keys().stored(key)) : null;
+      return live() ? disk.get(copy.keys().stored(key)) : null;
     } catch (DiskException e) {
       disk.fault(e);
       return null;
@@ -98,15 +157,12 @@ final class OwnedLog implements ShardLog {
 
   @Override
   public List<Store.Row> scan(byte[] from, byte[] to, int maxRows, int maxBytes) {
-    if (!term.live()) {
+    if (!live()) {
       return List.of();
     }
     try {
-      List<Store.Row> stored =
-          disk.scan(copy.keys().stored(from), copy.keys().stored(to), maxRows, maxBytes);
-      List<Store.Row> rows = new ArrayList<>(stored.size());
-      stored.forEach(row -> rows.add(new Store.Row(Keys.plain(row.key()), row.value())));
-      return rows;
+      return Keys.plain(
+          disk.scan(copy.keys().stored(from), copy.keys().stored(to), maxRows, maxBytes));
     } catch (DiskException e) {
       disk.fault(e);
       return List.of();
@@ -114,8 +170,16 @@ final class OwnedLog implements ShardLog {
   }
 
   @Override
+  public void fetch(List<byte[]> keys, Consumer<List<Store.Row>> onFound) {
+    if (live()) {
+      List<byte[]> stored = keys.stream().map(copy.keys()::stored).toList();
+      disk.guard(() -> disk.fetch(stored, rows -> confine(() -> onFound.accept(Keys.plain(rows)))));
+    }
+  }
+
+  @Override
   public void append(List<Change> batch, Runnable onCommitted) {
-    if (!term.live()) {
+    if (!live()) {
       return;
     }
     if (batch.isEmpty()) {
@@ -144,7 +208,7 @@ final class OwnedLog implements ShardLog {
 
   @Override
   public boolean writable() {
-    boolean writable = term.live() && pendingBytes < WINDOW_BYTES;
+    boolean writable = live() && pendingBytes < WINDOW_BYTES;
     for (int i = 0; i < replicas.size(); i++) {
       writable &= replicas.get(i).keepingUp();
     }
@@ -187,6 +251,7 @@ final class OwnedLog implements ShardLog {
 
   void viewChanged() {
     followers.forEach(follower -> follower.absent = !term.present(follower.peer));
+    tightest = new ShardOverview(term.view()).tightest(term.set());
   }
 
   void tick() {
@@ -199,6 +264,17 @@ final class OwnedLog implements ShardLog {
       }
     }
     reportIfWhole();
+    if (quarantine != null) {
+      followUp(quarantine);
+    }
+  }
+
+  private void followUp(Quarantine stop) {
+    if (term.set().quarantine() == null) {
+      term.propose(new ShardAmendment.Quarantine(term.shard(), term.number(), stop.error()));
+    } else if (term.site().context().loop().nowMs() >= stop.untilMs()) {
+      term.propose(new ShardAmendment.Lacks(term.shard(), term.number(), PeerId.ANY));
+    }
   }
 
   private void prompt(Progress follower) {
@@ -258,7 +334,7 @@ final class OwnedLog implements ShardLog {
       }
       pending.removeFirst();
       pendingBytes -= next.bytes();
-      next.onCommitted().run();
+      confine(next.onCommitted());
     }
     reportIfWhole();
   }

@@ -3,6 +3,7 @@ package dev.allot.replication;
 import static java.util.Objects.requireNonNull;
 
 import dev.allot.env.PeerId;
+import dev.allot.env.Room;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -150,6 +151,9 @@ final class Repair {
   }
 
   void fetchHistory() {
+    if (!urgent() && !term.site().fitness().room().atLeast(Room.LOW)) {
+      return; // It would use up the room that is kept for cancels.
+    }
     byte[] from = requireNonNull(copy.cursor());
     term.send(source, new ShardMessage.FetchHistory(term.shard(), term.number(), from));
   }

@@ -8,6 +8,7 @@ import dev.allot.env.Address;
 import dev.allot.env.Context;
 import dev.allot.env.DiskException;
 import dev.allot.env.PeerId;
+import dev.allot.env.Room;
 import dev.allot.env.StandingLinks;
 import dev.allot.membership.Membership;
 import dev.allot.view.Member;
@@ -38,13 +39,22 @@ public final class Replicas implements Replication {
   public Replicas(Context context, Membership membership, ShardLog.Listener listener) {
     this.context = context;
     this.membership = membership;
-    this.fitness = new Fitness(context);
     this.disk = new GroupCommit(context, this::diskFaulted);
+    this.fitness = new Fitness(context, disk);
     this.links = new StandingLinks(context);
     Outbox outbox = new Outbox(context);
     HistoryPacer pacer = new HistoryPacer(context.loop());
     this.site =
-        new Site(context, membership, listener, disk, outbox, pacer, fitness, new Patience());
+        new Site(
+            context,
+            membership,
+            listener,
+            disk,
+            outbox,
+            pacer,
+            fitness,
+            new Patience(),
+            new Quarantines(context.loop()));
   }
 
   @Override
@@ -52,6 +62,7 @@ public final class Replicas implements Replication {
     if (view == null) {
       // What failed earlier is thrown at the store's first use.
       context.store().onFailure(disk::fault);
+      context.store().onRoomChanged(this::roomChanged);
     }
     view = later;
     while (holdings.size() < later.shards().count()) {
@@ -143,10 +154,7 @@ public final class Replicas implements Replication {
     View current = requireNonNull(view);
     Member self = requireNonNull(current.member(context.self()));
     holdings.forEach(holding -> disk.guard(() -> holding.advance(self)));
-    if (holdings.stream().noneMatch(Holding::vacant)
-        && new ShardOverview(current).settled(self.id())) {
-      fitness.healed();
-    }
+    disk.guard(() -> fitness.followHealing(new ShardOverview(current), self));
     keepTicking();
   }
 
@@ -160,14 +168,27 @@ public final class Replicas implements Replication {
     keepTicking();
   }
 
+  private void roomChanged() {
+    proposeAboutOwnDisk();
+    keepTicking();
+  }
+
+  private boolean roomUntold() {
+    return view != null && view.shards().room(context.self()) != fitness.room();
+  }
+
   private void proposeAboutOwnDisk() {
     long term = requireNonNull(view).shards().set(0).term();
+    if (roomUntold()) {
+      membership.propose(new ShardAmendment.DiskRoom(0, term, context.self(), fitness.room()));
+    }
     if (fitness.mayReturn()) {
       membership.propose(new ShardAmendment.Unbench(0, term, context.self()));
     }
     if (!fitness.failing()) {
       holdings.forEach(Holding::renewIfVacant);
-    } else if (!fitness.benched()) {
+    }
+    if (fitness.room() != Room.AMPLE && !fitness.benched()) {
       membership.propose(new ShardAmendment.Bench(0, term, context.self(), true));
     }
   }
@@ -183,7 +204,10 @@ public final class Replicas implements Replication {
   /** A peer that holds nothing needs no ticks. */
   private void keepTicking() {
     if (!ticking
-        && (fitness.failing() || fitness.benched() || holdings.stream().anyMatch(Holding::busy))) {
+        && (fitness.room() != Room.AMPLE
+            || roomUntold()
+            || fitness.benched()
+            || holdings.stream().anyMatch(Holding::busy))) {
       ticking = true;
       tickDueMs = context.loop().nowMs() + Term.TICK_MS;
       context.loop().afterMs(Term.TICK_MS, this::tick);
@@ -198,7 +222,7 @@ public final class Replicas implements Replication {
         () -> {
           holdings.forEach(Holding::tick);
           long epoch = requireNonNull(view).epoch();
-          fitness.probe(disk, epoch, () -> holdings.forEach(Holding::diskLost), this::advance);
+          fitness.probe(epoch, () -> holdings.forEach(Holding::diskLost), this::advance);
         });
     if (ticks % PROPOSAL_TICKS == 0) {
       proposeAboutOwnDisk();

@@ -1,7 +1,9 @@
 package dev.allot.replication;
 
+import dev.allot.env.Room;
 import dev.allot.env.Store;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,6 +24,9 @@ public interface ShardLog {
   /** See {@link dev.allot.env.Store#scan}. Keys are under 1 KiB and never start with 0xff. */
   List<Store.Row> scan(byte[] from, byte[] to, int maxRows, int maxBytes);
 
+  /** See {@link dev.allot.env.Store#fetch}. It does not call back once the log has closed. */
+  void fetch(List<byte[]> keys, Consumer<List<Store.Row>> onFound);
+
   /**
    * Appends an atomic batch. Calls back, in order, once it is synced on all three replicas, or
    * never if the log closes first; the batch may then still take effect.
@@ -33,6 +38,21 @@ public interface ShardLog {
 
   /** False while a replica is known to be missing or far behind, so that new work is refused. */
   boolean writable();
+
+  /** False once reads find nothing and appends are ignored. */
+  boolean live();
+
+  /** That of the fullest of its three disks. */
+  Room room();
+
+  /** Names the disk that has no room for new tasks, or is null if all have. */
+  @Nullable String fullDisk();
+
+  /**
+   * Stops the shard, whose state in memory may be wrong, and nothing else. The log ignores appends
+   * from now on, closes at the end of the turn, and after a pause opens again in a new term.
+   */
+  void quarantine(RuntimeException error);
 
   /** Told when this peer starts and stops owning a shard. */
   interface Listener {

@@ -7,8 +7,10 @@ import dev.allot.env.PeerId;
 import dev.allot.view.Member;
 import dev.allot.view.ReplicaSet;
 import dev.allot.view.Seat;
+import dev.allot.view.ShardTable;
 import dev.allot.view.View;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -40,9 +42,31 @@ record ShardOverview(View view) {
     return sets().allMatch(set -> set.whole() && !set.lists(peer));
   }
 
-  /** Whether every set that the peer sits in is whole. */
-  boolean settled(PeerId peer) {
-    return sets().allMatch(set -> set.whole() || !set.seated(peer));
+  /** Whether every shard is whole without what the peer's disk held in that epoch. */
+  boolean wholeSince(long epoch, Member peer) {
+    return sets().allMatch(set -> set.whole() && (set.term() > epoch || !set.lists(peer)));
+  }
+
+  boolean anyForced() {
+    return sets().anyMatch(ReplicaSet::forced);
+  }
+
+  /** The replica with the least room, or null if all have enough. */
+  ShardTable.@Nullable TightDisk tightest(ReplicaSet set) {
+    return view.shards().tightDisks().stream()
+        .filter(disk -> set.seated(disk.member()))
+        .max(Comparator.comparing(ShardTable.TightDisk::room))
+        .orElse(null);
+  }
+
+  String describe(ShardTable.TightDisk disk) {
+    String state =
+        switch (disk.room()) {
+          case AMPLE, LOW -> "is nearly full";
+          case SHORT, RESERVE -> "is full";
+          case NONE -> "is full or failing, and cannot be written";
+        };
+    return "disk of " + requireNonNull(view.member(disk.member())).address() + " " + state;
   }
 
   List<Address> setMates(PeerId peer) {
@@ -65,6 +89,9 @@ record ShardOverview(View view) {
       }
     }
     List<String> sentences = new ArrayList<>();
+    for (ShardTable.TightDisk disk : view.shards().tightDisks()) {
+      sentences.add("The " + describe(disk) + ". " + effectOf(disk));
+    }
     shardsByCause.forEach(
         (cause, shards) -> {
           String subject = shards.size() == 1 ? "Shard " : "Each of shards ";
@@ -73,7 +100,25 @@ record ShardOverview(View view) {
     return sentences;
   }
 
+  private String effectOf(ShardTable.TightDisk disk) {
+    long held = sets().filter(set -> set.seated(disk.member())).count();
+    if (held == 0) {
+      return "Other peers hold its shards until it has room.";
+    }
+    String effect =
+        switch (disk.room()) {
+          case AMPLE, LOW -> "refuse new tasks";
+          case SHORT, RESERVE -> "refuse new tasks and start none, but can cancel";
+          case NONE -> "cannot serve";
+        };
+    return "Its %d shards %s. Free some space, or add a peer.".formatted(held, effect);
+  }
+
   private @Nullable String cause(ReplicaSet set) {
+    if (set.quarantine() != null) {
+      return "is quarantined after an internal error (%s), and is tried again now and then. The log of %s has the details"
+          .formatted(set.quarantine(), set.seats().getFirst().address());
+    }
     String absent =
         set.seats().stream()
             .filter(seat -> !view.trusts(seat.id()))

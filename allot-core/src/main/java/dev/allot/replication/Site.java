@@ -12,4 +12,5 @@ record Site(
     Outbox outbox,
     HistoryPacer pacer,
     Fitness fitness,
-    Patience patience) {}
+    Patience patience,
+    Quarantines quarantines) {}

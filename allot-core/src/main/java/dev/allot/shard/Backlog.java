@@ -119,6 +119,10 @@ final class Backlog {
     if (!lane.open()) {
       return "lane " + lane.path() + " was removed, and takes no new tasks";
     }
+    String fullDisk = batch.fullDisk();
+    if (fullDisk != null) {
+      return fullDisk + ", so it takes no new tasks";
+    }
     String limit = limitReached(lane, key, queue);
     return limit == null ? null : "lane " + lane.path() + " is at its limit of " + limit;
   }

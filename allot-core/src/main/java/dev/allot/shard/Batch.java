@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -57,18 +58,21 @@ final class Batch {
 
   /** A log whose disk has failed reads as empty until it closes. On any other, this is a bug. */
   RuntimeException rowMissing() {
-    checkState(!log.writable(), "a row that the shard counts on is missing");
+    checkState(!log.live(), "a row that the shard counts on is missing");
     return new LogLost();
   }
 
-  /** Runs an action that reads rows. If the disk fails under it, the shard does nothing more. */
+  /**
+   * Runs some of the shard's work. If the disk fails under it, or it throws, the state in memory
+   * may be half changed, and the shard does nothing more.
+   */
   void guarded(Runnable action) {
     try {
       if (!lost) {
         action.run();
       }
-    } catch (LogLost _) {
-      lost = true;
+    } catch (RuntimeException e) {
+      stop(e);
     }
   }
 
@@ -76,10 +80,27 @@ final class Batch {
   <T> @Nullable T unlessLost(Supplier<T> read) {
     try {
       return lost ? null : read.get();
-    } catch (LogLost _) {
-      lost = true;
+    } catch (RuntimeException e) {
+      stop(e);
       return null;
     }
+  }
+
+  private void stop(RuntimeException cause) {
+    lost = true;
+    if (!(cause instanceof LogLost)) {
+      log.quarantine(cause);
+    }
+  }
+
+  /** See {@link ShardLog#fullDisk}. */
+  @Nullable String fullDisk() {
+    return log.fullDisk();
+  }
+
+  /** Reads rows that the open batch has not written, and that nothing writes meanwhile. */
+  void fetch(List<byte[]> keys, Consumer<List<Store.Row>> onFound) {
+    log.fetch(keys, rows -> guarded(() -> onFound.accept(rows)));
   }
 
   /** Changes whenever the open batch is appended. */
@@ -125,6 +146,11 @@ final class Batch {
 
   void delete(byte[] key) {
     add(new Change(key, read(key), null));
+  }
+
+  /** Deletes a row that was read as it is now, without reading it again. */
+  void delete(Store.Row row) {
+    add(new Change(row.key(), row.value(), null));
   }
 
   /** Runs once all that the shard now knows is on three disks, and it is still the owner. */

@@ -1,38 +1,32 @@
 package dev.allot.shard;
 
-import static java.util.Objects.requireNonNull;
-
-import dev.allot.api.Task;
 import dev.allot.codec.Codec;
 import dev.allot.env.Store;
-import dev.allot.task.TaskId;
 import java.time.Duration;
 import java.util.List;
 
-/** What a shard keeps of the past, and for how long: usage samples, and the expiry of old rows. */
+/** The samples from which a shard says what its lanes used in the past. */
 final class History {
-  /** Counted in time that the shard was served, so that no jump of a clock forgets a key early. */
-  static final long KEEP_MS = Duration.ofDays(7).toMillis();
-
   static final long USAGE_SAMPLE_MS = 10_000;
 
-  private static final int MAX_ROWS_EXPIRED = 2_000;
+  /** Samples are small, so a short retention of results does not cut them short. */
+  private static final long LEAST_KEEP_MS = Duration.ofDays(7).toMillis();
+
+  private static final int MAX_ROWS_EXPIRED = 1_000;
   private static final int MAX_BYTES_EXPIRED = 256 << 10;
-  private static final long SWEEP_EVERY_MS = 60_000;
+  private static final long EXPIRE_EVERY_MS = 30_000;
 
   private final ShardState state;
   private final Batch batch;
   private UsageSample lastSample;
   private long lastSampleWallMs;
   private long nextExpiryAgeMs;
-  private long nextSweepAgeMs;
-  private byte[] sweepFrom = Rows.queue(0, "", 0);
 
   History(ShardState state, Batch batch, long wallMs) {
     this.state = state;
     this.batch = batch;
     // An earlier owner may have served the shard and gone before it took the first sample.
-    boolean neverSampled = state.ageMs < KEEP_MS && rowsFrom(0).isEmpty();
+    boolean neverSampled = state.ageMs < LEAST_KEEP_MS && rowsFrom(0).isEmpty();
     lastSample = neverSampled ? new UsageSample(List.of()) : present();
     lastSampleWallMs = wallMs;
   }
@@ -76,56 +70,14 @@ final class History {
     return Codec.PLAIN.decode(row.value(), UsageSample.class);
   }
 
-  /** Deletes a bounded number of expired rows. Call it with an empty batch, as it scans. */
-  void expire(long wallMs) {
-    if (state.ageMs < KEEP_MS) {
-      return;
-    }
-    if (state.ageMs >= nextExpiryAgeMs) {
-      expireResults();
-    }
-    if (state.ageMs >= nextSweepAgeMs) {
-      nextSweepAgeMs = state.ageMs + SWEEP_EVERY_MS;
-      sweepQueues();
+  /** Deletes a bounded number of old samples. Call it with an empty batch, as it scans. */
+  void expire(long wallMs, long retentionMs) {
+    long keepMs = Math.max(retentionMs, LEAST_KEEP_MS);
+    if (state.ageMs >= keepMs && state.ageMs >= nextExpiryAgeMs) {
+      nextExpiryAgeMs = state.ageMs + EXPIRE_EVERY_MS;
       batch
-          .scan(Rows.usage(0), Rows.usage(wallMs - KEEP_MS), MAX_ROWS_EXPIRED, MAX_BYTES_EXPIRED)
-          .forEach(row -> batch.delete(row.key()));
-    }
-  }
-
-  /** A queue's head never moves back, so a task whose rows are gone cannot run again. */
-  private void expireResults() {
-    for (Store.Row row :
-        batch.scan(
-            Rows.results(state.firstBlock),
-            Rows.results(state.nextBlock),
-            MAX_ROWS_EXPIRED,
-            MAX_BYTES_EXPIRED)) {
-      ResultBlock block = Codec.PLAIN.decode(row.value(), ResultBlock.class);
-      nextExpiryAgeMs = block.ageMs() + KEEP_MS;
-      if (nextExpiryAgeMs > state.ageMs) {
-        return;
-      }
-      for (ResultBlock.LanePart part : block.lanes()) {
-        for (Task task : part.tasks()) {
-          batch.delete(Rows.task(requireNonNull(TaskId.parse(task.id())).ref()));
-          batch.delete(Rows.key(part.lane(), requireNonNull(task.key())));
-        }
-      }
-      batch.delete(row.key());
-      state.firstBlock++;
-    }
-  }
-
-  private void sweepQueues() {
-    List<Store.Row> rows =
-        batch.scan(
-            sweepFrom, Rows.afterQueuesOf(Integer.MAX_VALUE), MAX_ROWS_EXPIRED, MAX_BYTES_EXPIRED);
-    sweepFrom = rows.size() <= 1 ? Rows.queue(0, "", 0) : rows.getLast().key();
-    for (Store.Row row : rows) {
-      if (Codec.PLAIN.decode(row.value(), QueueRow.class).lastBlock() < state.firstBlock) {
-        batch.delete(row.key());
-      }
+          .scan(Rows.usage(0), Rows.usage(wallMs - keepMs), MAX_ROWS_EXPIRED, MAX_BYTES_EXPIRED)
+          .forEach(batch::delete);
     }
   }
 

@@ -42,6 +42,7 @@ final class Results {
   private int openChars;
   private int recentBytes;
   private long committedUpTo;
+  private long bytesRecorded;
 
   Results(ShardState state, Batch batch, JobRows jobs) {
     this.jobs = jobs;
@@ -106,6 +107,11 @@ final class Results {
     return sealed;
   }
 
+  /** The size of the blocks made in this term. */
+  long bytesRecorded() {
+    return bytesRecorded;
+  }
+
   Task find(TaskRef task, long block) {
     Stream<List<Task>> lanes =
         block == state.nextBlock
@@ -141,7 +147,7 @@ final class Results {
     if (expired || from >= committedUpTo) {
       return new FeedPart(state.shard, from, List.of(), expired, false);
     }
-    // A reader who is far behind need not go through the week's other jobs.
+    // A reader who is far behind need not go through every other job.
     JobRows.Span span = job == null || recent.containsKey(from) ? null : jobs.spanOf(subtree, job);
     if (span == null) {
       return read(from, lane -> Lane.within(state.lanes.get(lane).path(), subtree), maxBytes);
@@ -190,6 +196,7 @@ final class Results {
     ResultBlock block = new ResultBlock(state.ageMs, parts);
     recent.put(state.nextBlock, block);
     batch.insert(Rows.results(state.nextBlock++), block);
+    bytesRecorded += block.bytes();
     recentBytes += block.bytes();
     while (recentBytes > MAX_RECENT_BYTES) {
       recentBytes -= recent.pollFirstEntry().getValue().bytes();

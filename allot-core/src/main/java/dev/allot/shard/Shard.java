@@ -3,6 +3,7 @@ package dev.allot.shard;
 import dev.allot.api.Task;
 import dev.allot.env.Context;
 import dev.allot.env.PeerId;
+import dev.allot.env.Room;
 import dev.allot.env.Scope;
 import dev.allot.ledger.Account;
 import dev.allot.ledger.Counter;
@@ -41,6 +42,7 @@ public final class Shard {
   private final Claims claims;
   private final Tasks tasks;
   private final History history;
+  private final Expiry expiry;
   private final Dials dials;
   private long tickedAtMs;
   private long sampledAtAgeMs;
@@ -66,6 +68,7 @@ public final class Shard {
     claims = new Claims(state, backlog, results, outbox, loop);
     tasks = new Tasks(state, batch, backlog, jobs, claims, results, loop);
     history = new History(state, batch, loop.wallMs());
+    expiry = new Expiry(state, batch, results);
     dials = new Dials(state, claims, this::writable, loop);
     tickedAtMs = loop.nowMs();
     sampledAtAgeMs = state.ageMs;
@@ -103,7 +106,9 @@ public final class Shard {
     return batch.writable();
   }
 
-  /** Runs calls on {@link #tasks}, which are cut short if the disk fails under them. */
+  /**
+   * Runs any work on this shard. A failed disk cuts it short, and an error quarantines the shard.
+   */
   public void guarded(Runnable action) {
     batch.guarded(action);
   }
@@ -113,10 +118,10 @@ public final class Shard {
   }
 
   public void viewChanged(View view) {
-    state.follow(view.charter());
-    state.suspectAllBut(router::answers);
     batch.guarded(
         () -> {
+          state.follow(view.charter());
+          state.suspectAllBut(router::answers);
           if (claims.fence(view)) {
             batch.use();
           }
@@ -126,6 +131,7 @@ public final class Shard {
   /** Whether the shard has the units for a task of this queue, as its lane's own or as a loan. */
   public boolean canFund(TaskQueue queue) {
     return !batch.lost()
+        && log.room().atLeast(Room.LOW)
         && !claims.inArrears()
         && queue.holder.purse().canRaise(queue.key().shape().slots() * Purse.DEPOSIT_MS);
   }
@@ -178,11 +184,21 @@ public final class Shard {
 
   /** Meters running tasks and does the chores. Top-ups cost no write: they ride on the next one. */
   public void tick() {
+    batch.guarded(this::doChores);
+  }
+
+  private void doChores() {
     long elapsedMs = loop.nowMs() - tickedAtMs;
     tickedAtMs += elapsedMs;
     state.ageMs += elapsedMs;
     flush();
-    history.expire(loop.wallMs());
+    // A deletion takes room before it gives any back, and the reserve is for cancels.
+    boolean roomForChores = log.room().atLeast(Room.SHORT);
+    if (roomForChores) {
+      long retentionMs = java.time.Duration.ofDays(7).toMillis();
+      history.expire(loop.wallMs(), retentionMs);
+      expiry.tick(retentionMs);
+    }
     batch.guarded(claims::payArrears);
     for (Holder holder : state.holders.values()) {
       if (holder.runningSlots > 0
@@ -195,7 +211,7 @@ public final class Shard {
     if (log.writable()) {
       claims.checkOverdue();
     }
-    if (state.ageMs - sampledAtAgeMs >= History.USAGE_SAMPLE_MS) {
+    if (roomForChores && state.ageMs - sampledAtAgeMs >= History.USAGE_SAMPLE_MS) {
       sampledAtAgeMs = state.ageMs;
       history.sampleUsage(loop.wallMs());
     }
@@ -208,7 +224,7 @@ public final class Shard {
   /** Appends the open batch, unless it had better wait for an earlier one to commit. */
   public void flushIfDue() {
     if (batch.due()) {
-      flush();
+      batch.guarded(this::flush);
     }
   }
 

@@ -7,6 +7,7 @@ import dev.allot.api.Lanes;
 import dev.allot.api.Submission;
 import dev.allot.api.Task;
 import dev.allot.api.TaskRequest;
+import dev.allot.env.Room;
 import dev.allot.env.Store;
 import dev.allot.lane.LaneTree;
 import dev.allot.replication.Change;
@@ -24,6 +25,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -260,6 +262,31 @@ class BacklogTest {
     public void append(List<Change> changes, Runnable onCommitted) {
       changes.forEach(change -> rows.compute(change.key(), (_, _) -> change.after()));
       uncommitted.add(onCommitted);
+    }
+
+    @Override
+    public void fetch(List<byte[]> keys, Consumer<List<Store.Row>> onFound) {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public boolean live() {
+      return true;
+    }
+
+    @Override
+    public Room room() {
+      return Room.AMPLE;
+    }
+
+    @Override
+    public @Nullable String fullDisk() {
+      return null;
+    }
+
+    @Override
+    public void quarantine(RuntimeException error) {
+      throw error;
     }
 
     @Override

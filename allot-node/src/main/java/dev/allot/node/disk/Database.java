@@ -1,5 +1,7 @@
 package dev.allot.node.disk;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.allot.env.DiskException;
 import dev.allot.env.Mutation;
 import dev.allot.env.Store;
@@ -9,7 +11,10 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
 import org.jspecify.annotations.Nullable;
+import org.rocksdb.CompactRangeOptions;
 import org.rocksdb.LiveFileMetaData;
 import org.rocksdb.NativeLibraryLoader;
 import org.rocksdb.Options;
@@ -22,14 +27,22 @@ import org.rocksdb.SstFileReader;
 import org.rocksdb.Status;
 import org.rocksdb.WriteBatch;
 import org.rocksdb.WriteOptions;
+import org.rocksdb.util.Environment;
 
-/** An open RocksDB. One thread at a time writes it, while others may read and sync it. */
+/** An open RocksDB. One thread at a time writes it, while others may read it. */
 final class Database implements AutoCloseable {
   private final Path folder;
-  private final SyncMark synced;
   private final RocksSettings settings = new RocksSettings();
   private final WriteOptions unsynced = new WriteOptions();
+  private final CompactRangeOptions everyLevel = RocksSettings.fullCompaction();
   private final RocksDB db;
+
+  /** Held by whoever uses {@link #db} and does not know it to be open; closing takes it alone. */
+  private final ReadWriteLock inUse = new ReentrantReadWriteLock();
+
+  /** Null if it is open only to be read. */
+  private final @Nullable SyncMark synced;
+
   private boolean closed;
 
   /**
@@ -43,32 +56,60 @@ final class Database implements AutoCloseable {
     } catch (IOException e) {
       throw new DiskException(
           "cannot unpack RocksDB into " + unpackInto + ": " + Failures.reason(e), false, e);
+    } catch (RuntimeException | UnsatisfiedLinkError e) {
+      throw new DiskException(
+          "cannot load RocksDB, which needs libstdc++: " + linkError(e), false, e);
     }
   }
 
-  Database(Path folder) {
-    this.folder = folder;
+  /** RocksDB's loader hides why the library would not link, and says that it found none. */
+  @SuppressWarnings("restricted")
+  private static String linkError(Throwable reported) {
     try {
-      DurableFiles.makePrivateFolder(folder);
-      DurableFiles.syncParent(folder);
-      synced = new SyncMark(folder.resolve("SYNCED"));
-      db = RocksDB.open(settings.options(), folder.toString());
-    } catch (IOException e) {
-      closeSettings();
-      throw new DiskException("cannot open " + folder + ": " + Failures.reason(e), false, e);
-    } catch (RocksDBException e) {
-      closeSettings();
+      System.loadLibrary(Environment.getJniLibraryName("rocksdb"));
+      return Failures.reason(reported);
+    } catch (UnsatisfiedLinkError e) {
+      return Failures.reason(e);
+    }
+  }
+
+  /** Changes no file, and so needs no room and destroys no evidence. */
+  static Database openToRead(Path folder) {
+    return new Database(folder, false);
+  }
+
+  /** Makes the database if there is none. It drops for good all that follows a tear in the log. */
+  static Database openToWrite(Path folder) {
+    return new Database(folder, true);
+  }
+
+  private Database(Path folder, boolean toWrite) {
+    this.folder = folder;
+    SyncMark mark = null;
+    try {
+      if (toWrite) {
+        DurableFiles.makePrivateFolder(folder);
+        DurableFiles.syncParent(folder);
+        mark = new SyncMark(folder);
+      }
+      db =
+          toWrite
+              ? RocksDB.open(settings.options(), folder.toString())
+              : RocksDB.openReadOnly(settings.options(), folder.toString());
+    } catch (IOException | RocksDBException e) {
+      release(mark);
       throw failure(e);
     }
-    long found = db.getLatestSequenceNumber();
-    if (found < synced.get()) {
-      close();
-      throw new DiskException(
-          "%s is damaged: its log ends at write %d, but %d were synced"
-              .formatted(folder, found, synced.get()),
-          true,
-          null);
-    }
+    synced = mark;
+  }
+
+  boolean openedToWrite() {
+    return synced != null;
+  }
+
+  /** The number of the last write that it holds. */
+  long sequence() {
+    return db.getLatestSequenceNumber();
   }
 
   byte @Nullable [] get(byte[] key) {
@@ -80,21 +121,31 @@ final class Database implements AutoCloseable {
     }
   }
 
-  List<Store.Row> scan(byte[] from, byte[] to, int maxRows, int maxBytes) {
+  List<Store.Row> scan(byte[] from, byte[] to, int maxRows, int maxBytes, Overlay newer) {
     List<Store.Row> rows = new ArrayList<>();
     try (var end = new Slice(to);
         var bounds = new ReadOptions().setIterateUpperBound(end);
         RocksIterator cursor = db.newIterator(bounds)) {
       long bytes = 0;
       cursor.seek(from);
-      while (rows.size() < maxRows && cursor.isValid()) {
-        var row = new Store.Row(cursor.key(), cursor.value());
-        rows.add(row);
-        bytes += row.key().length + row.value().length;
-        if (rows.size() == maxRows || bytes >= maxBytes) {
-          break; // One step more could cross a long run of deleted rows for nothing.
+      while (rows.size() < maxRows) {
+        byte[] stored = keyAt(cursor, newer);
+        Mutation written = newer.takeUpTo(stored);
+        byte[] key = written == null ? stored : written.key();
+        if (key == null) {
+          break;
         }
-        cursor.next();
+        byte[] value = written == null ? cursor.value() : written.value();
+        if (value != null) {
+          rows.add(new Store.Row(key, value));
+          bytes += key.length + value.length;
+          if (rows.size() == maxRows || bytes >= maxBytes) {
+            break; // One step more could cross a long run of deleted rows for nothing.
+          }
+        }
+        if (Arrays.equals(key, stored)) {
+          cursor.next();
+        }
       }
       cursor.status();
     } catch (RocksDBException e) {
@@ -103,6 +154,22 @@ final class Database implements AutoCloseable {
     return rows;
   }
 
+  /** Moves the cursor past the ranges that newer writes delete. Null at the end. */
+  private static byte @Nullable [] keyAt(RocksIterator cursor, Overlay newer)
+      throws RocksDBException {
+    while (cursor.isValid()) {
+      byte[] key = cursor.key();
+      byte[] until = newer.deletedUntil(key);
+      if (until == null) {
+        return key;
+      }
+      cursor.seek(until);
+    }
+    cursor.status();
+    return null;
+  }
+
+  /** Atomic, and durable when it returns. After a failure the database can only be read. */
   void write(List<Mutation> mutations) {
     try (var batch = new WriteBatch()) {
       for (Mutation mutation : mutations) {
@@ -118,32 +185,50 @@ final class Database implements AutoCloseable {
         }
       }
       db.write(unsynced, batch);
+      db.flushWal(true);
+      requireNonNull(synced).set(sequence());
+    } catch (RocksDBException | IOException e) {
+      throw failure(e);
+    }
+  }
+
+  /** Ends all work on its files, so that another may open them. It can still be read. */
+  void halt() {
+    everyLevel.setCanceled(true);
+    db.cancelAllBackgroundWork(true);
+  }
+
+  /** Writes the log out, and rewrites every table without the rows that were deleted. */
+  void compact() {
+    inUse.readLock().lock();
+    try {
+      if (!closed) {
+        db.compactRange(db.getDefaultColumnFamily(), null, null, everyLevel);
+      }
+    } catch (RocksDBException _) {
+      // It was halted, or the next write fails too and names the cause.
+    } finally {
+      inUse.readLock().unlock();
+    }
+  }
+
+  long tableBytes() {
+    try {
+      return db.getLongProperty("rocksdb.live-sst-files-size");
     } catch (RocksDBException e) {
       throw failure(e);
     }
   }
 
-  /** Makes every finished write durable. Returns false if the database has been closed. */
-  synchronized boolean sync() {
-    if (closed) {
-      return false;
-    }
-    long written = db.getLatestSequenceNumber();
-    if (written > synced.get()) {
-      try {
-        db.flushWal(true);
-      } catch (RocksDBException e) {
-        throw failure(e);
-      }
-      synced.set(written);
-    }
-    return true;
-  }
-
   /** The files of rows that are in use. There are none once it is closed. */
-  synchronized List<Path> tables() {
-    List<LiveFileMetaData> files = closed ? List.of() : db.getLiveFilesMetaData();
-    return files.stream().map(file -> Path.of(file.path(), file.fileName())).toList();
+  List<Path> tables() {
+    inUse.readLock().lock();
+    try {
+      List<LiveFileMetaData> files = closed ? List.of() : db.getLiveFilesMetaData();
+      return files.stream().map(file -> Path.of(file.path(), file.fileName())).toList();
+    } finally {
+      inUse.readLock().unlock();
+    }
   }
 
   /** Checks a whole table against its checksums. It uses nothing that closing frees. */
@@ -161,24 +246,40 @@ final class Database implements AutoCloseable {
     }
   }
 
-  private DiskException failure(RocksDBException e) {
-    Status status = e.getStatus();
+  /** Whether a failure is for lack of room. */
+  static boolean full(DiskException failure) {
+    String message = String.valueOf(failure.getMessage());
+    return message.contains("No space left") || message.contains("quota exceeded");
+  }
+
+  private DiskException failure(Exception e) {
     boolean damaged =
-        (status != null && status.getCode() == Status.Code.Corruption)
-            || String.valueOf(e.getMessage()).contains("No such file");
+        e instanceof RocksDBException rocks
+            && ((rocks.getStatus() != null && rocks.getStatus().getCode() == Status.Code.Corruption)
+                || String.valueOf(e.getMessage()).contains("No such file"));
     String verdict = damaged ? " is damaged: " : " cannot be used: ";
-    return new DiskException(folder + verdict + e.getMessage(), damaged, e);
+    return new DiskException(folder + verdict + Failures.reason(e), damaged, e);
   }
 
   @Override
-  public synchronized void close() {
-    closed = true;
-    db.close();
-    closeSettings();
+  public void close() {
+    halt();
+    inUse.writeLock().lock();
+    try {
+      closed = true;
+      db.close();
+      release(synced);
+    } finally {
+      inUse.writeLock().unlock();
+    }
   }
 
-  private void closeSettings() {
+  private void release(@Nullable SyncMark mark) {
+    if (mark != null) {
+      mark.close();
+    }
     unsynced.close();
+    everyLevel.close();
     settings.close();
   }
 }

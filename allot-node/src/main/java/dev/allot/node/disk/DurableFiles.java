@@ -13,6 +13,8 @@ import java.nio.file.attribute.PosixFilePermissions;
 
 /** File operations that survive a power cut. */
 final class DurableFiles {
+  private static final int SPARE_BYTES = 32 << 10;
+
   private DurableFiles() {}
 
   /** After a crash the file has either its old content or all of the new. */
@@ -24,13 +26,58 @@ final class DurableFiles {
             StandardOpenOption.CREATE,
             StandardOpenOption.TRUNCATE_EXISTING,
             StandardOpenOption.WRITE)) {
-      while (content.hasRemaining()) {
-        channel.write(content);
-      }
+      write(channel, content, 0);
       channel.force(false);
     }
     Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
     syncParent(file);
+  }
+
+  /**
+   * As {@link #replace}, but it works on a full disk. Two files take turns, each with room to grow
+   * into, and neither ever gives up a block. So old bytes may follow the content.
+   */
+  static void replaceInPlace(Path file, ByteBuffer content) throws IOException {
+    Path draft = file.resolveSibling(file.getFileName() + ".new");
+    Path former = file.resolveSibling(file.getFileName() + ".old");
+    long wantedBytes = 2L * content.remaining() + SPARE_BYTES;
+    try (FileChannel channel = openWithRoom(draft, wantedBytes)) {
+      write(channel, content, 0);
+      channel.force(false);
+    }
+    Files.deleteIfExists(former);
+    boolean first = !Files.exists(file);
+    if (!first) {
+      Files.createLink(former, file);
+    }
+    Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
+    // Before the former file can be overwritten.
+    syncParent(file);
+    if (first) {
+      openWithRoom(draft, wantedBytes).close();
+    } else {
+      Files.move(former, draft, StandardCopyOption.ATOMIC_MOVE);
+    }
+  }
+
+  private static FileChannel openWithRoom(Path file, long bytes) throws IOException {
+    var channel = FileChannel.open(file, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+    try {
+      long size = channel.size();
+      if (size < bytes) {
+        write(channel, ByteBuffer.allocate(Math.toIntExact(bytes - size) + SPARE_BYTES), size);
+      }
+    } catch (IOException _) {
+      // The disk is full, and the room that the file has may do.
+    }
+    return channel;
+  }
+
+  static void write(FileChannel file, ByteBuffer content, long position) throws IOException {
+    long at = position;
+    while (content.hasRemaining()) {
+      at += file.write(content, at);
+    }
   }
 
   static void makePrivateFolder(Path folder) throws IOException {

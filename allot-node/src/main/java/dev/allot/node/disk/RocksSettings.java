@@ -6,8 +6,11 @@ import java.util.Properties;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.ColumnFamilyOptions;
+import org.rocksdb.CompactRangeOptions;
+import org.rocksdb.CompactRangeOptions.BottommostLevelCompaction;
 import org.rocksdb.CompressionType;
 import org.rocksdb.DBOptions;
+import org.rocksdb.IndexType;
 import org.rocksdb.LRUCache;
 import org.rocksdb.Options;
 import org.rocksdb.WALRecoveryMode;
@@ -17,24 +20,31 @@ final class RocksSettings implements AutoCloseable {
   private static final long MIB = 1 << 20;
   private static final int HINT_BYTES = 7;
 
-  private final LRUCache cache = new LRUCache(32 * MIB, 2);
+  /** About the most that one compaction rewrites, and so needs free on the disk. */
+  static final long COMPACTION_BYTES = 512 * MIB;
+
+  /** An older RocksDB takes a newer format for damage, so it rises only with the data format. */
+  private static final int TABLE_FORMAT = 7;
+
+  private final LRUCache cache = new LRUCache(64 * MIB, 2, false, 0.5);
   private final BloomFilter filter = new BloomFilter(10);
-  private final Options options = withInsertHints();
+  private final Options options = fromText();
 
   RocksSettings() {
     options.setCreateIfMissing(true);
     options.setMaxLogFileSize(MIB).setKeepLogFileNum(2).setStatsDumpPeriodSec(0);
     options.setStatsPersistPeriodSec(0).setMaxFileOpeningThreads(1);
 
-    // A write on the loop makes no system call; the sync thread hands the log to the kernel.
+    // One system call hands a whole write to the kernel, just before its sync.
     options.setManualWalFlush(true).setWalRecoveryMode(WALRecoveryMode.PointInTimeRecovery);
 
-    // A stalled write stalls the whole peer, so flushes and compactions may fall far behind.
+    // A stalled write stalls every shard here, so flushes and compactions may fall far behind.
     options.setWriteBufferSize(48 * MIB).setMaxWriteBufferNumber(4).setArenaBlockSize(MIB / 4);
     // Each new table spans every shard, so merging it rewrites the level below. Do that seldom.
     options.setLevel0FileNumCompactionTrigger(12);
     options.setLevel0SlowdownWritesTrigger(64).setLevel0StopWritesTrigger(128);
     options.setMaxBackgroundJobs(2).setAvoidUnnecessaryBlockingIO(true);
+    options.setMaxCompactionBytes(COMPACTION_BYTES);
     options.setCompressionType(CompressionType.LZ4_COMPRESSION);
 
     // Tables go to the disk in small pieces, so that a log sync never queues behind a whole one.
@@ -42,24 +52,38 @@ final class RocksSettings implements AutoCloseable {
 
     // Every new task's key is looked up and not found.
     options.setMemtablePrefixBloomSizeRatio(0.02).setMemtableWholeKeyFiltering(true);
-    options.setTableFormatConfig(
-        new BlockBasedTableConfig().setBlockCache(cache).setFilterPolicy(filter));
+    var tables = new BlockBasedTableConfig().setBlockCache(cache).setFilterPolicy(filter);
+
+    // Filters and indexes grow with the rows kept, so they share the cache, in small pieces.
+    tables.setCacheIndexAndFilterBlocks(true).setPinL0FilterAndIndexBlocksInCache(true);
+    tables.setIndexType(IndexType.kTwoLevelIndexSearch).setPartitionFilters(true);
+    options.setTableFormatConfig(tables.setFormatVersion(TABLE_FORMAT));
 
     // After a range deletion, the next read sorts all those of its memtable again.
     options.setMemtableMaxRangeDeletions(2000);
   }
 
-  /**
-   * A key starts with its shard, its kind of row and its queue, and most rows come in order within
-   * those. Remembering the last place for each such prefix spares the search from the top.
-   */
-  private static Options withInsertHints() {
+  /** The settings that have no Java method. */
+  private static Options fromText() {
+    // Each log names the one before, or a torn manifest could drop a log's writes unnoticed.
+    var chain = new Properties();
+    chain.setProperty("track_and_verify_wals", "true");
+
+    // A key starts with its shard, its kind of row and its queue, and most rows come in order
+    // within those. Remembering the last place for each such prefix spares the search from the top.
     var hints = new Properties();
     hints.setProperty("memtable_insert_with_hint_prefix_extractor", "capped:" + HINT_BYTES);
-    try (var shared = new DBOptions();
+    try (var shared = requireNonNull(DBOptions.getDBOptionsFromProps(chain));
         var rows = requireNonNull(ColumnFamilyOptions.getColumnFamilyOptionsFromProps(hints))) {
       return new Options(shared, rows).setAllowConcurrentMemtableWrite(false);
     }
+  }
+
+  /** Down to the last level, beside the usual compactions and not instead of them. */
+  static CompactRangeOptions fullCompaction() {
+    return new CompactRangeOptions()
+        .setExclusiveManualCompaction(false)
+        .setBottommostLevelCompaction(BottommostLevelCompaction.kForceOptimized);
   }
 
   Options options() {

@@ -6,6 +6,7 @@ import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import dev.allot.env.DiskException;
 import dev.allot.env.Mutation;
+import dev.allot.env.Room;
 import dev.allot.env.Store;
 import dev.allot.node.log.Failures;
 import dev.allot.node.log.Log;
@@ -27,14 +28,26 @@ import org.jspecify.annotations.Nullable;
 public final class RocksStore implements Store, AutoCloseable {
   private final Path folder;
   private final Path erased;
+  private final DamagedStores damaged;
+  private final Space.Gauge gauge;
   private final NettyLoop loop;
   private final Log log;
   private final ExecutorService syncer = Threads.onDemand("sync", 1);
   private Consumer<DiskException> listener = _ -> {};
+  private Runnable roomListener = () -> {};
   private @Nullable Session session;
   private @Nullable DiskException openFailure;
 
+  /** Whether {@link #openFailure} is a torn log, before which all is sound. */
+  private boolean torn;
+
   public RocksStore(Path folder, NettyLoop loop, Log log) {
+    this(folder, Space.of(requireNonNull(folder.toAbsolutePath().getParent())), loop, log);
+  }
+
+  RocksStore(Path folder, Space.Gauge gauge, NettyLoop loop, Log log) {
+    this.gauge = gauge;
+    this.damaged = new DamagedStores(folder.toAbsolutePath());
     this.folder = folder.toAbsolutePath();
     this.erased = this.folder.resolveSibling("erased");
     this.loop = loop;
@@ -47,7 +60,7 @@ public final class RocksStore implements Store, AutoCloseable {
    */
   public void prepare() {
     try {
-      deleteErased();
+      delete(erased);
       if (exists()) {
         session();
       }
@@ -64,6 +77,11 @@ public final class RocksStore implements Store, AutoCloseable {
   @Override
   public List<Row> scan(byte[] from, byte[] to, int maxRows, int maxBytes) {
     return session().scan(from, to, maxRows, maxBytes);
+  }
+
+  @Override
+  public void fetch(List<byte[]> keys, Consumer<List<Row>> onFound) {
+    session().fetch(keys, onFound);
   }
 
   @Override
@@ -100,45 +118,96 @@ public final class RocksStore implements Store, AutoCloseable {
   }
 
   @Override
-  public void erase() {
+  public Room room() {
+    return session == null ? Room.AMPLE : session.room();
+  }
+
+  @Override
+  public void onRoomChanged(Runnable listener) {
+    roomListener = listener;
+  }
+
+  @Override
+  public void salvage() {
     closeSession();
-    openFailure = null;
     if (!exists()) {
       return;
     }
-    try {
-      // One rename, so that a crash cannot leave half a store that looks whole.
-      deleteErased();
-      Files.move(folder, erased, StandardCopyOption.ATOMIC_MOVE);
-      DurableFiles.syncParent(folder);
-    } catch (IOException e) {
-      throw new DiskException("cannot erase " + folder + ": " + Failures.reason(e), false, e);
+    Path kept = torn ? damaged.linkStore() : damaged.moveStore();
+    log.say("the damaged store is kept as " + kept + " until every shard is whole");
+    openFailure = null;
+    if (torn) {
+      torn = false;
+      // The first sync lowers the mark, so until then a restart finds the tear again.
+      begin(new Backend(folder, gauge, log));
     }
-    deleteErased();
   }
 
-  private void deleteErased() {
+  @Override
+  public void discardDamaged() {
+    discard(damaged.folder());
+  }
+
+  @Override
+  public void erase() {
+    closeSession();
+    openFailure = null;
+    torn = false;
+    discard(folder);
+  }
+
+  /** One rename, so that a crash cannot leave half of it. */
+  private void discard(Path doomed) {
+    if (!Files.exists(doomed)) {
+      return;
+    }
     try {
-      if (Files.exists(erased)) {
-        MoreFiles.deleteRecursively(erased, RecursiveDeleteOption.ALLOW_INSECURE);
+      delete(erased);
+      Files.move(doomed, erased, StandardCopyOption.ATOMIC_MOVE);
+      DurableFiles.syncParent(doomed);
+    } catch (IOException e) {
+      throw new DiskException("cannot erase " + doomed + ": " + Failures.reason(e), false, e);
+    }
+    delete(erased);
+  }
+
+  private static void delete(Path tree) {
+    try {
+      if (Files.exists(tree)) {
+        MoreFiles.deleteRecursively(tree, RecursiveDeleteOption.ALLOW_INSECURE);
       }
     } catch (IOException e) {
-      throw new DiskException("cannot delete " + erased + ": " + Failures.reason(e), false, e);
+      throw new DiskException("cannot delete " + tree + ": " + Failures.reason(e), false, e);
     }
   }
 
   private Session session() {
-    if (session == null) {
-      if (openFailure != null && openFailure.damaged()) {
-        throw openFailure;
-      }
-      Database.loadLibrary(requireNonNull(folder.getParent()));
-      session = new Session(new Database(folder), loop, syncer, log, this::report);
-    }
-    DiskException failure = session.failure();
+    Session open = session == null ? open() : session;
+    DiskException failure = open.failure();
     if (failure != null) {
       throw failure;
     }
+    return open;
+  }
+
+  private Session open() {
+    if (openFailure != null && openFailure.damaged()) {
+      throw openFailure;
+    }
+    Database.loadLibrary(requireNonNull(folder.getParent()));
+    var backend = new Backend(folder, gauge, log);
+    String tear = backend.tear();
+    if (tear != null) {
+      backend.close();
+      torn = true;
+      openFailure = new DiskException(folder + " is damaged: " + tear, true, null);
+      throw openFailure;
+    }
+    return begin(backend);
+  }
+
+  private Session begin(Backend backend) {
+    session = new Session(backend, loop, syncer, log, this::report, () -> roomListener.run());
     return session;
   }
 

@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,13 +21,13 @@ final class Scrub {
   /** So that it takes a tenth of the disk's time at most. */
   private static final int RESTS_PER_READ = 9;
 
-  private final Database database;
+  private final Supplier<Database> database;
   private final Loop loop;
   private final Consumer<DiskException> onDamage;
   private final Executor reader = Threads.onDemand("scrub", 1);
   private Loop.@Nullable Timer next;
 
-  Scrub(Database database, Loop loop, Consumer<DiskException> onDamage) {
+  Scrub(Supplier<Database> database, Loop loop, Consumer<DiskException> onDamage) {
     this.database = database;
     this.loop = loop;
     this.onDamage = onDamage;
@@ -45,9 +46,9 @@ final class Scrub {
 
   private void readTables() {
     try {
-      for (Path table : database.tables()) {
+      for (Path table : database.get().tables()) {
         long startNanos = System.nanoTime();
-        database.verify(table);
+        database.get().verify(table);
         Duration took = Duration.ofNanos(System.nanoTime() - startNanos);
         Uninterruptibles.sleepUninterruptibly(took.multipliedBy(RESTS_PER_READ));
       }

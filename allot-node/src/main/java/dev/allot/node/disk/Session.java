@@ -2,27 +2,32 @@ package dev.allot.node.disk;
 
 import dev.allot.env.DiskException;
 import dev.allot.env.Mutation;
+import dev.allot.env.Room;
 import dev.allot.env.Store;
 import dev.allot.node.log.Log;
 import dev.allot.node.loop.NettyLoop;
+import dev.allot.node.loop.Threads;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** One opening of the database, with the writes and syncs that are on their way to it. */
+/** One opening of the store, with the syncs and reads that are on their way to it. */
 final class Session {
-  private final Database database;
-  private final WriteBehind behind;
+  private static final long TEND_EVERY_MS = 250;
+
+  private final Backend backend;
   private final NettyLoop loop;
   private final Executor syncer;
+  private final Executor fetcher = Threads.onDemand("fetch", 4);
   private final Log log;
   private final Consumer<DiskException> onFailure;
+  private final Runnable onRoomChanged;
   private final Scrub scrub;
 
   private volatile @Nullable DiskException failure;
-  private boolean closed;
+  private volatile boolean closed;
   private boolean handOverDue;
   private List<Runnable> askedThisTurn = new ArrayList<>();
 
@@ -30,19 +35,24 @@ final class Session {
   private List<Runnable> handedOver = new ArrayList<>();
   private boolean syncerDue;
 
+  /** The sync thread's own. */
+  private Room roomTold = Room.AMPLE;
+
   Session(
-      Database database,
+      Backend backend,
       NettyLoop loop,
       Executor syncer,
       Log log,
-      Consumer<DiskException> onFailure) {
-    this.database = database;
-    this.behind = new WriteBehind(database::write);
+      Consumer<DiskException> onFailure,
+      Runnable onRoomChanged) {
+    this.backend = backend;
+    this.onRoomChanged = onRoomChanged;
     this.loop = loop;
     this.syncer = syncer;
     this.log = log;
     this.onFailure = onFailure;
-    scrub = new Scrub(database, loop, this::failInBackground);
+    scrub = new Scrub(backend::database, loop, this::failInBackground);
+    syncer.execute(this::tend);
     scrub.start();
   }
 
@@ -51,25 +61,36 @@ final class Session {
     return failure;
   }
 
+  Room room() {
+    return backend.room();
+  }
+
   byte @Nullable [] get(byte[] key) {
-    Mutation pending = behind.latest(key);
-    return pending == null ? database.get(key) : pending.value();
+    return backend.get(key);
   }
 
   List<Store.Row> scan(byte[] from, byte[] to, int maxRows, int maxBytes) {
-    if (behind.touches(from, to)) {
-      try {
-        behind.apply();
-      } catch (DiskException e) {
-        failure = e;
-        throw e;
-      }
-    }
-    return database.scan(from, to, maxRows, maxBytes);
+    return backend.scan(from, to, maxRows, maxBytes);
+  }
+
+  void fetch(List<byte[]> keys, Consumer<List<Store.Row>> onFound) {
+    fetcher.execute(
+        () ->
+            inBackground(
+                () -> {
+                  List<Store.Row> found = new ArrayList<>(keys.size());
+                  for (byte[] key : keys) {
+                    byte[] value = backend.get(key);
+                    if (value != null) {
+                      found.add(new Store.Row(key, value));
+                    }
+                  }
+                  tellLoop(() -> onFound.accept(found));
+                }));
   }
 
   void write(List<Mutation> mutations) {
-    behind.add(mutations);
+    backend.write(mutations);
     handOverAtEndOfTurn();
   }
 
@@ -82,8 +103,7 @@ final class Session {
   void close() {
     closed = true;
     scrub.stop();
-    behind.discard();
-    database.close();
+    backend.close();
   }
 
   private void handOverAtEndOfTurn() {
@@ -112,28 +132,52 @@ final class Session {
 
   private void writeAndSync() {
     List<Runnable> callbacks = takeHandedOver();
-    if (failure != null) {
-      return;
+    inBackground(
+        () -> {
+          backend.persist();
+          tellOfRoom();
+          if (!callbacks.isEmpty()) {
+            loop.execute(() -> callBack(callbacks));
+          }
+        });
+  }
+
+  private void tend() {
+    inBackground(
+        () -> {
+          backend.tend();
+          tellOfRoom();
+          tellLoop(() -> loop.afterMs(TEND_EVERY_MS, () -> syncer.execute(this::tend)));
+        });
+  }
+
+  private void tellOfRoom() {
+    if (backend.room() != roomTold) {
+      roomTold = backend.room();
+      tellLoop(onRoomChanged);
     }
+  }
+
+  private void inBackground(Runnable work) {
     try {
-      behind.apply();
-      if (!callbacks.isEmpty() && database.sync()) {
-        loop.execute(() -> callBack(callbacks));
+      if (failure == null && !closed) {
+        work.run();
       }
     } catch (DiskException e) {
-      log.say("a write or sync failed: " + e.getMessage());
       failInBackground(e);
     }
   }
 
   private void failInBackground(DiskException cause) {
-    failure = cause;
-    loop.execute(
-        () -> {
-          if (!closed) {
-            onFailure.accept(cause);
-          }
-        });
+    if (!closed) {
+      log.sayRarely("store", "the store has failed: " + cause.getMessage());
+      failure = cause;
+      tellLoop(() -> onFailure.accept(cause));
+    }
+  }
+
+  private void tellLoop(Runnable news) {
+    loop.execute(() -> callBack(List.of(news)));
   }
 
   private void callBack(List<Runnable> callbacks) {

@@ -47,10 +47,14 @@ public final class StateFiles implements StateFile, AutoCloseable {
     } catch (IOException e) {
       throw new DiskException("cannot read " + file + ": " + Failures.reason(e), false, e);
     }
-    if (bytes.length < HEADER_BYTES || ByteBuffer.wrap(bytes).getInt() != checksum(bytes)) {
+    ByteBuffer header = ByteBuffer.wrap(bytes);
+    int length = bytes.length < HEADER_BYTES ? -1 : header.getInt(Integer.BYTES);
+    if (length < 0
+        || length > bytes.length - HEADER_BYTES
+        || header.getInt(0) != checksum(bytes, length)) {
       throw new DiskException(file + " is damaged: its checksum is wrong", true, null);
     }
-    return Arrays.copyOfRange(bytes, HEADER_BYTES, bytes.length);
+    return Arrays.copyOfRange(bytes, HEADER_BYTES, HEADER_BYTES + length);
   }
 
   /**
@@ -76,10 +80,10 @@ public final class StateFiles implements StateFile, AutoCloseable {
     Write write = takeNext();
     ByteBuffer bytes = ByteBuffer.allocate(HEADER_BYTES + write.content.length);
     bytes.putInt(0).putInt(write.content.length).put(write.content);
-    bytes.putInt(0, checksum(bytes.array()));
+    bytes.putInt(0, checksum(bytes.array(), write.content.length));
     Path file = folder.resolve(write.name);
     try {
-      DurableFiles.replace(file, bytes.flip());
+      DurableFiles.replaceInPlace(file, bytes.flip());
       write.callbacks.forEach(loop::execute);
     } catch (IOException e) {
       log.sayRarely("state", "cannot write " + file + ": " + Failures.reason(e));
@@ -87,9 +91,9 @@ public final class StateFiles implements StateFile, AutoCloseable {
   }
 
   /** Covers the length too, so that a zeroed file never passes as an empty one. */
-  private static int checksum(byte[] file) {
+  private static int checksum(byte[] file, int length) {
     var crc = new CRC32C();
-    crc.update(file, Integer.BYTES, file.length - Integer.BYTES);
+    crc.update(file, Integer.BYTES, Integer.BYTES + length);
     return (int) crc.getValue();
   }
 

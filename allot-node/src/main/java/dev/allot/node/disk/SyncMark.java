@@ -1,7 +1,9 @@
 package dev.allot.node.disk;
 
+import dev.allot.env.DiskException;
+import dev.allot.node.log.Failures;
 import java.io.IOException;
-import java.nio.MappedByteBuffer;
+import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -14,24 +16,38 @@ import java.nio.file.StandardOpenOption;
  * tells them apart. It is raised only after a sync, so it needs no sync of its own: whatever value
  * reaches the disk is a true lower bound.
  */
-final class SyncMark {
-  private final MappedByteBuffer mark;
+final class SyncMark implements AutoCloseable {
+  private static final String FILE = "SYNCED";
 
-  SyncMark(Path file) throws IOException {
-    if (!Files.exists(file) || Files.size(file) < Long.BYTES) {
-      // Written, not just sized, so that a full disk cannot fault a store into the mapping.
-      Files.write(file, new byte[Long.BYTES]);
-    }
-    try (var channel = FileChannel.open(file, StandardOpenOption.READ, StandardOpenOption.WRITE)) {
-      mark = channel.map(FileChannel.MapMode.READ_WRITE, 0, Long.BYTES);
+  private final FileChannel file;
+
+  SyncMark(Path folder) throws IOException {
+    file =
+        FileChannel.open(folder.resolve(FILE), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+  }
+
+  /** Zero if nothing is known to have been synced. */
+  static long read(Path folder) {
+    Path path = folder.resolve(FILE);
+    try {
+      byte[] bytes = Files.exists(path) ? Files.readAllBytes(path) : new byte[0];
+      return bytes.length < Long.BYTES ? 0 : ByteBuffer.wrap(bytes).getLong();
+    } catch (IOException e) {
+      throw new DiskException("cannot read " + path + ": " + Failures.reason(e), false, e);
     }
   }
 
-  long get() {
-    return mark.getLong(0);
+  /** Not through a mapping, which kills the process where a full disk cannot be overwritten. */
+  void set(long sequence) throws IOException {
+    DurableFiles.write(file, ByteBuffer.allocate(Long.BYTES).putLong(0, sequence), 0);
   }
 
-  void set(long sequence) {
-    mark.putLong(0, sequence);
+  @Override
+  public void close() {
+    try {
+      file.close();
+    } catch (IOException _) {
+      // An older mark is still true.
+    }
   }
 }

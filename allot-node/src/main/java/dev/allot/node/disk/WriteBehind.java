@@ -7,25 +7,16 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Writes that the loop has made and the database has not yet taken. Inserting them would cost a
- * busy loop a fifth of its time, and nothing waits for them but a sync, so the sync thread does it.
+ * Writes that the loop has made and the database has not yet synced. Inserting them would cost a
+ * busy loop a fifth of its time, and may stall, so the sync thread does it and reads look here too.
  */
 final class WriteBehind {
-  private final Consumer<List<Mutation>> database;
-
-  /** Held while the database takes writes, which keeps them in order. */
-  private final Object applying = new Object();
-
   private Writes open = new Writes();
   private Writes taken = new Writes();
-
-  WriteBehind(Consumer<List<Mutation>> database) {
-    this.database = database;
-  }
 
   synchronized void add(List<Mutation> mutations) {
     open.inOrder.addAll(mutations);
@@ -37,42 +28,32 @@ final class WriteBehind {
     return newest != null ? newest : taken.latest(key);
   }
 
-  /** Whether the database lacks a write to some key from {@code from} up to {@code to}. */
-  synchronized boolean touches(byte[] from, byte[] to) {
-    return open.touches(from, to) || taken.touches(from, to);
+  /** The writes to keys from {@code from} up to {@code to}. */
+  synchronized Overlay within(byte[] from, byte[] to) {
+    return new Overlay(
+        Stream.concat(taken.inOrder.stream(), open.inOrder.stream())
+            .filter(mutation -> overlaps(mutation, from, to))
+            .toList());
   }
 
-  /** Returns once the database has all that was added before. Any thread may call it. */
-  void apply() {
-    synchronized (applying) {
-      List<Mutation> mutations = take();
-      if (!mutations.isEmpty()) {
-        database.accept(mutations);
-        forgetTaken();
-      }
-    }
-  }
-
-  /** Drops what is left. When it returns, no thread is writing to the database. */
-  void discard() {
-    synchronized (applying) {
-      take();
-      forgetTaken();
-    }
-  }
-
-  private synchronized List<Mutation> take() {
-    // What a failed write left goes first, so that the database never gets writes after a gap.
+  /** What was added since the last call. It can be read here until {@link #forgetTaken}. */
+  synchronized List<Mutation> take() {
+    List<Mutation> added = open.inOrder;
     if (taken.inOrder.isEmpty()) {
       taken = open;
     } else {
-      taken.inOrder.addAll(open.inOrder);
+      taken.inOrder.addAll(added);
     }
     open = new Writes();
+    return added;
+  }
+
+  /** All that was taken and not forgotten, for the thread that takes. */
+  synchronized List<Mutation> taken() {
     return taken.inOrder;
   }
 
-  private synchronized void forgetTaken() {
+  synchronized void forgetTaken() {
     taken = new Writes();
   }
 
@@ -97,27 +78,18 @@ final class WriteBehind {
       }
       Mutation row = rows.isEmpty() ? null : rows.get(ByteBuffer.wrap(key));
       for (int i = 0; row == null && i < ranges.size(); i++) {
-        row = deletes(ranges.get(i), key) ? ranges.get(i) : null;
+        row = Overlay.deletes(ranges.get(i), key) ? ranges.get(i) : null;
       }
       return row;
-    }
-
-    boolean touches(byte[] from, byte[] to) {
-      return inOrder.stream().anyMatch(mutation -> overlaps(mutation, from, to));
     }
 
     private void index(Mutation mutation) {
       if (mutation.until() == null) {
         rows.put(ByteBuffer.wrap(mutation.key()), mutation);
       } else {
-        rows.values().removeIf(row -> deletes(mutation, row.key()));
+        rows.values().removeIf(row -> Overlay.deletes(mutation, row.key()));
         ranges.add(mutation);
       }
-    }
-
-    private static boolean deletes(Mutation range, byte[] key) {
-      return Arrays.compareUnsigned(range.key(), key) <= 0
-          && Arrays.compareUnsigned(key, range.until()) < 0;
     }
   }
 }

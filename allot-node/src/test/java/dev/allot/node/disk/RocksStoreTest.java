@@ -1,16 +1,25 @@
 package dev.allot.node.disk;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.Streams;
 import dev.allot.env.DiskException;
 import dev.allot.env.Mutation;
+import dev.allot.env.Room;
+import dev.allot.env.Store;
 import dev.allot.node.TestLoop;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.SplittableRandom;
@@ -31,11 +40,12 @@ class RocksStoreTest {
 
   @TempDir Path data;
   private final TestLoop test = new TestLoop();
+  private volatile Space space = new Space(100L << 30, 50L << 30);
   private RocksStore store;
 
   @BeforeEach
   void open() {
-    store = new RocksStore(data.resolve("store"), test.loop, test.log);
+    store = new RocksStore(data.resolve("store"), () -> space, test.loop, test.log);
     store.prepare();
   }
 
@@ -105,6 +115,139 @@ class RocksStoreTest {
     assertThat(keys("", 100, 10_000)).containsExactlyElementsOf(expected.keySet());
   }
 
+  @Test
+  void aFullDiskTakesWritesInTheReserveAcrossRestartsUntilThereIsRoom() throws Exception {
+    var random = new SplittableRandom(2);
+    var expected = new TreeMap<String, String>();
+    for (long freeBytes : new long[] {50L << 30, 0, 0, 50L << 30, 0, 50L << 30}) {
+      space = new Space(100L << 30, freeBytes);
+      reopen();
+      for (int turn = 0; turn < 30; turn++) {
+        test.run(() -> IntStream.range(0, 20).forEach(_ -> writeOrCompare(random, expected)));
+      }
+      writeAndSync(List.of());
+      assertThat(test.call(store::room)).isEqualTo(freeBytes == 0 ? Room.RESERVE : Room.AMPLE);
+    }
+    space = new Space(100L << 30, 0);
+    reopen();
+    writeAndSync(List.of(Mutation.put(bytes("z"), bytes("v"))));
+    expected.put("z", "v");
+
+    space = new Space(100L << 30, 700 << 20);
+    TestLoop.eventually(() -> test.call(store::room) == Room.LOW);
+    test.run(store::close);
+    Files.delete(data.resolve("store").resolve(Reserve.FILE));
+    open();
+
+    assertThat(keys("", 100, 10_000)).containsExactlyElementsOf(expected.keySet());
+  }
+
+  @Test
+  void aHarmedReserveIsReported() throws Exception {
+    fill();
+    space = new Space(100L << 30, 0);
+    reopen();
+    fill();
+    test.run(store::close);
+    try (var reserve = FileChannel.open(data.resolve("store/RESERVE"), StandardOpenOption.WRITE)) {
+      reserve.write(ByteBuffer.allocate(8), 5000);
+    }
+    open();
+
+    assertThatThrownBy(() -> keys("", 1, 1)).hasMessageContaining("RESERVE is damaged");
+  }
+
+  @Test
+  void rowsAreFetchedOffTheLoop() throws InterruptedException {
+    fill();
+    var found = new LinkedBlockingQueue<List<Store.Row>>();
+
+    test.run(() -> store.fetch(List.of(bytes("none"), bytes("key1")), found::add));
+
+    assertThat(TestLoop.next(found)).map(Store.Row::value).containsExactly(bytes("value7919"));
+  }
+
+  @Test
+  void compactionTakesDeletedRowsOffTheDiskAndEmptiesTheLog() throws IOException {
+    Database.loadLibrary(data);
+    Path folder = data.resolve("other");
+    try (Database database = Database.openToWrite(folder)) {
+      database.write(List.of(Mutation.put(bytes("a"), bytes("secret"))));
+      database.compact();
+      assertThat(filesHolding("secret", folder)).singleElement().asString().endsWith(".sst");
+
+      database.write(List.of(Mutation.delete(bytes("a"))));
+      database.compact();
+    }
+    assertThat(filesHolding("secret", folder)).isEmpty();
+  }
+
+  private static List<Path> filesHolding(String text, Path folder) throws IOException {
+    List<Path> holding = new ArrayList<>();
+    try (var files = Files.newDirectoryStream(folder, "*.{sst,log}")) {
+      for (Path file : files) {
+        if (Files.readString(file, ISO_8859_1).contains(text)) {
+          holding.add(file);
+        }
+      }
+    }
+    return holding;
+  }
+
+  @Test
+  void aTornLogIsSalvagedUpToTheTearAndItsFilesAreKept() throws Exception {
+    fill();
+    test.run(store::close);
+    Path log = newest("*.log");
+    byte[] torn = cutOneByte(log);
+    open();
+    test.run(store::salvage);
+    assertThat(keys("", 10_000, 1 << 20)).hasSize(1800);
+
+    reopen();
+    assertThatThrownBy(() -> keys("", 1, 1)).hasMessageContaining("its log ends at write 1800");
+    test.run(store::salvage);
+    writeAndSync(List.of(Mutation.put(bytes("healed"), bytes("v"))));
+    reopen();
+
+    assertThat(keys("", 10_000, 1 << 20)).hasSize(1801);
+    assertThat(data.resolve("damaged/1").resolve(log.getFileName())).hasBinaryContent(torn);
+    test.run(store::discardDamaged);
+    assertThat(data.resolve("damaged")).doesNotExist();
+  }
+
+  /** The lost record names the table that took the place of a log, and a later log follows. */
+  @Test
+  void aTornIndexOfFilesNeverLeavesAGapInTheWrites() throws Exception {
+    Database.loadLibrary(data);
+    try (Database database = Database.openToWrite(data.resolve("store"))) {
+      database.write(List.of(Mutation.put(bytes("a"), bytes("v"))));
+      long before = Files.size(newest("MANIFEST-*"));
+      database.compact();
+      database.write(List.of(Mutation.put(bytes("b"), bytes("v"))));
+      try (var index = FileChannel.open(newest("MANIFEST-*"), StandardOpenOption.WRITE)) {
+        index.truncate(before);
+      }
+    }
+    open();
+
+    assertThatThrownBy(() -> keys("", 10, 100)).hasMessageContaining("is damaged");
+    test.run(store::salvage);
+    assertThat(keys("", 10, 100)).isEmpty();
+  }
+
+  private Path newest(String glob) throws IOException {
+    try (var files = Files.newDirectoryStream(data.resolve("store"), glob)) {
+      return Streams.stream(files).max(Comparator.naturalOrder()).orElseThrow();
+    }
+  }
+
+  private static byte[] cutOneByte(Path file) throws IOException {
+    byte[] cut = Arrays.copyOf(Files.readAllBytes(file), (int) Files.size(file) - 1);
+    Files.write(file, cut);
+    return cut;
+  }
+
   private void writeOrCompare(SplittableRandom random, SortedMap<String, String> expected) {
     int first = random.nextInt(10, 50);
     String key = Integer.toString(first);
@@ -119,9 +262,9 @@ class RocksStoreTest {
         expected.remove(key);
       }
       case 2 ->
-          assertThat(store.scan(bytes(key), bytes(end), 100, 10_000))
+          assertThat(store.scan(bytes(key), bytes(end), 1 + first % 4, 10_000))
               .map(row -> new String(row.value(), UTF_8))
-              .containsExactlyElementsOf(expected.subMap(key, end).values());
+              .isEqualTo(expected.subMap(key, end).values().stream().limit(1 + first % 4).toList());
       case 3, 4, 5, 6 -> {
         expected.put(key, "v" + random.nextInt());
         store.write(List.of(Mutation.put(bytes(key), bytes(expected.get(key)))));
@@ -195,14 +338,14 @@ class RocksStoreTest {
   @EnumSource(Harm.class)
   void aHarmedTableIsReported(Harm harm) throws Exception {
     fill();
-    reopen(); // Recovery turns the log into a table.
+    turnLogIntoTable();
     expectDamage(harm, "*.sst");
   }
 
   @Test
   void damageIsFoundInRowsThatNobodyReads() throws Exception {
     fill();
-    reopen();
+    turnLogIntoTable();
     test.run(store::close);
     try (var tables = Files.newDirectoryStream(data.resolve("store"), "*.sst")) {
       for (Path table : tables) {
@@ -224,8 +367,13 @@ class RocksStoreTest {
   @EnumSource(Harm.class)
   void aHarmedIndexOfFilesIsReported(Harm harm) throws Exception {
     fill();
-    reopen();
+    turnLogIntoTable();
     expectDamage(harm, "MANIFEST-*");
+  }
+
+  private void turnLogIntoTable() throws InterruptedException {
+    reopen();
+    writeAndSync(List.of());
   }
 
   private void fill() throws InterruptedException {
@@ -251,8 +399,15 @@ class RocksStoreTest {
           .isInstanceOfSatisfying(DiskException.class, e -> assertThat(e.damaged()).isTrue());
     }
 
-    test.run(store::erase);
+    test.run(store::salvage);
+    assertThat(data.resolve("damaged/1/CURRENT")).exists();
     writeAndSync(List.of(Mutation.put(bytes("healed"), bytes("v"))));
-    assertThat(keys("", 10, 100)).containsExactly("healed");
+    reopen();
+    List<String> left = keys("", 10_000, 1 << 20);
+    assertThat(left.getFirst()).isEqualTo("healed");
+    assertThat(left.size() % 200).as("whole batches, and one row").isEqualTo(1);
+    assertThat(left.subList(1, left.size()))
+        .containsExactlyElementsOf(
+            IntStream.range(0, left.size() - 1).mapToObj(i -> "key" + i).sorted().toList());
   }
 }

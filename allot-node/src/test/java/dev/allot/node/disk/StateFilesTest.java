@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.allot.env.DiskException;
 import dev.allot.node.TestLoop;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -48,13 +49,35 @@ class StateFilesTest {
   }
 
   @Test
+  void laterWritesNeedNoNewBlocksEvenIfTheContentDoubles() throws Exception {
+    try (StateFiles files = open()) {
+      files.write("view", new byte[20_000], () -> durable.add(1));
+      TestLoop.next(durable);
+      Path view = folder.resolve("view");
+      Path spare = folder.resolve("view.new");
+      List<Object> inodes = List.of(inode(view), inode(spare));
+      assertThat(Math.min(Files.size(view), Files.size(spare))).isGreaterThan(40_000);
+
+      files.write("view", new byte[] {7}, () -> durable.add(2));
+      TestLoop.next(durable);
+
+      assertThat(List.of(inode(spare), inode(view))).isEqualTo(inodes);
+      assertThat(files.read("view")).containsExactly(7);
+    }
+  }
+
+  private static Object inode(Path file) throws IOException {
+    return Files.getAttribute(file, "unix:ino");
+  }
+
+  @Test
   void aZeroedCutOrChangedFileIsDamaged() throws Exception {
     try (StateFiles files = open()) {
       files.write("view", "some content".getBytes(UTF_8), () -> durable.add(1));
       TestLoop.next(durable);
       byte[] whole = Files.readAllBytes(folder.resolve("view"));
       byte[] flipped = whole.clone();
-      flipped[whole.length - 1] ^= 1;
+      flipped[2 * Integer.BYTES + "some content".length() - 1] ^= 1;
 
       for (byte[] harmed :
           List.of(

@@ -1,6 +1,7 @@
 package dev.allot.sim.world;
 
 import dev.allot.env.Mutation;
+import dev.allot.env.Room;
 import dev.allot.env.Store;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -32,7 +33,11 @@ public final class Disk {
   final ArrayDeque<Map.Entry<String, byte[]>> unsyncedFiles = new ArrayDeque<>();
   final Set<String> damagedFiles = new TreeSet<>();
   Runnable onDamage = () -> {};
+  Runnable onRoomChanged = () -> {};
+  Room room = Room.AMPLE;
   boolean storeDamaged;
+  boolean logTorn;
+  boolean keepsDamagedStore;
   boolean full;
   long syncs;
   private long extraSyncMicros;
@@ -58,6 +63,20 @@ public final class Disk {
     files.putAll(snapshot.files);
     damagedFiles.clear();
     storeDamaged = false;
+    logTorn = false;
+    keepsDamagedStore = false;
+  }
+
+  /** Takes the store alone back to an earlier state, and lets it know that writes are missing. */
+  public void tearLog(Snapshot backTo) {
+    rows = backTo.rows == null ? new Rows() : backTo.rows.copySynced();
+    logTorn = true;
+  }
+
+  /** What the store reports. It can still be written. */
+  public void setRoom(Room left) {
+    room = left;
+    onRoomChanged.run();
   }
 
   /** Makes each sync take up to this much longer; zero ends it. */
@@ -70,7 +89,7 @@ public final class Disk {
     this.full = full;
   }
 
-  /** Makes the store, if there is one, unreadable until it is erased. */
+  /** Makes the store, if there is one, unreadable until it is salvaged. */
   public void damageStore() {
     storeDamaged = rows != null;
     onDamage.run();
@@ -92,7 +111,12 @@ public final class Disk {
   }
 
   public boolean storeDamaged() {
-    return storeDamaged;
+    return storeDamaged || logTorn;
+  }
+
+  /** Whether the files of a damaged store have been set aside, and are still there. */
+  public boolean keepsDamagedStore() {
+    return keepsDamagedStore;
   }
 
   public boolean hasStore() {

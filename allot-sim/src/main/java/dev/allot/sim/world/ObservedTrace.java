@@ -3,6 +3,7 @@ package dev.allot.sim.world;
 import dev.allot.api.TaskRequest;
 import dev.allot.env.PeerId;
 import dev.allot.env.Trace;
+import java.util.Arrays;
 
 /** Hands one machine's trace to the world's observers. */
 record ObservedTrace(World world, Machine machine) implements Trace {
@@ -11,6 +12,14 @@ record ObservedTrace(World world, Machine machine) implements Trace {
     for (Observer observer : world.observers()) {
       observer.log(machine, event);
     }
+  }
+
+  @Override
+  public void bug(String event, RuntimeException failure) {
+    if (Arrays.stream(world.observers()).noneMatch(observer -> observer.expects(failure))) {
+      throw failure;
+    }
+    log(event);
   }
 
   @Override

@@ -11,6 +11,11 @@ import java.util.List;
 public interface Observer {
   default void log(Machine machine, String event) {}
 
+  /** Whether this defect was planted for the peer to confine. Any other fails the run. */
+  default boolean expects(RuntimeException defect) {
+    return false;
+  }
+
   default void runStarted(
       Machine machine, PeerId peer, String taskId, int attempt, TaskRequest request) {}
 

@@ -2,6 +2,7 @@ package dev.allot.sim.world;
 
 import dev.allot.env.DiskException;
 import dev.allot.env.Mutation;
+import dev.allot.env.Room;
 import dev.allot.env.Store;
 import java.util.ArrayList;
 import java.util.List;
@@ -12,6 +13,8 @@ import org.jspecify.annotations.Nullable;
 final class SimulatedStore implements Store {
   /** How long an open store takes to find damage in rows that nobody reads. */
   private static final long SCRUB_MS = 500;
+
+  private static final long FETCH_MICROS = 500;
 
   private final Disk disk;
   private final ProcessLoop loop;
@@ -35,6 +38,18 @@ final class SimulatedStore implements Store {
   @Override
   public List<Row> scan(byte[] from, byte[] to, int maxRows, int maxBytes) {
     return open().scan(from, to, maxRows, maxBytes);
+  }
+
+  @Override
+  public void fetch(List<byte[]> keys, Consumer<List<Row>> onFound) {
+    List<Row> found = new ArrayList<>();
+    for (byte[] key : keys) {
+      byte[] value = get(key);
+      if (value != null) {
+        found.add(new Row(key, value));
+      }
+    }
+    loop.afterMicros(FETCH_MICROS, () -> onFound.accept(found));
   }
 
   @Override
@@ -127,10 +142,36 @@ final class SimulatedStore implements Store {
   }
 
   @Override
+  public Room room() {
+    return disk.hasStore() ? disk.room : Room.AMPLE;
+  }
+
+  @Override
+  public void onRoomChanged(Runnable listener) {
+    disk.onRoomChanged = () -> loop.execute(listener);
+  }
+
+  @Override
+  public void salvage() {
+    if (loop.alive()) {
+      Rows sound = disk.logTorn && !disk.storeDamaged ? disk.rows : null;
+      erase();
+      disk.rows = sound;
+      disk.keepsDamagedStore = true;
+    }
+  }
+
+  @Override
+  public void discardDamaged() {
+    disk.keepsDamagedStore &= !loop.alive();
+  }
+
+  @Override
   public void erase() {
     if (loop.alive()) {
       disk.rows = null;
       disk.storeDamaged = false;
+      disk.logTorn = false;
       syncFailed = false;
       waiting.clear();
       erasures++;
@@ -140,6 +181,9 @@ final class SimulatedStore implements Store {
   private @Nullable DiskException failure() {
     if (disk.storeDamaged) {
       return new DiskException("store: checksum mismatch", true, null);
+    }
+    if (disk.logTorn) {
+      return new DiskException("store: its log ends early", true, null);
     }
     return syncFailed ? new DiskException("store: an earlier sync failed", false, null) : null;
   }

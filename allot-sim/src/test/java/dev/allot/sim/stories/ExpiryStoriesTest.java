@@ -4,13 +4,16 @@ import static dev.allot.sim.stories.Stage.assertFails;
 import static dev.allot.sim.stories.Stage.lane;
 import static dev.allot.sim.stories.Stage.peers;
 import static dev.allot.sim.stories.Stage.sleep;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.primitives.Bytes;
 import dev.allot.api.ApiError;
 import dev.allot.api.ResultPage;
 import dev.allot.api.Submission;
 import dev.allot.api.Task;
 import dev.allot.api.TaskRequest;
+import dev.allot.env.Store;
 import dev.allot.sim.world.Machine;
 import java.time.Duration;
 import java.util.List;
@@ -18,10 +21,11 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
-/** Results and keys are kept for 7 days of a shard's own time. */
+/** Results and keys are kept for the retention, in a shard's own time. */
 class ExpiryStoriesTest {
   private static final Duration KEPT = Duration.ofDays(7);
   private static final Duration MARGIN = Duration.ofMinutes(30);
@@ -79,6 +83,29 @@ class ExpiryStoriesTest {
     assertThat(stage.jobs(null)).isEmpty();
   }
 
+  @Test
+  void aQuietShardForgetsTheValuesThatItHasDeleted() {
+    stage.submit(List.of(TaskRequest.sleep("a", "a-secret-key", 10)));
+    stage.world.runForMs(60_000);
+    assertThat(rowsHolding("a-secret-key")).isPositive();
+
+    age(KEPT.plus(MARGIN));
+    stage.world.runForMs(600_000);
+
+    assertThat(rowsHolding("a-secret-key")).isZero();
+  }
+
+  private long rowsHolding(String text) {
+    return stage.world.machines().stream()
+        .flatMap(ExpiryStoriesTest::rowsOf)
+        .filter(row -> Bytes.indexOf(row.value(), text.getBytes(UTF_8)) >= 0)
+        .count();
+  }
+
+  private static Stream<Store.Row> rowsOf(Machine machine) {
+    return machine.disk().scan(new byte[] {0, 0}, new byte[] {0, 4}).stream();
+  }
+
   /** Monotonic clocks run on through a pause, so one of the whole pool ages it with no events. */
   private void age(Duration time) {
     stage.world.machines().forEach(Machine::pause);
@@ -96,7 +123,7 @@ class ExpiryStoriesTest {
   /** The letter after each row's shard number. Replication's own rows have 0xff there. */
   private Set<Character> kindsOfRows() {
     return stage.world.machines().stream()
-        .flatMap(machine -> machine.disk().scan(new byte[] {0, 0}, new byte[] {0, 4}).stream())
+        .flatMap(ExpiryStoriesTest::rowsOf)
         .filter(row -> row.key()[2] > 0)
         .map(row -> (char) row.key()[2])
         .collect(Collectors.toSet());

@@ -1,0 +1,154 @@
+package dev.allot.shard;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.allot.api.Task;
+import dev.allot.codec.Codec;
+import dev.allot.env.Store;
+import dev.allot.task.TaskId;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Deletes results, their keys and their jobs' counts once they are older than the pool's retention.
+ * Age is counted in time that the shard was served, so that no jump of a clock forgets a key early.
+ *
+ * <p>It works in small steps, one a tick, and more while the shard records results faster than
+ * that.
+ */
+final class Expiry {
+  private static final int STEP_BYTES = 128 << 10;
+  private static final int STEP_ROWS = 1_000;
+
+  /** Of each byte recorded, so that expiry gains on any rate of work. */
+  private static final int CREDIT_PER_BYTE = 2;
+
+  private static final long MAX_CREDIT_BYTES = 32 << 20;
+  private static final long LONGEST_REST_MS = 30_000;
+  private static final int RESTS_PER_SWEEP = 20;
+
+  private final ShardState state;
+  private final Batch batch;
+  private final Results results;
+  private long keepMs;
+  private long creditBytes;
+  private long creditedBytes;
+  private boolean stepping;
+
+  /** No block that is left is older. */
+  private long oldestAgeMs;
+
+  private long restUntilAgeMs;
+  private byte[] sweepFrom = firstQueue();
+  private long sweptToBlock;
+  private long sweepBeganAgeMs = -1;
+  private long nextSweepAgeMs;
+
+  Expiry(ShardState state, Batch batch, Results results) {
+    this.state = state;
+    this.batch = batch;
+    this.results = results;
+  }
+
+  /** Call it with an empty batch, as it scans. */
+  void tick(long retentionMs) {
+    keepMs = retentionMs;
+    long earned = CREDIT_PER_BYTE * (results.bytesRecorded() - creditedBytes);
+    creditedBytes = results.bytesRecorded();
+    creditBytes = Math.clamp(creditBytes + earned, 0, MAX_CREDIT_BYTES);
+    sweepQueues();
+    if (!stepping) {
+      step();
+    }
+  }
+
+  private boolean expired(long ageMs) {
+    return ageMs + keepMs <= state.ageMs;
+  }
+
+  /** Lets rows fall due in bulk, since a step reads a whole page however little of it is due. */
+  private long restMs() {
+    return Math.min(keepMs / 20, LONGEST_REST_MS);
+  }
+
+  private void step() {
+    if (state.ageMs < restUntilAgeMs
+        || state.firstBlock == state.nextBlock
+        || !expired(oldestAgeMs)) {
+      return;
+    }
+    List<Store.Row> blocks = new ArrayList<>();
+    List<byte[]> keys = new ArrayList<>();
+    for (Store.Row row :
+        batch.scan(
+            Rows.results(state.firstBlock), Rows.results(state.nextBlock), STEP_ROWS, STEP_BYTES)) {
+      ResultBlock block = Codec.PLAIN.decode(row.value(), ResultBlock.class);
+      oldestAgeMs = block.ageMs();
+      if (!expired(block.ageMs())) {
+        restUntilAgeMs = state.ageMs + restMs();
+        break;
+      }
+      blocks.add(row);
+      creditBytes -= block.bytes();
+      addKeys(block, keys);
+    }
+    if (!blocks.isEmpty()) {
+      stepping = true;
+      // These rows are long out of every cache, and nothing else writes those of a finished task.
+      batch.fetch(keys, rows -> delete(blocks, rows));
+    }
+  }
+
+  private static void addKeys(ResultBlock block, List<byte[]> keys) {
+    for (ResultBlock.LanePart part : block.lanes()) {
+      for (Task task : part.tasks()) {
+        keys.add(Rows.task(requireNonNull(TaskId.parse(task.id())).ref()));
+        keys.add(Rows.key(part.lane(), requireNonNull(task.key())));
+      }
+    }
+  }
+
+  /** A queue's head never moves back, so a task whose rows are gone cannot run again. */
+  private void delete(List<Store.Row> blocks, List<Store.Row> rows) {
+    rows.forEach(batch::delete);
+    blocks.forEach(batch::delete);
+    state.firstBlock += blocks.size();
+    batch.afterCommit(
+        () -> {
+          stepping = false;
+          if (creditBytes > 0) {
+            step();
+          }
+        });
+  }
+
+  /** A page of the jobs' counts, which are in order of name and so must all be looked at. */
+  private void sweepQueues() {
+    if (sweepBeganAgeMs < 0) {
+      if (state.firstBlock <= sweptToBlock || state.ageMs < nextSweepAgeMs) {
+        return;
+      }
+      sweepBeganAgeMs = state.ageMs;
+      sweptToBlock = state.firstBlock;
+    }
+    List<Store.Row> rows =
+        batch.scan(sweepFrom, Rows.afterQueuesOf(Integer.MAX_VALUE), STEP_ROWS, STEP_BYTES);
+    for (Store.Row row : rows) {
+      if (Codec.PLAIN.decode(row.value(), QueueRow.class).lastBlock() < state.firstBlock) {
+        batch.delete(row);
+      }
+    }
+    if (rows.size() > 1) {
+      sweepFrom = rows.getLast().key();
+      return;
+    }
+    sweepFrom = firstQueue();
+    long tookMs = state.ageMs - sweepBeganAgeMs;
+    nextSweepAgeMs = state.ageMs + Math.clamp(RESTS_PER_SWEEP * tookMs, restMs(), keepMs / 4);
+    sweepBeganAgeMs = -1;
+  }
+
+  private static byte[] firstQueue() {
+    return Rows.queue(0, "", 0);
+  }
+}

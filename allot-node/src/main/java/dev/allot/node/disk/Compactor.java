@@ -1,0 +1,51 @@
+package dev.allot.node.disk;
+
+import dev.allot.env.Room;
+import dev.allot.node.loop.Threads;
+import java.time.Duration;
+import java.util.concurrent.Executor;
+
+/**
+ * Rewrites a store that has changed, now and then. RocksDB compacts only as new writes push it to,
+ * so a quiet one would keep deleted rows for weeks, and keep the rest in a log that nothing checks.
+ */
+final class Compactor {
+  /** Holds the rewriting to half a MiB a second, on average. */
+  private static final long REST_MS_PER_MIB = 2_000;
+
+  private static final long LEAST_REST_MS = Duration.ofMinutes(1).toMillis();
+  private static final long LONGEST_REST_MS = Duration.ofDays(1).toMillis();
+  private static final int TIMES_SOONER_IF_TIGHT = 10;
+
+  private final Executor thread = Threads.onDemand("compact", 1);
+  private volatile boolean running;
+  private volatile long restingSinceNanos = System.nanoTime();
+  private long compactedUpTo;
+
+  void runIfDue(Database database, Room room, Space space) {
+    if (running || database.sequence() == compactedUpTo) {
+      return;
+    }
+    long bytes = database.tableBytes();
+    long restedMs = Duration.ofNanos(System.nanoTime() - restingSinceNanos).toMillis();
+    if (due(bytes, restedMs, room, space)) {
+      running = true;
+      compactedUpTo = database.sequence();
+      thread.execute(
+          () -> {
+            database.compact();
+            restingSinceNanos = System.nanoTime();
+            running = false;
+          });
+    }
+  }
+
+  /** It risks filling the disk only if that is tight anyway, when nothing else can bring room. */
+  static boolean due(long tableBytes, long restedMs, Room room, Space space) {
+    long restMs = Math.clamp((tableBytes >> 20) * REST_MS_PER_MIB, LEAST_REST_MS, LONGEST_REST_MS);
+    return room == Room.AMPLE
+        ? restedMs >= restMs
+            && space.freeBytes() > Math.min(tableBytes, 2 * RocksSettings.COMPACTION_BYTES)
+        : restedMs >= restMs / TIMES_SOONER_IF_TIGHT;
+  }
+}

@@ -1,0 +1,48 @@
+package dev.allot.node.disk;
+
+import dev.allot.env.Mutation;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** The net effect of some writes, which a scan lays over what the database holds. */
+final class Overlay {
+  private final NavigableMap<byte[], Mutation> rows = new TreeMap<>(Arrays::compareUnsigned);
+  private final List<Mutation> deletedRanges = new ArrayList<>();
+
+  Overlay(List<Mutation> inOrder) {
+    for (Mutation mutation : inOrder) {
+      if (mutation.until() == null) {
+        rows.put(mutation.key(), mutation);
+      } else if (Arrays.compareUnsigned(mutation.key(), mutation.until()) < 0) {
+        rows.subMap(mutation.key(), mutation.until()).clear();
+        deletedRanges.add(mutation);
+      }
+    }
+  }
+
+  /** Takes out the first put or deletion, unless it comes after a key. Null stands for the end. */
+  @Nullable Mutation takeUpTo(byte @Nullable [] key) {
+    boolean due =
+        !rows.isEmpty() && (key == null || Arrays.compareUnsigned(rows.firstKey(), key) <= 0);
+    return due ? rows.pollFirstEntry().getValue() : null;
+  }
+
+  /** The end of a deleted range that holds the key, if there is one. */
+  byte @Nullable [] deletedUntil(byte[] key) {
+    for (Mutation range : deletedRanges) {
+      if (deletes(range, key)) {
+        return range.until();
+      }
+    }
+    return null;
+  }
+
+  static boolean deletes(Mutation range, byte[] key) {
+    return Arrays.compareUnsigned(range.key(), key) <= 0
+        && Arrays.compareUnsigned(key, range.until()) < 0;
+  }
+}

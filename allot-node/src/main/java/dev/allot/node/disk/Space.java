@@ -1,0 +1,39 @@
+package dev.allot.node.disk;
+
+import dev.allot.env.Room;
+import java.io.File;
+import java.nio.file.Path;
+
+/** The size of the disk that holds a store, and how much of it is free. */
+record Space(long totalBytes, long freeBytes) {
+  private static final long MIB = 1 << 20;
+
+  /** Measures a disk. */
+  interface Gauge {
+    Space read();
+  }
+
+  static Gauge of(Path folder) {
+    File disk = folder.toFile();
+    return () -> new Space(disk.getTotalSpace(), disk.getUsableSpace());
+  }
+
+  /** It takes a quarter more to leave a level than to enter it, so that duties do not flap. */
+  Room room(Room before) {
+    long margin = Math.clamp(totalBytes / 10, 64 * MIB, 1024 * MIB);
+    if (freeBytes < (before.atLeast(Room.LOW) ? margin : margin * 5 / 4) / 2) {
+      return Room.SHORT;
+    }
+    return freeBytes < (before == Room.AMPLE ? margin : margin * 5 / 4) ? Room.LOW : Room.AMPLE;
+  }
+
+  /** Whether RocksDB, which begins by writing its log out as a table, is worth opening to write. */
+  boolean fitsATable() {
+    return freeBytes >= 24 * MIB;
+  }
+
+  @Override
+  public String toString() {
+    return "%d of %d MiB free".formatted(freeBytes / MIB, totalBytes / MIB);
+  }
+}

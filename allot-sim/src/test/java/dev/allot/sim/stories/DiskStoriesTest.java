@@ -1,0 +1,145 @@
+package dev.allot.sim.stories;
+
+import static dev.allot.sim.stories.Stage.lane;
+import static dev.allot.sim.stories.Stage.peers;
+import static dev.allot.sim.stories.Stage.sleep;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.Maps;
+import dev.allot.api.Job;
+import dev.allot.api.Submission;
+import dev.allot.api.Task;
+import dev.allot.api.TaskRequest;
+import dev.allot.env.Room;
+import dev.allot.gateway.PoolApi;
+import dev.allot.sim.world.Disk;
+import dev.allot.sim.world.Machine;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Disks that run out of room, and logs that lose their ends. */
+class DiskStoriesTest {
+  private static final int SHARDS = 4;
+
+  @Test
+  void aNearlyFullDiskRefusesNewTasksByNameAndRunsThoseThatWait() {
+    Stage stage = stage(3);
+    List<String> waiting = stage.submit(30, sleep("a", 1_000));
+    Machine tight = stage.pool.host(2).machine();
+
+    tight.disk().setRoom(Room.LOW);
+    stage.world.runForMs(10_000);
+
+    assertThat(waiting).allMatch(id -> stage.task(id).state() == Task.State.SUCCEEDED);
+    Submission answer = submit(stage);
+    assertThat(answer.status()).isEqualTo(Submission.Status.REFUSED);
+    assertThat(requireNonNull(answer.error()).message())
+        .contains(tight.address() + " is nearly full");
+    assertThat(complaints(stage))
+        .singleElement()
+        .asString()
+        .contains(tight.address() + " is nearly full");
+
+    tight.disk().setRoom(Room.AMPLE);
+    stage.world.runForMs(1_000);
+    assertThat(submit(stage).status()).isEqualTo(Submission.Status.ACCEPTED);
+    assertThat(complaints(stage)).isEmpty();
+  }
+
+  @Test
+  void fullDisksStartNothingAndStillCancel() {
+    Stage stage = stage(3);
+    stage.submit(40, TaskRequest.builder("a").sleepMs(5_000L).job("j").build());
+    stage.world.runForMs(1_000);
+
+    stage.world.machines().forEach(machine -> machine.disk().setRoom(Room.RESERVE));
+    stage.world.runForMs(20_000);
+    List<Job> jobs = stage.call((api, reply) -> api.cancelJob("a", "j", reply));
+
+    assertThat(jobs)
+        .singleElement()
+        .extracting(Job::succeeded, Job::cancelled)
+        .containsExactly(12L, 28L);
+  }
+
+  @Test
+  void oneFullDiskAmongManyHandsItsShardsOver() {
+    Stage stage = stage(5);
+    Machine tight =
+        requireNonNull(
+            stage.world.machineAt(stage.view().shards().set(0).seats().getFirst().address()));
+
+    tight.disk().setRoom(Room.SHORT);
+    stage.world.runForMs(3_000);
+
+    stage.submit(100, sleep("a", 10));
+    assertThat(complaints(stage))
+        .singleElement()
+        .asString()
+        .contains("Other peers hold its shards");
+  }
+
+  @Test
+  void oneTornLogHealsByItselfAndOnlyThenLosesItsFiles() {
+    Stage stage = stage(3);
+    Disk.Snapshot early = stage.pool.host(1).machine().disk().snapshot();
+    List<String> ids = stage.submit(20, sleep("a", 10, 0, 1, "gpu"));
+    stage.world.machines().forEach(Machine::crash);
+    Disk torn = stage.pool.host(1).machine().disk();
+    torn.tearLog(early);
+
+    stage.pool.hosts().forEach(stage.pool::start);
+    assertThat(stage.world.runUntil(torn::keepsDamagedStore, 30_000)).isTrue();
+    assertThat(stage.world.runUntil(() -> !torn.keepsDamagedStore(), 30_000)).isTrue();
+
+    assertThat(torn.scan(new byte[] {0, 0}, new byte[] {0, SHARDS}))
+        .filteredOn(row -> row.key()[2] == 'T')
+        .hasSameSizeAs(ids);
+    assertThat(ids).allMatch(id -> stage.task(id).state() == Task.State.WAITING);
+  }
+
+  @Test
+  void threeTornLogsWaitThroughRestartsForAnOperatorWhoGetsBackAllButTheEnd() {
+    Stage stage = stage(3);
+    List<String> kept = stage.submit(100, sleep("a", 10, 0, 1, "gpu"));
+    Map<Machine, Disk.Snapshot> before =
+        Maps.toMap(stage.world.machines(), machine -> machine.disk().snapshot());
+    stage.submit(20, sleep("a", 10, 0, 1, "gpu"));
+    stage.world.machines().forEach(Machine::crash);
+    before.forEach((machine, snapshot) -> machine.disk().tearLog(snapshot));
+
+    for (int restart = 0; restart < 2; restart++) {
+      stage.world.machines().stream().filter(Machine::running).forEach(Machine::crash);
+      stage.pool.hosts().forEach(stage.pool::start);
+      stage.world.runForMs(30_000);
+      assertThat(stage.view().shards().sets()).allMatch(set -> set.waiting() != null);
+    }
+    IntStream.range(0, SHARDS)
+        .mapToObj(
+            shard -> stage.<String>call((api, reply) -> api.forceRecovery(shard, true, reply)))
+        .forEach(
+            loss -> assertThat(loss).contains("loses any task, result or charge stored after"));
+    stage.world.runForMs(10_000);
+
+    assertThat(kept).allMatch(id -> stage.task(id).state() == Task.State.WAITING);
+    assertThat(complaints(stage)).isEmpty();
+    assertThat(stage.world.machines()).allMatch(machine -> machine.disk().keepsDamagedStore());
+  }
+
+  private static Stage stage(int peers) {
+    return new Stage(SHARDS, Map.of("a", lane(1)), peers(peers, 4));
+  }
+
+  private static Submission submit(Stage stage) {
+    return stage
+        .<List<Submission>>call((api, reply) -> api.submit(List.of(sleep("a", 10)), reply))
+        .getFirst();
+  }
+
+  private static List<String> complaints(Stage stage) {
+    return stage.call(PoolApi::status).waitingFor();
+  }
+}

@@ -1,0 +1,115 @@
+package dev.allot.sim.stories;
+
+import static dev.allot.sim.stories.Stage.lane;
+import static dev.allot.sim.stories.Stage.peers;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.allot.api.Task;
+import dev.allot.api.TaskRequest;
+import dev.allot.env.PeerId;
+import dev.allot.gateway.PoolApi;
+import dev.allot.lane.Lane;
+import dev.allot.shard.ShardFacts;
+import dev.allot.sim.world.Machine;
+import dev.allot.sim.world.Observer;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** An internal error stops one shard, and not its owner. */
+class QuarantineStoriesTest {
+  private static final String FIRST_JOURNAL_ROW_OF_SHARD_0 = "00004a0000000000000000";
+
+  private final Stage stage = new Stage(4, Map.of("a", lane(1)), peers(3, 4));
+
+  @Test
+  void aShardThatCannotBeLoadedIsNamedAndRetriedEverMoreSeldomWhileTheRestServe() {
+    stage.submit(tasks(0, "before"));
+    stage.world.machines().forEach(Machine::crash);
+    List<RuntimeException> errors = new ArrayList<>();
+    stage.world.watch(
+        new Observer() {
+          @Override
+          public boolean expects(RuntimeException defect) {
+            return defect instanceof UncheckedIOException && errors.add(defect);
+          }
+        });
+    for (Machine machine : stage.world.machines()) {
+      DiskImage image = DiskImage.of(machine);
+      assertThat(image.rows().put(FIRST_JOURNAL_ROW_OF_SHARD_0, new byte[] {1})).isNotNull();
+      image.writeTo(machine, stage.world);
+    }
+
+    stage.pool.hosts().forEach(stage.pool::start);
+    stage.world.runForMs(100_000);
+
+    assertThat(errors).hasSizeBetween(5, 10);
+    assertThat(stage.call(PoolApi::status).waitingFor())
+        .singleElement()
+        .asString()
+        .startsWith("Shard 0 is quarantined");
+    for (int shard = 1; shard < 4; shard++) {
+      List<String> ids = stage.submit(tasks(shard, "after"));
+      stage.world.runForMs(2_000);
+      assertThat(ids).allMatch(id -> stage.task(id).state() == Task.State.SUCCEEDED);
+    }
+  }
+
+  @Test
+  void anErrorThatWasOnlyInMemoryCostsAPauseAndNoTask() {
+    List<String> ids = stage.submit(tasks(0, "k"));
+    stage.world.watch(new OneError(true));
+
+    stage.world.runForMs(30_000);
+
+    assertThat(ids).allMatch(id -> stage.task(id).state() == Task.State.SUCCEEDED);
+    assertThat(stage.runs(_ -> true)).hasSameSizeAs(ids);
+    assertThat(stage.call(PoolApi::status).waitingFor()).isEmpty();
+  }
+
+  @Test
+  void anErrorThatNoStoryPlantedFailsTheSimulation() {
+    stage.submit(tasks(0, "k"));
+    stage.world.watch(new OneError(false));
+
+    assertThatThrownBy(() -> stage.world.runForMs(30_000))
+        .hasStackTraceContaining("a planted error");
+  }
+
+  private List<TaskRequest> tasks(int shard, String prefix) {
+    Lane lane = requireNonNull(stage.view().charter().lanes().leaf("a"));
+    return IntStream.range(0, 120)
+        .mapToObj(i -> prefix + i)
+        .filter(key -> lane.shardOf(key) == shard)
+        .map(key -> TaskRequest.sleep("a", key, 100))
+        .toList();
+  }
+
+  /** Throws from inside the next commit of a shard. */
+  private static final class OneError implements Observer {
+    private final boolean expected;
+    private boolean thrown;
+
+    OneError(boolean expected) {
+      this.expected = expected;
+    }
+
+    @Override
+    public void fact(Machine machine, PeerId peer, Record fact) {
+      if (fact instanceof ShardFacts.Committed && !thrown) {
+        thrown = true;
+        throw new IllegalStateException("a planted error");
+      }
+    }
+
+    @Override
+    public boolean expects(RuntimeException defect) {
+      return expected;
+    }
+  }
+}
