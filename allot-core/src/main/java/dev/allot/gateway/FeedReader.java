@@ -25,6 +25,10 @@ import org.jspecify.annotations.Nullable;
 final class FeedReader {
   private static final int PAGE_BYTES = 6 << 20;
   private static final int MAX_BYTES_PER_SHARD = 256 << 10;
+
+  /** A shard ends its part with a whole block, which is seldom larger. */
+  private static final int MAX_BYTES_OVER = 128 << 10;
+
   private static final long OWNER_TIMEOUT_MS = 3_000;
 
   /** A page does not wait longer than this for a slow owner, if it has results from others. */
@@ -39,11 +43,13 @@ final class FeedReader {
   private final Loop loop;
   private final Router router;
   private final Caller caller;
+  private final OwnerGates gates;
 
   FeedReader(Loop loop, Router router, Caller caller) {
     this.loop = loop;
     this.router = router;
     this.caller = caller;
+    gates = new OwnerGates(router);
   }
 
   void read(
@@ -65,6 +71,10 @@ final class FeedReader {
     private final Reply<ResultPage> reply;
     private final long startedAtMs = loop.nowMs();
     private final long waitMs;
+
+    /** The top of the lane's path: those under it take one turn at a gate. */
+    private final String team;
+
     private final PageResults results;
     private final Set<PeerId> asked = new HashSet<>();
     private final BitSet heard = new BitSet();
@@ -77,6 +87,7 @@ final class FeedReader {
 
     Page(String lane, @Nullable String job, long[] blocks, long waitMs, Reply<ResultPage> reply) {
       this.lane = lane;
+      team = lane.substring(0, (lane + "/").indexOf('/'));
       this.job = job;
       this.blocks = blocks;
       this.waitMs = waitMs;
@@ -97,31 +108,44 @@ final class FeedReader {
               .add(new CallMessage.FeedPosition(shard, blocks[shard]));
         }
       }
+      int bytesEach = Math.min(MAX_BYTES_PER_SHARD, PAGE_BYTES / Math.max(1, shards.length));
       Round round = new Round(byOwner.size());
       byOwner.forEach(
           (owner, positions) -> {
             asked.add(owner);
-            caller.ask(
-                owner,
-                id ->
-                    new CallMessage.ReadFeed(
-                        id,
-                        lane,
-                        job,
-                        positions,
-                        Math.min(MAX_BYTES_PER_SHARD, PAGE_BYTES / shards.length)),
-                OWNER_TIMEOUT_MS,
-                response -> {
-                  asked.remove(owner);
-                  if (response instanceof Response.Feed feed) {
-                    positions.forEach(
-                        position ->
-                            heard.set(
-                                position.shard(), !feed.notOwned().contains(position.shard())));
-                    feed.parts().forEach(part -> take(part, positions));
-                  }
-                  round.owners.done();
-                });
+            gates
+                .of(owner)
+                .pass(
+                    team,
+                    (long) positions.size() * (bytesEach + MAX_BYTES_OVER),
+                    release -> ask(owner, positions, bytesEach, release, round));
+          });
+    }
+
+    private void ask(
+        PeerId owner,
+        List<CallMessage.FeedPosition> positions,
+        int bytesEach,
+        Runnable release,
+        Round round) {
+      if (answered) {
+        release.run();
+        return;
+      }
+      caller.ask(
+          owner,
+          id -> new CallMessage.ReadFeed(id, lane, job, positions, bytesEach),
+          OWNER_TIMEOUT_MS,
+          response -> {
+            asked.remove(owner);
+            if (response instanceof Response.Feed feed) {
+              positions.forEach(
+                  position ->
+                      heard.set(position.shard(), !feed.notOwned().contains(position.shard())));
+              feed.parts().forEach(part -> take(part, positions));
+            }
+            round.owners.done();
+            release.run();
           });
     }
 

@@ -21,10 +21,12 @@ import org.jspecify.annotations.Nullable;
 /** Counts and cancels the tasks of jobs. */
 final class JobCalls {
   private static final long CANCEL_HOLD_MS = 20_000;
+  private static final int BYTES_PER_JOB = 150;
 
   private final Loop loop;
   private final Caller caller;
   private final FreshViews fresh;
+  private final FairGate gate = new FairGate(256 << 20);
 
   JobCalls(Loop loop, Caller caller, FreshViews fresh) {
     this.loop = loop;
@@ -34,17 +36,29 @@ final class JobCalls {
 
   void count(String lane, @Nullable String job, Reply<List<Job>> reply) {
     checkName(job);
-    fresh.withLeaves(lane, reply, leaves -> count(leaves, job, reply));
+    fresh.withLeaves(lane, reply, leaves -> count(lane, leaves, job, reply));
   }
 
-  private void count(List<Lane> leaves, @Nullable String job, Reply<List<Job>> reply) {
+  private void count(String lane, List<Lane> leaves, @Nullable String job, Reply<List<Job>> reply) {
     List<Gather.Question> questions = new ArrayList<>();
     Gather.byShard(leaves)
         .forEach(
             (shard, lanes) ->
                 questions.add(new Gather.Question(shard, new Request.CountJobs(lanes, job))));
     Sums sums = new Sums(job == null, reply);
-    new Gather<>(caller, Response.Jobs.class, sums::add).inTurn(loop, questions, sums::answer);
+    long jobs = job == null ? (long) questions.size() * Tasks.MAX_JOBS_LISTED : leaves.size();
+    gate.pass(
+        lane,
+        jobs * BYTES_PER_JOB,
+        release ->
+            new Gather<>(caller, Response.Jobs.class, sums::add)
+                .inTurn(
+                    loop,
+                    questions,
+                    unreachable -> {
+                      sums.answer(unreachable);
+                      release.run();
+                    }));
   }
 
   void cancel(String lane, String job, Reply<List<Job>> reply) {

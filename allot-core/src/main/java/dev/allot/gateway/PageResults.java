@@ -16,12 +16,17 @@ import org.jspecify.annotations.Nullable;
  * protocol decodes only enough to know that there are any, and whoever reads the page does the
  * rest.
  */
-final class PageResults {
+public final class PageResults {
   private static final int BYTES_SEARCHED_PER_TURN = 64 << 10;
+
+  private static final int BYTES_PER_SMALL_RESULT = 100;
 
   private final @Nullable String job;
   private final List<Task> decoded = new ArrayList<>();
   private final Deque<ResultBlock.LanePart> undecoded = new ArrayDeque<>();
+
+  /** Of the parts that are undecoded, or gave a result. */
+  private int bytes;
 
   PageResults(@Nullable String job) {
     this.job = job;
@@ -29,13 +34,16 @@ final class PageResults {
 
   void addAll(List<ResultBlock.LanePart> parts) {
     undecoded.addAll(parts);
+    parts.forEach(part -> bytes += part.encoded().length);
   }
 
   /** Looks for a first result, and answers false if that needs another turn. */
   boolean search() {
-    for (int bytes = 0; bytes < BYTES_SEARCHED_PER_TURN && !settled(); ) {
-      bytes += undecoded.getFirst().encoded().length;
+    for (int searched = 0; searched < BYTES_SEARCHED_PER_TURN && !settled(); ) {
+      int size = undecoded.getFirst().encoded().length;
+      searched += size;
       decodeNext();
+      bytes -= any() ? 0 : size;
     }
     return settled();
   }
@@ -51,13 +59,27 @@ final class PageResults {
 
   /** All of them, decoded on first use. That may be on any thread, so add no more after this. */
   List<Task> handOver() {
-    Supplier<List<Task>> all = Suppliers.memoize(this::decodeAll);
-    return new ForwardingList<>() {
-      @Override
-      protected List<Task> delegate() {
-        return all.get();
-      }
-    };
+    return new Lazy(Suppliers.memoize(this::decodeAll), bytes / BYTES_PER_SMALL_RESULT);
+  }
+
+  /** About how many small results a page's tasks are worth. It decodes none. */
+  public static int weigh(List<Task> tasks) {
+    return tasks instanceof Lazy lazy ? lazy.weight : tasks.size();
+  }
+
+  private static final class Lazy extends ForwardingList<Task> {
+    private final Supplier<List<Task>> all;
+    private final int weight;
+
+    Lazy(Supplier<List<Task>> all, int weight) {
+      this.all = all;
+      this.weight = weight;
+    }
+
+    @Override
+    protected List<Task> delegate() {
+      return all.get();
+    }
   }
 
   private boolean settled() {

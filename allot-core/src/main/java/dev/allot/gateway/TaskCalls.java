@@ -12,39 +12,58 @@ import dev.allot.env.Loop;
 import dev.allot.routing.Router;
 import dev.allot.shard.Cancellations;
 import dev.allot.task.TaskId;
+import java.util.List;
 
 /** The calls about one task. */
 final class TaskCalls {
   /** A long wait is made of several calls, so that an owner that is gone is noticed. */
   private static final long MAX_HOLD_MS = 5_000;
 
+  private static final int MAX_BYTES_OF_TASK = 256 << 10;
+
   private final Loop loop;
   private final Router router;
   private final Caller caller;
+  private final OwnerGates gates;
 
   TaskCalls(Loop loop, Router router, Caller caller) {
     this.loop = loop;
     this.router = router;
     this.caller = caller;
+    gates = new OwnerGates(router);
   }
 
   void read(String text, long waitMs, Reply<Task> reply) {
     TaskId id = parse(text);
-    long holdMs = Math.clamp(waitMs, 0, MAX_HOLD_MS);
     long untilMs = loop.nowMs() + waitMs;
+    // A result is dear to read, and a wait is not, so only this first look takes room at a gate.
+    gates
+        .of(router.ownerOf(id.shard()))
+        .pass(
+            List.of(id.shard(), id.ref().queue()),
+            MAX_BYTES_OF_TASK,
+            release -> look(id, 0, untilMs, release, reply));
+  }
+
+  private void look(TaskId id, long holdMs, long untilMs, Runnable onAnswer, Reply<Task> reply) {
     find(
         id,
         new Request.Read(id.ref(), holdMs),
         holdMs,
         Reply.of(
             task -> {
-              if (task.result() == null && loop.nowMs() < untilMs) {
-                read(text, untilMs - loop.nowMs(), reply);
+              onAnswer.run();
+              long leftMs = untilMs - loop.nowMs();
+              if (task.result() == null && leftMs > 0) {
+                look(id, Math.min(leftMs, MAX_HOLD_MS), untilMs, () -> {}, reply);
               } else {
                 reply.ok(task);
               }
             },
-            reply::fail));
+            error -> {
+              onAnswer.run();
+              reply.fail(error);
+            }));
   }
 
   void cancel(String text, Reply<Task> reply) {

@@ -32,6 +32,9 @@ final class UsageReader {
   private final Router router;
   private final Caller caller;
 
+  /** Reports take turns by their number of steps, so that short ones pass long ones. */
+  private final FairGate gate = new FairGate(64 << 20);
+
   UsageReader(Loop loop, Router router, Caller caller) {
     this.loop = loop;
     this.router = router;
@@ -52,13 +55,20 @@ final class UsageReader {
     times.add(Request.UsageBetween.NOW);
 
     LaneTree tree = router.view().charter().lanes();
-    Sums sums = new Sums(tree, steps);
-    new Gather<>(caller, Response.Used.class, sums::add)
-        .inTurn(
-            loop,
-            questions(tree, times),
-            unreachable ->
-                reply.ok(new Usage(fromMs, stepMs, sums.lanes(unreachable), unreachable)));
+    gate.pass(
+        steps,
+        2L * Long.BYTES * steps * tree.size(),
+        release -> {
+          Sums sums = new Sums(tree, steps);
+          new Gather<>(caller, Response.Used.class, sums::add)
+              .inTurn(
+                  loop,
+                  questions(tree, times),
+                  unreachable -> {
+                    reply.ok(new Usage(fromMs, stepMs, sums.lanes(unreachable), unreachable));
+                    release.run();
+                  });
+        });
   }
 
   private static List<Gather.Question> questions(LaneTree tree, List<Long> times) {

@@ -14,6 +14,7 @@ import dev.allot.api.ResultPage;
 import dev.allot.api.Submission;
 import dev.allot.api.Task;
 import dev.allot.api.TaskRequest;
+import dev.allot.gateway.PageResults;
 import dev.allot.gateway.PoolApi;
 import dev.allot.node.http.Access;
 import dev.allot.node.http.Request;
@@ -159,14 +160,11 @@ final class TaskRoutes {
     long waitMs = waitMs(request);
     return request
         .pool()
-        .<ResultPage>largeJson(
-            (api, reply) ->
-                api.results(
-                    lane,
-                    job,
-                    after,
-                    waitMs,
-                    Reply.of(page -> reply.ok(sealed(page)), reply::fail)));
+        .<ResultPage>call((api, reply) -> api.results(lane, job, after, waitMs, reply))
+        .thenApply(
+            page ->
+                Response.json(
+                    HttpResponseStatus.OK.code(), sealed(page), PageResults.weigh(page.tasks())));
   }
 
   /** The work is done as the page is written, which is off the loop. */

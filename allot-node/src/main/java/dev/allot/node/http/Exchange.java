@@ -1,20 +1,27 @@
 package dev.allot.node.http;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.allot.api.ApiError;
 import dev.allot.api.ApiException;
+import dev.allot.node.http.Accounts.Use;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
 import java.io.ByteArrayOutputStream;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
@@ -26,29 +33,61 @@ final class Exchange {
   /**
    * JSON beyond these sizes takes a millisecond or more, which small requests must not wait for.
    */
-  private static final int LONG_BODY_BYTES = 64 << 10;
+  private static final int LONG_BYTES = 64 << 10;
 
   private static final int LONG_REPLY_ITEMS = 500;
 
+  // Estimates of memory.
+  private static final int BYTES_PER_REQUEST = 2 << 10;
+  private static final int BYTES_PER_HEADER = 150;
+  private static final int BYTES_PER_ITEM = 300;
+  private static final int MAX_ITEMS_COUNTED = 100_000;
+
+  private static final Set<HttpMethod> METHODS_WITH_BODIES =
+      Set.of(HttpMethod.POST, HttpMethod.PUT);
+
   private final HttpServer server;
+  private final Channel connection;
   private final EventLoop thread;
   private final HttpRequest head;
   private final Runnable onReply;
   private final long startNanos = System.nanoTime();
   private final Router.Outcome routed;
-  private final ByteArrayOutputStream body = new ByteArrayOutputStream();
-  private int reservedBytes;
+  private final Tab tab;
+  private ByteArrayOutputStream body = new ByteArrayOutputStream();
+  private boolean hasBody;
   private boolean decided;
+  private boolean inTurn;
+  private boolean abandoned;
   private boolean keepAlive;
   private @Nullable FullHttpResponse reply;
 
-  Exchange(HttpServer server, EventLoop thread, HttpRequest head, Runnable onReply) {
+  Exchange(HttpServer server, Channel connection, HttpRequest head, Runnable onReply) {
     this.server = server;
-    this.thread = thread;
+    this.connection = connection;
+    this.thread = connection.eventLoop();
     this.head = head;
     this.onReply = onReply;
     this.routed = server.router().route(head);
     this.keepAlive = head.decoderResult().isSuccess() && HttpUtil.isKeepAlive(head);
+    Accounts accounts = server.accounts();
+    String token = routed instanceof Router.Match match ? match.tokenHash() : "";
+    tab = new Tab(requireNonNullElse(accounts.known(token), accounts.strangers));
+    tab.add(Use.SMALL, bytesOf(head));
+  }
+
+  private static long bytesOf(HttpRequest head) {
+    long bytes = BYTES_PER_REQUEST + 2L * head.uri().length();
+    for (var headers = head.headers().iteratorCharSequence(); headers.hasNext(); ) {
+      var header = headers.next();
+      bytes += BYTES_PER_HEADER + header.getKey().length() + header.getValue().length();
+    }
+    return bytes;
+  }
+
+  /** Whether its token holds no more than its part of the memory for small things. */
+  boolean affordable() {
+    return tab.hasRoom(Use.SMALL);
   }
 
   /** Returns whether the body is wanted. */
@@ -60,38 +99,53 @@ final class Exchange {
     } else if (routed instanceof Router.Match match) {
       // A team's token may be found wrong only while the body is coming.
       Executor judge = match.admitted().isDone() ? Runnable::run : thread;
-      var _ = match.admitted().whenCompleteAsync((_, failure) -> refuseIf(failure), judge);
+      var _ = match.admitted().whenCompleteAsync((_, failure) -> judged(match, failure), judge);
     }
     return !decided;
+  }
+
+  private void judged(Router.Match match, @Nullable Throwable failure) {
+    if (failure != null && !decided) {
+      refuse(explain(failure));
+    } else if (failure == null && !match.tokenHash().isEmpty() && reply == null && !abandoned) {
+      Accounts.Account account = server.accounts().of(match.tokenHash());
+      account.used(connection);
+      tab.moveTo(account);
+    }
   }
 
   void read(HttpContent content) {
     if (decided) {
       return;
     }
-    int bytes = content.content().readableBytes();
+    // No other route reads a body, and those that need no token must not be made to hold one.
+    int bytes = METHODS_WITH_BODIES.contains(head.method()) ? content.content().readableBytes() : 0;
+    Use use = body.size() + bytes > LONG_BYTES ? Use.LONG_BODIES : Use.SMALL;
     if (content.decoderResult().isFailure()) {
       keepAlive = false;
       refuse(Response.error(new ApiError(ApiError.Code.INVALID, "the body is cut or malformed")));
     } else if (body.size() + bytes > MAX_BODY_BYTES) {
       refuseAsTooLarge();
-    } else if (!server.reserve(bytes, body.size() + bytes > LONG_BODY_BYTES)) {
-      String message = "this peer holds too many large requests at once; nothing was stored";
-      refuse(Response.error(new ApiError(ApiError.Code.UNAVAILABLE, message)));
+    } else if (bytes > 0 && !tab.hasRoom(use)) {
+      refuse(overloaded("requests in progress; nothing was stored"));
+    } else if (use == Use.LONG_BODIES && !tab.hasRoom(Use.LONG_REPLIES)) {
+      refuse(overloaded("replies that it has not read; nothing was stored"));
     } else {
-      reservedBytes += bytes;
-      body.writeBytes(ByteBufUtil.getBytes(content.content()));
+      tab.add(use, bytes);
+      body.writeBytes(
+          ByteBufUtil.getBytes(content.content(), content.content().readerIndex(), bytes));
       if (content instanceof LastHttpContent) {
         serve((Router.Match) routed);
       }
     }
   }
 
-  /** The connection closed before the whole request had come. */
-  void abandon() {
-    if (!decided) {
+  /** The reply was sent, or never will be. A call in progress holds its memory until it ends. */
+  void close() {
+    abandoned = true;
+    if (!decided || reply != null) {
       decided = true;
-      server.release(reservedBytes);
+      tab.releaseAll();
     }
   }
 
@@ -100,10 +154,9 @@ final class Exchange {
     return reply;
   }
 
-  private void refuseIf(@Nullable Throwable failure) {
-    if (failure != null && !decided) {
-      refuse(explain(failure));
-    }
+  private static Response overloaded(String what) {
+    String message = "this peer holds too many of this token's " + what;
+    return Response.error(new ApiError(ApiError.Code.UNAVAILABLE, message));
   }
 
   private void refuseAsTooLarge() {
@@ -120,31 +173,74 @@ final class Exchange {
 
   private void serve(Router.Match match) {
     decided = true;
-    Executor parser = body.size() > LONG_BODY_BYTES ? server.longWork() : thread;
-    Route.Handler handler = match.route().handler();
+    hasBody = body.size() > 0;
     var _ =
         match
             .admitted()
-            .thenComposeAsync(
-                pool -> handler.handle(new Request(pool, match.parameters(), body.toByteArray())),
-                parser)
-            .exceptionally(this::explain)
-            .thenAccept(this::encodeAndFinish);
+            .whenCompleteAsync(
+                (pool, failure) -> {
+                  judged(match, failure);
+                  if (failure == null) {
+                    awaitTurn(match, pool);
+                  } else {
+                    finish(encode(explain(failure)));
+                  }
+                },
+                thread);
   }
 
-  /** Often called on the protocol loop, so it only hands the work on. */
-  private void encodeAndFinish(Response response) {
-    if (response.items() > LONG_REPLY_ITEMS) {
-      server
-          .longWork()
-          .execute(
-              () -> {
-                FullHttpResponse encoded = encode(response);
-                thread.execute(() -> finish(encoded));
-              });
+  /** Submissions and waits last long, and are paced where it is known what they cost. */
+  private void awaitTurn(Router.Match match, PoolCalls pool) {
+    if (match.tokenHash().isEmpty()) {
+      call(match, pool);
+    } else if (!affordable()) {
+      finish(encode(overloaded("requests in progress; nothing was stored")));
+    } else if (hasBody || match.parameters().containsKey("wait")) {
+      call(match, pool);
     } else {
-      thread.execute(() -> finish(encode(response)));
+      inTurn = true;
+      tab.account().takeTurn(() -> call(match, pool));
     }
+  }
+
+  private void call(Router.Match match, PoolCalls pool) {
+    Request request = new Request(pool, match.parameters(), body.toByteArray());
+    Executor parser = body.size() > LONG_BYTES ? server.longWork() : Runnable::run;
+    body = new ByteArrayOutputStream();
+    var _ =
+        CompletableFuture.completedFuture(request)
+            .thenComposeAsync(match.route().handler()::handle, parser)
+            .exceptionally(this::explain)
+            .thenAcceptAsync(this::answer, thread);
+  }
+
+  private void answer(Response response) {
+    if (inTurn) {
+      tab.account().endTurn();
+    }
+    if (abandoned) {
+      tab.releaseAll();
+    } else if (response.items() <= LONG_REPLY_ITEMS) {
+      FullHttpResponse encoded = encode(response);
+      finish(encoded.content().readableBytes() > LONG_BYTES && mustShed() ? shed() : encoded);
+    } else if (mustShed()) {
+      finish(shed());
+    } else {
+      tab.add(
+          Use.LONG_REPLIES, BYTES_PER_ITEM * Math.min(MAX_ITEMS_COUNTED, (long) response.items()));
+      var _ =
+          CompletableFuture.supplyAsync(() -> encode(response), server.longWork())
+              .thenAcceptAsync(this::finish, thread);
+    }
+  }
+
+  /** A call with no body is harmless to repeat, so its reply can be dropped. */
+  private boolean mustShed() {
+    return !hasBody && !tab.hasRoom(Use.LONG_REPLIES);
+  }
+
+  private FullHttpResponse shed() {
+    return encode(overloaded("replies that it has not read"));
   }
 
   private Response explain(Throwable failure) {
@@ -187,8 +283,15 @@ final class Exchange {
   }
 
   private void finish(FullHttpResponse encoded) {
-    server.release(reservedBytes);
+    int bytes = encoded.content().readableBytes();
+    body = new ByteArrayOutputStream();
+    tab.release(Use.LONG_BODIES);
+    tab.release(Use.LONG_REPLIES);
+    tab.add(bytes > LONG_BYTES ? Use.LONG_REPLIES : Use.SMALL, bytes);
     reply = encoded;
+    if (abandoned) {
+      tab.releaseAll();
+    }
     server
         .observer()
         .served(routed.label(), encoded.status().code(), System.nanoTime() - startNanos);

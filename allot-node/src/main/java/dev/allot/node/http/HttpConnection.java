@@ -27,6 +27,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   private final HttpServer server;
   private final Deque<Exchange> unanswered = new ArrayDeque<>();
   private @Nullable Exchange reading;
+  private int unsent;
 
   HttpConnection(HttpServer server) {
     this.server = server;
@@ -47,12 +48,16 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   }
 
   private void begin(ChannelHandlerContext context, HttpRequest head) {
-    if (unanswered.size() >= MAX_PIPELINED) {
+    if (!context.channel().isActive()) {
+      return;
+    }
+    var exchange = new Exchange(server, context.channel(), head, () -> writeReady(context));
+    int ahead = unanswered.size() + unsent;
+    if (ahead >= MAX_PIPELINED || (ahead > 0 && !exchange.affordable())) {
+      exchange.close();
       context.close();
       return;
     }
-    var exchange =
-        new Exchange(server, context.channel().eventLoop(), head, () -> writeReady(context));
     reading = exchange;
     unanswered.add(exchange);
     if (exchange.begin() && HttpUtil.is100ContinueExpected(head) && unanswered.size() == 1) {
@@ -68,9 +73,15 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
       if (reply == null) {
         return;
       }
-      unanswered.remove();
+      Exchange exchange = unanswered.remove();
+      unsent++;
       context
           .writeAndFlush(reply)
+          .addListener(
+              _ -> {
+                unsent--;
+                exchange.close();
+              })
           .addListener(
               HttpUtil.isKeepAlive(reply)
                   ? ChannelFutureListener.CLOSE_ON_FAILURE
@@ -94,9 +105,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
 
   @Override
   public void channelInactive(ChannelHandlerContext context) {
-    if (reading != null) {
-      reading.abandon();
-    }
+    unanswered.forEach(Exchange::close);
+    unanswered.clear();
   }
 
   /** A client's reset or failed handshake is its own affair. */

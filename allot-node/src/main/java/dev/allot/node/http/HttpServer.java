@@ -20,10 +20,6 @@ import org.jspecify.annotations.Nullable;
 /** Serves a table of routes. */
 public final class HttpServer implements AutoCloseable {
   private static final int IDLE_SECONDS = 120;
-  private static final int MAX_CONNECTIONS = 10_000;
-
-  /** Bounds the bodies of all requests in progress. Small ones are let in beyond it. */
-  private static final long MAX_HELD_BYTES = 64L << 20;
 
   /** Hears of every reply, on the HTTP thread. */
   public interface Observer {
@@ -35,8 +31,7 @@ public final class HttpServer implements AutoCloseable {
   private final Log log;
   private final EventLoopGroup thread = Threads.eventLoop("http");
   private final ExecutorService longWork = Threads.onDemand("json", 2);
-  private long heldBytes;
-  private int connections;
+  private final Accounts accounts = new Accounts();
 
   public HttpServer(List<Route> routes, Tokens tokens, Observer observer, Log log) {
     this.router = new Router(routes, tokens);
@@ -52,12 +47,11 @@ public final class HttpServer implements AutoCloseable {
   }
 
   private void accept(Channel channel, @Nullable SslContext tls) {
-    connections++;
-    channel.closeFuture().addListener(_ -> connections--);
-    if (connections > MAX_CONNECTIONS) {
-      log.sayRarely("connections", "turning clients away at " + MAX_CONNECTIONS + " connections");
-      var _ = channel.close();
-      return;
+    if (!accounts.opened(channel)) {
+      log.sayRarely(
+          "connections",
+          "at %d connections, closing the stalest of the token that has the most"
+              .formatted(Accounts.MAX_CONNECTIONS));
     }
     if (tls != null) {
       channel.pipeline().addLast(new TlsOnly(tls));
@@ -73,16 +67,8 @@ public final class HttpServer implements AutoCloseable {
             new HttpConnection(this));
   }
 
-  boolean reserve(int bytes, boolean partOfLongBody) {
-    if (heldBytes + bytes > (partOfLongBody ? MAX_HELD_BYTES : 2 * MAX_HELD_BYTES) && bytes > 0) {
-      return false;
-    }
-    heldBytes += bytes;
-    return true;
-  }
-
-  void release(int bytes) {
-    heldBytes -= bytes;
+  Accounts accounts() {
+    return accounts;
   }
 
   Router router() {

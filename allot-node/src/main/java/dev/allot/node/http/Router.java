@@ -8,18 +8,23 @@ import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Decides from a request's head alone whether to serve it, so that a stranger's body costs nothing.
  */
 final class Router {
+  /** What a request that went by way of a proxy may have before its path (RFC 9112, 3.2.2). */
+  private static final Pattern ORIGIN = Pattern.compile("^(?i)https?://[^/?]*");
+
   private static final Splitter SEGMENTS = Splitter.on('/').omitEmptyStrings();
 
   /** What became of a request's head. */
@@ -28,7 +33,12 @@ final class Router {
     String label();
   }
 
-  record Match(Route route, Map<String, String> parameters, CompletableFuture<PoolCalls> admitted)
+  /** The token's hash is empty if the route needs none, and may be that of a wrong one. */
+  record Match(
+      Route route,
+      Map<String, String> parameters,
+      String tokenHash,
+      CompletableFuture<PoolCalls> admitted)
       implements Outcome {
     @Override
     public String label() {
@@ -60,8 +70,12 @@ final class Router {
       String reason = Failures.reason(head.decoderResult().cause());
       return new Refusal(NO_ROUTE, ApiError.Code.INVALID, "not an HTTP request: " + reason);
     }
+    int hosts = head.headers().getAll(HttpHeaderNames.HOST).size();
+    if (hosts > 1 || (hosts == 0 && head.protocolVersion().equals(HttpVersion.HTTP_1_1))) {
+      return new Refusal(NO_ROUTE, ApiError.Code.INVALID, "Host: send this header exactly once");
+    }
     try {
-      return find(head, new QueryStringDecoder(head.uri()));
+      return find(head, new QueryStringDecoder(ORIGIN.matcher(head.uri()).replaceFirst("")));
     } catch (IllegalArgumentException e) {
       return new Refusal(
           NO_ROUTE, ApiError.Code.INVALID, "the URL is malformed: " + e.getMessage());
@@ -113,10 +127,20 @@ final class Router {
     try {
       uri.parameters().forEach((name, values) -> parameters.put(name, only(route, name, values)));
       String token = head.headers().get(HttpHeaderNames.AUTHORIZATION);
-      return new Match(route, parameters, tokens.admit(route.access(), token));
+      return new Match(
+          route,
+          parameters,
+          hashOf(route.access() == Access.ANYONE ? null : token),
+          tokens.admit(route.access(), token));
     } catch (ApiException e) {
       return new Refusal(route.path(), Response.error(e.error()));
     }
+  }
+
+  private static String hashOf(@Nullable String authorization) {
+    return authorization == null
+        ? ""
+        : Tokens.hash(authorization.substring(authorization.indexOf(' ') + 1).strip());
   }
 
   private static String only(Route route, String name, List<String> values) {

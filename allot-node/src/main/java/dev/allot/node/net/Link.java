@@ -36,6 +36,10 @@ final class Link {
     this.ownDialWins = self.toString().compareTo(address.toString()) < 0;
   }
 
+  long queuedBytes() {
+    return queuedBytes;
+  }
+
   boolean full() {
     return queuedBytes >= limits.linkQueueBytes();
   }

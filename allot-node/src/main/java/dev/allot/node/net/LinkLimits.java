@@ -7,7 +7,7 @@ package dev.allot.node.net;
  * @param silentTicks how long sent data may go unanswered before its connection is replaced
  * @param idleTicks how long a link stays open unused
  * @param linkQueueBytes a link with this much unsent drops further messages
- * @param totalQueueBytes the same, for all links together
+ * @param totalQueueBytes shared by all links, so that those that are stuck leave room for the rest
  */
 record LinkLimits(
     long tickMs, int silentTicks, int idleTicks, long linkQueueBytes, long totalQueueBytes) {

@@ -9,6 +9,7 @@ import dev.allot.codec.Codec;
 import dev.allot.env.Address;
 import dev.allot.env.Envelope;
 import dev.allot.env.Network;
+import dev.allot.env.SharedSpace;
 import dev.allot.node.log.Failures;
 import dev.allot.node.log.Log;
 import dev.allot.node.loop.NettyLoop;
@@ -38,6 +39,7 @@ public final class TlsNetwork implements Network, AutoCloseable {
   private final Address self;
   private final Log log;
   private final LinkLimits limits;
+  private final SharedSpace queued;
   private final PeerTls tls;
   private final Sockets sockets;
   private final Pacer pacer = new Pacer();
@@ -49,7 +51,7 @@ public final class TlsNetwork implements Network, AutoCloseable {
   private final Map<Connection, @Nullable Link> connections = new HashMap<>();
 
   private @Nullable Listener listener;
-  private long queuedBytes;
+
   private volatile int connectionCount;
   private final AtomicLong sentBytes = new AtomicLong();
   private final AtomicLong droppedMessages = new AtomicLong();
@@ -74,6 +76,7 @@ public final class TlsNetwork implements Network, AutoCloseable {
     this.self = self;
     this.log = log;
     this.limits = limits;
+    this.queued = new SharedSpace(limits.totalQueueBytes());
     this.tls = tls;
     this.sockets = new Sockets(loop, tls, listen);
   }
@@ -96,7 +99,7 @@ public final class TlsNetwork implements Network, AutoCloseable {
       return;
     }
     Link link = link(to);
-    if (link.full() || queuedBytes >= limits.totalQueueBytes()) {
+    if (link.full() || !queued.admits(link.queuedBytes())) {
       drop(to, envelope, "too much is waiting to be sent");
       return;
     }
@@ -149,7 +152,7 @@ public final class TlsNetwork implements Network, AutoCloseable {
   }
 
   void countQueued(long bytes) {
-    queuedBytes += bytes;
+    queued.add(bytes);
   }
 
   private void flush() {

@@ -24,6 +24,7 @@ import dev.allot.gateway.TeamApi;
 import dev.allot.lane.LaneTree;
 import dev.allot.shard.ShardReadings;
 import dev.allot.shard.WaitCounts;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.BlockingQueue;
@@ -100,7 +101,7 @@ final class CannedPool implements PoolApi {
   @Override
   public void results(String lane, String job, String after, long waitMs, Reply<ResultPage> reply) {
     asked.add(lane + " " + after + " " + waitMs);
-    reply.ok(new ResultPage(List.of(TASK), "next"));
+    reply.ok(new ResultPage(Collections.nCopies("large".equals(lane) ? 40_000 : 1, TASK), "next"));
   }
 
   @Override

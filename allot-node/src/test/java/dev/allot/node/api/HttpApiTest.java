@@ -220,9 +220,11 @@ class HttpApiTest {
       String requests =
           """
           GET /v1/tasks/slow HTTP/1.1\r
+          Host: peer\r
           Authorization: bearer admin-token\r
           \r
           GET /v1/tasks/%zz HTTP/1.1\r
+          Host: peer\r
           Connection: close\r
           \r
           """;
