@@ -27,3 +27,15 @@ plus held minus minted was zero 34 times, below zero 5 times, and above it 5 tim
 twice running. So the plain comparison would raise false alarms. The rule compares with the mint of a minute later
 and must hold for 5 minutes; in that run it was pending for one evaluation.
 A large pool, where allowance moves all the time, was not tried.
+
+## Sums with a part missing
+
+A sum over the shards that answer looks like a true figure, and reads 0 in a full outage, when it matters most. With 3 of 6 peers killed, a plain `sum` gave 370 for a backlog of 500.
+So a lane's figures are now absent unless all of its shards report. A flag beside a partial figure was the other choice: it keeps a lower bound, but every old reader would go on trusting the number.
+`usage` and the ledger do keep their numbers in JSON, as they always listed the shards left out. For Prometheus each owner exports how many shards a lane has, and the rules compare that with how many report.
+
+## Finding the peers
+
+A fixed list missed added peers, and raised a false alarm for their shards. With discovery alone, a peer that dies or never joins is in no list, and raises nothing; hence `AllotPoolShrank`, and the fixed list beside it.
+Serving `allot_ready` with no token would also have covered a peer that never joined, but not one that is down. The rule reads `up` instead.
+The first sample passed `promtool check`, and got 401 from every peer on a real run: discovery in Prometheus 2.42 needs `type: Bearer` spelled out.

@@ -22,8 +22,21 @@ Only the last was built; the others were reasoned about.
 - **Half a file.** `cat new.key old.key > pool.key` passes through a file with the new key alone, which is valid, and is step 3. A change counts only once it has been read twice.
 - **Knowing that a step is over.** `allot keys` asks each peer, rather than the view: a view would need a decree for each peer at each step.
 
+## On a real pool
+
+Five peers on HTTPS on one machine, with a backlog of 20 ms tasks. Six Python threads each ran one 20 ms command after another, with a new client for every 20. Key files changed at once, or 1 to 3 s apart.
+
+| an outdated connection | replacements | commands | failed or run twice | slowest |
+| --- | --- | --- | --- | --- |
+| closes at once | 1, then 2 | 4,620; 4,480 | 0 | 6.5 s; 6.5 s |
+| is read for 2 s more, while its link dials anew | 3 | 6,840 | 0 | 0.34 s |
+
+I took a closed connection to be harmless, as the link is dialled again at once. But a message on its way is lost, and its call waits to be sent again.
+One gap is left: if the old connection is under 5 s old, the other side may take the new one for a crossing dial and keep the old, which then closes under it.
+A Prometheus whose CA file was replaced in steps 1 and 3 missed no scrape.
+
 ## Browsers
 
 The authority has no name constraints, and its key is on every peer, so a browser that trusted it could be shown any site. Constraints cannot go into the key's own certificate, as `keygen` knows no names yet.
 `allot cert --domain` signs a second certificate for the same key, which also serves keys made by 0.3.0. Every name in a server's certificate must lie within the constraints, and a peer's has `localhost` and its addresses.
-So a client that asks for a name gets a certificate for that name alone.
+So a client that asks for a name gets a certificate for that name alone. Chromium and curl accepted a name within the domain, and refused `localhost` and `127.0.0.1` from the same peer.

@@ -59,7 +59,8 @@ final class Refresher {
 
   void failDueBy(long deadlineMs) {
     while (!calls.isEmpty() && calls.firstEntry().getValue().deadlineMs() <= deadlineMs) {
-      String message = "this peer cannot reach a majority of the voters";
+      String message =
+          "this peer is cut off from most of the pool; try another, or see `allot status`";
       calls
           .pollFirstEntry()
           .getValue()
