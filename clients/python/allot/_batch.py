@@ -26,6 +26,17 @@ def submit(transport: Transport, tasks: Iterable[TaskRequest]) -> list[Submissio
     return outcomes
 
 
+def conflicts(transport: Transport, tasks: Iterable[TaskRequest]) -> list[int]:
+    places: list[int] = []
+    first_index = 0
+    for bodies in _split(tasks):
+        request = {"tasks": [body.given.to_json() for body in bodies]}
+        reply = transport.call("POST", "/v1/conflicts", request, harmless_if_late=True)
+        places += (first_index + place for place in reply["conflicts"])
+        first_index += len(bodies)
+    return places
+
+
 class _Body(NamedTuple):
     """A task as it is sent, with a random key if it was given none."""
 

@@ -1,12 +1,17 @@
 """The calls of a pool."""
 
 import base64
+import io
 import os
 import time
 from collections.abc import Iterable, Iterator, Sequence
+from contextlib import ExitStack, suppress
+from dataclasses import replace
+from pathlib import Path
+from typing import IO
 from urllib.parse import quote, urlencode
 
-from allot import _batch
+from allot import _batch, _follow
 from allot._transport import Transport
 from allot.model import (
     AllotError,
@@ -15,9 +20,11 @@ from allot.model import (
     Json,
     Output,
     ResultPage,
+    Stream,
     Submission,
     Task,
     TaskRequest,
+    is_cut,
     known_fields,
 )
 
@@ -60,14 +67,42 @@ class Client:
         """
         return _batch.submit(self._transport, tasks)
 
-    def run(self, task: TaskRequest) -> Task:
-        """Submits one task and waits for its result."""
-        [submission] = self.submit([task])
-        if submission.error is not None:
-            cause = f"{submission.status} (key {submission.key}): {submission.error.message}"
-            raise AllotError(submission.error.code, cause)
-        assert submission.id is not None
-        return self.wait(submission.id)
+    def conflicts(self, tasks: Iterable[TaskRequest]) -> list[int]:
+        """The places of the tasks whose keys belong to different tasks. It stores nothing."""
+        return _batch.conflicts(self._transport, tasks)
+
+    def run(
+        self, task: TaskRequest, *, stdout: IO[bytes] | None = None, stderr: IO[bytes] | None = None
+    ) -> Task:
+        """Submits one task and waits for its result, whose texts are whole up to 8 MiB.
+
+        A binary file given as `stdout` gets every byte of the attempt that counts: as it comes or,
+        if the task has retries, at the end. `stderr` gets every attempt's. If one cannot get it
+        all, this raises "output_lost".
+        """
+        if stdout is None and stderr is None:
+            return self._with_whole_texts(self.wait(self._submit_one(task)))
+        with ExitStack() as stack:
+            # The task waits for its reader on both streams, so both are read.
+            nowhere = stack.enter_context(Path(os.devnull).open("wb"))
+            sinks: dict[Stream, _follow.Sink] = {
+                "stdout": _follow.Sink(nowhere)
+                if stdout is None
+                else stack.enter_context(_follow.data_sink(stdout, bool(task.retries))),
+                "stderr": _follow.Sink(nowhere if stderr is None else stderr),
+            }
+            return self._copy(self._submit_one(replace(task, followed=True)), sinks)
+
+    def output(self, task_id: str, stream: Stream = "stdout") -> bytes:
+        """Waits for the result, and returns one stream exactly, or raises "output_lost".
+
+        A peer keeps up to 8 MiB of each. For more, give `run` a file, or the task its `stdout`.
+        """
+        if self.wait(task_id).state == "lost":
+            raise AllotError("output_lost", f"task {task_id} was lost with its peer")
+        whole = io.BytesIO()
+        self._copy(task_id, {stream: _follow.Sink(whole)}, reader=False)
+        return whole.getvalue()
 
     def task(self, task_id: str, wait_s: float = 0) -> Task:
         """Returns as soon as the task has a result, or else as it stands after the wait."""
@@ -88,15 +123,20 @@ class Client:
         return Explanation(**known_fields(Explanation, self._get(_task_path(task_id) + "/why")))
 
     def logs(
-        self, task_id: str, attempt: int | None = None, *, follow: bool = False
+        self,
+        task_id: str,
+        attempt: int | None = None,
+        *,
+        follow: bool = False,
+        stream: Stream = "stdout",
     ) -> Iterator[Output]:
-        """What an attempt, by default the latest, has printed; if following, until it ends."""
+        """What is kept of a stream of one attempt, by default the latest; if following, all.
+
+        The pieces' offsets show where some was cut.
+        """
         offset = 0
         while True:
-            body = self._get(_task_path(task_id) + "/output", attempt=attempt, offset=offset)
-            piece = Output(
-                body["attempt"], body["offset"], base64.b64decode(body["bytes"]), body["ended"]
-            )
+            piece = self._piece(task_id, attempt, stream, offset)
             attempt, offset = piece.attempt, piece.offset + len(piece.data)
             if piece.data:
                 yield piece
@@ -188,6 +228,43 @@ class Client:
     def status(self) -> Json:
         """A figure that is unknown, as a shard is out of reach, has no key. It is not 0."""
         return self._get("/v1/status")
+
+    def _submit_one(self, task: TaskRequest) -> str:
+        [submission] = self.submit([task])
+        if submission.error is not None:
+            cause = f"{submission.status} (key {submission.key}): {submission.error.message}"
+            raise AllotError(submission.error.code, cause)
+        assert submission.id is not None
+        return submission.id
+
+    def _with_whole_texts(self, task: Task) -> Task:
+        """A text that cannot be had whole keeps the first line which says that it was cut."""
+        assert task.result is not None
+        texts: dict[Stream, str] = {"stdout": task.result.output, "stderr": task.result.stderr}
+        for stream, tail in texts.items():
+            if is_cut(tail):
+                with suppress(AllotError):
+                    texts[stream] = self.output(task.id, stream).decode(errors="replace")
+        result = replace(task.result, output=texts["stdout"], stderr=texts["stderr"])
+        return replace(task, result=result)
+
+    def _copy(self, task_id: str, sinks: dict[Stream, _follow.Sink], reader: bool = True) -> Task:
+        return _follow.follow(
+            lambda wait_s: self.task(task_id, wait_s),
+            lambda attempt, stream, offset: self._piece(task_id, attempt, stream, offset, reader),
+            sinks,
+        )
+
+    def _piece(
+        self, task_id: str, attempt: int | None, stream: Stream, offset: int, reader: bool = False
+    ) -> Output:
+        path = _task_path(task_id) + "/output"
+        body = self._get(
+            path, attempt=attempt, stream=stream, offset=offset, reader="true" if reader else None
+        )
+        return Output(
+            body["attempt"], body["offset"], base64.b64decode(body["bytes"]), body["ended"]
+        )
 
     def _get(self, path: str, wait_s: float = 0, **parameters: str | int | None) -> Json:
         if wait_s > 0:

@@ -1,5 +1,6 @@
 """The records of the HTTP interface, under their JSON names."""
 
+import base64
 from collections.abc import Mapping, Sequence
 from dataclasses import KW_ONLY, dataclass
 from typing import Any, Literal
@@ -7,10 +8,16 @@ from typing import Any, Literal
 Json = dict[str, Any]
 State = Literal["waiting", "running", "succeeded", "failed", "cancelled", "lost"]
 Status = Literal["accepted", "duplicate", "conflict", "refused", "unknown"]
+Stream = Literal["stdout", "stderr"]
+
+_TAIL_BYTES = 4096
 
 
 class AllotError(Exception):
-    """A call failed. `code` is the interface's, such as "invalid" or "unavailable"."""
+    """A call failed. `code` is the interface's, such as "invalid" or "unavailable".
+
+    It is "output_lost" if a task's output could not be given whole.
+    """
 
     def __init__(self, code: str, message: str) -> None:
         super().__init__(code, message)
@@ -23,7 +30,11 @@ class AllotError(Exception):
 
 @dataclass(frozen=True)
 class TaskRequest:
-    """A task to submit, with either a command or a sleep. None means the pool's default."""
+    """A task to submit, with a command, a script or a sleep. None means the pool's default.
+
+    `script` is the text of a file to run by its #! line; `command` then holds its arguments.
+    `stdout` and `stderr` name files on the peer.
+    """
 
     lane: str
     command: Sequence[str] | None = None
@@ -32,7 +43,7 @@ class TaskRequest:
     sleep_ms: int | None = None
     env: Mapping[str, str] | None = None
     cwd: str | None = None
-    stdin: str | None = None
+    stdin: str | bytes | None = None
     time_limit_ms: int | None = None
     priority: int | None = None
     slots: int | None = None
@@ -40,6 +51,20 @@ class TaskRequest:
     retries: int | None = None
     at_most_once: bool | None = None
     job: str | None = None
+    script: str | None = None
+    stdout: str | None = None
+    stderr: str | None = None
+    memory_mb: int | None = None
+    suspend: bool | None = None
+    near: str | None = None
+    followed: bool | None = None
+
+    @staticmethod
+    def from_json(body: Json) -> "TaskRequest":
+        known = known_fields(TaskRequest, body)
+        if "stdin_base64" in body:
+            known["stdin"] = base64.b64decode(body["stdin_base64"])
+        return TaskRequest(**known)
 
     def to_json(self) -> Json:
         body = {name: value for name, value in vars(self).items() if value is not None}
@@ -49,6 +74,8 @@ class TaskRequest:
             body[name] = list(body[name])
         if self.env is not None:
             body["env"] = dict(self.env)
+        if isinstance(self.stdin, bytes):
+            body["stdin_base64"] = base64.b64encode(body.pop("stdin")).decode()
         return body
 
 
@@ -74,7 +101,11 @@ class Submission:
 
 @dataclass(frozen=True)
 class Result:
-    """The one recorded result of a task. `exit_code` is None if it was cancelled or lost."""
+    """The one recorded result of a task. `exit_code` is None if it was cancelled or lost.
+
+    `output` and `stderr` are text, and but for `Client.run` only the last 4 KiB of each stream.
+    `Client.output` gives the exact bytes.
+    """
 
     output: str
     attempt: int
@@ -84,6 +115,11 @@ class Result:
     peer: str | None = None
     started_at_ms: int | None = None
     reason: str | None = None
+    stderr: str = ""
+    suspended_ms: int | None = None
+    host: str | None = None
+    cpu_ms: int | None = None
+    peak_memory_mb: int | None = None
 
 
 @dataclass(frozen=True)
@@ -103,6 +139,7 @@ class Task:
     result: Result | None = None
     peers: list[str] | None = None
     request: TaskRequest | None = None
+    suspended: bool = False
 
     @staticmethod
     def from_json(body: Json) -> "Task":
@@ -110,7 +147,7 @@ class Task:
         if known.get("result") is not None:
             known["result"] = Result(**known_fields(Result, known["result"]))
         if known.get("request") is not None:
-            known["request"] = TaskRequest(**known_fields(TaskRequest, known["request"]))
+            known["request"] = TaskRequest.from_json(known["request"])
         return Task(**known)
 
 
@@ -161,6 +198,11 @@ class Output:
     offset: int
     data: bytes
     ended: bool
+
+
+def is_cut(tail: str) -> bool:
+    """Whether a result's text may lack the start of its stream."""
+    return len(tail.encode()) > _TAIL_BYTES
 
 
 def known_fields(record: type[Any], body: Json) -> Json:

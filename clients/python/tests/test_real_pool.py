@@ -1,5 +1,7 @@
 """The client against real peer processes, started by the checkout's launcher."""
 
+import io
+import json
 import os
 import signal
 import subprocess
@@ -55,6 +57,12 @@ class RealPoolTest(unittest.TestCase):
         again, other = self.client.submit([task, TaskRequest("batch", key="once", sleep_ms=2)])
         self.assertEqual((again.status, again.id), ("duplicate", first.id))
         self.assertEqual(other.status, "conflict")
+        tasks = [
+            task,
+            TaskRequest("batch", key="new", sleep_ms=1),
+            TaskRequest("batch", key="once", sleep_ms=2),
+        ]
+        self.assertEqual(self.client.conflicts(tasks), [2])
 
     def test_cancels(self) -> None:
         [submission] = self.client.submit([TaskRequest("batch", sleep_ms=600_000)])
@@ -85,6 +93,26 @@ class RealPoolTest(unittest.TestCase):
         self.assertEqual(
             b"".join(piece.data for piece in self.client.logs(task.id)), bytes(600_000)
         )
+
+    def test_run_gives_more_text_than_a_result_holds(self) -> None:
+        numbers = list(range(2_000))
+        task = self.client.run(TaskRequest("batch", ["cat"], stdin=json.dumps(numbers)))
+        assert task.result is not None
+        self.assertEqual(json.loads(task.result.output), numbers)
+
+    def test_a_file_gets_more_than_a_peer_keeps(self) -> None:
+        file = io.BytesIO()
+        task = self.client.run(TaskRequest("batch", ["seq", "3000000"]), stdout=file)
+        self.assertTrue(file.getvalue() == b"".join(b"%d\n" % n for n in range(1, 3_000_001)))
+        with self.assertRaises(AllotError) as gone:
+            self.client.output(task.id)
+        self.assertEqual(gone.exception.code, "output_lost")
+
+    def test_a_file_gets_only_the_attempt_that_counts(self) -> None:
+        script = "echo try $ALLOT_ATTEMPT; sleep 0.3; [ $ALLOT_ATTEMPT = 2 ]"
+        file = io.BytesIO()
+        self.client.run(TaskRequest("batch", ["sh", "-c", script], retries=1), stdout=file)
+        self.assertEqual(file.getvalue(), b"try 2\n")
 
     def test_a_team_token_is_good_for_its_lane(self) -> None:
         team = Client(self.urls, self.client.create_token("team", "batch"))

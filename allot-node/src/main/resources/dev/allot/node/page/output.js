@@ -1,4 +1,4 @@
-// Follows what one attempt prints, and keeps the end of it.
+// Follows what one attempt prints on one stream, and keeps the end of it.
 
 import { get } from "./api.js";
 
@@ -20,9 +20,10 @@ export class Transcript {
   /**
    * @param {string} taskPath
    * @param {number} attempt
+   * @param {"stdout" | "stderr"} stream
    */
-  constructor(taskPath, attempt) {
-    this.#path = `${taskPath}/output?attempt=${attempt}`;
+  constructor(taskPath, attempt, stream) {
+    this.#path = `${taskPath}/output?attempt=${attempt}&stream=${stream}`;
   }
 
   async readMore() {

@@ -18,7 +18,7 @@ export class TaskView {
   #task;
   /** @type {Polled<Explanation>} */
   #why;
-  /** @type {Map<number, Polled<Transcript>>} */
+  /** @type {Map<number, Polled<Transcript>[]>} */
   #outputs = new Map();
 
   /** @param {string} id */
@@ -30,9 +30,8 @@ export class TaskView {
 
   sources() {
     const task = this.#task.value;
-    const output = this.#output();
     // The reason is worth asking for even when the task cannot be read: its shard may be down.
-    return [this.#task, ...(task?.result ? [] : [this.#why]), ...(output ? [output] : [])];
+    return [this.#task, ...(task?.result ? [] : [this.#why]), ...this.#output()];
   }
 
   render() {
@@ -53,30 +52,41 @@ export class TaskView {
     ];
   }
 
+  /** The chosen attempt's standard output and error. */
   #output() {
     const attempts = this.#task.value?.attempts ?? 0;
     const attempt = Number(this.settings.attempt.replace(/\D/g, "")) || attempts;
     if (attempt > 0 && !this.#outputs.has(attempt)) {
-      const transcript = new Transcript(this.#path, attempt);
-      this.#outputs.set(attempt, new Polled(() => transcript.readMore(), 1000));
+      const streams = [
+        new Transcript(this.#path, attempt, "stdout"),
+        new Transcript(this.#path, attempt, "stderr"),
+      ];
+      this.#outputs.set(
+        attempt,
+        streams.map((transcript) => new Polled(() => transcript.readMore(), 1000)),
+      );
     }
-    return this.#outputs.get(attempt);
+    return this.#outputs.get(attempt) ?? [];
   }
 
   /** @param {Task} task */
   #outputCard(task) {
-    const transcript = this.#output()?.value;
+    const [out, err] = this.#output().map((polled) => polled.value);
     const attempts = Array.from({ length: task.attempts }, (_, index) => `Attempt ${index + 1}`);
-    const recorded = this.settings.attempt === LATEST ? task.result?.output : undefined;
-    const text = (transcript?.text ?? recorded)?.replaceAll("\r\n", "\n");
+    const recorded = this.settings.attempt === LATEST ? task.result : undefined;
+    const text = (out?.text ?? recorded?.output)?.replaceAll("\r\n", "\n");
+    const errors = (err?.text ?? recorded?.stderr)?.replaceAll("\r\n", "\n");
     return card(
       "Output",
       [
         task.attempts > 1 &&
           choice("attempt", "Attempt", [LATEST, ...attempts], this.settings.attempt),
       ],
-      text ? html("pre", { tabindex: 0 }, text) : note("Nothing printed."),
-      transcript?.cut && note(`Part is left out. "allot logs ${task.id}" prints all that is kept.`),
+      text ? html("pre", { tabindex: 0 }, text) : !errors && note("Nothing printed."),
+      !!errors && note("Standard error"),
+      !!errors && html("pre", { tabindex: 0 }, errors),
+      (out?.cut || err?.cut) &&
+        note(`Part is left out. "allot logs ${task.id}" prints all that is kept.`),
     );
   }
 }
@@ -89,6 +99,7 @@ function facts({ lane, key, job, request, result }) {
     Job: job,
     Command: request?.command && JSON.stringify(request.command),
     "Exit code": result?.exit_code,
+    Host: result?.host,
     Charged: result && slotTime(result.charged_ms),
   }).filter(([, value]) => value !== undefined);
   return html(

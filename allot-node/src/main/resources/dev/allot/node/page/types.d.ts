@@ -76,6 +76,8 @@ export interface Ledger {
 export interface Result {
   exit_code?: number;
   output: string;
+  stderr?: string;
+  host?: string;
   peer?: string;
   attempt: number;
   started_at_ms?: number;
