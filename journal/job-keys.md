@@ -22,3 +22,19 @@ every other program, so `{}` inside an argument that looks like a script is refu
 **A refusal speaks for one request.** If one try's reply was lost and the next is refused, the task may still be stored.
 Both clients keep such a task `unknown`. `HttpURLConnection` can resend a POST unseen, which would hide the lost try, so
 the Java client uses its streaming mode, which never does.
+
+## What 0.4.0 changed
+
+**Naming a job by its contents was wrong.** A nightly build sends the same command after its files have changed. It ran nothing and reported success. A job
+with no name now gets a random one, and an interrupted `submit` prints it. The hash remains for a file whose tasks all bring keys, as those say what is the same.
+
+**A conflict came too late.** After lines a, c, the file a, b, c conflicted at its second key, while the same batch stored c under the third.
+
+| option | outcome |
+| --- | --- |
+| Keys from the lines | b alone would run. But keys that programs read would change, and a job begun under 0.3.0 would run whole again. |
+| Send first as many tasks as the job has, and stop at a conflict | Needs no new call, but is wrong if the last try left holes, or if other tasks share the name. |
+| **Compare all keys first** (`POST /v1/conflicts`) | Chosen. Exact, unless two people send different files under one name at once. A known job is read by the pool twice. |
+
+**Spaces around a line** stay, as a file's name may have them and arguments must arrive unchanged. `submit` points them out, and `--trim` drops them.
+An empty file stays an error: it is what a failed `find` leaves.

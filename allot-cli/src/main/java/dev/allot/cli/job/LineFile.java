@@ -10,6 +10,7 @@ import java.nio.channels.FileChannel;
 import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
 import java.nio.file.StandardOpenOption;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -36,6 +37,8 @@ public final class LineFile implements AutoCloseable {
 
   private final String name;
   private final FileChannel copy;
+  private boolean trims;
+  private @Nullable String firstPadded;
 
   public LineFile(String name, InputStream in) throws IOException {
     this.name = name;
@@ -51,6 +54,16 @@ public final class LineFile implements AutoCloseable {
       copy.close();
       throw new IOException(name + ": " + e.getMessage(), e);
     }
+  }
+
+  /** From now on, lines are read without the white space around them. */
+  public void trim() {
+    trims = true;
+  }
+
+  /** Where the first line is that a reading has found to begin or end with a space. */
+  public Optional<String> firstPaddedLine() {
+    return Optional.ofNullable(firstPadded);
   }
 
   /** A task for each line that is not blank. Blank lines are not numbered, so they move no key. */
@@ -93,7 +106,11 @@ public final class LineFile implements AutoCloseable {
           whole.append('\n').append(line);
           lineNumber++;
         }
-        task = parser.parse(whole.toString(), tasks + 1);
+        String text = trims ? whole.toString().strip() : whole.toString();
+        if (firstPadded == null && (text.startsWith(" ") || text.endsWith(" "))) {
+          firstPadded = origin.get();
+        }
+        task = parser.parse(text, tasks + 1);
       } catch (ApiException e) {
         throw ApiException.invalid(origin.get() + ": " + e.getMessage());
       }

@@ -123,6 +123,18 @@ class JobSourcesTest {
   }
 
   @Test
+  void spacesAroundALineAreKeptAndPointedOutUnlessTrimmed() throws IOException {
+    try (LineFile file = file("a\nb \n")) {
+      JobSource source = LineSources.eachLine(file, command("gzip"));
+      assertThat(itemsOf(source).getLast().task().command()).containsExactly("gzip", "b ");
+      assertThat(file.firstPaddedLine()).contains("input, line 2");
+
+      file.trim();
+      assertThat(itemsOf(source).getLast().task().command()).containsExactly("gzip", "b");
+    }
+  }
+
+  @Test
   void aLineIsNeverPastedIntoAScript() throws IOException {
     try (LineFile file = file("name")) {
       assertThatThrownBy(() -> LineSources.eachLine(file, command("sh", "-c", "gzip {}")))

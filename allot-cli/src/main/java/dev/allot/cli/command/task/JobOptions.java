@@ -37,6 +37,9 @@ final class JobOptions {
           "A task for each line. The line replaces {} or goes last, and is in ALLOT_ITEM.")
   @Nullable Path eachLine;
 
+  @Option(names = "--trim", description = "Drop the spaces around each line of --each-line.")
+  boolean trim;
+
   @Option(
       names = "--json-lines",
       paramLabel = "FILE",
@@ -56,11 +59,23 @@ final class JobOptions {
     Path path = requireNonNull(eachLine != null ? eachLine : jsonLines);
     try (InputStream in = host.open(path);
         var file = new LineFile(path.toString(), in)) {
+      if (trim) {
+        file.trim();
+      }
       JobSource source =
           eachLine != null
               ? LineSources.eachLine(file, template)
               : LineSources.jsonLines(file, template);
-      return JobSender.send(client, source, template.job(), err);
+      SentJob sent = JobSender.send(client, source, template.job(), err);
+      // A file's name may need its spaces, and to bash or JSON they mean nothing.
+      if (eachLine != null && (template.command() != null || template.script() != null)) {
+        file.firstPaddedLine()
+            .ifPresent(
+                line ->
+                    err.println(
+                        "allot: " + line + ": the spaces around it were kept; --trim drops them"));
+      }
+      return sent;
     }
   }
 }
