@@ -28,5 +28,5 @@ Simulated, it had a share error of 1.4% on `larkspur-400.json` and 0.12% on `thi
 | Storage | [what a shard writes](shard-layout.md), [the write path](write-path.md), [reconciling copies](replication-footprints.md), [placing shards](shard-placement.md), [a slow third replica](slow-replica.md), [swaps under strain](swaps-under-strain.md), [requests for patches](patch-requests.md), [a shard out of reach](lost-shard.md), [RocksDB](store-on-rocksdb.md) |
 | Membership | [quorums when a disk can be old](membership-quorums.md), [suspecting a peer](membership-detection.md), [starved or stopped](starved-or-stopped.md) |
 | The process | [links](links.md), [JVM flags](jvm-flags.md), [cold peers](cold-peers.md), [busy cores](busy-cores.md), [isolating tasks](task-isolation.md), [monitoring](monitoring.md), [replacing the pool key](pool-key.md) |
-| The command line | [the launcher](launcher.md), [start-up time](command-start-up.md), [jobs that are safe to send again](job-keys.md), [leaving a paused peer](client-failover.md) |
+| The command line | [the launcher](launcher.md), [start-up time](command-start-up.md), [jobs that are safe to send again](job-keys.md), [output that is whole](whole-output.md), [leaving a paused peer](client-failover.md) |
 | Checking | [the swarm](simulation.md), [judging a run](judging-a-run.md), [the ideal scheduler](ideal-scheduler.md), [the black-box checker](black-box-checker.md), [defences taken out](teeth.md), [separate machines](real-machines.md), [packets](packets.md) |
