@@ -13,6 +13,9 @@ public enum Room {
   /** The store lives on its reserve, which is for cancels and the results of running tasks. */
   RESERVE,
 
+  /** Half the reserve is used. A cancelled job's waiting tasks get their results later. */
+  HALF_RESERVE,
+
   /** Nothing can be written. */
   NONE;
 

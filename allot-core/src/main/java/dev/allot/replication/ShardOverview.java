@@ -63,7 +63,7 @@ record ShardOverview(View view) {
     String state =
         switch (disk.room()) {
           case AMPLE, LOW -> "is nearly full";
-          case SHORT, RESERVE -> "is full";
+          case SHORT, RESERVE, HALF_RESERVE -> "is full";
           case NONE -> "is full or failing, and cannot be written";
         };
     return "disk of " + requireNonNull(view.member(disk.member())).address() + " " + state;
@@ -109,6 +109,8 @@ record ShardOverview(View view) {
         switch (disk.room()) {
           case AMPLE, LOW -> "refuse new tasks";
           case SHORT, RESERVE -> "refuse new tasks and start none, but can cancel";
+          case HALF_RESERVE ->
+              "take and start no tasks, and a job's cancel stops those that run but waits for room to record the rest";
           case NONE -> "cannot serve";
         };
     return "Its %d shards %s. Free some space, or add a peer.".formatted(held, effect);

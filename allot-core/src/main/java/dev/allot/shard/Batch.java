@@ -3,6 +3,7 @@ package dev.allot.shard;
 import static com.google.common.base.Preconditions.checkState;
 
 import dev.allot.codec.Codec;
+import dev.allot.env.Room;
 import dev.allot.env.Store;
 import dev.allot.replication.Change;
 import dev.allot.replication.ShardLog;
@@ -91,6 +92,10 @@ final class Batch {
     if (!(cause instanceof LogLost)) {
       log.quarantine(cause);
     }
+  }
+
+  Room room() {
+    return log.room();
   }
 
   /** See {@link ShardLog#fullDisk}. */

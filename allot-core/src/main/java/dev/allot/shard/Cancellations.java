@@ -2,6 +2,7 @@ package dev.allot.shard;
 
 import dev.allot.api.Task;
 import dev.allot.env.Loop;
+import dev.allot.env.Room;
 import dev.allot.task.TaskRef;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -24,6 +25,8 @@ public final class Cancellations {
   // Cancelling jobs yields after this much, so that large ones delay no other lane.
   private static final int CANCELS_PER_BATCH = 200;
   private static final int BYTES_PER_BATCH = 512 << 10;
+
+  private static final long FULL_DISK_PAUSE_MS = 100;
 
   private final ShardState state;
   private final Batch batch;
@@ -86,8 +89,16 @@ public final class Cancellations {
       if (!next.getValue().step()) {
         sweeps.put(next.getKey(), next.getValue());
       }
-      batch.afterCommit(this::sweepOn);
+      batch.afterCommit(
+          roomForWaiting()
+              ? this::sweepOn
+              : () -> loop.afterMs(FULL_DISK_PAUSE_MS, () -> batch.guarded(this::sweepOn)));
     }
+  }
+
+  /** A large job's results could use up a full disk's reserve, and with it every other cancel. */
+  private boolean roomForWaiting() {
+    return batch.room().atLeast(Room.RESERVE);
   }
 
   /** Cancels one job, for all who have asked. Its queues are held, so it gains no new claims. */
@@ -133,7 +144,7 @@ public final class Cancellations {
           return true;
         } else if (held.getFirst().waiting() == 0) {
           state.hold(held.removeFirst(), -1);
-        } else if (held.getFirst().skipping) {
+        } else if (held.getFirst().skipping || !roomForWaiting()) {
           break;
         } else {
           OpenTask task = backlog.take(held.getFirst());

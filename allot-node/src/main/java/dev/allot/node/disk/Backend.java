@@ -93,6 +93,7 @@ final class Backend {
     }
     if (!writable) {
       reserve.append(added);
+      setRoom(reserve.room(), gauge.read());
     }
   }
 
@@ -103,7 +104,7 @@ final class Backend {
     if (!writable && space.fitsATable() && System.nanoTime() - retryAtNanos >= 0) {
       unlessFull(this::resume);
     }
-    setRoom(writable ? space.room(room) : Room.RESERVE, space);
+    setRoom(writable ? space.room(room) : reserve.room(), space);
     if (writable) {
       reserve.grow();
       compactor.runIfDue(database, room, space);
@@ -138,7 +139,6 @@ final class Backend {
       writable = false;
       retryAtNanos = System.nanoTime() + RETRY_NANOS;
       database.halt();
-      setRoom(Room.RESERVE, gauge.read());
     }
   }
 
@@ -150,7 +150,8 @@ final class Backend {
             case AMPLE -> "has room again";
             case LOW -> "is nearly full";
             case SHORT -> "is full";
-            case RESERVE, NONE -> "is full, and the store lives on its reserve";
+            case RESERVE -> "is full, and the store lives on its reserve";
+            case HALF_RESERVE, NONE -> "is full, and half the store's reserve is used";
           };
       log.say("the disk of " + folder + " " + state + " (" + space + ")");
     }

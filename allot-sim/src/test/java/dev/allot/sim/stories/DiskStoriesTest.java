@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Maps;
 import dev.allot.api.Job;
+import dev.allot.api.Reply;
 import dev.allot.api.Submission;
 import dev.allot.api.Task;
 import dev.allot.api.TaskRequest;
@@ -63,6 +64,30 @@ class DiskStoriesTest {
         .singleElement()
         .extracting(Job::succeeded, Job::cancelled)
         .containsExactly(12L, 28L);
+  }
+
+  @Test
+  void aHalfUsedReserveStopsAJobsRunningTasksAndRecordsTheRestOnceThereIsRoom() {
+    Stage stage = stage(3);
+    stage.submit(40, TaskRequest.builder("a").sleepMs(600_000L).job("j").build());
+    stage.world.runForMs(1_000);
+    stage.world.machines().forEach(machine -> machine.disk().setRoom(Room.HALF_RESERVE));
+    stage.world.runForMs(1_000);
+
+    stage
+        .pool
+        .host(0)
+        .<List<Job>>call(
+            (api, reply) -> api.cancelJob("a", "j", reply), Reply.of(_ -> {}, _ -> {}));
+    stage.world.runForMs(1_000);
+    assertThat(stage.jobs("j"))
+        .singleElement()
+        .extracting(Job::waiting, Job::cancelled)
+        .containsExactly(28L, 12L);
+
+    stage.world.machines().forEach(machine -> machine.disk().setRoom(Room.AMPLE));
+    stage.world.runForMs(1_000);
+    assertThat(stage.jobs("j")).map(Job::cancelled).containsExactly(40L);
   }
 
   @Test
