@@ -1,5 +1,7 @@
 package dev.allot.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Iterables;
@@ -17,7 +19,10 @@ import dev.allot.bench.pool.PeerSpec;
 import dev.allot.bench.pool.PoolOptions;
 import dev.allot.client.AllotClient;
 import dev.allot.client.ClientConfig;
+import dev.allot.client.OutputSink;
 import dev.allot.workload.format.LanePaths;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -74,6 +79,38 @@ class CrashTest {
       submit(survivors, "after " + victims);
       assertEachHasOneResultAndOneCharge(survivors);
     }
+  }
+
+  @Test
+  void aFollowerGetsOneCopyOfTheOutputWhenTheTasksPeerDiesMidway() throws IOException {
+    start(4);
+    AllotClient client = client(pool.peers());
+    List<String> command =
+        List.of("sh", "-c", "seq 100000; [ $ALLOT_ATTEMPT = 1 ] && sleep 600; echo end");
+    String id = client.submit(TaskRequest.command("a", null, command)).id();
+    var out =
+        new ByteArrayOutputStream() {
+          @Override
+          public synchronized void write(byte[] bytes, int from, int count) {
+            if (size() == 0) {
+              peerOf(client, client.task(id).peers().getFirst()).kill();
+            }
+            super.write(bytes, from, count);
+          }
+        };
+
+    Task task = client.await(id, OutputSink.oneCopy(out), OutputSink.everyAttempt(System.err));
+
+    assertThat(task.result().attempt()).isEqualTo(2);
+    assertThat(out.toString(UTF_8))
+        .isEqualTo(
+            IntStream.rangeClosed(1, 100_000).mapToObj(n -> n + "\n").collect(joining()) + "end\n");
+  }
+
+  private LocalPeer peerOf(AllotClient client, String id) {
+    String address =
+        Iterables.find(client.peers().peers(), member -> member.id().equals(id)).address();
+    return Iterables.find(pool.peers(), peer -> peer.address().equals(address));
   }
 
   @Test

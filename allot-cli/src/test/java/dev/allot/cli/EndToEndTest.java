@@ -181,6 +181,7 @@ class EndToEndTest {
     assertThat(shell.run("job rerun odd").err()).contains("already");
     assertThat(shell.run("job wait odd.rerun-1").err()).isEqualTo("2 failed\n");
     assertThat(shell.ok("results --job odd --state failed").lines()).hasSize(2);
+    assertThat(shell.run("results --job od --state failed").err()).contains("no job 'od'");
   }
 
   @Test

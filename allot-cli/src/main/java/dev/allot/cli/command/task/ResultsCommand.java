@@ -6,6 +6,7 @@ import dev.allot.api.Task;
 import dev.allot.cli.command.CommandException;
 import dev.allot.cli.command.Connection;
 import dev.allot.cli.command.Subcommand;
+import dev.allot.cli.job.JobWatcher;
 import dev.allot.cli.output.StatusLine;
 import dev.allot.cli.output.TaskText;
 import dev.allot.client.AllotClient;
@@ -61,10 +62,12 @@ public final class ResultsCommand extends Subcommand {
     }
     AllotClient client = connection.open(host());
     String cursor = after;
+    boolean any = false;
     ResultPage page;
     do {
       page = client.results(lane, job, cursor, follow ? FOLLOW_POLL : Duration.ZERO);
       print(page.tasks());
+      any |= !page.tasks().isEmpty();
       cursor = page.next();
       if (out().checkError()) {
         return FAILED;
@@ -76,6 +79,10 @@ public final class ResultsCommand extends Subcommand {
     if (page.unreachableShards() != null) {
       throw new CommandException(
           "the listing is not whole, as " + Outage.ofShards(page.unreachableShards()));
+    }
+    if (!any && job != null && after == null) {
+      // A misspelt name must not read as a job with no failures.
+      var _ = JobWatcher.find(client, lane, job);
     }
     return OK;
   }
