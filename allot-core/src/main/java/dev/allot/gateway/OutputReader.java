@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 /** Fetches what an attempt printed: from its result if that has it all, or else from its peer. */
 final class OutputReader {
   private static final long TIMEOUT_MS = 5_000;
+  private static final long SILENT_PEER_TIMEOUT_MS = 1_000;
   private static final long MAX_HOLD_MS = 5_000;
 
   private final Router router;
@@ -71,12 +72,14 @@ final class OutputReader {
       answerWithoutWorker(task, attempt, query, reply);
       return;
     }
-    long holdMs = Math.min(query.waitMs(), MAX_HOLD_MS);
+    // A silent peer is likely dead, and the reader should soon hear of the next attempt.
+    boolean answers = router.answers(worker);
+    long holdMs = answers ? Math.min(query.waitMs(), MAX_HOLD_MS) : 0;
     var exact = new OutputQuery(attempt, query.stream(), query.offset(), holdMs, query.reader());
     caller.ask(
         worker,
         id -> new CallMessage.ReadOutput(id, task.id(), exact),
-        holdMs + TIMEOUT_MS,
+        answers ? holdMs + TIMEOUT_MS : SILENT_PEER_TIMEOUT_MS,
         response -> {
           if (!(response instanceof Response.Printed printed)) {
             reply.fail(
