@@ -13,7 +13,7 @@ public enum Room {
   /** The store lives on its reserve, which is for cancels and the results of running tasks. */
   RESERVE,
 
-  /** Half the reserve is used. A cancelled job's waiting tasks get their results later. */
+  /** Half the reserve is used. A large cancelled job's waiting tasks get their results later. */
   HALF_RESERVE,
 
   /** Nothing can be written. */

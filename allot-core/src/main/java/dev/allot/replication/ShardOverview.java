@@ -110,7 +110,7 @@ record ShardOverview(View view) {
           case AMPLE, LOW -> "refuse new tasks";
           case SHORT, RESERVE -> "refuse new tasks and start none, but can cancel";
           case HALF_RESERVE ->
-              "take and start no tasks, and a job's cancel stops those that run but waits for room to record the rest";
+              "take and start no tasks, and a large job's cancel stops those that run but waits for room to record the rest";
           case NONE -> "cannot serve";
         };
     return "Its %d shards %s. Free some space, or add a peer.".formatted(held, effect);
@@ -127,11 +127,14 @@ record ShardOverview(View view) {
             .map(seat -> seat.address().toString())
             .sorted()
             .collect(Collectors.joining(", "));
-    return absent.isEmpty()
-        ? set.waiting()
-        : "takes no work without 3 copies, and lacks "
-            + absent
-            + ". Start what is down, or add a peer";
+    if (!absent.isEmpty()) {
+      return "takes no work without 3 copies, and lacks "
+          + absent
+          + ". Start what is down, or add a peer";
+    }
+    return set.waiting() == null
+        ? null
+        : set.waiting() + ". To force it, see `allot recover --all-shards`";
   }
 
   private Stream<ReplicaSet> sets() {

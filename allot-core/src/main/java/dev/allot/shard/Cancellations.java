@@ -90,15 +90,15 @@ public final class Cancellations {
         sweeps.put(next.getKey(), next.getValue());
       }
       batch.afterCommit(
-          roomForWaiting()
+          batch.room().atLeast(Room.RESERVE)
               ? this::sweepOn
               : () -> loop.afterMs(FULL_DISK_PAUSE_MS, () -> batch.guarded(this::sweepOn)));
     }
   }
 
   /** A large job's results could use up a full disk's reserve, and with it every other cancel. */
-  private boolean roomForWaiting() {
-    return batch.room().atLeast(Room.RESERVE);
+  private boolean tooLargeForReserve(TaskQueue queue) {
+    return queue.waiting() > CANCELS_PER_BATCH && !batch.room().atLeast(Room.RESERVE);
   }
 
   /** Cancels one job, for all who have asked. Its queues are held, so it gains no new claims. */
@@ -144,7 +144,7 @@ public final class Cancellations {
           return true;
         } else if (held.getFirst().waiting() == 0) {
           state.hold(held.removeFirst(), -1);
-        } else if (held.getFirst().skipping || !roomForWaiting()) {
+        } else if (held.getFirst().skipping || tooLargeForReserve(held.getFirst())) {
           break;
         } else {
           OpenTask task = backlog.take(held.getFirst());

@@ -67,10 +67,11 @@ class DiskStoriesTest {
   }
 
   @Test
-  void aHalfUsedReserveStopsAJobsRunningTasksAndRecordsTheRestOnceThereIsRoom() {
+  void aHalfUsedReserveStopsALargeJobsRunningTasksAndRecordsTheRestOnceThereIsRoom() {
     Stage stage = stage(3);
-    stage.submit(40, TaskRequest.builder("a").sleepMs(600_000L).job("j").build());
+    stage.submit(1_000, TaskRequest.builder("a").sleepMs(600_000L).job("j").build());
     stage.world.runForMs(1_000);
+    stage.submit(40, Stage.inJob("a", "small"));
     stage.world.machines().forEach(machine -> machine.disk().setRoom(Room.HALF_RESERVE));
     stage.world.runForMs(1_000);
 
@@ -83,11 +84,14 @@ class DiskStoriesTest {
     assertThat(stage.jobs("j"))
         .singleElement()
         .extracting(Job::waiting, Job::cancelled)
-        .containsExactly(28L, 12L);
+        .containsExactly(988L, 12L);
+    assertThat(stage.<List<Job>>call((api, reply) -> api.cancelJob("a", "small", reply)))
+        .map(Job::cancelled)
+        .containsExactly(40L);
 
     stage.world.machines().forEach(machine -> machine.disk().setRoom(Room.AMPLE));
     stage.world.runForMs(1_000);
-    assertThat(stage.jobs("j")).map(Job::cancelled).containsExactly(40L);
+    assertThat(stage.jobs("j")).map(Job::cancelled).containsExactly(1_000L);
   }
 
   @Test
