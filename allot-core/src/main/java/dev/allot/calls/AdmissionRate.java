@@ -2,14 +2,19 @@ package dev.allot.calls;
 
 /**
  * Paces a peer's admissions, so that they take only the time that its loop has left. A loop that
- * runs its timers late is saturated. The rate then falls to little more than that at which tasks
- * finish, as any more would only lengthen the backlog, at the expense of what it waits for.
+ * runs its timers late is saturated. The rate then falls to that at which tasks finish, as any more
+ * would only lengthen the backlog, at the expense of what it waits for.
  */
 final class AdmissionRate {
   // Rates are in the units of NewTask.cost, a second.
   private static final double MOST = 250_000;
   private static final double LEAST = 2_500;
-  private static final double TIMES_FINISHED = 1.05;
+
+  /** The floor, as a multiple of the rate of results, while tasks start as soon as they are in. */
+  private static final double GAIN_WHILE_STARVED = 1.5;
+
+  /** Results come in bursts, and the floor would follow their peaks. */
+  private static final double SMOOTHING = 0.25;
 
   /** Bounds one step of the loop. */
   private static final double MAX_CREDIT = 2_000;
@@ -34,6 +39,7 @@ final class AdmissionRate {
   private int timers;
   private long admitted;
   private long finished;
+  private double finishedPerSecond;
   private int latePeriods;
   private int calmPeriods;
 
@@ -63,13 +69,17 @@ final class AdmissionRate {
     credit = Math.max(credit - cost, Math.min(-cost, -perSecond * MAX_DEBT_S));
   }
 
-  /** Takes in how late a timer ran, and how many tasks have finished since the last one. */
-  void observe(long nowMicros, long timerLateMicros, long newResults) {
+  /**
+   * Takes in how late a timer ran, and how many tasks have finished since the last one.
+   *
+   * @param starved whether some lane whose tasks are held back has none waiting to start
+   */
+  void observe(long nowMicros, long timerLateMicros, long newResults, boolean starved) {
     lateMicros += timerLateMicros;
     timers++;
     finished += newResults;
     if (nowMicros - periodBeganMicros >= PERIOD_MICROS) {
-      adjust(lateMicros > LATE_MICROS * timers, (nowMicros - periodBeganMicros) / 1e6);
+      adjust(lateMicros > LATE_MICROS * timers, starved, (nowMicros - periodBeganMicros) / 1e6);
       periodBeganMicros = nowMicros;
       lateMicros = 0;
       timers = 0;
@@ -78,14 +88,15 @@ final class AdmissionRate {
     }
   }
 
-  private void adjust(boolean late, double seconds) {
+  private void adjust(boolean late, boolean starved, double seconds) {
+    finishedPerSecond += SMOOTHING * (finished / seconds - finishedPerSecond);
     latePeriods = late ? Math.min(latePeriods, LATE_PERIODS_BORNE) + 1 : 0;
     if (!late) {
       calmPeriods += perSecond < MOST ? 1 : 0;
       perSecond = Math.min(MOST, perSecond * (1 + INCREASE_PER_CALM_PERIOD * calmPeriods));
     } else if (perSecond < MOST || latePeriods > LATE_PERIODS_BORNE) {
       calmPeriods = 0;
-      double floor = Math.max(LEAST, TIMES_FINISHED * finished / seconds);
+      double floor = Math.max(LEAST, (starved ? GAIN_WHILE_STARVED : 1) * finishedPerSecond);
       perSecond =
           Math.min(MOST, Math.max(floor, DECREASE * Math.min(perSecond, admitted / seconds)));
     }

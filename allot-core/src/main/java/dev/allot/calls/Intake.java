@@ -219,7 +219,11 @@ final class Intake {
   }
 
   private void tick(long elapsedMicros) {
-    rate.observe(loop.nowMicros(), elapsedMicros - TICK_MICROS, newResults());
+    rate.observe(
+        loop.nowMicros(),
+        elapsedMicros - TICK_MICROS,
+        newResults(),
+        backlogged.stream().anyMatch(IntakeLine::starved));
     if (sharedByVersion != tree.get().version()) {
       sharedByVersion = tree.get().version();
       IntakeLine.share(lines.values(), tree.get());

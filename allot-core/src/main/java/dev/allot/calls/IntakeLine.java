@@ -84,6 +84,12 @@ final class IntakeLine {
     return heldCost == 0 && burstLeft > 0 && uncommittedCost < QUIET_UNCOMMITTED;
   }
 
+  /** Whether most of the shards that it has calls for have none of its tasks waiting. */
+  boolean starved() {
+    return 2 * held.keySet().stream().filter(shard -> shard.tasks().waitingIn(lane) == 0).count()
+        > held.size();
+  }
+
   /** Whether a new line would be the same. */
   boolean idle() {
     return bytes == 0 && burstLeft >= QUIET_BURST;

@@ -50,6 +50,11 @@ public final class Tasks {
     return window;
   }
 
+  public long waitingIn(int lane) {
+    Holder holder = state.holders.get(lane);
+    return holder == null ? 0 : holder.waiting().waitingTasks();
+  }
+
   public long resultsInTerm() {
     return state.resultsInTerm;
   }

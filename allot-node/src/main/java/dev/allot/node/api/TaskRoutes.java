@@ -47,6 +47,7 @@ final class TaskRoutes {
   private record Jobs(List<Job> jobs) {}
 
   private final Secrets secrets;
+  private final FloodedLanes flooded = new FloodedLanes();
 
   TaskRoutes(Secrets secrets) {
     this.secrets = secrets;
@@ -80,11 +81,18 @@ final class TaskRoutes {
   }
 
   private CompletableFuture<Response> submit(Request request) {
+    flooded.check(request);
     List<TaskRequest> tasks = tasksOf(request);
     return request
         .pool()
         .<List<Submission>>call((api, reply) -> api.submit(tasks, reply))
-        .thenApply(TaskRoutes::outcomes);
+        .thenApply(
+            answers -> {
+              if (!tasks.isEmpty()) {
+                flooded.answered(tasks.getFirst().lane(), answers);
+              }
+              return outcomes(answers);
+            });
   }
 
   private CompletableFuture<Response> conflicts(Request request) {

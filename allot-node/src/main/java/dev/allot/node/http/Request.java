@@ -74,6 +74,15 @@ public final class Request {
     return value;
   }
 
+  public int bodyBytes() {
+    return body.length;
+  }
+
+  /** The text at a JSON pointer, which is cheap near the start. Null if the body has none there. */
+  public @Nullable String peek(String pointer) {
+    return StrictJson.peek(body, pointer);
+  }
+
   public <T> T json(Class<T> type) {
     return StrictJson.read(body, type);
   }

@@ -31,6 +31,7 @@ import dev.allot.node.log.Failures;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * JSON that guesses nothing: a wrong type, a repeated or unknown field is an error that names it.
@@ -69,6 +70,14 @@ public final class StrictJson {
       return MAPPER.writeValueAsBytes(value);
     } catch (JsonProcessingException e) {
       throw new UncheckedIOException(e);
+    }
+  }
+
+  static @Nullable String peek(byte[] json, String pointer) {
+    try {
+      return MAPPER.readerFor(String.class).at(pointer).readValue(json);
+    } catch (IOException _) {
+      return null;
     }
   }
 

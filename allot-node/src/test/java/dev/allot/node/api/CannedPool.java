@@ -18,6 +18,7 @@ import dev.allot.api.TaskRequest;
 import dev.allot.api.Token;
 import dev.allot.api.Usage;
 import dev.allot.api.Waits;
+import dev.allot.calls.Caller;
 import dev.allot.gateway.PeerReadings;
 import dev.allot.gateway.PoolApi;
 import dev.allot.gateway.TeamApi;
@@ -74,6 +75,8 @@ final class CannedPool implements PoolApi {
     return switch (String.valueOf(key)) {
       case "conflict" -> failed(key, Submission.Status.CONFLICT, ApiError.Code.CONFLICT);
       case "full" -> failed(key, Submission.Status.REFUSED, ApiError.Code.LANE_FULL);
+      case "overloaded" ->
+          new Submission(null, key, Submission.Status.REFUSED, Caller.Failure.OVERLOADED.toError());
       case "unknown" -> failed(key, Submission.Status.UNKNOWN, ApiError.Code.UNAVAILABLE);
       default -> new Submission("t1", key, Submission.Status.ACCEPTED, null);
     };

@@ -91,6 +91,19 @@ class HttpLimitsTest {
     assertThat(TestLoop.next(server.pool.held)).isNotNull();
   }
 
+  @Test
+  void afterAnOverloadOnlyThatLanesLongSubmissionsAreRefusedUnread() throws Exception {
+    String task = "{\"key\": \"overloaded\", \"lane\": \"a\", \"sleep_ms\": 1}";
+    String flood = "{\"tasks\": [" + (task + ",").repeat(9_999) + task + "]}";
+    do {
+      server.send("POST", "/v1/tasks", ADMIN, flood);
+    } while (submitLong(ADMIN) != 503);
+
+    String otherLane = LONG_SUBMISSION.replace("\"a\"", "\"b\"");
+    assertThat(server.send("POST", "/v1/tasks", ADMIN, otherLane).statusCode()).isEqualTo(200);
+    await(200, () -> submitLong(ADMIN));
+  }
+
   @ParameterizedTest
   @CsvSource({
     "GET http://peer:80/healthz HTTP/1.1|Host: peer, 200",
