@@ -5,9 +5,11 @@ import io.netty.channel.Channel;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.SequencedSet;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -80,6 +82,9 @@ final class Accounts {
   /** What one token holds. */
   @SuppressWarnings("EnumOrdinal") // Only as an index.
   final class Account {
+    /** Routes whose replies were dropped, and so are not worth calling until there is room. */
+    final Set<String> routesShed = new HashSet<>();
+
     private final String tokenHash;
     private final long[] heldBytes = new long[Use.values().length];
     private final SequencedSet<Channel> connections = new LinkedHashSet<>();

@@ -43,6 +43,7 @@ final class Exchange {
   private static final int BYTES_PER_ITEM = 300;
   private static final int MAX_ITEMS_COUNTED = 100_000;
 
+  private static final String UNREAD = "replies that it has not read";
   private static final Set<HttpMethod> METHODS_WITH_BODIES =
       Set.of(HttpMethod.POST, HttpMethod.PUT);
 
@@ -129,7 +130,7 @@ final class Exchange {
     } else if (bytes > 0 && !tab.hasRoom(use)) {
       refuse(overloaded("requests in progress; nothing was stored"));
     } else if (use == Use.LONG_BODIES && !tab.hasRoom(Use.LONG_REPLIES)) {
-      refuse(overloaded("replies that it has not read; nothing was stored"));
+      refuse(overloaded(UNREAD + "; nothing was stored"));
     } else {
       tab.add(use, bytes);
       body.writeBytes(
@@ -204,6 +205,11 @@ final class Exchange {
   }
 
   private void call(Router.Match match, PoolCalls pool) {
+    if ((abandoned && head.method().equals(HttpMethod.GET))
+        || (mustShed() && tab.account().routesShed.contains(routed.label()))) {
+      thread.execute(() -> answer(overloaded(UNREAD)));
+      return;
+    }
     Request request = new Request(pool, match.parameters(), body.toByteArray());
     Executor parser = body.size() > LONG_BYTES ? server.longWork() : Runnable::run;
     body = new ByteArrayOutputStream();
@@ -240,7 +246,8 @@ final class Exchange {
   }
 
   private FullHttpResponse shed() {
-    return encode(overloaded("replies that it has not read"));
+    tab.account().routesShed.add(routed.label());
+    return encode(overloaded(UNREAD));
   }
 
   private Response explain(Throwable failure) {
