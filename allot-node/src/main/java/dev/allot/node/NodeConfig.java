@@ -6,6 +6,7 @@ import com.google.common.net.InetAddresses;
 import dev.allot.env.Address;
 import dev.allot.env.PeerConfig;
 import dev.allot.node.exec.ExecConfig;
+import dev.allot.node.exec.TaskLimits;
 import dev.allot.node.exec.TaskUsers;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -41,6 +42,7 @@ public record NodeConfig(
     List<Path> hide,
     boolean isolate,
     TaskUsers taskUsers,
+    TaskLimits taskLimits,
     @Nullable Path recordRuns) {
 
   void checkAddresses() throws MisconfiguredException {
@@ -63,7 +65,7 @@ public record NodeConfig(
 
   ExecConfig execConfig() {
     List<Path> hidden = Stream.concat(Stream.of(key, data), hide.stream()).toList();
-    return new ExecConfig(data.resolve("tasks"), hidden, slots, isolate, taskUsers);
+    return new ExecConfig(data.resolve("tasks"), hidden, slots, isolate, taskUsers, taskLimits);
   }
 
   Address advertised() {

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.allot.env.Address;
+import dev.allot.node.exec.TaskLimits;
 import dev.allot.node.exec.TaskUsers;
 import dev.allot.node.log.Log;
 import java.io.IOException;
@@ -69,6 +70,7 @@ class NodeTest {
         List.of(),
         false,
         TaskUsers.DEFAULT,
+        TaskLimits.DEFAULT,
         null);
   }
 

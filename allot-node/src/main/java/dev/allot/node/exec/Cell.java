@@ -1,164 +1,125 @@
 package dev.allot.node.exec;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import java.io.BufferedReader;
+import dev.allot.node.exec.linux.CallList;
+import dev.allot.node.exec.linux.Host;
+import dev.allot.node.exec.linux.Linux;
+import dev.allot.node.exec.linux.Proxy;
+import dev.allot.node.exec.linux.Syscall;
 import java.io.IOException;
-import java.io.InputStreamReader;
-import java.nio.ByteBuffer;
-import java.util.List;
-import java.util.Optional;
-import java.util.UUID;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
-import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.stream.Stream;
 
 /**
- * A first process that runs one task at a time, apart from everything else on the host, and that no
- * process of a task outlives. {@code cell.sh} describes the protocol.
+ * A place that runs one task at a time, apart from everything else on the host. Its first process
+ * is a {@link Proxy}, which keeps its privileges, forks each task and inherits its orphans.
  */
 final class Cell {
-  private static final int SET_UP_LIMIT_SECONDS = 30;
-  private static final int BRIEF_LIMIT_MS = 250;
+  /** What the first process keeps open. The groups of cgroup v1 follow. */
+  static final int RULES_DESCRIPTOR = CallList.CONNECTION + 1;
 
-  private final Process process;
-  private final ProcessHandle init;
+  static final int UNIFIED_DESCRIPTOR = RULES_DESCRIPTOR + 1;
+
+  private final Zygote zygote;
+  private final Proxy first;
+  private final FilePlan plan;
   private final CellFiles files;
-  private final MountPlan plan;
-  private final Isolation isolation;
-  private final List<String> lowerCommand;
-  private final TaskLengths lengths;
-  private boolean frozen;
+  private final CellGroups groups;
+  private final Confinement confinement;
+  private final CellProcesses processes;
 
-  /** Waits until the cell is ready, and throws with the system's own words if it fails. */
+  /** Forks the first process, and throws with the system's own words if that fails. */
   Cell(
-      Process process,
-      CellFiles files,
-      MountPlan plan,
+      Zygote zygote,
       Isolation isolation,
-      List<String> lowerCommand)
+      FilePlan plan,
+      CellFiles files,
+      Cgroups cgroups,
+      Confinement confinement)
       throws IOException {
-    this.process = process;
-    this.files = files;
+    this.zygote = zygote;
     this.plan = plan;
-    this.isolation = isolation;
-    this.lowerCommand = lowerCommand;
-    CompletableFuture<Boolean> ready = new CompletableFuture<>();
-    var _ =
-        ready
-            .orTimeout(SET_UP_LIMIT_SECONDS, TimeUnit.SECONDS)
-            .exceptionally(_ -> process.toHandle().destroyForcibly());
-    // The cell prints nothing more before its first task, so this reader takes only the one line.
-    String pid =
-        new BufferedReader(new InputStreamReader(process.getInputStream(), UTF_8)).readLine();
-    ready.complete(true);
-    if (pid == null) {
-      String reason = new String(process.getErrorStream().readAllBytes(), UTF_8).strip();
-      process.onExit().join();
+    this.files = files;
+    this.confinement = confinement;
+    groups = new CellGroups(cgroups);
+    first = zygote.fork(isolation == Isolation.NAMESPACES ? Namespaces.CLONE_FLAGS : 0);
+    ProcessHandle handle = ProcessHandle.of(first.pid()).orElse(null);
+    if (handle == null
+        || !Files.exists(Path.of("/proc/%d/task/%<d/children".formatted(first.pid())))) {
+      first.close();
       throw new IOException(
-          reason.isEmpty() ? "a cell was killed or stuck while starting" : reason);
+          "/proc does not list a process's children, or is another PID namespace's");
     }
-    init =
-        ProcessHandle.of(Long.parseLong(pid))
-            .filter(
-                found ->
-                    isolation == Isolation.NAMESPACES
-                        ? found.parent().equals(Optional.of(process.toHandle()))
-                        : found.pid() == process.pid())
-            .orElseThrow(() -> abandon(process));
-    lengths = new TaskLengths(() -> ProcessTree.endedChildrenTime(init));
+    processes = new CellProcesses(handle, groups);
   }
 
-  private static IOException abandon(Process process) {
-    process.destroyForcibly();
-    return new IOException("a new cell was killed, or /proc is not of the peer's PID namespace");
+  /** If it throws, the cell must still be destroyed. */
+  void setUp() throws IOException {
+    // Never with its parents, which a stopping peer may have removed.
+    Folders.create(Files.createDirectory(files.onHost()), CellFiles.MODE);
+    CallList list = new CallList();
+    list.call(Syscall.SETSID).require("setsid");
+    list.call(Syscall.PRCTL, Linux.PR_SET_NAME, list.text("allot-cell"));
+    list.call(Syscall.PRCTL, Linux.PR_SET_CHILD_SUBREAPER, 1).require("subreaper");
+    list.call(Syscall.PRCTL, Linux.PR_SET_NO_NEW_PRIVS, 1).require("no_new_privs");
+    list.call(Syscall.RT_SIGACTION, Linux.SIGCHLD, list.words(0, 0, 0, 0), 0, Linux.SIGSET_BYTES)
+        .require("sigaction");
+    // When the machine runs out of memory, tasks die before the peer.
+    var _ = list.write(Path.of("/proc/self/oom_score_adj"), "500");
+    groups.create(list);
+    confinement.setUp(list);
+    list.end();
+    var _ = first.run(list);
   }
 
-  boolean canServe(MountPlan currentPlan) {
-    return process.isAlive() && plan.equals(currentPlan);
+  boolean canServe(FilePlan currentPlan) {
+    return plan.equals(currentPlan) && confinement.holds() && !first.hasEnded();
   }
 
   CellFiles files() {
     return files;
   }
 
-  /** Runs the task that {@link CellFiles#prepare} wrote, until its main process ends. */
-  CellOutput.End run(Consumer<ByteBuffer> onOutput, Executor background) throws IOException {
-    boolean presumedBrief = lengths.areBrief() && !lowerCommand.isEmpty();
-    CompletableFuture<Void> ended = new CompletableFuture<>();
-    if (presumedBrief) {
-      var _ =
-          ended
-              .orTimeout(BRIEF_LIMIT_MS, TimeUnit.MILLISECONDS)
-              .exceptionally(
-                  _ -> {
-                    background.execute(this::lowerLate);
-                    return null;
-                  });
+  CellGroups groups() {
+    return groups;
+  }
+
+  CellProcesses processes() {
+    return processes;
+  }
+
+  Proxy first() {
+    return first;
+  }
+
+  Spawn prepare(Command command, TaskUser user, CpuPriority priority)
+      throws IOException, CannotRun {
+    confinement.prepare(first, user);
+    return new Spawn(
+        command,
+        groups.hasUnified(),
+        list -> {
+          groups.join(list);
+          confinement.enter(list);
+          user.become(list);
+          priority.lower(list);
+        });
+  }
+
+  /** Returns when no process of the cell can run. */
+  void destroy() throws IOException {
+    ProcessHandle handle = processes.first();
+    if (handle.isAlive()) {
+      // The kernel kills a group all at once, and a PID namespace with its first process.
+      Host.signalGroup(handle.pid(), Linux.SIGKILL);
     }
-    try {
-      return runUnder(presumedBrief ? List.of() : lowerCommand, onOutput);
-    } finally {
-      ended.complete(null);
-      lengths.taskEnded();
-    }
-  }
-
-  private void lowerLate() {
-    lengths.taskRanLong();
-    try {
-      ProcessTree.lowerDescendants(init, plan.user());
-    } catch (IOException e) {
-      files.log().sayRarely("priority", "a task keeps the peer's priority: " + e);
-    }
-  }
-
-  private CellOutput.End runUnder(List<String> prefix, Consumer<ByteBuffer> onOutput)
-      throws IOException {
-    String mark = UUID.randomUUID().toString();
-    process.getOutputStream().write((mark + " " + String.join(" ", prefix) + "\n").getBytes(UTF_8));
-    process.getOutputStream().flush();
-    return CellOutput.copy(process.getInputStream(), mark, onOutput);
-  }
-
-  void freeze() throws IOException {
-    frozen = true;
-    ProcessTree.stop(init);
-  }
-
-  void thaw() throws IOException {
-    frozen = false;
-    ProcessTree.resume(init);
-  }
-
-  void kill() throws IOException {
-    switch (isolation) {
-      // The kernel kills a PID namespace with its first process.
-      case NAMESPACES -> init.destroyForcibly();
-      // The first process must live to kill the others, which it does when its input ends.
-      case LANDLOCK -> {
-        if (frozen) {
-          ProcessTree.resumeAlone(init);
-        }
-        process.getOutputStream().close();
-      }
-      case NONE -> {
-        init.descendants().forEach(ProcessHandle::destroyForcibly);
-        init.destroyForcibly();
-        process.getOutputStream().close();
-      }
-    }
-  }
-
-  /** Returns when no process of the cell is left. */
-  void destroy() {
-    try {
-      kill();
-    } catch (IOException _) {
-      // Its pipe was closed already.
-    }
-    process.onExit().join();
-    files.remove();
+    first.close();
+    Janitor.killAll(
+        () ->
+            handle.isAlive()
+                ? Stream.concat(Stream.of(handle.pid()), zygote.strays().stream()).toList()
+                : zygote.strays(),
+        groups::remove);
+    Folders.wipe(files.onHost());
   }
 }

@@ -1,65 +1,106 @@
 package dev.allot.node.exec;
 
-import dev.allot.env.Runner;
-import dev.allot.node.log.Log;
+import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
+
+import dev.allot.node.exec.linux.Account;
 import java.io.IOException;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
-import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/**
- * A cell's folder and cgroup. The peer touches the folder only while no task is in the cell.
- *
- * @param inside where tasks see the folder
- */
-record CellFiles(
-    Path onHost, Path inside, TaskUser account, @Nullable MemoryGroup memory, Log log) {
+/** A cell's folder. The peer changes it only while no task is in the cell. */
+final class CellFiles {
   static final String MODE = "rwx--x--x";
   private static final String SCRATCH = "scratch";
-  private static final String STDIN = "stdin";
-  private static final String SCRIPT = "task.sh";
-  private static final String PLAN = "plan";
+  private static final String SCRIPT = "script";
 
-  /** Stores the plan in the form that the cell's first process reads. */
-  Path writePlan(String text) throws IOException {
-    return Folders.replace(onHost.resolve(PLAN), text, "r--------");
+  private final Path onHost;
+  private final Path inside;
+
+  /** The scratch folder's attributes when it was made, while there is one. */
+  private @Nullable Map<String, Object> fresh;
+
+  private boolean hasScript;
+
+  /**
+   * @param inside where tasks see the folder
+   */
+  CellFiles(Path onHost, Path inside) {
+    this.onHost = onHost;
+    this.inside = inside;
   }
 
-  void prepare(Runner.Launch launch) throws IOException {
-    Path scratch = Folders.create(onHost.resolve(SCRATCH), "rwx------");
-    Files.setAttribute(scratch, "unix:uid", account.uid());
-    String stdin = launch.request().stdin();
-    if (stdin != null) {
-      Folders.replace(onHost.resolve(STDIN), stdin, "r--r--r--");
+  Path onHost() {
+    return onHost;
+  }
+
+  Path inside() {
+    return inside;
+  }
+
+  Path scratchInside() {
+    return inside.resolve(SCRATCH);
+  }
+
+  Path scriptInside() {
+    return inside.resolve(SCRIPT);
+  }
+
+  void prepare(Account account, @Nullable String script) throws IOException {
+    if (fresh == null) {
+      give(Folders.create(onHost.resolve(SCRATCH), "rwx------"), account);
+      fresh = scratchAttributes();
     }
-    Path input = stdin == null ? Path.of("/dev/null") : inside.resolve(STDIN);
-    String script = TaskScript.of(launch, account.name(), inside.resolve(SCRATCH), input);
-    Folders.replace(onHost.resolve(SCRIPT), script, "r--r--r--");
+    if (script != null) {
+      wipe(SCRIPT);
+      hasScript = true;
+      give(Folders.replace(onHost.resolve(SCRIPT), Script.of(script).text(), "r-x------"), account);
+    }
   }
 
-  /** Undoes {@link #prepare}, and whatever a task under the peer's own account put in its place. */
+  private static void give(Path path, Account account) throws IOException {
+    if (TaskUser.PEER_IS_ROOT) {
+      Files.setAttribute(path, "unix:uid", account.uid());
+      Files.setAttribute(path, "unix:gid", account.gid());
+    }
+  }
+
+  /** A scratch folder that the task left alone serves the next. */
   void clear() throws IOException {
-    Files.setPosixFilePermissions(onHost, PosixFilePermissions.fromString(MODE));
-    for (String name : List.of(SCRATCH, STDIN, SCRIPT, PLAN)) {
-      Folders.wipe(onHost.resolve(name));
+    if (hasScript) {
+      wipe(SCRIPT);
+      hasScript = false;
+    }
+    if (!scratchIsFresh()) {
+      wipe(SCRATCH);
+      fresh = null;
     }
   }
 
-  void remove() {
+  private boolean scratchIsFresh() {
     try {
-      if (memory != null) {
-        Files.deleteIfExists(memory.folder());
+      if (!scratchAttributes().equals(fresh)) {
+        return false;
       }
-      // Cleared first, since wiping a folder that holds anything takes a process.
-      clear();
-      Folders.wipe(onHost);
-    } catch (NoSuchFileException _) {
-      // The peer is stopping, and its janitor came first.
-    } catch (IOException e) {
-      log.sayRarely("cell", "part of a task's cell stays until the peer stops: " + e);
+      // A change within one tick of the clock leaves its time as it was.
+      try (DirectoryStream<Path> entries = Files.newDirectoryStream(onHost.resolve(SCRATCH))) {
+        return !entries.iterator().hasNext();
+      }
+    } catch (IOException _) {
+      return false;
     }
+  }
+
+  private Map<String, Object> scratchAttributes() throws IOException {
+    return Files.readAttributes(onHost.resolve(SCRATCH), "unix:ino,mode,ctime", NOFOLLOW_LINKS);
+  }
+
+  /** A task under the peer's own account can change the folder itself too. */
+  private void wipe(String name) throws IOException {
+    Files.setPosixFilePermissions(onHost, PosixFilePermissions.fromString(MODE));
+    Folders.wipe(onHost.resolve(name));
   }
 }

@@ -6,70 +6,52 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Iterator;
 import java.util.concurrent.Executor;
-import java.util.concurrent.RejectedExecutionException;
-import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps cells between tasks, since making one costs several times as much as a short task. A cell
  * serves only the lane that first used it, so nothing that a task does to it reaches another team.
- * One unused cell stands by for the next new lane.
+ * A few unused cells stand by for the next new lanes.
  */
 final class CellPool implements AutoCloseable {
   private static final int IDLE_CELLS_BEYOND_SLOTS = 128;
+  private static final int MOST_SPARES = 4;
   private static final Duration IDLE_LIFE = Duration.ofMinutes(5);
   private static final int MOST_TRIES = 3;
 
-  /** Whom a cell serves. The slots fix its memory limit. */
-  record Tenant(String lane, int slots) {}
+  /** Whom a cell serves. A lane's name can pass to another team, but its id cannot. */
+  record Tenant(int laneId, String lane, TaskUser user) {}
 
   private record Idle(Cell cell, Tenant tenant, long sinceNanos) {}
 
   private final Sandbox sandbox;
   private final Executor background;
   private final int mostIdle;
+  private final int mostSpares;
 
   /** The most recently used comes first. */
   private final Deque<Idle> idle = new ArrayDeque<>();
 
-  private final AtomicBoolean everUsed = new AtomicBoolean();
-
-  private @Nullable Cell spare;
-  private boolean makingSpare;
+  private final Deque<Cell> spares = new ArrayDeque<>();
+  private boolean makingSpares;
+  private boolean closed;
 
   CellPool(Sandbox sandbox, int slots, Executor background) {
     this.sandbox = sandbox;
     this.background = background;
     mostIdle = slots + IDLE_CELLS_BEYOND_SLOTS;
-  }
-
-  long memoryBytes(Tenant tenant) {
-    return sandbox.memoryBytes(tenant.slots());
+    mostSpares = Math.min(slots, MOST_SPARES);
   }
 
   Cell take(Tenant tenant) throws IOException {
-    if (!everUsed.getAndSet(true)) {
-      background.execute(sandbox::joinCells);
-    }
-    MountPlan plan = sandbox.currentPlan(tenant.lane());
-    for (Cell used = takeIdle(tenant); used != null; used = takeIdle(tenant)) {
-      if (used.canServe(plan)) {
-        return used;
+    FilePlan plan = sandbox.currentPlan();
+    for (Cell ready = takeReady(tenant); ready != null; ready = takeReady(tenant)) {
+      if (ready.canServe(plan)) {
+        return ready;
       }
-      background.execute(used::destroy);
+      discard(ready);
     }
-    Cell cell = unusedCell(tenant.lane(), plan);
-    try {
-      MemoryGroup memory = cell.files().memory();
-      if (memory != null) {
-        memory.limit(memoryBytes(tenant));
-      }
-    } catch (IOException e) {
-      cell.destroy();
-      throw e;
-    }
-    background.execute(() -> makeSpare(tenant.lane()));
-    return cell;
+    return create(plan, MOST_TRIES);
   }
 
   synchronized void giveBack(Cell cell, Tenant tenant) {
@@ -77,15 +59,20 @@ final class CellPool implements AutoCloseable {
     expire();
   }
 
+  /** Destroys it in the background. */
+  void discard(Cell cell) {
+    background.execute(() -> sandbox.destroy(cell));
+  }
+
   synchronized void expire() {
     long now = System.nanoTime();
-    while (idle.size() > mostIdle
+    while (idle.size() > (closed ? 0 : mostIdle)
         || (!idle.isEmpty() && now - idle.getLast().sinceNanos() > IDLE_LIFE.toNanos())) {
-      background.execute(idle.removeLast().cell()::destroy);
+      discard(idle.removeLast().cell());
     }
   }
 
-  private synchronized @Nullable Cell takeIdle(Tenant tenant) {
+  private synchronized @Nullable Cell takeReady(Tenant tenant) {
     for (Iterator<Idle> candidates = idle.iterator(); candidates.hasNext(); ) {
       Idle candidate = candidates.next();
       if (candidate.tenant().equals(tenant)) {
@@ -93,67 +80,57 @@ final class CellPool implements AutoCloseable {
         return candidate.cell();
       }
     }
-    return null;
-  }
-
-  private Cell unusedCell(String lane, MountPlan plan) throws IOException {
-    Cell standing;
-    synchronized (this) {
-      standing = spare;
-      spare = null;
+    if (!makingSpares) {
+      makingSpares = true;
+      background.execute(this::makeSpares);
     }
-    if (standing != null) {
-      if (standing.canServe(plan)) {
-        return standing;
-      }
-      background.execute(standing::destroy);
-    }
-    return create(lane, plan, MOST_TRIES);
+    return spares.poll();
   }
 
   /** Tries again if the plan has changed meanwhile, as when a neighbour's data was deleted. */
-  private Cell create(String lane, MountPlan plan, int triesLeft) throws IOException {
+  private Cell create(FilePlan plan, int triesLeft) throws IOException {
     try {
       return sandbox.createCell(plan);
     } catch (IOException e) {
-      MountPlan now = sandbox.currentPlan(lane);
+      FilePlan now = sandbox.currentPlan();
       if (triesLeft == 1 || now.equals(plan)) {
         throw e;
       }
-      return create(lane, now, triesLeft - 1);
+      return create(now, triesLeft - 1);
     }
   }
 
-  void makeSpare(String lane) {
-    synchronized (this) {
-      if (spare != null || makingSpare) {
-        return;
-      }
-      makingSpare = true;
-    }
-    Cell made = null;
+  private void makeSpares() {
     try {
-      made = sandbox.createCell(sandbox.currentPlan(lane));
-    } catch (IOException | RejectedExecutionException _) {
+      while (lacksSpares()) {
+        addSpare(sandbox.createCell(sandbox.currentPlan()));
+      }
+    } catch (IOException _) {
       // The next task makes its own cell, and reports the fault if it lasts.
     } finally {
       synchronized (this) {
-        spare = made;
-        makingSpare = false;
+        makingSpares = false;
       }
+    }
+  }
+
+  private synchronized boolean lacksSpares() {
+    return !closed && spares.size() < mostSpares;
+  }
+
+  private synchronized void addSpare(Cell cell) {
+    if (closed) {
+      discard(cell);
+    } else {
+      spares.add(cell);
     }
   }
 
   @Override
-  public void close() throws IOException {
-    synchronized (this) {
-      for (Idle unused : idle) {
-        unused.cell().kill();
-      }
-      if (spare != null) {
-        spare.kill();
-      }
-    }
-    sandbox.close();
+  public synchronized void close() {
+    closed = true;
+    expire();
+    spares.forEach(this::discard);
+    spares.clear();
   }
 }

@@ -34,6 +34,14 @@ record Cgroup(Path folder, boolean unified) {
     return new Cgroup(Files.createDirectories(folder.resolve(name)), unified);
   }
 
+  void setFrozen(boolean frozen) throws IOException {
+    if (unified) {
+      write("cgroup.freeze", frozen ? "1" : "0");
+    } else {
+      write("freezer.state", frozen ? "FROZEN" : "THAWED");
+    }
+  }
+
   boolean has(String file) {
     return Files.exists(folder.resolve(file));
   }

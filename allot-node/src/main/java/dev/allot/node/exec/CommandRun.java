@@ -1,169 +1,184 @@
 package dev.allot.node.exec;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import dev.allot.env.Runner;
-import dev.allot.node.log.Log;
 import java.io.IOException;
-import java.nio.ByteBuffer;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
+import java.io.InterruptedIOException;
 import org.jspecify.annotations.Nullable;
 
-/**
- * One attempt at a command. The loop only notes what it wants; other threads bring the processes to
- * that state, so the last wish stands whichever thread comes first.
- */
+/** One attempt at a command: it finds a cell, runs there, and says truly how that ended. */
 final class CommandRun implements Runner.Run {
-
   private final Runner.Launch launch;
-  private final Executor background;
-  private final Log log;
-  private final OutputLog kept;
+  private final RunOutput output;
+  private final Wishes wishes = new Wishes();
+  private volatile long memoryBytes;
+  private long peakMemoryBytes;
+  private @Nullable Supervision supervision;
+  private boolean refusedByCell;
 
-  private volatile boolean killWanted;
-  private volatile boolean freezeWanted;
-
-  /** The cell, while this run may signal it. */
-  private @Nullable Cell cell;
-
-  private boolean frozen;
-  private boolean launched;
-  private boolean signalled;
-
-  CommandRun(Runner.Launch launch, OutputLog kept, Executor background, Log log) {
-    this.kept = kept;
+  CommandRun(Runner.Launch launch, RunOutput output) {
     this.launch = launch;
-    this.log = log;
-    this.background = background;
+    this.output = output;
   }
 
   @Override
   public void kill() {
-    killWanted = true;
-    background.execute(kept::release);
-    background.execute(this::applyWishes);
+    wishes.kill();
   }
 
   @Override
   public void terminate() {
-    kill();
-  }
-
-  @Override
-  public long memoryMb() {
-    return launch.memoryMb();
+    wishes.setTerminate(true);
   }
 
   @Override
   public void freeze() {
-    freezeWanted = true;
-    background.execute(this::applyWishes);
+    wishes.setFreeze(true);
   }
 
   @Override
   public void thaw() {
-    freezeWanted = false;
-    background.execute(this::applyWishes);
+    wishes.setFreeze(false);
   }
 
-  /** Blocks until no process of the run is left. Throws if the peer, not the task, is at fault. */
-  Runner.Exit execute(CellPool cells) throws IOException {
-    CellPool.Tenant tenant =
-        new CellPool.Tenant(launch.request().lane(), launch.request().slotsOrDefault());
-    Cell taken = cells.take(tenant);
-    boolean reusable = false;
-    try {
-      taken.files().prepare(launch);
-      launched = true;
-      CellOutput.End end = runIn(taken);
-      MemoryGroup memory = taken.files().memory();
-      if (memory != null && memory.ranOutOfMemory()) {
-        note(
-            "a process was killed for lack of memory; the task's limit is %d MiB"
-                .formatted(cells.memoryBytes(tenant) >> 20));
-      } else {
-        reusable = end.cellEmpty() && clear(taken);
-      }
-      return exit(end.code());
-    } finally {
-      if (reusable) {
-        cells.giveBack(taken, tenant);
-      } else {
-        taken.destroy();
-      }
-    }
+  @Override
+  public long memoryMb() {
+    return megabytes(memoryBytes);
   }
 
   /** False if the command surely never began. */
-  boolean launched() {
-    return launched;
+  boolean mayHaveRun() {
+    return supervision != null && supervision.started() && !refusedByCell;
   }
 
-  private CellOutput.End runIn(Cell taken) throws IOException {
-    synchronized (this) {
-      cell = taken;
-      applyWishes();
-    }
-    CellOutput.End end;
+  /** Blocks until no process of the run is left. Throws if the peer, not the task, is at fault. */
+  Runner.Exit execute(Launcher launcher) throws IOException {
     try {
-      end = taken.run(this::keep, background);
-    } catch (IOException e) {
-      if (!killWanted) {
-        throw e;
+      if (!wishes.awaitStart()) {
+        return Runner.Exit.of(Spawn.KILLED, "");
       }
-      end = new CellOutput.End(CellOutput.KILLED, false);
+      var tenant =
+          new CellPool.Tenant(
+              launch.laneId(), launch.request().lane(), launcher.users().of(launch));
+      return executeFor(tenant, launcher);
+    } catch (CannotRun e) {
+      return new Runner.Exit(e.code(), "", "", e.getMessage(), 0, 0, null, true);
+    } catch (InterruptedException _) {
+      throw new InterruptedIOException();
     } finally {
-      synchronized (this) {
-        cell = null;
+      memoryBytes = 0;
+    }
+  }
+
+  private Runner.Exit executeFor(CellPool.Tenant tenant, Launcher launcher)
+      throws IOException, CannotRun {
+    Cell cell = launcher.cells().take(tenant);
+    ScratchWatch.User scratch = new Scratch(cell);
+    boolean reusable = false;
+    try {
+      launcher.scratch().add(scratch);
+      long processLimit = launcher.sandbox().processLimit(scratch.slots());
+      Command command = new Command(launch, tenant.user(), cell.files());
+      cell.groups().limit(launch.memoryMb() << 20, processLimit);
+      cell.files().prepare(tenant.user().account(), launch.request().script());
+      Spawn spawn = cell.prepare(command, tenant.user(), launcher.sandbox().priority());
+      supervision = new Supervision(cell, spawn, wishes, processLimit, this::noteMemory);
+      supervision.run(launch.request().stdinBytes(), output);
+      if (spawn.peerFault() != null) {
+        refusedByCell = true;
+        throw new IOException(spawn.peerFault());
+      }
+      boolean diskFull = spawn.code() != 0 && launcher.scratch().isFull();
+      String breach = breach(cell.groups(), processLimit);
+      reusable = spawn.cellEmpty() && breach == null && clear(cell);
+      return exit(spawn, breach, diskFull);
+    } finally {
+      launcher.scratch().remove(scratch);
+      if (reusable) {
+        launcher.cells().giveBack(cell, tenant);
+      } else {
+        launcher.sandbox().destroy(cell);
       }
     }
-    return signalled ? new CellOutput.End(end.code(), false) : end;
+  }
+
+  private void noteMemory(long bytes) {
+    memoryBytes = bytes;
+    peakMemoryBytes = Math.max(peakMemoryBytes, bytes);
+  }
+
+  /** The limit that the run went over, whatever its main process made of that. */
+  private @Nullable String breach(CellGroups groups, long processLimit) throws IOException {
+    if (groups.ranOutOfMemory()) {
+      return "killed for lack of memory; its limit is " + launch.memoryMb() + " MiB";
+    }
+    return groups.ranOutOfProcesses() ? overProcesses(processLimit) : wishes.breach();
+  }
+
+  static String overProcesses(long limit) {
+    return "over its limit of " + limit + " processes and threads";
   }
 
   /** A task can make this fail, which must not count against the peer. */
   private static boolean clear(Cell emptied) {
     try {
       emptied.files().clear();
-      return true;
+      return !emptied.groups().holdsSharedMemory();
     } catch (IOException _) {
       return false;
     }
   }
 
-  private synchronized void applyWishes() {
-    if (cell == null || (!killWanted && frozen == freezeWanted)) {
-      return;
+  private Runner.Exit exit(Spawn spawn, @Nullable String breach, boolean diskFull) {
+    CannotRun refusal = spawn.refusal();
+    int code = spawn.code();
+    String reason = null;
+    String peerFault = null;
+    if (breach != null) {
+      code = Spawn.KILLED;
+      reason = breach;
+    } else if (refusal != null) {
+      code = refusal.code();
+      reason = refusal.getMessage();
+    } else if (!wishes.killWanted() && !spawn.mainEnded()) {
+      reason = "its cell's first process was killed";
+    } else if (!wishes.killWanted() && diskFull) {
+      peerFault = "this peer's disk was full, and the command ended with exit code " + code;
     }
-    signalled = true;
-    try {
-      if (killWanted) {
-        cell.kill();
-      } else if (frozen) {
-        frozen = false;
-        cell.thaw();
-      } else {
-        frozen = true;
-        cell.freeze();
-      }
-    } catch (IOException e) {
-      log.sayRarely("signal", "could not signal task " + launch.taskId() + ": " + e);
-    }
+    return new Runner.Exit(
+        code,
+        output.stdout().tail(),
+        output.stderr().tail(),
+        reason,
+        spawn.cpuMs(),
+        megabytes(Math.max(peakMemoryBytes, spawn.largestProcessBytes())),
+        peerFault,
+        true);
   }
 
-  private void note(String message) {
-    keep(UTF_8.encode("allot: " + message + "\n"));
+  private static long megabytes(long bytes) {
+    return Math.ceilDiv(bytes, 1 << 20);
   }
 
-  private void keep(ByteBuffer output) {
-    if (!kept.append(output)) {
-      var room = new CompletableFuture<@Nullable Void>();
-      kept.whenRoom(() -> room.complete(null));
-      room.join();
+  private final class Scratch implements ScratchWatch.User {
+    private final Cell cell;
+
+    Scratch(Cell cell) {
+      this.cell = cell;
     }
-  }
 
-  private Runner.Exit exit(int code) {
-    return Runner.Exit.of(code, kept.tail());
+    @Override
+    public int slots() {
+      return launch.request().slotsOrDefault();
+    }
+
+    @Override
+    public long scratchBytes() {
+      return DiskUse.of(cell.files(), cell.processes().list());
+    }
+
+    @Override
+    public void exceeded(String reason) {
+      wishes.fail(reason);
+    }
   }
 }

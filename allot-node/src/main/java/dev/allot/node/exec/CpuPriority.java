@@ -1,10 +1,12 @@
 package dev.allot.node.exec;
 
+import dev.allot.node.exec.linux.CallList;
+import dev.allot.node.exec.linux.Linux;
+import dev.allot.node.exec.linux.Syscall;
 import dev.allot.node.log.Log;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -17,11 +19,8 @@ import org.jspecify.annotations.Nullable;
  * any, Linux may make each session an autogroup, and every cell is a session.
  */
 final class CpuPriority {
-  /** Runs the words after it with no right to raise their priority. */
-  static final List<String> CEILING = List.of("prlimit", "--nice=0", "--rtprio=0");
-
-  /** The step reaches the lowest level from any other. */
-  private static final List<String> LOWEST = List.of("nice", "-n", "39");
+  private static final int LOWEST = 19;
+  private static final int PRIO_PROCESS = 0;
 
   /** One for all of the host's peers, so that each comes before its neighbours' tasks too. */
   private static final String SHARED_GROUP = "allot";
@@ -86,25 +85,32 @@ final class CpuPriority {
     return shared;
   }
 
-  /** Runs the words after it at a task's priority. Across autogroups, nice only lengthens waits. */
-  List<String> lowerCommand() {
-    return niceWorks ? LOWEST : List.of();
+  /** Across autogroups, nice only lengthens waits. */
+  boolean niceWorks() {
+    return niceWorks;
   }
 
-  /** Puts the calling thread, and so the cells that it spawns, in the group. */
-  void admitSpawner() {
-    join("tasks");
+  /** Puts the zygote, and so every cell, in the group, with no right to raise its priority. */
+  void admitZygote(CallList list) {
+    for (int resource : new int[] {Linux.RLIMIT_NICE, Linux.RLIMIT_RTPRIO}) {
+      list.call(Syscall.PRLIMIT64, 0, resource, list.words(0, 0)).require("prlimit");
+    }
+    if (toJoin != null) {
+      var _ = list.write(toJoin.folder().resolve("tasks"), "0");
+    }
+  }
+
+  void lower(CallList list) {
+    if (niceWorks) {
+      list.call(Syscall.SETPRIORITY, PRIO_PROCESS, 0, LOWEST).require("setpriority");
+    }
   }
 
   /** Puts all of the peer in the group. That can take tens of milliseconds. */
   void admitPeer() {
-    join("cgroup.procs");
-  }
-
-  private void join(String memberList) {
     try {
       if (toJoin != null) {
-        toJoin.write(memberList, "0");
+        toJoin.write("cgroup.procs", "0");
       }
     } catch (IOException e) {
       log.sayRarely("cpu group", "the peer cannot join its tasks' CPU cgroup: " + e);

@@ -8,11 +8,16 @@ import java.util.List;
  *
  * @param folder holds tasks' output and scratch files; the runner creates it
  * @param hidden files and folders that no task may read: the pool key, tokens, the peer's data
- * @param slots the peer's slots, which divide the machine's memory among tasks
+ * @param slots the peer's slots, which divide the host's processes among tasks
  * @param isolate false if the operator opted out of isolation
  */
 public record ExecConfig(
-    Path folder, List<Path> hidden, int slots, boolean isolate, TaskUsers taskUsers) {
+    Path folder,
+    List<Path> hidden,
+    int slots,
+    boolean isolate,
+    TaskUsers taskUsers,
+    TaskLimits limits) {
 
   public ExecConfig {
     folder = folder.toAbsolutePath();

@@ -3,17 +3,28 @@ package dev.allot.node.exec;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.DirectoryIteratorException;
 import java.nio.file.DirectoryNotEmptyException;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.SecureDirectoryStream;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.BasicFileAttributeView;
+import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
+import java.util.Set;
+import java.util.UUID;
 import java.util.stream.Stream;
 
 /** Files and folders whose modes must not depend on the peer's umask. */
 final class Folders {
+  private static final Set<PosixFilePermission> OPEN_TO_OWNER =
+      PosixFilePermissions.fromString("rwx------");
+
   private Folders() {}
 
   static Path create(Path folder, String mode) throws IOException {
@@ -27,7 +38,7 @@ final class Folders {
     var permissions = PosixFilePermissions.fromString(mode);
     Files.createDirectories(folder, PosixFilePermissions.asFileAttribute(permissions));
     if ((int) Files.getAttribute(folder, "unix:uid", LinkOption.NOFOLLOW_LINKS)
-        != TaskUser.peerUid()) {
+        != TaskUser.PEER_UID) {
       throw new IOException(folder + " belongs to another account");
     }
     return Files.setPosixFilePermissions(folder, permissions);
@@ -36,22 +47,78 @@ final class Folders {
   /** Makes a new file, so that a link that a task left in its place is never followed. */
   static Path replace(Path file, String text, String mode) throws IOException {
     Files.deleteIfExists(file);
-    Files.write(file, text.getBytes(UTF_8), StandardOpenOption.CREATE_NEW);
+    Files.createFile(file, PosixFilePermissions.asFileAttribute(OPEN_TO_OWNER));
+    Files.write(file, text.getBytes(UTF_8), StandardOpenOption.WRITE, LinkOption.NOFOLLOW_LINKS);
     return Files.setPosixFilePermissions(file, PosixFilePermissions.fromString(mode));
   }
 
-  /** Removes a tree that a task made, however deep or unreadable. */
+  /**
+   * Removes a tree that a task made, however deep or unreadable, and follows no link that is put in
+   * it meanwhile. Each folder is first moved to the top, so the depth costs nothing.
+   */
   static void wipe(Path tree) throws IOException {
+    while (!deleteIfEmpty(tree)) {
+      Files.setPosixFilePermissions(tree, OPEN_TO_OWNER);
+      try (var top = (SecureDirectoryStream<Path>) Files.newDirectoryStream(tree)) {
+        for (Path entry : top) {
+          if (!delete(top, entry)) {
+            raiseEntries(top, entry);
+          }
+        }
+      } catch (NoSuchFileException _) {
+        // Another thread is removing it too.
+      } catch (DirectoryIteratorException e) {
+        throw e.getCause();
+      }
+    }
+  }
+
+  private static boolean deleteIfEmpty(Path tree) throws IOException {
     try {
       Files.deleteIfExists(tree);
+      return true;
     } catch (DirectoryNotEmptyException _) {
-      Shell.run(Shell.WIPE_FUNCTION + "wipe \"$1\"", List.of(tree.toString()));
+      return false;
+    }
+  }
+
+  private static void raiseEntries(SecureDirectoryStream<Path> top, Path folder)
+      throws IOException {
+    try (var inner = top.newDirectoryStream(folder.getFileName(), LinkOption.NOFOLLOW_LINKS)) {
+      for (Path entry : inner) {
+        if (!delete(inner, entry)) {
+          inner.move(entry.getFileName(), top, Path.of(UUID.randomUUID().toString()));
+        }
+      }
+    }
+  }
+
+  /** Returns false for a folder that is not empty, after opening it to its owner. */
+  private static boolean delete(SecureDirectoryStream<Path> parent, Path entry) throws IOException {
+    Path name = entry.getFileName();
+    var view =
+        parent.getFileAttributeView(name, BasicFileAttributeView.class, LinkOption.NOFOLLOW_LINKS);
+    if (!view.readAttributes().isDirectory()) {
+      parent.deleteFile(name);
+      return true;
+    }
+    try {
+      parent.deleteDirectory(name);
+      return true;
+    } catch (DirectoryNotEmptyException _) {
+      // This would follow a link, but root has every right and never gets here.
+      if (!TaskUser.PEER_IS_ROOT) {
+        Files.setPosixFilePermissions(entry, OPEN_TO_OWNER);
+      }
+      return false;
     }
   }
 
   static List<Path> list(Path folder) throws IOException {
     try (Stream<Path> entries = Files.list(folder)) {
       return entries.toList();
+    } catch (UncheckedIOException e) {
+      throw e.getCause();
     }
   }
 }

@@ -15,29 +15,31 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The secrets of all peers that this account runs on this host. Each peer lists its own as links in
  * one folder, so that its neighbours hide them too.
  */
 final class HiddenPaths {
+  /** The folder of links. A cell mounts its own folder over it, which also puts it out of reach. */
+  static final Path REGISTRY = Path.of("/var/tmp/allot-" + TaskUser.PEER_UID);
+
+  /** What the registry held, and which of the peer's own paths did not exist then. */
+  private record Listing(Stamp registry, List<Path> paths, List<Path> ownMissing) {}
+
   private final List<Path> own;
+  private volatile @Nullable Listing last;
 
   HiddenPaths(List<Path> paths) {
     own = outermost(paths.stream().map(HiddenPaths::resolve).toList());
   }
 
-  /** The folder of links. A cell mounts its own folder over it, which also puts it out of reach. */
-  static Path registry() throws IOException {
-    return Path.of("/var/tmp/allot-" + TaskUser.peerUid());
-  }
-
   void publish() throws IOException {
-    Path registry = Folders.claim(registry(), "rwx------");
+    Folders.claim(REGISTRY, "rwx------");
     for (Path path : own) {
-
       try {
-        Files.createSymbolicLink(registry.resolve(nameOf(path)), path);
+        Files.createSymbolicLink(REGISTRY.resolve(nameOf(path)), path);
       } catch (FileAlreadyExistsException _) {
         // Listed by an earlier start, or by a neighbour with the same key.
       }
@@ -49,24 +51,33 @@ final class HiddenPaths {
     return Hashing.sha256().hashString(path.toString(), UTF_8).toString();
   }
 
-  /** The listed paths that exist. Links to the others are dropped. */
+  /** The listed paths, some of which may not exist. Every launch asks. */
   List<Path> current() throws IOException {
-    List<Path> listed = listed();
-    List<Path> ownExisting = own.stream().filter(Files::exists).toList();
-    if (!listed.containsAll(ownExisting)) {
-      publish();
-      listed.addAll(ownExisting);
+    Listing known = last;
+    if (known != null
+        && known.registry().holds()
+        && known.ownMissing().stream().noneMatch(Files::exists)) {
+      return known.paths();
     }
-    return outermost(listed);
+    Stamp stamp = Stamp.of(REGISTRY);
+    List<Path> ownMissing = own.stream().filter(path -> !Files.exists(path)).toList();
+    List<Path> listed = listed();
+    if (!own.stream().allMatch(path -> listed.contains(path) || ownMissing.contains(path))) {
+      publish();
+    }
+    listed.addAll(own);
+    List<Path> paths = outermost(listed);
+    last = new Listing(stamp, paths, ownMissing);
+    return paths;
   }
 
+  /** Links to paths that are gone are dropped. */
   private List<Path> listed() throws IOException {
-    Path registry = registry();
-    if (Files.notExists(registry)) {
+    if (Files.notExists(REGISTRY)) {
       publish();
     }
     List<Path> paths = new ArrayList<>();
-    for (Path link : Folders.list(registry)) {
+    for (Path link : Folders.list(REGISTRY)) {
       try {
         Path path = Files.readSymbolicLink(link);
         if (Files.exists(path)) {

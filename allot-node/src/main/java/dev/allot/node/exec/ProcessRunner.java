@@ -1,7 +1,7 @@
 package dev.allot.node.exec;
 
-import dev.allot.api.Output;
 import dev.allot.api.OutputQuery;
+import dev.allot.api.TaskRequest;
 import dev.allot.env.Runner;
 import dev.allot.node.log.Log;
 import java.io.IOException;
@@ -17,6 +17,7 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -26,41 +27,42 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ProcessRunner implements Runner, AutoCloseable {
   private static final int EXPIRY_PERIOD_SECONDS = 60;
-
-  /** Its cell suits every lane that has no account of its own. */
-  private static final String NO_LANE = "";
+  private static final int REHEARSAL_MEMORY_MB = 64;
 
   private final ExecConfig config;
-  private final IsolationSource isolation;
+  private final MeansSource means;
   private final Executor loop;
   private final Log log;
   private final HiddenPaths hidden;
   private final OutputStore outputs;
+  private final long memoryMb;
   private final Set<CommandRun> runs = ConcurrentHashMap.newKeySet();
+  private final AtomicBoolean everUsed = new AtomicBoolean();
 
-  /** One thread for each running command, so the worker's slots bound it. */
+  /** One thread for each live command, so the worker bounds it. */
   private final Executor background = Executors.newCachedThreadPool(threads("allot-task"));
 
-  /** Expires idle cells. */
-  private final ScheduledExecutorService keeper =
+  /** Watches scratch space, and ends idle cells. */
+  private final ScheduledExecutorService timer =
       Executors.newSingleThreadScheduledExecutor(threads("allot-cells"));
 
-  private @Nullable CellPool cells;
-  private boolean expiring;
+  private volatile @Nullable Launcher launcher;
   private boolean closed;
 
   /** Asked at the first command, and again for as long as it fails. */
-  interface IsolationSource {
-    Isolation find() throws IOException;
+  interface MeansSource {
+    Sandbox.Means find() throws IOException;
   }
 
   private ProcessRunner(
-      ExecConfig config, IsolationSource isolation, Executor loop, Log log, HiddenPaths hidden) {
-    this.isolation = isolation;
+      ExecConfig config, MeansSource means, Executor loop, Log log, HiddenPaths hidden) {
+    this.means = means;
     this.log = log;
     this.config = config;
     this.loop = loop;
     this.hidden = hidden;
+    Integer givenMb = config.limits().memoryMb();
+    memoryMb = givenMb != null ? givenMb : Capacity.memoryMb(config.slots());
     outputs =
         new OutputStore(
             config.folder().resolve("output"),
@@ -71,53 +73,69 @@ public final class ProcessRunner implements Runner, AutoCloseable {
 
   /** Never fails for want of isolation: such a peer still runs synthetic tasks. */
   public static ProcessRunner open(ExecConfig config, Executor loop, Log log) {
-    return open(config, () -> config.isolate() ? Isolation.best() : Isolation.NONE, loop, log);
+    MeansSource best =
+        () -> new Sandbox.Means(config.isolate() ? Isolation.best() : Isolation.NONE, true);
+    return open(config, best, loop, log);
   }
 
-  static ProcessRunner open(ExecConfig config, IsolationSource isolation, Executor loop, Log log) {
+  static ProcessRunner open(ExecConfig config, MeansSource means, Executor loop, Log log) {
     List<Path> secrets = new ArrayList<>(config.hidden());
     secrets.add(config.folder());
-    ProcessRunner runner =
-        new ProcessRunner(config, isolation, loop, log, new HiddenPaths(secrets));
+    ProcessRunner runner = new ProcessRunner(config, means, loop, log, new HiddenPaths(secrets));
     try {
       Folders.create(config.folder(), "rwx------");
       runner.hidden.publish();
     } catch (IOException e) {
       log.say("other peers on this host cannot learn what to hide of this one: " + e);
     }
+    var _ =
+        runner.timer.scheduleWithFixedDelay(
+            runner::expireCells, EXPIRY_PERIOD_SECONDS, EXPIRY_PERIOD_SECONDS, TimeUnit.SECONDS);
     return runner;
   }
 
-  /** Makes the first cell in the background, so that the first command does not wait for it. */
+  /** Runs a command in the background, so that the first real one finds cells and loaded code. */
   public void prepare() {
-    background.execute(
-        () -> {
-          try {
-            cells().makeSpare(NO_LANE);
-          } catch (IOException | RuntimeException _) {
-            // The first command tries again, and reports the fault.
-          }
-        });
+    TaskRequest request = TaskRequest.command("", null, List.of("true"));
+    Launch rehearsal = new Launch("rehearsal", 0, request, 0, null, REHEARSAL_MEMORY_MB);
+    // If it fails, the first real command tries again, and reports the fault.
+    launch(rehearsal, _ -> {});
   }
 
   @Override
   public Run start(Launch launch, Consumer<Exit> onExit) {
+    if (!everUsed.getAndSet(true)) {
+      background.execute(this::joinTasks);
+    }
+    return launch(launch, exit -> answer(() -> onExit.accept(exit)));
+  }
+
+  /** Left until the first command, so that a peer which runs none stays where it was started. */
+  private void joinTasks() {
+    try {
+      launcher().sandbox().priority().admitPeer();
+    } catch (IOException _) {
+      everUsed.set(false);
+    }
+  }
+
+  private CommandRun launch(Launch launch, Consumer<Exit> onExit) {
     RunOutput output = outputs.begin(launch);
-    CommandRun run = new CommandRun(launch, output.stdout(), background, log);
+    CommandRun run = new CommandRun(launch, output);
     runs.add(run);
     background.execute(
         () -> {
-          Exit exit = execute(run);
+          Exit exit = execute(run, true);
           outputs.end(output, exit.code() == 0);
           runs.remove(run);
-          answer(() -> onExit.accept(exit));
+          onExit.accept(exit);
         });
     return run;
   }
 
   @Override
   public long memoryMb() {
-    return Sandbox.slotBytes(1) >> 20;
+    return memoryMb;
   }
 
   @Override
@@ -125,45 +143,60 @@ public final class ProcessRunner implements Runner, AutoCloseable {
     outputs.read(taskId, query, output -> answer(() -> onRead.accept(output)));
   }
 
-  private Exit execute(CommandRun run) {
+  private Exit execute(CommandRun run, boolean mayTryAgain) {
+    Launcher used = null;
     try {
-      return run.execute(cells());
+      used = launcher();
+      return run.execute(used);
     } catch (IOException | RuntimeException e) {
+      if (used != null && dropIfBroken(used) && mayTryAgain && !run.mayHaveRun()) {
+        return execute(run, false);
+      }
       // The message of a file system's exception is often only a path.
       String cause = e.getClass() == IOException.class ? e.getMessage() : e.toString();
       String fault =
           "this peer cannot run commands" + (config.isolate() ? " in isolation: " : ": ") + cause;
-      return Exit.ofPeerFault(fault, run.launched());
+      return Exit.ofPeerFault(fault, run.mayHaveRun());
     }
   }
 
-  private synchronized CellPool cells() throws IOException {
+  private Launcher launcher() throws IOException {
+    Launcher ready = launcher;
+    return ready != null ? ready : createLauncher();
+  }
+
+  private synchronized Launcher createLauncher() throws IOException {
     if (closed) {
       throw new IOException("it is stopping");
     }
-    if (cells == null) {
-      cells =
-          new CellPool(
-              new Sandbox(config, isolation.find(), hidden, log), config.slots(), background);
-      startExpiry();
+    Launcher ready = launcher;
+    if (ready == null) {
+      Sandbox sandbox = new Sandbox(config, memoryMb, means.find(), hidden, log);
+      ready =
+          new Launcher(
+              config.taskUsers(),
+              sandbox,
+              new CellPool(sandbox, config.slots(), background),
+              new ScratchWatch(sandbox.cellsFolder(), config.limits().scratchMb(), timer));
+      launcher = ready;
     }
-    return cells;
+    return ready;
   }
 
-  private synchronized void startExpiry() {
-    if (!expiring) {
-      expiring = true;
-      var _ =
-          keeper.scheduleWithFixedDelay(
-              this::expire, EXPIRY_PERIOD_SECONDS, EXPIRY_PERIOD_SECONDS, TimeUnit.SECONDS);
+  /** Returns whether the next command gets another launcher. */
+  private synchronized boolean dropIfBroken(Launcher used) {
+    if (used.equals(launcher) && used.sandbox().isBroken()) {
+      log.say("the launcher's process or folder is gone; it starts again");
+      launcher = null;
+      used.close();
     }
+    return !used.equals(launcher);
   }
 
-  private void expire() {
-    synchronized (this) {
-      if (cells != null) {
-        cells.expire();
-      }
+  private void expireCells() {
+    Launcher ready = launcher;
+    if (ready != null) {
+      ready.cells().expire();
     }
   }
 
@@ -175,19 +208,17 @@ public final class ProcessRunner implements Runner, AutoCloseable {
     }
   }
 
-  /** Kills the running commands, and waits a few seconds for their cells to be removed. */
+  /** Kills the running commands, and waits a few seconds at most for their cells to be removed. */
   @Override
   public synchronized void close() {
     closed = true;
-    keeper.shutdown();
+    timer.shutdownNow();
     outputs.close();
     runs.forEach(CommandRun::kill);
-    try {
-      if (cells != null) {
-        cells.close();
-      }
-    } catch (IOException e) {
-      log.say("cannot clean up after commands: " + e);
+    Launcher last = launcher;
+    launcher = null;
+    if (last != null) {
+      last.close();
     }
   }
 

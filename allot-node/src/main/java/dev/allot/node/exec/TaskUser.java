@@ -1,38 +1,50 @@
 package dev.allot.node.exec;
 
+import dev.allot.node.exec.linux.Account;
+import dev.allot.node.exec.linux.CallList;
+import dev.allot.node.exec.linux.Syscall;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.List;
 
 /**
- * The account that tasks run under.
+ * Whom a task runs as.
  *
- * @param dropCommand runs the words after it under this account, with no way back to privilege
+ * @param madeUp it is a lane's own identity, which the host has no entry for
+ * @param shared every lane has it, so closing its files to other accounts keeps no teams apart
  */
-record TaskUser(String name, int uid, List<String> dropCommand) {
+record TaskUser(Account account, boolean madeUp, boolean shared) {
   static final int ROOT_UID = 0;
+  static final int PEER_UID = peerUid();
+  static final boolean PEER_IS_ROOT = PEER_UID == ROOT_UID;
 
-  static int peerUid() throws IOException {
-    return (int) Files.getAttribute(Path.of("/proc/self"), "unix:uid");
+  private static final int CAPABILITY_VERSION_3 = 0x20080522;
+
+  private static int peerUid() {
+    try {
+      return (int) Files.getAttribute(Path.of("/proc/self"), "unix:uid");
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
-  /** Root switches to {@code taskUser}; any other peer can only keep its own account. */
-  static TaskUser forTasks(String taskUser) throws IOException {
-    List<String> drop = new ArrayList<>(List.of("setpriv", "--no-new-privs", "--inh-caps=-all"));
-    if (peerUid() != ROOT_UID) {
-      return new TaskUser(System.getProperty("user.name"), peerUid(), drop);
+  /** Whether some task of this peer could run under the number. */
+  static boolean mayBe(int uid) {
+    return PEER_IS_ROOT ? uid != ROOT_UID : uid == PEER_UID;
+  }
+
+  /** Adds the calls by which a process becomes this user, and gives up every capability. */
+  void become(CallList list) {
+    if (PEER_IS_ROOT) {
+      int[] groups = account.groups().stream().mapToInt(Integer::intValue).toArray();
+      String what = "cannot become " + account.name();
+      list.call(Syscall.SETGROUPS, groups.length, list.integers(groups)).require(what);
+      list.call(Syscall.SETRESGID, account.gid(), account.gid(), account.gid()).require(what);
+      list.call(Syscall.SETRESUID, account.uid(), account.uid(), account.uid()).require(what);
     }
-    String lookUp = "id -u -- \"$1\" && id -g -- \"$1\" && id -G -- \"$1\"";
-    List<String> ids = Shell.run(lookUp, List.of(taskUser)).lines().toList();
-    int uid = Integer.parseInt(ids.get(0));
-    if (uid == ROOT_UID) {
-      throw new IOException("tasks never run as root, which the account " + taskUser + " is");
-    }
-    drop.add("--reuid=" + uid);
-    drop.add("--regid=" + ids.get(1));
-    drop.add("--groups=" + ids.get(2).replace(' ', ','));
-    return new TaskUser(taskUser, uid, drop);
+    list.call(Syscall.CAPSET, list.integers(CAPABILITY_VERSION_3, 0), list.words(0, 0, 0))
+        .require("capset");
+    list.call(Syscall.UMASK, shared ? 0022 : 0027);
   }
 }

@@ -1,8 +1,9 @@
 /**
- * Runs tasks' commands as isolated processes, and keeps their output.
+ * Runs tasks' commands.
  *
- * <p>A {@code CommandRun} takes a {@code Cell} from the {@code CellPool}. The {@code Sandbox} makes
- * cells with the best {@code Isolation} that the host has. A cell runs one lane's tasks one after
- * another. Output flows to the {@code OutputStore}.
+ * <p>{@code ProcessRunner} gives each {@code CommandRun} a thread and a {@code Cell}. {@code
+ * Sandbox} makes cells with the best {@code Isolation} that the host has, by forking the {@code
+ * Zygote}. A cell runs one lane's tasks one after another, each with one fork and one exec, which
+ * {@code Spawn} and {@code Command} spell out. {@code OutputStore} keeps what they print.
  */
 package dev.allot.node.exec;

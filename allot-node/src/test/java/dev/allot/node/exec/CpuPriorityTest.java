@@ -22,7 +22,7 @@ class CpuPriorityTest {
     CpuPriority priority = priority("0::/allot.service/allot-peer", true);
     priority.admitPeer();
 
-    assertThat(priority.lowerCommand()).contains("nice");
+    assertThat(priority.niceWorks()).isTrue();
     assertThat(mounts.resolve("allot.service/allot-peer")).doesNotExist();
     assertThat(said).isEmpty();
   }
@@ -32,10 +32,9 @@ class CpuPriorityTest {
     create("cpu", "release_agent");
     create("cpu/limited", "tasks");
     CpuPriority priority = priority("3:cpu,cpuacct:/limited", true);
-    priority.admitSpawner();
     priority.admitPeer();
 
-    assertThat(priority.lowerCommand()).contains("nice");
+    assertThat(priority.niceWorks()).isTrue();
     assertThat(mounts.resolve("cpu/allot")).doesNotExist();
   }
 
@@ -44,20 +43,18 @@ class CpuPriorityTest {
     create("cpu", "release_agent");
     create("cpu/allot", "tasks", "cgroup.procs");
     CpuPriority priority = priority("3:cpu,cpuacct:/", true);
-    priority.admitSpawner();
     priority.admitPeer();
 
-    assertThat(priority.lowerCommand()).contains("nice");
-    assertThat(mounts.resolve("cpu/allot/tasks")).hasContent("0");
+    assertThat(priority.niceWorks()).isTrue();
     assertThat(mounts.resolve("cpu/allot/cgroup.procs")).hasContent("0");
   }
 
   @Test
   void withNoGroupNiceIsUsedOnlyWhereSessionsAreNotGroups() {
-    assertThat(priority("0::/user.slice", false).lowerCommand()).contains("nice");
+    assertThat(priority("0::/user.slice", false).niceWorks()).isTrue();
     assertThat(said).isEmpty();
 
-    assertThat(priority("0::/user.slice", true).lowerCommand()).isEmpty();
+    assertThat(priority("0::/user.slice", true).niceWorks()).isFalse();
     assertThat(said).singleElement().asString().contains("no CPU cgroup");
   }
 

@@ -1,15 +1,23 @@
 package dev.allot.node.exec;
 
 import static dev.allot.node.exec.TestRunner.await;
+import static dev.allot.node.exec.TestRunner.launch;
 import static dev.allot.node.exec.TestRunner.shell;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import dev.allot.api.TaskRequest;
 import dev.allot.env.Runner;
 import java.io.IOException;
+import java.net.StandardProtocolFamily;
+import java.net.UnixDomainSocketAddress;
+import java.nio.channels.ServerSocketChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class IsolationTest extends RunnerCase {
@@ -25,7 +33,7 @@ class IsolationTest extends RunnerCase {
     Path ordinary = Folders.replace(peer.key.resolveSibling("notes"), "ordinary", "rw-r--r--");
     String script = "umount \"$1\" \"$2\"; cat \"$1\" \"$2/store\" \"/proc/1/root$1\" \"$3\"";
 
-    assertThat(peer.sh(script, peer.key, peer.data, ordinary).output())
+    assertThat(peer.said(script, peer.key, peer.data, ordinary))
         .doesNotContain("SECRET")
         .endsWith("ordinary");
   }
@@ -37,14 +45,14 @@ class IsolationTest extends RunnerCase {
     Runner.Exit exit = peer.sh(script, inner, peer.key, peer.data);
 
     assertThat(exit.code()).isNotZero();
-    assertThat(exit.output()).doesNotContain("SECRET");
+    assertThat(exit.output() + exit.errors()).doesNotContain("SECRET");
   }
 
   @Test
   void aNeighbourThatStartsLaterIsHiddenToo() throws IOException {
     peer.sh("true");
     try (TestRunner neighbour = new TestRunner(folder.resolve("neighbour"), isolation())) {
-      assertThat(peer.sh("cat \"$1\" \"$2/store\"", neighbour.key, neighbour.data).output())
+      assertThat(peer.said("cat \"$1\" \"$2/store\"", neighbour.key, neighbour.data))
           .doesNotContain("SECRET")
           .contains("Permission denied");
     }
@@ -58,8 +66,7 @@ class IsolationTest extends RunnerCase {
       Folders.create(neighbour.data, "rwxr-xr-x");
       Folders.replace(neighbour.data.resolve("store"), "SECRET", "rw-r--r--");
 
-      assertThat(peer.sh("cat \"$1/store\"", neighbour.data).output())
-          .contains("Permission denied");
+      assertThat(peer.said("cat \"$1/store\"", neighbour.data)).contains("Permission denied");
     }
   }
 
@@ -68,7 +75,7 @@ class IsolationTest extends RunnerCase {
     peer.sh("true");
     Path next = Folders.replace(folder.resolve("next"), "SECRET", "rw-r--r--");
     Files.move(next, peer.key, StandardCopyOption.ATOMIC_MOVE);
-    assertThat(peer.sh("cat \"$1\"", peer.key).output()).contains("Permission denied");
+    assertThat(peer.said("cat \"$1\"", peer.key)).contains("Permission denied");
   }
 
   @Test
@@ -89,11 +96,10 @@ class IsolationTest extends RunnerCase {
     assertThat(peer.sh("prlimit --pid $1 --core=0", otherPid).code()).isNotZero();
     Path scratch = Files.readSymbolicLink(Path.of("/proc/" + otherPid + "/cwd"));
     String everyWay = "cat \"$2/file\" /proc/$1/cwd/file /proc/$1/environ \"$3\"/tasks/output/*";
-    assertThat(peer.sh(everyWay, otherPid, scratch, peer.data).output())
+    assertThat(peer.said(everyWay, otherPid, scratch, peer.data))
         .doesNotContain("SECRET", "ALLOT_LANE=b");
     if (isolation() == Isolation.NAMESPACES) {
-      assertThat(
-              peer.sh("kill -0 $1 || kill -0 $2", ProcessHandle.current().pid(), otherPid).output())
+      assertThat(peer.said("kill -0 $1 || kill -0 $2", ProcessHandle.current().pid(), otherPid))
           .containsSubsequence("No such process", "No such process");
       assertThat(peer.sh("cat /proc/[0-9]*/cmdline").output()).doesNotContain(seconds);
     }
@@ -101,35 +107,86 @@ class IsolationTest extends RunnerCase {
   }
 
   @Test
-  void aTeamWithItsOwnAccountKeepsItsFilesOnSharedStorage() throws IOException {
-    assumeTrue(TaskUser.peerUid() == TaskUser.ROOT_UID);
+  void aSocketInAHiddenFolderCannotBeReached() throws IOException {
+    assumeTrue(
+        isolation() == Isolation.NAMESPACES || Landlock.version() >= Landlock.SOCKETS_VERSION);
+    String connect =
+        "perl -MSocket -e 'socket(S, AF_UNIX, SOCK_STREAM, 0); exit !connect(S, sockaddr_un(shift))' $1";
+    Path open = Folders.create(folder.resolve("open"), "rwxr-xr-x").resolve("s");
+    Path hidden = peer.data.resolve("s");
+    try (var _ = listen(open);
+        var _ = listen(hidden)) {
+      assertThat(peer.sh(connect, open).code()).isZero();
+      assertThat(peer.sh(connect, hidden).code()).isOne();
+    }
+  }
+
+  private static ServerSocketChannel listen(Path path) throws IOException {
+    var server = ServerSocketChannel.open(StandardProtocolFamily.UNIX);
+    server.bind(UnixDomainSocketAddress.of(path));
+    Files.setPosixFilePermissions(path, PosixFilePermissions.fromString("rwxrwxrwx"));
+    return server;
+  }
+
+  @Test
+  void aFileThatAppearsBesideASecretCanBeRead() throws IOException {
+    peer.sh("true");
+    Path late = Folders.replace(peer.key.resolveSibling("läte"), "ordinary", "rw-r--r--");
+    assertThat(peer.said("cat \"$1\"", late)).isEqualTo("ordinary");
+  }
+
+  @Test
+  void theRunningBuildIsReadOnly() throws IOException {
+    Path build = Path.of(System.getProperty("java.class.path").split(":", 2)[0]);
+    assertThat(peer.sh("touch \"$1\"/written", build).code()).isOne();
+    assertThat(Files.deleteIfExists(build.resolve("written"))).isFalse();
+  }
+
+  @Test
+  void lanesKeepTheirFilesFromEachOtherWithNoSetUp() throws IOException {
+    assumeTrue(TaskUser.PEER_IS_ROOT);
     Path file = Folders.create(folder.resolve("shared"), "rwxrwxrwx").resolve("results");
+    peer.sh("echo SECRET >\"$1\"", file);
+
+    Runner.Exit other = peer.run(shell("b", "cat \"$1\" || echo more >>\"$1\"", file));
+    assertThat(other.errors().lines()).hasSize(2).allMatch(line -> line.endsWith("denied"));
+    try (TestRunner second = new TestRunner(folder.resolve("pool/second"), isolation())) {
+      assertThat(second.said("cat \"$1\"", file)).isEqualTo("SECRET\n");
+    }
+    var successor = new Runner.Launch("id", 1, shell("a", "cat \"$1\"", file), 5000, null, 100);
+    assertThat(peer.start(successor).exit().join().errors()).contains("Permission denied");
+  }
+
+  @Test
+  void aLanesOwnIdentityHasAName() {
+    assumeTrue(TaskUser.PEER_IS_ROOT && isolation() == Isolation.NAMESPACES);
+    assertThat(peer.said("id -un; id -gn; echo $USER")).isEqualTo("allot-97\n".repeat(3));
+  }
+
+  @Test
+  void aTeamGetsTheAccountThatThePeerGivesOrAllows() throws IOException {
+    assumeTrue(TaskUser.PEER_IS_ROOT);
+    TaskUsers users = TaskUsers.parse(List.of("b=daemon", "nobody"), List.of("bin"));
     try (TestRunner teams =
-        new TestRunner(folder.resolve("pool/teams"), 4, isolation(), "b=daemon")) {
-      teams.run(shell("b/one", "umask 077; echo SECRET >\"$1\"", file));
+        new TestRunner(folder.resolve("pool/teams"), means(), users, TaskLimits.DEFAULT)) {
+      TaskRequest who = shell("b/one", "id -un; umask");
+      assertThat(teams.run(who).output()).isEqualTo("daemon\n0027\n");
+      assertThat(teams.run(shell("bb", "id -un; umask")).output()).isEqualTo("nobody\n0022\n");
+      assertThat(teams.start(launch(who, "bin")).exit().join().output()).isEqualTo("bin\n0027\n");
 
-      assertThat(teams.run(shell("b/two", "cat \"$1\"", file)).output()).contains("SECRET");
-      assertThat(teams.run(shell("bb", "cat \"$1\"", file)).output()).contains("Permission denied");
+      Runner.Exit refused = teams.start(launch(who, "daemon")).exit().join();
+      assertThat(refused.code()).isEqualTo(126);
+      assertThat(refused.reason()).contains("no --allow-account daemon");
     }
   }
 
   @Test
-  void aTaskIsHeldToItsShareOfMemory() throws IOException {
-    try (TestRunner crowded = new TestRunner(folder.resolve("crowded"), 1_000_000, isolation())) {
-      assumeTrue(crowded.sh("cat /proc/self/cgroup").output().contains("allot-"), "no cgroups");
-      Runner.Exit exit = crowded.sh("dd if=/dev/zero of=/dev/null bs=200M count=1");
-
-      assertThat(exit.code()).isEqualTo(137);
-      assertThat(exit.output()).contains("limit is 64 MiB");
-      assertThat(crowded.sh("dd if=/dev/zero of=/dev/null bs=20M count=1").code()).isZero();
-    }
-  }
-
-  @Test
-  void aPeerThatCannotIsolateRefusesAndSaysWhy() throws IOException {
-    assumeTrue(TaskUser.peerUid() == TaskUser.ROOT_UID);
-    try (TestRunner careless = new TestRunner(folder.resolve("careless"), 1, isolation(), "root")) {
-      assertThat(careless.sh("true").peerFault()).contains("never run as root");
-    }
+  void aMistakenAccountIsReportedAtOnce() {
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> TaskUsers.parse(List.of("a=root"), List.of()))
+        .withMessageContaining("never run as root");
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> TaskUsers.parse(List.of(), List.of("no-such")))
+        .withMessageContaining("no account named no-such");
   }
 }

@@ -2,7 +2,7 @@ package dev.allot.node.exec;
 
 import org.junit.jupiter.api.Nested;
 
-/** A host without namespaces keeps the same promises. */
+/** A host without namespaces, and most often without cgroups, keeps the same promises. */
 class LandlockTest {
   @Nested
   class Secrets extends IsolationTest {
@@ -15,6 +15,11 @@ class LandlockTest {
   @Nested
   class Lifetime extends LifetimeTest {
     @Override
+    Sandbox.Means means() {
+      return new Sandbox.Means(Isolation.LANDLOCK, false);
+    }
+
+    @Override
     Isolation isolation() {
       return Isolation.LANDLOCK;
     }
@@ -22,6 +27,24 @@ class LandlockTest {
 
   @Nested
   class Commands extends CommandTest {
+    @Override
+    Sandbox.Means means() {
+      return new Sandbox.Means(Isolation.LANDLOCK, false);
+    }
+
+    @Override
+    Isolation isolation() {
+      return Isolation.LANDLOCK;
+    }
+  }
+
+  @Nested
+  class Limits extends LimitsTest {
+    @Override
+    Sandbox.Means means() {
+      return new Sandbox.Means(Isolation.LANDLOCK, false);
+    }
+
     @Override
     Isolation isolation() {
       return Isolation.LANDLOCK;

@@ -1,11 +1,11 @@
 package dev.allot.node.exec;
 
+import static dev.allot.node.exec.TestRunner.assertEnded;
 import static dev.allot.node.exec.TestRunner.await;
 import static dev.allot.node.exec.TestRunner.shell;
 import static dev.allot.node.exec.TestRunner.sleepers;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.allot.env.Runner;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -40,7 +40,7 @@ class LifetimeTest extends RunnerCase {
       TestRunner.Started task = peer.start(shell("a", "sleep $1", seconds));
       TimeUnit.MICROSECONDS.sleep(micros);
       task.run().kill();
-      assertThat(task.exit().join()).isEqualTo(Runner.Exit.of(137, ""));
+      assertEnded(task.exit().join(), 137, "");
     }
   }
 
@@ -58,7 +58,59 @@ class LifetimeTest extends RunnerCase {
     task.run().freeze();
     await(() -> stoppedSleepers() == 3);
     task.run().kill();
-    assertThat(task.exit().join().code()).isEqualTo(137);
+    assertEnded(task.exit().join(), 137, "");
+    assertEnded(peer.sh("printf next"), 0, "next");
+  }
+
+  @Test
+  void aFreezeAtAnyMomentHoldsUntilThaw() throws InterruptedException {
+    for (int micros = 0; micros < 3000; micros += 500) {
+      assertThat(peer.sh("true").code()).isZero();
+      TestRunner.Started task = peer.start(shell("a", "sleep 0.1; sleep 0.1; printf end"));
+      TimeUnit.MICROSECONDS.sleep(micros);
+      task.run().freeze();
+      Thread.sleep(300);
+      assertThat(task.exit()).isNotDone();
+      task.run().thaw();
+      assertEnded(task.exit().join(), 0, "end");
+    }
+  }
+
+  @Test
+  void aFreezeThatMeetsATasksEndNeverHoldsTheNext() throws InterruptedException {
+    for (int micros = 0; micros < 4000; micros += 100) {
+      TestRunner.Started task = peer.start(shell("a", "true"));
+      TimeUnit.MICROSECONDS.sleep(micros);
+      task.run().freeze();
+      Thread.sleep(2);
+      task.run().thaw();
+      assertEnded(task.exit().join(), 0, "");
+    }
+  }
+
+  @Test
+  void aSignalCannotUndoTheFreezer() throws IOException, InterruptedException {
+    assumeCgroup("freezer");
+    TestRunner.Started task = peer.start(shell("a", "sleep $1", seconds));
+    await(() -> sleepers(seconds).size() == 1);
+    task.run().freeze();
+    await(() -> stoppedSleepers() == 1);
+
+    TestRunner.onHost("kill -CONT $1", sleepers(seconds).getFirst().pid());
+    assertThat(stoppedSleepers()).isOne();
+  }
+
+  @Test
+  void terminateLetsATaskFinishItsOwnWay() throws InterruptedException {
+    TestRunner.Started task =
+        peer.start(shell("a", "trap 'printf saved; exit 7' TERM; sleep $1 & wait", seconds));
+    await(() -> sleepers(seconds).size() == 1);
+    task.run().terminate();
+    assertEnded(task.exit().join(), 7, "saved");
+
+    TestRunner.Started unborn = peer.start(shell("a", "exec sleep $1", seconds));
+    unborn.run().terminate();
+    assertEnded(unborn.exit().join(), 143, "");
   }
 
   private long stoppedSleepers() {
@@ -67,27 +119,54 @@ class LifetimeTest extends RunnerCase {
 
   private static boolean isStopped(ProcessHandle process) {
     try {
-      return Files.readString(Path.of("/proc/" + process.pid() + "/status")).contains("State:\tT");
+      Path entry = Path.of("/proc/" + process.pid());
+      Cgroup group =
+          Cgroup.of(
+              "freezer", Files.readAllLines(entry.resolve("cgroup")), Path.of("/sys/fs/cgroup"));
+      String state = group.unified() ? "cgroup.events" : "freezer.state";
+      return Files.readString(entry.resolve("status")).contains("State:\tT")
+          || (group.has(state) && group.read(state).matches("(?s)FROZEN.*|.*frozen 1.*"));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
   }
 
   @Test
-  void nothingOutlivesAKilledPeer() throws Exception {
+  void aKilledLauncherTakesItsTasksAlongAndIsReplaced() throws InterruptedException {
+    TestRunner.Started task = peer.start(shell("a", STUBBORN + "wait", seconds));
+    await(() -> sleepers(seconds).size() == 3);
+    ProcessHandle zygote = sleepers(seconds).getFirst();
+    while (!zygote
+        .parent()
+        .flatMap(ProcessHandle::parent)
+        .orElseThrow()
+        .equals(ProcessHandle.current())) {
+      zygote = zygote.parent().orElseThrow();
+    }
+    zygote.destroyForcibly();
+
+    assertThat(task.exit().join().code()).isNotZero();
+    await(() -> sleepers(seconds).isEmpty());
+    assertEnded(peer.sh("printf next"), 0, "next");
+  }
+
+  @Test
+  void evenFrozenNothingOutlivesAKilledPeer() throws Exception {
     Path data = folder.resolve("doomed");
     Process doomed =
         new ProcessBuilder(
                 ProcessHandle.current().info().command().orElseThrow(),
+                "--enable-native-access=ALL-UNNAMED",
                 "-cp",
                 System.getProperty("java.class.path"),
                 DoomedPeer.class.getName(),
                 data.toString(),
                 seconds,
-                isolation().name())
+                isolation().name(),
+                Boolean.toString(means().cgroups()))
             .start();
     try {
-      await(() -> sleepers(seconds).size() == 3);
+      await(() -> sleepers(seconds).size() == 3 && stoppedSleepers() == 3);
     } finally {
       doomed.destroyForcibly();
     }
@@ -101,23 +180,28 @@ class LifetimeTest extends RunnerCase {
   static final class DoomedPeer {
     private DoomedPeer() {}
 
-    public static void main(String[] arguments) throws IOException {
-      new TestRunner(Path.of(arguments[0]), Isolation.valueOf(arguments[2]))
-          .sh(STUBBORN + "wait", arguments[1]);
+    public static void main(String[] arguments) throws IOException, InterruptedException {
+      var means =
+          new Sandbox.Means(Isolation.valueOf(arguments[2]), Boolean.parseBoolean(arguments[3]));
+      TestRunner.Started task =
+          new TestRunner(Path.of(arguments[0]), means)
+              .start(shell("a", STUBBORN + "wait", arguments[1]));
+      await(() -> sleepers(arguments[1]).size() == 3);
+      task.run().freeze();
+      task.exit().join();
     }
   }
 
   @Test
   void withoutIsolationATaskIsStillUnprivilegedAndKillable() throws Exception {
     try (TestRunner open = new TestRunner(folder.resolve("open"), Isolation.NONE)) {
-      assertThat(open.sh("touch file && [ $(id -u) != 0 ] && printf ok"))
-          .isEqualTo(Runner.Exit.of(0, "ok"));
+      assertEnded(open.sh("touch file && [ $(id -u) != 0 ] && printf ok"), 0, "ok");
       TestRunner.Started task = open.start(shell("a", STUBBORN + "wait", seconds));
       await(() -> sleepers(seconds).size() == 3);
       task.run().kill();
 
       assertThat(task.exit().join().code()).isEqualTo(137);
-      await(() -> sleepers(seconds).isEmpty());
+      assertThat(sleepers(seconds)).isEmpty();
     }
   }
 }

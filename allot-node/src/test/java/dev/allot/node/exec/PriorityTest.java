@@ -4,7 +4,7 @@ import static dev.allot.node.exec.TestRunner.await;
 import static dev.allot.node.exec.TestRunner.shell;
 import static dev.allot.node.exec.TestRunner.sleepers;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeFalse;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.allot.node.log.Log;
 import java.io.IOException;
@@ -18,7 +18,7 @@ import org.junit.jupiter.api.Test;
 class PriorityTest extends RunnerCase {
   @BeforeEach
   void requireAHostWhereNiceWorks() throws IOException {
-    assumeFalse(CpuPriority.find(new Log(_ -> {})).lowerCommand().isEmpty(), "no CPU cgroup");
+    assumeTrue(CpuPriority.find(new Log(_ -> {})).niceWorks(), "no CPU cgroup");
   }
 
   @Test
@@ -31,31 +31,9 @@ class PriorityTest extends RunnerCase {
   }
 
   @Test
-  void aLongTaskAfterBriefOnesIsLoweredWithItsChildren() throws IOException {
-    String peersLevel = Shell.run("nice", List.of());
-    while (!peer.sh("nice").output().strip().equals(peersLevel)) {
-      // The cell has not seen enough brief tasks yet.
-    }
-    String untilLowered = "until [ $(nice) = 19 ]; do sleep 0.1; done";
-    String script = "setsid sh -c \"$1\" & eval \"$1\"; wait";
-
-    assertThat(peer.sh(script, untilLowered).code()).isZero();
-    assertThat(peer.sh("nice").output()).isEqualTo("19\n");
-  }
-
-  @Test
-  void tasksThatComputeAreAlwaysLoweredFromTheStart() {
-    String script =
-        "nice; until [ $(cut -d ' ' -f 14 /proc/$$/stat) -ge 3 ]; do for i in $(seq 9999); do :; done; done";
-    for (int task = 0; task <= TaskLengths.TASKS_JUDGED; task++) {
-      assertThat(peer.sh(script).output()).isEqualTo("19\n");
-    }
-  }
-
-  @Test
   void aCellStartsAndEndsTasksAtThePeersPriority() throws IOException {
     assertThat(peer.sh("cut -d ' ' -f 19 /proc/$PPID/stat").output().strip())
-        .isEqualTo(Shell.run("nice", List.of()));
+        .isEqualTo(TestRunner.onHost("nice"));
   }
 
   @Test

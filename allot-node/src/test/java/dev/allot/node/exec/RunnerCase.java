@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Timeout;
@@ -24,23 +24,41 @@ abstract class RunnerCase {
     return Isolation.NAMESPACES;
   }
 
+  Sandbox.Means means() {
+    return new Sandbox.Means(isolation(), true);
+  }
+
+  /** Skips the test unless tasks can be given the controller here. */
+  void assumeCgroup(String controller) throws IOException {
+    Cgroup own = Cgroup.ofPeer(controller);
+    assumeTrue(
+        means().cgroups()
+            && Files.isWritable(own.folder())
+            && own.has("cgroup.procs")
+            && (!own.unified()
+                || own.folder().endsWith("allot-peer")
+                || !own.has("cgroup.type")
+                || own.read("cgroup.procs").lines().count() == 1),
+        "no " + controller + " cgroup of its own");
+  }
+
   @BeforeEach
   void openRunner() throws IOException {
     assumeTrue(hostHas(isolation()), "this host lacks " + isolation());
     assertThat(isolation().problem()).isNull();
     Folders.create(folder, "rwxr-xr-x");
-    peer = new TestRunner(folder.resolve("pool/peer"), isolation());
+    peer = new TestRunner(folder.resolve("pool/peer"), means());
     Folders.create(folder.resolve("pool"), "rwxr-xr-x");
   }
 
   /** Asks the host itself, so that a broken probe in the product cannot skip every test. */
   private static boolean hostHas(Isolation isolation) throws IOException {
-    String userNamespace = TaskUser.peerUid() == TaskUser.ROOT_UID ? "" : "--map-current-user";
+    String userNamespace = TaskUser.PEER_IS_ROOT ? "" : "--map-current-user";
     String probe =
         isolation == Isolation.NAMESPACES
             ? "unshare $1 --pid --fork --mount-proc true"
             : "perl -e 'exit(syscall(444, 0, 0, 1) < 6)'";
-    return Shell.run(probe + " && echo yes || :", List.of(userNamespace)).equals("yes");
+    return TestRunner.onHost(probe + " && echo yes", userNamespace).equals("yes");
   }
 
   @AfterEach

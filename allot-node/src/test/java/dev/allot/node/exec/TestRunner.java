@@ -1,6 +1,7 @@
 package dev.allot.node.exec;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.allot.api.Output;
 import dev.allot.api.OutputQuery;
@@ -27,24 +28,24 @@ final class TestRunner implements AutoCloseable {
   private final ProcessRunner runner;
 
   TestRunner(Path folder, Isolation isolation) throws IOException {
-    this(folder, 4, isolation);
+    this(folder, new Sandbox.Means(isolation, true));
+  }
+
+  TestRunner(Path folder, Sandbox.Means means) throws IOException {
+    this(folder, means, TaskUsers.DEFAULT, TaskLimits.DEFAULT);
   }
 
   /** The secrets are open to all by their modes, so that only the runner protects them. */
-  TestRunner(Path folder, int slots, Isolation isolation, String... taskUsers) throws IOException {
+  TestRunner(Path folder, Sandbox.Means means, TaskUsers users, TaskLimits limits)
+      throws IOException {
     Folders.create(folder, "rwxr-xr-x");
     key = Folders.replace(folder.resolve("pool key"), "SECRET", "rw-r--r--");
     data = Folders.create(folder.resolve("data"), "rwxr-xr-x");
     Folders.replace(data.resolve("store"), "SECRET", "rw-r--r--");
+    boolean isolate = means.isolation() != Isolation.NONE;
     ExecConfig config =
-        new ExecConfig(
-            data.resolve("tasks"),
-            List.of(key, data),
-            slots,
-            isolation != Isolation.NONE,
-            TaskUsers.parse(List.of(taskUsers)));
-    runner =
-        ProcessRunner.open(config, () -> isolation, Runnable::run, new Log(System.err::println));
+        new ExecConfig(data.resolve("tasks"), List.of(key, data), 4, isolate, users, limits);
+    runner = ProcessRunner.open(config, () -> means, Runnable::run, new Log(System.err::println));
   }
 
   static TaskRequest shell(String lane, String script, Object... arguments) {
@@ -64,11 +65,37 @@ final class TestRunner implements AutoCloseable {
         .build();
   }
 
+  /** The lane's id comes from its name. */
+  static Runner.Launch launch(TaskRequest request, String account) {
+    int laneId = Math.floorMod(request.lane().hashCode(), 1000);
+    long memoryMb = request.memoryMb() == null ? 1024 : request.memoryMb();
+    return new Runner.Launch(UUID.randomUUID().toString(), 2, request, laneId, account, memoryMb);
+  }
+
   Started start(TaskRequest request) {
-    String id = UUID.randomUUID().toString();
+    return start(launch(request, null));
+  }
+
+  Started start(Runner.Launch launch) {
     CompletableFuture<Runner.Exit> exit = new CompletableFuture<>();
-    return new Started(
-        id, runner.start(new Runner.Launch(id, 2, request, 0, null, 0), exit::complete), exit);
+    return new Started(launch.taskId(), runner.start(launch, exit::complete), exit);
+  }
+
+  /** Asserts an end that is the command's own, with nothing on standard error. */
+  static void assertEnded(Runner.Exit exit, int code, String output) {
+    assertThat(exit)
+        .usingRecursiveComparison()
+        .ignoringFields("cpuMs", "peakMemoryMb")
+        .isEqualTo(Runner.Exit.of(code, output));
+  }
+
+  /** What a script prints outside any cell. */
+  static String onHost(String script, Object... arguments) throws IOException {
+    Process process =
+        new ProcessBuilder(shell("", script, arguments).command())
+            .redirectErrorStream(true)
+            .start();
+    return new String(process.getInputStream().readAllBytes(), UTF_8).strip();
   }
 
   Runner.Exit run(TaskRequest request) {
@@ -77,6 +104,12 @@ final class TestRunner implements AutoCloseable {
 
   Runner.Exit sh(String script, Object... arguments) {
     return run(shell("a", script, arguments));
+  }
+
+  /** Both streams, one after the other. */
+  String said(String script, Object... arguments) {
+    Runner.Exit exit = sh(script, arguments);
+    return exit.errors() + exit.output();
   }
 
   Runner.Output read(Started task, long offset) {

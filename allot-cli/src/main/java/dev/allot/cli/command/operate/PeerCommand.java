@@ -4,10 +4,12 @@ import com.google.common.net.HostAndPort;
 import dev.allot.bench.fault.Tampering;
 import dev.allot.cli.command.Subcommand;
 import dev.allot.cli.input.HostNames;
+import dev.allot.cli.input.Sizes;
 import dev.allot.env.Address;
 import dev.allot.node.MisconfiguredException;
 import dev.allot.node.Node;
 import dev.allot.node.NodeConfig;
+import dev.allot.node.exec.TaskLimits;
 import dev.allot.node.exec.TaskUsers;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -118,8 +120,35 @@ public final class PeerCommand extends Subcommand {
       names = "--task-user",
       paramLabel = "[LANE=]NAME",
       description =
-          "The account of all tasks, or of those under LANE, if the peer is root. Default: nobody.")
+          "The account of all tasks, or of those under LANE, if the peer is root. Default: an identity for each lane.")
   List<String> taskUsers = new ArrayList<>();
+
+  @Option(
+      names = "--allow-account",
+      paramLabel = "NAME",
+      split = ",",
+      description = "An account that the lane file may name for a team's tasks.")
+  List<String> allowedAccounts = new ArrayList<>();
+
+  @Option(
+      names = "--task-memory",
+      paramLabel = "SIZE",
+      converter = Sizes.class,
+      description = "The memory for all tasks together. Default: most of the machine's.")
+  @Nullable Integer taskMemoryMb;
+
+  @Option(
+      names = "--slot-scratch",
+      paramLabel = "SIZE",
+      converter = Sizes.class,
+      description = "A task's scratch space for each slot. Default: any, while the disk has room.")
+  @Nullable Integer slotScratchMb;
+
+  @Option(
+      names = "--slot-processes",
+      paramLabel = "N",
+      description = "A task's processes and threads for each slot. Default: up to 4096.")
+  @Nullable Integer slotProcesses;
 
   @Option(
       names = "--record-runs",
@@ -171,7 +200,8 @@ public final class PeerCommand extends Subcommand {
         grace,
         hide,
         !noIsolation,
-        TaskUsers.parse(taskUsers),
+        TaskUsers.parse(taskUsers, allowedAccounts),
+        new TaskLimits(taskMemoryMb, slotScratchMb, slotProcesses),
         recordRuns);
   }
 

@@ -1,0 +1,128 @@
+package dev.allot.node.exec;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.base.Splitter;
+import dev.allot.node.exec.linux.Host;
+import dev.allot.node.log.Log;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
+import java.util.UUID;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** A group for each controller that the peer can use. In version 2, they are one and the same. */
+record Cgroups(@Nullable Cgroup memory, @Nullable Cgroup pids, @Nullable Cgroup freezer) {
+  static final Cgroups NONE = new Cgroups(null, null, null);
+  private static final String PEER_LEAF = "allot-peer";
+  private static final String SUBTREE = "cgroup.subtree_control";
+
+  /** Makes children of the peer's own groups, to hold the cells' groups. */
+  static Cgroups createRoots(Log log) {
+    String name = "allot-" + UUID.randomUUID();
+    return new Cgroups(
+        createRoot("memory", name, "tasks get no memory limit", log),
+        createRoot("pids", name, "tasks' processes are counted only now and then", log),
+        createRoot("freezer", name, "tasks are suspended with SIGSTOP", log));
+  }
+
+  private static @Nullable Cgroup createRoot(String controller, String name, String loss, Log log) {
+    try {
+      Cgroup own = own(controller);
+      boolean delegating = own.unified() && !controller.equals("freezer");
+      if (delegating) {
+        delegate(own, controller);
+      }
+      Cgroup root = own.createChild(name);
+      if (delegating) {
+        root.write(SUBTREE, "+" + controller);
+      }
+      return root;
+    } catch (IOException e) {
+      log.say(loss + ", as the peer cannot make a " + controller + " cgroup: " + e);
+      return null;
+    }
+  }
+
+  private static Cgroup own(String controller) throws IOException {
+    Cgroup current = Cgroup.ofPeer(controller);
+    if (!current.has("cgroup.procs")) {
+      throw new IOException(current.folder() + " is no cgroup");
+    }
+    if (current.unified() && !Host.clonesIntoCgroups()) {
+      throw new IOException("version 2 needs the clone3 of Linux 5.7");
+    }
+    boolean movedDown = current.unified() && current.folder().endsWith(PEER_LEAF);
+    return movedDown ? new Cgroup(requireNonNull(current.folder().getParent()), true) : current;
+  }
+
+  /** Version 2 limits the children only of a group with no processes, so the peer moves down. */
+  private static void delegate(Cgroup own, String controller) throws IOException {
+    if (words(own, SUBTREE).contains(controller)) {
+      return;
+    }
+    if (!words(own, "cgroup.controllers").contains(controller)) {
+      throw new IOException(own.folder() + " has no such controller");
+    }
+    List<String> members = words(own, "cgroup.procs");
+    boolean isRootOfAll = !own.has("cgroup.type");
+    if (!isRootOfAll && !members.isEmpty()) {
+      String peerPid = Long.toString(ProcessHandle.current().pid());
+      if (!members.equals(List.of(peerPid))) {
+        throw new IOException("it shares " + own.folder() + " with other processes");
+      }
+      own.createChild(PEER_LEAF).write("cgroup.procs", peerPid);
+    }
+    own.write(SUBTREE, "+" + controller);
+  }
+
+  private static List<String> words(Cgroup group, String file) throws IOException {
+    return Splitter.onPattern("\\s").omitEmptyStrings().splitToList(group.read(file));
+  }
+
+  /** Only names the children. */
+  Cgroups child(String name) {
+    return new Cgroups(child(memory, name), child(pids, name), child(freezer, name));
+  }
+
+  private static @Nullable Cgroup child(@Nullable Cgroup parent, String name) {
+    return parent == null ? null : new Cgroup(parent.folder().resolve(name), parent.unified());
+  }
+
+  List<Cgroup> distinct() {
+    return Stream.of(memory, pids, freezer).filter(Objects::nonNull).distinct().toList();
+  }
+
+  List<Path> folders() {
+    return distinct().stream().map(Cgroup::folder).toList();
+  }
+
+  /** Sets the limit, swap included. Version 1 wants that with swap never to be the lower. */
+  void limitMemory(long bytes, long formerBytes) throws IOException {
+    if (memory == null) {
+      return;
+    }
+    String limit = Long.toString(bytes);
+    if (memory.unified()) {
+      memory.write("memory.max", limit);
+      if (memory.has("memory.swap.max")) {
+        memory.write("memory.swap.max", "0");
+      }
+      return;
+    }
+    List<String> files = List.of("memory.limit_in_bytes", "memory.memsw.limit_in_bytes");
+    for (String file : bytes > formerBytes ? files.reversed() : files) {
+      if (memory.has(file)) {
+        memory.write(file, limit);
+      }
+    }
+  }
+
+  void limitProcesses(long count) throws IOException {
+    if (pids != null) {
+      pids.write("pids.max", Long.toString(count));
+    }
+  }
+}

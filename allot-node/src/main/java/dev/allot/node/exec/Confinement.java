@@ -1,0 +1,24 @@
+package dev.allot.node.exec;
+
+import dev.allot.node.exec.linux.CallList;
+import dev.allot.node.exec.linux.Proxy;
+import java.io.IOException;
+
+/** One cell's {@link Isolation}. */
+interface Confinement {
+  Confinement NONE = new Confinement() {};
+
+  /** Adds the calls that the cell's first process makes once. */
+  default void setUp(CallList list) throws IOException {}
+
+  /** False if the host has changed so that the cell must be replaced. */
+  default boolean holds() {
+    return true;
+  }
+
+  /** Comes before each launch. */
+  default void prepare(Proxy first, TaskUser user) throws IOException {}
+
+  /** Adds the calls that a task's process makes before it gives up its privileges. */
+  default void enter(CallList list) {}
+}

@@ -1,0 +1,88 @@
+package dev.allot.node.exec;
+
+import com.google.common.base.Splitter;
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+
+/**
+ * Removes a peer's cells: their processes, cgroups and folders. A peer that stops does it itself.
+ * After one that was killed, it is a program of its own.
+ */
+record Janitor(Path cells, List<Path> groups) {
+  private static final long PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(10);
+  private static final long PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+
+  public static void main(String[] arguments) throws IOException {
+    List<Path> paths = Arrays.stream(arguments).map(Path::of).toList();
+    long self = ProcessHandle.current().pid();
+    new Janitor(paths.getFirst(), paths.subList(1, paths.size()))
+        .clean(() -> ProcessTree.descendants(self));
+  }
+
+  List<String> command() {
+    String classPath =
+        Splitter.on(File.pathSeparator)
+            .splitToStream(System.getProperty("java.class.path"))
+            .map(entry -> Path.of(entry).toAbsolutePath().toString())
+            .collect(Collectors.joining(File.pathSeparator));
+    List<String> words = new ArrayList<>();
+    words.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    words.addAll(List.of("-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1", "-XX:-UsePerfData"));
+    words.addAll(List.of("-Xmx256m", "-cp", classPath, Janitor.class.getName(), cells.toString()));
+    groups.forEach(group -> words.add(group.toString()));
+    return words;
+  }
+
+  void clean(Supplier<List<Long>> processes) throws IOException {
+    killAll(processes, this::removeGroups);
+    Folders.wipe(cells);
+  }
+
+  /** A step of cleaning up that may have to wait for processes to go. */
+  interface Step {
+    boolean done();
+  }
+
+  /**
+   * Kills until no process is left and the step is done. It gives up on those stuck in the kernel,
+   * which will never run again.
+   */
+  static void killAll(Supplier<List<Long>> processes, Step step) {
+    long deadline = System.nanoTime() + PATIENCE_NANOS;
+    while (true) {
+      List<Long> left = processes.get();
+      left.forEach(pid -> ProcessHandle.of(pid).ifPresent(ProcessHandle::destroyForcibly));
+      if ((step.done() && left.isEmpty()) || System.nanoTime() - deadline > 0) {
+        return;
+      }
+      LockSupport.parkNanos(PAUSE_NANOS);
+    }
+  }
+
+  private boolean removeGroups() {
+    groups.forEach(Janitor::removeGroup);
+    return groups.stream().noneMatch(Files::exists);
+  }
+
+  static void removeGroup(Path folder) {
+    try {
+      Folders.list(folder).stream().filter(Files::isDirectory).forEach(Janitor::removeGroup);
+      // In version 1, a frozen process does not die until it is thawed.
+      if (Files.exists(folder.resolve("freezer.state"))) {
+        new Cgroup(folder, false).setFrozen(false);
+      }
+      Files.delete(folder);
+    } catch (IOException _) {
+      // It is gone, or still has processes.
+    }
+  }
+}
