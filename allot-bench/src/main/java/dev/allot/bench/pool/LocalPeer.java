@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 public final class LocalPeer {
   private static final Duration START_LIMIT = Duration.ofMinutes(3);
   private static final Duration DEATH_LIMIT = Duration.ofSeconds(30);
+  static final Duration CLEAN_UP_LIMIT = Duration.ofSeconds(10);
   private static final int PROBE_TIMEOUT_MS = 2_000;
   private static final int LOG_LINES_SHOWN = 10;
 
@@ -128,7 +129,14 @@ public final class LocalPeer {
   /** Kills the peer and deletes its data folder. */
   public void wipe() {
     kill();
+    Waiting.until(this::isCleanedUp, CLEAN_UP_LIMIT);
     Folders.delete(dataDir());
+  }
+
+  /** A killed peer's janitor removes its cells, which must not meet another's deleting. */
+  boolean isCleanedUp() {
+    String[] left = dataDir().resolve("tasks").toFile().list((_, name) -> name.contains("cells"));
+    return left == null || left.length == 0;
   }
 
   /** Copies the data folder to a new folder. Pause or kill the peer first. */

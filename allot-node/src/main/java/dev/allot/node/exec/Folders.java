@@ -58,8 +58,9 @@ final class Folders {
    */
   static void wipe(Path tree) throws IOException {
     while (!deleteIfEmpty(tree)) {
-      Files.setPosixFilePermissions(tree, OPEN_TO_OWNER);
-      try (var top = (SecureDirectoryStream<Path>) Files.newDirectoryStream(tree)) {
+      try (var top =
+          (SecureDirectoryStream<Path>)
+              Files.newDirectoryStream(Files.setPosixFilePermissions(tree, OPEN_TO_OWNER))) {
         for (Path entry : top) {
           if (!delete(top, entry)) {
             raiseEntries(top, entry);
