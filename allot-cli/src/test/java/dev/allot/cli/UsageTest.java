@@ -73,6 +73,7 @@ class UsageTest {
       textBlock =
           """
           --listen 0.0.0.0:1                                | --advertise
+          --listen 127.0.0.1:1 --record-runs missing/runs   | no folder
           --listen 127.0.0.1:2                              | different ports
           --listen 127.0.0.1:1 --task-user batch/=games     | batch/
           --listen 127.0.0.1:1 --http-name https://a        | not a name or an address

@@ -183,8 +183,13 @@ public final class PeerCommand extends Subcommand {
     if (slotCount < 0) {
       throw usage("--slots must not be negative");
     }
-    if (Files.exists(data) && !Files.isDirectory(data)) {
-      throw usage("--data: " + data + " is not a folder");
+    for (Path part = data; part != null; part = part.getParent()) {
+      if (Files.exists(part) && !Files.isDirectory(part)) {
+        throw usage("--data: " + part + " is not a folder");
+      }
+    }
+    if (recordRuns != null && !Files.isDirectory(recordRuns.toAbsolutePath().resolveSibling("."))) {
+      throw usage("--record-runs: there is no folder for " + recordRuns);
     }
     return new NodeConfig(
         key,
