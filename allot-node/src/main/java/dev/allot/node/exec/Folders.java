@@ -58,9 +58,9 @@ final class Folders {
    */
   static void wipe(Path tree) throws IOException {
     while (!deleteIfEmpty(tree)) {
-      try (var top =
-          (SecureDirectoryStream<Path>)
-              Files.newDirectoryStream(Files.setPosixFilePermissions(tree, OPEN_TO_OWNER))) {
+      try (var entries =
+          Files.newDirectoryStream(Files.setPosixFilePermissions(tree, OPEN_TO_OWNER))) {
+        var top = (SecureDirectoryStream<Path>) entries;
         for (Path entry : top) {
           if (!delete(top, entry)) {
             raiseEntries(top, entry);

@@ -300,7 +300,7 @@ public final class CallList {
   void copyTo(ByteBuffer image) {
     data.putLong(replyPlace - entry, start()).putLong(replyPlace - entry + Long.BYTES, outputBytes);
     int entryAt = image.position() + outputBytes;
-    image.position(entryAt).put(data.array(), 0, data.position());
+    image.position(entryAt).put(data.duplicate().flip());
     for (int index = 0; index < calls.size(); index++) {
       Call call = calls.get(index);
       image.putInt(call.syscall.number());

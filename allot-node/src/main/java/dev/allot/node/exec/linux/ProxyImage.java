@@ -1,6 +1,7 @@
 package dev.allot.node.exec.linux;
 
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.HexFormat;
 import java.util.stream.Collectors;
 
@@ -95,7 +96,8 @@ final class ProxyImage {
     CallList idle = idle();
     int codeAt = ELF_HEADER_BYTES + SEGMENTS * SEGMENT_HEADER_BYTES;
     int dataAt = idle.start() % PAGE_BYTES;
-    ByteBuffer file = CallList.allocate(dataAt + idle.size());
+    ByteBuffer file = ByteBuffer.allocate(dataAt + idle.size());
+    file.order(ByteOrder.LITTLE_ENDIAN);
 
     // 64 bits, little-endian, version 1.
     file.put(new byte[] {0x7f, 'E', 'L', 'F', 2, 1, 1}).position(16);
