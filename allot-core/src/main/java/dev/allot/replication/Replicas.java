@@ -174,7 +174,7 @@ public final class Replicas implements Replication {
   }
 
   private boolean roomUntold() {
-    return view != null && view.shards().room(context.self()) != fitness.room();
+    return requireNonNull(view).shards().room(context.self()) != fitness.room();
   }
 
   private void proposeAboutOwnDisk() {
@@ -204,6 +204,7 @@ public final class Replicas implements Replication {
   /** A peer that holds nothing needs no ticks. */
   private void keepTicking() {
     if (!ticking
+        && view != null
         && (fitness.room() != Room.AMPLE
             || roomUntold()
             || fitness.benched()

@@ -1,6 +1,7 @@
 package dev.allot.sim.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.stream.LongStream;
@@ -16,6 +17,17 @@ class ReplicationSwarmTest {
   @Test
   void noCommittedBatchIsLostOrForkedAndEveryShardReopens() {
     LongStream.range(0, SEEDS).parallel().forEach(ReplicationSwarmTest::weather);
+  }
+
+  @Test
+  void norWithTornLogsAndTightDisks() {
+    LongStream.concat(LongStream.of(2836), LongStream.range(0, SEEDS / 2))
+        .parallel()
+        .forEach(
+            seed ->
+                assertThatCode(Storm.withEveryFault(seed)::run)
+                    .as("seed %d", seed)
+                    .doesNotThrowAnyException());
   }
 
   @ParameterizedTest

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.allot.codec.Codec;
 import dev.allot.env.PeerId;
+import dev.allot.env.Room;
 import dev.allot.replication.ReplicationMessage;
 import dev.allot.sim.world.Disk;
 import dev.allot.sim.world.Fabric;
@@ -13,13 +14,15 @@ import dev.allot.sim.world.World;
 import dev.allot.view.Member;
 import dev.allot.view.ReplicaSet;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.function.Consumer;
 
 /**
  * One run of the swarm. The seed draws the pool, the load and the kinds of fault. Any number of
@@ -44,7 +47,9 @@ final class Storm {
     ROLL_BACK,
     DAMAGE,
     FULL_DISK,
-    SLOW_DISK
+    SLOW_DISK,
+    TORN_LOG,
+    TIGHT_DISK
   }
 
   private final Rig rig;
@@ -56,12 +61,21 @@ final class Storm {
   private final Map<Machine, Long> lossEpochs = new LinkedHashMap<>();
   private boolean raging = true;
 
+  /** Without the last kinds of fault, which would change what the recorded seeds draw. */
   Storm(long seed, Bug bug) {
+    this(seed, bug, EnumSet.range(Fault.CRASH, Fault.SLOW_DISK));
+  }
+
+  static Storm withEveryFault(long seed) {
+    return new Storm(seed, Bug.NONE, EnumSet.allOf(Fault.class));
+  }
+
+  private Storm(long seed, Bug bug, Set<Fault> kinds) {
     random = new SplittableRandom(seed);
     shards = random.nextInt(1, 5);
     rig = new Rig(seed, random.nextInt(3, 8), shards, bug);
     world = rig.world();
-    Arrays.stream(Fault.values()).filter(_ -> random.nextBoolean()).forEach(faults::add);
+    kinds.stream().filter(_ -> random.nextBoolean()).forEach(faults::add);
     faults.add(Fault.CRASH);
   }
 
@@ -125,7 +139,12 @@ final class Storm {
       case DRAIN -> markAWhile(machine, Member.State.DRAINING);
       case JOIN -> rig.start(world.addMachine());
       case WIPE -> loseData(machine, () -> rig.wipe(machine));
-      case ROLL_BACK -> rollBack(machine);
+      case ROLL_BACK -> rollBack(machine, machine.disk()::restore);
+      case TORN_LOG -> rollBack(machine, machine.disk()::tearLog);
+      case TIGHT_DISK -> {
+        machine.disk().setRoom(random.nextBoolean() ? Room.LOW : Room.RESERVE);
+        later(() -> machine.disk().setRoom(Room.AMPLE));
+      }
       case DAMAGE -> damage(machine);
       case FULL_DISK -> {
         machine.disk().setFull(true);
@@ -168,10 +187,10 @@ final class Storm {
     }
   }
 
-  private void rollBack(Machine machine) {
+  private void rollBack(Machine machine, Consumer<Disk.Snapshot> loss) {
     Disk.Snapshot old = snapshots.get(machine);
     if (old != null) {
-      loseData(machine, () -> machine.disk().restore(old));
+      loseData(machine, () -> loss.accept(old));
     }
   }
 
