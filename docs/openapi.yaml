@@ -196,6 +196,11 @@ paths:
     put:
       operationId: setLanes
       summary: Replace the weight tree, whole or not at all.
+      parameters:
+        - name: force
+          in: query
+          description: Remove lanes even if they have unfinished tasks or tokens. Without it, that is a conflict.
+          schema: {type: boolean}
       requestBody: {$ref: "#/components/requestBodies/Lanes"}
       responses:
         "200": {$ref: "#/components/responses/Lanes"}
@@ -204,6 +209,11 @@ paths:
     post:
       operationId: previewLanes
       summary: Answer as replacing the weight tree would, and change nothing.
+      parameters:
+        - name: force
+          in: query
+          description: Remove lanes even if they have unfinished tasks or tokens. Without it, that is a conflict.
+          schema: {type: boolean}
       requestBody: {$ref: "#/components/requestBodies/Lanes"}
       responses:
         "200": {$ref: "#/components/responses/Lanes"}
@@ -322,10 +332,12 @@ paths:
             schema:
               type: object
               additionalProperties: false
-              required: [name, lane]
+              required: [name]
               properties:
                 name: {type: string}
-                lane: {type: string}
+                lane: {type: string, description: "Only a read-only token may have none, and then sees the whole pool."}
+                read_only: {type: boolean, description: It can neither submit nor cancel.}
+                expires_in: {type: string, description: "How long it lasts, such as `90d`; for good if left out."}
       responses:
         "200":
           description: The token, with its secret, shown only this once.
@@ -344,6 +356,21 @@ paths:
           schema: {type: string}
       responses:
         "200": {$ref: "#/components/responses/Tokens"}
+        default: {$ref: "#/components/responses/Failure"}
+  /v1/admin-token:
+    post:
+      operationId: replaceAdminToken
+      summary: End the admin token, and make a new one. The operator's token may do it too.
+      responses:
+        "200":
+          description: The new admin token, shown only this once.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [token]
+                properties:
+                  token: {type: string}
         default: {$ref: "#/components/responses/Failure"}
   /v1/init:
     post:
@@ -607,6 +634,8 @@ components:
       required: [lanes]
       properties:
         lanes: {type: object, additionalProperties: {$ref: "#/components/schemas/Lanes.Node"}}
+        retention: {type: string, description: "How long results and keys are kept, from `10s` to `3650d`. Left out of a request, it stays as it is; left out of a reply, it is `7d`."}
+        partial: {type: boolean, description: "This is only what a team's token may see, and cannot be applied."}
     Lanes.Node:
       type: object
       additionalProperties: false
@@ -726,8 +755,10 @@ components:
       required: [name, lane]
       properties:
         name: {type: string}
-        lane: {type: string}
+        lane: {type: string, description: Empty for the whole pool.}
         token: {type: string, description: The secret; only in the reply that makes it.}
+        read_only: {type: boolean}
+        expires_at_ms: {type: integer}
     Waits:
       type: object
       required: [lanes]

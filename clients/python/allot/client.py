@@ -200,10 +200,26 @@ class Client:
     def usage(self, since_s: float = 3600, steps: int = 1) -> Json:
         return self._get("/v1/usage", since=f"{round(since_s * 1000)}ms", steps=steps)
 
-    def create_token(self, name: str, lane: str) -> str:
-        """Returns the secret of a new token for a lane and those under it."""
-        made = self._transport.call("POST", "/v1/tokens", {"name": name, "lane": lane})
-        return str(made["token"])
+    def create_token(
+        self,
+        name: str,
+        lane: str | None = None,
+        *,
+        read_only: bool = False,
+        expires_in_s: float | None = None,
+    ) -> str:
+        """Returns the secret of a new token for a lane and those under it.
+
+        A read-only token needs no lane, and then sees the whole pool.
+        """
+        body = {"name": name, "lane": lane, "read_only": read_only}
+        if expires_in_s is not None:
+            body["expires_in"] = f"{expires_in_s:.3f}s"
+        return str(self._transport.call("POST", "/v1/tokens", body)["token"])
+
+    def replace_admin_token(self) -> str:
+        """Ends the admin token, and returns a new one."""
+        return str(self._transport.call("POST", "/v1/admin-token", {})["token"])
 
     def tokens(self) -> dict[str, str]:
         """Each token's lane, by its name."""
@@ -215,9 +231,12 @@ class Client:
     def lanes(self) -> Json:
         return self._get("/v1/lanes")
 
-    def set_lanes(self, tree: Json) -> Json:
-        """Replaces the weight tree, whole or not at all. It has the shape that `lanes` returns."""
-        return self._transport.call("PUT", "/v1/lanes", tree)
+    def set_lanes(self, tree: Json, *, force: bool = False) -> Json:
+        """Replaces the weight tree, whole or not at all. It has the shape that `lanes` returns.
+
+        Only with `force` does it remove a lane that has unfinished tasks or tokens.
+        """
+        return self._transport.call("PUT", "/v1/lanes?force=true" if force else "/v1/lanes", tree)
 
     def peers(self) -> Json:
         return self._get("/v1/peers")

@@ -4,11 +4,28 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.annotation.JsonIgnore;
+import java.time.Duration;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** The weight tree as users write it: the lane file, and the body of {@code /v1/lanes}. */
-public record Lanes(Map<String, Node> lanes) {
+/**
+ * The weight tree as users write it: the lane file, and the body of {@code /v1/lanes}.
+ *
+ * @param retention how long results and keys are kept, as {@link Times} reads it. Left out, it
+ *     stays as it is; the pool leaves it out while it is {@link #DEFAULT_RETENTION}.
+ * @param partial true if this is only the part that a team's token may see, which cannot be applied
+ */
+public record Lanes(
+    Map<String, Node> lanes, @Nullable String retention, @Nullable Boolean partial) {
+  public static final Duration DEFAULT_RETENTION = Duration.ofDays(7);
+
+  public Lanes(Map<String, Node> lanes) {
+    this(lanes, null);
+  }
+
+  public Lanes(Map<String, Node> lanes, @Nullable String retention) {
+    this(lanes, retention, null);
+  }
 
   /**
    * A lane, or a group of lanes if it has children.

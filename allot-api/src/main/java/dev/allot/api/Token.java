@@ -3,8 +3,24 @@ package dev.allot.api;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A team's token, good for one lane and the lanes under it.
+ * A token that is good for one lane and the lanes under it.
  *
+ * @param lane empty for the whole pool, which only a read-only token can have
  * @param token the secret, shown only when it is made
+ * @param readOnly true if it can neither submit nor cancel
+ * @param expiresAtMs when it stops working, by the clock of the peer that is asked
  */
-public record Token(String name, String lane, @Nullable String token) {}
+public record Token(
+    String name,
+    String lane,
+    @Nullable String token,
+    @Nullable Boolean readOnly,
+    @Nullable Long expiresAtMs) {
+  public Token(String name, String lane, @Nullable String token) {
+    this(name, lane, token, null, null);
+  }
+
+  public Token withSecret(String secret) {
+    return new Token(name, lane, secret, readOnly, expiresAtMs);
+  }
+}

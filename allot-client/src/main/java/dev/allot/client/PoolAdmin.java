@@ -1,7 +1,9 @@
 package dev.allot.client;
 
 import dev.allot.api.Lanes;
+import dev.allot.api.Times;
 import dev.allot.api.Token;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -11,6 +13,9 @@ public final class PoolAdmin {
   private record Tokens(List<Token> tokens) {}
 
   private record Keys(List<String> keys) {}
+
+  private record NewToken(
+      String name, @Nullable String lane, boolean readOnly, @Nullable String expiresIn) {}
 
   private final Failover failover;
 
@@ -32,7 +37,37 @@ public final class PoolAdmin {
    * revoke the name and make it again.
    */
   public Token createToken(String name, String lane) {
-    return failover.send(Call.post("/v1/tokens", new Token(name, lane, null))).as(Token.class);
+    return createToken(name, lane, false, null);
+  }
+
+  /**
+   * The same, for a token that may be read-only, or expire. A read-only one needs no lane, and then
+   * sees the whole pool and its metrics.
+   */
+  public Token createToken(
+      String name, @Nullable String lane, boolean readOnly, @Nullable Duration lifetime) {
+    var body =
+        new NewToken(
+            name, lane, readOnly, lifetime == null ? null : Times.format(lifetime.toMillis()));
+    return failover.send(Call.post("/v1/tokens", body)).as(Token.class);
+  }
+
+  /**
+   * Ends the admin token and returns a new one. If the reply is lost, call it again with the
+   * operator's token.
+   */
+  public String replaceAdminToken() {
+    return failover.send(Call.post("/v1/admin-token", Map.of())).body().path("token").asText();
+  }
+
+  /** As {@link AllotClient#setLanes}, and even removes lanes that have tasks or tokens. */
+  public Lanes forceLanes(Lanes lanes) {
+    return failover.send(Call.put("/v1/lanes", lanes).with("force", true)).as(Lanes.class);
+  }
+
+  /** Answers as {@link #forceLanes} would, and changes nothing. */
+  public Lanes previewForcedLanes(Lanes lanes) {
+    return failover.send(Call.post("/v1/lanes/preview", lanes).with("force", true)).as(Lanes.class);
   }
 
   public void revokeToken(String name) {

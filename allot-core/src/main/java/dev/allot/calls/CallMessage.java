@@ -13,9 +13,17 @@ public sealed interface CallMessage extends Message {
   /** Asks after a submission, as sending it again would add to the load that delays it. */
   record FindCall(long id, int shard, long call) implements CallMessage {}
 
-  /** Reads on in the results of all the shards that one owner has. */
+  /**
+   * Reads on in the results of all the shards that one owner has. An owner with an older tree does
+   * not, as it may take the path for that of an earlier lane.
+   */
   record ReadFeed(
-      long id, String lane, @Nullable String job, List<FeedPosition> positions, int maxBytesEach)
+      long id,
+      long laneVersion,
+      String lane,
+      @Nullable String job,
+      List<FeedPosition> positions,
+      int maxBytesEach)
       implements CallMessage {}
 
   /** Asks a worker for a piece of an attempt's output. */

@@ -1,5 +1,7 @@
 package dev.allot.calls;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.allot.api.PoolStatus;
 import dev.allot.dispatch.Dispatcher;
 import dev.allot.dispatch.PoolLoad;
@@ -10,6 +12,7 @@ import dev.allot.lane.Lane;
 import dev.allot.lane.LaneTree;
 import dev.allot.routing.Router;
 import dev.allot.shard.FeedPart;
+import dev.allot.shard.NewTask;
 import dev.allot.shard.Shard;
 import dev.allot.shard.Tasks;
 import dev.allot.view.View;
@@ -76,10 +79,11 @@ public final class Desk {
   public void receive(PeerId from, CallMessage.ReadFeed read) {
     List<FeedPart> parts = new ArrayList<>();
     List<Integer> notOwned = new ArrayList<>();
+    boolean behind = router.view().charter().lanes().version() < read.laneVersion();
     for (CallMessage.FeedPosition position : read.positions()) {
       Shard shard = dispatcher.shard(position.shard());
       FeedPart part =
-          shard == null
+          shard == null || behind
               ? null
               : shard.readFeed(position.block(), read.lane(), read.job(), read.maxBytesEach());
       if (part == null) {
@@ -138,17 +142,23 @@ public final class Desk {
   private boolean knowsLanes(CallMessage.Call call) {
     LaneTree lanes = router.view().charter().lanes();
     int known = lanes.size();
-    // A lane that seems removed may be back in the caller's newer view.
-    boolean upToDate = router.view().epoch() >= call.epoch();
     return switch (call.request()) {
       case Request.Submit submit ->
           submit.tasks().stream()
-              .allMatch(task -> task.lane() < known && (upToDate || lanes.get(task.lane()).open()));
+              .allMatch(task -> task.lane() < known && meant(lanes.get(task.lane()), task, call));
       case Request.FindKeys find -> find.laneVersion() <= lanes.version();
       case Request.CountJobs count -> count.lanes().stream().allMatch(lane -> lane < known);
       case Request.CancelJob cancel -> cancel.lane() < known;
       default -> true;
     };
+  }
+
+  /** Whether this is the lane that the caller means by its id, which a later lane may have got. */
+  private boolean meant(Lane lane, NewTask task, CallMessage.Call call) {
+    return lane.open()
+        ? lane.path().equals(task.request().lane())
+            && lane.shardOf(requireNonNull(task.request().key())) == call.shard()
+        : router.view().epoch() >= call.epoch();
   }
 
   private void serve(Shard shard, PeerId from, CallMessage.Call call, Consumer<Response> reply) {
@@ -173,6 +183,10 @@ public final class Desk {
       case Request.CancelJob cancel ->
           tasks.cancelJob(
               cancel.lane(), cancel.job(), jobs -> reply.accept(new Response.Jobs(jobs)));
+      case Request.CountUnfinished count ->
+          tasks.countUnfinished(count.lanes(), lanes -> reply.accept(new Response.Counted(lanes)));
+      case Request.FindLane find ->
+          tasks.findLane(find.task(), lane -> reply.accept(new Response.LaneFound(lane)));
       case Request.Audit _ ->
           shard.audit(
               audit -> reply.accept(new Response.Audited(audit, dispatcher.silentShards())));

@@ -34,6 +34,12 @@ public sealed interface Request {
   /** Answered with {@link Response.Jobs}. */
   record CancelJob(int lane, String job) implements Request {}
 
+  /** Answered with {@link Response.Counted}. */
+  record CountUnfinished(List<Integer> lanes) implements Request {}
+
+  /** Answered with {@link Response.LaneFound}. */
+  record FindLane(TaskRef task) implements Request {}
+
   /** Answered with {@link Response.Audited}. */
   record Audit() implements Request {}
 

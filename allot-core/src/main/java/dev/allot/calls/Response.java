@@ -12,6 +12,7 @@ import dev.allot.shard.FeedPart;
 import dev.allot.shard.LaneUsage;
 import dev.allot.shard.LaneWaits;
 import dev.allot.shard.ShardAudit;
+import dev.allot.shard.Unfinished;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -48,6 +49,12 @@ public sealed interface Response {
 
   /** One entry for each queue, so a job may have several. */
   record Jobs(List<Job> jobs) implements Response {}
+
+  /** Leaves out lanes that have no unfinished task. */
+  record Counted(List<Unfinished> lanes) implements Response {}
+
+  /** The id of the task's lane, or null if the task does not exist. */
+  record LaneFound(@Nullable Integer lane) implements Response {}
 
   /** The shard's committed ledger, and what its owner last heard of shards that are lost. */
   record Audited(ShardAudit audit, @Nullable List<SilentShard> silent) implements Response {}

@@ -134,7 +134,9 @@ final class FeedReader {
       }
       caller.ask(
           owner,
-          id -> new CallMessage.ReadFeed(id, lane, job, positions, bytesEach),
+          id ->
+              new CallMessage.ReadFeed(
+                  id, router.view().charter().lanes().version(), lane, job, positions, bytesEach),
           OWNER_TIMEOUT_MS,
           response -> {
             asked.remove(owner);

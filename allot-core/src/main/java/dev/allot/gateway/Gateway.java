@@ -1,6 +1,5 @@
 package dev.allot.gateway;
 
-import dev.allot.api.ApiError;
 import dev.allot.api.ApiException;
 import dev.allot.api.Explanation;
 import dev.allot.api.Job;
@@ -22,7 +21,6 @@ import dev.allot.calls.Caller;
 import dev.allot.env.Context;
 import dev.allot.membership.Membership;
 import dev.allot.routing.Router;
-import dev.allot.view.Charter;
 import dev.allot.view.View;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -47,6 +45,8 @@ public final class Gateway {
   private final WaitsReader waits;
   private final StatusReader status;
   private final CharterEditor editor;
+  private final LaneCalls lanes;
+  private final TokenCalls tokens;
 
   public Gateway(Context context, Router router, Caller caller, Membership membership) {
 
@@ -63,7 +63,9 @@ public final class Gateway {
     usage = new UsageReader(context.loop(), router, caller);
     waits = new WaitsReader(context.loop(), router, caller);
     status = new StatusReader(context.self(), router, caller);
-    editor = new CharterEditor(context, membership, fresh);
+    editor = new CharterEditor(context, membership, fresh, router.view());
+    lanes = new LaneCalls(caller, fresh, editor);
+    tokens = new TokenCalls(context.loop(), router, fresh, editor);
   }
 
   public void viewChanged(View view) {
@@ -80,6 +82,10 @@ public final class Gateway {
 
   public void task(String id, long waitMs, Reply<Task> reply) {
     tasks.read(id, waitMs, reply);
+  }
+
+  public void laneOf(Task task, Reply<String> reply) {
+    tasks.laneOf(task, reply);
   }
 
   public void cancel(String id, Reply<Task> reply) {
@@ -124,47 +130,35 @@ public final class Gateway {
   }
 
   public void lanes(Reply<Lanes> reply) {
-    fresh.then(reply, view -> reply.ok(view.charter().lanes().toLanes()));
+    lanes.read(reply);
   }
 
-  public void setLanes(Lanes lanes, Reply<Lanes> reply) {
-    editor.setLanes(lanes, reply);
+  public void setLanes(Lanes wanted, boolean force, Reply<Lanes> reply) {
+    lanes.set(wanted, force, reply);
   }
 
-  public void previewLanes(Lanes lanes, Reply<Lanes> reply) {
-    editor.previewLanes(lanes, reply);
+  public void previewLanes(Lanes wanted, boolean force, Reply<Lanes> reply) {
+    lanes.preview(wanted, force, reply);
   }
 
   public void tokens(Reply<List<Token>> reply) {
-    fresh.then(reply, view -> reply.ok(CharterEditor.tokensOf(view.charter())));
+    tokens.list(reply);
   }
 
-  public void addToken(String name, String lane, String hash, Reply<Token> reply) {
-    editor.addToken(name, lane, hash, reply);
+  public void addToken(Token wanted, String hash, Reply<Token> reply) {
+    tokens.add(wanted, hash, reply);
   }
 
   public void revokeToken(String name, Reply<List<Token>> reply) {
-    editor.revokeToken(name, reply);
+    tokens.revoke(name, reply);
   }
 
-  /** Answers with the lane that a team's token is good for. A token made a moment ago works too. */
-  public void laneOfToken(String hash, Reply<String> reply) {
-    Charter.TeamToken known = router.view().charter().token(hash);
-    if (known != null) {
-      reply.ok(known.lane());
-      return;
-    }
-    // If the voters cannot be asked, this fails as unavailable, so the client tries another peer.
-    fresh.then(
-        reply,
-        view -> {
-          Charter.TeamToken token = view.charter().token(hash);
-          if (token == null) {
-            throw new ApiException(
-                ApiError.Code.UNAUTHORIZED, "Authorization: the token is wrong or was revoked");
-          }
-          reply.ok(token.lane());
-        });
+  public void replaceAdminToken(String hash, Reply<Boolean> reply) {
+    tokens.replaceAdmin(hash, reply);
+  }
+
+  public void admit(String tokenHash, PoolApi pool, Reply<PoolApi> reply) {
+    tokens.admit(tokenHash, pool, reply);
   }
 
   public void status(boolean ready, List<String> waitingFor, Reply<PoolStatus> reply) {

@@ -34,6 +34,9 @@ public interface PoolApi {
 
   void task(String id, long waitMs, Reply<Task> reply);
 
+  /** The path that a task's lane has now. It differs once a new lane has taken the name. */
+  void laneOf(Task task, Reply<String> reply);
+
   void cancel(String id, Reply<Task> reply);
 
   void why(String id, Reply<Explanation> reply);
@@ -71,20 +74,28 @@ public interface PoolApi {
   void tokens(Reply<List<Token>> reply);
 
   /** The caller makes the secret, and gives only its hex SHA-256. */
-  void addToken(String name, String lane, String hash, Reply<Token> reply);
+  void addToken(Token wanted, String hash, Reply<Token> reply);
 
   /** Answers with the tokens that are left. */
   void revokeToken(String name, Reply<List<Token>> reply);
 
-  /** Answers with these calls as far as a team's token allows them, or fails as unauthorized. */
+  /** Ends the admin token, and puts the one with this hash in its place. */
+  void replaceAdminToken(String hash, Reply<Boolean> reply);
+
+  /** Answers with these calls as far as a token allows them, or fails as unauthorized. */
   void forTeam(String tokenHash, Reply<PoolApi> reply);
 
   void lanes(Reply<Lanes> reply);
 
-  void setLanes(Lanes lanes, Reply<Lanes> reply);
+  /** Unless forced, fails as a conflict if it would remove a lane that has tasks or tokens. */
+  void setLanes(Lanes lanes, boolean force, Reply<Lanes> reply);
+
+  default void setLanes(Lanes lanes, Reply<Lanes> reply) {
+    setLanes(lanes, false, reply);
+  }
 
   /** Answers as {@link #setLanes} would, and changes nothing. */
-  void previewLanes(Lanes lanes, Reply<Lanes> reply);
+  void previewLanes(Lanes lanes, boolean force, Reply<Lanes> reply);
 
   void peers(Reply<Peers> reply);
 

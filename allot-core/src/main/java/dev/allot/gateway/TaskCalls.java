@@ -9,6 +9,7 @@ import dev.allot.calls.Caller;
 import dev.allot.calls.Request;
 import dev.allot.calls.Response;
 import dev.allot.env.Loop;
+import dev.allot.lane.LaneTree;
 import dev.allot.routing.Router;
 import dev.allot.shard.Cancellations;
 import dev.allot.task.TaskId;
@@ -69,6 +70,32 @@ final class TaskCalls {
   void cancel(String text, Reply<Task> reply) {
     TaskId id = parse(text);
     find(id, new Request.Cancel(id.ref()), Cancellations.WORKER_PATIENCE_MS, reply);
+  }
+
+  void laneOf(Task task, Reply<String> reply) {
+    if (!router.view().charter().lanes().passedOn(task.lane())) {
+      reply.ok(task.lane());
+      return;
+    }
+    TaskId id = parse(task.id());
+    caller.call(
+        id.shard(),
+        new Request.FindLane(id.ref()),
+        0,
+        Response.LaneFound.class,
+        found -> {
+          LaneTree lanes = router.view().charter().lanes();
+          if (found.lane() == null) {
+            reply.fail(notFound(task.id()));
+          } else if (lanes.has(found.lane())) {
+            reply.ok(lanes.get(found.lane()).path());
+          } else {
+            reply.fail(
+                new ApiError(
+                    ApiError.Code.UNAVAILABLE, "this peer has not heard of the task's lane yet"));
+          }
+        },
+        failure -> reply.fail(failure.toError()));
   }
 
   void why(String text, Reply<Explanation> reply) {

@@ -28,19 +28,25 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** What a team's token allows: its own lanes' tasks, and a look at the pool as a whole. */
+/**
+ * What any token but the admin's allows: its own lanes and their tasks, and a look at the pool as a
+ * whole.
+ */
 public final class TeamApi implements PoolApi {
   private final PoolApi pool;
   private final String subtree;
+  private final boolean readOnly;
 
-  public TeamApi(PoolApi pool, String subtree) {
+  /** The empty subtree is the whole pool. */
+  public TeamApi(PoolApi pool, String subtree, boolean readOnly) {
     this.pool = pool;
     this.subtree = subtree;
+    this.readOnly = readOnly;
   }
 
   @Override
   public void submit(List<TaskRequest> tasks, Reply<List<Submission>> reply) {
-    if (allAllowed(tasks, reply)) {
+    if (mayChange(reply) && allAllowed(tasks, reply)) {
       pool.submit(tasks, reply);
     }
   }
@@ -76,8 +82,15 @@ public final class TeamApi implements PoolApi {
   }
 
   @Override
+  public void laneOf(Task task, Reply<String> reply) {
+    adminOnly(reply);
+  }
+
+  @Override
   public void cancel(String id, Reply<Task> reply) {
-    ifOwn(id, reply, _ -> pool.cancel(id, reply));
+    if (mayChange(reply)) {
+      ifOwn(id, reply, _ -> pool.cancel(id, reply));
+    }
   }
 
   @Override
@@ -111,7 +124,7 @@ public final class TeamApi implements PoolApi {
 
   @Override
   public void cancelJob(String lane, String job, Reply<List<Job>> reply) {
-    if (allowed(lane, "lane", reply)) {
+    if (mayChange(reply) && allowed(lane, "lane", reply)) {
       pool.cancelJob(lane, job, reply);
     }
   }
@@ -128,7 +141,13 @@ public final class TeamApi implements PoolApi {
 
   @Override
   public void readings(Reply<PeerReadings> reply) {
-    adminOnly(reply);
+    if (subtree.isEmpty()) {
+      pool.readings(reply);
+    } else {
+      forbid(
+          reply,
+          "Authorization: this call needs a token for the whole pool, which may be read-only");
+    }
   }
 
   @Override
@@ -143,12 +162,13 @@ public final class TeamApi implements PoolApi {
 
   @Override
   public void lanes(Reply<Lanes> reply) {
-    pool.lanes(reply);
+    pool.lanes(reply.mapping(this::ownLanes));
   }
 
   @Override
-  public void previewLanes(Lanes lanes, Reply<Lanes> reply) {
-    pool.previewLanes(lanes, reply);
+  public void previewLanes(Lanes lanes, boolean force, Reply<Lanes> reply) {
+    // A refusal would name other teams' lanes and tokens.
+    pool.previewLanes(lanes, force || !subtree.isEmpty(), reply.mapping(this::ownLanes));
   }
 
   @Override
@@ -162,7 +182,7 @@ public final class TeamApi implements PoolApi {
   }
 
   @Override
-  public void setLanes(Lanes lanes, Reply<Lanes> reply) {
+  public void setLanes(Lanes lanes, boolean force, Reply<Lanes> reply) {
     adminOnly(reply);
   }
 
@@ -172,12 +192,17 @@ public final class TeamApi implements PoolApi {
   }
 
   @Override
-  public void addToken(String name, String lane, String hash, Reply<Token> reply) {
+  public void addToken(Token wanted, String hash, Reply<Token> reply) {
     adminOnly(reply);
   }
 
   @Override
   public void revokeToken(String name, Reply<List<Token>> reply) {
+    adminOnly(reply);
+  }
+
+  @Override
+  public void replaceAdminToken(String hash, Reply<Boolean> reply) {
     adminOnly(reply);
   }
 
@@ -189,6 +214,25 @@ public final class TeamApi implements PoolApi {
   @Override
   public void forceRecovery(@Nullable Integer shard, boolean confirmed, Reply<String> reply) {
     adminOnly(reply);
+  }
+
+  /** The subtree, under the groups that lead to it. */
+  private Lanes ownLanes(Lanes all) {
+    return subtree.isEmpty() ? all : new Lanes(ownNodes(all.lanes(), ""), all.retention(), true);
+  }
+
+  private Map<String, Lanes.Node> ownNodes(Map<String, Lanes.Node> nodes, String prefix) {
+    Map<String, Lanes.Node> own = new TreeMap<>();
+    nodes.forEach(
+        (name, node) -> {
+          String path = prefix + name;
+          if (path.equals(subtree)) {
+            own.put(name, node);
+          } else if (subtree.startsWith(path + "/")) {
+            own.put(name, node.withChildren(ownNodes(node.children(), path + "/")));
+          }
+        });
+    return own;
   }
 
   private Usage ownUsage(Usage all) {
@@ -222,38 +266,43 @@ public final class TeamApi implements PoolApi {
   }
 
   private void ifOwn(String id, Reply<?> reply, Consumer<Task> action) {
-    pool.task(
-        id,
-        0,
-        Reply.of(
-            task -> {
-              if (Lane.within(task.lane(), subtree)) {
-                action.accept(task);
-              } else {
-                reply.fail(
-                    new ApiError(
-                        ApiError.Code.FORBIDDEN,
-                        "id: this token is for lane "
-                            + subtree
-                            + ", and the task is another team's"));
-              }
-            },
-            reply::fail));
+    pool.task(id, 0, Reply.of(task -> ifOwn(task, reply, action), reply::fail));
+  }
+
+  private void ifOwn(Task task, Reply<?> reply, Consumer<Task> action) {
+    Consumer<String> onLane =
+        lane -> {
+          if (Lane.within(lane, subtree)) {
+            action.accept(task);
+          } else {
+            forbid(
+                reply,
+                "id: this token is for lane " + subtree + ", and the task is another team's");
+          }
+        };
+    pool.laneOf(task, Reply.of(onLane, reply::fail));
   }
 
   private boolean allowed(@Nullable String lane, String field, Reply<?> reply) {
     boolean allowed = lane == null || Lane.within(lane, subtree);
     if (!allowed) {
-      reply.fail(
-          new ApiError(
-              ApiError.Code.FORBIDDEN,
-              field + ": this token is for lane " + subtree + ", not '" + lane + "'"));
+      forbid(reply, field + ": this token is for lane " + subtree + ", not '" + lane + "'");
     }
     return allowed;
   }
 
+  private boolean mayChange(Reply<?> reply) {
+    if (readOnly) {
+      forbid(reply, "Authorization: this token is read-only");
+    }
+    return !readOnly;
+  }
+
   private static void adminOnly(Reply<?> reply) {
-    reply.fail(
-        new ApiError(ApiError.Code.FORBIDDEN, "Authorization: this call needs the admin token"));
+    forbid(reply, "Authorization: this call needs the admin token");
+  }
+
+  private static void forbid(Reply<?> reply, String message) {
+    reply.fail(new ApiError(ApiError.Code.FORBIDDEN, message));
   }
 }

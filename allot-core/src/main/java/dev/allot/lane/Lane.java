@@ -2,15 +2,18 @@ package dev.allot.lane;
 
 import com.google.common.hash.Hashing;
 import java.util.List;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A node of the weight tree: a leaf, which holds tasks, or a group. Its id and shards never change.
+ * A node of the weight tree: a leaf, which holds tasks, or a group. Its id and shards never change
+ * while it lives. Once it has died, a new lane may get its id.
  *
  * @param cap the most slots in use under it, or {@link #NO_CAP}
  * @param capVersion the tree version that last changed the cap
  * @param shards where a leaf's tasks live; empty for a group
- * @param open false once it has left the lane file: it takes no tasks, but runs those that it has
+ * @param open false once it has left the lane file: it takes no tasks, but runs those that it has.
+ *     It never opens again.
  * @param account its own setting; see {@link LaneTree#accountOf}
  * @param timeLimitMs its own setting; see {@link LaneTree#timeLimitMsOf}
  * @param serial counts the lanes that the pool has made, so no two ever share one
@@ -34,9 +37,42 @@ public record Lane(
   public static final int NO_CAP = Integer.MAX_VALUE;
   public static final long DEFAULT_MAX_WAITING = 20_000_000;
 
+  /** Starts what is added to a removed lane's name when a new lane takes it. No name has one. */
+  static final String FORMER = "~";
+
+  private static final Pattern FORMER_MARKS = Pattern.compile(FORMER + "\\d+");
+
   /** A lane that was stored without a serial is from when ids never repeated. */
   public Lane {
     serial = serial == 0 ? id : serial;
+  }
+
+  /** What stands for an id that no lane has now. It outdates the permits of every earlier cap. */
+  static Lane vacant(int id, long treeVersion) {
+    return new Lane(
+        id, ROOT, FORMER + id, 1, NO_CAP, treeVersion, false, List.of(), 0, false, null, null, -1);
+  }
+
+  Lane closed(int newParent, String newPath, boolean nowPaused) {
+    return new Lane(
+        id,
+        newParent,
+        newPath,
+        weight,
+        cap,
+        capVersion,
+        nowPaused,
+        shards,
+        maxWaiting,
+        false,
+        account,
+        timeLimitMs,
+        serial);
+  }
+
+  /** The path that its tasks were sent to, even if that has since passed to another lane. */
+  public String sentTo() {
+    return FORMER_MARKS.matcher(path).replaceAll("");
   }
 
   public boolean leaf() {

@@ -1,28 +1,37 @@
 package dev.allot.lane;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import dev.allot.api.ApiException;
 import dev.allot.api.Lanes;
 import dev.allot.api.Times;
+import java.text.Normalizer;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** The limits on a weight tree. */
 final class LaneRules {
-  /** Counts closed lanes too, as ledger accounts are numbered by lane. */
-  private static final int MAX_EVER = 60_000;
+  /** Counts the removed lanes that have not died yet, as every view carries them. */
+  private static final int MAX_LIVING = 60_000;
 
   private static final int MAX_LANES = 5_000;
   private static final int MAX_DEPTH = 8;
   private static final int MAX_SHARDS = 64;
   private static final double MIN_WEIGHT = 0.001;
   private static final double MAX_WEIGHT = 1_000_000;
-  private static final Pattern NAME = Pattern.compile("[\\p{L}\\p{N}_][\\p{L}\\p{N}_.-]{0,63}");
+  private static final Pattern NAME =
+      Pattern.compile("[\\p{L}\\p{N}_][\\p{L}\\p{M}\\p{N}_.-]{0,63}");
   private static final Pattern ACCOUNT = Pattern.compile("\\w[\\w.@-]{0,63}\\$?");
   private static final Duration MAX_TIME_LIMIT = Duration.ofDays(365);
+  private static final Duration MIN_RETENTION = Duration.ofSeconds(10);
+  private static final Duration MAX_RETENTION = Duration.ofDays(3650);
 
   private int count;
 
@@ -32,14 +41,51 @@ final class LaneRules {
     if (lanes.lanes() == null || lanes.lanes().isEmpty()) {
       throw ApiException.invalid("lanes: name at least one lane");
     }
+    require(
+        !Boolean.TRUE.equals(lanes.partial()),
+        "partial",
+        "this is one team's part of the tree; applying it would remove all the other lanes");
+    require(
+        lanes.retention() == null
+            || timeMs(lanes.retention(), MIN_RETENTION, MAX_RETENTION) != null,
+        "retention",
+        "must be a time from 10s to 3650d, with its unit, such as 12h or 7d");
     new LaneRules().check(lanes.lanes(), "", 1);
+  }
+
+  static List<String> warnings(Lanes lanes) {
+    List<String> warnings = new ArrayList<>();
+    warnOfCaps(lanes.lanes(), "", Lane.NO_CAP, "", warnings);
+    return warnings;
+  }
+
+  private static void warnOfCaps(
+      Map<String, Lanes.Node> nodes,
+      String parent,
+      int least,
+      String leastAt,
+      List<String> warnings) {
+    nodes.forEach(
+        (name, node) -> {
+          String path = join(parent, name);
+          int cap = requireNonNullElse(node.cap(), least);
+          if (cap > least) {
+            warnings.add(
+                "%s: its cap of %d has no effect, as it is above the cap of %d on %s"
+                    .formatted(path, cap, least, leastAt));
+          }
+          warnOfCaps(
+              node.children(), path, Math.min(cap, least), cap < least ? path : leastAt, warnings);
+        });
   }
 
   static void checkOutcome(Lanes asked, LaneTree tree, int shardCount) {
     require(
-        tree.size() <= MAX_EVER,
+        tree.all().size() <= MAX_LIVING,
         "lanes",
-        "a pool can use at most " + MAX_EVER + " lane names in its life");
+        "a pool holds at most "
+            + MAX_LIVING
+            + " lanes, counting removed ones until their results expire");
     checkShardsKept(asked.lanes(), "", tree, shardCount);
   }
 
@@ -62,8 +108,12 @@ final class LaneRules {
 
   /** Null if the node has none, or none that is valid. */
   static @Nullable Long timeLimitMs(Lanes.Node node) {
-    Duration time = node.timeLimit() == null ? null : Times.parse(node.timeLimit());
-    boolean valid = time != null && time.isPositive() && time.compareTo(MAX_TIME_LIMIT) <= 0;
+    return timeMs(node.timeLimit(), Duration.ofMillis(1), MAX_TIME_LIMIT);
+  }
+
+  private static @Nullable Long timeMs(@Nullable String text, Duration least, Duration most) {
+    Duration time = text == null ? null : Times.parse(text);
+    boolean valid = time != null && time.compareTo(least) >= 0 && time.compareTo(most) <= 0;
     return valid ? requireNonNull(time).toMillis() : null;
   }
 
@@ -72,6 +122,7 @@ final class LaneRules {
   }
 
   private void check(Map<String, Lanes.Node> nodes, String parent, int depth) {
+    Set<String> looks = new HashSet<>();
     nodes.forEach(
         (name, node) -> {
           String path = join(parent, name);
@@ -79,6 +130,10 @@ final class LaneRules {
               NAME.matcher(name).matches(),
               path,
               "a name is 1 to 64 letters, digits, '_', '.' or '-', and starts with none of the last two");
+          require(
+              looks.add(Normalizer.normalize(name, Normalizer.Form.NFC)),
+              path,
+              "another lane has the same name, with its accents encoded another way");
           require(node != null, path, "needs a weight");
           require(depth <= MAX_DEPTH, path, "lanes nest at most " + MAX_DEPTH + " deep");
           require(++count <= MAX_LANES, path, "a tree has at most " + MAX_LANES + " lanes");

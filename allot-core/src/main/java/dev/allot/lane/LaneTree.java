@@ -6,36 +6,69 @@ import dev.allot.api.Lanes;
 import dev.allot.api.Times;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Every lane that the pool ever had, by id. Lanes are closed, never deleted: they may hold tasks.
+ * The pool's lanes, by id. A removed lane stays, closed, for as long as shards hold its tasks or
+ * their results. Then it dies, and its id is vacant until a new lane gets it.
  */
 public final class LaneTree {
   private final Stored stored;
+  private final List<Lane> byId = new ArrayList<>();
   private final List<List<Lane>> children = new ArrayList<>();
   private final Map<String, Lane> openByPath = new HashMap<>();
   private final Map<String, Lane> leafByPath = new HashMap<>();
+  private final Set<String> passedOn = new HashSet<>();
 
-  /** The tree's stored form. */
-  record Stored(long version, List<Lane> lanes) {}
+  /**
+   * The tree's stored form. Data format 1 has no size or serial, as no lane ever died.
+   *
+   * @param lanes the living, in order of id
+   */
+  record Stored(long version, List<Lane> lanes, int size, long lastSerial) {
+    Stored {
+      size = Math.max(size, lanes.getLast().id() + 1);
+      lastSerial = Math.max(lastSerial, lanes.stream().mapToLong(Lane::serial).max().orElseThrow());
+    }
+  }
+
+  /** The step from one version to the next: the lanes that are new or differ, and ids that die. */
+  public record Change(List<Lane> lanes, List<Integer> dead) {}
 
   @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
   LaneTree(Stored stored) {
     this.stored = stored;
-    stored.lanes().forEach(_ -> children.add(new ArrayList<>()));
-    for (Lane lane : stored.lanes().subList(1, size())) {
-      children.get(lane.parent()).add(lane);
-      if (lane.leaf()) {
-        leafByPath.put(lane.path(), lane);
-      }
-      if (lane.open()) {
-        openByPath.put(lane.path(), lane);
-      }
+    for (Lane lane : stored.lanes()) {
+      vacateUpTo(lane.id());
+      byId.add(lane);
+    }
+    vacateUpTo(stored.size());
+    byId.forEach(_ -> children.add(new ArrayList<>()));
+    all().stream().skip(1).forEach(this::index);
+  }
+
+  private void vacateUpTo(int id) {
+    while (byId.size() < id) {
+      byId.add(Lane.vacant(byId.size(), version()));
+    }
+  }
+
+  private void index(Lane lane) {
+    children.get(lane.parent()).add(lane);
+    if (lane.leaf()) {
+      leafByPath.put(lane.path(), lane);
+    }
+    if (lane.open()) {
+      openByPath.put(lane.path(), lane);
+    } else if (lane.path().contains(Lane.FORMER)) {
+      passedOn.add(lane.sentTo());
     }
   }
 
@@ -43,7 +76,7 @@ public final class LaneTree {
     Lane root =
         new Lane(
             Lane.ROOT, Lane.ROOT, "", 1, Lane.NO_CAP, 0, false, List.of(), 0, true, null, null, 0);
-    return new LaneTree(new Stored(0, List.of(root))).edit(lanes, shardCount);
+    return new LaneTree(new Stored(0, List.of(root), 1, 0)).edit(lanes, shardCount);
   }
 
   /** Throws an {@link ApiException} whose message starts with the path of the lane at fault. */
@@ -51,16 +84,38 @@ public final class LaneTree {
     LaneRules.check(lanes);
   }
 
-  /** As {@link #edit}, but throws as {@link #validate} does if it cannot give what is asked. */
-  public LaneTree editAsAsked(Lanes lanes, int shardCount) {
-    LaneTree next = edit(lanes, shardCount);
-    LaneRules.checkOutcome(lanes, next, shardCount);
-    return next;
+  /** What is allowed in these valid lanes, but probably not meant. Each starts with a path. */
+  public static List<String> warnings(Lanes lanes) {
+    return LaneRules.warnings(lanes);
+  }
+
+  /**
+   * The change after which exactly these valid lanes are open. Throws as {@link #validate} does if
+   * it cannot give what is asked.
+   */
+  public Change changeTo(Lanes lanes, int shardCount) {
+    Change change = LaneEdit.of(this, lanes, shardCount);
+    LaneRules.checkOutcome(lanes, with(change), shardCount);
+    return change;
+  }
+
+  /** See {@link LaneEdit#ofStoredDecree}. */
+  public Change changeOfStoredDecree(Lanes lanes, int shardCount) {
+    return LaneEdit.ofStoredDecree(this, lanes, shardCount);
   }
 
   /** The next version, in which exactly these valid lanes are open. */
   public LaneTree edit(Lanes lanes, int shardCount) {
-    return new LaneTree(new Stored(version() + 1, new LaneEdit(this, shardCount).apply(lanes)));
+    return with(changeTo(lanes, shardCount));
+  }
+
+  public LaneTree with(Change change) {
+    Map<Integer, Lane> next = new TreeMap<>();
+    all().forEach(lane -> next.put(lane.id(), lane));
+    change.lanes().forEach(lane -> next.put(lane.id(), lane));
+    change.dead().forEach(next::remove);
+    return new LaneTree(
+        new Stored(version() + 1, List.copyOf(next.values()), size(), lastSerial()));
   }
 
   @JsonValue
@@ -72,16 +127,27 @@ public final class LaneTree {
     return stored.version();
   }
 
-  public int size() {
-    return stored.lanes().size();
+  long lastSerial() {
+    return stored.lastSerial();
   }
 
+  /** Above every id that the pool has used. It never shrinks. */
+  public int size() {
+    return stored.size();
+  }
+
+  /** The living lanes in order of id, from the root. */
   public List<Lane> all() {
     return stored.lanes();
   }
 
+  public boolean has(int id) {
+    return id < size() && get(id).serial() >= 0;
+  }
+
+  /** For a vacant id, a closed lane with no shards, as messages may still name a dead one. */
   public Lane get(int id) {
-    return stored.lanes().get(id);
+    return byId.get(id);
   }
 
   public List<Lane> children(int id) {
@@ -95,6 +161,16 @@ public final class LaneTree {
   /** The lane that holds the tasks sent to this path, open or closed. */
   public @Nullable Lane leaf(String path) {
     return leafByPath.get(path);
+  }
+
+  /** Whether a task that was sent to this path may belong to an earlier lane of the same name. */
+  public boolean passedOn(String path) {
+    return passedOn.contains(path);
+  }
+
+  /** Whether a removed lane is paused for good: the lane file no longer has what pauses it. */
+  public boolean stranded(int id) {
+    return lineage(id).stream().anyMatch(lane -> lane.paused() && !lane.open());
   }
 
   /** The lanes from the top level down to this one. */
@@ -125,7 +201,7 @@ public final class LaneTree {
   public List<String> pathsTo(int id) {
     List<String> paths = new ArrayList<>();
     for (Lane lane : lineage(id)) {
-      if (!paths.contains(lane.path())) {
+      if (!paths.contains(lane.path()) && Lane.within(get(id).path(), lane.path())) {
         paths.add(lane.path());
       }
     }
@@ -153,7 +229,7 @@ public final class LaneTree {
   }
 
   private Lanes.Node toNode(Lane lane) {
-    boolean usualShards = !lane.leaf() || lane.shards().size() == LaneEdit.DEFAULT_SHARDS;
+    boolean usualShards = !lane.leaf() || lane.shards().size() == LaneListing.DEFAULT_SHARDS;
     return new Lanes.Node(
         lane.weight(),
         lane.cap() == Lane.NO_CAP ? null : lane.cap(),

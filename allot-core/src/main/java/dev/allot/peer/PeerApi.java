@@ -23,7 +23,6 @@ import dev.allot.gateway.Gateway;
 import dev.allot.gateway.PeerReadings;
 import dev.allot.gateway.PoolApi;
 import dev.allot.gateway.StatusReader;
-import dev.allot.gateway.TeamApi;
 import dev.allot.lane.LaneTree;
 import java.util.List;
 import java.util.function.BiConsumer;
@@ -84,6 +83,11 @@ final class PeerApi implements PoolApi {
   }
 
   @Override
+  public void laneOf(Task task, Reply<String> reply) {
+    serve(reply, (gateway, once) -> gateway.laneOf(task, once));
+  }
+
+  @Override
   public void cancel(String id, Reply<Task> reply) {
     serve(reply, (gateway, once) -> gateway.cancel(id, once));
   }
@@ -131,13 +135,13 @@ final class PeerApi implements PoolApi {
   }
 
   @Override
-  public void setLanes(Lanes lanes, Reply<Lanes> reply) {
-    serve(reply, (gateway, once) -> gateway.setLanes(lanes, once));
+  public void setLanes(Lanes lanes, boolean force, Reply<Lanes> reply) {
+    serve(reply, (gateway, once) -> gateway.setLanes(lanes, force, once));
   }
 
   @Override
-  public void previewLanes(Lanes lanes, Reply<Lanes> reply) {
-    serve(reply, (gateway, once) -> gateway.previewLanes(lanes, once));
+  public void previewLanes(Lanes lanes, boolean force, Reply<Lanes> reply) {
+    serve(reply, (gateway, once) -> gateway.previewLanes(lanes, force, once));
   }
 
   @Override
@@ -177,8 +181,8 @@ final class PeerApi implements PoolApi {
   }
 
   @Override
-  public void addToken(String name, String lane, String hash, Reply<Token> reply) {
-    serve(reply, (gateway, once) -> gateway.addToken(name, lane, hash, once));
+  public void addToken(Token wanted, String hash, Reply<Token> reply) {
+    serve(reply, (gateway, once) -> gateway.addToken(wanted, hash, once));
   }
 
   @Override
@@ -187,12 +191,13 @@ final class PeerApi implements PoolApi {
   }
 
   @Override
+  public void replaceAdminToken(String hash, Reply<Boolean> reply) {
+    serve(reply, (gateway, once) -> gateway.replaceAdminToken(hash, once));
+  }
+
+  @Override
   public void forTeam(String tokenHash, Reply<PoolApi> reply) {
-    serve(
-        reply,
-        (gateway, once) ->
-            gateway.laneOfToken(
-                tokenHash, Reply.of(lane -> once.ok(new TeamApi(this, lane)), once::fail)));
+    serve(reply, (gateway, once) -> gateway.admit(tokenHash, this, once));
   }
 
   @Override

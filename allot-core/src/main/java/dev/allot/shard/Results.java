@@ -113,18 +113,29 @@ final class Results {
   }
 
   Task find(TaskRef task, long block) {
-    Stream<List<Task>> lanes =
+    return findWithLane(task, block).getValue();
+  }
+
+  int laneOf(TaskRef task, long block) {
+    return findWithLane(task, block).getKey();
+  }
+
+  private Map.Entry<Integer, Task> findWithLane(TaskRef task, long block) {
+    Stream<Map.Entry<Integer, List<Task>>> lanes =
         block == state.nextBlock
-            ? open.values().stream()
+            ? open.entrySet().stream()
             : Codec.PLAIN
                 .decode(batch.require(Rows.results(block)), ResultBlock.class)
                 .lanes()
                 .stream()
-                .map(ResultBlock.LanePart::tasks);
+                .map(part -> Map.entry(part.lane(), part.tasks()));
     String id = new TaskId(state.shard, task).toString();
     return lanes
-        .flatMap(List::stream)
-        .filter(each -> each.id().equals(id))
+        .flatMap(
+            lane ->
+                lane.getValue().stream()
+                    .filter(each -> each.id().equals(id))
+                    .map(found -> Map.entry(lane.getKey(), found)))
         .findFirst()
         .orElseThrow();
   }

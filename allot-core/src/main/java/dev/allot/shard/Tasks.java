@@ -9,6 +9,7 @@ import dev.allot.env.Loop;
 import dev.allot.task.TaskRef;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -120,6 +121,30 @@ public final class Tasks {
 
   public void cancelJob(int lane, String job, Consumer<List<Job>> reply) {
     cancellations.cancelJob(lane, job, () -> countJobs(List.of(lane), job, reply));
+  }
+
+  public void countUnfinished(List<Integer> lanes, Consumer<List<Unfinished>> reply) {
+    List<Unfinished> counts =
+        lanes.stream()
+            .map(state.holders::get)
+            .filter(Objects::nonNull)
+            .map(Unfinished::of)
+            .filter(count -> count.waiting() + count.running() > 0)
+            .toList();
+    batch.afterCommit(() -> reply.accept(counts));
+  }
+
+  /** Answers with the id of the task's lane, or with null if there is no such task. */
+  public void findLane(TaskRef ref, Consumer<@Nullable Integer> reply) {
+    byte[] row = batch.read(Rows.task(ref));
+    Integer lane = row == null ? null : laneOf(ref, row);
+    batch.afterCommit(() -> reply.accept(lane));
+  }
+
+  private int laneOf(TaskRef ref, byte[] row) {
+    return OpenTask.read(ref, row) != null
+        ? state.queueOf(ref).key().lane()
+        : results.laneOf(ref, Codec.PLAIN.decode(row, TaskRow.class).resultBlock());
   }
 
   /** The queue of a task that waits. */

@@ -1,8 +1,10 @@
 package dev.allot.view;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.allot.api.Lanes;
+import dev.allot.api.Times;
 import dev.allot.lane.LaneTree;
 import dev.allot.ledger.Mint;
 import java.util.List;
@@ -12,8 +14,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * The part of the view that says who may use how much.
  *
- * @param revision counts admins' changes
+ * @param revision counts the changes to anything but the mint
  * @param recentChanges the ids of the last few of them
+ * @param retentionMs how long shards keep results and keys
  */
 public record Charter(
     LaneTree lanes,
@@ -21,11 +24,21 @@ public record Charter(
     String adminTokenHash,
     List<TeamToken> tokens,
     long revision,
-    List<Long> recentChanges) {
+    List<Long> recentChanges,
+    long retentionMs) {
   private static final int CHANGES_REMEMBERED = 64;
+  private static final long DEFAULT_RETENTION_MS = Lanes.DEFAULT_RETENTION.toMillis();
 
-  /** A token for a subtree of lanes. Only its hex SHA-256 is kept. */
-  public record TeamToken(String name, String lane, String hash) {}
+  /**
+   * A token for a subtree of lanes, or for all if the path is empty. Only its hex SHA-256 is kept.
+   */
+  public record TeamToken(
+      String name, String lane, String hash, boolean readOnly, @Nullable Long expiresAtMs) {}
+
+  /** Data format 1 has no retention. */
+  public Charter {
+    retentionMs = retentionMs == 0 ? DEFAULT_RETENTION_MS : retentionMs;
+  }
 
   public static Charter founding(Lanes lanes, String adminTokenHash, int shards, int slots) {
     return new Charter(
@@ -34,35 +47,70 @@ public record Charter(
         adminTokenHash,
         List.of(),
         0,
-        List.of());
+        List.of(),
+        requireNonNullElse(retentionMsIn(lanes), DEFAULT_RETENTION_MS));
+  }
+
+  private static @Nullable Long retentionMsIn(Lanes valid) {
+    return valid.retention() == null
+        ? null
+        : requireNonNull(Times.parse(valid.retention())).toMillis();
+  }
+
+  public int shardCount() {
+    return mint.mintedMs().size();
   }
 
   public @Nullable TeamToken token(String hash) {
     return tokens.stream().filter(token -> token.hash().equals(hash)).findFirst().orElse(null);
   }
 
+  /** The lane file that is in force. */
+  public Lanes toLanes() {
+    return new Lanes(
+        lanes.toLanes().lanes(),
+        retentionMs == DEFAULT_RETENTION_MS ? null : Times.format(retentionMs));
+  }
+
+  /**
+   * What applying a valid lane file changes. A token ends with its lane, or it would let its holder
+   * into a later lane of the same name.
+   */
+  public Revision revisionTo(Lanes wanted) {
+    LaneTree.Change change = lanes.changeTo(wanted, shardCount());
+    LaneTree next = lanes.with(change);
+    List<TeamToken> kept =
+        tokens.stream()
+            .filter(
+                token ->
+                    token.lane().isEmpty()
+                        || (lanes.open(token.lane()) != null && next.open(token.lane()) != null))
+            .toList();
+    return new Revision(change, kept.equals(tokens) ? null : kept, null, retentionMsIn(wanted));
+  }
+
   /** Returns this very object if the amendment changes nothing. */
   public Charter amend(CharterAmendment amendment, int slots) {
     return switch (amendment) {
       case CharterAmendment.Minted(Mint next) when next.round() == mint.round() + 1 ->
-          new Charter(lanes, next, adminTokenHash, tokens, revision, recentChanges);
+          new Charter(lanes, next, adminTokenHash, tokens, revision, recentChanges, retentionMs);
+      case CharterAmendment.Revised change when change.fromRevision() == revision ->
+          revise(change.id(), change.parts());
       case CharterAmendment.MintRound old -> amend(StoredInputs.outcome(old, mint, slots), slots);
-      case CharterAmendment.Revise change when change.fromRevision() == revision -> revise(change);
+      case CharterAmendment.Revise old -> amend(StoredInputs.outcome(old, this), slots);
       default -> this;
     };
   }
 
-  private Charter revise(CharterAmendment.Revise change) {
-    List<Long> changes =
-        Stream.concat(Stream.of(change.id()), recentChanges.stream())
-            .limit(CHANGES_REMEMBERED)
-            .toList();
+  /** The next revision. The id is that of the change. */
+  public Charter revise(long id, Revision parts) {
     return new Charter(
-        change.lanes() == null ? lanes : lanes.edit(change.lanes(), mint.mintedMs().size()),
+        parts.lanes() == null ? lanes : lanes.with(parts.lanes()),
         mint,
-        adminTokenHash,
-        requireNonNullElse(change.tokens(), tokens),
+        requireNonNullElse(parts.adminTokenHash(), adminTokenHash),
+        requireNonNullElse(parts.tokens(), tokens),
         revision + 1,
-        changes);
+        Stream.concat(Stream.of(id), recentChanges.stream()).limit(CHANGES_REMEMBERED).toList(),
+        requireNonNullElse(parts.retentionMs(), retentionMs));
   }
 }

@@ -5,19 +5,37 @@ import dev.allot.ledger.Mint;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** A change to the {@link Charter}. */
+/**
+ * A change to the {@link Charter}. It carries its outcome, which its proposer alone works out, so
+ * peers of different releases cannot make different views of one decree.
+ */
 public sealed interface CharterAmendment extends Amendment {
+  /** A rough measure of its size, in members. */
+  default int weight() {
+    return 16;
+  }
+
   /** The totals after another round. It applies only if that round is the next. */
   record Minted(Mint mint) implements CharterAmendment {}
 
-  /** A round as data format 1 has it in stored decrees: by its inputs. Nothing proposes one. */
-  record MintRound(long round, List<Long> needs) implements CharterAmendment {}
-
   /**
-   * An admin's change. It applies only to the charter revision that it was made for.
+   * A change of lanes, tokens or settings. It applies only to the revision it was made for.
    *
    * @param id lets the proposer see that its own change was the one applied
    */
+  record Revised(long fromRevision, long id, Revision parts) implements CharterAmendment {
+    @Override
+    public int weight() {
+      int lanes = parts.lanes() == null ? 0 : parts.lanes().lanes().size();
+      int tokens = parts.tokens() == null ? 0 : parts.tokens().size();
+      return CharterAmendment.super.weight() + lanes + tokens;
+    }
+  }
+
+  /** A round as 0.3.0 stored it. Nothing proposes one; see {@link StoredInputs}. */
+  record MintRound(long round, List<Long> needs) implements CharterAmendment {}
+
+  /** A revision as 0.3.0 stored it. Nothing proposes one; see {@link StoredInputs}. */
   record Revise(
       long fromRevision, long id, @Nullable Lanes lanes, @Nullable List<Charter.TeamToken> tokens)
       implements CharterAmendment {}

@@ -37,6 +37,10 @@ public record Decree(
 
   /** A rough measure of its size, in members. */
   public int weight() {
-    return 1 + members.size() + removed.size() + shards.size() + 16 * amendments.size();
+    return 1
+        + members.size()
+        + removed.size()
+        + shards.size()
+        + amendments.stream().mapToInt(CharterAmendment::weight).sum();
   }
 }

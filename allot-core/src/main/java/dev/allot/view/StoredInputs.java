@@ -1,5 +1,6 @@
 package dev.allot.view;
 
+import dev.allot.lane.LaneTree;
 import dev.allot.ledger.Mint;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,5 +21,14 @@ final class StoredInputs {
       totals.add(before.mintedMs().get(shard) + (long) (fraction * roundMs));
     }
     return new CharterAmendment.Minted(new Mint(round.round(), List.copyOf(totals)));
+  }
+
+  static CharterAmendment.Revised outcome(CharterAmendment.Revise change, Charter before) {
+    LaneTree.Change lanes =
+        change.lanes() == null
+            ? null
+            : before.lanes().changeOfStoredDecree(change.lanes(), before.shardCount());
+    return new CharterAmendment.Revised(
+        change.fromRevision(), change.id(), new Revision(lanes, change.tokens(), null, null));
   }
 }

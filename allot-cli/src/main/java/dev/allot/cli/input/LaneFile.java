@@ -5,6 +5,7 @@ import dev.allot.api.Lanes;
 import dev.allot.lane.LaneTree;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.PrintWriter;
 import java.math.BigDecimal;
 import java.nio.file.Path;
 import java.util.Comparator;
@@ -36,32 +37,44 @@ public final class LaneFile {
     yaml = new YamlFile(file);
   }
 
-  public static Lanes read(Path file) throws IOException {
+  /** Prints a warning for what is allowed, but probably not meant. */
+  public static Lanes read(Path file, PrintWriter warnings) throws IOException {
     try (InputStream in = UserFiles.open(file)) {
       byte[] bytes = in.readNBytes(MAX_BYTES + 1);
       if (bytes.length > MAX_BYTES) {
         throw ApiException.invalid(
             file + " is over " + (MAX_BYTES >> 20) + " MiB, too large for a lane file");
       }
-      return new LaneFile(file).parse(bytes);
+      return new LaneFile(file).parse(bytes, warnings);
     }
   }
 
-  private Lanes parse(byte[] bytes) {
+  private Lanes parse(byte[] bytes, PrintWriter warnings) {
     Node root =
         yaml.compose(bytes, MAX_NODES)
             .orElseThrow(
                 () -> yaml.error(Optional.empty(), "the file is empty; it needs a `lanes` key"));
-    NodeTuple top = yaml.fields(root, "the file", List.of("lanes")).get("lanes");
+    Map<String, NodeTuple> fields =
+        yaml.fields(root, "the file", List.of("lanes", "retention", "partial"));
+    NodeTuple top = fields.get("lanes");
     if (top == null) {
       throw yaml.error(root, "the file needs a `lanes` key");
     }
-    var lanes = new Lanes(children(top.getValueNode(), "", 0));
+    var lanes =
+        new Lanes(
+            children(top.getValueNode(), "", 0),
+            yaml.scalar(fields, "the file", "retention", "a time", text -> text),
+            yaml.scalar(fields, "the file", "partial", "true or false", LaneFile::truth));
+    fields.forEach((key, field) -> nameByPath.putIfAbsent(key, field.getKeyNode()));
     try {
       LaneTree.validate(lanes);
     } catch (ApiException e) {
       String message = e.error().message();
       throw yaml.error(laneNamedBy(message).orElse(top.getKeyNode()), message);
+    }
+    for (String warning : LaneTree.warnings(lanes)) {
+      warnings.println(
+          "warning: " + yaml.at(laneNamedBy(warning).flatMap(Node::getStartMark), warning));
     }
     return lanes;
   }

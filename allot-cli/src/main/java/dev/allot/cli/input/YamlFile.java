@@ -4,6 +4,8 @@ import dev.allot.api.ApiException;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -13,6 +15,12 @@ import org.jspecify.annotations.Nullable;
 import org.snakeyaml.engine.v2.api.LoadSettings;
 import org.snakeyaml.engine.v2.api.YamlUnicodeReader;
 import org.snakeyaml.engine.v2.api.lowlevel.Compose;
+import org.snakeyaml.engine.v2.api.lowlevel.Parse;
+import org.snakeyaml.engine.v2.common.Anchor;
+import org.snakeyaml.engine.v2.events.AliasEvent;
+import org.snakeyaml.engine.v2.events.CollectionEndEvent;
+import org.snakeyaml.engine.v2.events.CollectionStartEvent;
+import org.snakeyaml.engine.v2.events.Event;
 import org.snakeyaml.engine.v2.exceptions.Mark;
 import org.snakeyaml.engine.v2.exceptions.MarkedYamlEngineException;
 import org.snakeyaml.engine.v2.exceptions.YamlEngineException;
@@ -25,6 +33,8 @@ import org.snakeyaml.engine.v2.schema.CoreSchema;
 
 /** Reads the nodes of one YAML or JSON file. Every error names its line. */
 final class YamlFile {
+  private static final int MAX_NESTING = 200;
+
   private final Path file;
 
   YamlFile(Path file) {
@@ -41,7 +51,9 @@ final class YamlFile {
     try {
       String text = new YamlUnicodeReader(new ByteArrayInputStream(bytes)).readAllAsString();
       // Text copied from a web page has no-break spaces, which no name or value may hold.
-      return new Compose(settings).composeString(text.replace('\u00a0', ' '));
+      text = text.replace('\u00a0', ' ');
+      refuseCycles(new Parse(settings).parseString(text));
+      return new Compose(settings).composeString(text);
     } catch (MarkedYamlEngineException e) {
       String context =
           e.getContext() == null || e.getContext().isEmpty() ? "" : e.getContext() + ": ";
@@ -49,8 +61,23 @@ final class YamlFile {
       throw error(e.getProblemMark(), context + e.getProblem() + snippet);
     } catch (YamlEngineException | IOException e) {
       throw ApiException.invalid(file + " is not YAML or JSON text in UTF-8: " + e.getMessage());
-    } catch (StackOverflowError e) {
-      throw ApiException.invalid(file + " nests too deeply");
+    }
+  }
+
+  /** The composer never returns from merging a mapping into itself. */
+  private void refuseCycles(Iterable<Event> events) {
+    Deque<Optional<Anchor>> open = new ArrayDeque<>();
+    for (Event event : events) {
+      switch (event) {
+        case CollectionStartEvent _ when open.size() == MAX_NESTING ->
+            throw error(event.getStartMark(), "this nests too deeply");
+        case CollectionStartEvent start -> open.push(start.getAnchor());
+        case CollectionEndEvent _ -> open.pop();
+        case AliasEvent alias when open.contains(alias.getAnchor()) ->
+            throw error(
+                alias.getStartMark(), "*" + alias.getAlias() + " is inside what it stands for");
+        default -> {}
+      }
     }
   }
 
@@ -123,7 +150,11 @@ final class YamlFile {
   }
 
   ApiException error(Optional<Mark> mark, String message) {
-    return ApiException.invalid(file + ", line " + lineOf(mark) + ": " + message);
+    return ApiException.invalid(at(mark, message));
+  }
+
+  String at(Optional<Mark> mark, String message) {
+    return file + ", line " + lineOf(mark) + ": " + message;
   }
 
   private static int lineOf(Optional<Mark> mark) {

@@ -1,6 +1,9 @@
 package dev.allot.cli.output;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.allot.api.Lanes;
+import dev.allot.api.Times;
 import java.io.PrintWriter;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -11,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Each node's part of the whole pool when every lane has work, before caps and pauses. */
 public final class LaneShares {
-  /** One node of the tree. */
+  /** One node of the tree. Its fraction is NaN in a team's part, which lacks others' weights. */
   public record Share(String path, Lanes.Node node, double fraction) {
 
     /** Its weight, limits and pause in a few words. */
@@ -20,7 +23,13 @@ public final class LaneShares {
           + Text.weight(node.weight())
           + (node.cap() == null ? "" : ", cap " + node.cap())
           + (node.maxWaiting() == null ? "" : ", max_waiting " + node.maxWaiting())
+          + (node.timeLimit() == null ? "" : ", time_limit " + node.timeLimit())
+          + (node.account() == null ? "" : ", account " + node.account())
           + (isPaused() ? ", paused" : "");
+    }
+
+    public String percent() {
+      return Double.isNaN(fraction) ? "-" : Text.percent(fraction);
     }
 
     public boolean isPaused() {
@@ -33,7 +42,7 @@ public final class LaneShares {
   /** By path, with each group just before its lanes. */
   public static Map<String, Share> of(Lanes lanes) {
     var shares = new LinkedHashMap<String, Share>();
-    divide(1.0, "", lanes.lanes(), shares);
+    divide(Boolean.TRUE.equals(lanes.partial()) ? Double.NaN : 1.0, "", lanes.lanes(), shares);
     return shares;
   }
 
@@ -45,8 +54,21 @@ public final class LaneShares {
         .toList();
   }
 
+  /** How long a pool that gave this tree keeps results. */
+  public static String retention(Lanes lanes) {
+    return requireNonNullElse(lanes.retention(), Times.format(Lanes.DEFAULT_RETENTION.toMillis()));
+  }
+
   /** Prints the lanes whose settings or share differ. */
   public static void printChange(Lanes before, Lanes after, PrintWriter out) {
+    if (!retention(before).equals(retention(after))) {
+      out.println(
+          "Results will be kept for "
+              + retention(after)
+              + ", in place of "
+              + retention(before)
+              + ".");
+    }
     Map<String, Share> old = of(before);
     Map<String, Share> next = of(after);
     var paths = new TreeSet<>(old.keySet());
@@ -67,9 +89,7 @@ public final class LaneShares {
   }
 
   private static List<String> cells(@Nullable Share share) {
-    return share == null
-        ? List.of("-", "absent")
-        : List.of(Text.percent(share.fraction()), share.settings());
+    return share == null ? List.of("-", "absent") : List.of(share.percent(), share.settings());
   }
 
   private static void divide(

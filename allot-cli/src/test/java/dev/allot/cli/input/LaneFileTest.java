@@ -7,6 +7,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.allot.api.ApiException;
 import dev.allot.api.Lanes;
 import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -31,6 +33,8 @@ class LaneFileTest {
           Map.of(
               "web", Lanes.Node.group(3, Map.of("ads", new Lanes.Node(0.5, 4, true, null, null)))));
 
+  private final StringWriter warnings = new StringWriter();
+
   @TempDir Path dir;
 
   @ParameterizedTest
@@ -48,6 +52,42 @@ class LaneFileTest {
   @Test
   void readsWhatWindowsSavesAsUnicode() throws IOException {
     assertThat(read(("\ufeff" + CLEAN).getBytes(StandardCharsets.UTF_16LE))).isEqualTo(TREE);
+  }
+
+  @Test
+  void takesNamesInAnyScript() throws IOException {
+    assertThat(
+            read("lanes: {हिन्दी: {weight: 1}, cafe\u0301: {weight: 1}}".getBytes(UTF_8)).lanes())
+        .containsOnlyKeys("हिन्दी", "cafe\u0301");
+  }
+
+  @Test
+  void mergesAnAnchorIntoALaterLane() throws IOException {
+    String text =
+        "retention: 30d\nlanes: {a: &a {weight: 2, time_limit: 1h}, b: {<<: *a, account: etl}}";
+    Lanes.Node a = Lanes.Node.of(2).withTimeLimit("1h");
+
+    assertThat(read(text.getBytes(UTF_8)))
+        .isEqualTo(new Lanes(Map.of("a", a, "b", a.withAccount("etl")), "30d"));
+    assertThat(warnings.toString()).isEmpty();
+  }
+
+  @Test
+  void warnsOfACapAboveOneFurtherUp() throws IOException {
+    String text =
+        """
+        lanes:
+          a:
+            weight: 1
+            cap: 10
+            lanes:
+              b: {weight: 1, lanes: {c: {weight: 1, cap: 11}, d: {weight: 1, cap: 10}}}
+        """;
+    read(text.getBytes(UTF_8));
+
+    assertThat(warnings.toString())
+        .hasLineCount(1)
+        .contains("line 6: a/b/c: its cap of 11", "10 on a");
   }
 
   @Test
@@ -74,7 +114,14 @@ class LaneFileTest {
           lanes:; a: {weight: 1}; b c: {weight: 1}          | 3 | b c:
           lanes:; - a                                       | 2 | pairs
           lanes:; a: {weight: 1; b: {weight: 1}             | 3 | expected
-          lanes: &all; a: {weight: 1, lanes: *all}          | 1 | too deep
+          lanes: &all; a: {weight: 1, lanes: *all}          | 2 | *all is inside what it stands for
+          lanes:; a: &a {<<: *a, weight: 1}                 | 2 | *a is inside what it stands for
+          lanes:; a: &a {weight: 1, lanes: {b: {<<: *a}}}   | 2 | *a is inside what it stands for
+          lanes:; a: {weight: 1, time_limit: 600}           | 2 | a: time_limit must be a time
+          lanes:; a: {weight: 1, account: 'a b'}            | 2 | a: account must be
+          lanes:; a: {weight: 1};retention: 1s              | 3 | retention: must be a time from 10s
+          lanes:; a: {weight: 1};partial: true              | 3 | one team's part
+          lanes:; \u00e9: {weight: 1}; e\u0301: {weight: 1} | 3 | the same name
           teams: {}                                         | 1 | unknown key 'teams'
           lanes: {}                                         | 1 | at least one
           """)
@@ -86,6 +133,7 @@ class LaneFileTest {
   }
 
   private Lanes read(byte[] bytes) throws IOException {
-    return LaneFile.read(Files.write(dir.resolve("lanes.yaml"), bytes));
+    return LaneFile.read(
+        Files.write(dir.resolve("lanes.yaml"), bytes), new PrintWriter(warnings, true));
   }
 }

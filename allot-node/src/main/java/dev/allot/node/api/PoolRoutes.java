@@ -43,8 +43,8 @@ final class PoolRoutes {
   List<Route> routes() {
     return List.of(
         Route.get("/v1/lanes", Access.TEAM, in -> in.pool().<Lanes>json(PoolApi::lanes)),
-        Route.put("/v1/lanes", Access.ADMIN, PoolRoutes::setLanes),
-        Route.post("/v1/lanes/preview", Access.TEAM, PoolRoutes::previewLanes),
+        Route.put("/v1/lanes", Access.ADMIN, PoolRoutes::setLanes).withQuery("force"),
+        Route.post("/v1/lanes/preview", Access.TEAM, PoolRoutes::previewLanes).withQuery("force"),
         Route.get("/v1/peers", Access.TEAM, in -> in.pool().json(PoolApi::peers, Peers::peers)),
         Route.get("/v1/targets", Access.TEAM, PoolRoutes::scrapeTargets),
         Route.get(
@@ -61,17 +61,21 @@ final class PoolRoutes {
   }
 
   private static Lanes lanesOf(Request request) {
-    return new Lanes(Request.required(request.json(Lanes.class).lanes(), "lanes"));
+    Lanes lanes = request.json(Lanes.class);
+    Request.required(lanes.lanes(), "lanes");
+    return lanes;
   }
 
   private static CompletableFuture<Response> setLanes(Request request) {
     Lanes lanes = lanesOf(request);
-    return request.pool().<Lanes>json((api, reply) -> api.setLanes(lanes, reply));
+    boolean force = request.flag("force");
+    return request.pool().<Lanes>json((api, reply) -> api.setLanes(lanes, force, reply));
   }
 
   private static CompletableFuture<Response> previewLanes(Request request) {
     Lanes lanes = lanesOf(request);
-    return request.pool().<Lanes>json((api, reply) -> api.previewLanes(lanes, reply));
+    boolean force = request.flag("force");
+    return request.pool().<Lanes>json((api, reply) -> api.previewLanes(lanes, force, reply));
   }
 
   private static CompletableFuture<Response> scrapeTargets(Request request) {

@@ -42,7 +42,7 @@ public final class Routes {
     routes.add(
         Route.get(
             "/metrics",
-            Access.ADMIN,
+            Access.TEAM,
             in -> in.pool().call(PoolApi::readings).thenApply(metrics::page)));
     return routes;
   }

@@ -1,6 +1,10 @@
 package dev.allot.node.api;
 
+import static java.util.Objects.requireNonNullElse;
+
+import dev.allot.api.ApiException;
 import dev.allot.api.Reply;
+import dev.allot.api.Times;
 import dev.allot.api.Token;
 import dev.allot.gateway.PoolApi;
 import dev.allot.node.http.Access;
@@ -8,13 +12,18 @@ import dev.allot.node.http.Request;
 import dev.allot.node.http.Response;
 import dev.allot.node.http.Route;
 import dev.allot.node.http.Tokens;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
 
-/** Teams' tokens. A secret is made here, and only its hash goes further. */
+/** Tokens. A secret is made here, and only its hash goes further. */
 final class TokenRoutes {
-  private record NewToken(String name, String lane) {}
+  private record NewToken(
+      String name, @Nullable String lane, @Nullable Boolean readOnly, @Nullable String expiresIn) {}
+
+  private record AdminToken(String token) {}
 
   private record Listing(List<Token> tokens) {}
 
@@ -24,19 +33,40 @@ final class TokenRoutes {
     return List.of(
         Route.get("/v1/tokens", Access.ADMIN, request -> list(request, PoolApi::tokens)),
         Route.post("/v1/tokens", Access.ADMIN, TokenRoutes::add),
-        Route.delete("/v1/tokens/{name}", Access.ADMIN, TokenRoutes::revoke));
+        Route.delete("/v1/tokens/{name}", Access.ADMIN, TokenRoutes::revoke),
+        Route.post("/v1/admin-token", Access.ADMIN, TokenRoutes::replaceAdmin));
   }
 
   private static CompletableFuture<Response> add(Request request) {
-    NewToken wanted = request.json(NewToken.class);
-    String name = Request.required(wanted.name(), "name");
-    String lane = Request.required(wanted.lane(), "lane");
+    NewToken body = request.json(NewToken.class);
+    Token wanted =
+        new Token(
+            Request.required(body.name(), "name"),
+            requireNonNullElse(body.lane(), ""),
+            null,
+            body.readOnly(),
+            body.expiresIn() == null ? null : endOf(body.expiresIn()));
     String secret = Tokens.newToken();
-    String hash = Tokens.hash(secret);
     return request
         .pool()
-        .<Token>call((api, reply) -> api.addToken(name, lane, hash, reply))
-        .thenApply(added -> Response.json(new Token(added.name(), added.lane(), secret)));
+        .<Token>call((api, reply) -> api.addToken(wanted, Tokens.hash(secret), reply))
+        .thenApply(added -> Response.json(added.withSecret(secret)));
+  }
+
+  private static long endOf(String lifetime) {
+    Duration time = Times.parse(lifetime);
+    if (time == null || time.isZero()) {
+      throw ApiException.invalid("expires_in: must be a time such as 12h or 90d, not " + lifetime);
+    }
+    return System.currentTimeMillis() + time.toMillis();
+  }
+
+  private static CompletableFuture<Response> replaceAdmin(Request request) {
+    String secret = Tokens.newToken();
+    return request
+        .pool()
+        .<Boolean>call((api, reply) -> api.replaceAdminToken(Tokens.hash(secret), reply))
+        .thenApply(_ -> Response.json(new AdminToken(secret)));
   }
 
   private static CompletableFuture<Response> revoke(Request request) {

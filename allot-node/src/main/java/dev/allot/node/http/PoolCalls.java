@@ -3,6 +3,7 @@ package dev.allot.node.http;
 import dev.allot.api.ApiException;
 import dev.allot.api.Reply;
 import dev.allot.gateway.PoolApi;
+import dev.allot.gateway.TeamApi;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.Collection;
 import java.util.concurrent.CompletableFuture;
@@ -52,6 +53,11 @@ public final class PoolCalls {
   public <T> CompletableFuture<Response> largeJson(BiConsumer<PoolApi, Reply<T>> call) {
     int ok = HttpResponseStatus.OK.code();
     return call(call).thenApply(value -> Response.json(ok, value, Integer.MAX_VALUE));
+  }
+
+  /** False for the admin and the operator. */
+  boolean limited() {
+    return api instanceof TeamApi;
   }
 
   CompletableFuture<PoolCalls> forTeam(String tokenHash) {

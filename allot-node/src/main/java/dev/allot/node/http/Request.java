@@ -52,6 +52,15 @@ public final class Request {
     return time.toMillis();
   }
 
+  /** False if the parameter is missing. */
+  public boolean flag(String name) {
+    return switch (parameters.getOrDefault(name, "false")) {
+      case "true" -> true;
+      case "false" -> false;
+      default -> throw ApiException.invalid(name + ": must be true or false");
+    };
+  }
+
   /** Null if the parameter is missing. */
   public @Nullable Long number(String name, long min, long max) {
     String text = query(name);

@@ -72,10 +72,11 @@ public final class Tokens {
     if (same(given, admin)) {
       return CompletableFuture.completedFuture(pool);
     }
+    // It may also be a new admin token, of which this peer has yet to hear.
     return pool.forTeam(given)
         .thenCompose(
             team ->
-                needed == Access.TEAM
+                needed == Access.TEAM || !team.limited()
                     ? CompletableFuture.completedFuture(team)
                     : refuse(ApiError.Code.FORBIDDEN, "this call needs the admin token"));
   }

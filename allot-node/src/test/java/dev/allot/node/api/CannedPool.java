@@ -97,6 +97,11 @@ final class CannedPool implements PoolApi {
   }
 
   @Override
+  public void laneOf(Task task, Reply<String> reply) {
+    reply.ok(task.lane());
+  }
+
+  @Override
   public void cancel(String id, Reply<Task> reply) {
     reply.ok(TASK);
   }
@@ -113,13 +118,13 @@ final class CannedPool implements PoolApi {
   }
 
   @Override
-  public void setLanes(Lanes lanes, Reply<Lanes> reply) {
+  public void setLanes(Lanes lanes, boolean force, Reply<Lanes> reply) {
     asked.add(lanes);
     reply.ok(lanes);
   }
 
   @Override
-  public void previewLanes(Lanes lanes, Reply<Lanes> reply) {
+  public void previewLanes(Lanes lanes, boolean force, Reply<Lanes> reply) {
     reply.ok(lanes);
   }
 
@@ -203,9 +208,9 @@ final class CannedPool implements PoolApi {
   }
 
   @Override
-  public void addToken(String name, String lane, String hash, Reply<Token> reply) {
+  public void addToken(Token wanted, String hash, Reply<Token> reply) {
     teamHash = hash;
-    reply.ok(new Token(name, lane, null));
+    reply.ok(wanted);
   }
 
   @Override
@@ -215,9 +220,15 @@ final class CannedPool implements PoolApi {
   }
 
   @Override
+  public void replaceAdminToken(String hash, Reply<Boolean> reply) {
+    asked.add(hash);
+    reply.ok(true);
+  }
+
+  @Override
   public void forTeam(String tokenHash, Reply<PoolApi> reply) {
     if (tokenHash.equals(teamHash)) {
-      reply.ok(new TeamApi(this, "b"));
+      reply.ok(new TeamApi(this, "b", false));
     } else {
       reply.fail(new ApiError(ApiError.Code.UNAUTHORIZED, "the token is wrong"));
     }

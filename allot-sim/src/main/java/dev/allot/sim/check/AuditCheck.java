@@ -49,9 +49,15 @@ public final class AuditCheck {
         chargedByLane.merge(lane, requireNonNull(task.result()).chargedMs(), Long::sum);
       }
     }
+    Map<String, Long> spentByName = new TreeMap<>();
+    audit
+        .lanes()
+        .forEach(
+            (path, lane) ->
+                spentByName.merge(path.replaceAll("~\\d+", ""), lane.spentMs(), Long::sum));
     chargedByLane.forEach(
         (lane, chargedMs) -> {
-          long spentMs = audit.lanes().getOrDefault(lane, new LedgerReport.Lane(0)).spentMs();
+          long spentMs = spentByName.getOrDefault(lane, 0L);
           CONSERVATION.require(
               spentMs == chargedMs,
               "%s spent %d on results that cost %d",

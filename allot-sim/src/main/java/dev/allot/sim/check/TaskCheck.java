@@ -6,6 +6,8 @@ import static dev.allot.sim.check.Promise.PROGRESS;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import com.google.common.collect.HashBasedTable;
+import com.google.common.collect.Table;
 import dev.allot.api.ApiError;
 import dev.allot.api.Result;
 import dev.allot.api.Submission;
@@ -17,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Holds every answer that a client gets to the answers before it, the runs and the disks. */
@@ -29,6 +32,7 @@ public final class TaskCheck {
   private final Copies copies;
   private final ViewCheck views;
   private final Map<String, TaskStory> byKey = new LinkedHashMap<>();
+  private final Table<TaskStory, String, TaskStory> namesakes = HashBasedTable.create();
 
   private final Set<JobName> cancelledJobs = new HashSet<>();
 
@@ -75,9 +79,9 @@ public final class TaskCheck {
   public void answered(TaskStory story, Submission answer) {
     switch (answer.status()) {
       case ACCEPTED -> {
-        ONE_RESULT.require(!story.toldAccepted, "%s was accepted twice", story);
-        story.toldAccepted = true;
-        acknowledged(story, requireNonNull(answer.id()));
+        TaskStory stored = acknowledged(story, requireNonNull(answer.id()));
+        ONE_RESULT.require(!stored.toldAccepted, "%s was accepted twice", stored);
+        stored.toldAccepted = true;
       }
       case DUPLICATE -> acknowledged(story, requireNonNull(answer.id()));
       case REFUSED -> refused(story);
@@ -108,7 +112,9 @@ public final class TaskCheck {
   /** The answer tells the task's sender that no send up to this one has stored it. */
   private void denied(TaskStory story, Send send) {
     DURABILITY.require(
-        !send.existing().contains(story), "%s is stored, but its resend was invalid", story);
+        !send.existing().contains(story) || views.passedOn(story.request().lane()),
+        "%s is stored, but its resend was invalid",
+        story);
     story.deniedSinceEpoch = Math.max(story.deniedSinceEpoch, send.epoch());
     story.laneIsGone = true;
     if (story.seenToExist()) {
@@ -125,28 +131,47 @@ public final class TaskCheck {
         story);
   }
 
-  private void acknowledged(TaskStory story, String id) {
-    exists(story, id);
+  private TaskStory acknowledged(TaskStory story, String id) {
+    TaskStory stored = exists(story, id);
     story.acknowledged = true;
+    return stored;
   }
 
   /** A peer has shown that the task exists, by an answer or by starting it. */
   TaskStory exists(@Nullable String key, String id) {
     TaskStory story = byKey.get(key);
     ONE_RESULT.require(story != null, "%s has the key %s, which nobody sent", id, key);
-    exists(requireNonNull(story), id);
-    return story;
+    return exists(requireNonNull(story), id);
   }
 
-  private void exists(TaskStory story, String id) {
+  private TaskStory exists(TaskStory story, String id) {
     DURABILITY.require(story.mayBeStored(), "%s was refused, but stored", story);
     int disks = copies.count(story.key());
     DURABILITY.require(disks >= COPIES, "%s is synced on only %d disks", story, disks);
-    ONE_RESULT.require(story.id == null || story.id.equals(id), "%s is also %s", story, id);
     if (story.id == null) {
       story.id = id;
       checkNotDenied(story);
     }
+    return id.equals(story.id) ? story : inLaterLane(story, id);
+  }
+
+  /** A resend makes a second task only in a new lane that has taken the name of the first one's. */
+  private TaskStory inLaterLane(TaskStory first, String id) {
+    TaskStory other = namesakes.get(first, id);
+    if (other == null) {
+      int tasks = 2 + namesakes.row(first).size();
+      ONE_RESULT.require(
+          tasks <= views.lanesNamed(first.request().lane()), "%s is also %s", first, id);
+      other = new TaskStory(first.request(), first.timeLimitMs);
+      other.id = id;
+      other.sendsNotRefused = 1;
+      namesakes.put(first, id, other);
+    }
+    return other;
+  }
+
+  private Stream<TaskStory> stories() {
+    return Stream.concat(byKey.values().stream(), namesakes.values().stream());
   }
 
   /** A call about an acknowledged task failed. */
@@ -188,18 +213,16 @@ public final class TaskCheck {
 
   private boolean cancelWasAsked(TaskStory story) {
     JobName job = new JobName(story.request().lane(), story.request().job());
-    return story.cancelAsked || cancelledJobs.contains(job);
+    return story.cancelAsked || cancelledJobs.contains(job) || views.stranded(job.lane());
   }
 
   /** The tasks that may be stored, and that the feed has not yielded. */
   public List<TaskStory> unfinished() {
-    return byKey.values().stream()
-        .filter(story -> story.expected() && !story.inEveryFeed())
-        .toList();
+    return stories().filter(story -> story.expected() && !story.inEveryFeed()).toList();
   }
 
   /** Every result that a client has seen. */
   public List<Task> outcomes() {
-    return byKey.values().stream().map(story -> story.outcome).filter(Objects::nonNull).toList();
+    return stories().map(story -> story.outcome).filter(Objects::nonNull).toList();
   }
 }

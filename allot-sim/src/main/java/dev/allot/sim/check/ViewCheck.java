@@ -1,6 +1,10 @@
 package dev.allot.sim.check;
 
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.SetMultimap;
 import dev.allot.env.PeerId;
+import dev.allot.lane.Lane;
+import dev.allot.lane.LaneTree;
 import dev.allot.membership.MembershipFact;
 import dev.allot.sim.world.Machine;
 import dev.allot.sim.world.Observer;
@@ -9,9 +13,11 @@ import dev.allot.view.Decree;
 import dev.allot.view.Member;
 import dev.allot.view.View;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -27,6 +33,10 @@ public final class ViewCheck implements Observer {
   private final Map<PeerId, Long> lastEpochAsMember = new HashMap<>();
 
   private final Map<Machine, Long> storedEpochs = new HashMap<>();
+
+  private final SetMultimap<String, Long> leavesByPath = HashMultimap.create();
+  private final Set<String> everPassedOn = new HashSet<>();
+  private final Set<String> everStranded = new HashSet<>();
 
   public ViewCheck(Consumer<View> onNewView) {
     this.onNewView = onNewView;
@@ -65,6 +75,7 @@ public final class ViewCheck implements Observer {
       onNewView.accept(view);
       Promise.PROGRESS.require(views.size() <= MOST_VIEWS, "views change without end");
       noteMembers(view);
+      noteLanes(view.charter().lanes());
     } else {
       Promise.AGREEMENT.require(
           known.members().equals(view.members())
@@ -88,6 +99,34 @@ public final class ViewCheck implements Observer {
           view.epoch());
       lastEpochAsMember.merge(member.id(), view.epoch(), Math::max);
     }
+  }
+
+  private void noteLanes(LaneTree tree) {
+    for (Lane leaf : tree.leavesWithin("")) {
+      if (leaf.open()) {
+        leavesByPath.put(leaf.path(), leaf.serial());
+      } else if (tree.stranded(leaf.id())) {
+        everStranded.add(leaf.sentTo());
+      }
+      if (tree.passedOn(leaf.sentTo())) {
+        everPassedOn.add(leaf.sentTo());
+      }
+    }
+  }
+
+  /** How many lanes have taken tasks under this name. Each has keys of its own. */
+  int lanesNamed(String path) {
+    return leavesByPath.get(path).size();
+  }
+
+  /** Whether a lane that had this name has lost it to another. */
+  boolean passedOn(String path) {
+    return everPassedOn.contains(path);
+  }
+
+  /** Whether a lane of this name was removed while it was paused. */
+  boolean stranded(String path) {
+    return everStranded.contains(path);
   }
 
   /** The newest view that any peer has adopted. */

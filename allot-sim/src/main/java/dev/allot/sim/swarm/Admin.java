@@ -57,7 +57,8 @@ final class Admin {
 
   /** An earlier edit may still be decided late, so this is called until the work is done. */
   void resumeEveryLane() {
-    if (views.latest().charter().lanes().all().stream().anyMatch(Lane::paused)) {
+    if (views.latest().charter().lanes().all().stream()
+        .anyMatch(lane -> lane.open() && lane.paused())) {
       new TreeMap<>(plan.nodes()).forEach((path, node) -> change(path, node.weight(), false));
       apply();
     }
@@ -81,6 +82,6 @@ final class Admin {
   private void apply() {
     Lanes tree = plan.toTree();
     Reply<Lanes> answer = Reply.of(_ -> {}, Teams::expectUnavailable);
-    dice.oneOf(pool.hosts()).call((api, reply) -> api.setLanes(tree, reply), answer);
+    dice.oneOf(pool.hosts()).call((api, reply) -> api.setLanes(tree, true, reply), answer);
   }
 }

@@ -87,7 +87,8 @@ record FormatSample(
 
   private static FormatSample make() throws ReflectiveOperationException {
     Stage stage = new Stage(2, lanes(1).lanes(), PEERS);
-    stage.<Token>call((api, reply) -> api.addToken("ci", "team", TOKEN_HASH, reply));
+    stage.<Token>call(
+        (api, reply) -> api.addToken(new Token("ci", "team", null), TOKEN_HASH, reply));
     stage.submit(List.of(FULL));
     stage.submit(3, sleep("team/a", 1_500));
     String unwanted = stage.submit(1, sleep("held", 10)).getFirst();

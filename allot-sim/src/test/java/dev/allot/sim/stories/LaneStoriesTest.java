@@ -2,17 +2,19 @@ package dev.allot.sim.stories;
 
 import static dev.allot.sim.stories.Stage.lane;
 import static dev.allot.sim.stories.Stage.peers;
+import static dev.allot.sim.stories.Stage.sleep;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.allot.api.ApiError;
 import dev.allot.api.Lanes;
 import dev.allot.api.Submission;
+import dev.allot.api.Task;
 import dev.allot.api.TaskRequest;
+import dev.allot.api.Token;
 import dev.allot.gateway.PoolApi;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 
 /** Changes to the tree under lanes that are in use. */
@@ -46,15 +48,88 @@ class LaneStoriesTest {
   }
 
   @Test
-  void anotherNumberOfShardsIsRefusedEvenAfterTheLaneWasRemoved() {
+  void anotherNumberOfShardsIsRefused() {
     Lanes before = apply(Map.of("b", onShards(4), "c", onShards(2)));
 
     assertThatThrownBy(() -> apply(Map.of("c", onShards(8))))
         .hasMessageStartingWith("c: shards stays 2");
-    Lanes reopened = new Lanes(Map.of("a", onShards(8)));
-    assertThatThrownBy(() -> stage.<Lanes>call((api, reply) -> api.previewLanes(reopened, reply)))
-        .hasMessageStartingWith("a: shards stays 4");
+    Lanes other = new Lanes(Map.of("b", onShards(8)));
+    assertThatThrownBy(
+            () -> stage.<Lanes>call((api, reply) -> api.previewLanes(other, true, reply)))
+        .hasMessageStartingWith("b: shards stays 4");
     assertThat(stage.<Lanes>call(PoolApi::lanes)).isEqualTo(before);
+  }
+
+  @Test
+  void aLaneInUseIsNotRemovedWithoutForce() {
+    Lanes misspelt = new Lanes(Map.of("aa", lane(1), "b", lane(1)));
+    stage.submit(20, sleep("a", 60_000));
+    stage.addToken(new Token("etl-ci", "a", null));
+    stage.world.runForMs(3_000);
+
+    assertThatThrownBy(() -> stage.<Lanes>call((api, reply) -> api.setLanes(misspelt, reply)))
+        .hasMessageContaining("'a' has 8 waiting and 12 running tasks")
+        .hasMessageContaining("'etl-ci'")
+        .hasMessageContaining("--force");
+    Stage.assertFails(
+        () -> stage.<Lanes>call((api, reply) -> api.previewLanes(misspelt, false, reply)),
+        ApiError.Code.CONFLICT);
+    assertThat(stage.<Lanes>call(PoolApi::lanes).lanes()).containsOnlyKeys("a", "b");
+
+    Lanes withoutIdle = new Lanes(Map.of("a", lane(1)));
+    assertThat(stage.<Lanes>call((api, reply) -> api.setLanes(withoutIdle, reply)))
+        .isEqualTo(withoutIdle);
+  }
+
+  @Test
+  void aRemovedPausedLaneDoesNotStart() {
+    Lanes.Node paused = new Lanes.Node(1, null, true, null, null);
+    apply(Map.of("a", paused, "b", lane(1), "g", paused.withChildren(Map.of("x", lane(1)))));
+    List<String> ids = stage.submit(List.of(NEW, Stage.inJob("g/x", "job")));
+
+    apply(Map.of("b", lane(1)));
+    apply(Map.of("a", lane(1), "b", lane(1)));
+    stage.world.runForMs(60_000);
+
+    assertThat(stage.runs(_ -> true)).isEmpty();
+    assertThat(ids).map(id -> stage.task(id).state()).containsOnly(Task.State.WAITING);
+  }
+
+  @Test
+  void aPausedLaneThatWasGivenChildrenIsResumedWithThem() {
+    Lanes.Node paused = new Lanes.Node(1, null, true, null, null);
+    apply(Map.of("a", paused));
+    String id = stage.submit(List.of(NEW)).getFirst();
+    apply(Map.of("a", paused.withChildren(Map.of("x", lane(1)))));
+    stage.world.runForMs(60_000);
+    assertThat(stage.task(id).state()).isEqualTo(Task.State.WAITING);
+
+    apply(Map.of("a", Lanes.Node.group(1, Map.of("x", lane(1)))));
+    stage.world.runForMs(3_000);
+    assertThat(stage.task(id).state()).isEqualTo(Task.State.SUCCEEDED);
+  }
+
+  @Test
+  void aTaskMayNotAskForMoreTimeThanItsLaneAllowsUnlessItIsAResend() {
+    TaskRequest.Builder hour = TaskRequest.builder("a").sleepMs(10L).timeLimitMs(3_600_000L);
+    TaskRequest early = hour.key("early").build();
+    String id = stage.submit(List.of(early)).getFirst();
+    apply(Map.of("a", lane(1).withTimeLimit("10m")));
+
+    assertThatThrownBy(() -> send(NEW, hour.key("late").build()))
+        .hasMessageContaining(
+            "tasks[1].time_limit_ms: 1h is more than the 10m that lane 'a' allows");
+    assertThat(send(early)).map(Submission::id).containsExactly(id);
+    stage.submit(List.of(NEW, hour.key("fits").timeLimitMs(600_000L).build()));
+  }
+
+  @Test
+  void retentionStaysIfAFileLeavesItOut() {
+    Lanes brief = new Lanes(Map.of("a", lane(1)), "90m");
+    stage.<Lanes>call((api, reply) -> api.setLanes(brief, reply));
+
+    assertThat(apply(Map.of("a", lane(2))).retention()).isEqualTo("1h30m");
+    assertThat(stage.view().charter().retentionMs()).isEqualTo(5_400_000);
   }
 
   private static Lanes.Node onShards(int count) {
@@ -62,7 +137,7 @@ class LaneStoriesTest {
   }
 
   private Lanes apply(Map<String, Lanes.Node> nodes) {
-    return stage.call((api, reply) -> api.setLanes(new Lanes(new TreeMap<>(nodes)), reply));
+    return stage.forceLanes(nodes);
   }
 
   private List<Submission> send(TaskRequest... tasks) {

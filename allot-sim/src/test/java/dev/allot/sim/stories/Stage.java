@@ -14,6 +14,7 @@ import dev.allot.api.Result;
 import dev.allot.api.Submission;
 import dev.allot.api.Task;
 import dev.allot.api.TaskRequest;
+import dev.allot.api.Token;
 import dev.allot.env.PeerId;
 import dev.allot.gateway.PoolApi;
 import dev.allot.lane.Lane;
@@ -115,6 +116,15 @@ final class Stage implements Observer {
     List<Submission> answers = call((api, reply) -> api.submit(tasks, reply));
     assertThat(answers).allMatch(answer -> answer.status() == Submission.Status.ACCEPTED);
     return answers.stream().map(answer -> requireNonNull(answer.id())).toList();
+  }
+
+  Lanes forceLanes(Map<String, Lanes.Node> nodes) {
+    return call((api, reply) -> api.setLanes(new Lanes(new TreeMap<>(nodes)), true, reply));
+  }
+
+  /** Its name stands in for its hash. */
+  void addToken(Token token) {
+    this.<Token>call((api, reply) -> api.addToken(token, token.name(), reply));
   }
 
   Task task(String id) {

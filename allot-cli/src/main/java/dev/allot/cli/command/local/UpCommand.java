@@ -96,7 +96,7 @@ public final class UpCommand extends Subcommand {
     if (slots < 0) {
       throw usage("--slots must not be negative");
     }
-    Lanes lanes = lanesFile == null ? DEFAULT_LANES : LaneFile.read(lanesFile);
+    Lanes lanes = lanesFile == null ? DEFAULT_LANES : LaneFile.read(lanesFile, err());
     if (!peerArguments.contains(NO_ISOLATION)) {
       warnIfCommandsWillBeRefused();
     }

@@ -28,7 +28,7 @@ public final class InitCommand extends Subcommand {
 
   @Override
   public Integer call() throws IOException {
-    Lanes lanes = LaneFile.read(lanesFile);
+    Lanes lanes = LaneFile.read(lanesFile, err());
     out().println(connection.open(host(), key).admin().found(lanes));
     return OK;
   }

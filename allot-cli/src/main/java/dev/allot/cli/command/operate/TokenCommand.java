@@ -2,12 +2,16 @@ package dev.allot.cli.command.operate;
 
 import dev.allot.api.Token;
 import dev.allot.cli.command.Connection;
+import dev.allot.cli.command.OperatorKey;
 import dev.allot.cli.command.ReportCommand;
 import dev.allot.cli.command.Subcommand;
 import dev.allot.cli.output.Table;
+import dev.allot.cli.output.Text;
 import dev.allot.client.AllotClient;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -15,33 +19,57 @@ import picocli.CommandLine.Parameters;
 
 @Command(
     name = "token",
-    description = "Create, list and revoke teams' tokens.",
+    description = "Create, list and revoke tokens, or replace the admin token.",
     subcommands = {
       TokenCommand.Create.class,
       TokenCommand.Listing.class,
-      TokenCommand.Revoke.class
+      TokenCommand.Revoke.class,
+      TokenCommand.ReplaceAdmin.class
     })
 public final class TokenCommand extends Subcommand {
   @Override
   public Integer call() {
-    throw usage("say what to do: create, list or revoke");
+    throw usage("say what to do: create, list, revoke or replace-admin");
+  }
+
+  private abstract static class AdminReport<T> extends ReportCommand<T> {
+    @Mixin final OperatorKey key = new OperatorKey();
+
+    @Override
+    protected AllotClient connect() throws IOException {
+      return connection.open(host(), key.file);
+    }
   }
 
   @Command(name = "create", description = "Print a new token. The pool keeps only its hash.")
-  static final class Create extends ReportCommand<Token> {
+  static final class Create extends AdminReport<Token> {
     @Parameters(paramLabel = "NAME", description = "What to list and revoke it by.")
     String name;
 
     @Option(
         names = "--lane",
         paramLabel = "LANE",
-        required = true,
         description = "It is good for this lane and those under it.")
-    String lane;
+    @Nullable String lane;
+
+    @Option(
+        names = "--read-only",
+        description =
+            "It can neither submit nor cancel. With no --lane it sees the whole pool, and its metrics.")
+    boolean readOnly;
+
+    @Option(
+        names = "--expires",
+        paramLabel = "TIME",
+        description = "It stops working after this long, such as 90d.")
+    @Nullable Duration lifetime;
 
     @Override
     protected Token fetch(AllotClient client) {
-      return client.admin().createToken(name, lane);
+      if (lane == null && !readOnly) {
+        throw usage("give --lane, or --read-only for a token that sees the whole pool");
+      }
+      return client.admin().createToken(name, lane, readOnly, lifetime);
     }
 
     @Override
@@ -51,7 +79,7 @@ public final class TokenCommand extends Subcommand {
   }
 
   @Command(name = "list", description = "List the tokens, without their secrets.")
-  static final class Listing extends ReportCommand<List<Token>> {
+  static final class Listing extends AdminReport<List<Token>> {
     @Override
     protected List<Token> fetch(AllotClient client) {
       return client.admin().tokens();
@@ -59,8 +87,14 @@ public final class TokenCommand extends Subcommand {
 
     @Override
     protected void print(List<Token> tokens, AllotClient client) {
-      var table = new Table("NAME", "LANE");
-      tokens.forEach(token -> table.add(token.name(), token.lane()));
+      var table = new Table("NAME", "LANE", "MAY", "EXPIRES");
+      tokens.forEach(
+          token ->
+              table.add(
+                  token.name(),
+                  token.lane().isEmpty() ? "(all)" : token.lane(),
+                  Boolean.TRUE.equals(token.readOnly()) ? "read" : "read and write",
+                  token.expiresAtMs() == null ? "never" : Text.time(token.expiresAtMs())));
       table.print(out());
     }
   }
@@ -71,11 +105,27 @@ public final class TokenCommand extends Subcommand {
     String name;
 
     @Mixin final Connection connection = new Connection();
+    @Mixin final OperatorKey key = new OperatorKey();
 
     @Override
     public Integer call() throws IOException {
-      connection.open(host()).admin().revokeToken(name);
+      connection.open(host(), key.file).admin().revokeToken(name);
       err().println("Revoked.");
+      return OK;
+    }
+  }
+
+  @Command(
+      name = "replace-admin",
+      description = "End the admin token, and print a new one. If it is lost, use --key.")
+  static final class ReplaceAdmin extends Subcommand {
+    @Mixin final Connection connection = new Connection();
+    @Mixin final OperatorKey key = new OperatorKey();
+
+    @Override
+    public Integer call() throws IOException {
+      out().println(connection.open(host(), key.file).admin().replaceAdminToken());
+      err().println("The old admin token no longer works. Set ALLOT_TOKEN to this one.");
       return OK;
     }
   }

@@ -2,6 +2,7 @@ package dev.allot.cli.command.pool;
 
 import dev.allot.api.Lanes;
 import dev.allot.cli.command.Connection;
+import dev.allot.cli.command.OperatorKey;
 import dev.allot.cli.command.Subcommand;
 import dev.allot.cli.input.LaneFile;
 import dev.allot.cli.output.LaneShares;
@@ -23,17 +24,30 @@ public final class LanesApplyCommand extends Subcommand {
   @Option(names = "--dry-run", description = "Only show the change.")
   boolean dryRun;
 
+  @Option(names = "--force", description = "Remove lanes even if they have tasks or tokens.")
+  boolean force;
+
   @Mixin final Connection connection = new Connection();
+  @Mixin final OperatorKey key = new OperatorKey();
 
   @Override
   public Integer call() throws IOException {
-    Lanes wanted = LaneFile.read(file);
-    AllotClient client = connection.open(host());
-    LaneShares.printChange(client.lanes(), client.previewLanes(wanted), out());
-    if (!dryRun) {
+    Lanes wanted = LaneFile.read(file, err());
+    AllotClient client = connection.open(host(), key.file);
+    LaneShares.printChange(client.lanes(), client.admin().previewForcedLanes(wanted), out());
+    if (dryRun) {
+      if (!force) {
+        client.previewLanes(wanted);
+      }
+      out().println("Not applied, as this is a dry run.");
+      return OK;
+    }
+    if (force) {
+      client.admin().forceLanes(wanted);
+    } else {
       client.setLanes(wanted);
     }
-    out().println(dryRun ? "Not applied, as this is a dry run." : "Applied.");
+    out().println("Applied.");
     return OK;
   }
 }

@@ -37,7 +37,7 @@ public final class LanesCommand extends ReportCommand<Lanes> {
       table.add(
           share.path(),
           Text.weight(share.node().weight()),
-          Text.percent(share.fraction()),
+          share.percent(),
           share.node().cap(),
           Text.orUnknown(sum.due(), Text::decimal),
           Text.orUnknown(sum.running(), Text::count),
@@ -45,6 +45,7 @@ public final class LanesCommand extends ReportCommand<Lanes> {
           share.isPaused() ? "paused" : "");
     }
     table.print(out());
+    out().println("Results are kept for " + LaneShares.retention(lanes) + ".");
     if (!status.unreachableShards().isEmpty()) {
       err().println(Text.leftOut(status.unreachableShards()));
     }

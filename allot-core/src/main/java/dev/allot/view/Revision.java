@@ -1,0 +1,25 @@
+package dev.allot.view;
+
+import dev.allot.lane.LaneTree;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** New values for some parts of the {@link Charter}. A part that is null stays as it is. */
+public record Revision(
+    LaneTree.@Nullable Change lanes,
+    @Nullable List<Charter.TeamToken> tokens,
+    @Nullable String adminTokenHash,
+    @Nullable Long retentionMs) {
+
+  public static Revision ofLanes(LaneTree.Change lanes) {
+    return new Revision(lanes, null, null, null);
+  }
+
+  public static Revision ofTokens(List<Charter.TeamToken> tokens) {
+    return new Revision(null, tokens, null, null);
+  }
+
+  public static Revision ofAdminToken(String hash) {
+    return new Revision(null, null, hash, null);
+  }
+}
