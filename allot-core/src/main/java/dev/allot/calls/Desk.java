@@ -147,6 +147,7 @@ public final class Desk {
           submit.tasks().stream()
               .allMatch(task -> task.lane() < known && meant(lanes.get(task.lane()), task, call));
       case Request.FindKeys find -> find.laneVersion() <= lanes.version();
+      case Request.Retire retire -> retire.laneVersion() <= lanes.version();
       case Request.CountJobs count -> count.lanes().stream().allMatch(lane -> lane < known);
       case Request.CancelJob cancel -> cancel.lane() < known;
       default -> true;
@@ -185,6 +186,8 @@ public final class Desk {
               cancel.lane(), cancel.job(), jobs -> reply.accept(new Response.Jobs(jobs)));
       case Request.CountUnfinished count ->
           tasks.countUnfinished(count.lanes(), lanes -> reply.accept(new Response.Counted(lanes)));
+      case Request.Retire retire ->
+          tasks.retire(retire.lanes(), gone -> reply.accept(new Response.Retired(gone)));
       case Request.FindLane find ->
           tasks.findLane(find.task(), lane -> reply.accept(new Response.LaneFound(lane)));
       case Request.Audit _ ->

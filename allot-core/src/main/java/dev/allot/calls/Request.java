@@ -37,6 +37,9 @@ public sealed interface Request {
   /** Answered with {@link Response.Counted}. */
   record CountUnfinished(List<Integer> lanes) implements Request {}
 
+  /** Answered with {@link Response.Retired}, by an owner that knows this version of the tree. */
+  record Retire(long laneVersion, List<Integer> lanes) implements Request {}
+
   /** Answered with {@link Response.LaneFound}. */
   record FindLane(TaskRef task) implements Request {}
 

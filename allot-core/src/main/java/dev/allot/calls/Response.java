@@ -53,6 +53,9 @@ public sealed interface Response {
   /** Leaves out lanes that have no unfinished task. */
   record Counted(List<Unfinished> lanes) implements Response {}
 
+  /** The removed lanes of which the shard holds nothing any more. */
+  record Retired(List<Integer> lanes) implements Response {}
+
   /** The id of the task's lane, or null if the task does not exist. */
   record LaneFound(@Nullable Integer lane) implements Response {}
 

@@ -45,6 +45,7 @@ public final class Gateway {
   private final WaitsReader waits;
   private final StatusReader status;
   private final CharterEditor editor;
+  private final LaneReaper reaper;
   private final LaneCalls lanes;
   private final TokenCalls tokens;
 
@@ -64,12 +65,14 @@ public final class Gateway {
     waits = new WaitsReader(context.loop(), router, caller);
     status = new StatusReader(context.self(), router, caller);
     editor = new CharterEditor(context, membership, fresh, router.view());
+    reaper = new LaneReaper(context, router, caller, editor);
     lanes = new LaneCalls(caller, fresh, editor);
     tokens = new TokenCalls(context.loop(), router, fresh, editor);
   }
 
   public void viewChanged(View view) {
     editor.viewChanged(view);
+    reaper.viewChanged();
   }
 
   public void submit(List<TaskRequest> requests, Reply<List<Submission>> reply) {

@@ -50,6 +50,14 @@ final class JobRows {
     return new Cursor(lanes, job);
   }
 
+  /** Whether the lane has a queue, open or shelved. */
+  boolean anyIn(int lane) {
+    Holder holder = state.holders.get(lane);
+    flush.run();
+    return (holder != null && !holder.waiting().all().isEmpty())
+        || firstShelvedLaneFrom(lane) == lane;
+  }
+
   /** Null if that is too long to find, or the disk may have failed, as it then reads as empty. */
   @Nullable Span spanOf(String subtree, String job) {
     List<Integer> lanes =

@@ -26,6 +26,7 @@ public final class Tasks {
   private final CommitWindow window;
   private final JobCounts jobCounts;
   private final Cancellations cancellations;
+  private final Retirement retirement;
   private final Results results;
   private final Loop loop;
 
@@ -43,6 +44,7 @@ public final class Tasks {
     window = new CommitWindow(batch);
     jobCounts = new JobCounts(state, batch, jobs, loop);
     cancellations = new Cancellations(state, batch, backlog, claims, results, loop);
+    retirement = new Retirement(state, batch, jobs, cancellations);
     this.results = results;
     this.loop = loop;
   }
@@ -121,6 +123,11 @@ public final class Tasks {
 
   public void cancelJob(int lane, String job, Consumer<List<Job>> reply) {
     cancellations.cancelJob(lane, job, () -> countJobs(List.of(lane), job, reply));
+  }
+
+  /** See {@link Retirement#retire}. */
+  public void retire(List<Integer> lanes, Consumer<List<Integer>> reply) {
+    retirement.retire(lanes, reply);
   }
 
   public void countUnfinished(List<Integer> lanes, Consumer<List<Unfinished>> reply) {

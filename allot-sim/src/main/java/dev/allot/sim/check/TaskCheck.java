@@ -122,10 +122,11 @@ public final class TaskCheck {
     }
   }
 
-  /** A late copy of an earlier send may get in, but only once the lane is back. */
+  /** A late copy of an earlier send may get in, but only once the name has a lane again. */
   private void checkNotDenied(TaskStory story) {
     DURABILITY.require(
         story.deniedSinceEpoch == TaskStory.NEVER_DENIED
+            || views.passedOn(story.request().lane())
             || views.reopenedSince(story.request().lane(), story.deniedSinceEpoch),
         "%s is stored, though its sender was told that its lane is gone",
         story);

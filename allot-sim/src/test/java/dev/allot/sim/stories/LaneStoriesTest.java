@@ -92,7 +92,7 @@ class LaneStoriesTest {
     stage.world.runForMs(60_000);
 
     assertThat(stage.runs(_ -> true)).isEmpty();
-    assertThat(ids).map(id -> stage.task(id).state()).containsOnly(Task.State.WAITING);
+    assertThat(ids).map(id -> stage.task(id).state()).containsOnly(Task.State.CANCELLED);
   }
 
   @Test

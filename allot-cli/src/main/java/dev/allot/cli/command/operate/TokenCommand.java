@@ -32,7 +32,7 @@ public final class TokenCommand extends Subcommand {
     throw usage("say what to do: create, list, revoke or replace-admin");
   }
 
-  private abstract static class AdminReport<T> extends ReportCommand<T> {
+  abstract static class AdminReport<T> extends ReportCommand<T> {
     @Mixin final OperatorKey key = new OperatorKey();
 
     @Override

@@ -1,0 +1,54 @@
+package dev.allot.shard;
+
+import dev.allot.lane.Lane;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * Winds up removed lanes on one shard. A removed lane never takes a task again, so once nothing of
+ * it is left here, that stays true.
+ */
+final class Retirement {
+  private static final int JOBS_CANCELLED_AT_ONCE = 1_000;
+
+  private final ShardState state;
+  private final Batch batch;
+  private final JobRows jobs;
+  private final Cancellations cancellations;
+
+  Retirement(ShardState state, Batch batch, JobRows jobs, Cancellations cancellations) {
+    this.state = state;
+    this.batch = batch;
+    this.jobs = jobs;
+    this.cancellations = cancellations;
+  }
+
+  /** Answers with the lanes of which nothing is left, once that is committed. */
+  void retire(List<Integer> lanes, Consumer<List<Integer>> reply) {
+    List<Integer> gone = lanes.stream().filter(id -> over(state.lanes.get(id))).toList();
+    batch.afterCommit(() -> reply.accept(gone));
+    lanes.stream().filter(state.lanes::stranded).forEach(this::cancelWaiting);
+  }
+
+  /** A job's counts outlast its results and keys. */
+  private boolean over(Lane lane) {
+    return !lane.open()
+        && state.lanes.children(lane.id()).isEmpty()
+        && !state.holders.containsKey(lane.id())
+        && !(lane.leaf() && jobs.anyIn(lane.id()));
+  }
+
+  /** They could never start. Those that run may finish first. */
+  private void cancelWaiting(int lane) {
+    Holder holder = state.holders.get(lane);
+    if (holder != null && Unfinished.of(holder).running() == 0) {
+      holder.waiting().all().stream()
+          .filter(queue -> queue.waiting() > 0)
+          .map(queue -> queue.key().job())
+          .distinct()
+          .limit(JOBS_CANCELLED_AT_ONCE)
+          .toList()
+          .forEach(job -> cancellations.cancelJob(lane, job, () -> {}));
+    }
+  }
+}
