@@ -195,7 +195,7 @@ public final class Shard {
     // A deletion takes room before it gives any back, and the reserve is for cancels.
     boolean roomForChores = log.room().atLeast(Room.SHORT);
     if (roomForChores) {
-      long retentionMs = java.time.Duration.ofDays(7).toMillis();
+      long retentionMs = router.view().charter().retentionMs();
       history.expire(loop.wallMs(), retentionMs);
       expiry.tick(retentionMs);
     }

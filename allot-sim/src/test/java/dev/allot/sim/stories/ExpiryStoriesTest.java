@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.primitives.Bytes;
 import dev.allot.api.ApiError;
+import dev.allot.api.Lanes;
 import dev.allot.api.ResultPage;
 import dev.allot.api.Submission;
 import dev.allot.api.Task;
@@ -16,6 +17,7 @@ import dev.allot.api.TaskRequest;
 import dev.allot.env.Store;
 import dev.allot.sim.world.Machine;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -81,6 +83,22 @@ class ExpiryStoriesTest {
 
     assertThat(kindsOfRows()).containsOnly('J');
     assertThat(stage.jobs(null)).isEmpty();
+  }
+
+  @Test
+  void aShorterRetentionTakesHoldAndKeepsTheStoreFlat() {
+    String early = stage.submit(1, sleep("a", 10)).getFirst();
+    stage.<Lanes>call((api, reply) -> api.setLanes(new Lanes(Map.of("a", lane(1)), "10s"), reply));
+
+    List<Long> rows = new ArrayList<>();
+    for (int second = 0; second < 40; second++) {
+      stage.submit(100, sleep("a", 10));
+      stage.world.runForMs(1_000);
+      rows.add(rowsOf(stage.pool.host(0).machine()).filter(row -> row.key()[2] == 'K').count());
+    }
+
+    assertThat(rows.subList(12, 40)).allMatch(count -> count >= 900 && count <= 1_200);
+    assertFails(() -> stage.task(early), ApiError.Code.NOT_FOUND);
   }
 
   @Test
