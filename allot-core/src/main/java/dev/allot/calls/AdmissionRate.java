@@ -8,7 +8,13 @@ package dev.allot.calls;
 final class AdmissionRate {
   // Rates are in the units of NewTask.cost, a second.
   private static final double MOST = 250_000;
-  private static final double LEAST = 2_500;
+
+  /**
+   * A loop that finishes fewer tasks than this is late for other reasons, such as a crowded
+   * machine, which holding tasks back does not mend. The fewer, the more it bears, and the more it
+   * lets in.
+   */
+  private static final double BUSY = 10_000;
 
   /** The floor, as a multiple of the rate of results, while tasks start as soon as they are in. */
   private static final double GAIN_WHILE_STARVED = 1.5;
@@ -23,7 +29,8 @@ final class AdmissionRate {
   private static final double MAX_DEBT_S = 0.2;
 
   private static final long PERIOD_MICROS = 100_000;
-  private static final long LATE_MICROS = 5_000;
+  private static final double LATE_MICROS_WHEN_BUSY = 5_000;
+  private static final double LATE_MICROS_AT_MOST = 50_000;
 
   /** One pause for garbage collection is no overload. */
   private static final int LATE_PERIODS_BORNE = 2;
@@ -79,7 +86,12 @@ final class AdmissionRate {
     timers++;
     finished += newResults;
     if (nowMicros - periodBeganMicros >= PERIOD_MICROS) {
-      adjust(lateMicros > LATE_MICROS * timers, starved, (nowMicros - periodBeganMicros) / 1e6);
+      double limitMicros =
+          Math.clamp(
+              LATE_MICROS_WHEN_BUSY * BUSY / (1 + finishedPerSecond),
+              LATE_MICROS_WHEN_BUSY,
+              LATE_MICROS_AT_MOST);
+      adjust(lateMicros > limitMicros * timers, starved, (nowMicros - periodBeganMicros) / 1e6);
       periodBeganMicros = nowMicros;
       lateMicros = 0;
       timers = 0;
@@ -96,7 +108,9 @@ final class AdmissionRate {
       perSecond = Math.min(MOST, perSecond * (1 + INCREASE_PER_CALM_PERIOD * calmPeriods));
     } else if (perSecond < MOST || latePeriods > LATE_PERIODS_BORNE) {
       calmPeriods = 0;
-      double floor = Math.max(LEAST, (starved ? GAIN_WHILE_STARVED : 1) * finishedPerSecond);
+      double floor =
+          Math.max(
+              BUSY - finishedPerSecond, (starved ? GAIN_WHILE_STARVED : 1) * finishedPerSecond);
       perSecond =
           Math.min(MOST, Math.max(floor, DECREASE * Math.min(perSecond, admitted / seconds)));
     }
