@@ -8,13 +8,10 @@ package dev.allot.calls;
 final class AdmissionRate {
   // Rates are in the units of NewTask.cost, a second.
   private static final double MOST = 250_000;
+  private static final double LEAST = 2_500;
 
-  /**
-   * A loop that finishes fewer tasks than this is late for other reasons, such as a crowded
-   * machine, which holding tasks back does not mend. The fewer, the more it bears, and the more it
-   * lets in.
-   */
-  private static final double BUSY = 10_000;
+  /** A loop that finishes fewer tasks than this has no rate of results to protect. */
+  private static final double BUSY = 4_000;
 
   /** The floor, as a multiple of the rate of results, while tasks start as soon as they are in. */
   private static final double GAIN_WHILE_STARVED = 1.5;
@@ -23,19 +20,19 @@ final class AdmissionRate {
   private static final double SMOOTHING = 0.25;
 
   /** Bounds one step of the loop. */
-  private static final double MAX_CREDIT = 2_000;
+  private static final double MAX_CREDIT = 1_000;
 
   /** Quiet lanes do not wait for credit, and put off the others by this much at most. */
   private static final double MAX_DEBT_S = 0.2;
 
   private static final long PERIOD_MICROS = 100_000;
-  private static final double LATE_MICROS_WHEN_BUSY = 5_000;
-  private static final double LATE_MICROS_AT_MOST = 50_000;
+  private static final long LATE_MICROS = 5_000;
 
   /** One pause for garbage collection is no overload. */
-  private static final int LATE_PERIODS_BORNE = 2;
+  private static final int LATE_PERIODS_BORNE = 1;
 
   private static final double DECREASE = 0.7;
+  private static final double DECREASE_AT_ONCE = 0.25;
   private static final double INCREASE_PER_CALM_PERIOD = 0.05;
 
   private double perSecond = MOST;
@@ -59,9 +56,17 @@ final class AdmissionRate {
     return perSecond;
   }
 
+  /**
+   * Whether every held call needs credit. If not, a shard may always have one piece on its way to
+   * the disks, since a loop is also late on a crowded machine, which holding back does not mend.
+   */
+  boolean strict() {
+    return finishedPerSecond >= BUSY;
+  }
+
   /** Whether the rate is held down, and so says how long a line will take. */
   boolean saturated() {
-    return latePeriods > 0 && perSecond < MOST;
+    return strict() && latePeriods > 0 && perSecond < MOST;
   }
 
   /** Zero if there is credit now. */
@@ -84,14 +89,14 @@ final class AdmissionRate {
   void observe(long nowMicros, long timerLateMicros, long newResults, boolean starved) {
     lateMicros += timerLateMicros;
     timers++;
+    if (timerLateMicros > LATE_MICROS && !strict()) {
+      // Shards carry on piece by piece, so there is no need to wait for more evidence.
+      perSecond = Math.max(LEAST, DECREASE_AT_ONCE * perSecond);
+      calmPeriods = 0;
+    }
     finished += newResults;
     if (nowMicros - periodBeganMicros >= PERIOD_MICROS) {
-      double limitMicros =
-          Math.clamp(
-              LATE_MICROS_WHEN_BUSY * BUSY / (1 + finishedPerSecond),
-              LATE_MICROS_WHEN_BUSY,
-              LATE_MICROS_AT_MOST);
-      adjust(lateMicros > limitMicros * timers, starved, (nowMicros - periodBeganMicros) / 1e6);
+      adjust(lateMicros > LATE_MICROS * timers, starved, (nowMicros - periodBeganMicros) / 1e6);
       periodBeganMicros = nowMicros;
       lateMicros = 0;
       timers = 0;
@@ -108,9 +113,7 @@ final class AdmissionRate {
       perSecond = Math.min(MOST, perSecond * (1 + INCREASE_PER_CALM_PERIOD * calmPeriods));
     } else if (perSecond < MOST || latePeriods > LATE_PERIODS_BORNE) {
       calmPeriods = 0;
-      double floor =
-          Math.max(
-              BUSY - finishedPerSecond, (starved ? GAIN_WHILE_STARVED : 1) * finishedPerSecond);
+      double floor = Math.max(LEAST, (starved ? GAIN_WHILE_STARVED : 1) * finishedPerSecond);
       perSecond =
           Math.min(MOST, Math.max(floor, DECREASE * Math.min(perSecond, admitted / seconds)));
     }

@@ -7,6 +7,7 @@ import dev.allot.calls.IntakeLine.CallId;
 import dev.allot.env.Loop;
 import dev.allot.env.SharedSpace;
 import dev.allot.lane.LaneTree;
+import dev.allot.shard.CommitWindow;
 import dev.allot.shard.NewTask;
 import dev.allot.shard.Shard;
 import java.util.HashSet;
@@ -17,13 +18,14 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Lets new tasks into this peer's shards, no faster than the loop ({@link AdmissionRate}) and each
- * shard's disks ({@link dev.allot.shard.CommitWindow}) can take them. A quiet lane's go in at once.
- * The rest wait by lane and are served by weight, or are refused if they would wait too long.
+ * shard's disks ({@link CommitWindow}) can take them. A quiet lane's go in at once. The rest wait
+ * by lane and are served by weight, or are refused if they would wait too long.
  */
 final class Intake {
   /** Both are under {@link Caller}'s patience, and the first leaves time for the commit. */
@@ -121,33 +123,42 @@ final class Intake {
   }
 
   private void advance() {
-    while (!awaitingCredit && !backlogged.isEmpty()) {
+    while (!backlogged.isEmpty()) {
       long waitMicros = rate.microsUntilCredit(loop.nowMicros());
-      if (waitMicros > 0) {
-        awaitingCredit = true;
-        loop.afterMicros(
-            waitMicros,
-            () -> {
-              awaitingCredit = false;
-              advance();
-            });
-      } else if (!admitNext()) {
+      if (waitMicros == 0) {
+        if (!admitNext(CommitWindow::hasRoom)) {
+          return;
+        }
+      } else if (rate.strict() || !admitNext(CommitWindow::light)) {
+        awaitCredit(waitMicros);
         return;
       }
     }
   }
 
-  private boolean admitNext() {
+  private void awaitCredit(long waitMicros) {
+    if (!awaitingCredit) {
+      awaitingCredit = true;
+      loop.afterMicros(
+          waitMicros,
+          () -> {
+            awaitingCredit = false;
+            advance();
+          });
+    }
+  }
+
+  private boolean admitNext(Predicate<CommitWindow> room) {
     IntakeLine first = null;
     for (IntakeLine line : backlogged) {
-      if ((first == null || line.startTag < first.startTag) && line.next() != null) {
+      if ((first == null || line.startTag < first.startTag) && line.next(room) != null) {
         first = line;
       }
     }
     if (first == null) {
       return false;
     }
-    Call call = requireNonNull(first.next());
+    Call call = requireNonNull(first.next(room));
     first.remove(call);
     if (first.heldCost == 0) {
       backlogged.remove(first);

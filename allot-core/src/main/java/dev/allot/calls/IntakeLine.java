@@ -3,6 +3,7 @@ package dev.allot.calls;
 import dev.allot.env.PeerId;
 import dev.allot.lane.Lane;
 import dev.allot.lane.LaneTree;
+import dev.allot.shard.CommitWindow;
 import dev.allot.shard.NewTask;
 import dev.allot.shard.Shard;
 import java.util.ArrayDeque;
@@ -109,12 +110,12 @@ final class IntakeLine {
     heldCost += call.cost();
   }
 
-  /** The oldest call whose shard has room. */
-  @Nullable Call next() {
+  /** The oldest call whose shard's window passes the test. */
+  @Nullable Call next(Predicate<CommitWindow> room) {
     Call oldest = null;
     for (Deque<Call> calls : held.values()) {
       Call first = calls.getFirst();
-      if (first.shard().tasks().window().hasRoom()
+      if (room.test(first.shard().tasks().window())
           && (oldest == null || first.expiresAtMs() < oldest.expiresAtMs())) {
         oldest = first;
       }

@@ -31,7 +31,7 @@ final class Submitter {
   // In the units of NewTask.cost. A large submission is checked and sent in several steps, and in
   // pieces, so that others' tasks get in between.
   private static final int COST_PER_PIECE = 250;
-  private static final int COST_PER_STEP = 1_000;
+  private static final int COST_PER_STEP = 500;
 
   private static final int MAX_KEY_DRAWS = 64;
 

@@ -7,8 +7,8 @@ package dev.allot.shard;
  */
 public final class CommitWindow {
   // In the units of NewTask.cost.
-  private static final int LEAST = 500;
-  private static final int PER_MS_OF_COMMIT = 200;
+  private static final int LEAST = 250;
+  private static final int PER_MS_OF_COMMIT = 150;
 
   // A commit that takes this much longer means a queue, or slower disks. Draining tells which.
   private static final double SLOW_TIMES_USUAL = 4;
@@ -32,6 +32,10 @@ public final class CommitWindow {
   public boolean hasRoom() {
     double window = draining ? LEAST : Math.max(LEAST, lightMs * PER_MS_OF_COMMIT);
     return uncommitted < window && batch.uncommittedBytes() < MAX_BYTES;
+  }
+
+  public boolean light() {
+    return uncommitted < LEAST && hasRoom();
   }
 
   /** How long an admission has lately taken to commit. */
