@@ -7,6 +7,7 @@ public record Explanation(Cause cause, String message) {
   public enum Cause {
     FINISHED,
     RUNNING,
+    SUSPENDED,
     SHARD_UNREACHABLE,
     PAUSED,
     NO_ELIGIBLE_PEER,

@@ -4,13 +4,13 @@ import static java.util.Objects.requireNonNull;
 
 import dev.allot.api.PoolStatus;
 import dev.allot.dispatch.Dispatcher;
-import dev.allot.dispatch.PoolLoad;
 import dev.allot.env.Loop;
 import dev.allot.env.PeerId;
 import dev.allot.env.Runner;
 import dev.allot.lane.Lane;
 import dev.allot.lane.LaneTree;
 import dev.allot.routing.Router;
+import dev.allot.scheduler.PoolLoad;
 import dev.allot.shard.FeedPart;
 import dev.allot.shard.NewTask;
 import dev.allot.shard.Shard;
@@ -108,10 +108,10 @@ public final class Desk {
     List<PoolStatus.Lane> lanes = new ArrayList<>();
     for (Lane lane : router.view().charter().lanes().leavesWithin("")) {
       int id = lane.id();
-      if (lane.open() || load.running(id) + load.waiting(id) > 0) {
+      if (lane.open() || load.running(id) + load.suspended(id) + load.waitingTasks(id) > 0) {
         lanes.add(
             new PoolStatus.Lane(
-                lane.path(), load.running(id), load.waitingTasks(id), load.share(id)));
+                lane.path(), Math.round(load.running(id)), load.waitingTasks(id), load.due(id)));
       }
     }
     List<Integer> serving =

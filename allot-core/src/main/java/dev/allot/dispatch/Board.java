@@ -3,6 +3,8 @@ package dev.allot.dispatch;
 import dev.allot.env.Loop;
 import dev.allot.env.PeerId;
 import dev.allot.routing.Router;
+import dev.allot.scheduler.PartitionLoad;
+import dev.allot.scheduler.Vacancy;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
@@ -27,35 +29,7 @@ final class Board {
 
   private long echoSequence;
 
-  /** One owner's report. Counts go down as this peer acts on them, so it does not act twice. */
-  static final class Notice {
-    final PeerId owner;
-    final DispatchMessage.LoadReport report;
-    final long heardAtMs;
-    long wantsSequence;
-    List<Want> wants = List.of();
-    long[] unmet = {};
-    int idleSlots;
-    int spareSlots;
-
-    Notice(PeerId owner, DispatchMessage.LoadReport report, long heardAtMs) {
-      this.owner = owner;
-      this.report = report;
-      this.heardAtMs = heardAtMs;
-      idleSlots = report.idleSlots();
-      spareSlots = report.spareSlots();
-      want(report.sequence(), report.wants());
-    }
-
-    void want(long sequence, List<Want> latest) {
-      if (sequence > wantsSequence) {
-        wantsSequence = sequence;
-        wants = latest;
-        unmet = new long[latest.size()];
-        Arrays.setAll(unmet, i -> latest.get(i).count());
-      }
-    }
-  }
+  record Notice(PeerId owner, DispatchMessage.LoadReport report, long heardAtMs) {}
 
   /** One shard's report. It outlives a change of owner, until the next owner reports. */
   static final class Posted {
@@ -86,22 +60,11 @@ final class Board {
       return;
     }
     long heardAtMs = loop.nowMs() - ageMs;
-    Notice notice = new Notice(owner, report, heardAtMs);
-    if (previous != null) {
-      notice.want(previous.wantsSequence, previous.wants);
-    }
-    notices.put(owner, notice);
+    notices.put(owner, new Notice(owner, report, heardAtMs));
     for (ShardLoad load : report.shards()) {
       if (router.ownerOf(load.shard()).equals(owner)) {
         shards[load.shard()] = new Posted(load, heardAtMs);
       }
-    }
-  }
-
-  void post(PeerId owner, DispatchMessage.RequestLoans request) {
-    Notice notice = notices.get(owner);
-    if (notice != null) {
-      notice.want(request.sequence(), request.wants());
     }
   }
 
@@ -127,10 +90,7 @@ final class Board {
       Posted posted = shards[shard];
       if (posted != null && posted.heardAtMs < oldest) {
         shards[shard] = null;
-        Long spentMs = posted.load.spentMs();
-        if (spentMs != null) {
-          silent.put(shard, new SilentShard(shard, spentMs));
-        }
+        silent.put(shard, new SilentShard(shard, posted.load.spentMs()));
       }
     }
   }
@@ -154,18 +114,28 @@ final class Board {
   }
 
   /**
-   * A shard's report as the other owners have it. Shares are reckoned from these. A lane that is
-   * seen to wake and drain sooner on one shard than on the rest would get that shard's service
-   * free.
+   * Each shard's partitions as the other owners have them. A lane that is seen to wake and drain
+   * sooner on one shard than on the rest would get that shard's service free.
    */
-  @Nullable Posted asHeard(int shard) {
-    return echoes.getOrDefault(shard, shards[shard]);
+  Map<Integer, List<PartitionLoad>> partitionsAsHeard() {
+    Map<Integer, List<PartitionLoad>> heard = new LinkedHashMap<>();
+    for (Posted posted : shards()) {
+      heard.put(posted.load.shard(), echoes.getOrDefault(posted.load.shard(), posted).load.lanes());
+    }
+    return heard;
   }
 
-  List<Posted> allAsHeard() {
-    List<Posted> known = shards();
-    known.replaceAll(posted -> echoes.getOrDefault(posted.load.shard(), posted));
-    return known;
+  List<Vacancy> vacancies() {
+    List<Vacancy> all = new ArrayList<>();
+    notices.values().forEach(notice -> all.addAll(notice.report().vacancies()));
+    return all;
+  }
+
+  List<Trouble> troubles() {
+    return notices.values().stream()
+        .flatMap(notice -> notice.report().troubles().stream())
+        .distinct()
+        .toList();
   }
 
   List<Posted> shards() {

@@ -4,6 +4,7 @@ import dev.allot.env.Message;
 import dev.allot.env.PeerId;
 import dev.allot.ledger.Counter;
 import dev.allot.ledger.Currency;
+import dev.allot.scheduler.Vacancy;
 import java.util.List;
 
 /** What shard owners tell each other. */
@@ -11,17 +12,10 @@ public sealed interface DispatchMessage extends Message {
   /**
    * An owner's load, sent to the relays a few times a second.
    *
-   * @param idleSlots free slots that it has no use for
-   * @param spareSlots free slots that it keeps for lanes under their share
-   * @param keepsSpares whether such lanes are sending it work
+   * @param vacancies of the workers whose home it is
    */
   record LoadReport(
-      long sequence,
-      int idleSlots,
-      int spareSlots,
-      boolean keepsSpares,
-      List<Want> wants,
-      List<ShardLoad> shards)
+      long sequence, List<ShardLoad> shards, List<Vacancy> vacancies, List<Trouble> troubles)
       implements DispatchMessage, Message.Gossip {}
 
   /** Asks a relay for the latest reports that it has heard. */
@@ -32,15 +26,6 @@ public sealed interface DispatchMessage extends Message {
     /** One owner's report, and how long the relay has had it. */
     public record Heard(PeerId owner, long ageMs, LoadReport report) {}
   }
-
-  /**
-   * Asks for the loan of slots as they come free, in place of the wants of any earlier message.
-   * Sent when a need arises, grows or ends sharply.
-   */
-  record RequestLoans(long sequence, List<Want> wants) implements DispatchMessage {}
-
-  /** Asks an owner that reported free slots for some of them now. */
-  record AskForSlots(int count, boolean prompt) implements DispatchMessage {}
 
   /** Asks a shard that reported a surplus for slot-time. */
   record AskForFunds(int donor, int shard, long units) implements DispatchMessage {}

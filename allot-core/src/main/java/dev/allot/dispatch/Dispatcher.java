@@ -1,98 +1,90 @@
 package dev.allot.dispatch;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.allot.api.Explanation;
 import dev.allot.api.Task;
 import dev.allot.env.Context;
 import dev.allot.env.PeerId;
 import dev.allot.replication.ShardLog;
 import dev.allot.routing.Router;
+import dev.allot.scheduler.PoolLoad;
+import dev.allot.scheduler.Scheduler;
+import dev.allot.shard.Holder;
 import dev.allot.shard.Shard;
+import dev.allot.task.Offer;
 import dev.allot.task.OwnerMessage;
 import dev.allot.task.TaskRef;
 import dev.allot.view.Amendment;
 import dev.allot.view.View;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Drives this peer's shards: each turn it matches slots to tasks, and then appends their batches.
- */
+/** Drives this peer's shards: each turn it runs the scheduler, and then appends their batches. */
 public final class Dispatcher {
-  private static final long TICK_MS = 125;
-  private static final long IDLE_TICK_MS = 250;
-  private static final long CHORES_MS = 1_000;
+  private static final long TICK_MS = 250;
+  private static final int TICKS_PER_CHORES = 4;
+  private static final int MAX_TROUBLES = 16;
 
   private final Context context;
   private final Router router;
-  private final Map<Integer, Shard> shards = new TreeMap<>();
+  private final Map<Integer, OwnedShard> shards = new TreeMap<>();
   private final Board board;
-  private final FairOrder order;
-  private final SlotStock stock;
-  private final Spares spares;
+  private final Scheduler scheduler;
   private final Transfers transfers;
   private final Treasury treasury;
   private final CapPermits permits;
-  private final Matcher matcher;
-  private final Reporter reporter;
   private final Gossip gossip;
-  private final SlotFetcher fetcher;
-  private final LoanRequests requests;
+  private final Homed homed;
+  private final OfferMail mail;
+  private List<Offer> offers = new ArrayList<>();
   private boolean roundPending;
   private boolean ticking;
-  private long choresAtMs;
+  private long ticks;
 
   public Dispatcher(Context context, Router router, Consumer<Amendment> propose) {
     this.context = context;
     this.router = router;
+    View view = router.view();
     board = new Board(context.loop(), router);
-    order = new FairOrder(context.loop(), board, router.view());
-    stock = new SlotStock(context, router);
-    spares = new Spares(context.self());
-    transfers = new Transfers(router, shards::get);
+    scheduler =
+        new Scheduler(context.loop(), context.random(), view.charter().lanes(), view.members());
+    transfers = new Transfers(router, this::shard);
     treasury = new Treasury(context.loop(), router, board, transfers, propose);
-    permits = new CapPermits(board, order, transfers);
-    matcher = new Matcher(context, board, stock, spares, permits);
-    reporter = new Reporter(context, router, order, stock, spares, permits);
+    permits = new CapPermits(board, transfers, view.charter().lanes());
     gossip = new Gossip(context, router, board);
-    fetcher = new SlotFetcher(context, router, board, permits);
-    requests = new LoanRequests(context, router, reporter);
-    permits.follow(router.view().charter().lanes());
+    homed = new Homed(context.loop());
+    mail = new OfferMail(router);
   }
 
   public void open(int id, ShardLog log) {
     Shard shard = new Shard(id, log, context, router, this::scheduleRound);
-    shards.put(id, shard);
-    order.add(shard);
+    OwnedShard owned = new OwnedShard(shard, scheduler, permits);
+    shards.put(id, owned);
+    followView(router.view());
     transfers.resume(shard);
     scheduleRound();
-    startTicking();
-  }
-
-  private void startTicking() {
-    if (!ticking) {
-      ticking = true;
-      order.resume();
-      context.loop().afterMs(0, () -> tick(0));
-    }
   }
 
   public void close(int id) {
-    Shard shard = shards.remove(id);
-    if (shard != null) {
-      shard.close();
-      order.remove(shard);
+    OwnedShard owned = shards.remove(id);
+    if (owned != null) {
+      owned.shard.close();
+      scheduler.remove(partition -> partition.shard() == id);
     }
   }
 
   public @Nullable Shard shard(int id) {
-    return shards.get(id);
+    OwnedShard owned = shards.get(id);
+    return owned == null ? null : owned.shard;
   }
 
   public PoolLoad load() {
-    return order.load();
+    return scheduler.load();
   }
 
   /** Whether some owner has lately reported that it serves the shard. */
@@ -104,72 +96,64 @@ public final class Dispatcher {
     return board.silentShards();
   }
 
+  public List<Trouble> troubles() {
+    return board.troubles();
+  }
+
   /** Null if there is no such task. */
   public @Nullable Explanation explain(Shard shard, TaskRef ref) {
     Task task = shard.tasks().find(ref);
-    if (task == null || task.state() != Task.State.WAITING) {
-      return task == null ? null : Explainer.explainStarted(task);
+    if (task == null) {
+      return null;
     }
-    int lane = shard.tasks().queueOf(ref).key().lane();
-    Contender contender =
-        order.of(shard).stream()
-            .filter(each -> each.holder.lane() == lane)
-            .findFirst()
-            .orElseThrow();
-    return Explainer.explain(contender, ref, router.view(), order.load(), permits);
+    OwnedShard owned = requireNonNull(shards.get(shard.id()));
+    owned.followHolders();
+    return new Explainer(owned, scheduler, permits, router.view()).explain(task, ref);
   }
 
   public void viewChanged(View view) {
-    order.viewChanged(view);
     permits.follow(view.charter().lanes());
-    shards.values().forEach(shard -> shard.viewChanged(view));
-    stock.viewChanged();
     board.viewChanged();
-    if (router.owners().contains(context.self())) {
-      // An owner whose shard cannot open is still a home, and must pass on the slots that it gets.
-      startTicking();
+    shards.values().forEach(owned -> owned.shard.viewChanged(view));
+    // An owner whose shard cannot open is still a home, and must pass on the offers that it gets.
+    if (!shards.isEmpty() || router.owners().contains(context.self())) {
+      followView(view);
+      scheduleRound();
     }
-    scheduleRound();
   }
 
   public void receive(PeerId from, OwnerMessage message) {
     switch (message) {
       case OwnerMessage.Report report -> {
-        Shard shard = shards.get(report.shard());
+        Shard shard = shard(report.shard());
         if (shard != null) {
           shard.receive(from, report);
         }
-        stock.add(report.freed());
+        if (report.offer() != null) {
+          offers.add(report.offer());
+        }
       }
-      case OwnerMessage.OfferSlots offer -> stock.add(offer);
-      case OwnerMessage.VoidSlots lapsed -> stock.drop(from, lapsed.serials());
+      case OwnerMessage.Spare spare -> {
+        homed.hear(from, spare);
+        offers.addAll(spare.offers());
+      }
+      case OwnerMessage.Offers passed -> offers.addAll(passed.offers());
     }
     scheduleRound();
   }
 
   public void receive(PeerId from, DispatchMessage message) {
     switch (message) {
-      case DispatchMessage.LoadReport report -> {
-        board.post(from, report, 0);
-        heardOfWants();
-      }
+      case DispatchMessage.LoadReport report -> board.post(from, report, 0);
       case DispatchMessage.AskForReports _ -> gossip.answer(from);
       case DispatchMessage.Reports relayed -> {
         gossip.receive(relayed);
-        heardOfWants();
-      }
-      case DispatchMessage.RequestLoans request -> {
-        board.post(from, request);
-        heardOfWants();
-      }
-      case DispatchMessage.AskForSlots request -> {
-        matcher.give(from, request.count(), request.prompt());
-        scheduleRound();
+        hear();
       }
       case DispatchMessage.AskForFunds request -> {
-        Shard donor = shards.get(request.donor());
+        OwnedShard donor = shards.get(request.donor());
         if (donor != null) {
-          treasury.give(donor, order.neededSlots(donor), request);
+          treasury.give(donor.shard, donor.neededSlots(), request);
         }
       }
       case DispatchMessage.Transfer transfer -> transfers.receive(from, transfer);
@@ -177,10 +161,19 @@ public final class Dispatcher {
     }
   }
 
-  private void heardOfWants() {
-    if (stock.firm.count() > spares.keep() || permits.inUse()) {
-      scheduleRound();
+  private void followView(View view) {
+    shards.values().forEach(OwnedShard::followHolders);
+    scheduler.viewChanged(view.charter().lanes(), view.members());
+    shards.values().forEach(owned -> owned.followLanes(view.charter().lanes()));
+    if (!ticking) {
+      ticking = true;
+      context.loop().afterMs(0, this::tick);
     }
+  }
+
+  private void hear() {
+    scheduler.hear(board.partitionsAsHeard(), board.vacancies());
+    scheduleRound();
   }
 
   private void scheduleRound() {
@@ -190,48 +183,69 @@ public final class Dispatcher {
     }
   }
 
-  /** A task and its claim go in the same write whenever a slot is at hand. */
+  /** A task and its claim go in the same write whenever it can start at once. */
   private void round() {
-    if (!router.owners().contains(context.self())) {
-      stock.sendAllHome();
+    for (OwnedShard owned : shards.values()) {
+      owned.followHolders();
+      owned.shard.guarded(() -> permits.passOn(owned));
     }
-    List<Contender> waiting = order.waiting();
-    if (permits.inUse()) {
-      shards.values().forEach(permits::passOn);
-    }
-    matcher.match(waiting);
-    shards.values().forEach(Shard::flushIfDue);
+    List<Offer> offered = offers;
+    offers = new ArrayList<>();
+    scheduler.round(offered, mail);
+    shards.values().forEach(owned -> owned.shard.flushIfDue());
     roundPending = false;
-    int sparesShort = spares.shortfall(stock.firm.count());
-    fetcher.fetch(waiting, sparesShort);
-    Need need = Need.of(waiting, sparesShort);
-    requests.update(need);
-    if (need.promptSlots() > 0) {
-      spares.promptTaskWaits();
-    }
+    mail.send();
   }
 
-  private void tick(long elapsedMs) {
+  private void tick() {
     if (shards.isEmpty() && !router.owners().contains(context.self())) {
       ticking = false;
       board.stopListening();
       return;
     }
+    boolean chores = ++ticks % TICKS_PER_CHORES == 0;
     board.forgetStale();
-    shards.values().forEach(Shard::tick);
-    DispatchMessage.LoadReport report = reporter.load(shards.values());
-    gossip.publish(report, order.load().idle());
-    order.tick();
-    spares.tick(elapsedMs, board, router.view().slots());
-    report.shards().forEach(treasury::askIfLow);
-    if (context.loop().nowMs() - choresAtMs >= CHORES_MS) {
-      choresAtMs = context.loop().nowMs();
-      stock.tend(spares.keep());
+    List<ShardLoad> loads = new ArrayList<>();
+    for (OwnedShard owned : shards.values()) {
+      owned.shard.tick();
+      owned.shard.guarded(
+          () -> {
+            ShardLoad load = owned.tick(router.view().charter(), chores);
+            if (owned.shard.writable()) {
+              loads.add(load);
+            }
+          });
+    }
+    DispatchMessage.LoadReport report =
+        new DispatchMessage.LoadReport(ticks, loads, homed.vacancies(), ownTroubles());
+    if (!gossip.publish(report, scheduler.load().idle())) {
+      hear();
+    }
+    loads.forEach(treasury::askIfLow);
+    if (chores) {
       transfers.resend();
       treasury.mintIfLow(shards::containsKey);
     }
     scheduleRound();
-    long periodMs = order.load().idle() ? IDLE_TICK_MS : TICK_MS;
-    context.loop().afterMs(periodMs, () -> tick(periodMs));
+    context.loop().afterMs(TICK_MS, this::tick);
+  }
+
+  private List<Trouble> ownTroubles() {
+    List<Trouble> troubles = homed.troubles();
+    for (OwnedShard owned : shards.values()) {
+      for (Holder holder : owned.shard.holders()) {
+        for (Holder.Failing failing : holder.failing(context.loop().nowMs())) {
+          String lane = router.view().charter().lanes().get(holder.lane()).path();
+          troubles.add(
+              new Trouble(
+                  failing.worker(),
+                  "fails tasks of lane "
+                      + lane
+                      + " that succeed on other peers, so it is given few of them. Look at"
+                      + " those tasks' output, and at the machine's mounts and programs"));
+        }
+      }
+    }
+    return troubles.stream().distinct().limit(MAX_TROUBLES).toList();
   }
 }

@@ -13,7 +13,6 @@ import java.util.List;
  */
 final class Gossip {
   private static final int RELAYS = 3;
-  private static final long BUSY_PERIOD_MS = 250;
   private static final long IDLE_PERIOD_MS = 1_000;
 
   private final Context context;
@@ -21,6 +20,7 @@ final class Gossip {
   private final Board board;
   private long sentAtMs;
   private int turn;
+  private boolean answered;
 
   Gossip(Context context, Router router, Board board) {
     this.context = context;
@@ -28,12 +28,15 @@ final class Gossip {
     this.board = board;
   }
 
-  /** Posts this owner's report on its own board, and sends it on if one is due. */
-  void publish(DispatchMessage.LoadReport report, boolean poolIdle) {
+  /**
+   * Posts this owner's report on its own board, and sends it on if one is due. Answers whether a
+   * relay's reports can be expected.
+   */
+  boolean publish(DispatchMessage.LoadReport report, boolean poolIdle) {
     board.post(context.self(), report, 0);
     boolean idle = poolIdle && report.shards().stream().allMatch(shard -> shard.lanes().isEmpty());
-    if (context.loop().nowMs() - sentAtMs < (idle ? IDLE_PERIOD_MS : BUSY_PERIOD_MS)) {
-      return;
+    if (idle && context.loop().nowMs() - sentAtMs < IDLE_PERIOD_MS) {
+      return true;
     }
     sentAtMs = context.loop().nowMs();
     List<PeerId> relays =
@@ -47,9 +50,13 @@ final class Gossip {
       turn = (turn + 1) % relays.size();
       router.send(relays.get(turn), new DispatchMessage.AskForReports());
     }
+    boolean expected = answered;
+    answered = false;
+    return expected;
   }
 
   void receive(DispatchMessage.Reports relayed) {
+    answered = true;
     for (DispatchMessage.Reports.Heard heard : relayed.reports()) {
       if (heard.owner().equals(context.self())) {
         board.postEcho(heard.report(), heard.ageMs());
@@ -64,10 +71,10 @@ final class Gossip {
     long nowMs = context.loop().nowMs();
     List<DispatchMessage.Reports.Heard> reports = new ArrayList<>();
     for (Board.Notice notice : board.notices()) {
-      if (!notice.owner.equals(context.self())) {
+      if (!notice.owner().equals(context.self())) {
         reports.add(
             new DispatchMessage.Reports.Heard(
-                notice.owner, nowMs - notice.heardAtMs, notice.report));
+                notice.owner(), nowMs - notice.heardAtMs(), notice.report()));
       }
     }
     router.send(asker, new DispatchMessage.Reports(reports));

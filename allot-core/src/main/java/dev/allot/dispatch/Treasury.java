@@ -22,9 +22,9 @@ import java.util.function.IntPredicate;
  */
 final class Treasury {
   // How long a shard's undelegated units would pay for the slots that it needs.
-  private static final long ASK_BELOW_MS = 25_000;
-  private static final long DONOR_KEEPS_MS = 40_000;
-  private static final long ASK_UP_TO_MS = 60_000;
+  private static final long ASK_BELOW_MS = 20_000;
+  private static final long DONOR_KEEPS_MS = 30_000;
+  private static final long ASK_UP_TO_MS = 45_000;
 
   private static final long ASK_EVERY_MS = 200;
 
@@ -84,8 +84,9 @@ final class Treasury {
   }
 
   /**
-   * Proposes a round when the shards in reach run low, so the holdings of those out of reach are
-   * minted again for the rest. Any owner could; only the first does, to save duplicates.
+   * Proposes a round when the shards in reach have spent one. Units that are only delegated still
+   * count, so demand cannot enlarge the budget. Those of a shard that is out of reach do not, and
+   * so are minted again for the rest. Only the first owner proposes, to save duplicates.
    */
   void mintIfLow(IntPredicate owns) {
     List<Board.Posted> reachable = board.shards();
@@ -95,17 +96,8 @@ final class Treasury {
     Mint mint = router.view().charter().mint();
     long roundMs = Mint.roundMs(router.view().slots());
     long freeMs = reachable.stream().mapToLong(posted -> freeMs(posted.load, mint)).sum();
-    boolean anyShort =
-        reachable.stream()
-            .anyMatch(
-                posted -> freeMs(posted.load, mint) < Purse.DEPOSIT_MS * posted.load.neededSlots());
-    boolean anySurplus =
-        reachable.stream()
-            .anyMatch(
-                posted ->
-                    surplus(freeMs(posted.load, mint), posted.load.neededSlots())
-                        >= Purse.DEPOSIT_MS);
-    if (freeMs >= Mint.ROUNDS_AHEAD * roundMs && (anySurplus || !anyShort)) {
+    long floatsMs = reachable.stream().mapToLong(posted -> posted.load.floatsMs()).sum();
+    if (freeMs + floatsMs >= Mint.ROUNDS_AHEAD * roundMs) {
       return;
     }
     double allSlots =

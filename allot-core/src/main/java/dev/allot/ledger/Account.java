@@ -17,7 +17,7 @@ public record Account(@JsonValue int code) {
     MINT,
     /** A node of the weight tree. The root's holds the shard's undelegated units. */
     LANE,
-    /** Passes on, and so records, what a lane borrows from the root beyond its share. */
+    /** Holds nothing. Counters of data format 1 may pass through it. */
     LOAN,
     /** Out with workers, for a lane's claimed tasks. */
     ESCROW,

@@ -28,20 +28,32 @@ public final class Ledger {
     long units;
   }
 
-  private final class Flow {
-    final Edge edge;
-    final Balance source;
-    final Balance target;
+  /** One edge's counter. Holding on to it saves looking it up for each move. */
+  final class Flow {
+    private final Edge edge;
+    private final Balance source;
+    private final Balance target;
     long total;
     boolean unsaved;
 
-    Flow(Edge edge) {
+    private Flow(Edge edge) {
       this.edge = edge;
       source = balances.computeIfAbsent(edge.from(), _ -> new Balance());
       target = balances.computeIfAbsent(edge.to(), _ -> new Balance());
     }
 
-    void raise(long units) {
+    void move(long units) {
+      if (units != 0) {
+        checkState(units > 0 && units <= source.units, "%s cannot pay %s", edge.from(), units);
+        raise(units);
+      }
+    }
+
+    long sourceBalance() {
+      return source.units;
+    }
+
+    private void raise(long units) {
       total = Math.addExact(total, units);
       source.units -= units;
       target.units += units;
@@ -58,12 +70,7 @@ public final class Ledger {
 
   /** Moves units that {@code from} holds. Sync the change before telling anyone of it. */
   public void move(Account from, Account to, long units) {
-    if (units == 0) {
-      return;
-    }
-    Flow flow = flow(from, to);
-    checkState(units > 0 && units <= flow.source.units, "%s cannot pay %s", from, units);
-    flow.raise(units);
+    flow(from, to).move(units);
   }
 
   /** Takes in a counter by maximum, so that repeats and any order give the same ledger. */
@@ -107,7 +114,7 @@ public final class Ledger {
     return counters;
   }
 
-  private Flow flow(Account from, Account to) {
+  Flow flow(Account from, Account to) {
     checkArgument(!from.equals(to), "%s cannot pay itself", from);
     return flows.computeIfAbsent(new Edge(from, to), Flow::new);
   }

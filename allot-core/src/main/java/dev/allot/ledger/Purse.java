@@ -1,6 +1,7 @@
 package dev.allot.ledger;
 
 import dev.allot.lane.Lane;
+import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -8,83 +9,115 @@ import java.util.List;
  *
  * <pre>
  * root --delegate--> groups --> lane --deposit, top-up--> escrow --charge--> spent
- *   '-----------loan-------------^  ^------refund, reclaim---'
+ *  ^ |                           ^-----refund, reclaim-----' ^ |
+ *  | '-------------------------- loan -----------------------' |
+ *  '------------------------- repayment -----------------------'
  * </pre>
+ *
+ * Whatever reaches a lane repays its loans first, so it never has both units and debt.
  */
 public final class Purse {
-  /** What each slot of a claimed task holds beyond its metered time. It is EEVDF's request. */
-  public static final long DEPOSIT_MS = 5_000;
+  /** What each slot of a claimed task holds ahead of its use. It is EEVDF's request. */
+  public static final long DEPOSIT_MS = 10_000;
 
   private final Ledger ledger;
   private final Account root;
-  private final Account lane;
-  private final Account loan;
-  private final Account escrow;
-  private final Account spent;
-  private List<Account> path = List.of();
+  private final Ledger.Flow deposits;
+  private final Ledger.Flow refunds;
+  private final Ledger.Flow loans;
+  private final Ledger.Flow repayments;
+  private final Ledger.Flow charges;
+  private final List<Ledger.Flow> down = new ArrayList<>();
+  private final List<Ledger.Flow> up = new ArrayList<>();
+
+  /** The part of the balance that the lane keeps to start its share. The rest is its lag. */
+  private long floatMs;
 
   public Purse(Ledger ledger, int shard, int laneId) {
     this.ledger = ledger;
     root = Account.root(shard);
-    lane = Account.of(Account.Kind.LANE, shard, laneId);
-    loan = Account.of(Account.Kind.LOAN, shard, laneId);
-    escrow = Account.of(Account.Kind.ESCROW, shard, laneId);
-    spent = Account.of(Account.Kind.SPENT, shard, laneId);
+    Account lane = Account.of(Account.Kind.LANE, shard, laneId);
+    Account escrow = Account.of(Account.Kind.ESCROW, shard, laneId);
+    deposits = ledger.flow(lane, escrow);
+    refunds = ledger.flow(escrow, lane);
+    loans = ledger.flow(root, escrow);
+    repayments = ledger.flow(escrow, root);
+    charges = ledger.flow(escrow, Account.of(Account.Kind.SPENT, shard, laneId));
   }
 
   /** Groups only pass units on, so the path can change at any time. */
   public void follow(List<Lane> lineage) {
-    path =
-        lineage.stream()
-            .map(node -> Account.of(Account.Kind.LANE, root.shard(), node.id()))
-            .toList();
-  }
-
-  /** The whole deposits that the lane can pay from its own balance. */
-  public long deposits() {
-    return ledger.balance(lane) / DEPOSIT_MS;
-  }
-
-  /** Delegates down the tree, or returns up it, until the lane holds this many deposits. */
-  public void holdDeposits(long count) {
-    if (deposits() == count) {
-      return;
-    }
-    // Half a deposit of slack absorbs the small differences between metered and charged time.
-    long change = count * DEPOSIT_MS + DEPOSIT_MS / 2 - ledger.balance(lane);
-    if (change > 0) {
-      delegate(Math.min(change, ledger.balance(root)));
-    } else {
-      giveBack(-change);
+    down.clear();
+    up.clear();
+    Account above = root;
+    for (Lane node : lineage) {
+      Account account = Account.of(Account.Kind.LANE, root.shard(), node.id());
+      down.add(ledger.flow(above, account));
+      up.addFirst(ledger.flow(account, above));
+      above = account;
     }
   }
 
-  /** Returns the lane's whole balance to the root. */
+  /** The lane's units, or its debt as a negative number. */
+  public long balanceMs() {
+    return deposits.sourceBalance() - debtMs();
+  }
+
+  public long rootMs() {
+    return loans.sourceBalance();
+  }
+
+  public long floatMs() {
+    return floatMs;
+  }
+
+  public void restoreFloat(long storedMs) {
+    floatMs = storedMs;
+  }
+
+  /** Changes the float, as far as the shard's root allows, and leaves the lag as it is. */
+  public void holdFloat(long wantedMs) {
+    floatMs += delegate(wantedMs - floatMs);
+  }
+
+  /**
+   * Moves units down the tree to the lane, or a negative number up it, as far as the shard's root
+   * allows. Answers how many moved.
+   */
+  public long delegate(long units) {
+    if (units == 0) {
+      return 0;
+    }
+    if (units > 0) {
+      long given = Math.min(units, rootMs());
+      down.forEach(step -> step.move(given));
+      repay();
+      return given;
+    }
+    // What the lane has already put in escrow becomes a loan.
+    long taken = Math.min(-units, deposits.sourceBalance() + rootMs());
+    long lacking = Math.max(0, taken - deposits.sourceBalance());
+    loans.move(lacking);
+    refunds.move(lacking);
+    up.forEach(step -> step.move(taken));
+    return -taken;
+  }
+
+  /** Returns all the lane's units to the root. */
   public void empty() {
-    giveBack(ledger.balance(lane));
+    floatMs = Math.max(0, floatMs + delegate(-deposits.sourceBalance()));
   }
 
-  /** Whether the lane's balance, with a loan from the root, covers this much. */
+  /** Whether the lane's units, with a loan from the root, cover this much. */
   public boolean canRaise(long units) {
-    return ledger.balance(lane) + ledger.balance(root) >= units;
+    return deposits.sourceBalance() + rootMs() >= units;
   }
 
-  /** Puts a new task's deposit in escrow, borrowing from the root what the lane lacks. */
+  /** Puts units in escrow, borrowing from the root what the lane lacks. */
   public void deposit(long units) {
-    long lacking = Math.max(0, units - ledger.balance(lane));
-    ledger.move(root, loan, lacking);
-    ledger.move(loan, lane, lacking);
-    ledger.move(lane, escrow, units);
-  }
-
-  /** Adds to the escrow of running tasks, if the shard has the units. */
-  public boolean topUp(long units) {
-    if (!canRaise(units)) {
-      return false;
-    }
-    delegate(Math.min(units, ledger.balance(root)));
-    ledger.move(lane, escrow, units);
-    return true;
+    long own = Math.min(units, deposits.sourceBalance());
+    deposits.move(own);
+    loans.move(units - own);
   }
 
   /**
@@ -92,33 +125,27 @@ public final class Purse {
    * and answers false if the charge is more than the shard can raise.
    */
   public boolean settle(long held, long charge) {
-    if (charge > held && !topUp(charge - held)) {
+    if (!canRaise(charge - held)) {
       return false;
     }
-    ledger.move(escrow, spent, charge);
-    ledger.move(escrow, lane, Math.max(0, held - charge));
+    deposit(Math.max(0, charge - held));
+    charges.move(charge);
+    refunds.move(Math.max(0, held - charge));
+    repay();
     return true;
   }
 
-  public long escrowMs() {
-    return ledger.balance(escrow);
-  }
-
   public long spentMs() {
-    return ledger.balance(spent);
+    return charges.total;
   }
 
-  private void delegate(long units) {
-    Account from = root;
-    for (Account to : path) {
-      ledger.move(from, to, units);
-      from = to;
-    }
+  private long debtMs() {
+    return loans.total - repayments.total;
   }
 
-  private void giveBack(long units) {
-    for (int depth = path.size() - 1; depth >= 0; depth--) {
-      ledger.move(path.get(depth), depth == 0 ? root : path.get(depth - 1), units);
-    }
+  private void repay() {
+    long units = Math.min(debtMs(), deposits.sourceBalance());
+    deposits.move(units);
+    repayments.move(units);
   }
 }

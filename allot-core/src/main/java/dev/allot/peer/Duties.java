@@ -71,7 +71,7 @@ final class Duties {
       case OwnerMessage news -> dispatcher.receive(from, news);
       case DispatchMessage news -> dispatcher.receive(from, news);
       case WorkerMessage.Orders orders -> worker.receive(orders);
-      case WorkerMessage.KeepSlots keep -> worker.receive(from, keep);
+      case WorkerMessage.Declined declined -> worker.receive(declined);
       case CallMessage.Answer answer -> caller.receive(from, answer);
       case CallMessage.ReadFeed read -> desk.receive(from, read);
       case CallMessage.ReadOutput read -> desk.receive(from, read);

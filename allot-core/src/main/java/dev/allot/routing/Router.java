@@ -9,6 +9,7 @@ import dev.allot.env.Message;
 import dev.allot.env.PeerId;
 import dev.allot.env.StandingLinks;
 import dev.allot.view.Member;
+import dev.allot.view.ReplicaSet;
 import dev.allot.view.View;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -82,9 +83,12 @@ public final class Router {
     return view.trusts(peer);
   }
 
-  /** False while the view shows that the shard lacks an owner, or waits for disks. */
+  /**
+   * False while the view shows that the shard lacks an owner, waits for disks or is quarantined.
+   */
   public boolean inReach(int shard) {
-    return answers(ownerOf(shard)) && view.shards().set(shard).waiting() == null;
+    ReplicaSet set = view.shards().set(shard);
+    return answers(set.owner()) && set.waiting() == null && set.quarantine() == null;
   }
 
   /** Whether the peer may be given new tasks. */

@@ -130,8 +130,9 @@ public final class Cancellations {
     boolean step() {
       if (!claimsListed) {
         claimsListed = true;
-        state.claims.keySet().stream()
-            .filter(task -> held.contains(state.queueOf(task)))
+        state.claims.values().stream()
+            .filter(claim -> claim.worker() != null && held.contains(state.queueOf(claim.task())))
+            .map(Claim::task)
             .forEach(claimed::add);
       }
       for (int count = 0, bytes = 0;

@@ -1,6 +1,7 @@
 package dev.allot.shard;
 
 import dev.allot.env.PeerId;
+import dev.allot.ledger.Purse;
 import dev.allot.task.TaskRef;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,8 +22,10 @@ import org.jspecify.annotations.Nullable;
  * @param worker null while the task waits
  * @param attempts the peer of each attempt, the present one included
  * @param chargedMs what failed attempts were charged
- * @param meterMs the lane's meter when it was granted; its escrow is a deposit plus the rise since
+ * @param allowanceMs its escrow: all that its worker may spend on it
+ * @param grantedAtMs when it was granted, or came back to wait
  * @param stopping the task has been recorded as cancelled, but may still hold its slots
+ * @param slots those that it takes on its worker; 0 in data format 1, which has no allowance either
  */
 public record Claim(
     TaskRef task,
@@ -32,15 +35,16 @@ public record Claim(
     int failures,
     int peerFaults,
     long chargedMs,
-    long meterMs,
+    long allowanceMs,
     long grantedAtMs,
-    boolean stopping) {
+    boolean stopping,
+    int slots) {
 
   static Claim first(TaskRef task) {
-    return new Claim(task, 0, null, List.of(), 0, 0, 0, 0, 0, false);
+    return new Claim(task, 0, null, List.of(), 0, 0, 0, 0, 0, false, 0);
   }
 
-  Claim granted(long newNumber, PeerId to, long meter, long nowMs) {
+  Claim granted(long newNumber, PeerId to, int width, long nowMs) {
     List<PeerId> more = new ArrayList<>(attempts);
     more.add(to);
     return new Claim(
@@ -51,9 +55,10 @@ public record Claim(
         failures,
         peerFaults,
         chargedMs,
-        meter,
+        width * Purse.DEPOSIT_MS,
         nowMs,
-        false);
+        false,
+        width);
   }
 
   /** The attempt never started, so it does not count. */
@@ -79,12 +84,41 @@ public record Claim(
     return waiting(attempts, failures + 1, peerFaults, chargedMs + chargeMs);
   }
 
-  Claim stoppingFrom(long meter) {
+  Claim holding(long allowance, int width) {
     return new Claim(
-        task, number, worker, attempts, failures, peerFaults, chargedMs, meter, grantedAtMs, true);
+        task,
+        number,
+        worker,
+        attempts,
+        failures,
+        peerFaults,
+        chargedMs,
+        allowance,
+        grantedAtMs,
+        stopping,
+        width);
+  }
+
+  Claim stopped() {
+    return new Claim(
+        task,
+        number,
+        worker,
+        attempts,
+        failures,
+        peerFaults,
+        chargedMs,
+        allowanceMs,
+        grantedAtMs,
+        true,
+        slots);
+  }
+
+  Claim waitingSince(long nowMs) {
+    return new Claim(task, 0, null, attempts, failures, peerFaults, chargedMs, 0, nowMs, false, 0);
   }
 
   private Claim waiting(List<PeerId> made, int failed, int faults, long charged) {
-    return new Claim(task, 0, null, made, failed, faults, charged, 0, 0, false);
+    return new Claim(task, 0, null, made, failed, faults, charged, 0, 0, false, 0);
   }
 }

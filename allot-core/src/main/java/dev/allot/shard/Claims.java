@@ -1,19 +1,24 @@
 package dev.allot.shard;
 
-import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import com.google.common.base.Strings;
 import dev.allot.api.Result;
 import dev.allot.api.Task;
 import dev.allot.env.Loop;
 import dev.allot.env.PeerId;
+import dev.allot.ledger.Purse;
+import dev.allot.routing.Router;
+import dev.allot.scheduler.Meter;
+import dev.allot.scheduler.Run;
 import dev.allot.task.Assignment;
 import dev.allot.task.Outcome;
 import dev.allot.task.OwnerMessage;
-import dev.allot.task.Slot;
+import dev.allot.task.Standing;
 import dev.allot.task.TaskRef;
 import dev.allot.task.WorkerMessage;
+import dev.allot.view.Member;
 import dev.allot.view.View;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -31,16 +36,25 @@ final class Claims {
    */
   private static final long CHECK_AFTER_MS = 1_000;
 
+  /** A larger request is read again when its result comes. */
+  private static final int MAX_BYTES_KEPT = 2 << 10;
+
   private final ShardState state;
   private final Backlog backlog;
   private final Results results;
   private final WorkerOrders outbox;
+  private final Router router;
+  private final Runnable onWaiting;
   private final Loop loop;
 
   /** The requests of claims granted in this term, which saves reading them again. */
   private final Map<TaskRef, OpenTask> requests = new HashMap<>();
 
   private final Map<Long, Unconfirmed> unconfirmed = new LinkedHashMap<>();
+
+  /** A wait counts once its claim is known not to have been given back. */
+  private final Map<Long, Long> firstWaitsMs = new HashMap<>();
+
   private final Map<TaskRef, Outcome> unpaid = new LinkedHashMap<>();
 
   /**
@@ -50,7 +64,16 @@ final class Claims {
 
   private record Unconfirmed(TaskRef task, long sinceMs) {}
 
-  Claims(ShardState state, Backlog backlog, Results results, WorkerOrders outbox, Loop loop) {
+  Claims(
+      ShardState state,
+      Backlog backlog,
+      Results results,
+      WorkerOrders outbox,
+      Router router,
+      Runnable onWaiting,
+      Loop loop) {
+    this.router = router;
+    this.onWaiting = onWaiting;
     this.state = state;
     this.backlog = backlog;
     this.results = results;
@@ -58,34 +81,66 @@ final class Claims {
     this.loop = loop;
   }
 
-  /**
-   * Gives a queue's next task to the worker of these slots, with a deposit that the shard must
-   * have.
-   */
-  void grant(TaskQueue queue, List<Slot> slots) {
+  /** Gives a queue's next task to a worker, with a deposit that the shard must have. */
+  void grant(TaskQueue queue, PeerId worker, int slots, Standing standing, long offer) {
     OpenTask task = backlog.take(queue);
-    PeerId worker = slots.getFirst().worker();
     Claim waiting = requireNonNullElse(state.claims.get(task.ref()), Claim.first(task.ref()));
-    Claim claim = waiting.granted(state.nextClaim++, worker, queue.holder.meterMs, loop.wallMs());
-    if (!state.claims.containsKey(task.ref())) {
-      queue.holder.waits.record(claim.grantedAtMs() - task.acceptedAtMs());
-    }
-    long deposit = escrowOf(claim);
-    queue.holder.purse().deposit(deposit);
+    Claim claim = waiting.granted(state.nextClaim++, worker, slots, loop.wallMs());
+    queue.holder.purse().deposit(claim.allowanceMs());
     state.setClaim(task.ref(), claim);
-    requests.put(task.ref(), task);
+    queue.holder.meter().told(claim.number(), standing.grade());
+    if (claim.attempts().size() == 1) {
+      firstWaitsMs.put(claim.number(), claim.grantedAtMs() - task.acceptedAtMs());
+    }
+    if (task.row().length <= MAX_BYTES_KEPT) {
+      requests.put(task.ref(), task);
+    }
     unconfirmed.put(claim.number(), new Unconfirmed(task.ref(), loop.nowMs()));
-    List<Long> loans = slots.stream().map(Slot::serial).toList();
     outbox.assign(
         worker,
         new Assignment(
-            task.ref(), claim.number(), claim.attempts().size(), task.request(), loans, deposit));
+            task.ref(),
+            claim.number(),
+            claim.attempts().size(),
+            task.request(),
+            queue.holder.team(),
+            slots,
+            claim.allowanceMs(),
+            standing,
+            offer));
+  }
+
+  /** Its worker hears of a top-up once that is committed, so it never spends what was not given. */
+  void renew(Run run, Standing standing, long topUpMs) {
+    Claim claim = claimOf(run.task());
+    Purse purse = state.queueOf(run.task()).holder.purse();
+    boolean paid = topUpMs > 0 && !inArrears() && purse.canRaise(topUpMs);
+    if (paid) {
+      purse.deposit(topUpMs);
+      claim = claim.holding(claim.allowanceMs() + topUpMs, claim.slots());
+      state.setClaim(run.task(), claim);
+    }
+    if (paid || run.missedTopUp()) {
+      outbox
+          .to(run.worker())
+          .renewals()
+          .add(new WorkerMessage.Renewal(claim.number(), claim.allowanceMs(), standing));
+    } else {
+      outbox.regrade(run.worker(), claim.number(), standing);
+    }
   }
 
   void receive(PeerId worker, OwnerMessage.Report report) {
-    for (long number : report.holding()) {
-      unconfirmed.computeIfPresent(
-          number, (_, entry) -> mustStop(claimOf(entry.task())) ? entry : null);
+    for (OwnerMessage.Progress news : report.progress()) {
+      Claim claim = state.claims.get(news.task());
+      if (claim != null && claim.number() == news.claim()) {
+        Meter meter = state.queueOf(news.task()).holder.meter();
+        meter.progress(news.claim(), news.usedMs(), news.suspended(), news.spent());
+        noteStart(claim);
+        if (!mustStop(claim)) {
+          unconfirmed.remove(news.claim());
+        }
+      }
     }
     report.outcomes().forEach(outcome -> receive(worker, outcome));
   }
@@ -125,9 +180,7 @@ final class Claims {
           task, Task.State.CANCELLED, claim.attempts(), verdict(claim, "cancelled while waiting"));
       return;
     }
-    Holder holder = state.queueOf(task.ref()).holder;
-    Claim stopping = claim.stoppingFrom(holder.meterMs);
-    checkState(holder.purse().settle(escrowOf(claim) - escrowOf(stopping), 0));
+    Claim stopping = claim.stopped();
     state.setClaim(task.ref(), stopping);
     results.finish(
         task,
@@ -150,7 +203,11 @@ final class Claims {
   }
 
   /** While a result waits for allowance, nothing new starts. */
-  boolean inArrears() {
+  boolean mayGrant() {
+    return !inArrears() && !outbox.full();
+  }
+
+  private boolean inArrears() {
     return !unpaid.isEmpty();
   }
 
@@ -166,11 +223,6 @@ final class Claims {
         receive(requireNonNull(claimOf(outcome.task()).worker()), outcome);
       }
     }
-  }
-
-  long escrowOf(Claim claim) {
-    TaskQueue queue = state.queueOf(claim.task());
-    return queue.holder.escrowOf(claim, queue.key().shape().slots());
   }
 
   private void receive(PeerId worker, Outcome outcome) {
@@ -190,15 +242,19 @@ final class Claims {
       return end(claim, 0, null);
     }
     OpenTask task = taskOf(claim);
-    if (outcome.kind() != Outcome.Kind.GIVEN_BACK) {
-      long claimedMs = loop.wallMs() - claim.grantedAtMs();
-      long ranMs = outcome.finishedAtMs() - outcome.startedAtMs();
-      state.queueOf(claim.task()).holder.transit().runEnded(claimedMs, ranMs);
-    }
+    TaskQueue queue = state.queueOf(claim.task());
     long chargeMs = outcome.kind() == Outcome.Kind.RAN ? outcome.meteredMs() : 0;
     Claim again = Retries.after(claim, outcome, task.request());
-    if (!end(claim, chargeMs, again)) {
+    if (!queue.holder.purse().canRaise(chargeMs - claim.allowanceMs())) {
       return false;
+    }
+    if (outcome.kind() != Outcome.Kind.GIVEN_BACK) {
+      noteStart(claim);
+    }
+    queue.holder.ended(queue, claim, outcome, loop.nowMs());
+    end(claim, chargeMs, again);
+    if (again != null && again.failures() > claim.failures()) {
+      pause(queue, claim.task(), Retries.pauseMs(again));
     }
     if (again == null) {
       results.finish(task, outcome.ending(), claim.attempts(), resultOf(claim, outcome, chargeMs));
@@ -206,7 +262,33 @@ final class Claims {
     return true;
   }
 
-  private static Result resultOf(Claim claim, Outcome outcome, long chargeMs) {
+  private void noteStart(Claim claim) {
+    Long waitMs = firstWaitsMs.remove(claim.number());
+    if (waitMs != null) {
+      state.queueOf(claim.task()).holder.waits.record(waitMs);
+    }
+  }
+
+  /** A new owner does not know of the pause, which only costs the task a try sooner. */
+  private void pause(TaskQueue queue, TaskRef task, long pauseMs) {
+    if (queue.returned.remove(task)) {
+      queue.pausing.add(task);
+      state.changed(queue);
+      loop.afterMs(
+          pauseMs,
+          () -> {
+            if (queue.pausing.remove(task)) {
+              queue.returned.add(task);
+              state.changed(queue);
+              onWaiting.run();
+            }
+          });
+    }
+  }
+
+  private Result resultOf(Claim claim, Outcome outcome, long chargeMs) {
+    Member worker = router.view().member(requireNonNull(claim.worker()));
+    boolean measured = outcome.cpuMs() > 0 || outcome.peakMemoryMb() > 0;
     return new Result(
         outcome.ending() == Task.State.CANCELLED ? null : Integer.valueOf(outcome.exitCode()),
         outcome.output(),
@@ -215,7 +297,12 @@ final class Claims {
         outcome.startedAtMs(),
         outcome.finishedAtMs(),
         claim.chargedMs() + chargeMs,
-        outcome.reason());
+        outcome.reason(),
+        Strings.emptyToNull(outcome.errors()),
+        outcome.suspendedMs(),
+        worker == null ? null : worker.host(),
+        measured ? Long.valueOf(outcome.cpuMs()) : null,
+        measured ? Long.valueOf(outcome.peakMemoryMb()) : null);
   }
 
   private void reclaim(Claim claim) {
@@ -234,12 +321,13 @@ final class Claims {
 
   /** Settles a claim's escrow and replaces the claim. */
   private boolean end(Claim claim, long chargeMs, @Nullable Claim next) {
-    if (!state.queueOf(claim.task()).holder.purse().settle(escrowOf(claim), chargeMs)) {
+    if (!state.queueOf(claim.task()).holder.purse().settle(claim.allowanceMs(), chargeMs)) {
       return false;
     }
-    state.setClaim(claim.task(), next);
+    state.setClaim(claim.task(), next == null ? null : next.waitingSince(loop.wallMs()));
     requests.remove(claim.task());
     unconfirmed.remove(claim.number());
+    firstWaitsMs.remove(claim.number());
     unpaid.remove(claim.task());
     if (!stopsAsked.isEmpty() && stopsAsked.remove(claim.task()) && next != null) {
       cancel(backlog.load(claim.task()));

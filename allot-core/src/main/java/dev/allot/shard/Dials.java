@@ -16,13 +16,11 @@ import java.util.function.BooleanSupplier;
 /** Reads a shard's state for monitoring. It changes nothing that the protocol depends on. */
 public final class Dials {
   private final ShardState state;
-  private final Claims claims;
   private final BooleanSupplier serving;
   private final long inheritedTasks;
 
-  Dials(ShardState state, Claims claims, BooleanSupplier serving, Loop loop) {
+  Dials(ShardState state, BooleanSupplier serving, Loop loop) {
     this.state = state;
-    this.claims = claims;
     this.serving = serving;
     inheritedTasks = unfinishedTasks();
     loop.everyMs(
@@ -43,7 +41,7 @@ public final class Dials {
     long heldByRemovedMs = 0;
     for (Claim claim : state.claims.values()) {
       if (claim.worker() != null) {
-        long escrowMs = claims.escrowOf(claim);
+        long escrowMs = claim.allowanceMs();
         heldMs += escrowMs;
         heldByRemovedMs += view.member(claim.worker()) == null ? escrowMs : 0;
       }
@@ -68,7 +66,7 @@ public final class Dials {
     Map<PeerId, Long> heldByWorker = new LinkedHashMap<>();
     for (Claim claim : state.claims.values()) {
       if (claim.worker() != null) {
-        heldByWorker.merge(claim.worker(), claims.escrowOf(claim), Long::sum);
+        heldByWorker.merge(claim.worker(), claim.allowanceMs(), Long::sum);
       }
     }
     List<ShardAudit.Escrow> escrows = new ArrayList<>();
@@ -97,7 +95,7 @@ public final class Dials {
   private ShardReadings.LanePart read(Holder holder) {
     return new ShardReadings.LanePart(
         state.lanes.get(holder.lane()).path(),
-        holder.runningSlots(),
+        Math.round(holder.meter().servingSlots()),
         holder.waitingTasks(),
         (long) holder.dueMs,
         holder.serviceMs(),

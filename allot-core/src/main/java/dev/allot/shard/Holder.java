@@ -1,34 +1,50 @@
 package dev.allot.shard;
 
-import dev.allot.fair.Transit;
+import static java.util.Objects.requireNonNull;
+
+import dev.allot.api.Task;
+import dev.allot.env.PeerId;
+import dev.allot.lane.LaneTree;
 import dev.allot.ledger.Purse;
-import java.util.Collection;
+import dev.allot.scheduler.Meter;
+import dev.allot.scheduler.Run;
+import dev.allot.task.Assignment;
+import dev.allot.task.Outcome;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** One lane on one shard: its queues, its allowance, and the meter of its running tasks. */
 public final class Holder {
+  /** A peer that failed what others ran is shown to operators for this long. */
+  private static final long SHOW_FAILING_MS = 600_000;
+
+  private static final int MAX_FAILING_SHOWN = 4;
+
   private final int lane;
   private final Purse purse;
+  private final Meter meter;
   private final LaneQueues queues = new LaneQueues();
+  private final Map<PeerId, Failing> failing = new LinkedHashMap<>();
+  private Assignment.Team team;
   final StartWaits waits = new StartWaits();
-  private final Transit transit = new Transit();
 
-  /** Slots of claims that are with workers. */
-  long runningSlots;
-
-  /** What each running slot has been topped up with, since the holder began. */
-  long meterMs;
+  /** Workers that gave claims back, until the scheduler has heard. */
+  final List<PeerId> refusals = new ArrayList<>();
 
   double dueMs;
 
-  /** Of the running slots, those at suspected workers, and the sum of their meters at the grant. */
-  private long doubtfulSlots;
+  /** A peer that fails a job's tasks, which run well elsewhere. */
+  public record Failing(PeerId worker, String job, long atMs) {}
 
-  private long doubtfulMeterMs;
-  private boolean doubtsChanged;
-
-  Holder(int lane, Purse purse) {
+  Holder(int lane, LaneTree lanes, Purse purse, Meter meter) {
     this.lane = lane;
     this.purse = purse;
+    this.meter = meter;
+    team = teamIn(lanes);
+    purse.follow(lanes.lineage(lane));
   }
 
   public int lane() {
@@ -39,68 +55,84 @@ public final class Holder {
     return purse;
   }
 
-  public Transit transit() {
-    return transit;
+  public Meter meter() {
+    return meter;
   }
 
   public LaneQueues waiting() {
     return queues;
   }
 
-  public Collection<TaskQueue> queues() {
-    return queues.all();
-  }
-
-  public long runningSlots() {
-    return runningSlots;
-  }
-
   public long waitingTasks() {
     return queues.waitingTasks();
   }
 
-  public long waitingSlots() {
-    return queues.waitingSlots();
-  }
-
-  /**
-   * Running slots that will probably end in a result. A suspect's will not, so they are no service.
-   */
-  public long servingSlots() {
-    return runningSlots - doubtfulSlots;
-  }
-
-  /** Slot-time charged, plus that metered for the serving slots. */
+  /** Slot-time charged, plus what open runs have used. */
   public long serviceMs() {
-    long meteredMs = purse.escrowMs() - runningSlots * Purse.DEPOSIT_MS;
-    return purse.spentMs() + meteredMs - (doubtfulSlots * meterMs - doubtfulMeterMs);
+    return purse.spentMs() + meter.usedMs();
   }
 
-  /** Counts a claim at a suspected worker in, or with negative slots out. */
-  void doubt(Claim claim, long slots) {
-    doubtsChanged = true;
-    doubtfulSlots += slots;
-    doubtfulMeterMs += slots * claim.meterMs();
+  public List<Failing> failing(long nowMs) {
+    failing.values().removeIf(each -> nowMs - each.atMs() > SHOW_FAILING_MS);
+    return List.copyOf(failing.values());
   }
 
-  /** A change of doubt moves minutes of past service at once, which says nothing of the pace. */
-  public void advanceTransit(long elapsedMs, long newServiceMs) {
-    long usualMs = Math.round(transit.servedSlots() * elapsedMs);
-    transit.advance(elapsedMs, runningSlots, doubtsChanged ? usualMs : newServiceMs);
-    doubtsChanged = false;
+  Assignment.Team team() {
+    return team;
   }
 
-  /** Keeps count of this holder's part of the lane's share, for usage reports. */
-  public void accrueDue(double ms) {
-    dueMs += ms;
+  void follow(LaneTree lanes) {
+    team = teamIn(lanes);
+    purse.follow(lanes.lineage(lane));
   }
 
-  /** What a claim that is with a worker has in escrow. */
-  long escrowOf(Claim claim, int slots) {
-    return slots * (Purse.DEPOSIT_MS + meterMs - claim.meterMs());
+  /** Keeps the meter in step with a change of a claim. */
+  void follow(@Nullable Claim before, @Nullable Claim after, boolean pinned, long nowMs) {
+    boolean same = before != null && after != null && before.number() == after.number();
+    if (before != null && before.worker() != null && !same) {
+      meter.close(before.number());
+    }
+    if (after == null || after.worker() == null) {
+      return;
+    }
+    if (same) {
+      meter.toppedUp(after.number(), after.allowanceMs());
+    } else {
+      meter.open(
+          new Run(after.task(), after.number(), after.worker(), after.slots(), pinned, nowMs),
+          after.allowanceMs());
+    }
+    if (after.stopping()) {
+      meter.silence(after.number(), true);
+    }
+  }
+
+  /** Learns what it can from an outcome, before the claim is closed. */
+  void ended(TaskQueue queue, Claim claim, Outcome outcome, long nowMs) {
+    PeerId worker = requireNonNull(claim.worker());
+    if (outcome.kind() == Outcome.Kind.GIVEN_BACK) {
+      refusals.add(worker);
+      return;
+    }
+    meter.ended(claim.number(), outcome.meteredMs());
+    if (outcome.ending() == Task.State.FAILED) {
+      queue.failing = queue.failing == null ? new FailingPeers() : queue.failing;
+      queue.failing.failed(worker, nowMs);
+    } else if (outcome.ending() == Task.State.SUCCEEDED && queue.failing != null) {
+      queue.failing.succeeded(worker, nowMs);
+      failing.remove(worker);
+      for (PeerId suspect : queue.failing.standingOut(MAX_FAILING_SHOWN - failing.size())) {
+        failing.putIfAbsent(suspect, new Failing(suspect, queue.key().job(), nowMs));
+      }
+    }
   }
 
   ShardRecord.HolderRow row() {
-    return new ShardRecord.HolderRow(lane, meterMs, (long) dueMs);
+    return new ShardRecord.HolderRow(lane, 0, (long) dueMs, purse.floatMs());
+  }
+
+  private Assignment.Team teamIn(LaneTree lanes) {
+    return new Assignment.Team(
+        lane, lanes.get(lane).serial(), lanes.accountOf(lane), lanes.timeLimitMsOf(lane));
   }
 }

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNullElse;
 
 import dev.allot.api.TaskRequest;
 import dev.allot.task.Shape;
-import java.util.List;
 
 /**
  * What the tasks of one queue have in common. Tasks that need different peers are in different
@@ -26,12 +25,10 @@ public record QueueKey(int lane, String job, int priority, Shape shape) {
   }
 
   static QueueKey of(int lane, TaskRequest request) {
-    Shape shape =
-        new Shape(request.slotsOrDefault(), requireNonNullElse(request.needs(), List.of()));
     return new QueueKey(
         lane,
         requireNonNullElse(request.job(), ""),
         requireNonNullElse(request.priority(), 0),
-        shape);
+        Shape.of(request));
   }
 }

@@ -69,7 +69,7 @@ final class Results {
         request.job(),
         resultNamesPeer ? null : attempts.stream().map(PeerId::toString).toList(),
         mayBeRerun ? request : null,
-        null);
+        (taskState == Task.State.RUNNING && state.suspended(task.ref())) ? true : null);
   }
 
   /** The caller closes the task's claim and charges it, in the same batch. */

@@ -4,7 +4,9 @@ import static java.util.Objects.requireNonNullElse;
 
 import dev.allot.api.Task;
 import dev.allot.api.TaskRequest;
+import dev.allot.env.PeerId;
 import dev.allot.task.Outcome;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Decides whether a task waits for another attempt, by whose fault the last one ended. */
@@ -16,6 +18,12 @@ final class Retries {
    * That counts as one fault, up to this many attempts, which take it three hours.
    */
   private static final int MAX_LAUNCHES = 200;
+
+  private static final long FIRST_PAUSE_MS = 250;
+  private static final long MAX_PAUSE_MS = 30_000;
+
+  /** A task that no other peer has taken for this long may go back. */
+  private static final long ELSEWHERE_MS = 10_000;
 
   private Retries() {}
 
@@ -34,6 +42,20 @@ final class Retries {
         yield sameFault ? claim.blameless() : afterPeerFault(claim);
       }
     };
+  }
+
+  /** It doubles with each failure, so that a few retries outlast a passing fault. */
+  static long pauseMs(Claim failed) {
+    return Math.min(
+        MAX_PAUSE_MS, (long) Math.scalb((double) FIRST_PAUSE_MS, failed.failures() - 1));
+  }
+
+  /** Whether a task that waits again should not go back to this peer. */
+  static boolean shuns(Claim waiting, PeerId worker, int fittingPeers, long nowMs) {
+    List<PeerId> tried = waiting.attempts();
+    List<PeerId> latest = tried.subList(Math.max(0, tried.size() - fittingPeers + 1), tried.size());
+    return latest.contains(worker)
+        && Math.abs(nowMs - waiting.grantedAtMs()) < pauseMs(waiting) + ELSEWHERE_MS;
   }
 
   static boolean atMostOnce(TaskRequest request) {

@@ -9,11 +9,9 @@ import dev.allot.ledger.Account;
 import dev.allot.ledger.Counter;
 import dev.allot.ledger.Currency;
 import dev.allot.ledger.Ledger;
-import dev.allot.ledger.Purse;
 import dev.allot.replication.ShardLog;
 import dev.allot.routing.Router;
 import dev.allot.task.OwnerMessage;
-import dev.allot.task.Slot;
 import dev.allot.view.View;
 import java.util.Collection;
 import java.util.List;
@@ -60,16 +58,21 @@ public final class Shard {
     journal = new Journal(batch);
     state =
         new ShardState(
-            id, log.term(), router.view().charter().lanes(), new TaskCache(batch), journal.read());
+            id,
+            log.term(),
+            router.view().charter().lanes(),
+            new TaskCache(batch),
+            loop,
+            journal.read());
     JobRows jobs = new JobRows(state, batch, this::flush);
     backlog = new Backlog(state, batch, jobs);
     results = new Results(state, batch, jobs);
-    outbox = new WorkerOrders(id, batch, router);
-    claims = new Claims(state, backlog, results, outbox, loop);
+    outbox = new WorkerOrders(id, batch, router, onChange, loop);
+    claims = new Claims(state, backlog, results, outbox, router, onChange, loop);
     tasks = new Tasks(state, batch, backlog, jobs, claims, results, loop);
     history = new History(state, batch, loop.wallMs());
     expiry = new Expiry(state, batch, results);
-    dials = new Dials(state, claims, this::writable, loop);
+    dials = new Dials(state, this::writable, loop);
     tickedAtMs = loop.nowMs();
     sampledAtAgeMs = state.ageMs;
     savedAtAgeMs = state.ageMs;
@@ -101,6 +104,11 @@ public final class Shard {
     return state.holders.values();
   }
 
+  /** Differs whenever {@link #holders} do. */
+  public long holdersVersion() {
+    return state.holdersVersion;
+  }
+
   /** Whether a new task could be stored on three disks now. */
   public boolean writable() {
     return batch.writable();
@@ -128,21 +136,14 @@ public final class Shard {
         });
   }
 
-  /** Whether the shard has the units for a task of this queue, as its lane's own or as a loan. */
-  public boolean canFund(TaskQueue queue) {
-    return !batch.lost()
-        && log.room().atLeast(Room.LOW)
-        && !claims.inArrears()
-        && queue.holder.purse().canRaise(queue.key().shape().slots() * Purse.DEPOSIT_MS);
+  /** A lane's tasks here, as the scheduler sees them. */
+  public LaneBacklog backlogOf(Holder holder) {
+    return new LaneBacklog(state, batch, log, claims, holder, loop);
   }
 
   /** The root's slot-time, less what waiting results will be charged. */
   public long freeMs() {
     return state.books.balance(Currency.SLOT_TIME) - claims.arrearsMs();
-  }
-
-  public void grant(TaskQueue queue, List<Slot> slots) {
-    batch.guarded(() -> claims.grant(queue, slots));
   }
 
   public void receive(PeerId worker, OwnerMessage.Report report) {
@@ -182,7 +183,7 @@ public final class Shard {
     batch.afterCommit(() -> reply.accept(audit));
   }
 
-  /** Meters running tasks and does the chores. Top-ups cost no write: they ride on the next one. */
+  /** Does the chores. */
   public void tick() {
     batch.guarded(this::doChores);
   }
@@ -200,14 +201,6 @@ public final class Shard {
       expiry.tick(retentionMs);
     }
     batch.guarded(claims::payArrears);
-    for (Holder holder : state.holders.values()) {
-      if (holder.runningSlots > 0
-          && !claims.inArrears()
-          && holder.purse().topUp(holder.runningSlots * elapsedMs)) {
-        holder.meterMs += elapsedMs;
-        state.changed(holder);
-      }
-    }
     if (log.writable()) {
       claims.checkOverdue();
     }

@@ -27,8 +27,12 @@ public record ShardRecord(
     List<HolderRow> holders,
     List<Book> books) {
 
-  /** A lane's cumulative top-up for each running slot, and its cumulative due on this shard. */
-  public record HolderRow(int lane, long meterMs, long dueMs) {}
+  /**
+   * A lane's cumulative due on this shard, and its float.
+   *
+   * @param meterMs only in data format 1, where a claim's escrow is reckoned from it
+   */
+  public record HolderRow(int lane, long meterMs, long dueMs, long floatMs) {}
 
   /** Counters of one currency. */
   public record Book(Currency currency, List<Counter> counters) {}

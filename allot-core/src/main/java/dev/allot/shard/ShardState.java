@@ -2,17 +2,18 @@ package dev.allot.shard;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.allot.env.Loop;
 import dev.allot.env.PeerId;
 import dev.allot.env.SharedSpace;
 import dev.allot.lane.LaneTree;
 import dev.allot.ledger.Currency;
 import dev.allot.ledger.Purse;
+import dev.allot.scheduler.Meter;
 import dev.allot.task.TaskRef;
 import dev.allot.view.Charter;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -28,6 +29,8 @@ final class ShardState {
 
   /** This also bounds a snapshot, and so the time to write one or to take the shard over. */
   private static final int MAX_BYTES_OF_QUEUES = 16 << 20;
+
+  private static final long FORMAT_1_DEPOSIT_MS = 5_000;
 
   final int shard;
   final TaskCache cache;
@@ -46,6 +49,9 @@ final class ShardState {
   long firstBlock = 1;
   long nextBlock = 1;
 
+  /** Rises whenever a holder comes or goes. */
+  long holdersVersion;
+
   // Only for monitoring, and never stored.
   long acceptedInTerm;
   long resultsInTerm;
@@ -55,9 +61,11 @@ final class ShardState {
   private final Set<TaskRef> changedClaims = new LinkedHashSet<>();
   private final Set<Holder> changedHolders = new LinkedHashSet<>();
   private final List<Long> shelvedQueues = new ArrayList<>();
-  private final Set<PeerId> suspects = new HashSet<>();
+  private final Loop loop;
 
-  ShardState(int shard, long term, LaneTree lanes, TaskCache cache, List<ShardRecord> journal) {
+  ShardState(
+      int shard, long term, LaneTree lanes, TaskCache cache, Loop loop, List<ShardRecord> journal) {
+    this.loop = loop;
     this.shard = shard;
     this.cache = cache;
     this.lanes = lanes;
@@ -70,18 +78,15 @@ final class ShardState {
     books.follow(charter);
     if (charter.lanes().version() != lanes.version()) {
       lanes = charter.lanes();
-      holders.values().forEach(holder -> holder.purse().follow(lanes.lineage(holder.lane())));
+      holders.values().forEach(holder -> holder.follow(lanes));
     }
   }
 
   /** Notes which of the claims' workers do not answer. */
   void suspectAllBut(Predicate<PeerId> answers) {
-    claims.values().forEach(claim -> countDoubt(claim, -1));
-    suspects.clear();
     for (Claim claim : claims.values()) {
-      if (claim.worker() != null && !answers.test(claim.worker())) {
-        suspects.add(claim.worker());
-        countDoubt(claim, 1);
+      if (claim.worker() != null && !claim.stopping()) {
+        queueOf(claim.task()).holder.meter().silence(claim.number(), !answers.test(claim.worker()));
       }
     }
   }
@@ -90,14 +95,19 @@ final class ShardState {
     return holders.computeIfAbsent(
         lane,
         _ -> {
+          holdersVersion++;
           Purse purse = new Purse(books.ledger(Currency.SLOT_TIME), shard, lane);
-          purse.follow(lanes.lineage(lane));
-          return new Holder(lane, purse);
+          return new Holder(lane, lanes, purse, new Meter(loop));
         });
   }
 
   TaskQueue queueOf(TaskRef task) {
     return requireNonNull(queues.get(task.queue()), "a queue with open tasks is in memory");
+  }
+
+  /** The task must be with a worker. */
+  boolean suspended(TaskRef task) {
+    return queueOf(task).holder.meter().suspended(requireNonNull(claims.get(task)).number());
   }
 
   TaskQueue addQueue(QueueRow row) {
@@ -131,6 +141,7 @@ final class ShardState {
     if (next != null) {
       count(queue, next, 1);
     }
+    queue.holder.follow(previous, next, queue.key().shape().pinned(), loop.nowMs());
     changedClaims.add(task);
     changed(queue);
   }
@@ -214,26 +225,19 @@ final class ShardState {
   private void count(TaskQueue queue, Claim claim, int sign) {
     queue.claims += sign;
     if (claim.worker() != null) {
-      queue.holder.runningSlots += (long) sign * queue.key().shape().slots();
       queue.running += claim.stopping() ? 0 : sign;
-      countDoubt(claim, sign);
     } else if (sign > 0) {
       queue.returned.add(claim.task());
     } else {
       queue.returned.remove(claim.task());
-    }
-  }
-
-  private void countDoubt(Claim claim, long sign) {
-    if (!suspects.isEmpty() && suspects.contains(claim.worker())) {
-      TaskQueue queue = queueOf(claim.task());
-      queue.holder.doubt(claim, sign * queue.key().shape().slots());
+      queue.pausing.remove(claim.task());
     }
   }
 
   private void restore(List<ShardRecord> journal) {
     Map<Long, QueueRow> queueRows = new LinkedHashMap<>();
     Map<TaskRef, Claim> openClaims = new LinkedHashMap<>();
+    Map<Integer, Long> meters = new HashMap<>();
     for (ShardRecord entry : journal) {
       entry.shelvedQueues().forEach(queueRows::remove);
       entry.queues().forEach(row -> queueRows.put(row.id(), row));
@@ -241,7 +245,8 @@ final class ShardState {
       entry.claims().forEach(claim -> openClaims.put(claim.task(), claim));
       entry.books().forEach(books::merge);
       for (ShardRecord.HolderRow row : entry.holders()) {
-        holder(row.lane()).meterMs = row.meterMs();
+        meters.put(row.lane(), row.meterMs());
+        holder(row.lane()).purse().restoreFloat(row.floatMs());
         holder(row.lane()).dueMs = (double) row.dueMs();
       }
       ageMs = entry.ageMs();
@@ -252,6 +257,16 @@ final class ShardState {
       nextBlock = entry.nextBlock();
     }
     queueRows.values().forEach(this::addQueue);
-    openClaims.forEach(this::setClaim);
+    openClaims.forEach((task, claim) -> setClaim(task, upgraded(claim, meters)));
+  }
+
+  /** Data format 1 stored a reading of the lane's meter where a claim now has its allowance. */
+  private Claim upgraded(Claim claim, Map<Integer, Long> meters) {
+    if (claim.worker() == null || claim.slots() > 0) {
+      return claim;
+    }
+    QueueKey key = queueOf(claim.task()).key();
+    long eachMs = FORMAT_1_DEPOSIT_MS + meters.getOrDefault(key.lane(), 0L) - claim.allowanceMs();
+    return claim.holding(key.shape().slots() * eachMs, key.shape().slots());
   }
 }

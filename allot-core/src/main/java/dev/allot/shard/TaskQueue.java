@@ -1,6 +1,5 @@
 package dev.allot.shard;
 
-import com.google.common.hash.Hashing;
 import dev.allot.api.Task;
 import dev.allot.api.TaskRequest;
 import dev.allot.task.TaskRef;
@@ -19,12 +18,21 @@ public final class TaskQueue {
   /** One step passes over about this many tasks that were cancelled in their places. */
   private static final int MAX_SKIPPED = 500;
 
+  /** Each is in the journal's snapshot, so a job that fails fast must not make ever more. */
+  private static final int MAX_PAUSING = 1_000;
+
   final long id;
   final LaneQueues.Entry entry = new LaneQueues.Entry();
   final Holder holder;
 
   /** Tasks that were claimed once and wait again. They go first. */
   final Set<TaskRef> returned = new LinkedHashSet<>();
+
+  /** Tasks that failed, and are not yet due to be tried again. */
+  final Set<TaskRef> pausing = new LinkedHashSet<>();
+
+  /** Null until a task of it fails. */
+  @Nullable FailingPeers failing;
 
   /** While positive, nothing in it starts. Change it through {@link ShardState#hold}. */
   int holds;
@@ -63,6 +71,10 @@ public final class TaskQueue {
     firstBlock = row.firstBlock();
   }
 
+  public Holder holder() {
+    return holder;
+  }
+
   public QueueKey key() {
     return key;
   }
@@ -72,7 +84,7 @@ public final class TaskQueue {
   }
 
   public boolean startable() {
-    return holds == 0 && waiting() > 0;
+    return holds == 0 && waiting() > pausing.size() && pausing.size() < MAX_PAUSING;
   }
 
   /** Whether it goes before another startable queue of its lane. */
@@ -83,11 +95,6 @@ public final class TaskQueue {
   /** The task that a grant would take. The queue must be startable. Null if the disk has failed. */
   public @Nullable OpenTask peek() {
     return batch.unlessLost(this::next);
-  }
-
-  /** The next task's point on the placement ring. */
-  public long ringPoint() {
-    return Hashing.murmur3_128().hashLong(id << 40 ^ head()).asLong();
   }
 
   long head() {
@@ -126,7 +133,7 @@ public final class TaskQueue {
 
   /** There must be a waiting task. One that was returned stays so until its claim changes. */
   OpenTask take() {
-    if (!returned.isEmpty()) {
+    if (!returned.isEmpty() || waiting() == pausing.size()) {
       return next();
     }
     OpenTask task = front.removeFirst();
@@ -146,7 +153,7 @@ public final class TaskQueue {
 
   /** Does a bounded part of finding the next task, and answers whether the rest is quick. */
   boolean seek() {
-    long cancelledInPlace = front.tail() - head() - (waiting() - returned.size());
+    long cancelledInPlace = front.tail() - head() - (waiting() - returned.size() - pausing.size());
     return cancelledInPlace <= MAX_SKIPPED || front.skipCancelled(MAX_SKIPPED);
   }
 
@@ -165,6 +172,7 @@ public final class TaskQueue {
   }
 
   private OpenTask next() {
-    return returned.isEmpty() ? front.first() : OpenTask.load(returned.iterator().next(), batch);
+    Set<TaskRef> first = returned.isEmpty() && waiting() == pausing.size() ? pausing : returned;
+    return first.isEmpty() ? front.first() : OpenTask.load(first.iterator().next(), batch);
   }
 }

@@ -1,12 +1,15 @@
 package dev.allot.shard;
 
+import dev.allot.env.Loop;
 import dev.allot.env.PeerId;
 import dev.allot.routing.Router;
 import dev.allot.task.Assignment;
+import dev.allot.task.Standing;
 import dev.allot.task.TaskRules;
 import dev.allot.task.WorkerMessage;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 
 /**
@@ -16,14 +19,22 @@ import java.util.Map;
 final class WorkerOrders {
   private static final int MAX_CHARS = 1 << 20;
 
+  private static final int MAX_UNSENT_CHARS = 8 << 20;
+
   private final int shard;
   private final Batch batch;
   private final Router router;
   private Map<PeerId, WorkerMessage.Orders> orders = new LinkedHashMap<>();
 
+  private final Runnable onRoom;
+  private final Loop loop;
+  private final Map<PeerId, List<WorkerMessage.Renewal>> regrades = new LinkedHashMap<>();
   private int assignedChars;
+  private long unsentChars;
 
-  WorkerOrders(int shard, Batch batch, Router router) {
+  WorkerOrders(int shard, Batch batch, Router router, Runnable onRoom, Loop loop) {
+    this.onRoom = onRoom;
+    this.loop = loop;
     this.shard = shard;
     this.batch = batch;
     this.router = router;
@@ -35,7 +46,7 @@ final class WorkerOrders {
         worker,
         _ ->
             new WorkerMessage.Orders(
-                shard, new ArrayList<>(), new ArrayList<>(), new ArrayList<>()));
+                shard, new ArrayList<>(), new ArrayList<>(), new ArrayList<>(), new ArrayList<>()));
   }
 
   /** Large tasks go in several messages: one too large for a link would be lost again and again. */
@@ -47,12 +58,45 @@ final class WorkerOrders {
     }
   }
 
+  /** A standing rests on nothing that is stored, so it waits for no commit. */
+  void regrade(PeerId worker, long claim, Standing standing) {
+    if (regrades.isEmpty()) {
+      loop.atEndOfTurn(this::sendRegrades);
+    }
+    regrades
+        .computeIfAbsent(worker, _ -> new ArrayList<>())
+        .add(new WorkerMessage.Renewal(claim, 0, standing));
+  }
+
+  private void sendRegrades() {
+    regrades.forEach(
+        (worker, renewals) ->
+            router.send(
+                worker,
+                new WorkerMessage.Orders(shard, List.of(), List.of(), List.of(), renewals)));
+    regrades.clear();
+  }
+
+  /** Whether no more tasks should be assigned until these have left. */
+  boolean full() {
+    return unsentChars >= MAX_UNSENT_CHARS;
+  }
+
   void seal() {
+    int chars = assignedChars;
     assignedChars = 0;
+    unsentChars += chars;
     if (!orders.isEmpty()) {
       Map<PeerId, WorkerMessage.Orders> sealed = orders;
       orders = new LinkedHashMap<>();
-      batch.afterCommit(() -> sealed.forEach(router::send));
+      batch.afterCommit(
+          () -> {
+            sealed.forEach(router::send);
+            if (full()) {
+              onRoom.run();
+            }
+            unsentChars -= chars;
+          });
     }
   }
 }

@@ -1,19 +1,31 @@
 package dev.allot.task;
 
 import dev.allot.api.TaskRequest;
-import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A committed claim, as its worker is told of it.
  *
  * @param claim grows with each claim of the shard
- * @param loans the serials of the slots that it takes
+ * @param slots those that it takes on this worker
  * @param allowanceMs the escrow that comes with it
+ * @param offer the serial of the offer that it answers, or {@link Offer#NONE}
  */
 public record Assignment(
     TaskRef task,
     long claim,
     int attempt,
     TaskRequest request,
-    List<Long> loans,
-    long allowanceMs) {}
+    Team team,
+    int slots,
+    long allowanceMs,
+    Standing standing,
+    long offer) {
+
+  /**
+   * What the lane file says of the task's lane. The worker's own view may be too old to tell.
+   *
+   * @param serial never names a second lane
+   */
+  public record Team(int lane, long serial, @Nullable String account, @Nullable Long timeLimitMs) {}
+}

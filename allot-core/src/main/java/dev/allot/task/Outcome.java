@@ -17,7 +17,11 @@ public record Outcome(
     @Nullable String reason,
     long startedAtMs,
     long finishedAtMs,
-    long meteredMs) {
+    long meteredMs,
+    String errors,
+    long suspendedMs,
+    long cpuMs,
+    long peakMemoryMb) {
 
   /** The reason of a run that its worker killed because the owner asked. */
   public static final String CANCELLED = "cancelled while running";
@@ -44,6 +48,6 @@ public record Outcome(
   }
 
   public static Outcome givenBack(TaskRef task, long claim) {
-    return new Outcome(task, claim, Kind.GIVEN_BACK, 0, "", null, 0, 0, 0);
+    return new Outcome(task, claim, Kind.GIVEN_BACK, 0, "", null, 0, 0, 0, "", 0, 0, 0);
   }
 }

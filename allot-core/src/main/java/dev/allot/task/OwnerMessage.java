@@ -2,21 +2,30 @@ package dev.allot.task;
 
 import dev.allot.env.Message;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** What workers, and other owners, tell a shard owner about tasks and slots. */
 public sealed interface OwnerMessage extends Message {
   /**
    * A worker's news for one shard.
    *
-   * @param holding checked claims that it does have
-   * @param freed the slots that the outcomes freed, lent back to the same owner
+   * @param progress of claims that were checked, suspended or resumed
+   * @param offer the slots that the outcomes freed, which so come first to the same owner
    */
-  record Report(int shard, List<Outcome> outcomes, List<Long> holding, List<Slot> freed)
+  record Report(int shard, List<Outcome> outcomes, List<Progress> progress, @Nullable Offer offer)
       implements OwnerMessage {}
 
-  /** Free slots, from their worker or passed on by an owner whose view has this epoch. */
-  record OfferSlots(long epoch, List<Slot> slots) implements OwnerMessage {}
+  /** A claim that the worker has, and the slot-time that it has used. */
+  record Progress(TaskRef task, long claim, long usedMs, boolean suspended, boolean spent) {}
 
-  /** These loans have lapsed. */
-  record VoidSlots(List<Long> serials) implements OwnerMessage {}
+  /**
+   * A worker's word to its home.
+   *
+   * @param vacant its slots that are free, in place of any earlier count
+   * @param trouble why it takes no tasks, if an operator should know
+   */
+  record Spare(int vacant, List<Offer> offers, @Nullable String trouble) implements OwnerMessage {}
+
+  /** Offers that another owner passes on. */
+  record Offers(List<Offer> offers) implements OwnerMessage {}
 }

@@ -10,7 +10,12 @@ public sealed interface WorkerMessage extends Message {
    *
    * @param recorded claims whose outcomes the worker may forget
    */
-  record Orders(int shard, List<Assignment> assignments, List<Long> recorded, List<Check> checks)
+  record Orders(
+      int shard,
+      List<Assignment> assignments,
+      List<Long> recorded,
+      List<Check> checks,
+      List<Renewal> renewals)
       implements WorkerMessage {}
 
   /**
@@ -18,6 +23,13 @@ public sealed interface WorkerMessage extends Message {
    */
   record Check(TaskRef task, long claim, boolean stop) {}
 
-  /** The sender still holds these loans. */
-  record KeepSlots(List<Long> serials) implements WorkerMessage {}
+  /**
+   * A claim's new standing, and perhaps a top-up.
+   *
+   * @param allowanceMs all that the claim was ever given, so that copies merge by maximum
+   */
+  record Renewal(long claim, long allowanceMs, Standing standing) {}
+
+  /** No lane wants these slots of an offer. */
+  record Declined(long serial, int slots) implements WorkerMessage {}
 }

@@ -2,20 +2,25 @@ package dev.allot.worker;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import dev.allot.api.TaskRequest;
 import dev.allot.env.Context;
 import dev.allot.env.Loop;
 import dev.allot.env.Runner;
+import dev.allot.scheduler.RunQueue;
 import dev.allot.task.Assignment;
 import dev.allot.task.Outcome;
+import dev.allot.task.OwnerMessage;
+import dev.allot.task.Standing;
 import dev.allot.task.TaskId;
+import dev.allot.task.WorkerMessage;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One claim at its worker, from its arrival to its outcome. It meters the run by the monotonic
- * clock, leaving out time spent frozen.
+ * One claim at its worker, from its arrival to its outcome. It spends the claim's allowance as it
+ * runs, by the monotonic clock. Time spent suspended costs nothing, and counts toward no limit.
  */
-final class Execution {
+final class Execution implements RunQueue.Task {
   private static final int KILLED_EXIT_CODE = 137;
   private static final int TIME_LIMIT_EXIT_CODE = 124;
 
@@ -23,75 +28,136 @@ final class Execution {
   final Assignment assignment;
   final long arrivedAtMs;
 
+  /** Its owner has yet to hear that it was suspended or resumed. */
+  boolean unreported;
+
   private final Context context;
+  private final Runner runner;
+  private final long limitMb;
   private final BiConsumer<Execution, Outcome> onEnd;
   private Phase phase = Phase.HELD;
+  private Standing standing;
+  private long allowanceMs;
   private String taskId = "";
   private long startedAtMs;
-  private long resumedAtMicros;
+  private long changedAtMicros;
   private long ranMicros;
+  private long suspendedMicros;
+  private boolean wasSuspended;
   private Loop.@Nullable Timer timer;
   private Runner.@Nullable Run process;
   private @Nullable String killedBecause;
   private int killedExitCode;
 
-  /** HELD to RUNNING, then between RUNNING and FROZEN, then ENDED. */
+  /** HELD to RUNNING, then between RUNNING and SUSPENDED, then ENDED. */
   private enum Phase {
     HELD,
     RUNNING,
-    FROZEN,
+    SUSPENDED,
     ENDED
   }
 
   Execution(
-      Context context, int shard, Assignment assignment, BiConsumer<Execution, Outcome> onEnd) {
+      Context context,
+      Runner runner,
+      int shard,
+      Assignment assignment,
+      long limitMb,
+      BiConsumer<Execution, Outcome> onEnd) {
     this.context = context;
+    this.runner = runner;
     this.shard = shard;
     this.assignment = assignment;
+    this.limitMb = limitMb;
     this.onEnd = onEnd;
+    standing = assignment.standing();
+    allowanceMs = assignment.allowanceMs();
     arrivedAtMs = context.loop().nowMs();
   }
 
-  int slots() {
-    return assignment.request().slotsOrDefault();
+  @Override
+  public int lane() {
+    return assignment.team().lane();
+  }
+
+  @Override
+  public int slots() {
+    return assignment.slots();
+  }
+
+  @Override
+  public long limitMb() {
+    return limitMb;
+  }
+
+  @Override
+  public long usedMb() {
+    return process == null ? runner.memoryOfSleepMb(assignment.request()) : process.memoryMb();
+  }
+
+  @Override
+  public boolean suspendable() {
+    return assignment.request().maySuspend();
+  }
+
+  @Override
+  public boolean wasSuspended() {
+    return wasSuspended;
+  }
+
+  /** It stops while it still has enough to run until the worker next looks. */
+  @Override
+  public boolean funded() {
+    return allowanceMs - usedMs() > slots() * Worker.REVIEW_MS;
+  }
+
+  @Override
+  public Standing standing() {
+    return standing;
   }
 
   boolean started() {
     return phase != Phase.HELD;
   }
 
-  void start(Runner runner) {
-    checkState(phase == Phase.HELD, "a claim starts once");
-    checkState(assignment.allowanceMs() > 0, "a task starts only with allowance");
-    taskId = new TaskId(shard, assignment.task()).toString();
-    startedAtMs = context.loop().wallMs();
-    context.trace().runStarted(context.self(), taskId, assignment.attempt(), assignment.request());
-    resume();
-    if (assignment.request().command() != null) {
-      process =
-          runner.start(
-              new Runner.Launch(
-                  taskId, assignment.attempt(), assignment.request(), 0, null, runner.memoryMb()),
-              this::end);
-    }
+  void renew(WorkerMessage.Renewal renewal) {
+    standing = renewal.standing();
+    // A top-up may rest on the belief that it runs, if a report was lost.
+    unreported |= wasSuspended && renewal.allowanceMs() > allowanceMs;
+    allowanceMs = Math.max(allowanceMs, renewal.allowanceMs());
   }
 
-  void freeze() {
-    if (phase == Phase.RUNNING) {
-      suspend(Phase.FROZEN);
-      if (process != null) {
-        process.freeze();
-      }
-    }
+  OwnerMessage.Progress progress() {
+    unreported = false;
+    return new OwnerMessage.Progress(
+        assignment.task(), assignment.claim(), usedMs(), phase == Phase.SUSPENDED, !funded());
   }
 
-  void thaw() {
-    if (phase == Phase.FROZEN) {
-      resume();
+  @Override
+  public void run() {
+    if (phase == Phase.HELD) {
+      start();
+    } else {
+      checkState(phase == Phase.SUSPENDED, "only a suspended run resumes");
+      context.trace().runResumed(context.self(), taskId, assignment.attempt());
+      unreported = true;
+      enter(Phase.RUNNING);
       if (process != null) {
         process.thaw();
       }
     }
+  }
+
+  @Override
+  public void suspend() {
+    checkState(phase == Phase.RUNNING, "only a running run is suspended");
+    if (process != null) {
+      process.freeze();
+    }
+    enter(Phase.SUSPENDED);
+    wasSuspended = true;
+    unreported = true;
+    context.trace().runSuspended(context.self(), taskId, assignment.attempt());
   }
 
   void kill(String reason) {
@@ -111,33 +177,66 @@ final class Execution {
     }
   }
 
-  private void resume() {
-    phase = Phase.RUNNING;
-    resumedAtMicros = context.loop().nowMicros();
-    Long sleepMs = assignment.request().sleepMs();
-    Long limitMs = assignment.request().timeLimitMs();
-    if (sleepMs != null && (limitMs == null || sleepMs <= limitMs)) {
-      timer = afterRunning(sleepMs, () -> end(Runner.Exit.of(0, "slept " + sleepMs + " ms\n")));
-    } else if (limitMs != null) {
-      timer =
-          afterRunning(
-              limitMs,
-              () -> kill("over its time limit of " + limitMs + " ms", TIME_LIMIT_EXIT_CODE));
+  private void start() {
+    TaskRequest asked = assignment.request();
+    TaskRequest request =
+        slots() == asked.slotsOrDefault() ? asked : asked.toBuilder().slots(slots()).build();
+    taskId = new TaskId(shard, assignment.task()).toString();
+    startedAtMs = context.loop().wallMs();
+    context.trace().runStarted(context.self(), taskId, assignment.attempt(), request);
+    enter(Phase.RUNNING);
+    if (request.sleepMs() == null) {
+      Assignment.Team team = assignment.team();
+      process =
+          runner.start(
+              new Runner.Launch(
+                  taskId,
+                  assignment.attempt(),
+                  request,
+                  (int) team.serial(),
+                  team.account(),
+                  limitMb),
+              this::end);
     }
+  }
+
+  private void enter(Phase next) {
+    long nowMicros = context.loop().nowMicros();
+    ranMicros += phase == Phase.RUNNING ? nowMicros - changedAtMicros : 0;
+    suspendedMicros += phase == Phase.SUSPENDED ? nowMicros - changedAtMicros : 0;
+    changedAtMicros = nowMicros;
+    phase = next;
+    if (timer != null) {
+      timer.cancel();
+    }
+    timer = next == Phase.RUNNING ? timeTheEnd() : null;
+  }
+
+  private Loop.@Nullable Timer timeTheEnd() {
+    Long sleepMs = assignment.request().sleepMs();
+    Long limitMs = timeLimitMs();
+    if (sleepMs != null && (limitMs == null || sleepMs <= limitMs)) {
+      return afterRunning(sleepMs, () -> end(Runner.Exit.of(0, "slept " + sleepMs + " ms\n")));
+    }
+    return limitMs == null
+        ? null
+        : afterRunning(
+            limitMs, () -> kill("over its time limit of " + limitMs + " ms", TIME_LIMIT_EXIT_CODE));
+  }
+
+  private @Nullable Long timeLimitMs() {
+    Long own = assignment.request().timeLimitMs();
+    Long lanes = assignment.team().timeLimitMs();
+    return own == null || (lanes != null && lanes < own) ? lanes : own;
   }
 
   private Loop.Timer afterRunning(long totalMs, Runnable action) {
     return context.loop().afterMicros(Math.max(0, totalMs * 1000 - ranMicros), action);
   }
 
-  private void suspend(Phase next) {
-    if (phase == Phase.RUNNING) {
-      ranMicros += context.loop().nowMicros() - resumedAtMicros;
-    }
-    if (timer != null) {
-      timer.cancel();
-    }
-    phase = next;
+  private long usedMs() {
+    long sinceMicros = phase == Phase.RUNNING ? context.loop().nowMicros() - changedAtMicros : 0;
+    return Math.round((ranMicros + sinceMicros) * slots() / 1000.0);
   }
 
   private static Outcome.Kind kindOf(Runner.Exit exit) {
@@ -148,7 +247,7 @@ final class Execution {
   }
 
   private void end(Runner.Exit exit) {
-    suspend(Phase.ENDED);
+    enter(Phase.ENDED);
     boolean killed = killedBecause != null;
     context.trace().runEnded(context.self(), taskId, assignment.attempt(), killed);
     onEnd.accept(
@@ -162,6 +261,10 @@ final class Execution {
             killed ? killedBecause : exit.peerFault() != null ? exit.peerFault() : exit.reason(),
             startedAtMs,
             context.loop().wallMs(),
-            Math.round(ranMicros * slots() / 1000.0)));
+            usedMs(),
+            exit.errors(),
+            suspendedMicros / 1000,
+            exit.cpuMs(),
+            exit.peakMemoryMb()));
   }
 }

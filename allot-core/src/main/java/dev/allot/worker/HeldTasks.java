@@ -1,76 +1,70 @@
 package dev.allot.worker;
 
 import dev.allot.env.Loop;
-import dev.allot.task.Assignment;
-import java.util.ArrayDeque;
-import java.util.Deque;
-import java.util.Iterator;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.TreeSet;
 import java.util.function.Predicate;
 
-/** Claims that wait at their worker for slots. */
+/** Claims that were asked for ahead of a free slot, and wait for one. */
 final class HeldTasks {
-  /** A task of one slot is held this long, and then given back. */
-  private static final long HOLD_MS = 100;
+  /** After this long a task had better go elsewhere. */
+  private static final long HOLD_MS = 200;
+
+  /** A task that can pay passes a borrower that came this much earlier, so neither starves. */
+  private static final long HEAD_START_MS = 20;
 
   private final Loop loop;
   private final ShardLinks links;
-  private final Deque<Execution> line = new ArrayDeque<>();
-  private boolean timerSet;
+  private final NavigableSet<Execution> line =
+      new TreeSet<>(
+          Comparator.comparingLong(HeldTasks::dueAtMs)
+              .thenComparing(each -> each.assignment.standing())
+              .thenComparingInt(each -> each.shard)
+              .thenComparingLong(each -> each.assignment.claim()));
+  private int slots;
 
   HeldTasks(Loop loop, ShardLinks links) {
     this.loop = loop;
     this.links = links;
   }
 
-  int count() {
-    return line.size();
+  int slots() {
+    return slots;
   }
 
-  /** Whether a wide task is first in line, and takes every slot that comes free. */
-  boolean gathering() {
-    return !line.isEmpty() && line.getFirst().slots() > 1;
+  void add(Execution execution) {
+    line.add(execution);
+    slots += execution.slots();
   }
 
-  boolean firstFits(int freeSlots) {
-    return !line.isEmpty() && line.getFirst().slots() <= freeSlots;
-  }
-
-  Execution takeFirst() {
-    return line.removeFirst();
-  }
-
-  /** A task that was promised a free slot goes first. */
-  void add(Execution execution, boolean promised) {
-    if (promised) {
-      line.addFirst(execution);
-    } else {
-      line.addLast(execution);
+  /** Takes tasks out, in order, for as long as they start. */
+  void startWhile(Predicate<Execution> starts) {
+    while (!line.isEmpty() && starts.test(line.first())) {
+      slots -= line.removeFirst().slots();
     }
-    watch();
+  }
+
+  void giveBackOverdue() {
+    long oldest = loop.nowMs() - HOLD_MS;
+    giveBack(execution -> execution.arrivedAtMs <= oldest);
   }
 
   void giveBack(Predicate<Execution> which) {
-    for (Iterator<Execution> each = line.iterator(); each.hasNext(); ) {
-      Execution execution = each.next();
-      if (which.test(execution)) {
-        each.remove();
-        Assignment assignment = execution.assignment;
-        links.giveBack(links.to(execution.shard), assignment.task(), assignment.claim());
-      }
+    List<Execution> gone = new ArrayList<>(line);
+    gone.removeIf(which.negate());
+    for (Execution execution : gone) {
+      line.remove(execution);
+      slots -= execution.slots();
+      links.giveBack(
+          links.to(execution.shard), execution.assignment.task(), execution.assignment.claim());
     }
   }
 
-  private void watch() {
-    if (!timerSet && !line.isEmpty()) {
-      timerSet = true;
-      loop.afterMs(HOLD_MS / 2, this::giveBackOverdue);
-    }
-  }
-
-  private void giveBackOverdue() {
-    timerSet = false;
-    long oldest = loop.nowMs() - HOLD_MS;
-    giveBack(execution -> execution.slots() == 1 && execution.arrivedAtMs <= oldest);
-    watch();
+  private static long dueAtMs(Execution execution) {
+    return execution.arrivedAtMs
+        - (execution.assignment.standing().grade().pays() ? HEAD_START_MS : 0);
   }
 }

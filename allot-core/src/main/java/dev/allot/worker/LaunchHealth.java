@@ -1,7 +1,9 @@
 package dev.allot.worker;
 
+import dev.allot.api.TaskRequest;
 import dev.allot.env.Context;
 import dev.allot.task.Outcome;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sets aside a peer that cannot launch commands, which would otherwise swallow the whole backlog.
@@ -11,6 +13,7 @@ final class LaunchHealth {
   private static final long MAX_SET_ASIDE_MS = 60_000;
 
   private final Context context;
+  private @Nullable String reason;
   private long setAsideForMs;
   private long setAsideUntilMs = Long.MIN_VALUE;
 
@@ -22,13 +25,20 @@ final class LaunchHealth {
     return context.loop().nowMs() < setAsideUntilMs;
   }
 
-  void failed(Outcome outcome) {
-    setAsideForMs = Math.clamp(2 * setAsideForMs, FIRST_SET_ASIDE_MS, MAX_SET_ASIDE_MS);
-    setAsideUntilMs = context.loop().nowMs() + setAsideForMs;
-    context.trace().log("set aside for " + setAsideForMs + " ms: " + outcome.reason());
+  /** Null unless it is set aside. */
+  @Nullable String trouble() {
+    return setAside() ? "cannot start commands: " + reason : null;
   }
 
-  void launched() {
-    setAsideForMs = 0;
+  /** Launches that fail together count once. */
+  void note(TaskRequest request, Outcome outcome) {
+    if (outcome.kind() == Outcome.Kind.RAN) {
+      setAsideForMs = request.sleepMs() == null ? 0 : setAsideForMs;
+    } else if (!setAside()) {
+      reason = outcome.reason();
+      setAsideForMs = Math.clamp(2 * setAsideForMs, FIRST_SET_ASIDE_MS, MAX_SET_ASIDE_MS);
+      setAsideUntilMs = context.loop().nowMs() + setAsideForMs;
+      context.trace().log("set aside for " + setAsideForMs + " ms: " + reason);
+    }
   }
 }

@@ -1,8 +1,8 @@
 package dev.allot.worker;
 
+import dev.allot.task.Offer;
 import dev.allot.task.Outcome;
 import dev.allot.task.OwnerMessage;
-import dev.allot.task.Slot;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -24,8 +24,10 @@ final class ShardLink {
   private long highestClaim;
   private long term;
   private List<Outcome> outcomes = new ArrayList<>();
-  private List<Long> holding = new ArrayList<>();
-  private List<Slot> freed = new ArrayList<>();
+  private List<OwnerMessage.Progress> progress = new ArrayList<>();
+
+  /** The slots that its tasks have freed in this turn. */
+  int freed;
 
   private record Unrecorded(Outcome outcome, long sinceMs) {}
 
@@ -54,12 +56,8 @@ final class ShardLink {
     outcomes.add(outcome);
   }
 
-  void confirm(long claim) {
-    holding.add(claim);
-  }
-
-  void lendBack(Slot slot) {
-    freed.add(slot);
+  void report(OwnerMessage.Progress news) {
+    progress.add(news);
   }
 
   void recorded(long claim) {
@@ -80,14 +78,13 @@ final class ShardLink {
         .forEach(entry -> outcomes.add(entry.outcome()));
   }
 
-  OwnerMessage.@Nullable Report takeReport() {
-    if (outcomes.isEmpty() && holding.isEmpty() && freed.isEmpty()) {
+  OwnerMessage.@Nullable Report takeReport(@Nullable Offer offer) {
+    if (outcomes.isEmpty() && progress.isEmpty()) {
       return null;
     }
-    OwnerMessage.Report report = new OwnerMessage.Report(shard, outcomes, holding, freed);
+    OwnerMessage.Report report = new OwnerMessage.Report(shard, outcomes, progress, offer);
     outcomes = new ArrayList<>();
-    holding = new ArrayList<>();
-    freed = new ArrayList<>();
+    progress = new ArrayList<>();
     return report;
   }
 }

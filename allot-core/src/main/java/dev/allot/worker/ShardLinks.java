@@ -2,14 +2,19 @@ package dev.allot.worker;
 
 import dev.allot.env.Loop;
 import dev.allot.routing.Router;
+import dev.allot.task.Offer;
 import dev.allot.task.Outcome;
 import dev.allot.task.OwnerMessage;
 import dev.allot.task.TaskRef;
+import dev.allot.view.ShardTable;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A worker's links to the shards. It sends each shard's news in one report at the end of a turn.
@@ -17,14 +22,24 @@ import java.util.Set;
 final class ShardLinks {
   private final Loop loop;
   private final Router router;
-  private final Runnable afterReports;
+  private final Function<ShardLink, @Nullable Offer> offerWith;
+  private ShardTable known;
   private final Map<Integer, ShardLink> links = new LinkedHashMap<>();
   private final Set<ShardLink> withNews = new LinkedHashSet<>();
 
-  ShardLinks(Loop loop, Router router, Runnable afterReports) {
+  ShardLinks(Loop loop, Router router, Function<ShardLink, @Nullable Offer> offerWith) {
     this.loop = loop;
     this.router = router;
-    this.afterReports = afterReports;
+    this.offerWith = offerWith;
+    known = router.view().shards();
+  }
+
+  /** Whether any shard's term has changed since the last call. */
+  boolean sawNewTerm() {
+    ShardTable before = known;
+    known = router.view().shards();
+    return IntStream.range(0, before.count())
+        .anyMatch(shard -> before.set(shard).term() != known.set(shard).term());
   }
 
   ShardLink to(int shard) {
@@ -40,8 +55,8 @@ final class ShardLinks {
     finish(link, Outcome.givenBack(task, claim));
   }
 
-  void confirm(ShardLink link, long claim) {
-    link.confirm(claim);
+  void report(ShardLink link, OwnerMessage.Progress progress) {
+    link.report(progress);
     tell(link);
   }
 
@@ -71,13 +86,12 @@ final class ShardLinks {
 
   private void sendReports() {
     for (ShardLink link : withNews) {
-      OwnerMessage.Report report = link.takeReport();
+      OwnerMessage.Report report = link.takeReport(offerWith.apply(link));
       if (report != null) {
         router.send(router.ownerOf(link.shard), report);
       }
     }
     withNews.clear();
-    afterReports.run();
   }
 
   private long termOf(int shard) {

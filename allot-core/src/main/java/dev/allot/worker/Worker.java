@@ -1,37 +1,50 @@
 package dev.allot.worker;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.allot.env.Context;
-import dev.allot.env.PeerId;
 import dev.allot.env.Runner;
 import dev.allot.routing.Router;
-import dev.allot.routing.TermWatch;
+import dev.allot.scheduler.RunQueue;
 import dev.allot.task.Assignment;
+import dev.allot.task.Offer;
 import dev.allot.task.Outcome;
 import dev.allot.task.OwnerMessage;
-import dev.allot.task.Slot;
+import dev.allot.task.Shape;
 import dev.allot.task.WorkerMessage;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The authority on one peer's slots. It lends the free ones, starts committed claims, and repeats
- * each outcome until the shard has recorded it.
+ * The authority on one peer's slots. It offers them, runs committed claims on their allowance, and
+ * repeats each outcome until the shard has recorded it.
  */
 public final class Worker {
-  private static final long TICK_MS = 500;
+  /** Its chores are at most this far apart. */
+  static final long REVIEW_MS = 500;
+
+  /** A free slot waits this long for the answer to an offer, before it is put to other use. */
+  private static final long SETTLE_MS = 15;
+
+  /** While nothing changes, free slots are offered again this often. */
+  private static final long REMIND_MS = 1_000;
 
   private final Context context;
   private final Runner runner;
   private final Router router;
   private final BooleanSupplier inTouch;
-  private final int slots;
-  private final Loans loans;
-  private final TermWatch terms;
+  private final long memoryOfSlotMb;
+  private final RunQueue<Execution> queue;
+  private final Offers offers;
   private final ShardLinks links;
   private final HeldTasks held;
   private final LaunchHealth health;
-  private int busySlots;
+  private int toldVacant;
+  private long toldHomeAtMs;
+  private boolean settling;
   private boolean frozen;
   private boolean draining;
   private boolean abandoned;
@@ -41,56 +54,22 @@ public final class Worker {
     this.runner = runner;
     this.router = router;
     this.inTouch = inTouch;
-    this.slots = slots;
-    loans = new Loans(context.self(), context.loop());
-    terms = new TermWatch(router);
-    links = new ShardLinks(context.loop(), router, this::offerFreeSlots);
+    memoryOfSlotMb = Shape.memoryOfSlotMb(runner.memoryMb(), slots);
+    queue = new RunQueue<>(context.loop(), slots, runner.memoryMb());
+    offers = new Offers(context.self(), context.loop());
+    links = new ShardLinks(context.loop(), router, this::offerWithReport);
     held = new HeldTasks(context.loop(), links);
     health = new LaunchHealth(context);
-    context.loop().everyMs(TICK_MS, this::review);
+    reviewLater();
   }
 
   public void viewChanged() {
-    if (terms.sawNewTerm()) {
-      long knownToAllAtMicros = context.loop().nowMicros() + TermWatch.SPREAD_MS * 1000;
-      context.loop().afterMs(4 * TermWatch.SPREAD_MS, () -> endLoansNotRenewed(knownToAllAtMicros));
+    if (links.sawNewTerm()) {
+      // The old owner may have swallowed offers, or spent them on claims that could not commit.
+      offers.forgetAll();
     }
     review();
-  }
-
-  /**
-   * A new term swallows loans that seem to be with healthy owners: those passed on to a dead one,
-   * and those spent on claims that could not commit. Owners renew at once the loans that they do
-   * have, and the rest end now, or their slots would idle until they lapse.
-   */
-  private void endLoansNotRenewed(long sinceMicros) {
-    loans
-        .endOlderThan(sinceMicros)
-        .asMap()
-        .forEach(
-            (holder, serials) ->
-                router.send(holder, new OwnerMessage.VoidSlots(List.copyOf(serials))));
-    startHeld();
-    offerFreeSlots();
-  }
-
-  /** Catches up with the view and the clock. */
-  private void review() {
-    boolean lostTouch = !inTouch.getAsBoolean();
-    if (lostTouch != frozen) {
-      frozen = lostTouch;
-      context
-          .trace()
-          .log(
-              frozen
-                  ? "out of touch with the pool: tasks are frozen"
-                  : "back in touch: tasks go on");
-      links.executions().forEach(frozen ? Execution::freeze : Execution::thaw);
-    }
-    links.resend();
-    loans.lapse(router::answers);
-    startHeld();
-    offerFreeSlots();
+    settleSoon();
   }
 
   public void receive(WorkerMessage.Orders orders) {
@@ -98,21 +77,33 @@ public final class Worker {
     orders.recorded().forEach(link::recorded);
     orders.assignments().forEach(assignment -> take(link, assignment));
     orders.checks().forEach(check -> answer(link, check));
-    startHeld();
+    boolean regraded = false;
+    for (WorkerMessage.Renewal renewal : orders.renewals()) {
+      Execution execution = link.executions.get(renewal.claim());
+      if (execution != null) {
+        regraded |= !execution.funded() || !renewal.standing().grade().pays();
+        execution.renew(renewal);
+      }
+    }
+    if (!orders.renewals().isEmpty()) {
+      fillSlots(false);
+    }
+    if (regraded) {
+      settleSoon();
+    }
   }
 
-  public void receive(PeerId from, WorkerMessage.KeepSlots keep) {
-    List<Long> lapsed =
-        keep.serials().stream().filter(serial -> !loans.renew(serial, from)).toList();
-    if (!lapsed.isEmpty()) {
-      router.send(from, new OwnerMessage.VoidSlots(lapsed));
+  public void receive(WorkerMessage.Declined declined) {
+    offers.close(declined.serial(), declined.slots());
+    fillSlots(true);
+    if (vacant() != toldVacant) {
+      settleSoon();
     }
   }
 
   /** Takes no more tasks. */
   public void drain() {
     draining = true;
-    loans.recallAll();
     held.giveBack(_ -> true);
   }
 
@@ -128,29 +119,71 @@ public final class Worker {
     links.executions().forEach(execution -> execution.kill("its peer stopped"));
   }
 
+  private void reviewLater() {
+    boolean contended = queue.anySuspended() || held.slots() > 0;
+    context
+        .loop()
+        .afterMs(
+            contended ? RunQueue.TURN_MS : REVIEW_MS,
+            () -> {
+              review();
+              reviewLater();
+            });
+  }
+
+  /** Catches up with the view and the clock. */
+  private void review() {
+    boolean lostTouch = !inTouch.getAsBoolean();
+    if (lostTouch != frozen) {
+      frozen = lostTouch;
+      context
+          .trace()
+          .log(
+              frozen
+                  ? "out of touch with the pool: tasks are frozen"
+                  : "back in touch: tasks go on");
+    }
+    held.giveBackOverdue();
+    offers.lapse();
+    if (frozen) {
+      queue.suspendAll();
+    } else if (!abandoned) {
+      queue.review();
+    }
+    fillSlots(offers.slots() == 0);
+    for (Execution execution : links.executions()) {
+      if (execution.unreported || !execution.funded()) {
+        links.report(links.to(execution.shard), execution.progress());
+      }
+    }
+    links.resend();
+    tellHome(context.loop().nowMs() - toldHomeAtMs >= REMIND_MS);
+  }
+
   private void take(ShardLink link, Assignment assignment) {
     if (link.knows(assignment.claim())) {
       return;
     }
-    boolean promised = false;
-    for (long serial : assignment.loans()) {
-      promised |= loans.redeem(serial);
-    }
-    if (!link.advanceTo(assignment.claim()) || !takesWork() || held.gathering()) {
+    offers.taken(assignment.offer(), assignment.slots());
+    if (!link.advanceTo(assignment.claim()) || !takesWork()) {
       links.giveBack(link, assignment.task(), assignment.claim());
       return;
     }
-    Execution execution = new Execution(context, link.shard, assignment, this::ended);
+    long limitMb =
+        requireNonNullElse(assignment.request().memoryMb(), assignment.slots() * memoryOfSlotMb)
+            .longValue();
+    Execution execution =
+        new Execution(context, runner, link.shard, assignment, limitMb, this::ended);
     link.executions.put(assignment.claim(), execution);
-    if (execution.slots() > unlentSlots() && execution.slots() > 1) {
-      // A wide task gathers slots as they come free, so that small ones cannot starve it.
-      loans.recallAll();
-      held.giveBack(_ -> true);
-    }
-    if (execution.slots() <= unlentSlots()) {
-      start(execution);
+    if (queue.start(execution)) {
+      if (toldVacant > 0) {
+        settleSoon();
+      }
+    } else if (assignment.offer() != Offer.NONE && assignment.slots() == 1) {
+      held.add(execution);
     } else {
-      held.add(execution, promised);
+      links.giveBack(link, assignment.task(), assignment.claim());
+      settleSoon();
     }
   }
 
@@ -159,87 +192,107 @@ public final class Worker {
     if (!link.knows(check.claim())) {
       link.advanceTo(check.claim());
       links.giveBack(link, check.task(), check.claim());
+    } else if (execution == null) {
+      return;
     } else if (!check.stop()) {
-      links.confirm(link, check.claim());
-    } else if (execution != null && execution.started()) {
+      links.report(link, execution.progress());
+    } else if (execution.started()) {
       execution.kill(Outcome.CANCELLED);
     } else {
-      held.giveBack(other -> other.equals(execution));
-    }
-  }
-
-  private void start(Execution execution) {
-    busySlots += execution.slots();
-    execution.start(runner);
-  }
-
-  private void startHeld() {
-    while (held.firstFits(unlentSlots()) && takesWork()) {
-      start(held.takeFirst());
+      held.giveBack(execution::equals);
     }
   }
 
   private void ended(Execution execution, Outcome outcome) {
-    busySlots -= execution.slots();
+    queue.remove(execution);
     if (abandoned) {
       return;
     }
     ShardLink link = links.to(execution.shard);
     links.finish(link, outcome);
-    noteHealth(execution, outcome);
-    loans.runEnded(outcome.meteredMs() / execution.slots());
-    startHeld();
-    if (takesWork() && !held.gathering()) {
-      lendBack(link);
+    link.freed += execution.slots();
+    health.note(execution.assignment.request(), outcome);
+    offers.runEnded();
+    fillSlots(false);
+  }
+
+  /** Tasks that are here already go first, but a borrower waits to see if a payer comes. */
+  private void fillSlots(boolean borrowers) {
+    if (frozen || abandoned) {
+      return;
+    }
+    queue.resume(false);
+    if (held.slots() > 0 && takesWork()) {
+      held.startWhile(queue::start);
+    }
+    if (borrowers) {
+      queue.resume(true);
     }
   }
 
   /**
-   * The owner gets the slot back with the result, so a lane that can pay keeps it with no further
-   * message.
+   * A freed slot goes with the result to that task's owner, so a lane that can pay keeps it with no
+   * further message. Slots offered ahead are spread over the owners as the ends are.
    */
-  private void lendBack(ShardLink link) {
-    PeerId owner = router.ownerOf(link.shard);
-    if (!router.answers(owner)) {
-      offerFreeSlots();
-      return;
+  private @Nullable Offer offerWithReport(ShardLink link) {
+    int freed = link.freed;
+    link.freed = 0;
+    if (freed == 0 || !takesWork()) {
+      return null;
     }
-    while (unlentSlots() > 0) {
-      link.lendBack(loans.lend(owner, false));
+    int unasked = vacant() + offers.ahead() - offers.slots();
+    int count = router.answers(router.ownerOf(link.shard)) ? Math.min(unasked, 3 * freed) : 0;
+    int borrower = queue.waitingBorrower();
+    if (borrower != Offer.NOBODY || count < Math.min(unasked, vacant())) {
+      settleSoon();
     }
-    // At most two for each end, which spreads them over the owners as the ends are spread.
-    for (int i = 0; i < 2 && loans.wantsAhead(held.count()); i++) {
-      link.lendBack(loans.lend(owner, true));
+    return count > 0 ? offers.make(count, borrower) : null;
+  }
+
+  private void settleSoon() {
+    if (!settling) {
+      settling = true;
+      context
+          .loop()
+          .afterMs(
+              SETTLE_MS,
+              () -> {
+                settling = false;
+                tellHome(true);
+                fillSlots(true);
+              });
     }
   }
 
-  private void offerFreeSlots() {
-    if (unlentSlots() <= 0 || held.count() > 0 || !takesWork()) {
-      return;
+  /** Offers the slots that are free or called, and corrects the home's count of free ones. */
+  private void tellHome(boolean again) {
+    int vacant = takesWork() ? Math.max(0, vacant() - offers.slots()) : 0;
+    List<Offer> spare = new ArrayList<>(2);
+    if (vacant > 0 && (again || vacant != toldVacant)) {
+      spare.add(offers.make(vacant, queue.waitingBorrower()));
     }
-    PeerId home = router.homeOf(context.self());
-    List<Slot> offered = new ArrayList<>();
-    while (unlentSlots() > 0) {
-      offered.add(loans.lend(home, false));
+    // Offers and held tasks beyond the free slots will take the called ones.
+    int spokenFor = Math.max(0, offers.slots() - vacant());
+    for (Map.Entry<Integer, Integer> called : queue.callableSlots().entrySet()) {
+      if (takesWork() && called.getValue() > spokenFor) {
+        spare.add(offers.make(called.getValue() - spokenFor, called.getKey()));
+      }
+      spokenFor = Math.max(0, spokenFor - called.getValue());
     }
-    router.send(home, new OwnerMessage.OfferSlots(router.view().epoch(), offered));
+    String trouble = health.trouble();
+    if (!spare.isEmpty() || vacant != toldVacant || (again && trouble != null)) {
+      toldVacant = vacant;
+      toldHomeAtMs = context.loop().nowMs();
+      router.send(router.homeOf(context.self()), new OwnerMessage.Spare(vacant, spare, trouble));
+    }
   }
 
-  private void noteHealth(Execution execution, Outcome outcome) {
-    if (outcome.kind() != Outcome.Kind.RAN) {
-      health.failed(outcome);
-      loans.recallAll();
-    } else if (execution.assignment.request().command() != null) {
-      health.launched();
-    }
+  /** Negative while tasks are held. */
+  private int vacant() {
+    return queue.freeSlots() - held.slots();
   }
 
   private boolean takesWork() {
-    return !draining && !health.setAside() && inTouch.getAsBoolean();
-  }
-
-  /** Negative while a slot is promised that has yet to come free. */
-  private int unlentSlots() {
-    return slots - busySlots - loans.firmCount();
+    return !draining && !frozen && !health.setAside() && inTouch.getAsBoolean();
   }
 }

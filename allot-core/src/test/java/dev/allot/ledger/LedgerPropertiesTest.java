@@ -70,7 +70,7 @@ class LedgerPropertiesTest {
       switch (random.nextInt(10)) {
         case 0 -> mint = mint.nextRound(List.of(1L, random.nextLong(5), 0L), 1);
         case 1 -> holder.ledger.merge(mint.counter(holder.shard));
-        case 2 -> holder.purse.holdDeposits(random.nextInt(100));
+        case 2 -> holder.purse.delegate(random.nextLong(-100, 100) * Purse.DEPOSIT_MS);
         case 3 -> holder.grant();
         case 4 -> holder.settle(random.nextLong(3_000_000));
         case 5 -> holder.settle(0);

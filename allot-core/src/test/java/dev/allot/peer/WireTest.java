@@ -75,6 +75,7 @@ class WireTest {
       case "int", "Integer" -> random.nextInt(1, 1_000);
       case "long", "Long" -> random.nextLong();
       case "double", "Double" -> random.nextDouble();
+      case "float" -> random.nextFloat();
       case "boolean", "Boolean" -> random.nextBoolean();
       case "String" -> "t\u00e9xt" + random.nextInt();
       case "byte[]" -> new byte[] {1, 2, (byte) random.nextInt()};

@@ -7,6 +7,7 @@ import dev.allot.api.Lanes;
 import dev.allot.api.Submission;
 import dev.allot.api.Task;
 import dev.allot.api.TaskRequest;
+import dev.allot.env.ManualLoop;
 import dev.allot.env.Room;
 import dev.allot.env.Store;
 import dev.allot.lane.LaneTree;
@@ -35,7 +36,8 @@ class BacklogTest {
   private final int lane = requireNonNull(lanes.open("a")).id();
   private final MemoryLog log = new MemoryLog();
   private final Batch batch = new Batch(log, () -> {});
-  private final ShardState state = new ShardState(0, 1, lanes, new TaskCache(batch), List.of());
+  private final ShardState state =
+      new ShardState(0, 1, lanes, new TaskCache(batch), new ManualLoop(), List.of());
   private final JobRows jobs = new JobRows(state, batch, batch::append);
   private final Backlog backlog = new Backlog(state, batch, jobs);
   private final LaneQueues queues = state.holder(lane).waiting();

@@ -33,7 +33,7 @@ class BusyOwnersTest {
   private static final long CPU_MICROS_A_START = 8_000;
 
   @Test
-  void shortTasksKeepToTheirSharesAndLongOnesUseTheIdleSlots() {
+  void everyLaneKeepsToItsShare() {
     Simulation simulation = new Simulation(WorkloadFile.parse(WORKLOAD));
     simulation.world().watch(new CostlyStarts());
 
@@ -46,7 +46,7 @@ class BusyOwnersTest {
     assertThat(served.get("heavy")).isGreaterThan(40);
     assertThat(served.get("light")).isCloseTo(onePart, withinPercentage(5));
     assertThat(served.get("lighter")).isCloseTo(onePart, withinPercentage(5));
-    assertThat(served.get("long")).isGreaterThan(22);
+    assertThat(served.get("long")).isCloseTo(onePart, withinPercentage(5));
   }
 
   private static final class CostlyStarts implements Observer {

@@ -50,9 +50,9 @@ public final class TaskCheck {
     this.views = views;
   }
 
-  /** Gives the task a key, and opens its story. */
-  public TaskStory create(TaskRequest request) {
-    long limitMs = requireNonNullElse(request.timeLimitMs(), Long.MAX_VALUE);
+  /** Gives the task a key, and opens its story. Its lane's time limit must never change. */
+  public TaskStory create(TaskRequest request, long laneLimitMs) {
+    long limitMs = requireNonNullElse(request.timeLimitMs(), laneLimitMs);
     TaskStory story = new TaskStory(request.withKey(Copies.key(byKey.size())), limitMs);
     byKey.put(story.key(), story);
     return story;

@@ -15,7 +15,7 @@ public final class TaskStory {
 
   private final TaskRequest request;
 
-  /** Its own limit or its lane's, whichever is less. */
+  /** Its own limit, or else its lane's. */
   final long timeLimitMs;
 
   final List<Run> runs = new ArrayList<>();

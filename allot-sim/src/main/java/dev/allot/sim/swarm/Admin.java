@@ -76,7 +76,10 @@ final class Admin {
   private void change(String path, double weight, boolean paused) {
     Lanes.Node node = requireNonNull(plan.nodes().get(path));
     plan.nodes()
-        .put(path, new Lanes.Node(weight, node.cap(), paused, null, null, node.maxWaiting()));
+        .put(
+            path,
+            new Lanes.Node(weight, node.cap(), paused, null, null, node.maxWaiting())
+                .withTimeLimit(node.timeLimit()));
   }
 
   private void apply() {

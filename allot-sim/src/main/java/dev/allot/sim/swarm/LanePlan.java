@@ -1,6 +1,9 @@
 package dev.allot.sim.swarm;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.allot.api.Lanes;
+import dev.allot.api.Times;
 import dev.allot.workload.format.LanePaths;
 import java.util.ArrayList;
 import java.util.List;
@@ -35,6 +38,10 @@ record LanePlan(SortedMap<String, Lanes.Node> nodes) {
       } else {
         nodes.put(path, new Lanes.Node(drawWeight(dice), cap, null, null, null, maxWaiting));
       }
+      if (dice.chance(0.1)) {
+        nodes.computeIfPresent(
+            path, (_, node) -> node.withTimeLimit(Times.format(dice.logBetween(100, 10_000))));
+      }
     }
   }
 
@@ -57,6 +64,15 @@ record LanePlan(SortedMap<String, Lanes.Node> nodes) {
     nodes.forEach(
         (path, node) -> Optional.ofNullable(node.cap()).ifPresent(cap -> caps.put(path, cap)));
     return caps;
+  }
+
+  /** The limit of the lane, or of the nearest group above it that has one. */
+  long timeLimitMs(String path) {
+    Lanes.Node node = nodes.get(path);
+    if (node != null && node.timeLimit() != null) {
+      return requireNonNull(Times.parse(node.timeLimit())).toMillis();
+    }
+    return path.isEmpty() ? Long.MAX_VALUE : timeLimitMs(LanePaths.parent(path));
   }
 
   Lanes toTree() {

@@ -7,6 +7,7 @@ import dev.allot.lane.Lane;
 import dev.allot.sim.check.TaskCheck;
 import dev.allot.sim.check.TaskStory;
 import dev.allot.sim.pool.MemoryUse;
+import dev.allot.task.Shape;
 import dev.allot.workload.format.Workload;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -52,7 +53,9 @@ final class TaskMaker {
     }
     for (int left = dice.logBetween(1, 8); left > 0 && backlogMs < LONGEST_BACKLOG_MS; left--) {
       long durationMs = dice.logBetween(5, scenario.longestTaskMs());
-      TaskStory story = check.create(drawTask(dice.oneOf(lanes), durationMs));
+      String lane = dice.oneOf(lanes);
+      TaskStory story =
+          check.create(drawTask(lane, durationMs), scenario.lanes().timeLimitMs(lane));
       poolMsOfUnfinished.put(story, (durationMs + 100) / slotsOpenTo(story.request()));
       memoryByKey.put(story.key(), drawUse(story.request(), durationMs));
       batch.add(story);
@@ -67,8 +70,8 @@ final class TaskMaker {
 
   /** Most tasks are small. The others fill their limit, at once or only by their end. */
   private MemoryUse.Profile drawUse(TaskRequest task, long durationMs) {
-    int limitMb =
-        requireNonNullElse(task.memoryMb(), scenario.slotMemoryMb() * task.slotsOrDefault());
+    int eachMb = (int) Shape.memoryOfSlotMb(scenario.slotMemoryMb(), 1);
+    int limitMb = requireNonNullElse(task.memoryMb(), eachMb * task.slotsOrDefault());
     int firstMb = dice.chance(0.1) ? limitMb : dice.logBetween(1, limitMb);
     return new MemoryUse.Profile(firstMb, dice.chance(0.2) ? limitMb : firstMb, durationMs);
   }
@@ -90,10 +93,15 @@ final class TaskMaker {
       command = dice.chance(0.5) ? List.of("false") : List.of("sleep", "" + durationMs / 1e3);
     }
     boolean atMostOnce = dice.chance(0.05);
+    long limitMs = Math.min(dice.logBetween(10, 5000), scenario.lanes().timeLimitMs(lane));
+    // A task takes the slots whose memory it asks for, and they must fit under every cap.
+    int mostMb =
+        scenario.slotMemoryMb()
+            * (fits == null ? 1 : Math.min(fits.slots(), scenario.widestTask()));
     return TaskRequest.builder(lane)
         .command(command)
         .sleepMs(command == null ? durationMs : null)
-        .timeLimitMs(dice.chance(0.05) ? Long.valueOf(dice.logBetween(10, 5000)) : null)
+        .timeLimitMs(dice.chance(0.05) ? Long.valueOf(limitMs) : null)
         .priority(dice.chance(0.1) ? dice.between(0, 5) : null)
         .slots(fits == null ? null : dice.between(1, Math.min(fits.slots(), scenario.widestTask())))
         .needs(fits == null || fits.labels().isEmpty() ? null : fits.labels())
@@ -103,8 +111,7 @@ final class TaskMaker {
         .job(dice.chance(0.2) ? dice.oneOf(JOBS) : null)
         .suspend(dice.chance(scenario.fussy()) ? false : null)
         .near(dice.chance(scenario.fussy()) ? "near" + dice.logBetween(1, 4) : null)
-        .memoryMb(
-            dice.chance(scenario.fussy()) ? dice.logBetween(1, scenario.slotMemoryMb()) : null)
+        .memoryMb(dice.chance(scenario.fussy()) ? dice.between(1, mostMb) : null)
         .build();
   }
 }

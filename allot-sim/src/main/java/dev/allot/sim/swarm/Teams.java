@@ -62,7 +62,10 @@ final class Teams {
   void probeEveryLane() {
     probes =
         scenario.lanes().leaves().stream()
-            .map(lane -> check.create(TaskRequest.sleep(lane, null, 20)))
+            .map(
+                lane ->
+                    check.create(
+                        TaskRequest.sleep(lane, null, 20), scenario.lanes().timeLimitMs(lane)))
             .toList();
     submitter.send(probes, true);
   }

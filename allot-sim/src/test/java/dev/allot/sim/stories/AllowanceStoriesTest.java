@@ -52,7 +52,8 @@ class AllowanceStoriesTest {
   @Test
   void withoutAllowanceNothingStartsAndAResultWaitsUntilItCanBePaid() {
     Stage stage = new Stage(1, LANES, peers(9, 32));
-    List<String> running = stage.submit(280, sleep("a", 200_000));
+    List<String> running =
+        stage.submit(280, sleep("a", 200_000).toBuilder().suspend(false).build());
     // Most voters cannot store a vote, so no round is minted, and those in hand last 160 s.
     List<Host> voters = stage.plainWorkers();
     voters.forEach(host -> host.machine().disk().setFull(true));
@@ -86,20 +87,21 @@ class AllowanceStoriesTest {
   }
 
   @Test
-  void aWideTaskCancelledWhileItGathersSlotsPaysNothing() {
-    Stage stage = new Stage(1, LANES, peers(3, 4));
-    stage.submit(11, sleep("a", 600_000));
-    String wide = stage.submit(1, sleep("a", 1_000, 0, 4)).getFirst();
-    stage.world.runForMs(20_000);
+  void withoutAllowanceTasksAreSuspendedAndLaterGoOn() {
+    Stage stage = new Stage(1, LANES, peers(9, 32));
+    stage.submit(280, sleep("a", 200_000));
+    List<Host> voters = stage.plainWorkers();
+    voters.forEach(host -> host.machine().disk().setFull(true));
+    stage.world.runForMs(210_000);
 
-    assertThat(stage.task(wide).attempts()).isEqualTo(1);
+    assertThat(stage.running()).isEmpty();
+    assertThat(210_000 * stage.slotsUsed(210_000, "a"))
+        .isLessThan((double) stage.call(PoolApi::ledger).mintedMs());
 
-    Task cancelled = stage.call((api, reply) -> api.cancel(wide, reply));
-
-    assertThat(cancelled.state()).isEqualTo(Task.State.CANCELLED);
-    assertThat(cancelled.attempts()).isZero();
-    assertThat(resultOf(cancelled).startedAtMs()).isNull();
-    assertThat(stage.call(PoolApi::ledger).spentMs()).isZero();
+    voters.forEach(host -> host.machine().disk().setFull(false));
+    stage.world.runForMs(60_000);
+    assertThat(stage.runs(_ -> true)).hasSize(280);
+    assertThat(stage.call(PoolApi::ledger).spentMs()).isEqualTo(280 * 200_000);
   }
 
   @Test

@@ -37,7 +37,7 @@ class ShareStoriesTest {
   }
 
   @Test
-  void aTrickleGetsSpareSlotsWhenTheOtherTasksEndInWaves() {
+  void aTrickleStartsAtOnceWhenTheOtherTasksEndInWaves() {
     Stage stage = new Stage(SHARDS, Map.of("array", lane(1), "quick", lane(1)), peers(5, 100));
     stage.submit(6_000, sleep("array", 2_000));
     for (int i = 0; i < 300; i++) {
@@ -63,7 +63,7 @@ class ShareStoriesTest {
     stage.submit(tasks);
     stage.world.runForMs(5_000);
 
-    assertThat(stage.runs(_ -> true)).hasSize(80);
+    assertThat(stage.running()).hasSize(80);
     assertThat(stage.slotsUsed(1_000, "small")).isBetween(6.0, 12.0);
   }
 

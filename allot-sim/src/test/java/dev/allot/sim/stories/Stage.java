@@ -26,6 +26,7 @@ import dev.allot.sim.world.World;
 import dev.allot.view.View;
 import dev.allot.workload.format.Workload;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -45,10 +46,15 @@ final class Stage implements Observer {
   final SimulatedPool pool;
 
   private final Map<String, Run> runs = new LinkedHashMap<>();
+  private final List<Stretch> stretches = new ArrayList<>();
+  private final Map<String, Integer> runningStretch = new HashMap<>();
   private int keys;
 
   /** One start of a task. It ends at {@link Long#MAX_VALUE} while it runs. */
   record Run(Machine machine, String id, TaskRequest request, long fromMs, long toMs) {}
+
+  /** A time in which a run was not suspended. */
+  private record Stretch(TaskRequest request, long fromMicros, long toMicros) {}
 
   Stage(int shards, Map<String, Lanes.Node> lanes, Workload.Group... groups) {
     world = new World(1);
@@ -157,16 +163,26 @@ final class Stage implements Observer {
     return runs.values().stream().filter(which).toList();
   }
 
-  /** The mean slots that some tasks used over the last stretch of time. */
+  /** The runs that have started, and are neither suspended nor over. */
+  List<TaskRequest> running() {
+    return stretches.stream()
+        .filter(each -> each.toMicros() == Long.MAX_VALUE)
+        .map(Stretch::request)
+        .toList();
+  }
+
+  /** The mean slots that some tasks used over the last stretch of time, while not suspended. */
   double slotsUsed(long lastMs, Predicate<TaskRequest> which) {
-    long toMs = world.nowMs();
-    long fromMs = toMs - lastMs;
-    double slotMs = 0;
-    for (Run run : runs(run -> which.test(run.request()))) {
-      long insideMs = Math.min(toMs, run.toMs()) - Math.max(fromMs, run.fromMs());
-      slotMs += (double) Math.max(0, insideMs) * run.request().slotsOrDefault();
+    long to = world.nowMicros();
+    long from = to - lastMs * 1000;
+    double slotMicros = 0;
+    for (Stretch each : stretches) {
+      long inside = Math.min(to, each.toMicros()) - Math.max(from, each.fromMicros());
+      if (inside > 0 && which.test(each.request())) {
+        slotMicros += (double) inside * each.request().slotsOrDefault();
+      }
     }
-    return slotMs / lastMs;
+    return slotMicros / (lastMs * 1000);
   }
 
   double slotsUsed(long lastMs, String lane) {
@@ -193,10 +209,28 @@ final class Stage implements Observer {
       Machine machine, PeerId peer, String taskId, int attempt, TaskRequest request) {
     Run run = new Run(machine, taskId, request, world.nowMs(), Long.MAX_VALUE);
     assertThat(runs.put(taskId + "#" + attempt, run)).isNull();
+    runResumed(machine, peer, taskId, attempt);
+  }
+
+  @Override
+  public void runResumed(Machine machine, PeerId peer, String taskId, int attempt) {
+    TaskRequest request = requireNonNull(runs.get(taskId + "#" + attempt)).request();
+    runningStretch.put(taskId + "#" + attempt, stretches.size());
+    stretches.add(new Stretch(request, world.nowMicros(), Long.MAX_VALUE));
+  }
+
+  @Override
+  public void runSuspended(Machine machine, PeerId peer, String taskId, int attempt) {
+    Integer index = runningStretch.remove(taskId + "#" + attempt);
+    if (index != null) {
+      Stretch open = stretches.get(index);
+      stretches.set(index, new Stretch(open.request(), open.fromMicros(), world.nowMicros()));
+    }
   }
 
   @Override
   public void runEnded(Machine machine, PeerId peer, String taskId, int attempt, boolean killed) {
+    runSuspended(machine, peer, taskId, attempt);
     runs.computeIfPresent(
         taskId + "#" + attempt,
         (_, run) -> new Run(machine, taskId, run.request(), run.fromMs(), world.nowMs()));

@@ -39,8 +39,8 @@ enum PlantedBug {
       "worker/ShardLink", "claim > highestClaim", "true", Promise.ONE_RESULT),
   CHARGE_TWICE(
       "ledger/Purse",
-      "ledger.move(escrow, spent, charge);",
-      "ledger.move(escrow, spent, charge); ledger.move(root, spent, charge);",
+      "charges.move(charge);",
+      "charges.move(charge); loans.move(charge); charges.move(charge);",
       Promise.CONSERVATION),
   ADD_COUNTERS_IN_A_MERGE(
       "ledger/Ledger",

@@ -8,12 +8,10 @@ enum Defence {
   LAG_FROM_COUNTERS(
       Ordeal.STALE_DEMAND,
       Ordeal.SHARES,
-      new Patch("fair/Standing", "= rate + lagMs / Purse.DEPOSIT_MS;", "= rate;")),
-  DIRECT_LOAN_REQUESTS(
-      Ordeal.STALE_DEMAND,
-      Ordeal.SHARES,
       new Patch(
-          "dispatch/LoanRequests", "hearers.forEach(owner -> router.send(owner, request));", "")),
+          "scheduler/Allowance",
+          "return purse.balanceMs() + meter.unspentMs();",
+          "return purse.floatMs();")),
   RECLAIM(
       Ordeal.STRANDED_BUDGET,
       Ordeal.STRANDED,

@@ -117,6 +117,19 @@ public record Workload(
     return new Span(micros(warmupS), micros(Math.min(runS, warmupS + FULL_WINDOW_S)));
   }
 
+  /** What a stream's tasks declare: as users must, they ask for more than the default gives. */
+  public @Nullable Integer memoryLimitMb(TaskStream stream) {
+    boolean overDefault =
+        pool.stream()
+            .anyMatch(
+                group ->
+                    4L * stream.memoryMbOrDefault() * group.slots()
+                        > 3 * group.memoryMbOrDefault() * stream.slotsOrDefault());
+    return stream.memoryLimitMb() == null && overDefault
+        ? Integer.valueOf(stream.memoryMbOrDefault())
+        : stream.memoryLimitMb();
+  }
+
   public Workload withSeed(long newSeed) {
     return new Workload(about, newSeed, runS, warmupS, pool, lanes, streams, faults);
   }

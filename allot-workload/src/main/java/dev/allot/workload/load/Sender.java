@@ -197,7 +197,7 @@ final class Sender {
         .key(tasks.key(task))
         .sleepMs(stream.computes() ? null : durationMs)
         .command(stream.computes() ? client.driver().computeCommand(durationMs) : null)
-        .memoryMb(stream.memoryLimitMb())
+        .memoryMb(client.workload().memoryLimitMb(stream))
         .suspend(stream.suspend())
         .near(stream.near())
         .slots(stream.slots())

@@ -1,4 +1,4 @@
-package dev.allot.fair;
+package dev.allot.scheduler;
 
 import dev.allot.lane.Lane;
 import dev.allot.lane.LaneTree;
@@ -13,19 +13,12 @@ public final class Shares {
 
   private final LaneTree tree;
   private final double capacity;
-  private final double capScale;
   private final double[] usable;
   private final double[] share;
 
   /** Takes the slots that each leaf could use, by lane id. */
   public Shares(LaneTree tree, double[] demand, double capacity) {
-    this(tree, demand, capacity, 1);
-  }
-
-  /** The same, with each cap multiplied by {@code capScale}. */
-  public Shares(LaneTree tree, double[] demand, double capacity, double capScale) {
     this.tree = tree;
-    this.capScale = capScale;
     this.capacity = capacity;
     usable = new double[tree.size()];
     share = new double[tree.size()];
@@ -35,6 +28,11 @@ public final class Shares {
 
   public double share(int lane) {
     return share[lane];
+  }
+
+  /** Its demand, within its cap. */
+  public double usable(int lane) {
+    return usable[lane];
   }
 
   /** Whether the lane could use more than its share. */
@@ -50,7 +48,7 @@ public final class Shares {
     List<Lane> lineage = tree.lineage(lane);
     double slots = capacity;
     for (Lane node : lineage) {
-      slots = Math.min(limit(node), node.weight() * level(node.parent(), slots, node.id()));
+      slots = Math.min(node.cap(), node.weight() * level(node.parent(), slots, node.id()));
     }
     return slots;
   }
@@ -60,7 +58,7 @@ public final class Shares {
     for (Lane child : tree.children(lane.id())) {
       wanted += sumUp(child, demand);
     }
-    usable[lane.id()] = Math.min(wanted, limit(lane));
+    usable[lane.id()] = Math.min(wanted, lane.cap());
     return usable[lane.id()];
   }
 
@@ -93,9 +91,5 @@ public final class Shares {
       }
       level = left / weights;
     }
-  }
-
-  private double limit(Lane lane) {
-    return lane.paused() ? 0 : lane.cap() * capScale;
   }
 }

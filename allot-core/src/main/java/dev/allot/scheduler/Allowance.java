@@ -1,0 +1,204 @@
+package dev.allot.scheduler;
+
+import dev.allot.ledger.Purse;
+import dev.allot.task.Standing;
+import dev.allot.task.Standing.Grade;
+
+/**
+ * A partition's income and what it buys. There is no account but the ledger's:
+ *
+ * <pre>
+ * funds  = the lane's balance here + what its workers still hold
+ * lag    = funds - float,  where the float is a deposit for each slot of its rate
+ * target = funds / deposit,  the slots that it can pay for
+ * </pre>
+ */
+final class Allowance {
+  /** Tasks are suspended only for a lane that is off its target by this part, and by a slot. */
+  private static final double PATIENCE = 0.2;
+
+  /** Lag is bounded at this many times that margin. More would spoil a later ten minutes. */
+  private static final double LAG_BOUND = 3;
+
+  private static final double SIBLINGS_LEVEL_MS = 5_000;
+  private static final double IDLE_LAG_FADES_MS = 30_000;
+
+  /** A lane's tasks fall on its shards by chance; this many standard deviations are not excess. */
+  private static final double SPREAD = 3;
+
+  /** Siblings take turns, over this time, at being the first to round up. */
+  private static final long ROUNDING_TURNS_MS = 120_000;
+
+  /** A lag this small is not worth gossiping about. */
+  private static final long NO_LAG_MS = 1_000;
+
+  private final Purse purse;
+  private final Meter meter;
+
+  // From gossip.
+  private double share;
+  private double levellingMs;
+  private double entitlement;
+  private double sure;
+  private long siblingsDemand;
+  private boolean backlogged;
+  private int siblings = 1;
+
+  // From the partition's own demand.
+  private double rate;
+  private double sureSlots;
+  private double target;
+  private boolean content = true;
+
+  private double rounding;
+  private long delegatedAtMs;
+  private long servedMs;
+
+  Allowance(Purse purse, Meter meter, long nowMs) {
+    this.purse = purse;
+    this.meter = meter;
+    delegatedAtMs = nowMs;
+    servedMs = purse.spentMs() + meter.usedMs();
+  }
+
+  /** A lane's share, and its lag, are split among its partitions by their demand. */
+  void follow(
+      PoolLoad load, int shard, int lane, int partitions, double sureShare, boolean rationed) {
+    PartitionLoad echo = load.of(shard, lane);
+    PoolLoad.Total total = load.total(lane);
+    long demand = echo == null ? 0 : echo.demand();
+    double part = demand == 0 ? 0 : (double) demand / total.demand;
+    share = part * load.share(lane);
+    levellingMs = echo == null || total.demand == 0 ? 0 : part * total.lagMs - echo.lagMs();
+    entitlement = Math.max(rationed ? 0 : sureShare, load.entitlement(lane));
+    sure = sureShare;
+    siblingsDemand = total.demand - demand;
+    backlogged = load.backlogged(lane) && demand > 0;
+    siblings = partitions;
+  }
+
+  /**
+   * Whole slots cannot be split, so each sibling rounds at a different fraction. By Hermite's
+   * identity the sum is then the lane's own target, rounded.
+   */
+  void round(int index, long wallMs) {
+    double turn = (double) Math.floorMod(wallMs, ROUNDING_TURNS_MS) / ROUNDING_TURNS_MS;
+    rounding = ((double) index / siblings + turn) % 1;
+  }
+
+  /** Sets the float for this demand, of tasks that are about this wide, and reads the target. */
+  void meet(long demand, double width, long nowMs, boolean shrink) {
+    double usual = spread(entitlement, width);
+    content = demand <= usual && demand + siblingsDemand <= Math.ceil(entitlement);
+    sureSlots = spread(sure, width);
+    if (content) {
+      rate = Math.max(sure / siblings, Math.min(usual, 2.0 * demand));
+    } else {
+      rate = backlogged ? share : Math.min((double) demand, entitlement / siblings);
+    }
+    // Lanes that wake together each take the pool for their own, and must not empty the root.
+    long mostMs = (purse.rootMs() + purse.floatMs()) / 2;
+    long floatMs = Math.min((long) (rate * Purse.DEPOSIT_MS), mostMs);
+    if (shrink || floatMs > purse.floatMs()) {
+      purse.holdFloat(floatMs);
+    }
+    target = (fundsMs() + share * (nowMs - delegatedAtMs)) / Purse.DEPOSIT_MS + rounding;
+  }
+
+  /** Delegates what the partition has been due since the last call, and answers how much. */
+  double delegate(long nowMs) {
+    long elapsedMs = nowMs - delegatedAtMs;
+    delegatedAtMs = nowMs;
+    long lagMs = lagMs();
+    long serviceMs = purse.spentMs() + meter.usedMs();
+    // A lane that gets all that it asks for is due just that, which gossip only samples.
+    double dueMs = satisfied() ? (double) (serviceMs - servedMs) : share * elapsedMs;
+    servedMs = serviceMs;
+    double nextMs = lagMs + dueMs + levellingMs * Math.min(1, elapsedMs / SIBLINGS_LEVEL_MS);
+    if (satisfied()) {
+      nextMs *= Math.max(0, 1 - elapsedMs / IDLE_LAG_FADES_MS);
+    }
+    purse.delegate(Math.round(Math.clamp(nextMs, -boundMs(), boundMs())) - lagMs);
+    return dueMs;
+  }
+
+  /** Whether there is nothing to delegate, to level or to tell. */
+  boolean settled() {
+    return share == 0 && Math.abs(lagMs()) < NO_LAG_MS;
+  }
+
+  void rest(long nowMs) {
+    delegatedAtMs = nowMs;
+  }
+
+  long lagMs() {
+    return fundsMs() - purse.floatMs();
+  }
+
+  /** Whether its credit has reached the bound, so that more of a share would be lost on it. */
+  boolean starved() {
+    return lagMs() > boundMs() - margin(rate) * Purse.DEPOSIT_MS / 2;
+  }
+
+  /**
+   * The standing of the claim whose first slot is the partition's {@code position}th.
+   *
+   * @param pressing whether, if it can pay, it should take a slot back
+   */
+  Standing standing(double position, boolean pressing, boolean rationed) {
+    Grade grade;
+    if (position > target + margin(rate)) {
+      grade = rationed ? Grade.STOPPED : Grade.CALLED;
+    } else if (position > target) {
+      grade = Grade.BORROWED;
+    } else if (content && position <= sureSlots) {
+      grade = Grade.SURE;
+    } else {
+      grade = pressing ? Grade.OWED : Grade.PAID;
+    }
+    return new Standing(grade, (float) ((position - target) * Purse.DEPOSIT_MS / (rate + 1e-6)));
+  }
+
+  boolean content() {
+    return content;
+  }
+
+  /** Whether a partition that ran only up to here would be too far behind to wait. */
+  boolean overdue(double position) {
+    return position <= target - margin(rate);
+  }
+
+  boolean withinSureShare(double position) {
+    return position <= (content ? sureSlots : Math.ceil(sure / siblings));
+  }
+
+  double target() {
+    return target;
+  }
+
+  double sureShare() {
+    return sure;
+  }
+
+  private boolean satisfied() {
+    return content && !backlogged;
+  }
+
+  private long fundsMs() {
+    return purse.balanceMs() + meter.unspentMs();
+  }
+
+  private double boundMs() {
+    return LAG_BOUND * margin(Math.max(rate, entitlement / siblings)) * Purse.DEPOSIT_MS;
+  }
+
+  private static double margin(double slots) {
+    return PATIENCE * slots + 1;
+  }
+
+  /** The most that one partition is likely to have of a lane's slots. */
+  private double spread(double laneSlots, double width) {
+    double mean = laneSlots / siblings;
+    return Math.min(Math.ceil(laneSlots), mean + SPREAD * Math.sqrt(mean * width) + width);
+  }
+}

@@ -1,0 +1,45 @@
+package dev.allot.scheduler;
+
+import dev.allot.env.PeerId;
+import dev.allot.task.Shape;
+import dev.allot.task.Standing;
+import java.util.List;
+
+/** One lane's tasks on one shard: all that the scheduler knows of them, and what it may order. */
+public interface Backlog {
+  /** The tasks of one shape. */
+  interface Line {
+    Shape shape();
+
+    long tasks();
+
+    /** The first task's point on the ring. */
+    long point();
+
+    /** Whether the first task has asked to be near others. */
+    boolean near();
+
+    /** Whether the first task should go elsewhere, given how many peers fit it. */
+    boolean shuns(PeerId worker, int fittingPeers);
+
+    /** Claims the first task, and opens its run in the meter. */
+    void grant(PeerId worker, int slots, Standing standing, long offer);
+  }
+
+  /** Those that could start, in the order in which the lane wants them to. */
+  List<Line> lines();
+
+  long waitingTasks();
+
+  /** Whether a claim of this many slots could be paid for and stored now. */
+  boolean canFund(int slots);
+
+  /** Tells a run's worker its standing, with a top-up unless that is 0. */
+  void renew(Run run, Standing standing, long topUpMs);
+
+  /** Keeps count of what the lane was due here, for usage reports. */
+  void accrueDue(double ms);
+
+  /** Hands over the workers that have given claims back since the last call. */
+  List<PeerId> takeRefusals();
+}

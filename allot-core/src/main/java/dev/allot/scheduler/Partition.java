@@ -1,0 +1,367 @@
+package dev.allot.scheduler;
+
+import dev.allot.env.Loop;
+import dev.allot.env.PeerId;
+import dev.allot.lane.Lane;
+import dev.allot.lane.LaneTree;
+import dev.allot.ledger.Purse;
+import dev.allot.task.Offer;
+import dev.allot.task.Shape;
+import dev.allot.task.Standing;
+import dev.allot.task.Standing.Grade;
+import dev.allot.view.Member;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** One lane on one shard, which is the unit that competes for slots. */
+public final class Partition {
+  /** A run is topped up to a whole deposit when it has less than this left for each slot. */
+  private static final long TOP_UP_BELOW_MS = 6_500;
+
+  /** A run that may end before it could hear of a new standing is not told. */
+  private static final long REGRADE_AFTER_MS = 200;
+
+  /** A peer that gave a claim back gets no more, unless it asks, for this long. */
+  private static final long REFUSAL_MS = 1_000;
+
+  /** Unasked claims in a tick, once most of them come back. The limit then grows by this factor. */
+  private static final int FEW_PUSHES = 8;
+
+  /** The pool does not wait for tasks shorter than this, or a team could stop it with them. */
+  private static final double SHORTEST_HELD_UP_MS = 25;
+
+  final Meter meter;
+  private final int shard;
+  private final int lane;
+  private final Backlog backlog;
+  private final LongSupplier permits;
+  private final Allowance allowance;
+  private final Scheduler pool;
+  private final Loop loop;
+  private final Map<PeerId, Long> refusedAtMs = new LinkedHashMap<>();
+  private List<Integer> shards = List.of();
+  private boolean paused;
+  private @Nullable PoolLoad followed;
+  private long siblingsPinned;
+  private long demand;
+  private List<Backlog.Line> lines = List.of();
+  private Standing next = new Standing(Grade.STOPPED, 0);
+  private long pushLimit = Integer.MAX_VALUE;
+  private long pushes;
+  private long refusals;
+  private long tickedAtMs;
+
+  Partition(
+      int shard,
+      int lane,
+      Purse purse,
+      Meter meter,
+      Backlog backlog,
+      LongSupplier permits,
+      Scheduler pool,
+      Loop loop) {
+    this.shard = shard;
+    this.lane = lane;
+    this.meter = meter;
+    this.backlog = backlog;
+    this.permits = permits;
+    this.pool = pool;
+    this.loop = loop;
+    allowance = new Allowance(purse, meter, loop.nowMs());
+    tickedAtMs = loop.nowMs();
+  }
+
+  public int shard() {
+    return shard;
+  }
+
+  public int lane() {
+    return lane;
+  }
+
+  public boolean paused() {
+    return paused;
+  }
+
+  /** That of its next task, as of the last round. */
+  public Standing standing() {
+    return next;
+  }
+
+  /** The slots that its waiting tasks could use, and that it can pay for; at least one task's. */
+  public long wantedSlots() {
+    if (lines.isEmpty()) {
+      return 0;
+    }
+    double paidFor = (allowance.target() - position()) / meter.efficiency() + 1;
+    long waiting = lines.stream().mapToLong(line -> line.tasks() * width(line)).sum();
+    return Math.max(widestSlots(), Math.min(waiting, (long) paidFor));
+  }
+
+  /** The slots of its widest waiting task that some peer fits. */
+  public int widestSlots() {
+    return lines.stream().mapToInt(this::width).max().orElse(0);
+  }
+
+  /** Tasks that are never suspended stay within the lane's sure share, or one at a time. */
+  public long pinnedRoom(int width) {
+    long own = meter.pinnedSlots();
+    double sure = allowance.sureShare();
+    double room =
+        Math.min(sure - siblingsPinned, Math.max(width, Math.ceil(sure / siblings()))) - own;
+    return own + siblingsPinned == 0 ? Math.max(width, (long) room) : Math.max(0, (long) room);
+  }
+
+  int siblings() {
+    return Math.max(1, shards.size());
+  }
+
+  boolean hasWaiting() {
+    return backlog.waitingTasks() > 0;
+  }
+
+  List<Backlog.Line> lines() {
+    return lines;
+  }
+
+  /** Brings the demand and the standing up to date, before a round. */
+  void refresh(boolean shrink) {
+    follow(pool.load());
+    for (PeerId worker : backlog.takeRefusals()) {
+      refusals++;
+      refusedAtMs.put(worker, loop.nowMs());
+    }
+    readLines();
+    demand = meter.activeSlots();
+    for (Backlog.Line line : lines) {
+      demand += Math.min(line.tasks() * width(line), usableSlots(line));
+    }
+    allowance.meet(demand, Math.max(1, widestSlots()), loop.nowMs(), shrink);
+    rank();
+  }
+
+  /** The first line whose task could take this many of a peer's slots, or make room there. */
+  Backlog.@Nullable Line lineFor(Member peer, int offered) {
+    for (Backlog.Line line : lines) {
+      if (line.shape().fits(peer)) {
+        int slots = line.shape().slotsOn(peer);
+        // An offer vouches only for plain tasks. Another kind may be given back again and again.
+        boolean vouched =
+            slots <= offered && line.shape().memoryMb() == 0 && !line.shape().pinned();
+        boolean room =
+            vouched
+                || (!refusedAtMs.containsKey(peer.id())
+                    && (slots <= offered || next.grade().pays()));
+        if (room && mayStart(line, slots) && !line.shuns(peer.id(), fit(line).peers())) {
+          return line;
+        }
+      }
+    }
+    return null;
+  }
+
+  /** Whether a task may be sent to a peer that has not asked for it. */
+  boolean tries(Backlog.Line line, Member peer) {
+    return !refusedAtMs.containsKey(peer.id())
+        && mayStart(line, line.shape().slotsOn(peer))
+        && !line.shuns(peer.id(), fit(line).peers());
+  }
+
+  boolean mayPush(Backlog.Line line) {
+    return pushes < pushLimit && mayStart(line, width(line));
+  }
+
+  /** Single slots that come free never add up to room for a wide task, so it presses. */
+  Standing standingOf(int slots) {
+    return slots > 1 ? allowance.standing(position(), true, pool.rationed()) : next;
+  }
+
+  /**
+   * Until gossip says that the pool is full, lanes that wake together would each take their share
+   * of an empty one from the others.
+   */
+  boolean mayTakeBack(int slots) {
+    return standingOf(slots).grade().takesBack()
+        && (pool.load().full() || allowance.withinSureShare(position()));
+  }
+
+  /** Answers the slots that the task takes. */
+  int grant(Backlog.Line line, Member peer, long offer, boolean takeBack) {
+    int slots = line.shape().slotsOn(peer);
+    Standing standing = standingOf(slots);
+    if (!takeBack && standing.grade() == Grade.OWED) {
+      standing = new Standing(Grade.PAID, standing.deadlineMs());
+    }
+    line.grant(peer.id(), slots, standing, offer);
+    pushes += offer == Offer.NONE ? 1 : 0;
+    readLines();
+    rank();
+    return slots;
+  }
+
+  /** Delegates, renews the runs, and gives what there is to gossip. */
+  @Nullable PartitionLoad tick(boolean topUps) {
+    long nowMs = loop.nowMs();
+    meter.tick(nowMs - tickedAtMs);
+    tickedAtMs = nowMs;
+    follow(pool.load());
+    if (demand == 0 && !hasWaiting() && meter.claimedSlots() == 0 && allowance.settled()) {
+      allowance.rest(nowMs);
+      return null;
+    }
+    backlog.accrueDue(allowance.delegate(nowMs));
+    allowance.round(shards.indexOf(shard), loop.wallMs());
+    refusedAtMs.values().removeIf(atMs -> nowMs - atMs >= REFUSAL_MS);
+    pushLimit =
+        2 * refusals > pushes && refusals >= FEW_PUSHES / 2
+            ? FEW_PUSHES
+            : Math.min(Integer.MAX_VALUE, pushLimit * FEW_PUSHES);
+    pushes = 0;
+    refusals = 0;
+    refresh(true);
+    renewRuns(nowMs, topUps);
+    return report();
+  }
+
+  /** The oldest runs are paid for first, so a lane finishes tasks rather than begins more. */
+  private void renewRuns(long nowMs, boolean topUps) {
+    boolean overdue =
+        allowance.overdue(meter.servingSlots() + 1) && demand > meter.servingSlots() + 1;
+    double position = 1;
+    for (Run run : meter.runs()) {
+      if (run.state == Run.State.SILENT) {
+        continue;
+      }
+      boolean suspended = run.state == Run.State.SUSPENDED;
+      boolean pressing = overdue || (suspended && (allowance.content() || run.slots > 1));
+      Standing standing = allowance.standing(position, pressing, pool.rationed());
+      position += run.slots * (suspended ? 1 : meter.efficiency());
+      long leftMs = run.allowanceMs - run.usedMs(nowMs);
+      boolean low = topUps && leftMs < run.slots * TOP_UP_BELOW_MS;
+      if (low || run.stale || (matters(run, standing.grade()) && oldEnough(run, nowMs))) {
+        run.stale = false;
+        run.told = standing.grade();
+        backlog.renew(run, standing, low ? run.slots * Purse.DEPOSIT_MS - leftMs : 0);
+        run.missedTopUp = false;
+      }
+    }
+  }
+
+  /** A run that goes on and can pay gains little from a better grade, which can wait. */
+  private static boolean matters(Run run, Grade grade) {
+    return run.told.before(grade)
+        || (grade.before(run.told) && (run.state == Run.State.SUSPENDED || !run.told.pays()));
+  }
+
+  private boolean oldEnough(Run run, long nowMs) {
+    return (nowMs - run.openedAtMs) * meter.efficiency() >= REGRADE_AFTER_MS;
+  }
+
+  private PartitionLoad report() {
+    boolean heldUp = heldUp();
+    boolean starved = allowance.starved() && !heldUp;
+    return new PartitionLoad(
+        lane,
+        (float) meter.servingSlots(),
+        meter.suspendedSlots(),
+        meter.pinnedSlots(),
+        starved ? Math.min(demand, (long) Math.ceil(meter.servingSlots()) + 1) : demand,
+        backlog.waitingTasks(),
+        allowance.lagMs(),
+        starved,
+        heldUp,
+        want());
+  }
+
+  /** Whether the peers' CPU keeps it from its part of the service, and no cap or scarce peer. */
+  private boolean heldUp() {
+    return meter.congested()
+        && meter.meanRunMs() >= SHORTEST_HELD_UP_MS
+        && next.grade().pays()
+        && demand * siblings() > allowance.sureShare() * pool.load().busyPart()
+        && permits.getAsLong() > meter.claimedSlots()
+        && lines.stream().noneMatch(this::scarce);
+  }
+
+  private boolean scarce(Backlog.Line line) {
+    return fit(line).peers() < pool.ring().size();
+  }
+
+  /** The most that a line could add to the demand. Siblings share the peers that are scarce. */
+  private long usableSlots(Backlog.Line line) {
+    if (line.shape().pinned()) {
+      return pinnedRoom(width(line));
+    }
+    long slots = fit(line).slots();
+    return scarce(line)
+        ? Math.max(width(line), Math.ceilDiv(slots, siblings()) - meter.activeSlots())
+        : slots;
+  }
+
+  private PartitionLoad.@Nullable Want want() {
+    for (Backlog.Line line : lines) {
+      if (next.grade() != Grade.STOPPED && mayStart(line, width(line))) {
+        long slots = next.grade().pays() ? wantedSlots() : line.tasks() * width(line);
+        return new PartitionLoad.Want(
+            next.grade(),
+            Math.clamp(Math.min(slots, permits.getAsLong()), 1, Integer.MAX_VALUE),
+            line.shape().equals(Shape.PLAIN) ? null : line.shape());
+      }
+    }
+    return null;
+  }
+
+  private void follow(PoolLoad load) {
+    if (load == followed) {
+      return;
+    }
+    LaneTree tree = load.tree();
+    if (followed == null || followed.tree().version() != tree.version()) {
+      shards = tree.get(lane).shards();
+      paused = tree.lineage(lane).stream().anyMatch(Lane::paused);
+    }
+    followed = load;
+    allowance.follow(load, shard, lane, siblings(), pool.sureShare(lane), pool.rationed());
+    PartitionLoad echo = load.of(shard, lane);
+    siblingsPinned = load.total(lane).pinned - (echo == null ? 0 : echo.pinned());
+  }
+
+  private void readLines() {
+    lines = paused ? List.of() : backlog.lines();
+    if (lines.stream().anyMatch(line -> fit(line).peers() == 0)) {
+      lines = lines.stream().filter(line -> fit(line).peers() > 0).toList();
+    }
+  }
+
+  private void rank() {
+    double position = position();
+    boolean pressing = allowance.content() || allowance.overdue(position);
+    next = allowance.standing(position, pressing, pool.rationed());
+    if (pool.rationed() && !next.grade().pays() && allowance.lagMs() < 0) {
+      next = new Standing(Grade.STOPPED, next.deadlineMs());
+    }
+  }
+
+  /** Its suspended tasks count, so that they go before new ones. */
+  private double position() {
+    return meter.servingSlots() + meter.suspendedSlots() + 1;
+  }
+
+  private boolean mayStart(Backlog.Line line, int slots) {
+    return slots <= permits.getAsLong()
+        && (!line.shape().pinned() || slots <= pinnedRoom(slots))
+        && !meter.windowFull()
+        && backlog.canFund(slots);
+  }
+
+  private Ring.Fit fit(Backlog.Line line) {
+    return pool.ring().fit(line.shape());
+  }
+
+  private int width(Backlog.Line line) {
+    return fit(line).width();
+  }
+}

@@ -1,0 +1,106 @@
+package dev.allot.scheduler;
+
+import dev.allot.env.PeerId;
+import dev.allot.task.Shape;
+import dev.allot.view.Member;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Picks the peer for a task that waits for no offer: the first along the ring that has room, by
+ * consistent hashing with bounded loads (Mirrokni, Thorup and Zadimoghaddam).
+ */
+final class Placement {
+  /** A partition puts at most this much more than its mean on any peer, rounded up. */
+  private static final double LOAD_BOUND = 1.25;
+
+  /** After this many vacancies that it would rather not take, a task takes the first of them. */
+  private static final int MAX_PASSED_OVER = 32;
+
+  private final Ring ring;
+  private final int[] free;
+  private final BitSet vacant = new BitSet();
+
+  Placement(Ring ring, List<Vacancy> vacancies) {
+    this.ring = ring;
+    free = new int[ring.size()];
+    vacancies.forEach(vacancy -> set(vacancy.worker(), vacancy.slots()));
+  }
+
+  /** No lane wanted these slots, so they are free. */
+  void declined(PeerId worker, int slots) {
+    int place = ring.placeOf(worker);
+    if (place >= 0) {
+      set(worker, Math.max(free[place], slots));
+    }
+  }
+
+  /** A peer whose slots are said to be free, which then count as taken. */
+  @Nullable Member vacancyFor(Partition partition, Backlog.Line line) {
+    if (vacant.isEmpty()) {
+      return null;
+    }
+    Shape shape = line.shape();
+    Predicate<Member> hasRoom = roomFor(partition, line);
+    Member found = null;
+    int passedOver = 0;
+    int place = ring.after(line.point());
+    for (int left = vacant.cardinality(); left > 0 && passedOver < MAX_PASSED_OVER; left--) {
+      place = vacant.nextSetBit(place) < 0 ? vacant.nextSetBit(0) : vacant.nextSetBit(place);
+      Member peer = ring.at(place);
+      if (shape.fits(peer) && shape.slotsOn(peer) <= free[place] && partition.tries(line, peer)) {
+        // A labelled peer is kept for those who need it.
+        if (hasRoom.test(peer) && (peer.labels().isEmpty() || !shape.labels().isEmpty())) {
+          found = peer;
+          break;
+        }
+        boolean better = found == null || (peer.labels().isEmpty() && !found.labels().isEmpty());
+        found = better ? peer : found;
+        passedOver++;
+      }
+      place++;
+    }
+    if (found != null) {
+      set(found.id(), free[ring.placeOf(found.id())] - shape.slotsOn(found));
+    }
+    return found;
+  }
+
+  /** A peer at which to take a slot back. */
+  @Nullable Member peerFor(Partition partition, Backlog.Line line) {
+    Predicate<Member> hasRoom = roomFor(partition, line);
+    int first = ring.after(line.point());
+    for (int step = 0; step < ring.size(); step++) {
+      Member peer = ring.at((first + step) % ring.size());
+      if (line.shape().fits(peer) && hasRoom.test(peer) && partition.tries(line, peer)) {
+        return peer;
+      }
+    }
+    return null;
+  }
+
+  /**
+   * A lane's partitions cannot see each other's tasks, so each spreads its own evenly, and then
+   * they seldom overfill a peer together. Tasks that ask to be near each other may fill one.
+   */
+  private Predicate<Member> roomFor(Partition partition, Backlog.Line line) {
+    Shape shape = line.shape();
+    double part =
+        LOAD_BOUND * (partition.meter.claimedSlots() + 1) / ring.fit(shape).slots()
+            + (line.near() ? 1.0 / partition.siblings() : 0);
+    return peer -> {
+      int has = partition.meter.slotsAt(peer.id());
+      return has < part * peer.slots() && has + shape.slotsOn(peer) <= peer.slots();
+    };
+  }
+
+  private void set(PeerId worker, int slots) {
+    int place = ring.placeOf(worker);
+    if (place >= 0) {
+      free[place] = slots;
+      vacant.set(place, slots > 0);
+    }
+  }
+}

@@ -1,0 +1,87 @@
+package dev.allot.scheduler;
+
+import com.google.common.hash.Hashing;
+import dev.allot.env.PeerId;
+import dev.allot.task.Shape;
+import dev.allot.view.Member;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The peers that take tasks, on a ring of consistent hashing. A peer's point comes from its
+ * address, so it keeps its tasks, and their warm caches, when it restarts.
+ */
+public final class Ring {
+  private static final int MAX_SHAPES_REMEMBERED = 1_000;
+
+  private final long[] points;
+  private final Member[] peers;
+  private final Map<PeerId, Integer> places = new HashMap<>();
+  private final Map<Shape, Fit> fits = new HashMap<>();
+
+  /**
+   * The peers that a shape fits.
+   *
+   * @param slots all of theirs
+   * @param width the fewest slots that it takes on any of them
+   */
+  public record Fit(int peers, long slots, int width) {}
+
+  private record Placed(long point, Member peer) {}
+
+  Ring(Collection<Member> members) {
+    List<Placed> sorted =
+        members.stream()
+            .filter(member -> member.state() == Member.State.UP && member.slots() > 0)
+            .map(member -> new Placed(pointOf(member.address().toString()), member))
+            .sorted(Comparator.comparingLong(Placed::point))
+            .toList();
+    points = sorted.stream().mapToLong(Placed::point).toArray();
+    peers = sorted.stream().map(Placed::peer).toArray(Member[]::new);
+    for (int place = 0; place < peers.length; place++) {
+      places.put(peers[place].id(), place);
+    }
+  }
+
+  public static long pointOf(String text) {
+    return Hashing.murmur3_128().hashUnencodedChars(text).asLong();
+  }
+
+  int size() {
+    return peers.length;
+  }
+
+  Member at(int place) {
+    return peers[place];
+  }
+
+  /** Negative if the peer takes no tasks. */
+  int placeOf(PeerId peer) {
+    return places.getOrDefault(peer, -1);
+  }
+
+  /** The place of the first peer at or after a point. The ring must not be empty. */
+  int after(long point) {
+    int found = Arrays.binarySearch(points, point);
+    return (found < 0 ? -found - 1 : found) % points.length;
+  }
+
+  public Fit fit(Shape shape) {
+    if (fits.size() > MAX_SHAPES_REMEMBERED) {
+      fits.clear();
+    }
+    return fits.computeIfAbsent(shape, this::measure);
+  }
+
+  private Fit measure(Shape shape) {
+    List<Member> fitting = Arrays.stream(peers).filter(shape::fits).toList();
+    return new Fit(
+        fitting.size(),
+        fitting.stream().mapToLong(Member::slots).sum(),
+        fitting.stream().mapToInt(shape::slotsOn).min().orElse(shape.slots()));
+  }
+}

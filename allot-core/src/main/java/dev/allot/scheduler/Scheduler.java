@@ -1,0 +1,249 @@
+package dev.allot.scheduler;
+
+import dev.allot.env.Loop;
+import dev.allot.lane.Lane;
+import dev.allot.lane.LaneTree;
+import dev.allot.ledger.Purse;
+import dev.allot.task.Offer;
+import dev.allot.task.Shape;
+import dev.allot.task.Standing.Grade;
+import dev.allot.view.Member;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.function.LongSupplier;
+import java.util.function.Predicate;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One owner's scheduler. It is told of views, gossip and offers, and answers with grants to its
+ * partitions' backlogs, and with offers that it passes on or declines.
+ */
+public final class Scheduler {
+  /** An offer that has been passed on this often goes to whoever can use it where it is. */
+  private static final int MAX_HOPS = 4;
+
+  /** Loans stay rationed for this long after a lane was last held up. */
+  private static final long RATIONED_FOR_MS = 10_000;
+
+  private final Loop loop;
+  private final RandomGenerator random;
+  private final List<Partition> partitions = new ArrayList<>();
+  private final BitSet ownShards = new BitSet();
+  private final List<Partition> waiting = new ArrayList<>();
+  private Collection<Member> members;
+  private List<Vacancy> vacancies = List.of();
+  private PoolLoad load;
+  private long rationedUntilMs = Long.MIN_VALUE;
+
+  // Made when first needed.
+  private @Nullable Ring ring;
+  private @Nullable Shares sureShares;
+  private @Nullable Placement placement;
+  private @Nullable Takers takers;
+
+  /** Where offers go that this owner does not use. */
+  public interface Outbox {
+    void pass(int shard, Offer offer);
+
+    void decline(Offer offer, int slots);
+  }
+
+  public Scheduler(Loop loop, RandomGenerator random, LaneTree tree, Collection<Member> members) {
+    this.loop = loop;
+    this.random = random;
+    this.members = members;
+    load = new PoolLoad(tree, Map.of(), 0, 0, false);
+  }
+
+  /** {@code permits} gives the slots that the lane's caps let it start here. */
+  public Partition add(
+      int shard, int lane, Purse purse, Meter meter, Backlog backlog, LongSupplier permits) {
+    Partition partition = new Partition(shard, lane, purse, meter, backlog, permits, this, loop);
+    partitions.add(partition);
+    ownShards.set(shard);
+    return partition;
+  }
+
+  public void remove(Predicate<Partition> which) {
+    partitions.removeIf(which);
+    ownShards.clear();
+    partitions.forEach(partition -> ownShards.set(partition.shard()));
+  }
+
+  public void viewChanged(LaneTree tree, Collection<Member> newMembers) {
+    members = newMembers;
+    ring = null;
+    sureShares = null;
+    hear(tree, load.shards(), vacancies);
+  }
+
+  /** Takes the latest gossip: each shard's partitions, and the workers with free slots. */
+  public void hear(Map<Integer, List<PartitionLoad>> shards, List<Vacancy> free) {
+    hear(load.tree(), shards, free);
+  }
+
+  public PoolLoad load() {
+    return load;
+  }
+
+  /** Gives what the partition has to gossip, if anything. Top-ups cost a write, so come in bulk. */
+  public @Nullable PartitionLoad tick(Partition partition, boolean topUps) {
+    return partition.tick(topUps);
+  }
+
+  /** Starts all that can start now. */
+  public void round(List<Offer> offers, Outbox outbox) {
+    waiting.clear();
+    for (Partition partition : partitions) {
+      if (partition.hasWaiting()) {
+        partition.refresh(false);
+        waiting.add(partition);
+      }
+    }
+    // An offer is from any peer at all, which would not do for a task that asks to be near others.
+    push(Backlog.Line::near);
+    offers.forEach(offer -> place(offer, outbox));
+    push(_ -> true);
+  }
+
+  public Ring ring() {
+    if (ring == null) {
+      ring = new Ring(members);
+    }
+    return ring;
+  }
+
+  /** A lane's share when every lane is busy. No gossip is needed to know it. */
+  public double sureShare(int lane) {
+    LaneTree tree = load.tree();
+    if (sureShares == null) {
+      double[] demand = new double[tree.size()];
+      for (Lane each : tree.all()) {
+        demand[each.id()] = each.leaf() && each.open() ? Integer.MAX_VALUE : 0;
+      }
+      sureShares = new Shares(tree, demand, (double) slots());
+    }
+    return lane < tree.size() ? sureShares.share(lane) : 0;
+  }
+
+  /**
+   * Whether the peers' CPU holds back a lane that can pay. Idle slots are then no spare capacity,
+   * and a lane that used them would leave that one behind.
+   */
+  public boolean rationed() {
+    return loop.nowMs() < rationedUntilMs;
+  }
+
+  private void hear(LaneTree tree, Map<Integer, List<PartitionLoad>> shards, List<Vacancy> free) {
+    vacancies = free;
+    long vacant = free.stream().mapToLong(Vacancy::slots).sum();
+    load = new PoolLoad(tree, shards, slots(), vacant, rationed());
+    if (load.heldUp()) {
+      rationedUntilMs = loop.nowMs() + RATIONED_FOR_MS;
+    }
+    placement = null;
+    takers = null;
+  }
+
+  private long slots() {
+    return ring().fit(Shape.PLAIN).slots();
+  }
+
+  /** Gives each slot to the best grade, here or elsewhere. Among equals it stays here. */
+  private void place(Offer offer, Outbox outbox) {
+    int place = ring().placeOf(offer.worker());
+    if (place < 0) {
+      outbox.decline(offer, offer.slots());
+      return;
+    }
+    Member peer = ring().at(place);
+    Grade tooPoor = offer.free() ? Grade.STOPPED : Grade.BORROWED;
+    int left = offer.slots();
+    while (left > 0) {
+      Partition best = null;
+      Backlog.Line bestLine = null;
+      for (Partition each : waiting) {
+        if (each.standing().grade().before(tooPoor)
+            && each.lane() != offer.borrower()
+            && (best == null || each.standing().compareTo(best.standing()) < 0)) {
+          Backlog.Line line = each.lineFor(peer, left);
+          best = line == null ? best : each;
+          bestLine = line == null ? bestLine : line;
+        }
+      }
+      Grade bar = best == null ? tooPoor : best.standing().grade();
+      // A start that would soon be called is worth a longer search.
+      int maxHops = best == null || Grade.BORROWED.before(bar) ? 2 * MAX_HOPS : MAX_HOPS;
+      Takers.Taker taker =
+          offer.hops() < maxHops ? takers().before(bar, peer, offer.borrower(), random) : null;
+      if (taker != null) {
+        int slots = Math.min(left, taker.unmet);
+        taker.unmet -= slots;
+        left -= slots;
+        outbox.pass(taker.shard, offer.passedOn(slots));
+      } else if (best != null && bestLine != null) {
+        left -= best.grant(bestLine, peer, offer.serial(), bestLine.shape().slotsOn(peer) > left);
+      } else {
+        outbox.decline(offer, left);
+        if (offer.free()) {
+          placement().declined(peer.id(), left);
+        }
+        return;
+      }
+    }
+  }
+
+  /** Sends tasks to peers that have not asked: to free slots, or to take borrowed ones back. */
+  private void push(Predicate<Backlog.Line> which) {
+    if (waiting.size() > 1 && !load.full()) {
+      waiting.sort(Comparator.comparing(Partition::standing));
+    }
+    for (Partition partition : waiting) {
+      boolean pushed = true;
+      while (pushed) {
+        pushed = pushOne(partition, which);
+      }
+    }
+  }
+
+  private boolean pushOne(Partition partition, Predicate<Backlog.Line> which) {
+    for (Backlog.Line line : partition.lines()) {
+      boolean takeBack = partition.mayTakeBack(ring().fit(line.shape()).width());
+      // On a full pool every lane would pounce on each vacancy, so offers fill those.
+      boolean vacancyWillDo =
+          takeBack || (!load.full() && partition.standing().grade().before(Grade.CALLED));
+      if (!vacancyWillDo || !partition.mayPush(line) || !which.test(line)) {
+        continue;
+      }
+      boolean nearFirst = takeBack && load.full() && line.near();
+      Member peer = nearFirst ? null : placement().vacancyFor(partition, line);
+      if (peer == null && takeBack) {
+        peer = placement().peerFor(partition, line);
+      }
+      if (peer != null) {
+        partition.grant(line, peer, Offer.NONE, takeBack);
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private Placement placement() {
+    if (placement == null) {
+      placement = new Placement(ring(), vacancies);
+    }
+    return placement;
+  }
+
+  private Takers takers() {
+    if (takers == null) {
+      takers = new Takers(load, shard -> !ownShards.get(shard));
+    }
+    return takers;
+  }
+}

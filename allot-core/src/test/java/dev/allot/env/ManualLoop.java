@@ -1,0 +1,46 @@
+package dev.allot.env;
+
+import java.util.Comparator;
+import java.util.PriorityQueue;
+
+/** A loop whose time passes only when a test says so. */
+public final class ManualLoop implements Loop {
+  private final PriorityQueue<Due> timers =
+      new PriorityQueue<>(Comparator.comparingLong(Due::atMicros).thenComparingLong(Due::order));
+  private long nowMicros;
+  private long scheduled;
+
+  private record Due(long atMicros, long order, Runnable action) {}
+
+  public void runForMs(long ms) {
+    long untilMicros = nowMicros + ms * 1000;
+    while (!timers.isEmpty() && timers.element().atMicros() <= untilMicros) {
+      Due due = timers.remove();
+      nowMicros = due.atMicros();
+      due.action().run();
+    }
+    nowMicros = untilMicros;
+  }
+
+  @Override
+  public long nowMicros() {
+    return nowMicros;
+  }
+
+  @Override
+  public long wallMicros() {
+    return nowMicros;
+  }
+
+  @Override
+  public Timer afterMicros(long delayMicros, Runnable action) {
+    Due due = new Due(nowMicros + delayMicros, scheduled++, action);
+    timers.add(due);
+    return () -> timers.remove(due);
+  }
+
+  @Override
+  public void atEndOfTurn(Runnable action) {
+    afterMicros(0, action);
+  }
+}
