@@ -40,6 +40,10 @@ public final class Desk {
     intake = new Intake(loop, () -> router.view().charter().lanes(), dispatcher::shard);
   }
 
+  public long intakeTasks() {
+    return intake.heldCost();
+  }
+
   public void viewChanged(View view) {
     lastSubmits.entrySet().removeIf(entry -> removed(entry.getKey(), entry.getValue().epoch()));
   }

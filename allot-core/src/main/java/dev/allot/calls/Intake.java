@@ -73,6 +73,10 @@ final class Intake {
     rate = new AdmissionRate(loop.nowMicros());
   }
 
+  long heldCost() {
+    return backlogged.stream().mapToLong(line -> line.heldCost).sum();
+  }
+
   /** Whether the call will still be answered, unless its shard's term ends. */
   boolean has(CallId id) {
     return open.contains(id);

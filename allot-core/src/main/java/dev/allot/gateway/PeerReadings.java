@@ -10,8 +10,10 @@ import java.util.List;
  * What one peer can tell without asking any other: its view, and the shards that it owns.
  *
  * @param waitingFor how many things its status lists as stuck
+ * @param intakeTasks tasks that wait to be let into its shards, a large one counting for several
  */
-public record PeerReadings(boolean ready, int waitingFor, Pool pool, List<ShardReadings> shards) {
+public record PeerReadings(
+    boolean ready, int waitingFor, Pool pool, List<ShardReadings> shards, long intakeTasks) {
   /** The pool in this peer's view. */
   public record Pool(
       long epoch,

@@ -62,7 +62,8 @@ final class Duties {
             .filter(Objects::nonNull)
             .map(shard -> shard.dials().read(view))
             .toList();
-    return new PeerReadings(membership.inTouch(), waitingFor, PeerReadings.Pool.of(view), owned);
+    return new PeerReadings(
+        membership.inTouch(), waitingFor, PeerReadings.Pool.of(view), owned, desk.intakeTasks());
   }
 
   void receive(PeerId from, Message message) {

@@ -171,7 +171,7 @@ final class PeerApi implements PoolApi {
     int waitingFor = life.membership.waitingFor().size() + life.replication.waitingFor().size();
     reply.ok(
         duties == null
-            ? new PeerReadings(false, waitingFor, PeerReadings.Pool.UNKNOWN, List.of())
+            ? new PeerReadings(false, waitingFor, PeerReadings.Pool.UNKNOWN, List.of(), 0)
             : duties.readings(waitingFor));
   }
 

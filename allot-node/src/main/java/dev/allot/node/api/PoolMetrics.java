@@ -59,6 +59,11 @@ final class PoolMetrics {
   private void addPeer(Map<Labels, PeerReadings> peer) {
     gauge("allot_ready", "1 if this peer is a caught-up member.", peer, p -> flag(p.ready()));
     gauge("allot_waiting_for", "Things that status lists as stuck.", peer, p -> p.waitingFor());
+    gauge(
+        "allot_intake_tasks",
+        "Submitted tasks that wait to be stored.",
+        peer,
+        p -> (double) p.intakeTasks());
   }
 
   private void addView(Map<Labels, PeerReadings> peer) {

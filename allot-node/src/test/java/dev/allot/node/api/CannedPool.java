@@ -199,7 +199,7 @@ final class CannedPool implements PoolApi {
     var shard = new ShardReadings(0, true, true, 7, 6_000, 0, tasks, List.of(lane));
     reply.ok(
         new PeerReadings(
-            true, 0, new PeerReadings.Pool(7, 1, 0, 8, 1, 7_000, leaves), List.of(shard)));
+            true, 0, new PeerReadings.Pool(7, 1, 0, 8, 1, 7_000, leaves), List.of(shard), 0));
   }
 
   @Override
