@@ -127,6 +127,14 @@ test("long output is followed to its end while the task runs", async (t) => {
   await see(page, "cancelled while running");
 });
 
+test("standard error is shown apart", async (t) => {
+  const id = await pool.submit({ lane: "batch", command: ["sh", "-c", "echo a; echo b >&2"] });
+  const page = await visit(t);
+  await showTask(page, id);
+  await see(page, "Standard error");
+  assert.deepEqual(await page.locator("pre").allTextContents(), ["a\n", "b\n"]);
+});
+
 test("a waiting task says why", async (t) => {
   const id = await pool.submit({ lane: "held", sleep_ms: 1 });
   const page = await visit(t);

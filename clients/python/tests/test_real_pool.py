@@ -100,6 +100,14 @@ class RealPoolTest(unittest.TestCase):
         assert task.result is not None
         self.assertEqual(json.loads(task.result.output), numbers)
 
+    def test_bytes_go_in_and_come_out_on_their_own_streams(self) -> None:
+        data = bytes(range(256))
+        task = self.client.run(TaskRequest("batch", script="cat; echo no >&2; exit 1", stdin=data))
+        self.assertEqual(self.client.output(task.id), data)
+        self.assertEqual(self.client.output(task.id, "stderr"), b"no\n")
+        assert task.request is not None
+        self.assertEqual(task.request.stdin, data)
+
     def test_a_file_gets_more_than_a_peer_keeps(self) -> None:
         file = io.BytesIO()
         task = self.client.run(TaskRequest("batch", ["seq", "3000000"]), stdout=file)

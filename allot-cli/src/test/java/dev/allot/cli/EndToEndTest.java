@@ -11,6 +11,7 @@ import dev.allot.api.Task;
 import dev.allot.bench.pool.LocalPeer;
 import dev.allot.bench.pool.LocalPool;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -155,6 +156,26 @@ class EndToEndTest {
             .run("submit --lane batch --wait --each-line -");
 
     assertThat(late.err()).endsWith("1 failed\n");
+  }
+
+  @Test
+  void aScriptFromWindowsRunsToItsEndWithBinaryInputAndTwoStreams() throws IOException {
+    String script =
+        shell.write("run.sh", "\ufeff#!/bin/sh\r\nod -An -tx1\r\necho $1 >&2\r\nexit 4\r\n");
+    Path input = Files.write(home.resolve("binary"), new byte[] {0, -1, 10});
+
+    assertThat(
+            shell.run(
+                "submit --lane batch --wait --script", script, "--stdin", input.toString(), "oops"))
+        .isEqualTo(new Shell.Outcome(4, " 00 ff 0a\n", "oops\n"));
+  }
+
+  @Test
+  void logsKeepTheStreamsApart() {
+    String id = shell.ok("submit --lane batch -- sh -c", "echo out; echo err >&2");
+
+    assertThat(shell.run("logs -f", id)).isEqualTo(new Shell.Outcome(0, "out\n", "err\n"));
+    assertThat(shell.ok("task", id)).contains("Standard error:\nerr");
   }
 
   @Test
