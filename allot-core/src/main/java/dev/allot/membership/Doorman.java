@@ -67,12 +67,13 @@ final class Doorman {
     if (self.hasView() && (self.view().member(peer.id()) != null || (behind && !self.admitted()))) {
       reply(peer, new NewerView(self.epoch(), self.address()));
     }
+    // A member too: if most voters have moved, it needs their votes to suspect their old selves.
+    if (knock.epoch() != 0) {
+      joiner.sighted(peer);
+    }
     if (self.admitted()) {
       sponsor(knock);
       return;
-    }
-    if (knock.epoch() != 0) {
-      joiner.sighted(peer);
     }
     String reason =
         self.pool() == 0

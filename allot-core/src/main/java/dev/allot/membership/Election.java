@@ -106,7 +106,7 @@ final class Election {
     switch (message) {
       case Promised promise when promise.viewId() == viewId -> promised(from, promise);
       case Voted vote when vote.viewId() == viewId && vote.ballot().equals(ballot) -> {
-        answers.put(vote.disk(), from);
+        count(vote.disk(), from);
         advanceIfQuorum();
       }
       case Outbid outbid when outbid.viewId() == viewId -> outbid(outbid.promised());
@@ -118,12 +118,21 @@ final class Election {
     if (decree != null || !promise.vote().promised().equals(ballot)) {
       return;
     }
-    answers.put(promise.disk(), from);
+    count(promise.disk(), from);
     latestVote = latestVote.orLater(promise.vote());
     if (promise.application() != null) {
       applications.put(promise.disk(), promise.application());
     }
     advanceIfQuorum();
+  }
+
+  /** A copy of a voter's data folder answers for the same disk, and must not hide the voter. */
+  private void count(long disk, PeerId from) {
+    if (self.hasView() && self.view().member(from) != null) {
+      answers.put(disk, from);
+    } else {
+      answers.putIfAbsent(disk, from);
+    }
   }
 
   /** The ballot stays open meanwhile: the other voters may still make a quorum. */

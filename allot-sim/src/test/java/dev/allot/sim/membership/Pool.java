@@ -1,5 +1,6 @@
 package dev.allot.sim.membership;
 
+import dev.allot.sim.world.Disk;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.allot.api.Lanes;
@@ -41,7 +42,8 @@ final class Pool {
   final Agreement agreement = new Agreement();
   private final SplittableRandom random;
   private final Map<Machine, Host> hosts = new LinkedHashMap<>();
-  private final List<Address> seeds;
+  private final Set<Machine> abandoned = new HashSet<>();
+  private List<Address> seeds;
   private IntFunction<String> zones = _ -> "";
 
   /** Machines with no process yet. The first three are the seeds. */
@@ -85,8 +87,37 @@ final class Pool {
     machines().stream().filter(machine -> !machine.running()).forEach(this::start);
   }
 
+  /**
+   * Stops these peers, and puts their disks in new machines, which are left to start. The old
+   * addresses refuse connections, or are silent. Later starts name the seeds where they now are.
+   */
+  List<Machine> move(List<Machine> movers, boolean silently) {
+    List<Machine> homes = new ArrayList<>();
+    for (Machine mover : movers) {
+      mover.crash();
+      if (silently) {
+        mover.powerOff();
+      }
+      Machine home = world.addMachine();
+      home.disk().restore(mover.disk().snapshot());
+      abandoned.add(mover);
+      seeds = seeds.stream().map(seed -> seed.equals(mover.address()) ? home.address() : seed).toList();
+      homes.add(home);
+    }
+    return homes;
+  }
+
+  /** Stops these peers, and puts each one's disk in the next one's machine. */
+  void swapAddresses(List<Machine> movers) {
+    movers.forEach(Machine::crash);
+    List<Disk.Snapshot> disks = movers.stream().map(mover -> mover.disk().snapshot()).toList();
+    for (int i = 0; i < disks.size(); i++) {
+      movers.get((i + 1) % disks.size()).disk().restore(disks.get(i));
+    }
+  }
+
   List<Machine> machines() {
-    return List.copyOf(world.machines());
+    return world.machines().stream().filter(machine -> !abandoned.contains(machine)).toList();
   }
 
   Machine machine(int index) {
@@ -99,7 +130,7 @@ final class Pool {
   }
 
   List<Machine> pick(int count) {
-    List<Machine> shuffled = new ArrayList<>(world.machines());
+    List<Machine> shuffled = new ArrayList<>(machines());
     Collections.shuffle(shuffled, random);
     return List.copyOf(shuffled.subList(0, count));
   }

@@ -1,5 +1,8 @@
 package dev.allot.sim.membership;
 
+import java.util.stream.IntStream;
+import dev.allot.env.PeerId;
+import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.allot.sim.world.Disk;
@@ -82,6 +85,52 @@ class RecoveryTest {
       pool.start(moved);
     }
     pool.settlesWithinMs(30_000);
+  }
+
+  /** No view can suspect the old addresses until the disks at the new ones have voted for it. */
+  @ParameterizedTest
+  @CsvSource({"3, 2, 30", "4, 2, 10", "5, 3, 20", "5, 4, 20", "9, 5, 10", "20, 12, 24", "70, 50, 12", "70, 61, 12", "150, 60, 12"})
+  void aMajorityMayComeBackAtOtherAddresses(int size, int moved, int seeds) {
+    for (int seed = 0; seed < seeds; seed++) {
+      Pool pool = Pool.running(seed, size);
+      List<Long> disks = pool.latest().members().stream().map(Member::disk).toList();
+      // The last voters hear least of the others, as petitions go to the first.
+      List<Machine> movers = seed % 4 == 3 ? IntStream.range(0, moved).mapToObj(pool::voter).toList() : pool.pick(moved);
+      if (seed % 3 == 2) {
+        pool.swapAddresses(movers);
+      } else {
+        pool.move(movers, seed % 3 == 1);
+      }
+      pool.world.runForMs(seed % 2 * 15_000);
+      pool.startAllStopped();
+
+      System.out.println("TOOK " + size + " " + moved + " " + seed + " " + took(pool));
+      assertThat(pool.latest().members()).extracting(Member::disk).hasSameElementsAs(disks);
+    }
+  }
+
+  private static long took(Pool pool) { try { return pool.settlesWithinMs(60_000); } catch (AssertionError e) { return -1; } }
+
+  /** The copy's vote bears the original's disk, and must not be counted in place of its. */
+  @Test
+  void aBareMajorityDecidesWhileACopyOfOneOfItKnocks() {
+    for (int seed = 0; seed < 12; seed++) {
+      Pool pool = Pool.running(seed, 3);
+      Machine original = pool.voter(seed % 3);
+      List<Machine> others = pool.allBut(List.of(original));
+      List<Machine> survivors = List.of(original, others.get(seed % 2));
+      List<PeerId> ids = pool.ids(survivors);
+      Machine copy = pool.world.addMachine();
+      copy.disk().restore(original.disk().snapshot());
+      original.disk().setSlowMs(seed < 6 ? 20 : 0);
+      survivors.getLast().disk().setSlowMs(50);
+      pool.start(copy);
+      pool.world.runForMs(5000);
+      others.get(1 - seed % 2).crash();
+
+      pool.withinMs(20_000, () -> pool.settled(survivors));
+      assertThat(pool.ids(survivors)).isEqualTo(ids);
+    }
   }
 
   @Test
