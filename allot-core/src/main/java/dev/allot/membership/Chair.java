@@ -58,6 +58,7 @@ final class Chair implements Election.Question {
   private final Crowding crowding;
   private final ViewFeed feed;
   private final Joiner joiner;
+  private final Originals originals;
   private final Census census;
   private final Alarm sitting;
   private final Expiring<PeerId, Application> applications;
@@ -77,13 +78,14 @@ final class Chair implements Election.Question {
       Probation probation,
       Crowding crowding,
       ViewFeed feed,
-      Joiner joiner) {
+      Joiner joiner, Originals originals) {
     this.self = self;
     this.judge = judge;
     this.probation = probation;
     this.crowding = crowding;
     this.feed = feed;
     this.joiner = joiner;
+ this.originals = originals;
     census = new Census(self, this::settle);
     sitting = new Alarm(self, this::sit);
     applications = new Expiring<>(self, MAX_APPLICATIONS);
@@ -146,6 +148,7 @@ final class Chair implements Election.Question {
   }
 
   void receive(PeerId from, MembershipMessage message) {
+    originals.heardFrom(from);
     if (message instanceof Present present) {
       census.receive(present);
     } else if (election != null) {
@@ -164,6 +167,7 @@ final class Chair implements Election.Question {
     lowestBallotSpent = false;
     installedAtMs = self.nowMs();
     census.viewChanged();
+    originals.viewChanged();
     // What came during the election must wait its turn too, counted from this view.
     sitting.cancel();
     Stream.of(judge.standing(), requests.values(), applications.values())
@@ -214,6 +218,9 @@ final class Chair implements Election.Question {
 
   @Override
   public @Nullable Decree propose(List<Application> fromVoters) {
+    if (election != null) {
+ originals.asked();
+}
     Draft draft = new Draft(self.view());
     judge.suspect(draft);
     weighed = requests.values();
@@ -227,9 +234,11 @@ final class Chair implements Election.Question {
         default -> throw new IllegalStateException("not a request: " + request);
       }
     }
+    // Only a ballot can show a restarted voter who runs, so it needs a reason to start one.
+    boolean unasked = election == null && !self.admitted();
     // The newest first: of two incarnations on one disk, it is the likelier to be alive.
     Stream.concat(fromVoters.stream(), applications.values().reversed().stream())
-        .filter(application -> !looksCopied(application.member(), draft))
+        .filter(application -> unasked || !originals.mayBeCopy(application.member(), draft))
         .forEach(draft::admit);
     probation.removeOverdue(draft);
     draftId = self.random().nextLong();
@@ -238,20 +247,6 @@ final class Chair implements Election.Question {
       weighed.forEach(requests::remove);
     }
     return decree;
-  }
-
-  /** Two peers on copies of one data folder would otherwise replace each other without end. */
-  private boolean looksCopied(Member applicant, Draft draft) {
-    return someMemberRuns()
-        && self.view().roster().incumbents(applicant).stream()
-            .filter(incumbent -> !incumbent.address().equals(applicant.address()))
-            .anyMatch(incumbent -> draft.trusts(incumbent.id()));
-  }
-
-  /** If none does, the whole pool has restarted, and nobody is left to suspect a predecessor. */
-  private boolean someMemberRuns() {
-    return self.admitted()
-        || (election != null && election.answers().values().stream().anyMatch(self.view()::trusts));
   }
 
   @Override

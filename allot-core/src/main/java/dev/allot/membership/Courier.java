@@ -50,7 +50,8 @@ final class Courier {
   private final Chair chair;
   private final Strain strain;
   private final Expiring<Petition, Petition> outbox;
-  private final Expiring<Long, Boolean> shunnedDisks;
+  private final Expiring<Long, Long> silentDisks;
+  private final Expiring<Long, Boolean> unableDisks;
   private final Expiring<Long, Boolean> provenDisks;
   private final Alarm departure;
   private final Alarm timeout;
@@ -65,7 +66,8 @@ final class Courier {
     this.chair = chair;
     this.strain = strain;
     outbox = new Expiring<>(self, MAX_WAITING);
-    shunnedDisks = new Expiring<>(self, 2 * Seats.MAX);
+    silentDisks = new Expiring<>(self, 2 * Seats.MAX);
+    unableDisks = new Expiring<>(self, 2 * Seats.MAX);
     provenDisks = new Expiring<>(self, 2 * Seats.MAX);
     departure = new Alarm(self, this::depart);
     timeout = new Alarm(self, this::timedOut);
@@ -106,7 +108,8 @@ final class Courier {
     }
     if (receipt.taken()) {
       misses = 0;
-      shunnedDisks.remove(receipt.disk());
+      silentDisks.remove(receipt.disk());
+ unableDisks.remove(receipt.disk());
       provenDisks.put(receipt.disk(), true, PROOF_LIFE_MS + slowReceiptMs());
     }
     if (trip == null
@@ -118,7 +121,7 @@ final class Courier {
       trip.petitions().forEach(outbox::remove);
       endTrip();
     } else {
-      giveUpOn(trip.voter(), SHUN_UNABLE_MS);
+      giveUpOn(trip.voter());
     }
   }
 
@@ -132,18 +135,27 @@ final class Courier {
   void refused(Address address) {
     for (Member voter : self.view().voters()) {
       if (voter.address().equals(address)) {
-        giveUpOn(voter, SHUN_UNABLE_MS);
+        giveUpOn(voter);
       }
     }
   }
 
   private void timedOut() {
     misses++;
-    giveUpOn(requireNonNull(trip).voter(), SHUN_SILENT_MS);
+    // Those passed over stay so while the search goes on, or it would never get past many of them.
+    silentDisks.values().forEach(disk -> silentDisks.put(disk, disk, SHUN_SILENT_MS));
+    Member voter = requireNonNull(trip).voter();
+    silentDisks.put(voter.disk(), voter.disk(), SHUN_SILENT_MS);
+    moveOnFrom(voter);
   }
 
-  private void giveUpOn(Member voter, long forMs) {
-    shunnedDisks.put(voter.disk(), true, forMs);
+  private void giveUpOn(Member voter) {
+    silentDisks.remove(voter.disk());
+    unableDisks.put(voter.disk(), true, SHUN_UNABLE_MS);
+    moveOnFrom(voter);
+  }
+
+  private void moveOnFrom(Member voter) {
     if (trip != null && trip.voter().disk() == voter.disk()) {
       hailing = true;
       endTrip();
@@ -165,7 +177,7 @@ final class Courier {
     hailing = false;
     Member voter = destination();
     if (voter == null) {
-      shunnedDisks.clear();
+silentDisks.clear(); unableDisks.clear();
     } else if (isSelf(voter)) {
       outbox.clear();
       chair.take(waiting);
@@ -195,7 +207,7 @@ final class Courier {
   private @Nullable Member destination() {
     List<Member> voters = self.view().voters();
     Stream<Member> open =
-        voters.stream().filter(voter -> isSelf(voter) || !shunnedDisks.has(voter.disk()));
+        voters.stream().filter(voter -> isSelf(voter) || !shunned(voter));
     if (self.seated()) {
       return open.findFirst().orElse(null);
     }
@@ -204,6 +216,10 @@ final class Courier {
     return open.min(
             Comparator.<Member, Boolean>comparing(chairs::contains).thenComparingLong(this::lot))
         .orElse(null);
+  }
+
+  private boolean shunned(Member voter) {
+    return silentDisks.has(voter.disk()) || unableDisks.has(voter.disk());
   }
 
   /** Each peer has its own order, so those who leave a lost voter spread over all the rest. */

@@ -102,7 +102,7 @@ final class Doorman {
     if (view.roster().incumbents(peer).stream().anyMatch(other -> isOriginalOf(peer, other))) {
       String reason =
           "A running member has the same data folder, or the one that it was copied from.";
-      reply(peer, new Referral(null, waitMs(), List.of(), reason));
+      reply(peer, new Referral(null, waitMs(), joiner.restartedVoters(), reason));
       return;
     }
     if (!guests.put(peer.id(), peer, GUEST_LIFE_MS)) {

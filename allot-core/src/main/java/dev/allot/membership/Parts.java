@@ -32,7 +32,7 @@ final class Parts {
     Crowding crowding = new Crowding(self);
     probation = new Probation(self, strain, crowding);
     Judge judge = new Judge(self, witnesses, probation);
-    chair = new Chair(self, judge, probation, crowding, feed, joiner);
+    chair = new Chair(self, judge, probation, crowding, feed, joiner, new Originals(self, strain));
     courier = new Courier(self, chair, strain);
     doorman = new Doorman(self, joiner, courier::submit, chair::waitingFor);
     standing = new OwnStanding(self, strain, watch, pulse, courier, feed);

@@ -1,5 +1,6 @@
 package dev.allot.sim.membership;
 
+import java.util.Comparator;
 import dev.allot.sim.world.Disk;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -203,6 +204,7 @@ final class Pool {
         + "\n"
         + machines().stream()
             .filter(Machine::running)
+            .sorted(Comparator.comparing(machine -> host(machine).keeper().waitingFor().isEmpty()))
             .limit(20)
             .map(this::describe)
             .collect(Collectors.joining("\n"));

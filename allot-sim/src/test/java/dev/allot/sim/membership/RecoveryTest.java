@@ -109,7 +109,7 @@ class RecoveryTest {
     }
   }
 
-  private static long took(Pool pool) { try { return pool.settlesWithinMs(60_000); } catch (AssertionError e) { return -1; } }
+  private static long took(Pool pool) { try { return pool.settlesWithinMs(60_000); } catch (AssertionError e) { System.out.println(pool.latest().roster().suspects().size()+" SUS "+e.getMessage().replaceAll("Start the peers at .*recover", "")); return -1; } }
 
   /** The copy's vote bears the original's disk, and must not be counted in place of its. */
   @Test
