@@ -49,6 +49,7 @@ final class Courier {
   private final Self self;
   private final Chair chair;
   private final Strain strain;
+ private final Pulse pulse;
   private final Expiring<Petition, Petition> outbox;
   private final Expiring<Long, Long> silentDisks;
   private final Expiring<Long, Boolean> unableDisks;
@@ -61,10 +62,11 @@ final class Courier {
   private long slowestReceiptMs;
   private long slowestReceiptAtMs;
 
-  Courier(Self self, Chair chair, Strain strain) {
+  Courier(Self self, Chair chair, Strain strain, Pulse pulse) {
     this.self = self;
     this.chair = chair;
     this.strain = strain;
+ this.pulse = pulse;
     outbox = new Expiring<>(self, MAX_WAITING);
     silentDisks = new Expiring<>(self, 2 * Seats.MAX);
     unableDisks = new Expiring<>(self, 2 * Seats.MAX);
@@ -144,6 +146,10 @@ final class Courier {
     misses++;
     // Those passed over stay so while the search goes on, or it would never get past many of them.
     silentDisks.values().forEach(disk -> silentDisks.put(disk, disk, SHUN_SILENT_MS));
+    // Waiting for each in turn would take a minute if a rack of the oldest voters has lost power.
+    self.view().voters().stream()
+        .filter(other -> pulse.missed(other.id()))
+        .forEach(other -> silentDisks.put(other.disk(), other.disk(), SHUN_SILENT_MS));
     Member voter = requireNonNull(trip).voter();
     silentDisks.put(voter.disk(), voter.disk(), SHUN_SILENT_MS);
     moveOnFrom(voter);

@@ -111,15 +111,17 @@ final class Draft {
   void admit(Application application) {
     Member newcomer = application.member();
     List<PeerId> incumbents = base.roster().incumbentIds(newcomer);
+    // Where peers have swapped addresses, an earlier applicant may have replaced some of them.
+    List<Member> left = incumbents.stream().map(this::member).filter(Objects::nonNull).toList();
     if (base.member(newcomer.id()) != null
         || base.mayHaveRemoved(newcomer.id(), application.sinceEpoch())
         || !application.replaces().containsAll(incumbents)
-        || size - incumbents.size() + 1 < MIN_TRUSTED
+        || size - left.size() + 1 < MIN_TRUSTED
         || addressesTaken.contains(newcomer.address())
         || disksTaken.contains(newcomer.disk())) {
       return;
     }
-    incumbents.stream().map(this::member).filter(Objects::nonNull).forEach(this::drop);
+    left.forEach(this::drop);
     addressesTaken.add(newcomer.address());
     disksTaken.add(newcomer.disk());
     changed.put(newcomer.id(), newcomer);

@@ -1,5 +1,6 @@
 package dev.allot.membership;
 
+import java.util.stream.Stream;
 import dev.allot.env.Address;
 import dev.allot.env.PeerId;
 import dev.allot.membership.MembershipMessage.Beat;
@@ -77,18 +78,27 @@ final class Joiner {
     }
   }
 
-  private List<Address> contacts() {
-    Set<Address> known = new LinkedHashSet<>(self.seeds());
-    known.addAll(self.disk().contacts());
-    restartedVoters().forEach(voter -> known.add(voter.address()));
+  /** What the disk remembers may all be stale, and silent, so it gets only every other turn. */
+  private @Nullable Address nextContact() {
+    Set<Address> told = new LinkedHashSet<>(self.seeds());
+    restartedVoters().forEach(voter -> told.add(voter.address()));
     if (beckoner != null) {
-      known.add(beckoner);
+      told.add(beckoner);
     }
+    Set<Address> remembered = new LinkedHashSet<>(self.disk().contacts());
     if (self.hasView()) {
-      known.add(self.anyOf(self.view().voters()).address());
+      remembered.add(self.anyOf(self.view().voters()).address());
     }
-    known.remove(self.address());
-    return List.copyOf(known);
+    List<List<Address>> kinds =
+        Stream.of(told, remembered)
+            .map(kind -> kind.stream().filter(other -> !other.equals(self.address())).toList())
+            .filter(kind -> !kind.isEmpty())
+            .toList();
+    if (kinds.isEmpty()) {
+      return null;
+    }
+    List<Address> kind = kinds.get(turn % kinds.size());
+    return kind.get(turn++ / kinds.size() % kind.size());
   }
 
   private void knock() {
@@ -97,8 +107,7 @@ final class Joiner {
     }
     failures += answered ? 0 : 1;
     if (contact == null || self.nowMs() > contactUntilMs) {
-      List<Address> contacts = contacts();
-      contact = contacts.isEmpty() ? null : contacts.get(turn++ % contacts.size());
+      contact = nextContact();
       contactUntilMs = 0;
     }
     answered = contact == null;

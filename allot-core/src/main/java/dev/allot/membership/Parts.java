@@ -33,7 +33,7 @@ final class Parts {
     probation = new Probation(self, strain, crowding);
     Judge judge = new Judge(self, witnesses, probation);
     chair = new Chair(self, judge, probation, crowding, feed, joiner, new Originals(self, strain));
-    courier = new Courier(self, chair, strain);
+    courier = new Courier(self, chair, strain, pulse);
     doorman = new Doorman(self, joiner, courier::submit, chair::waitingFor);
     standing = new OwnStanding(self, strain, watch, pulse, courier, feed);
     refresher = new Refresher(self, courier);

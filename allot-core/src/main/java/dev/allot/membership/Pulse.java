@@ -11,6 +11,7 @@ import java.util.List;
 final class Pulse {
   private static final long UNIT_MS = 100;
   private static final int UNKNOWN = 255;
+  private static final long MISSED_AFTER_MS = 3000;
 
   private final Self self;
   private List<PeerId> voters = List.of();
@@ -70,6 +71,11 @@ final class Pulse {
     long[] sorted = heardAtMs.clone();
     Arrays.sort(sorted);
     majorityAtMs = sorted[sorted.length - Seats.majority(sorted.length)];
+  }
+
+  /** Whether the voter has long been silent, by every path, while a majority was heard. */
+  boolean missed(PeerId voter) {
+    return lastHeard(voter) < majorityAtMs - MISSED_AFTER_MS;
   }
 
   /** The latest moment since which a majority of the voters has been heard. */

@@ -1,5 +1,6 @@
 package dev.allot.sim.membership;
 
+import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -10,20 +11,28 @@ import org.junit.jupiter.api.Test;
 class MembershipSwarmTest {
   @Test
   void viewsStayAgreedAndThePoolSettles() {
-    long from = Long.getLong("swarm.from", 0);
-    for (long seed = from; seed < from + Long.getLong("swarm.seeds", 100); seed++) {
-      run(seed);
-    }
+    seeds(100).forEach(seed -> run(seed, Storms::run));
+  }
+
+  @Test
+  void alsoWhenDisksMoveToOtherAddresses() {
+    seeds(49).forEach(seed -> run(seed, Storms::runWithMoves));
   }
 
   @Test
   void seedsThatOnceFailed() {
-    LongStream.of(847).forEach(MembershipSwarmTest::run);
+    LongStream.of(847).forEach(seed -> run(seed, Storms::run));
+ run(102, Storms::runWithMoves);
   }
 
-  private static void run(long seed) {
+  private static LongStream seeds(long usualCount) {
+    long from = Long.getLong("swarm.from", 0);
+    return LongStream.range(from, from + Long.getLong("swarm.seeds", usualCount));
+  }
+
+  private static void run(long seed, Consumer<Storms> storms) {
     try {
-      new Storms(seed).run();
+      storms.accept(new Storms(seed));
     } catch (AssertionError | RuntimeException e) {
       throw new AssertionError("replay with -Dswarm.from=" + seed + " -Dswarm.seeds=1", e);
     }

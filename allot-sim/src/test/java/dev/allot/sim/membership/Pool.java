@@ -44,7 +44,7 @@ final class Pool {
   private final SplittableRandom random;
   private final Map<Machine, Host> hosts = new LinkedHashMap<>();
   private final Set<Machine> abandoned = new HashSet<>();
-  private List<Address> seeds;
+  private final List<Address> seeds;
   private IntFunction<String> zones = _ -> "";
 
   /** Machines with no process yet. The first three are the seeds. */
@@ -53,7 +53,7 @@ final class Pool {
     random = world.forkRandom();
     world.watch(agreement);
     IntStream.range(0, size).forEach(_ -> world.addMachine());
-    seeds = machines().stream().limit(3).map(Machine::address).toList();
+    seeds = new ArrayList<>(machines().stream().limit(3).map(Machine::address).toList());
   }
 
   /** A founded pool that has been quiet for a while. */
@@ -90,7 +90,7 @@ final class Pool {
 
   /**
    * Stops these peers, and puts their disks in new machines, which are left to start. The old
-   * addresses refuse connections, or are silent. Later starts name the seeds where they now are.
+   * addresses refuse connections, or are silent. The seeds are known by names that follow them, as in DNS.
    */
   List<Machine> move(List<Machine> movers, boolean silently) {
     List<Machine> homes = new ArrayList<>();
@@ -102,19 +102,22 @@ final class Pool {
       Machine home = world.addMachine();
       home.disk().restore(mover.disk().snapshot());
       abandoned.add(mover);
-      seeds = seeds.stream().map(seed -> seed.equals(mover.address()) ? home.address() : seed).toList();
+      Collections.replaceAll(seeds, mover.address(), home.address());
       homes.add(home);
     }
     return homes;
   }
 
   /** Stops these peers, and puts each one's disk in the next one's machine. */
-  void swapAddresses(List<Machine> movers) {
+  List<Machine> swapAddresses(List<Machine> movers) {
     movers.forEach(Machine::crash);
     List<Disk.Snapshot> disks = movers.stream().map(mover -> mover.disk().snapshot()).toList();
+    List<Machine> homes = new ArrayList<>(movers);
+    Collections.rotate(homes, -1);
     for (int i = 0; i < disks.size(); i++) {
-      movers.get((i + 1) % disks.size()).disk().restore(disks.get(i));
+      homes.get(i).disk().restore(disks.get(i));
     }
+    return homes;
   }
 
   List<Machine> machines() {

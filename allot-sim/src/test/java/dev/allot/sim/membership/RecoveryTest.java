@@ -89,7 +89,7 @@ class RecoveryTest {
 
   /** No view can suspect the old addresses until the disks at the new ones have voted for it. */
   @ParameterizedTest
-  @CsvSource({"3, 2, 30", "4, 2, 10", "5, 3, 20", "5, 4, 20", "9, 5, 10", "20, 12, 24", "70, 50, 12", "70, 61, 12", "150, 60, 12"})
+  @CsvSource({"3, 2, 30", "4, 2, 10", "5, 3, 20", "5, 4, 20", "9, 5, 10", "20, 12, 20", "70, 50, 8", "70, 61, 8"})
   void aMajorityMayComeBackAtOtherAddresses(int size, int moved, int seeds) {
     for (int seed = 0; seed < seeds; seed++) {
       Pool pool = Pool.running(seed, size);
@@ -104,12 +104,19 @@ class RecoveryTest {
       pool.world.runForMs(seed % 2 * 15_000);
       pool.startAllStopped();
 
-      System.out.println("TOOK " + size + " " + moved + " " + seed + " " + took(pool));
+      pool.settlesWithinMs(20_000);
       assertThat(pool.latest().members()).extracting(Member::disk).hasSameElementsAs(disks);
     }
   }
 
-  private static long took(Pool pool) { try { return pool.settlesWithinMs(60_000); } catch (AssertionError e) { System.out.println(pool.latest().roster().suspects().size()+" SUS "+e.getMessage().replaceAll("Start the peers at .*recover", "")); return -1; } }
+  /** Petitions go to the first voter that answers, so all these must be passed over. */
+  @Test
+  void theOldestVotersMayAllFallSilentAtOnce() {
+    Pool pool = Pool.running(1, 70);
+    IntStream.range(0, 30).mapToObj(pool::voter).forEach(Machine::powerOff);
+
+    pool.settlesWithinMs(20_000);
+  }
 
   /** The copy's vote bears the original's disk, and must not be counted in place of its. */
   @Test

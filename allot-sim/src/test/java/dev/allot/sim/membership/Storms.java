@@ -1,5 +1,6 @@
 package dev.allot.sim.membership;
 
+import com.google.common.collect.Lists;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.allot.api.Reply;
@@ -26,7 +27,7 @@ final class Storms {
   final Pool pool;
   private final SplittableRandom random;
   private final List<Runnable> faults =
-      List.of(
+      Lists.newArrayList(
           () -> someMachines().forEach(Machine::crash),
           () -> someMachines().forEach(Machine::powerOff),
           () -> someMachines().forEach(Machine::pause),
@@ -83,6 +84,13 @@ final class Storms {
       demandProgress();
     }
     breakAMinorityForGood();
+  }
+
+  /** As {@link #run}, where a fifth of the faults move disks to other addresses. */
+  void runWithMoves() {
+    List<Runnable> moves = List.of(this::move, this::move, this::move, this::swap, this::swap);
+    faults.addAll(moves);
+    run();
   }
 
   /** Progress must not depend on everything being mended. */
@@ -146,7 +154,7 @@ final class Storms {
   private List<Machine> someMachines() {
     int size = pool.machines().size();
     return switch (draw(4)) {
-      case 0 -> List.of(pool.voter(0));
+      case 0 -> pool.machines().contains(pool.voter(0)) ? List.of(pool.voter(0)) : pool.pick(1);
       case 1 -> pool.pick(1);
       default -> pool.pick(1 + draw(size / 2 + 1));
     };
@@ -155,6 +163,30 @@ final class Storms {
   private void restart(Machine machine) {
     machine.crash();
     pool.start(machine);
+  }
+
+  private List<Machine> movers() {
+    return pool.pick(1 + draw(pool.machines().size()));
+  }
+
+  private void move() {
+    List<Machine> movers = movers();
+    List<Machine> homes = pool.move(movers, random.nextBoolean());
+    restartMoved(movers, homes);
+  }
+
+  private void swap() {
+    List<Machine> movers = movers();
+    List<Machine> homes = pool.swapAddresses(movers);
+    restartMoved(movers, homes);
+  }
+
+  private void restartMoved(List<Machine> movers, List<Machine> homes) {
+    List<Disk.Snapshot> backups = movers.stream().map(oldDisks::get).toList();
+    for (int i = 0; i < homes.size(); i++) {
+      oldDisks.put(homes.get(i), backups.get(i));
+      pool.start(homes.get(i));
+    }
   }
 
   private void cutPower() {
