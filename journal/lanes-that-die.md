@@ -1,0 +1,41 @@
+# Lanes that die, and names that pass on
+
+## The problem
+
+A lane was its name for ever. Removing it only closed it, and listing the name again opened the same lane. An outside test showed what follows: the old team's token read the new team's output.
+A review found the other half. Closed lanes stayed in every view, snapshot and round, and after 60,000 names no lane could be added.
+Each peer also worked out a decree's lanes and mint again from its inputs, in floating point, so any change to that code would have split a pool in the middle of an upgrade.
+
+None of the choices below turned on a measurement; the options were compared by reading what each would touch.
+
+## Keeping a name's holders apart
+
+1. **Bind tokens to a lane's id.** Feeds, jobs, usage, status, the audit and metrics all select by path. Each would need the token's id, and each later feature could forget it. Two lanes of one path would also share a metric's labels.
+2. **Rename the old lane when it is removed.** That breaks a resend to it, and `results --lane` while it drains.
+3. **Rename it when the name is taken again**, to `etl~12`, which no file can list. Chosen: everything that selects by path is then right as it stands.
+
+One place is not: a task records the path that it was sent to. I first meant to rewrite that field on reading, but the swarm holds a result to be the same every time it is read, as clients may.
+So a token's right to a task is checked by asking the shard for the lane's id, and only for names that have passed on.
+
+The price is that a slip can no longer be undone by applying the old file: keys and tokens are gone. That is why a lane with tasks or tokens is removed only by force.
+
+## A paused lane that is removed
+
+0.3.0 resumed it, as nobody else could. Leaving it paused would keep its tasks, and the lane, for ever; the swarm's check that every task gets a result failed on that at once.
+Its waiting tasks are cancelled, which records each with its request, so they can be sent again. The refusal says so beforehand.
+
+## Ids
+
+1. **Never use one twice.** Stale messages are harmless. But the scheduler's arrays are indexed by id and would grow with the pool's age, and an account packs the id into 18 bits.
+2. **Use them again**, with a serial beside them for what must never repeat: a lane's Unix identity, and its usage samples. Chosen.
+
+An id is freed only when each of the lane's shards has said that it holds no queue, result or key of it. A closed lane never opens, so that stays true.
+The shard first folds the lane's counters into its root's, which keeps every balance, and writes a snapshot, since counters otherwise merge by maximum and would come back.
+A submission that names an id must also match the lane's path and shard.
+
+Not covered: `allot recover` from a disk older than the retention can bring back rows of a dead lane, under an id that is vacant or another lane's.
+
+## Decrees
+
+A decree now carries the lanes that changed and the mint's totals. Stored decrees of 0.3.0 still hold inputs, and a peer may have to replay or even finish one.
+`StoredInputs` does that, and a test pins it to the output of 0.3.0's own code.
