@@ -563,7 +563,7 @@ components:
         stdout: {type: string, description: "A file on the peer that takes the whole stream. Absolute, or under `cwd`."}
         stderr: {type: string, description: "As `stdout`. Both may name one file."}
         stdin_base64: {type: string, contentEncoding: base64, description: "Input that is not text, in place of `stdin`."}
-        memory_mb: {type: integer, description: "Its memory limit in MiB. By default, its slots' part of the peer's memory."}
+        memory_mb: {type: integer, description: "Its memory limit in MiB. By default, 3/4 of its slots' part of the peer's memory."}
         suspend: {type: boolean, default: true, description: "If false it is never suspended, and runs only within its lane's sure share."}
         near: {type: string, description: Tasks with the same text prefer the same peers.}
         followed: {type: boolean, description: "Its sender reads the output with `reader=true`. The task waits for that reader, and no byte is dropped."}

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  *     arguments
  * @param stdout a file on the peer that takes the whole stream; absolute, or under {@code cwd}
  * @param stdinBase64 standard input that is not text, in place of {@code stdin}
- * @param memoryMb its memory limit in MiB; by default, its slots' part of the peer's memory
+ * @param memoryMb its memory limit in MiB; by default, 3/4 of its slots' part of the peer's memory
  * @param suspend false if it must never be suspended
  * @param near tasks with the same text prefer the same peers
  * @param followed its sender reads the output as it comes, so the task waits for that reader where

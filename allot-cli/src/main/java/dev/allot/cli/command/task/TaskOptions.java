@@ -107,7 +107,7 @@ final class TaskOptions {
       names = "--memory",
       paramLabel = "SIZE",
       converter = Sizes.class,
-      description = "Its memory limit, as in 4G. Default: its slots' part of the peer's.")
+      description = "Its memory limit, as in 4G. Default: 3/4 of its slots' part of the peer's.")
   @Nullable Integer memoryMb;
 
   @Option(
