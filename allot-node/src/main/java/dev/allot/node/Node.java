@@ -118,7 +118,13 @@ public final class Node implements AutoCloseable {
                 () -> startPeer(peerConfig, faults.apply(world), network), loop)
             .join();
     var snapshot = new PeerSnapshot(peer, state, log);
-    loop.execute(() -> loop.closeEveryTurnWith(snapshot::refresh));
+    var taskUserCheck = new TaskUserCheck(config.taskUsers().subtrees(), log);
+    Runnable endOfTurn =
+        () -> {
+          snapshot.refresh();
+          taskUserCheck.viewIs(peer.view());
+        };
+    loop.execute(() -> loop.closeEveryTurnWith(endOfTurn));
     var leaving = new Departure(peer, loop, log);
 
     Metrics metrics = metricsOf(network);

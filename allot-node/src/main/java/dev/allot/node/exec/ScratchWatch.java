@@ -7,7 +7,6 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledExecutorService;
@@ -22,7 +21,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class ScratchWatch {
   private static final long FULL_BYTES = 256 * 1024;
-  private static final long LEAST_VICTIM_BYTES = 1 << 20;
+  private static final long LEAST_BLAMED_BYTES = 1 << 20;
+  private static final long ALWAYS_BLAMED_BYTES = 1 << 30;
   private static final long MOST_FLOOR_BYTES = 4L << 30;
   private static final int ROOM_PER_FLOOR = 4;
 
@@ -49,7 +49,10 @@ final class ScratchWatch {
   private final Path folder;
   private final @Nullable Integer slotLimitMb;
   private final ScheduledExecutorService timer;
-  private final Set<User> users = ConcurrentHashMap.newKeySet();
+
+  /** With the bytes that were free when each began. */
+  private final Map<User, Long> users = new ConcurrentHashMap<>();
+
   private final AtomicBoolean watching = new AtomicBoolean();
   private long roomBytes;
   private long roomSeenAtMs;
@@ -67,7 +70,7 @@ final class ScratchWatch {
     if (freeBytes < FULL_BYTES) {
       throw new IOException("the disk of " + folder + " is full");
     }
-    users.add(user);
+    users.put(user, freeBytes);
     watch(freeBytes);
   }
 
@@ -122,7 +125,7 @@ final class ScratchWatch {
 
   private void judge(long freeBytesBefore) throws IOException {
     Map<User, Long> sizes = new HashMap<>();
-    users.forEach(user -> sizes.put(user, user.scratchBytes()));
+    users.keySet().forEach(user -> sizes.put(user, user.scratchBytes()));
     long usedBytes = sizes.values().stream().mapToLong(Long::longValue).sum();
     // What is written meanwhile must not count as both free and used.
     long room = Math.min(freeBytesBefore, Host.freeBytes(folder)) + usedBytes;
@@ -142,13 +145,19 @@ final class ScratchWatch {
       if (bytes >> 20 > limitMb) {
         user.exceeded("over its scratch space limit of " + limitMb + " MiB");
         usedBytes -= bytes;
-      } else if (usedBytes > allowedBytes && bytes >= LEAST_VICTIM_BYTES) {
+      } else if (usedBytes > allowedBytes && isToBlame(user, bytes, sizes.size())) {
         user.exceeded(
             "out of scratch space: it had %d MiB, the most of any task, and the peer's disk has %d MiB for all"
                 .formatted(bytes >> 20, allowedBytes >> 20));
         usedBytes -= bytes;
       }
     }
+  }
+
+  /** When something else fills the disk, a modest task is the largest too. */
+  private boolean isToBlame(User user, long bytes, int userCount) {
+    long modestBytes = users.getOrDefault(user, 0L) / ROOM_PER_FLOOR / userCount;
+    return bytes >= Math.clamp(modestBytes, LEAST_BLAMED_BYTES, ALWAYS_BLAMED_BYTES);
   }
 
   private long floorBytes() {

@@ -87,14 +87,15 @@ class IsolationTest extends RunnerCase {
   @Test
   void aTaskReachesNeitherThePeerNorAnotherTeam() throws IOException, InterruptedException {
     String seconds = TestRunner.uniqueSeconds();
-    TestRunner.Started other = peer.start(shell("b", "echo SECRET | tee file; sleep $1", seconds));
-    await(() -> !TestRunner.sleepers(seconds).isEmpty());
+    TestRunner.Started other =
+        peer.start(shell("b", "pwd; echo SECRET | tee file; sleep $1", seconds));
+    await(() -> !TestRunner.sleepers(seconds).isEmpty() && peer.printed(other).contains("SECRET"));
     long otherPid = TestRunner.sleepers(seconds).getFirst().pid();
 
     assertThat(peer.sh("kill -0 $1", ProcessHandle.current().pid()).code()).isNotZero();
     assertThat(peer.sh("kill -0 $1", otherPid).code()).isNotZero();
     assertThat(peer.sh("prlimit --pid $1 --core=0", otherPid).code()).isNotZero();
-    Path scratch = Files.readSymbolicLink(Path.of("/proc/" + otherPid + "/cwd"));
+    String scratch = peer.printed(other).lines().findFirst().orElseThrow();
     String everyWay = "cat \"$2/file\" /proc/$1/cwd/file /proc/$1/environ \"$3\"/tasks/output/*";
     assertThat(peer.said(everyWay, otherPid, scratch, peer.data))
         .doesNotContain("SECRET", "ALLOT_LANE=b");

@@ -75,12 +75,21 @@ class LimitsTest extends RunnerCase {
   void aTaskFailsAtItsLimitOfScratchSpace() throws IOException {
     try (TestRunner tight = open(folder, new TaskLimits(null, 4, null))) {
       TestRunner.Started sparse = tight.start(shell("a", "truncate -s 1G holes; sleep 300"));
-      TestRunner.Started plain = tight.start(shell("a", "head -c 8M /dev/zero >a; sleep 300"));
-      Runner.Exit unlinked = tight.sh("exec >a; rm a; head -c 8M /dev/zero; sleep 300");
+      Runner.Exit exit = tight.sh("head -c 8M /dev/zero >a; sleep 300");
 
-      assertThat(unlinked.reason()).isEqualTo("over its scratch space limit of 4 MiB");
-      assertThat(plain.exit().join().reason()).isEqualTo(unlinked.reason());
+      assertThat(exit.reason()).isEqualTo("over its scratch space limit of 4 MiB");
       assertThat(sparse.exit()).isNotDone();
+    }
+  }
+
+  @Test
+  void aDeletedFileThatIsStillOpenCountsAsScratch() throws IOException, InterruptedException {
+    peer.start(shell("a", "sleep $1", seconds));
+    await(() -> sleepers(seconds).size() == 1);
+    assumeTrue(sleepers(seconds).getFirst().info().command().isPresent(), "it may not trace tasks");
+    try (TestRunner tight = open(folder, new TaskLimits(null, 4, null))) {
+      assertThat(tight.sh("exec >a; rm a; head -c 8M /dev/zero; sleep 300").reason())
+          .isEqualTo("over its scratch space limit of 4 MiB");
     }
   }
 

@@ -9,6 +9,7 @@ import dev.allot.api.TaskRequest;
 import dev.allot.env.Runner;
 import dev.allot.node.log.Log;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -136,8 +137,17 @@ final class TestRunner implements AutoCloseable {
 
   static List<ProcessHandle> sleepers(String seconds) {
     return ProcessHandle.allProcesses()
-        .filter(process -> process.info().commandLine().orElse("").endsWith("sleep " + seconds))
+        .filter(process -> commandLine(process).equals("sleep\0" + seconds + "\0"))
         .toList();
+  }
+
+  /** Java's own needs the right to trace, which root in a container lacks. */
+  private static String commandLine(ProcessHandle process) {
+    try {
+      return Files.readString(Path.of("/proc/" + process.pid() + "/cmdline"));
+    } catch (IOException _) {
+      return "";
+    }
   }
 
   @Override
