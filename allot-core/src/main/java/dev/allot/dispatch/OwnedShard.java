@@ -77,7 +77,7 @@ final class OwnedShard {
   ShardLoad tick(Charter charter, boolean topUps) {
     followHolders();
     List<PartitionLoad> lanes = new ArrayList<>();
-    long spentMs = 0;
+    long spentMs = shard.books().spentByDeadMs();
     long floatsMs = 0;
     for (Map.Entry<Holder, Partition> entry : partitions.entrySet()) {
       PartitionLoad load = scheduler.tick(entry.getValue(), topUps);

@@ -31,6 +31,8 @@ final class Auditor {
    */
   private static final int MAX_TRIES = 4;
 
+  private static final String DEAD_LANES = "(removed)";
+
   private final Loop loop;
   private final Router router;
   private final Caller caller;
@@ -150,6 +152,9 @@ final class Auditor {
       if (leaf.open() || spentMs > 0) {
         tree.pathsTo(leaf.id()).forEach(path -> sums.merge(path, spentMs, Long::sum));
       }
+    }
+    if (spentByLeaf[Lane.ROOT] > 0) {
+      sums.put(DEAD_LANES, spentByLeaf[Lane.ROOT]);
     }
     Map<String, LedgerReport.Lane> lanes = new TreeMap<>();
     sums.forEach((path, ms) -> lanes.put(path, new LedgerReport.Lane(ms)));

@@ -89,7 +89,7 @@ final class UsageReader {
   private static final class Sums {
     private final LaneTree tree;
     private final int steps;
-    private final Map<Integer, LaneUsage> byLane = new HashMap<>();
+    private final Map<Long, LaneUsage> byLane = new HashMap<>();
 
     Sums(LaneTree tree, int steps) {
       this.tree = tree;
@@ -105,19 +105,19 @@ final class UsageReader {
     /** Every open leaf, and the closed ones that were used. */
     List<Usage.Lane> lanes(List<Integer> unreachable) {
       return tree.leavesWithin("").stream()
-          .filter(lane -> lane.open() || byLane.containsKey(lane.id()))
+          .filter(lane -> lane.open() || byLane.containsKey(lane.serial()))
           .map(lane -> report(lane, !Collections.disjoint(lane.shards(), unreachable)))
           .sorted(Comparator.comparing(Usage.Lane::lane))
           .toList();
     }
 
     private Usage.Lane report(Lane lane, boolean partial) {
-      LaneUsage sum = sumOf(lane.id());
+      LaneUsage sum = sumOf(lane.serial());
       return new Usage.Lane(
           lane.path(), Longs.asList(sum.dueMs()), Longs.asList(sum.serviceMs()), partial);
     }
 
-    private LaneUsage sumOf(int lane) {
+    private LaneUsage sumOf(long lane) {
       return byLane.computeIfAbsent(lane, _ -> LaneUsage.none(lane, steps));
     }
   }

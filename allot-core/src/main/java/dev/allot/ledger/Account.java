@@ -37,6 +37,16 @@ public record Account(@JsonValue int code) {
     return of(Kind.LANE, shard, Lane.ROOT);
   }
 
+  /** What lanes that have died had spent on the shard. */
+  public static Account spentByDead(int shard) {
+    return of(Kind.SPENT, shard, Lane.ROOT);
+  }
+
+  /** The account that takes this one's place when its lane dies. */
+  public Account heir() {
+    return kind() == Kind.SPENT ? spentByDead(shard()) : root(shard());
+  }
+
   @SuppressWarnings("EnumOrdinal")
   public Kind kind() {
     return Kind.values()[code & 0x7];

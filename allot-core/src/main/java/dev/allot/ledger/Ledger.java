@@ -1,5 +1,6 @@
 package dev.allot.ledger;
 
+import java.util.function.UnaryOperator;
 import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 
@@ -79,6 +80,26 @@ public final class Ledger {
     if (counter.total() > flow.total) {
       flow.raise(counter.total() - flow.total);
     }
+  }
+
+  /**
+   * Folds each account into its heir, which takes over its counters and so its balance. Counters
+   * vanish, which no merge can repeat, so all of them must be saved anew.
+   */
+  public void fold(UnaryOperator<Account> heir) {
+    for (Flow flow : List.copyOf(flows.values())) {
+      Edge folded = new Edge(heir.apply(flow.edge.from()), heir.apply(flow.edge.to()));
+      if (!folded.equals(flow.edge)) {
+        flows.remove(flow.edge);
+        changed.remove(flow);
+        flow.source.units += flow.total;
+        flow.target.units -= flow.total;
+        if (flow.total > 0 && !folded.from().equals(folded.to())) {
+          flow(folded.from(), folded.to()).raise(flow.total);
+        }
+      }
+    }
+    balances.keySet().removeIf(account -> !heir.apply(account).equals(account));
   }
 
   public long balance(Account account) {

@@ -1,5 +1,6 @@
 package dev.allot.shard;
 
+import java.util.Set;
 import dev.allot.lane.Lane;
 import dev.allot.lane.LaneTree;
 import dev.allot.ledger.Account;
@@ -51,6 +52,20 @@ public final class Books {
             .merge(new Counter(Account.MINT, Account.root(shard), lane.cap()));
       }
     }
+  }
+
+  public long spentByDeadMs() {
+    return ledger(Currency.SLOT_TIME).balance(Account.spentByDead(shard));
+  }
+
+  /** Closes these lanes' accounts, and answers whether there were any. No unit is made or lost. */
+  boolean retire(Set<Integer> lanes) {
+    Ledger ledger = ledger(Currency.SLOT_TIME);
+    boolean any = ledger.accounts().stream().anyMatch(account -> lanes.contains(account.lane()));
+    if (any) {
+      ledger.fold(account -> lanes.contains(account.lane()) ? account.heir() : account);
+    }
+    return any;
   }
 
   /** All that this shard ever sent to others. */

@@ -57,7 +57,7 @@ final class Journal {
    */
   ShardRecord write(ShardState state) {
     ShardRecord changes = state.takeChanges(++sequence);
-    if (bytesUntilSnapshot > 0) {
+    if (bytesUntilSnapshot > 0 && changes.retiredLanes().isEmpty()) {
       bytesUntilSnapshot -= store(++place, changes);
       return changes;
     }

@@ -7,25 +7,27 @@ import java.util.stream.IntStream;
 
 /**
  * The slot-time that a lane was due and that it received, in each of some steps of time. A step can
- * be negative: what a lost run had been metered is taken back.
+ * be negative: what a lost run had been metered is taken back. The lane goes by its serial.
  */
 @SuppressWarnings("ArrayRecordComponent") // Never compared.
-public record LaneUsage(int lane, long[] dueMs, long[] serviceMs) {
-  public static LaneUsage none(int lane, int steps) {
+public record LaneUsage(long lane, long[] dueMs, long[] serviceMs) {
+  public static LaneUsage none(long lane, int steps) {
     return new LaneUsage(lane, new long[steps], new long[steps]);
   }
 
   /** The rises from each sample to the next, of the lanes that have any. */
   static List<LaneUsage> between(List<UsageSample> samples) {
     int steps = samples.size() - 1;
-    Map<Integer, LaneUsage> byLane = new LinkedHashMap<>();
+    Map<Long, LaneUsage> byLane = new LinkedHashMap<>();
+    // A lane that the last sample lacks has been retired, and its totals have not fallen.
+    samples.getLast().lanes().forEach(total -> byLane.put(total.lane(), none(total.lane(), steps)));
     for (int time = 0; time <= steps; time++) {
       for (UsageSample.Total total : samples.get(time).lanes()) {
-        LaneUsage usage = byLane.computeIfAbsent(total.lane(), lane -> none(lane, steps));
-        if (time > 0) {
+        LaneUsage usage = byLane.get(total.lane());
+        if (usage != null && time > 0) {
           usage.add(time - 1, total.dueMs(), total.serviceMs());
         }
-        if (time < steps) {
+        if (usage != null && time < steps) {
           usage.add(time, -total.dueMs(), -total.serviceMs());
         }
       }

@@ -1,5 +1,6 @@
 package dev.allot.shard;
 
+import java.util.TreeSet;
 import dev.allot.lane.Lane;
 import java.util.List;
 import java.util.function.Consumer;
@@ -23,9 +24,10 @@ final class Retirement {
     this.cancellations = cancellations;
   }
 
-  /** Answers with the lanes of which nothing is left, once that is committed. */
+  /** Drops the lanes whose results have all expired, and answers with them once that is committed. */
   void retire(List<Integer> lanes, Consumer<List<Integer>> reply) {
     List<Integer> gone = lanes.stream().filter(id -> over(state.lanes.get(id))).toList();
+    state.retire(new TreeSet<>(gone));
     batch.afterCommit(() -> reply.accept(gone));
     lanes.stream().filter(state.lanes::stranded).forEach(this::cancelWaiting);
   }
@@ -34,8 +36,7 @@ final class Retirement {
   private boolean over(Lane lane) {
     return !lane.open()
         && state.lanes.children(lane.id()).isEmpty()
-        && !state.holders.containsKey(lane.id())
-        && !(lane.leaf() && jobs.anyIn(lane.id()));
+        && !jobs.anyIn(lane.id());
   }
 
   /** They could never start. Those that run may finish first. */

@@ -1,5 +1,6 @@
 package dev.allot.shard;
 
+import static java.util.Objects.requireNonNullElse;
 import dev.allot.ledger.Counter;
 import dev.allot.ledger.Currency;
 import dev.allot.task.TaskRef;
@@ -11,6 +12,8 @@ import java.util.List;
  *
  * @param ageMs how long the shard has been served, by monotonic clocks; results expire by it
  * @param fencedEpoch peers that this view lacks hold no claims
+ * @param retiredLanes lanes whose accounts were folded away before these changes. Such an entry is
+ *     stored as a snapshot.
  */
 public record ShardRecord(
     long sequence,
@@ -25,7 +28,13 @@ public record ShardRecord(
     List<Claim> claims,
     List<TaskRef> closedClaims,
     List<HolderRow> holders,
-    List<Book> books) {
+    List<Book> books,
+    List<Integer> retiredLanes) {
+
+  /** Data format 1 has no retired lanes. */
+  public ShardRecord {
+    retiredLanes = requireNonNullElse(retiredLanes, List.of());
+  }
 
   /**
    * A lane's cumulative due on this shard, and its float.

@@ -61,6 +61,7 @@ final class ShardState {
   private final Set<TaskRef> changedClaims = new LinkedHashSet<>();
   private final Set<Holder> changedHolders = new LinkedHashSet<>();
   private final List<Long> shelvedQueues = new ArrayList<>();
+  private final List<Integer> retiredLanes = new ArrayList<>();
   private final Loop loop;
 
   ShardState(
@@ -99,6 +100,16 @@ final class ShardState {
           Purse purse = new Purse(books.ledger(Currency.SLOT_TIME), shard, lane);
           return new Holder(lane, lanes, purse, new Meter(loop));
         });
+  }
+
+  /** Drops the holders and accounts of lanes that have no queue. */
+  void retire(Set<Integer> gone) {
+    if (books.retire(gone)) {
+      retiredLanes.addAll(gone);
+      holders.keySet().removeAll(gone);
+      changedHolders.removeIf(holder -> gone.contains(holder.lane()));
+      holdersVersion++;
+    }
   }
 
   TaskQueue queueOf(TaskRef task) {
@@ -166,6 +177,7 @@ final class ShardState {
     return !changedQueues.isEmpty()
         || !changedHolders.isEmpty()
         || !shelvedQueues.isEmpty()
+        || !retiredLanes.isEmpty()
         || books.hasChanges();
   }
 
@@ -186,6 +198,7 @@ final class ShardState {
     changedClaims.clear();
     changedHolders.clear();
     shelvedQueues.clear();
+    retiredLanes.clear();
     return changes;
   }
 
@@ -219,7 +232,7 @@ final class ShardState {
         open,
         closed,
         someHolders.stream().map(Holder::row).toList(),
-        counters);
+        counters, List.copyOf(retiredLanes));
   }
 
   private void count(TaskQueue queue, Claim claim, int sign) {

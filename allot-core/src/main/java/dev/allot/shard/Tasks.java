@@ -122,7 +122,13 @@ public final class Tasks {
   }
 
   public void cancelJob(int lane, String job, Consumer<List<Job>> reply) {
-    cancellations.cancelJob(lane, job, () -> countJobs(List.of(lane), job, reply));
+    Runnable count = () -> countJobs(List.of(lane), job, reply);
+    // A sweep would give a retired lane a holder again.
+    if (state.holders.containsKey(lane)) {
+      cancellations.cancelJob(lane, job, count);
+    } else {
+      count.run();
+    }
   }
 
   /** See {@link Retirement#retire}. */

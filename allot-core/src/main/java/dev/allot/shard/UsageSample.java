@@ -6,8 +6,8 @@ import java.util.Map;
 
 /** Each lane's cumulative due and service on one shard, at one moment. */
 public record UsageSample(List<Total> lanes) {
-  /** Slot-milliseconds since the lane first used the shard. */
-  public record Total(int lane, long dueMs, long serviceMs) {}
+  /** Slot-milliseconds since the lane first used the shard. It goes by its serial, not its id. */
+  public record Total(long lane, long dueMs, long serviceMs) {}
 
   /** The totals this far along a straight line to a later sample, which may have more lanes. */
   UsageSample towards(UsageSample later, long elapsedMs, long betweenMs) {
@@ -15,7 +15,7 @@ public record UsageSample(List<Total> lanes) {
       return this;
     }
     double part = (double) elapsedMs / Math.max(elapsedMs, betweenMs);
-    Map<Integer, Total> earlier = Maps.uniqueIndex(lanes, Total::lane);
+    Map<Long, Total> earlier = Maps.uniqueIndex(lanes, Total::lane);
     return new UsageSample(
         later.lanes.stream()
             .map(

@@ -1,5 +1,6 @@
 package dev.allot.sim.check;
 
+import java.util.function.IntPredicate;
 import static dev.allot.sim.check.Promise.CONSERVATION;
 import static dev.allot.sim.check.Promise.DURABILITY;
 import static java.util.Objects.requireNonNull;
@@ -67,13 +68,15 @@ final class ShardModel {
   }
 
   /** A new owner may know more than was acknowledged, but never less. */
-  void opened(long term, ShardRecord state) {
+  void opened(long term, ShardRecord state, IntPredicate removed) {
     DURABILITY.require(
         openings.put(term, state) == null, "shard %d opened term %d twice", shard, term);
     if (term < openings.lastKey()) {
       return;
     }
     Map<Flow, Long> kept = slotTimeIn(state);
+    // It may have inherited a batch that retired a removed lane, and that nobody acknowledged.
+    retire(lane -> removed.test(lane) && kept.keySet().stream().noneMatch(flow -> flow.to().lane() == lane));
     totals.forEach((flow, total) -> requireKept(term, flow, total, kept.getOrDefault(flow, 0L)));
     requireKept(term, "result blocks", nextBlock, state.nextBlock());
     for (QueueRow queue : state.queues()) {
@@ -100,6 +103,7 @@ final class ShardModel {
           successor.getValue().nextBlock());
       return;
     }
+    retire(changes.retiredLanes()::contains);
     long spentBeforeMs = spentMs;
     long chargesMs = apply(changes);
     chargesMs +=
@@ -110,6 +114,26 @@ final class ShardModel {
         shard,
         spentMs - spentBeforeMs,
         chargesMs);
+  }
+
+  /** What the lanes spent stays spent, and all else that they had is the root's. */
+  private void retire(IntPredicate gone) {
+    if (balances.keySet().stream().noneMatch(account -> gone.test(account.lane()))) {
+      return;
+    }
+    Map<Flow, Long> folded = new HashMap<>();
+    totals.forEach(
+        (flow, total) -> folded.merge(new Flow(heir(flow.from(), gone), heir(flow.to(), gone)), total, Long::sum));
+    folded.keySet().removeIf(flow -> flow.from().equals(flow.to()));
+    totals.clear();
+    balances.clear();
+    spentMs = 0;
+    folded.forEach(this::raise);
+  }
+
+  private Account heir(Account account, IntPredicate gone) {
+    Account.Kind kind = account.kind() == Account.Kind.SPENT ? Account.Kind.SPENT : Account.Kind.LANE;
+    return gone.test(account.lane()) ? Account.of(kind, shard, 0) : account;
   }
 
   private void requireKept(long term, Object what, long committed, long kept) {

@@ -1,5 +1,15 @@
 package dev.allot.sim.stories;
 
+import dev.allot.sim.world.Observer;
+import dev.allot.sim.world.Machine;
+import dev.allot.shard.ShardFacts;
+import dev.allot.shard.ShardRecord;
+import dev.allot.env.PeerId;
+import dev.allot.lane.Lane;
+import dev.allot.api.LedgerReport;
+import dev.allot.api.Usage;
+import java.util.TreeMap;
+import java.util.Collection;
 import static dev.allot.sim.stories.Stage.lane;
 import static dev.allot.sim.stories.Stage.peers;
 import static dev.allot.sim.stories.Stage.sleep;
@@ -130,6 +140,69 @@ class LaneStoriesTest {
 
     assertThat(apply(Map.of("a", lane(2))).retention()).isEqualTo("1h30m");
     assertThat(stage.view().charter().retentionMs()).isEqualTo(5_400_000);
+  }
+
+  @Test
+  void lanesComeAndGoAndLeaveOnlyWhatTheySpent() {
+    Lanes brief = new Lanes(Map.of("b", lane(1)), "20s");
+    stage.<Lanes>call((api, reply) -> api.setLanes(brief, reply));
+    Lanes.Node capped = new Lanes.Node(1, 6, null, null, Map.of("x", lane(1)));
+    for (int round = 1; round <= 6; round++) {
+      String group = "g" + round % 3;
+      apply(Map.of("b", lane(1), group, capped));
+      List<String> ids = stage.submit(40, sleep(group + "/x", 500));
+      apply(Map.of("b", lane(1)));
+      stage.world.runForMs(5_000);
+      assertThat(ids).map(id -> stage.task(id).state()).containsOnly(Task.State.SUCCEEDED);
+      Usage usage = stage.call((api, reply) -> api.usage(600_000, 1, reply));
+      assertThat(usage.lanes().getLast().receivedMs()).containsExactly(20_000L);
+      if (round % 2 == 0) {
+        stage.world.machines().forEach(Machine::powerOff);
+        stage.pool.hosts().forEach(stage.pool::start);
+      }
+      stage.world.runForMs(90_000);
+
+      assertThat(stage.view().charter().lanes().all()).map(Lane::path).containsExactly("", "b");
+      LedgerReport audit = stage.call(PoolApi::ledger);
+      assertThat(audit.spentMs()).isEqualTo(round * 20_000L);
+      assertThat(audit.spentMs() + audit.heldMs()).isEqualTo(audit.mintedMs());
+      assertThat(audit.lanes()).containsOnlyKeys("b", "(removed)");
+      assertThat(audit.lanes().get("(removed)")).isEqualTo(new LedgerReport.Lane(audit.spentMs()));
+    }
+    assertThat(stage.view().charter().lanes().size()).isLessThanOrEqualTo(5);
+    assertThat(snapshotsAfterARestart())
+        .hasSize(8)
+        .allSatisfy(snapshot -> assertThat(snapshot.holders()).isEmpty())
+        .flatMap(ShardRecord::books)
+        .flatMap(ShardRecord.Book::counters)
+        .allMatch(counter -> counter.from().lane() == Lane.ROOT && counter.to().lane() == Lane.ROOT);
+  }
+
+  @Test
+  void aRemovedLaneLivesAsLongAsItsResults() {
+    String id = stage.submit(List.of(NEW)).getFirst();
+    apply(Map.of("c", lane(1)));
+    stage.world.runForMs(300_000);
+
+    assertThat(stage.view().charter().lanes().all()).map(Lane::path).containsExactly("", "a", "c");
+    assertThat(send(NEW)).map(Submission::id).containsExactly(id);
+  }
+
+  private Collection<ShardRecord> snapshotsAfterARestart() {
+    Map<Integer, ShardRecord> snapshots = new TreeMap<>();
+    stage.world.watch(
+        new Observer() {
+          @Override
+          public void fact(Machine machine, PeerId peer, Record fact) {
+            if (fact instanceof ShardFacts.Opened opened) {
+              snapshots.put(opened.shard(), opened.state());
+            }
+          }
+        });
+    stage.world.machines().forEach(Machine::powerOff);
+    stage.pool.hosts().forEach(stage.pool::start);
+    stage.world.runForMs(15_000);
+    return snapshots.values();
   }
 
   private static Lanes.Node onShards(int count) {
