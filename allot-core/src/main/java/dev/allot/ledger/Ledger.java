@@ -1,6 +1,5 @@
 package dev.allot.ledger;
 
-import java.util.function.UnaryOperator;
 import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 
@@ -10,6 +9,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 
 /**
  * A set of grow-only counters, and the balances that follow from them.

@@ -78,14 +78,15 @@ final class Chair implements Election.Question {
       Probation probation,
       Crowding crowding,
       ViewFeed feed,
-      Joiner joiner, Originals originals) {
+      Joiner joiner,
+      Originals originals) {
     this.self = self;
     this.judge = judge;
     this.probation = probation;
     this.crowding = crowding;
     this.feed = feed;
     this.joiner = joiner;
- this.originals = originals;
+    this.originals = originals;
     census = new Census(self, this::settle);
     sitting = new Alarm(self, this::sit);
     applications = new Expiring<>(self, MAX_APPLICATIONS);
@@ -219,8 +220,8 @@ final class Chair implements Election.Question {
   @Override
   public @Nullable Decree propose(List<Application> fromVoters) {
     if (election != null) {
- originals.asked();
-}
+      originals.asked();
+    }
     Draft draft = new Draft(self.view());
     judge.suspect(draft);
     weighed = requests.values();

@@ -49,7 +49,7 @@ final class Courier {
   private final Self self;
   private final Chair chair;
   private final Strain strain;
- private final Pulse pulse;
+  private final Pulse pulse;
   private final Expiring<Petition, Petition> outbox;
   private final Expiring<Long, Long> silentDisks;
   private final Expiring<Long, Boolean> unableDisks;
@@ -66,7 +66,7 @@ final class Courier {
     this.self = self;
     this.chair = chair;
     this.strain = strain;
- this.pulse = pulse;
+    this.pulse = pulse;
     outbox = new Expiring<>(self, MAX_WAITING);
     silentDisks = new Expiring<>(self, 2 * Seats.MAX);
     unableDisks = new Expiring<>(self, 2 * Seats.MAX);
@@ -111,7 +111,7 @@ final class Courier {
     if (receipt.taken()) {
       misses = 0;
       silentDisks.remove(receipt.disk());
- unableDisks.remove(receipt.disk());
+      unableDisks.remove(receipt.disk());
       provenDisks.put(receipt.disk(), true, PROOF_LIFE_MS + slowReceiptMs());
     }
     if (trip == null
@@ -183,7 +183,8 @@ final class Courier {
     hailing = false;
     Member voter = destination();
     if (voter == null) {
-silentDisks.clear(); unableDisks.clear();
+      silentDisks.clear();
+      unableDisks.clear();
     } else if (isSelf(voter)) {
       outbox.clear();
       chair.take(waiting);
@@ -212,8 +213,7 @@ silentDisks.clear(); unableDisks.clear();
   /** Null if every voter has failed this peer lately. */
   private @Nullable Member destination() {
     List<Member> voters = self.view().voters();
-    Stream<Member> open =
-        voters.stream().filter(voter -> isSelf(voter) || !shunned(voter));
+    Stream<Member> open = voters.stream().filter(voter -> isSelf(voter) || !shunned(voter));
     if (self.seated()) {
       return open.findFirst().orElse(null);
     }

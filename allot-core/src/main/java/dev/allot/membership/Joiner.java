@@ -1,6 +1,5 @@
 package dev.allot.membership;
 
-import java.util.stream.Stream;
 import dev.allot.env.Address;
 import dev.allot.env.PeerId;
 import dev.allot.membership.MembershipMessage.Beat;
@@ -14,6 +13,7 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,11 +1,10 @@
 package dev.allot.membership;
 
-import org.jspecify.annotations.Nullable;
-import java.util.HashMap;
-import java.util.Map;
 import dev.allot.env.PeerId;
 import dev.allot.view.Member;
-import java.util.Collection;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Tells a data folder that has moved to another address from a copy of one whose member still runs.

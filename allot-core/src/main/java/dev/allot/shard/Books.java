@@ -1,6 +1,5 @@
 package dev.allot.shard;
 
-import java.util.Set;
 import dev.allot.lane.Lane;
 import dev.allot.lane.LaneTree;
 import dev.allot.ledger.Account;
@@ -12,6 +11,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Function;
 
 /** A shard's ledgers: one of slot-time, and one of permits for each cap. */

@@ -41,7 +41,10 @@ final class JobRows {
   void shelve(TaskQueue queue) {
     byte[] key = shelfOf(queue.key().lane(), queue.key().job());
     QueueRow earlier = batch.get(key, QueueRow.class);
-    batch.put(key, earlier == null ? queue.row() : earlier.plus(queue.row()));
+    // Under a short retention its results may be gone already, and the sweep with them.
+    if (queue.row().lastBlock() >= state.firstBlock) {
+      batch.put(key, earlier == null ? queue.row() : earlier.plus(queue.row()));
+    }
     state.removeQueue(queue);
   }
 

@@ -1,8 +1,8 @@
 package dev.allot.shard;
 
-import java.util.TreeSet;
 import dev.allot.lane.Lane;
 import java.util.List;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 
 /**
@@ -24,7 +24,9 @@ final class Retirement {
     this.cancellations = cancellations;
   }
 
-  /** Drops the lanes whose results have all expired, and answers with them once that is committed. */
+  /**
+   * Drops the lanes whose results have all expired, and answers with them once that is committed.
+   */
   void retire(List<Integer> lanes, Consumer<List<Integer>> reply) {
     List<Integer> gone = lanes.stream().filter(id -> over(state.lanes.get(id))).toList();
     state.retire(new TreeSet<>(gone));
@@ -34,9 +36,7 @@ final class Retirement {
 
   /** A job's counts outlast its results and keys. */
   private boolean over(Lane lane) {
-    return !lane.open()
-        && state.lanes.children(lane.id()).isEmpty()
-        && !jobs.anyIn(lane.id());
+    return !lane.open() && state.lanes.children(lane.id()).isEmpty() && !jobs.anyIn(lane.id());
   }
 
   /** They could never start. Those that run may finish first. */

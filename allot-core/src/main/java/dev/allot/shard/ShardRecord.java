@@ -1,6 +1,7 @@
 package dev.allot.shard;
 
 import static java.util.Objects.requireNonNullElse;
+
 import dev.allot.ledger.Counter;
 import dev.allot.ledger.Currency;
 import dev.allot.task.TaskRef;

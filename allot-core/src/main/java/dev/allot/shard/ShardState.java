@@ -232,7 +232,8 @@ final class ShardState {
         open,
         closed,
         someHolders.stream().map(Holder::row).toList(),
-        counters, List.copyOf(retiredLanes));
+        counters,
+        List.copyOf(retiredLanes));
   }
 
   private void count(TaskQueue queue, Claim claim, int sign) {

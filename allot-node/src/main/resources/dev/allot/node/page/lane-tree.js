@@ -51,7 +51,11 @@ export function buildTree(tree, status, usage, waits) {
     return { whole: true, lanes: [{ ...load, path, node, waits: waitsOf.get(path), children }] };
   }
 
-  const placed = Object.entries(tree.lanes).flatMap(([name, node]) => visit(name, node).lanes);
+  let placed = Object.entries(tree.lanes).flatMap(([name, node]) => visit(name, node).lanes);
+  // The groups above a team's lane come without their other lanes, so their sums would be wrong.
+  while (tree.partial && placed.length === 1 && placed[0].children.length === 1) {
+    placed = placed[0].children;
+  }
   const closed = [...unplaced].map(([path, load]) => ({
     ...load,
     path,

@@ -9,6 +9,7 @@ export interface LaneNode {
 
 export interface Lanes {
   lanes: Record<string, LaneNode>;
+  partial?: boolean;
 }
 
 export interface Shard {

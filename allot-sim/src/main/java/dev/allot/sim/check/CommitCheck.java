@@ -46,7 +46,11 @@ public final class CommitCheck implements Observer {
   @Override
   public void fact(Machine machine, PeerId peer, Record fact) {
     if (fact instanceof ShardFacts.Opened opened) {
-      model(opened.shard()).opened(opened.term(), opened.state(), lane -> !views.latest().charter().lanes().get(lane).open());
+      model(opened.shard())
+          .opened(
+              opened.term(),
+              opened.state(),
+              lane -> !views.latest().charter().lanes().get(lane).open());
       check(new Term(opened.shard(), opened.term()), opened.state());
     } else if (fact instanceof ShardFacts.Committed batch) {
       Term term = new Term(batch.shard(), batch.term());

@@ -1,6 +1,5 @@
 package dev.allot.sim.check;
 
-import java.util.function.IntPredicate;
 import static dev.allot.sim.check.Promise.CONSERVATION;
 import static dev.allot.sim.check.Promise.DURABILITY;
 import static java.util.Objects.requireNonNull;
@@ -22,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.IntPredicate;
 
 /** What one shard's owners have said is committed, kept apart from the shipped ledger's code. */
 final class ShardModel {
@@ -76,7 +76,10 @@ final class ShardModel {
     }
     Map<Flow, Long> kept = slotTimeIn(state);
     // It may have inherited a batch that retired a removed lane, and that nobody acknowledged.
-    retire(lane -> removed.test(lane) && kept.keySet().stream().noneMatch(flow -> flow.to().lane() == lane));
+    retire(
+        lane ->
+            removed.test(lane)
+                && kept.keySet().stream().noneMatch(flow -> flow.to().lane() == lane));
     totals.forEach((flow, total) -> requireKept(term, flow, total, kept.getOrDefault(flow, 0L)));
     requireKept(term, "result blocks", nextBlock, state.nextBlock());
     for (QueueRow queue : state.queues()) {
@@ -123,7 +126,9 @@ final class ShardModel {
     }
     Map<Flow, Long> folded = new HashMap<>();
     totals.forEach(
-        (flow, total) -> folded.merge(new Flow(heir(flow.from(), gone), heir(flow.to(), gone)), total, Long::sum));
+        (flow, total) ->
+            folded.merge(
+                new Flow(heir(flow.from(), gone), heir(flow.to(), gone)), total, Long::sum));
     folded.keySet().removeIf(flow -> flow.from().equals(flow.to()));
     totals.clear();
     balances.clear();
@@ -132,7 +137,8 @@ final class ShardModel {
   }
 
   private Account heir(Account account, IntPredicate gone) {
-    Account.Kind kind = account.kind() == Account.Kind.SPENT ? Account.Kind.SPENT : Account.Kind.LANE;
+    Account.Kind kind =
+        account.kind() == Account.Kind.SPENT ? Account.Kind.SPENT : Account.Kind.LANE;
     return gone.test(account.lane()) ? Account.of(kind, shard, 0) : account;
   }
 

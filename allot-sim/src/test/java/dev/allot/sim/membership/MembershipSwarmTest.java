@@ -22,7 +22,7 @@ class MembershipSwarmTest {
   @Test
   void seedsThatOnceFailed() {
     LongStream.of(847).forEach(seed -> run(seed, Storms::run));
- run(102, Storms::runWithMoves);
+    run(102, Storms::runWithMoves);
   }
 
   private static LongStream seeds(long usualCount) {

@@ -1,7 +1,5 @@
 package dev.allot.sim.membership;
 
-import java.util.Comparator;
-import dev.allot.sim.world.Disk;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.allot.api.Lanes;
@@ -12,6 +10,7 @@ import dev.allot.env.PeerConfig;
 import dev.allot.env.PeerId;
 import dev.allot.membership.Membership;
 import dev.allot.membership.MembershipMessage;
+import dev.allot.sim.world.Disk;
 import dev.allot.sim.world.Machine;
 import dev.allot.sim.world.World;
 import dev.allot.view.AgreedView;
@@ -21,6 +20,7 @@ import dev.allot.view.View;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -90,7 +90,8 @@ final class Pool {
 
   /**
    * Stops these peers, and puts their disks in new machines, which are left to start. The old
-   * addresses refuse connections, or are silent. The seeds are known by names that follow them, as in DNS.
+   * addresses refuse connections, or are silent. The seeds are known by names that follow them, as
+   * in DNS.
    */
   List<Machine> move(List<Machine> movers, boolean silently) {
     List<Machine> homes = new ArrayList<>();

@@ -1,19 +1,19 @@
 package dev.allot.sim.membership;
 
-import java.util.stream.IntStream;
-import dev.allot.env.PeerId;
-import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.allot.env.PeerId;
 import dev.allot.sim.world.Disk;
 import dev.allot.sim.world.Machine;
 import dev.allot.sim.world.Observer;
 import dev.allot.view.Member;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Coming back when no majority of the voters is still running. */
@@ -89,13 +89,25 @@ class RecoveryTest {
 
   /** No view can suspect the old addresses until the disks at the new ones have voted for it. */
   @ParameterizedTest
-  @CsvSource({"3, 2, 30", "4, 2, 10", "5, 3, 20", "5, 4, 20", "9, 5, 10", "20, 12, 20", "70, 50, 8", "70, 61, 8"})
+  @CsvSource({
+    "3, 2, 30",
+    "4, 2, 10",
+    "5, 3, 20",
+    "5, 4, 20",
+    "9, 5, 10",
+    "20, 12, 20",
+    "70, 50, 8",
+    "70, 61, 8"
+  })
   void aMajorityMayComeBackAtOtherAddresses(int size, int moved, int seeds) {
     for (int seed = 0; seed < seeds; seed++) {
       Pool pool = Pool.running(seed, size);
       List<Long> disks = pool.latest().members().stream().map(Member::disk).toList();
       // The last voters hear least of the others, as petitions go to the first.
-      List<Machine> movers = seed % 4 == 3 ? IntStream.range(0, moved).mapToObj(pool::voter).toList() : pool.pick(moved);
+      List<Machine> movers =
+          seed % 4 == 3
+              ? IntStream.range(0, moved).mapToObj(pool::voter).toList()
+              : pool.pick(moved);
       if (seed % 3 == 2) {
         pool.swapAddresses(movers);
       } else {

@@ -1,8 +1,8 @@
 package dev.allot.sim.membership;
 
-import com.google.common.collect.Lists;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Lists;
 import dev.allot.api.Reply;
 import dev.allot.env.Address;
 import dev.allot.env.Envelope;

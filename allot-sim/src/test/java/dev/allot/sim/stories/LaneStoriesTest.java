@@ -1,15 +1,5 @@
 package dev.allot.sim.stories;
 
-import dev.allot.sim.world.Observer;
-import dev.allot.sim.world.Machine;
-import dev.allot.shard.ShardFacts;
-import dev.allot.shard.ShardRecord;
-import dev.allot.env.PeerId;
-import dev.allot.lane.Lane;
-import dev.allot.api.LedgerReport;
-import dev.allot.api.Usage;
-import java.util.TreeMap;
-import java.util.Collection;
 import static dev.allot.sim.stories.Stage.lane;
 import static dev.allot.sim.stories.Stage.peers;
 import static dev.allot.sim.stories.Stage.sleep;
@@ -18,13 +8,23 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.allot.api.ApiError;
 import dev.allot.api.Lanes;
+import dev.allot.api.LedgerReport;
 import dev.allot.api.Submission;
 import dev.allot.api.Task;
 import dev.allot.api.TaskRequest;
 import dev.allot.api.Token;
+import dev.allot.api.Usage;
+import dev.allot.env.PeerId;
 import dev.allot.gateway.PoolApi;
+import dev.allot.lane.Lane;
+import dev.allot.shard.ShardFacts;
+import dev.allot.shard.ShardRecord;
+import dev.allot.sim.world.Machine;
+import dev.allot.sim.world.Observer;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 
 /** Changes to the tree under lanes that are in use. */
@@ -175,7 +175,8 @@ class LaneStoriesTest {
         .allSatisfy(snapshot -> assertThat(snapshot.holders()).isEmpty())
         .flatMap(ShardRecord::books)
         .flatMap(ShardRecord.Book::counters)
-        .allMatch(counter -> counter.from().lane() == Lane.ROOT && counter.to().lane() == Lane.ROOT);
+        .allMatch(
+            counter -> counter.from().lane() == Lane.ROOT && counter.to().lane() == Lane.ROOT);
   }
 
   @Test
