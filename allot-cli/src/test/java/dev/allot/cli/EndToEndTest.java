@@ -279,6 +279,45 @@ class EndToEndTest {
   }
 
   @Test
+  void aBusyLaneIsRemovedOnlyByForce() throws IOException {
+    String tree = shell.ok("lanes --json");
+    String without = shell.write("without.json", tree);
+    String with =
+        shell.write(
+            "with.json",
+            tree.replaceFirst(
+                "\"batch\"", "\"etl\": {\"weight\": 1, \"paused\": true}, \"batch\""));
+    shell.ok("lanes apply", with);
+    Shell team = shell.with("ALLOT_TOKEN", shell.ok("token create etl-ci --lane etl").strip());
+    team.ok("submit --lane etl --sleep 1ms");
+    assertThat(team.ok("lanes")).containsPattern("etl +1 +- ").doesNotContain("batch");
+
+    for (String command : List.of("lanes apply --dry-run", "lanes apply")) {
+      assertThat(shell.fails(command, without))
+          .contains("'etl' has 1 waiting", "'etl-ci'", "--force");
+    }
+    shell.ok("lanes apply --force", without);
+    assertThat(team.fails("lanes")).contains("its lane was removed");
+  }
+
+  @Test
+  void theAdminTokenIsReplacedAndAReadOnlyOneOnlyReads() {
+    Shell watcher =
+        shell.with(
+            "ALLOT_TOKEN", shell.ok("token create watcher --read-only --expires 1d").strip());
+    Shell first = shell.with("ALLOT_TOKEN", shell.ok("token replace-admin").strip());
+    assertThat(first.ok("token list")).containsPattern("watcher +\\(all\\) +read +20");
+
+    Shell stranger = shell.with("ALLOT_TOKEN", "lost");
+    String second = stranger.ok("token replace-admin --key", pool.keyFile().toString()).strip();
+    assertThat(watcher.ok("lanes")).contains("batch");
+    assertThat(watcher.fails("submit --lane batch --sleep 1ms")).contains("read-only");
+    shell.with("ALLOT_TOKEN", second).ok("token revoke watcher");
+    assertThat(first.fails("token list")).contains("replaced");
+    assertThat(shell.ok("token list")).doesNotContain("watcher");
+  }
+
+  @Test
   void reportsDescribeThePool() throws IOException {
     shell.ok("submit --lane batch --wait --sleep 20ms");
     LedgerReport ledger = JSON.readValue(shell.ok("ledger --json"), LedgerReport.class);

@@ -110,6 +110,12 @@ public final class LocalPool implements AutoCloseable {
     return peers.stream().map(LocalPeer::url).toList();
   }
 
+  /** Keeps the token that has replaced the admin's. */
+  public void keepToken(String replacement) {
+    token = replacement;
+    save();
+  }
+
   /** The admin token. */
   public String token() {
     return token;

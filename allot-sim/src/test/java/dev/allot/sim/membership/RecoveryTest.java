@@ -113,7 +113,7 @@ class RecoveryTest {
       } else {
         pool.move(movers, seed % 3 == 1);
       }
-      pool.world.runForMs(seed % 2 * 15_000);
+      pool.world.runForMs(seed % 2 * 15_000L);
       pool.startAllStopped();
 
       pool.settlesWithinMs(20_000);

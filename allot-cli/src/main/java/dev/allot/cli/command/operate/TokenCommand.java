@@ -2,6 +2,7 @@ package dev.allot.cli.command.operate;
 
 import dev.allot.api.Token;
 import dev.allot.cli.command.Connection;
+import dev.allot.cli.command.LocalPools;
 import dev.allot.cli.command.OperatorKey;
 import dev.allot.cli.command.ReportCommand;
 import dev.allot.cli.command.Subcommand;
@@ -124,8 +125,16 @@ public final class TokenCommand extends Subcommand {
 
     @Override
     public Integer call() throws IOException {
-      out().println(connection.open(host(), key.file).admin().replaceAdminToken());
-      err().println("The old admin token no longer works. Set ALLOT_TOKEN to this one.");
+      AllotClient client = connection.open(host(), key.file);
+      String token = client.admin().replaceAdminToken();
+      out().println(token);
+      new LocalPools(host())
+          .current()
+          .filter(pool -> pool.urls().containsAll(client.config().urls()))
+          .ifPresent(pool -> pool.keepToken(token));
+      err()
+          .println(
+              "The old admin token no longer works. Wherever ALLOT_TOKEN holds it, put this one.");
       return OK;
     }
   }
