@@ -39,6 +39,8 @@ final class Claims {
   /** A larger request is read again when its result comes. */
   private static final int MAX_BYTES_KEPT = 2 << 10;
 
+  private static final int MAX_KEPT_REQUEST_BYTES = 2 << 10;
+
   private final ShardState state;
   private final Backlog backlog;
   private final Results results;
@@ -47,7 +49,7 @@ final class Claims {
   private final Runnable onWaiting;
   private final Loop loop;
 
-  /** The requests of claims granted in this term, which saves reading them again. */
+  /** The small requests of claims granted in this term, which saves reading them again. */
   private final Map<TaskRef, OpenTask> requests = new HashMap<>();
 
   private final Map<Long, Unconfirmed> unconfirmed = new LinkedHashMap<>();
@@ -93,7 +95,9 @@ final class Claims {
       firstWaitsMs.put(claim.number(), claim.grantedAtMs() - task.acceptedAtMs());
     }
     if (task.row().length <= MAX_BYTES_KEPT) {
-      requests.put(task.ref(), task);
+      if (task.row().length <= MAX_KEPT_REQUEST_BYTES) {
+        requests.put(task.ref(), task);
+      }
     }
     unconfirmed.put(claim.number(), new Unconfirmed(task.ref(), loop.nowMs()));
     outbox.assign(
