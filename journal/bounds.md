@@ -24,7 +24,7 @@ and HTTP drops what does not fit. A call with no body is harmless to repeat.
 | --- | --- | --- |
 | A priority for each task | 19,400 accepted in 41 s; the other team waited up to 3.1 s | 42,400 in 11 s; 0.4 s |
 | 200,000 tasks in 200 jobs: live heap added to the pool | 97 MB | 8 MB |
-| 1,000 connections that ask 8 times for 2.4 MB, and read nothing | a peer died at 360 in an earlier test | 133 MB of live heap; the other team waited up to 0.06 to 0.5 s |
+| 1,000 connections that ask 8 times for 2.4 MB, and read nothing | a peer died at 360 in an earlier test | 133 MB of live heap; the other team waited up to 0.06 to 0.6 s |
 
 **What is left.** Sizes on the heap are estimates: a command of very many one-letter words takes about ten times its count. A job's cancel, a takeover and the metrics each look at all of a shard's claims in one step, which slots bound.
 Sockets on the peers' port that never finish a handshake are bounded only by its timeout.

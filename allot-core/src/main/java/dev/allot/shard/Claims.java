@@ -39,8 +39,6 @@ final class Claims {
   /** A larger request is read again when its result comes. */
   private static final int MAX_BYTES_KEPT = 2 << 10;
 
-  private static final int MAX_KEPT_REQUEST_BYTES = 2 << 10;
-
   private final ShardState state;
   private final Backlog backlog;
   private final Results results;
@@ -49,7 +47,7 @@ final class Claims {
   private final Runnable onWaiting;
   private final Loop loop;
 
-  /** The small requests of claims granted in this term, which saves reading them again. */
+  /** The requests of claims granted in this term, which saves reading them again. */
   private final Map<TaskRef, OpenTask> requests = new HashMap<>();
 
   private final Map<Long, Unconfirmed> unconfirmed = new LinkedHashMap<>();
@@ -95,9 +93,7 @@ final class Claims {
       firstWaitsMs.put(claim.number(), claim.grantedAtMs() - task.acceptedAtMs());
     }
     if (task.row().length <= MAX_BYTES_KEPT) {
-      if (task.row().length <= MAX_KEPT_REQUEST_BYTES) {
-        requests.put(task.ref(), task);
-      }
+      requests.put(task.ref(), task);
     }
     unconfirmed.put(claim.number(), new Unconfirmed(task.ref(), loop.nowMs()));
     outbox.assign(
