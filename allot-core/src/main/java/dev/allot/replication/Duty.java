@@ -1,6 +1,7 @@
 package dev.allot.replication;
 
 import dev.allot.env.PeerId;
+import dev.allot.env.Room;
 import dev.allot.view.ShardAmendment;
 import dev.allot.view.View;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +20,8 @@ import org.jspecify.annotations.Nullable;
 final class Duty {
   /** Footprints hold the values of deleted rows, which must leave a quiet shard's disks too. */
   private static final int FOOTPRINT_LIFE_TICKS = 300_000 / Term.TICK_MS;
+
+  private static final int TIGHT_FOOTPRINT_LIFE_TICKS = 2_000 / Term.TICK_MS;
 
   private final Term term;
   private final Copy copy;
@@ -94,10 +97,7 @@ final class Duty {
 
   void tick() {
     mender.tick();
-    if (++ticks % FOOTPRINT_LIFE_TICKS == 0 && term.set().whole()) {
-      copy.trimUpTo(agedIndex);
-      agedIndex = copy.last();
-    }
+    trimAgedFootprints();
     if (recovery != null) {
       recovery.tick();
     } else if (log != null) {
@@ -111,6 +111,15 @@ final class Duty {
       // A busy owner's silence stops its lanes, so it is given less time than an idle one's.
       ownerActive = false;
       term.site().membership().need(term.set().owner());
+    }
+  }
+
+  private void trimAgedFootprints() {
+    boolean tight = term.site().fitness().room() != Room.AMPLE;
+    if (++ticks % (tight ? TIGHT_FOOTPRINT_LIFE_TICKS : FOOTPRINT_LIFE_TICKS) == 0
+        && term.set().whole()) {
+      copy.trimUpTo(agedIndex);
+      agedIndex = copy.last();
     }
   }
 

@@ -108,12 +108,12 @@ record ShardOverview(View view) {
     String effect =
         switch (disk.room()) {
           case AMPLE, LOW -> "refuse new tasks";
-          case SHORT, RESERVE -> "refuse new tasks and start none, but can cancel";
-          case HALF_RESERVE ->
-              "take and start no tasks, and a large job's cancel stops those that run but waits for room to record the rest";
+          case SHORT, RESERVE, HALF_RESERVE ->
+              "take and start no tasks. Cancels work, but a large job's goes on only as room comes";
           case NONE -> "cannot serve";
         };
-    return "Its %d shards %s. Free some space, or add a peer.".formatted(held, effect);
+    return "Its %d shards %s. Free some space, add a peer, or shorten the retention."
+        .formatted(held, effect);
   }
 
   private @Nullable String cause(ReplicaSet set) {

@@ -27,6 +27,7 @@ public final class Cancellations {
   private static final int BYTES_PER_BATCH = 512 << 10;
 
   private static final long FULL_DISK_PAUSE_MS = 100;
+  private static final int BYTES_ON_FULL_DISK = 1 << 20;
 
   private final ShardState state;
   private final Batch batch;
@@ -39,6 +40,7 @@ public final class Cancellations {
   private final SequencedMap<JobName, Sweep> sweeps = new LinkedHashMap<>();
 
   private boolean sweeping;
+  private long bytesSinceRoom;
 
   private record JobName(int lane, String job) {}
 
@@ -90,15 +92,21 @@ public final class Cancellations {
         sweeps.put(next.getKey(), next.getValue());
       }
       batch.afterCommit(
-          batch.room().atLeast(Room.RESERVE)
+          batch.room() == Room.AMPLE
               ? this::sweepOn
               : () -> loop.afterMs(FULL_DISK_PAUSE_MS, () -> batch.guarded(this::sweepOn)));
     }
   }
 
-  /** A large job's results could use up a full disk's reserve, and with it every other cancel. */
-  private boolean tooLargeForReserve(TaskQueue queue) {
-    return queue.waiting() > CANCELS_PER_BATCH && !batch.room().atLeast(Room.RESERVE);
+  /**
+   * A cancelled task takes more room than a waiting one, until it expires. So a large job could use
+   * up the room that expiry and every other cancel need.
+   */
+  private boolean roomForLargeJobs() {
+    if (batch.room().atLeast(Room.LOW)) {
+      bytesSinceRoom = 0;
+    }
+    return bytesSinceRoom < BYTES_ON_FULL_DISK && batch.room().atLeast(Room.RESERVE);
   }
 
   /** Cancels one job, for all who have asked. Its queues are held, so it gains no new claims. */
@@ -145,11 +153,13 @@ public final class Cancellations {
           return true;
         } else if (held.getFirst().waiting() == 0) {
           state.hold(held.removeFirst(), -1);
-        } else if (held.getFirst().skipping || tooLargeForReserve(held.getFirst())) {
+        } else if (held.getFirst().skipping
+            || (held.getFirst().waiting() > CANCELS_PER_BATCH && !roomForLargeJobs())) {
           break;
         } else {
           OpenTask task = backlog.take(held.getFirst());
           claims.cancel(task);
+          bytesSinceRoom += task.row().length;
           bytes += task.row().length;
         }
       }

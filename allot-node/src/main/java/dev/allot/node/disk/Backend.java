@@ -23,6 +23,7 @@ final class Backend {
 
   private final Path folder;
   private final Space.Gauge gauge;
+  private final long diskBytes;
   private final Log log;
   private final Reserve reserve;
   private final WriteBehind behind = new WriteBehind();
@@ -41,11 +42,13 @@ final class Backend {
   Backend(Path folder, Space.Gauge gauge, Log log) {
     this.folder = folder;
     this.gauge = gauge;
+    diskBytes = gauge.read().totalBytes();
     this.log = log;
     reserve = new Reserve(folder);
     behind.add(reserve.read());
     boolean fresh = behind.take().isEmpty() && SyncMark.read(folder) == 0;
-    database = fresh ? Database.openToWrite(folder) : Database.openToRead(folder);
+    database =
+        fresh ? Database.openToWrite(folder, diskBytes) : Database.openToRead(folder, diskBytes);
     writable = fresh;
   }
 
@@ -104,19 +107,19 @@ final class Backend {
     if (!writable && space.fitsATable() && System.nanoTime() - retryAtNanos >= 0) {
       unlessFull(this::resume);
     }
-    setRoom(writable ? space.room(room) : reserve.room(), space);
+    setRoom(writable ? space.room(room, database.tableBytes()) : reserve.room(), space);
     if (writable) {
       reserve.grow();
-      compactor.runIfDue(database, room, space);
+      compactor.runIfDue(database, room);
     }
   }
 
   /** The reserve's writes may be in the database already. Repeating them in order does no harm. */
   private void resume() {
     if (database.openedToWrite()) {
-      swapFor(Database.openToRead(folder));
+      swapFor(Database.openToRead(folder, diskBytes));
     }
-    swapFor(Database.openToWrite(folder));
+    swapFor(Database.openToWrite(folder, diskBytes));
     writeTaken();
     writable = true;
   }

@@ -22,13 +22,12 @@ final class Compactor {
   private volatile long restingSinceNanos = System.nanoTime();
   private long compactedUpTo;
 
-  void runIfDue(Database database, Room room, Space space) {
+  void runIfDue(Database database, Room room) {
     if (running || database.sequence() == compactedUpTo) {
       return;
     }
-    long bytes = database.tableBytes();
     long restedMs = Duration.ofNanos(System.nanoTime() - restingSinceNanos).toMillis();
-    if (due(bytes, restedMs, room, space)) {
+    if (restedMs >= restMs(database.tableBytes(), room)) {
       running = true;
       compactedUpTo = database.sequence();
       thread.execute(
@@ -40,12 +39,8 @@ final class Compactor {
     }
   }
 
-  /** It risks filling the disk only if that is tight anyway, when nothing else can bring room. */
-  static boolean due(long tableBytes, long restedMs, Room room, Space space) {
+  static long restMs(long tableBytes, Room room) {
     long restMs = Math.clamp((tableBytes >> 20) * REST_MS_PER_MIB, LEAST_REST_MS, LONGEST_REST_MS);
-    return room == Room.AMPLE
-        ? restedMs >= restMs
-            && space.freeBytes() > Math.min(tableBytes, 2 * RocksSettings.COMPACTION_BYTES)
-        : restedMs >= restMs / TIMES_SOONER_IF_TIGHT;
+    return room == Room.AMPLE ? restMs : restMs / TIMES_SOONER_IF_TIGHT;
   }
 }

@@ -32,7 +32,7 @@ import org.rocksdb.util.Environment;
 /** An open RocksDB. One thread at a time writes it, while others may read it. */
 final class Database implements AutoCloseable {
   private final Path folder;
-  private final RocksSettings settings = new RocksSettings();
+  private final RocksSettings settings;
   private final WriteOptions unsynced = new WriteOptions();
   private final CompactRangeOptions everyLevel = RocksSettings.fullCompaction();
   private final RocksDB db;
@@ -74,17 +74,18 @@ final class Database implements AutoCloseable {
   }
 
   /** Changes no file, and so needs no room and destroys no evidence. */
-  static Database openToRead(Path folder) {
-    return new Database(folder, false);
+  static Database openToRead(Path folder, long diskBytes) {
+    return new Database(folder, diskBytes, false);
   }
 
   /** Makes the database if there is none. It drops for good all that follows a tear in the log. */
-  static Database openToWrite(Path folder) {
-    return new Database(folder, true);
+  static Database openToWrite(Path folder, long diskBytes) {
+    return new Database(folder, diskBytes, true);
   }
 
-  private Database(Path folder, boolean toWrite) {
+  private Database(Path folder, long diskBytes, boolean toWrite) {
     this.folder = folder;
+    settings = new RocksSettings(diskBytes);
     SyncMark mark = null;
     try {
       if (toWrite) {

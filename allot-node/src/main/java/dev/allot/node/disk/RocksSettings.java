@@ -20,9 +20,6 @@ final class RocksSettings implements AutoCloseable {
   private static final long MIB = 1 << 20;
   private static final int HINT_BYTES = 7;
 
-  /** About the most that one compaction rewrites, and so needs free on the disk. */
-  static final long COMPACTION_BYTES = 512 * MIB;
-
   /** An older RocksDB takes a newer format for damage, so it rises only with the data format. */
   private static final int TABLE_FORMAT = 7;
 
@@ -30,7 +27,12 @@ final class RocksSettings implements AutoCloseable {
   private final BloomFilter filter = new BloomFilter(10);
   private final Options options = fromText();
 
-  RocksSettings() {
+  /** Files scale with a small disk, so that a compaction still fits when that is nearly full. */
+  RocksSettings(long diskBytes) {
+    long bufferBytes = Math.clamp(diskBytes / 400, MIB, 48 * MIB);
+    options.setTargetFileSizeBase(bufferBytes).setMaxBytesForLevelBase(5 * bufferBytes);
+    options.setMaxCompactionBytes(12 * bufferBytes);
+
     options.setCreateIfMissing(true);
     options.setMaxLogFileSize(MIB).setKeepLogFileNum(2).setStatsDumpPeriodSec(0);
     options.setStatsPersistPeriodSec(0).setMaxFileOpeningThreads(1);
@@ -39,12 +41,11 @@ final class RocksSettings implements AutoCloseable {
     options.setManualWalFlush(true).setWalRecoveryMode(WALRecoveryMode.PointInTimeRecovery);
 
     // A stalled write stalls every shard here, so flushes and compactions may fall far behind.
-    options.setWriteBufferSize(48 * MIB).setMaxWriteBufferNumber(4).setArenaBlockSize(MIB / 4);
+    options.setWriteBufferSize(bufferBytes).setMaxWriteBufferNumber(4).setArenaBlockSize(MIB / 4);
     // Each new table spans every shard, so merging it rewrites the level below. Do that seldom.
     options.setLevel0FileNumCompactionTrigger(12);
     options.setLevel0SlowdownWritesTrigger(64).setLevel0StopWritesTrigger(128);
     options.setMaxBackgroundJobs(2).setAvoidUnnecessaryBlockingIO(true);
-    options.setMaxCompactionBytes(COMPACTION_BYTES);
     options.setCompressionType(CompressionType.LZ4_COMPRESSION);
 
     // Tables go to the disk in small pieces, so that a log sync never queues behind a whole one.

@@ -53,7 +53,8 @@ final class Session {
     this.onFailure = onFailure;
     scrub = new Scrub(backend::database, loop, this::failInBackground);
     syncer.execute(this::tend);
-    scrub.start();
+    // After that, as it swaps the database that the scrub would be reading.
+    syncer.execute(() -> tellLoop(scrub::start));
   }
 
   /** After a failed write RocksDB takes no other, and after a failed sync a success is a lie. */

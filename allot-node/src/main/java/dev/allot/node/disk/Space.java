@@ -18,9 +18,13 @@ record Space(long totalBytes, long freeBytes) {
     return () -> new Space(disk.getTotalSpace(), disk.getUsableSpace());
   }
 
-  /** It takes a quarter more to leave a level than to enter it, so that duties do not flap. */
-  Room room(Room before) {
-    long margin = Math.clamp(totalBytes / 10, 64 * MIB, 1024 * MIB);
+  /**
+   * Half the margin holds the largest compaction, without which deleted rows give no room back. It
+   * takes a quarter more to leave a level than to enter it, so that duties do not flap.
+   */
+  Room room(Room before, long tableBytes) {
+    long margin =
+        Math.clamp(totalBytes / 10, 64 * MIB, Math.min(1024 * MIB + tableBytes, 2048 * MIB));
     if (freeBytes < (before.atLeast(Room.LOW) ? margin : margin * 5 / 4) / 2) {
       return Room.SHORT;
     }
@@ -29,7 +33,7 @@ record Space(long totalBytes, long freeBytes) {
 
   /** Whether RocksDB, which begins by writing its log out as a table, is worth opening to write. */
   boolean fitsATable() {
-    return freeBytes >= 24 * MIB;
+    return freeBytes >= 4 * MIB;
   }
 
   @Override

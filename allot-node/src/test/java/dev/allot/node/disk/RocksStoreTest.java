@@ -171,7 +171,7 @@ class RocksStoreTest {
   void compactionTakesDeletedRowsOffTheDiskAndEmptiesTheLog() throws IOException {
     Database.loadLibrary(data);
     Path folder = data.resolve("other");
-    try (Database database = Database.openToWrite(folder)) {
+    try (Database database = Database.openToWrite(folder, space.totalBytes())) {
       database.write(List.of(Mutation.put(bytes("a"), bytes("secret"))));
       database.compact();
       assertThat(filesHolding("secret", folder)).singleElement().asString().endsWith(".sst");
@@ -220,7 +220,7 @@ class RocksStoreTest {
   @Test
   void aTornIndexOfFilesNeverLeavesAGapInTheWrites() throws Exception {
     Database.loadLibrary(data);
-    try (Database database = Database.openToWrite(data.resolve("store"))) {
+    try (Database database = Database.openToWrite(data.resolve("store"), space.totalBytes())) {
       database.write(List.of(Mutation.put(bytes("a"), bytes("v"))));
       long before = Files.size(newest("MANIFEST-*"));
       database.compact();

@@ -3,6 +3,7 @@ package dev.allot.node.disk;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.allot.env.Room;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -20,23 +21,18 @@ class SpaceTest {
     "300, 63, AMPLE, LOW"
   })
   void aLevelIsLeftLaterThanItIsEntered(long totalMib, long freeMib, Room before, Room after) {
-    assertThat(new Space(totalMib << 20, freeMib << 20).room(before)).isEqualTo(after);
+    assertThat(new Space(totalMib << 20, freeMib << 20).room(before, 0)).isEqualTo(after);
+  }
+
+  @Test
+  void aLargeStoreKeepsRoomForItsLargestCompaction() {
+    assertThat(new Space(1L << 40, 1000L << 20).room(Room.LOW, 1L << 39)).isEqualTo(Room.SHORT);
+    assertThat(new Space(1L << 40, 2048L << 20).room(Room.AMPLE, 1L << 39)).isEqualTo(Room.AMPLE);
   }
 
   @ParameterizedTest
-  @CsvSource({
-    "1, 59, 5000, AMPLE, false",
-    "1, 60, 5000, AMPLE, true",
-    "300, 599, 5000, AMPLE, false",
-    "300, 600, 5000, AMPLE, true",
-    "300, 600, 200, AMPLE, false",
-    "300, 60, 50, LOW, true",
-    "500000, 86400, 5000, AMPLE, true"
-  })
-  void aStoreIsCompactedLessOftenTheLargerItIs(
-      long tablesMib, long restedS, long freeMib, Room room, boolean due) {
-    var space = new Space(1L << 40, freeMib << 20);
-
-    assertThat(Compactor.due(tablesMib << 20, restedS * 1000, room, space)).isEqualTo(due);
+  @CsvSource({"1, AMPLE, 60", "300, AMPLE, 600", "300, LOW, 60", "500000, AMPLE, 86400"})
+  void aStoreIsCompactedLessOftenTheLargerItIs(long tablesMib, Room room, long restS) {
+    assertThat(Compactor.restMs(tablesMib << 20, room)).isEqualTo(restS * 1000);
   }
 }
