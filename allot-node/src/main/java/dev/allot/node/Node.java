@@ -125,6 +125,7 @@ public final class Node implements AutoCloseable {
           taskUserCheck.viewIs(peer.view());
         };
     loop.execute(() -> loop.closeEveryTurnWith(endOfTurn));
+    loop.execute(() -> HeapTrimmer.start(loop));
     var leaving = new Departure(peer, loop, log);
 
     Metrics metrics = metricsOf(network);
