@@ -1,5 +1,6 @@
 """A record, arranged for the checks: by key, by task, by feed and by incarnation."""
 
+import itertools
 import math
 from collections import defaultdict
 from collections.abc import Iterable
@@ -7,10 +8,12 @@ from dataclasses import dataclass
 from functools import cached_property
 
 from blackbox.client import outcomes
-from blackbox.record import AUDITOR, Call, Effect, Event, Json, LoggedStart, Mark
+from blackbox.record import AUDITOR, Call, Effect, Event, Json, LoggedStart, Mark, Pause
 
 # Views are polled, so a removal is seen up to this long after it happened.
 POLLING_LAG_S = 3.0
+# How far a line of a peer's run log may be from the moment that it tells of.
+LOG_SKEW_S = 0.02
 # The marks after which a peer may leave the view.
 FAULTS = ("kill", "exit", "terminate", "drain", "pause", "cut", "clock")
 
@@ -46,6 +49,7 @@ class History:
         self.calls = sorted((e for e in events if isinstance(e, Call)), key=lambda c: c.sent)
         self.effects = [e for e in events if isinstance(e, Effect)]
         self._logged_starts = [e for e in events if isinstance(e, LoggedStart)]
+        self.pauses = [e for e in events if isinstance(e, Pause)]
         self._marks = [e for e in events if isinstance(e, Mark)]
         (start,) = self.marks("start")
         self.began = start.at
@@ -124,7 +128,14 @@ class History:
         return self.first_try(task["key"]).call.sent
 
     def slots(self, task: Json) -> int:
-        return int(self.request(task).get("slots", 1))
+        """A task that asks for more memory than its slots' part takes more slots."""
+        request, peer = self.request(task), task["result"].get("peer")
+        slots = int(request.get("slots", 1))
+        for mark in self.marks("memory") if "memory_mb" in request else []:
+            if mark.data["host"] == self.peer_hosts.get(peer):
+                part_mb = mark.data["mb"] / self.members[peer]["slots"]
+                slots = max(slots, math.ceil(request["memory_mb"] / part_mb))
+        return slots
 
     @cached_property
     def all_sightings(self) -> list[Sighting]:
@@ -169,6 +180,49 @@ class History:
             if effect.phase == "start":
                 by_key[effect.key].append(effect)
         return dict(by_key)
+
+    @cached_property
+    def ticks(self) -> dict[tuple[str, int], list[Effect]]:
+        """What each attempt of a metered command reported, by id and attempt, in order."""
+        by_run = defaultdict(list)
+        for effect in self.effects:
+            if effect.phase == "tick":
+                by_run[effect.id, effect.attempt].append(effect)
+        return dict(by_run)
+
+    @cached_property
+    def lacked_file(self) -> dict[str, set[int]]:
+        """The attempts that failed for want of a file, by key."""
+        by_key = defaultdict(set)
+        for effect in self.effects:
+            if effect.phase == "fail":
+                by_key[effect.key].add(effect.attempt)
+        return dict(by_key)
+
+    @cached_property
+    def _pauses_by_run(self) -> dict[tuple[str, int], list[tuple[float, float]]]:
+        by_run = defaultdict(list)
+        for pause in sorted(self.pauses, key=lambda pause: pause.since):
+            by_run[pause.id, pause.attempt].append((pause.since, pause.until or math.inf))
+        return dict(by_run)
+
+    def pauses_of(self, id: str, attempt: int) -> list[tuple[float, float]]:
+        return self._pauses_by_run.get((id, attempt), [])
+
+    def pauses_are_known(self, task: Json) -> bool:
+        """Whether its peer's log has the time for which its recorded run was suspended."""
+        pauses = self.pauses_of(task["id"], task["result"]["attempt"])
+        logged_ms = 1000 * sum(until - since for since, until in pauses)
+        return abs(logged_ms - suspended_ms(task)) <= LOG_SKEW_S * 1000 * len(pauses)
+
+    def stretches(self, task: Json) -> list[tuple[float, float]]:
+        """When its recorded run was not suspended. Empty if a kill took that from the log."""
+        if not self.pauses_are_known(task):
+            return []
+        started, ended = span(task)
+        pauses = self.pauses_of(task["id"], task["result"]["attempt"])
+        edges = [started, *itertools.chain.from_iterable(pauses), ended]
+        return [(a, b) for a, b in zip(edges[::2], edges[1::2], strict=True) if a <= b]
 
     @cached_property
     def synthetic_starts(self) -> dict[str, list[LoggedStart]]:
@@ -230,3 +284,7 @@ def member_ids(view: Call) -> set[str]:
 def span(task: Json) -> tuple[float, float]:
     """When its recorded run started and ended, in seconds."""
     return task["result"]["started_at_ms"] / 1000, task["result"]["finished_at_ms"] / 1000
+
+
+def suspended_ms(task: Json) -> int:
+    return int(task["result"].get("suspended_ms", 0))

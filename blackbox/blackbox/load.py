@@ -57,6 +57,7 @@ class Load:
         self.follow("feed-of-job", job=self.tasks.jobs[0])
         self.watchers.add("resender", 0.05, self._resend)
         self.watchers.add("auditor", 0.7, self._audit)
+        self.watchers.add("operator", 0.7, self._look)
         for index, url in enumerate(self.urls):
             self._watch_peer(index, url)
 
@@ -185,6 +186,9 @@ class Load:
 
     def _audit(self, client: Client, rng: random.Random) -> None:
         client.get(rng.choice(self.urls), "/v1/ledger")
+
+    def _look(self, client: Client, rng: random.Random) -> None:
+        client.get(rng.choice(self.urls), "/v1/status")
 
     def _repeat(self, client: Client, rng: random.Random) -> None:
         stored = list(self.stored().values())

@@ -10,7 +10,7 @@ from blackbox.timing import now
 
 Json = Any
 
-FORMAT = 3
+FORMAT = 4
 NO_REPLY = 0
 NOT_CONNECTED = -1
 # The actors that read the pool's books before a run's first task, and after its last.
@@ -46,7 +46,11 @@ class Mark:
 
 @dataclass(frozen=True)
 class Effect:
-    """A line that a real command wrote: its `start`, its `end`, or a `beat` in between."""
+    """A line that a real command wrote: its `start`, its `end`, or a `beat` in between.
+
+    It writes `fail` in place of `end` if it lacks a file. A metered one writes each `tick`, with
+    the CPU time and the memory that it has used.
+    """
 
     phase: str
     id: str
@@ -54,6 +58,8 @@ class Effect:
     attempt: int
     host: str
     at: float
+    cpu_s: float = 0
+    memory_mb: float = 0
 
 
 @dataclass(frozen=True)
@@ -65,7 +71,18 @@ class LoggedStart:
     peer: str
 
 
-Event = Call | Mark | Effect | LoggedStart
+@dataclass(frozen=True)
+class Pause:
+    """A suspension in a peer's `--record-runs` file. `until` is None if the file ends in it."""
+
+    id: str
+    attempt: int
+    peer: str
+    since: float
+    until: float | None
+
+
+Event = Call | Mark | Effect | LoggedStart | Pause
 _TYPES: dict[str, type[Event]] = {kind.__name__: kind for kind in get_args(Event)}
 
 

@@ -11,6 +11,10 @@ HOUR_MS = 3_600_000
 _SCRIPT = """read -r host </proc/sys/kernel/hostname
 me="$ALLOT_TASK_ID $ALLOT_TASK_KEY $ALLOT_ATTEMPT"
 echo "start $me $host $(date +%s.%N)" >>"$EFFECTS"
+if [ ! -e "${NEEDED_FILE:-/}" ]; then
+  echo "fail $me $host $(date +%s.%N)" >>"$EFFECTS"
+  exit 1
+fi
 eval "$WORK"
 sleep "$SLEEP_S"
 echo "end $me $host $(date +%s.%N)" >>"$EFFECTS"
@@ -29,6 +33,7 @@ until [ -e "$SWITCH" ]; do sleep 0.2; done
 taskset -c "$CPUS" sh -c 'beat() { echo "beat $me $host $(date +%s.%N)" >>"$EFFECTS"; }
 beat; while [ -e "$SWITCH" ]; do :; done; beat'
 """
+_METER = Path(__file__).with_name("meter.py").read_text()
 
 
 class Tasks:
@@ -56,6 +61,19 @@ class Tasks:
         command = ["sh", "-c", _SCRIPT]
         return {"lane": lane, "key": self._key(), "command": command, "env": env, **options}
 
+    def reader(self, lane: str, sleep_ms: int, file: Path, **options: Json) -> Json:
+        """It fails at once on a peer that lacks the file."""
+        request = self.command(lane, sleep_ms, **options)
+        request["env"]["NEEDED_FILE"] = str(file)
+        return request
+
+    def metered(self, lane: str, work_s: float, does: Json = None, **options: Json) -> Json:
+        """`does` has further variables of `meter.py`."""
+        request = self.command(lane, 0, work='python3 -ISc "$METER" $me $host || exit', **options)
+        settings = {"METER": _METER, "WORK_S": work_s} | (does or {})
+        request["env"] |= {name: str(value) for name, value in settings.items()}
+        return request
+
     def any(self, lane: str, rng: random.Random) -> Json:
         """Mostly short tasks, with enough long ones that every fault hits some as they run."""
         sleep_ms = rng.randint(1000, 2500) if rng.random() < 0.08 else rng.randint(10, 200)
@@ -74,8 +92,8 @@ class Tasks:
         lines = [line.split() for line in self._effects_file.read_text().splitlines()]
         # A command that is killed while it asks for the time leaves a line with none.
         return [
-            Effect(phase, task_id, key, int(attempt), host, float(at))
-            for phase, task_id, key, attempt, host, at in (f for f in lines if len(f) == 6)
+            Effect(phase, task_id, key, int(attempt), host, *map(float, figures))
+            for phase, task_id, key, attempt, host, *figures in (f for f in lines if len(f) > 5)
         ]
 
     def _key(self) -> str:

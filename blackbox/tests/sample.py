@@ -2,11 +2,11 @@
 
 from blackbox.checks.replies import HTTP_OF_STATUS
 from blackbox.history import History
-from blackbox.record import AUDITOR, Call, Effect, Event, Json, LoggedStart, Mark
+from blackbox.record import AUDITOR, Call, Effect, Event, Json, LoggedStart, Mark, Pause
 from blackbox.tasks import exit_code_of
 from blackbox.timing import DAY_S
 
-TREE = {"lanes": {"a": {"weight": 1}, "b": {"weight": 1, "cap": 1}}}
+TREE = {"lanes": {"a": {"weight": 1}, "b": {"weight": 1, "cap": 1, "time_limit": "120s"}}}
 HOSTS = {"10.0.0.1:7400": "peer1", "10.0.0.2:7400": "peer2"}
 URL = "http://10.0.0.1:7401"
 
@@ -58,6 +58,17 @@ class Sample:
 
     def effect(self, phase: str, number: int, attempt: int, host: str, at: float) -> None:
         self.events.append(Effect(phase, f"t{number}", f"k{number}", attempt, host, at))
+
+    def ticks(self, number: int, start: float, end: float, **used: float) -> None:
+        for tenth in range(round(start * 10), round(end * 10)):
+            self.events.append(
+                Effect("tick", f"t{number}", f"k{number}", 1, "peer1", tenth / 10, **used)
+            )
+
+    def suspend(self, task: Json, since: float, until: float) -> None:
+        result, length_ms = task["result"], round((until - since) * 1000)
+        self.events.append(Pause(task["id"], result["attempt"], result["peer"], since, until))
+        result |= {"suspended_ms": length_ms, "charged_ms": result["charged_ms"] - length_ms}
 
     def run(
         self,

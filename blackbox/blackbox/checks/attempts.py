@@ -53,12 +53,14 @@ def _attempts_begun(history: History, task: Json) -> int:
 def second_start_needs_loss(history: History) -> Iterator[str]:
     for task in history.finished.values():
         request = history.request(task)
-        extra = _attempts_begun(history, task) - 1 - retries_used(request)
+        lacked_file = history.lacked_file.get(task["key"], set())
+        retried = retries_used(request) or min(len(lacked_file), request.get("retries", 0))
+        extra = _attempts_begun(history, task) - 1 - retried
         if extra > 0 and extra > (losses := _losses_in_life(history, task)):
             yield f"{task['attempts']} attempts, with {losses} crashes or removals: {task}"
         if not retries_used(request):
             for start, again in itertools.pairwise(history.starts.get(task["key"], [])):
-                if not _was_lost(history, start, again):
+                if start.attempt not in lacked_file and not _was_lost(history, start, again):
                     yield (
                         f"task {task['id']} started on {start.host} at {history.when(start.at)}, "
                         f"which neither crashed nor was removed, and on {again.host} "
@@ -95,7 +97,9 @@ def at_most_once(history: History) -> Iterator[str]:
 
 def retries_are_used(history: History) -> Iterator[str]:
     for task in history.runs:
-        retries = retries_used(history.request(task))
+        request = history.request(task)
+        lacked_file = task["result"]["attempt"] in history.lacked_file.get(task["key"], ())
+        retries = request.get("retries", 0) if lacked_file else retries_used(request)
         if retries and _attempts_begun(history, task) < retries + 1:
             yield f"a task with {retries} retries ended early: {task}"
 

@@ -1,9 +1,10 @@
 """Spent plus held never exceeds minted, and no task is charged twice."""
 
+import math
 from collections.abc import Iterator
 
 from blackbox.checks.overlap import regressions
-from blackbox.history import History, span
+from blackbox.history import History, span, suspended_ms
 from blackbox.record import AUDITOR, BASELINE, Call, Json
 from blackbox.tasks import retries_used
 from blackbox.tree import is_under, leaf_shares
@@ -66,13 +67,17 @@ def _leaves(history: History) -> set[str]:
     return set(leaf_shares(history.tree)) - unrecorded if history.own_pool else set()
 
 
-def _least_run_ms(history: History, request: Json) -> float:
+def _least_run_ms(history: History, task: Json) -> float:
     """Every attempt that fails is charged, and not only the last."""
+    request = history.request(task)
     if "command" not in request:
         return float(request["sleep_ms"])
-    if request["key"] in history.foretold:
+    if task["key"] in history.foretold or task["key"] in history.lacked_file:
         return 0
-    return float(request["env"]["SLEEP_S"]) * 1000 * (1 + retries_used(request))
+    # A command's sleep goes on while it is suspended.
+    earlier = (p for n in range(1, task["attempts"]) for p in history.pauses_of(task["id"], n))
+    paused_ms = suspended_ms(task) + sum(b - a for a, b in earlier if b < math.inf) * 1000
+    return float(request["env"]["SLEEP_S"]) * 1000 * (1 + retries_used(request)) - paused_ms
 
 
 def charge_is_time_run(history: History) -> Iterator[str]:
@@ -80,10 +85,10 @@ def charge_is_time_run(history: History) -> Iterator[str]:
         request = history.request(task)
         started, ended = span(task)
         slots = history.slots(task)
-        ran_ms = (ended - started) * 1000 * slots
+        ran_ms = ((ended - started) * 1000 - suspended_ms(task)) * slots
         charged_ms = task["result"]["charged_ms"]
         too_much = charged_ms > ran_ms * 1.02 + 20 and not request.get("retries")
-        too_little = charged_ms < _least_run_ms(history, request) * slots * 0.98 - 2
+        too_little = charged_ms < _least_run_ms(history, task) * slots * 0.98 - 2
         if (too_much and history.true_clocks) or too_little:
             yield f"task {task['id']} ran {ran_ms:.0f} slot-ms and was charged {charged_ms}"
 

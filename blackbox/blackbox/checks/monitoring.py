@@ -1,4 +1,4 @@
-"""What the peers tell Prometheus at the end, against the ledger and their own alerts' rules."""
+"""What the peers tell Prometheus and operators, against the ledger and the pool's size."""
 
 import math
 from collections.abc import Iterator
@@ -44,3 +44,9 @@ def metrics_agree_with_ledger(history: History) -> Iterator[str]:
     }
     if (spent_ms := round(1000 * math.fsum(spent_s.values()))) not in audited:
         yield f"the lanes' metrics add up to {spent_ms} ms spent, and the ledger to {audited}"
+
+
+def status_counts_real_slots(history: History) -> Iterator[str]:
+    for call in history.replies("/v1/status"):
+        if (used := call.reply.get("slots_in_use", 0)) > (slots := call.reply["slots"]):
+            yield f"{history.cite(call)} has {used} of {slots} slots in use"

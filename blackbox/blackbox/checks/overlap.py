@@ -4,11 +4,13 @@ import math
 from collections.abc import Callable, Iterable, Iterator
 from typing import TypeVar
 
-from blackbox.history import History, span
+from blackbox.history import History
 from blackbox.record import Call, Json
 from blackbox.tree import is_under
 
 T = TypeVar("T")
+# From when until when something used how much.
+Use = tuple[float, float, float]
 
 
 def regressions(
@@ -27,28 +29,38 @@ def regressions(
             yield highest, item
 
 
-def slots_at_starts(history: History, runs: Iterable[Json]) -> Iterator[tuple[int, float]]:
-    """For each start, the slots that the runs used with it, and its time."""
+def _totals(uses: Iterable[Use]) -> Iterator[tuple[float, float]]:
+    """For each use that begins, the sum of those in progress, and the time."""
+    changes = (c for began, ended, size in uses for c in ((began, size), (ended, -size)))
+    total: float = 0
+    for at, change in sorted(changes):
+        total += change
+        if change > 0:
+            yield total, at
+
+
+def peak(uses: Iterable[Use]) -> tuple[float, float]:
+    return max(_totals(uses), default=(0, 0))
+
+
+def slots_at_starts(history: History, runs: Iterable[Json]) -> Iterator[tuple[float, float]]:
+    """For each start or resumption, the slots that the runs used with it, and its time."""
     # Times are whole milliseconds, so neighbours on one slot may seem to overlap slightly.
     rounding_s = 0.002
-    changes = []
-    for task in runs:
-        started, ended = span(task)
-        slots = history.slots(task)
-        changes += [(started, slots), (max(started, ended - rounding_s), -slots)]
-    in_use = 0
-    for at, change in sorted(changes):
-        in_use += change
-        if change > 0:
-            yield in_use, at
+    return _totals(
+        (began, max(began, ended - rounding_s), history.slots(task))
+        for task in runs
+        for began, ended in history.stretches(task)
+    )
 
 
 def slot_seconds(history: History, lane: str, since: float, until: float) -> float:
     """The service, inside a window, of a lane or group."""
     return math.fsum(
-        max(0, min(span(task)[1], until) - max(span(task)[0], since)) * history.slots(task)
+        max(0, min(ended, until) - max(began, since)) * history.slots(task)
         for task in history.runs
         if is_under(task["lane"], lane)
+        for began, ended in history.stretches(task)
     )
 
 

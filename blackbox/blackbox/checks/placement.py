@@ -35,11 +35,12 @@ def _ranks_higher(history: History, task: Json, other: Json) -> bool:
 def starts_in_time(history: History) -> Iterator[str]:
     """The tasks of a `prompt` mark are neither blocked nor starved."""
     started = {task["key"]: span(task)[0] for task in history.runs}
+    started |= {key: min(s[0].at, started.get(key, math.inf)) for key, s in history.starts.items()}
     for mark in history.marks("prompt"):
         for key in mark.data["keys"]:
             waited_s = started.get(key, math.inf) - mark.at
             if waited_s > mark.data["within_s"]:
-                yield f"{waited_s:.1f} s passed until {history.first_try(key).request} started"
+                yield f"{waited_s:.1f} s passed from {history.when(mark.at)} until {key} started"
 
 
 def copies_are_spread(history: History) -> Iterator[str]:

@@ -140,9 +140,11 @@ def cancel_gives_result(history: History) -> Iterator[str]:
             yield f"{history.cite(call)} left the task {call.reply['state']}"
     ids = {call.path.split("/")[3] for call in cancels}
     jobs = [call.body for call in cancels if call.path == "/v1/jobs/cancel"]
+    # The removal of a paused lane cancels what waits in it.
+    abandoned = {mark.data["lane"] for mark in history.marks("abandoned")}
     for id, task in history.finished.items():
         asked = id in ids or {"lane": task["lane"], "job": task.get("job")} in jobs
-        if task["state"] == "cancelled" and not asked:
+        if task["state"] == "cancelled" and not asked and task["lane"] not in abandoned:
             yield f"task {id} was cancelled, and nobody asked"
 
 

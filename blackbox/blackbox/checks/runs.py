@@ -24,11 +24,15 @@ def result_is_true(history: History) -> Iterator[str]:
         request, result = history.request(task), task["result"]
         if task["key"] in history.foretold:
             continue
-        code = exit_code_of(request)
+        lacked_file = result["attempt"] in history.lacked_file.get(task["key"], ())
+        code = 1 if lacked_file else exit_code_of(request)
         if (task["state"], result.get("exit_code")) != ("failed" if code else "succeeded", code):
             yield f"a task that exits with {code} has the result {task}"
-        elif "command" in request:
-            if result["output"] != f"{task['id']} {task['key']} {result['attempt']}\n":
+        elif "command" in request and not lacked_file:
+            if (result["output"], result.get("stderr", "")) != (
+                f"{task['id']} {task['key']} {result['attempt']}\n",
+                "",
+            ):
                 yield f"the output is not that of the recorded attempt: {task}"
             if history.own_pool and (task["key"], result["attempt"]) not in ends:
                 yield f"the recorded attempt never ran to its end: {task}"
@@ -53,7 +57,7 @@ def slots_not_exceeded(history: History) -> Iterator[str]:
     for task in history.runs if history.true_clocks else []:
         by_peer[task["result"]["peer"]].append(task)
     for peer, runs in by_peer.items():
-        peak, at = max(slots_at_starts(history, runs))
+        peak, at = max(slots_at_starts(history, runs), default=(0, 0.0))
         if peak > slots.get(peer, math.inf):
             yield f"peer {peer} has {slots[peer]} slots and used {peak} at {history.when(at)}"
 

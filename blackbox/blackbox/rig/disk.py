@@ -47,6 +47,10 @@ def cut_in_half(file: Path) -> None:
     os.truncate(file, file.stat().st_size // 2)
 
 
+def cut_last_byte(file: Path) -> None:
+    os.truncate(file, file.stat().st_size - 1)
+
+
 def make_small(folder: Path) -> None:
     folder.mkdir(parents=True, exist_ok=True)
     system("mount", "-t", "tmpfs", "-o", "size=256m,mode=755", "tmpfs", str(folder))

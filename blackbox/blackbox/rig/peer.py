@@ -11,11 +11,11 @@ from dataclasses import dataclass
 from pathlib import Path
 from urllib.parse import urlsplit
 
-from blackbox.record import LoggedStart, Recorder
+from blackbox.record import LoggedStart, Pause, Recorder
 from blackbox.rig import cpu
 
 SLOTS = 8
-_START_LINE = re.compile(r"^S\t\d+\t(\S+)\t(\S+)\t(\d+)\t", re.MULTILINE)
+_RUN_LINE = re.compile(r"^([SPRE])\t(\d+)\t(\S+)\t(\S+)\t(\d+)\t", re.MULTILINE)
 
 
 @dataclass(frozen=True)
@@ -39,6 +39,8 @@ class Peer:
         self.key = folder / "disks" / "pool.key"
         self.join: list[str] = []
         self.options: list[str] = []
+        # A folder that is empty on this peer alone, as where a mount is missing.
+        self.unmounted: Path | None = None
         self.env: dict[str, str] = {}
         self.slots = SLOTS
         self.cpus = cpu.allowed()
@@ -62,6 +64,9 @@ class Peer:
         self._recorder.mark("launch", host=self.host)
         # Tasks inherit the host name, and so can tell which peer runs them.
         named = ["unshare", "--uts", "sh", "-c", 'hostname "$0" && exec "$@"', self.host]
+        if self.unmounted:
+            cover = 'mount -t tmpfs tmpfs "$0" && exec "$@"'
+            named += ["unshare", "--mount", "sh", "-c", cover, str(self.unmounted)]
         allot = self._build.allot if self._process else self._build.previous
         # A kill can cut a file's last line, so each start has a file of its own.
         self._run_logs.append(self.log.with_suffix(f".runs{len(self._run_logs)}"))
@@ -116,10 +121,19 @@ class Peer:
         """Its log, from a byte offset."""
         return self.log.read_bytes()[since:].decode(errors="replace")
 
-    def logged_starts(self) -> Iterator[LoggedStart]:
+    def logged_runs(self) -> Iterator[LoggedStart | Pause]:
+        suspended: dict[tuple[str, int, str], float] = {}
         for file in self._run_logs:
-            for peer, id, attempt in _START_LINE.findall(file.read_text()):
-                yield LoggedStart(id, int(attempt), peer)
+            for kind, micros, peer, id, attempt in _RUN_LINE.findall(file.read_text()):
+                run, at = (id, int(attempt), peer), int(micros) / 1e6
+                if kind == "S":
+                    yield LoggedStart(*run)
+                elif kind == "P":
+                    suspended[run] = at
+                elif run in suspended:
+                    yield Pause(*run, suspended.pop(run), at)
+        for run, since in suspended.items():
+            yield Pause(*run, since, None)
 
     def _signal(self, kind: str, number: signal.Signals) -> None:
         assert self._process

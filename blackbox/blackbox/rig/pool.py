@@ -20,6 +20,8 @@ from blackbox.timing import wait_until
 
 HEAL_S = 60
 REST_S = 2.2
+# How much of what a command prints goes into the record.
+SAID = 10_000
 
 
 class StuckError(Exception):
@@ -138,17 +140,19 @@ class Pool:
 
         wait_until(still, HEAL_S)
 
-    def allot(self, *arguments: str) -> subprocess.CompletedProcess[str]:
+    def allot(self, *arguments: str, stdin: str | None = None) -> subprocess.CompletedProcess[str]:
+        founds = arguments[0] in ("keygen", "init")
         done = subprocess.run(
-            [self._build.allot, *arguments],
+            [self._build.previous if founds else self._build.allot, *arguments],
             env=os.environ | {"ALLOT_URL": ",".join(self.urls), "ALLOT_TOKEN": self.client.token},
-            stdin=subprocess.DEVNULL,
+            stdin=subprocess.DEVNULL if stdin is None else None,
+            input=stdin,
             capture_output=True,
             text=True,
             timeout=120,
         )
         said = done.stderr if arguments[0] == "init" else done.stdout + done.stderr
-        self._recorder.mark("command", arguments=arguments, code=done.returncode, said=said)
+        self._recorder.mark("command", arguments=arguments, code=done.returncode, said=said[-SAID:])
         return done
 
     def start(self, *peers: Peer) -> None:

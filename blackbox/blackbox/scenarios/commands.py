@@ -66,7 +66,7 @@ def commands(stage: Stage) -> None:
             foretell(flood, "succeeded", output=cut),
             foretell(given, "succeeded", output=r"^in\n/usr\nbatch 2\n"),
             foretell(make("batch", 0) | {"command": ["no-such"]}, "failed", exit_code=127),
-            foretell(make("batch", 0, cwd="/no/such"), "failed", exit_code=126, output="no/such"),
+            foretell(make("batch", 0, cwd="/no/such"), "failed", exit_code=126, reason="no/such"),
             foretell(make("batch", 0, work="kill -9 $$"), "failed", exit_code=137),
             *(make(lane, 100, work=probes) for lane in stage.lanes * 6),
         ]
@@ -89,10 +89,10 @@ def surroundings(stage: Stage) -> None:
     work = f"""id -un; echo "$USER $PATH $ALLOT_LANE"; cat - {hidden} 2>/dev/null
         [ "$HOME" -ef . ] && [ "$TMPDIR" -ef . ] && echo home; ls -A; touch left-behind"""
     requests = []
-    for lane, user in [("batch", "nobody"), ("web/search", "daemon"), ("web/ads", "bin")] * 20:
+    for lane, user in [("batch", r"allot-\d+"), ("web/search", "daemon"), ("web/ads", "bin")] * 20:
         request = stage.tasks.command(lane, 10, work=work)
         request["env"]["ALLOT_LANE"] = "forged"
-        seen = rf"^{user}\n{user} /usr/local/bin:/usr/bin:/bin {lane}\nhome\n[^\n]+\n$"
+        seen = rf"^({user})\n\1 /usr/local/bin:/usr/bin:/bin {lane}\nhome\n[^\n]+\n$"
         requests.append(stage.foretell(request, "succeeded", output=seen))
     stage.finish(stage.store(requests))
 

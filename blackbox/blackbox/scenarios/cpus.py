@@ -6,7 +6,7 @@ import time
 from blackbox.flood import Flood
 from blackbox.rig import cpu
 from blackbox.rig.peer import Peer
-from blackbox.rig.pool import HEAL_S, StuckError
+from blackbox.rig.pool import HEAL_S
 from blackbox.scenarios.stage import Stage, scenario
 from blackbox.tasks import SPINNER
 from blackbox.timing import now, wait_until
@@ -28,14 +28,6 @@ CROWD_START_S = 240
 SHARDS_SPREAD_S = 60
 
 
-def _await_reports(stage: Stage, ids: list[str], phase: str) -> None:
-    def silent() -> set[str]:
-        return set(ids) - {e.id for e in stage.tasks.effects() if e.phase == phase}
-
-    if not wait_until(lambda: not silent(), HEAL_S):
-        raise StuckError(f"{len(silent())} commands reported no {phase} within {HEAL_S} s")
-
-
 @scenario()
 def saturated(stage: Stage) -> None:
     """All peers share two CPUs with commands that spin in 36 of 40 slots. Nobody may be removed."""
@@ -44,14 +36,14 @@ def saturated(stage: Stage) -> None:
     switch = stage.folder / "spin"
     work = f"export SWITCH='{switch}' CPUS={cpus[0]},{cpus[1]}\n{SPINNER}"
     spinners = stage.store([stage.tasks.command("batch", 0, work=work) for _ in range(SPINNERS)])
-    _await_reports(stage, spinners, "start")
+    stage.await_reports(spinners, "start")
     # Only now, as the other lanes' shares would keep most spinners waiting.
     stage.load.mix(stage.lanes)
     stage.wait(3)
     for peer in stage.pool.peers:
         peer.confine(cpus)
     switch.touch()
-    _await_reports(stage, spinners, "beat")
+    stage.await_reports(spinners, "beat")
     since, idle_before_s = now(), cpu.idle_seconds(cpus)
     stage.wait(SATURATED_S)
     idle_s = cpu.idle_seconds(cpus) - idle_before_s

@@ -4,10 +4,16 @@ import re
 from collections.abc import Callable
 from pathlib import Path
 
+from blackbox.client import outcomes
 from blackbox.rig import disk
 from blackbox.rig.peer import Peer
-from blackbox.scenarios.stage import Stage, scenario
+from blackbox.scenarios.stage import TREE, Stage, scenario
+from blackbox.tasks import HOUR_MS
 from blackbox.timing import wait_until
+from blackbox.tree import with_settings
+
+HELD = {"weight": 1, "paused": True}
+TORN_TREE = {"lanes": {"done": {"weight": 1}, "held": HELD, "last": HELD}}
 
 
 def _back_up(stage: Stage, peer: Peer) -> None:
@@ -140,3 +146,83 @@ def damaged_vote(stage: Stage) -> None:
         stage.pool.kill(victim)
         _harm_and_heal(stage, victim, victim.data / "state" / name, harm)
     _lean_on(stage, victims[-1])
+
+
+@scenario(peers=3, tree=TORN_TREE)
+def torn_logs(stage: Stage) -> None:
+    """All three logs lose their last byte. An operator gets back all but the torn end."""
+    stage.found()
+    stage.finish(stage.store([stage.tasks.any("done", stage.rng) for _ in range(100)]))
+    stage.store([stage.tasks.command("held", 10) for _ in range(300)])
+    stage.wait(1)
+    stage.store([stage.tasks.command("last", 10)])
+    stage.pool.kill(*stage.pool.peers)
+    for peer in stage.pool.peers:
+        disk.cut_last_byte(disk.largest(peer, "*.log"))
+    stage.pool.start_serving(*stage.pool.peers)
+    for peer in stage.pool.peers:
+        stage.require_log("damage", [peer], "damage")
+    wait_until(lambda: all(map(stage.pool.says_ready, stage.pool.peers)), 20)
+    stage.wait(5)
+    said = stage.pool.allot("status").stdout
+    stage.require("operator", "recover" in said, f"allot status points to allot recover: {said}")
+    forced = stage.pool.allot("recover", "--all-shards", "--yes")
+    stage.require("operator", forced.returncode == 0, f"allot recover works: {forced.stderr}")
+    stage.recorder.mark("forced", lanes=["last"])
+    stage.load.forget(["last"])
+    stage.pool.await_health()
+    stage.apply(with_settings(TORN_TREE, "held", paused=False))
+
+
+def _found_on_small_disks(stage: Stage) -> None:
+    for peer in stage.pool.peers:
+        disk.make_small(peer.data.parent)
+    stage.found()
+
+
+@scenario(peers=3)
+def all_disks_full(stage: Stage) -> None:
+    """Every disk is full. New tasks are refused, and cancels and changes work, also on restart."""
+    _found_on_small_disks(stage)
+    stage.finish(stage.store([stage.tasks.command("batch", 10)]))
+    for job in stage.tasks.jobs[:2]:
+        stage.store([stage.tasks.command("batch", HOUR_MS, job=job) for _ in range(200)])
+    stage.wait(2)
+    for peer in stage.pool.peers:
+        stage.recorder.mark("fill", host=peer.host)
+    for job, restarted in zip(stage.tasks.jobs, ([], stage.pool.peers), strict=False):
+        stage.pool.kill(*restarted)
+        for peer in stage.pool.peers:
+            disk.fill(peer.data.parent)
+        stage.pool.start(*restarted)
+        stage.wait(3)
+        cancel = stage.ask("POST", "/v1/jobs/cancel", {"lane": "batch", "job": job})
+        stage.require("full disk", cancel.status == 200, f"a job is cancelled: {cancel.reply}")
+        stage.apply(with_settings(TREE, "batch", weight=stage.rng.randint(2, 1000)))
+        new = stage.load.send(
+            stage.pool.client, stage.pool.urls[0], [stage.tasks.command("batch", 1)]
+        )
+        named = outcomes(new)[0]["status"] == "refused" and "disk" in str(new.reply)
+        stage.require("full disk", named, f"a new task is refused, naming the disk: {new.reply}")
+        said = stage.pool.allot("status").stdout
+        stage.require("full disk", "disk" in said, f"allot status names the disks: {said}")
+    for peer in stage.pool.peers:
+        disk.free(peer.data.parent)
+        stage.recorder.mark("free", host=peer.host)
+    stage.store([stage.tasks.command("batch", 10) for _ in range(20)])
+
+
+@scenario(peers=3)
+def greedy_tasks(stage: Stage) -> None:
+    """Tasks want more scratch space than the disks have, or too many processes. They fail alone."""
+    for peer in stage.pool.peers:
+        peer.options = ["--slot-processes", "50"]
+    _found_on_small_disks(stage)
+    stage.load.mix(["web/ads", "web/search"])
+    for work, reason in (
+        ("while sleep 0.1; do head -c 2M /dev/zero >>big; done", "scratch"),
+        ("for n in $(seq 200); do sleep 100 & done", "processes"),
+    ):
+        requests = [stage.tasks.command("batch", HOUR_MS, work=work) for _ in range(6)]
+        stage.finish(stage.store([stage.foretell(r, "failed", reason=reason) for r in requests]))
+        stage.wait(2)

@@ -20,6 +20,7 @@ MAX_WAITING = 50
 GROUP_OF_20 = {"weight": 1, "lanes": {f"lane{n}": {"weight": n + 1} for n in range(20)}}
 KEPT: Json = {"kept": {"weight": 1, "shards": 2}}
 HELD: Json = {"weight": 1, "paused": True}
+SLOW: Json = {"weight": 1, "cap": 1}
 
 
 @scenario(tree={"lanes": {"free": {"weight": 1}, "capped": {"weight": 5, "cap": 6}}})
@@ -88,19 +89,28 @@ def lane_changes(stage: Stage) -> None:
     stage.wait(4)
 
 
-@scenario(peers=3, tree={"lanes": KEPT | {"removed": HELD, "divided": HELD}})
+@scenario(peers=3, tree={"lanes": KEPT | {"removed": SLOW, "abandoned": HELD, "divided": HELD}})
 def lanes_reshaped(stage: Stage) -> None:
     """Lanes that hold tasks are removed or given children, and the pool restarts. None is lost."""
     stage.found()
     stage.load.mix(["kept"])
     held = [stage.tasks.command(lane, 100) for lane in ("removed", "divided") * 100]
     stage.store(held)
+    abandoned = [stage.tasks.command("abandoned", 100) for _ in range(100)]
+    stage.store([stage.foretell(request, "cancelled") for request in abandoned])
     tree = {"lanes": KEPT | {"divided": {"weight": 1, "lanes": {"child": {"weight": 1}}}}}
     for field, value in (("weight", 0), ("weight", -1), ("weight", 1e300), ("shards", 8)):
-        call = stage.ask("PUT", "/v1/lanes", with_settings(tree, "kept", **{field: value}))
+        call = stage.ask(
+            "PUT", "/v1/lanes", with_settings(tree, "kept", **{field: value}), force="true"
+        )
         clear = call.status in (400, 409) and field in call.reply["error"]["message"]
         stage.require("lanes", clear, f"{field}: {value} is refused by name: {call.reply}")
-    stage.apply(tree)
+    slip = stage.ask("PUT", "/v1/lanes", tree)
+    named = slip.status == 409 and "abandoned" in slip.reply["error"]["message"]
+    stage.require("lanes", named, f"without force it is refused, naming the lanes: {slip.reply}")
+    stage.ask("GET", "/v1/lanes")
+    stage.recorder.mark("abandoned", lane="abandoned")
+    stage.apply(tree, force="true")
     stage.wait(SPREADS_S)
     for old in held[:2]:
         requests = [old, stage.tasks.command(old["lane"], 100)]
@@ -144,3 +154,14 @@ def lane_limit(stage: Stage) -> None:
     wait_until(stage.load.is_settled, HEAL_S)
     again = any(reply["status"] == "accepted" for reply in send())
     stage.require("limit", again, "the emptied lane accepts tasks again")
+
+
+@scenario(peers=4, tree={"lanes": {f"lane{number}": {"weight": 1} for number in range(300)}})
+def busy_lanes(stage: Stage) -> None:
+    """Short tasks of 300 lanes fill 32 slots, and the status must never count more."""
+    stage.found()
+    stage.store([stage.tasks.synthetic(lane, 50) for lane in stage.lanes * 20])
+    for _ in range(10):
+        for peer in stage.pool.peers:
+            stage.pool.status(peer)
+        stage.wait(0.5)

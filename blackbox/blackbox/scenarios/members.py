@@ -148,6 +148,31 @@ def pool_moves(stage: Stage) -> None:
     stage.wait(2)
 
 
+def _move_majority(stage: Stage) -> None:
+    stage.begin()
+    peers = stage.pool.peers
+    for port in range(7501, 7505):
+        movers = stage.pick(len(peers) // 2 + 1)
+        stage.pool.kill(*movers)
+        for peer in movers:
+            peer.move(port)
+        stage.pool.introduce(peers)
+        stage.pool.heal()
+        stage.wait(1)
+
+
+@scenario(peers=3)
+def two_of_three_move(stage: Stage) -> None:
+    """Two of three peers are killed and return at new addresses, four times."""
+    _move_majority(stage)
+
+
+@scenario()
+def three_of_five_move(stage: Stage) -> None:
+    """The same with three of five."""
+    _move_majority(stage)
+
+
 def _knock(stage: Stage, peer: Peer, flaw: str) -> None:
     stage.recorder.mark("stranger", address=peer.address, flaw=flaw)
     peer.start()
@@ -180,20 +205,3 @@ def strangers(stage: Stage) -> None:
     for peer in (newer, squatter):
         stage.require("strangers", bool(peer.exit_code()), f"{peer.host} exits with an error")
     stage.pool.kill(wrong_key, newer, squatter, clone)
-
-
-@scenario(by_default=False)
-def upgrade(stage: Stage) -> None:
-    """With --previous: one peer is upgraded, and joins or is told why not. Then all the others."""
-    stage.begin()
-    _fill_pool(stage)
-    stage.store([stage.tasks.any(lane, stage.rng) for lane in stage.lanes * 100])
-    first, *rest = stage.pick(5)
-    stage.pool.kill(first)
-    first.start()
-    if not wait_until(lambda: stage.pool.says_ready(first), 10):
-        stage.require_log("versions", [first], "turned away.*version")
-        stage.require_log("versions", rest, "turned away.*version")
-    stage.pool.kill(*rest)
-    stage.pool.heal()
-    stage.wait(4)

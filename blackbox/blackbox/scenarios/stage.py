@@ -10,6 +10,7 @@ from collections.abc import Callable
 from dataclasses import dataclass, replace
 from pathlib import Path
 
+from blackbox.client import Client
 from blackbox.load import Load
 from blackbox.record import NO_REPLY, NOT_CONNECTED, Call, Json, Recorder
 from blackbox.rig.peer import Build, Peer
@@ -96,9 +97,9 @@ class Stage:
             self.recorder.add(effect)
         stored = self.load.stored()
         for peer in self.pool.peers:
-            for start in peer.logged_starts():
-                if start.id in stored:
-                    self.recorder.add(start)
+            for logged in peer.logged_runs():
+                if logged.id in stored:
+                    self.recorder.add(logged)
 
     def found(self, founders: list[Peer] | None = None, only_lane: str = "") -> None:
         """Founds the pool, with clients that only watch: all results, or `only_lane`'s."""
@@ -157,10 +158,27 @@ class Stage:
             raise StuckError(f"{method} {path} had no answer in {HEAL_S} s: {calls[-1].reply}")
         return calls[-1]
 
-    def apply(self, tree: Json) -> None:
-        call = self.ask("PUT", "/v1/lanes", tree)
+    def apply(self, tree: Json, **query: str) -> None:
+        call = self.ask("PUT", "/v1/lanes", tree, **query)
         if call.status != 200:
             raise StuckError(f"the pool did not take a new tree: {call.reply}")
+
+    def await_reports(self, ids: list[str], phase: str) -> None:
+        def silent() -> set[str]:
+            return set(ids) - {e.id for e in self.tasks.effects() if e.phase == phase}
+
+        if not wait_until(lambda: not silent(), HEAL_S):
+            raise StuckError(f"{len(silent())} commands reported no {phase} within {HEAL_S} s")
+
+    def read(self, ids: list[str]) -> list[Json]:
+        return [self.ask("GET", f"/v1/tasks/{id}").reply for id in ids]
+
+    def team(self, name: str, lane: str) -> Client:
+        """A client with a new token."""
+        made = self.ask("POST", "/v1/tokens", {"name": name, "lane": lane})
+        if made.status != 200:
+            raise StuckError(f"a healthy pool made no token: {made.reply}")
+        return replace(self.pool.client, token=made.reply["token"], actor=name)
 
     def has_worked(self, peer: Peer, since: float) -> bool:
         return any(e.host == peer.host and e.at > since for e in self.tasks.effects())
@@ -197,11 +215,11 @@ class Stage:
         self.probe(peers, self.lanes, seconds, every_s=0.25)
         self.recorder.mark("minority", since=since, urls=[peer.url for peer in peers])
 
-    def hold_due(self, slots: dict[str, float], after_s: float = 4) -> None:
+    def hold_due(self, slots: dict[str, float], after_s: float = 4, for_s: float = 20) -> None:
         """Waits while each lane should use that many slots."""
         self.wait(after_s)
         since = now()
-        time.sleep(20)
+        time.sleep(for_s)
         self.recorder.mark("due", since=since, slots=slots)
 
     def probe(self, peers: list[Peer], lanes: list[str], seconds: float, every_s: float) -> None:

@@ -1,22 +1,22 @@
-"""Teams' tokens, and how far they reach."""
+"""Teams' tokens and commands, and how far they reach."""
 
 import random
-from dataclasses import replace
+from pathlib import Path
 
 from blackbox.checks.replies import REVOKE_S
 from blackbox.client import Client
-from blackbox.rig.pool import StuckError
+from blackbox.record import Json
 from blackbox.scenarios.stage import TREE, Stage, scenario
 
 REPORTS = [f"/v1/{name}" for name in ("results", "jobs", "status", "usage", "waits", "ledger")]
-
-
-def _team(stage: Stage, name: str) -> Client:
-    admin = stage.pool.client
-    made = admin.call(stage.pool.urls[0], "POST", "/v1/tokens", {"name": name, "lane": "web"})
-    if made.status != 200:
-        raise StuckError(f"a healthy pool made no token: {made.reply}")
-    return replace(admin, token=made.reply["token"], actor=name)
+OWN_ACCOUNTS: Json = {
+    "lanes": {
+        "first": {"weight": 1},
+        "second": {"weight": 1},
+        "named": {"weight": 1, "account": "daemon"},
+        "unknown": {"weight": 1, "account": "bin"},
+    }
+}
 
 
 def _check_reach(stage: Stage, team: Client, revoked: Client, foreign_id: str) -> None:
@@ -70,7 +70,7 @@ def _check_hashed(stage: Stage, client: Client) -> None:
 def team_tokens(stage: Stage) -> None:
     """Two teams' tokens are used through a crash, a revocation and a restart of the pool."""
     stage.begin()
-    team, revoked = _team(stage, "team"), _team(stage, "team-revoked")
+    team, revoked = stage.team("team", "web"), stage.team("team-revoked", "web")
     for client in (team, revoked):
         _keep_using(stage, client)
     stage.wait(2)
@@ -86,3 +86,74 @@ def team_tokens(stage: Stage) -> None:
         _check_hashed(stage, client)
     stage.pool.heal()
     _check_reach(stage, team, revoked, foreign_id)
+
+
+def _shared_storage(stage: Stage) -> Path:
+    folder = stage.folder / "shared"
+    folder.mkdir()
+    folder.chmod(0o1777)
+    return folder
+
+
+def _pry(stage: Stage, lane: str, file: Path) -> None:
+    """Each prints only if it gets where it should not. There are enough to reach every peer."""
+    work = (
+        f"{{ cat {file}; echo x >>{file} && echo wrote; rm {file} && echo removed; }} 2>/dev/null"
+    )
+    stage.finish(stage.store([stage.tasks.command(lane, 500, work=work) for _ in range(24)]))
+
+
+@scenario(peers=3, tree=OWN_ACCOUNTS)
+def teams_apart(stage: Stage) -> None:
+    """With no set-up, a lane's file is its own on every peer, also after a restart."""
+    for peer in stage.pool.peers:
+        peer.options = ["--allow-account", "daemon"]
+    stage.found()
+    make, foretell = stage.tasks.command, stage.foretell
+    file = _shared_storage(stage) / "file"
+    stage.finish(stage.store([make("first", 0, work=f"echo secret >{file}")]))
+    for restarted in ([], stage.pool.peers):
+        stage.pool.kill(*restarted)
+        stage.pool.heal()
+        for lane in ("second", "named"):
+            _pry(stage, lane, file)
+        own = [make("first", 500, work=f"cat {file}") for _ in range(24)]
+        stage.finish(stage.store([foretell(r, "succeeded", output="^secret\n") for r in own]))
+    named = foretell(make("named", 0, work="id -un"), "succeeded", output="^daemon\n")
+    stage.store([named, foretell(make("unknown", 0), "failed", reason="bin")])
+
+
+@scenario(peers=3, tree={"lanes": {"etl": {"weight": 1}, "kept": {"weight": 1}}})
+def lane_reborn(stage: Stage) -> None:
+    """A lane is removed, and its name given to another team, which must inherit nothing."""
+    stage.found(only_lane="kept")
+    stage.recorder.mark("unrecorded", lane="etl")
+    stage.finish(stage.store([stage.tasks.command("kept", 0)]))
+    old_team, file = stage.team("team-old", "etl"), _shared_storage(stage) / "file"
+    submit = ("submit", "--lane", "etl", "--key", "same")
+    write = ("--", "sh", "-c", f"echo secret | tee {file}")
+    id = stage.pool.allot(*submit, *write).stdout.strip()
+    stage.ask("GET", f"/v1/tasks/{id}", wait="30s")
+    without = {"lanes": {"kept": {"weight": 1}}}
+    slip = stage.ask("PUT", "/v1/lanes", without)
+    named = slip.status == 409 and "team-old" in slip.reply["error"]["message"]
+    stage.require("lanes", named, f"without force it is refused, naming the token: {slip.reply}")
+    stage.apply(without, force="true")
+    stage.apply({"lanes": {"etl": {"weight": 1}, "kept": {"weight": 1}}})
+    new_team = stage.team("team-new", "etl")
+    for restarted in ([], stage.pool.peers):
+        stage.pool.kill(*restarted)
+        stage.pool.heal()
+        stage.wait(REVOKE_S)
+        for url in stage.pool.urls:
+            for call, statuses in (
+                (old_team.get(url, "/v1/results"), {401}),
+                (new_team.get(url, f"/v1/tasks/{id}"), {403, 404}),
+                (new_team.get(url, f"/v1/tasks/{id}/output"), {403, 404}),
+            ):
+                stage.require("tokens", call.status in statuses, f"it gets {statuses}: {call}")
+            results = new_team.get(url, "/v1/results").reply
+            stage.require("tokens", results["tasks"] == [], f"its feed is empty: {results}")
+    pried = stage.pool.allot(*submit, "--wait", "--", "cat", str(file))
+    denied = not pried.stdout and "denied" in pried.stderr
+    stage.require("teams", denied, f"the key is free, and the old lane's file closed: {pried}")

@@ -110,3 +110,25 @@ def synthetic_rerun_as_another_peer_dies(s: Sample) -> None:
 @allowed
 def synthetic_rerun_after_removal(s: Sample) -> None:
     s.sleep(2, 51, 52, logged=[(1, "p2"), (2, "p1")], attempt=2)
+
+
+def _lack_file(s: Sample, retries: int) -> None:
+    s.effect("start", 2, 1, "peer2", 4)
+    s.effect("fail", 2, 1, "peer2", 4.1)
+    s.run(2, "a", 5, 6, attempt=2, retries=retries)
+
+
+@allowed
+def retry_after_a_missing_file(s: Sample) -> None:
+    _lack_file(s, retries=1)
+
+
+@breaks("second_start_needs_loss")
+def retry_that_nobody_asked_for(s: Sample) -> None:
+    _lack_file(s, retries=0)
+
+
+@breaks("retries_are_used")
+def no_retry_after_a_missing_file(s: Sample) -> None:
+    s.run(2, "a", 5, 6, retries=1)["result"]["exit_code"] = 1
+    s.effect("fail", 2, 1, "peer1", 6)

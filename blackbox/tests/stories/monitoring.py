@@ -29,3 +29,8 @@ def metrics_lose_a_task(s: Sample) -> None:
 @breaks("metrics_agree_with_ledger")
 def metrics_lose_a_charge(s: Sample) -> None:
     _scrape(s, spent_s=0.999)
+
+
+@breaks("status_counts_real_slots")
+def more_slots_in_use_than_there_are(s: Sample) -> None:
+    s.call(5, "GET /v1/status", {"slots": 4, "slots_in_use": 5, "lanes": []})

@@ -1,0 +1,129 @@
+"""Stories for `checks/suspension.py`."""
+
+from blackbox.record import Json, Pause
+from tests.planted import allowed, breaks
+from tests.sample import Sample, unfinished
+
+
+def _borrower(s: Sample, until: float = 20, **options: Json) -> Json:
+    """It runs from 10 s, stands from 12 s, and then runs for 2 s more."""
+    task = s.run(2, "a", 10, until + 2, **options)
+    s.suspend(task, 12, until)
+    s.ticks(2, 10, 12)
+    s.ticks(2, until, until + 2)
+    return task
+
+
+def _owners(s: Sample, start: float, end: float) -> None:
+    for number in (3, 4):
+        s.run(number, "a", start, end)
+        s.ticks(number, start, end)
+
+
+@allowed
+def slots_are_taken_back(s: Sample) -> None:
+    _borrower(s)
+    _owners(s, 12, 20)
+
+
+@breaks("slots_not_exceeded")
+def resumed_before_a_slot_is_free(s: Sample) -> None:
+    _borrower(s)
+    _owners(s, 12, 21)
+
+
+@breaks("commands_keep_to_slots")
+def three_commands_awake_on_two_slots(s: Sample) -> None:
+    s.run(2, "a", 10, 11)
+    s.ticks(2, 10, 15)
+    _owners(s, 12, 20)
+
+
+@breaks("pauses_are_reported")
+def pause_left_out_of_the_result(s: Sample) -> None:
+    _borrower(s)["result"]["suspended_ms"] = 0
+
+
+@breaks("pauses_are_reported")
+def pause_that_nobody_logged(s: Sample) -> None:
+    s.task["result"]["suspended_ms"] = 500
+
+
+@allowed
+def kill_cuts_the_log_in_a_pause(s: Sample) -> None:
+    s.run(2, "a", 10, 22, peer="p2")["result"] |= {"suspended_ms": 8000, "charged_ms": 4000}
+    s.events.append(Pause("t2", 1, "p2", 12, None))
+
+
+@breaks("suspended_command_stands_still")
+def suspended_on_paper_only(s: Sample) -> None:
+    _borrower(s)
+    s.effect("beat", 2, 1, "peer1", 15)
+
+
+@breaks("suspended_command_stands_still")
+def child_computes_through_a_pause(s: Sample) -> None:
+    s.suspend(s.run(2, "a", 10, 22), 12, 20)
+    s.ticks(2, 10, 12)
+    s.ticks(2, 20, 22, cpu_s=5)
+
+
+@breaks("charge_is_time_run")
+def pause_is_charged(s: Sample) -> None:
+    _borrower(s)["result"]["charged_ms"] = 12_000
+
+
+@breaks("only_suspension_is_free")
+def frozen_in_secret_and_charged(s: Sample) -> None:
+    s.run(2, "a", 10, 22)
+    s.ticks(2, 10, 12)
+    s.ticks(2, 20, 22)
+
+
+@breaks("only_suspension_is_free")
+def time_before_a_pause_is_forgotten(s: Sample) -> None:
+    _borrower(s)["result"]["charged_ms"] = 2000
+
+
+@breaks("pauses_are_bounded")
+def pause_of_61_seconds(s: Sample) -> None:
+    _borrower(s, until=73)
+
+
+@allowed
+def long_pause_on_a_stopped_peer(s: Sample) -> None:
+    _borrower(s, until=73)
+    s.mark("pause", 70, host="peer1")
+
+
+@breaks("suspension_is_rare")
+def steady_lanes_suspend_each_other(s: Sample) -> None:
+    _borrower(s)
+    s.mark("backlogged", 30, since=0, tree={"lanes": {"a": {"weight": 1}}})
+
+
+@breaks("no_suspend_is_kept")
+def suspended_against_its_wish(s: Sample) -> None:
+    _borrower(s, suspend=False)
+
+
+@breaks("no_suspend_is_kept")
+def shown_as_suspended_against_its_wish(s: Sample) -> None:
+    task = s.run(2, "a", 10, 12, suspend=False)
+    s.call(11, "GET /v1/tasks/t2", unfinished(task, "running", 1) | {"suspended": True})
+
+
+def _refuse_suspension(s: Sample, slots: int) -> None:
+    s.call(0, "GET /v1/status", {"slots": slots, "lanes": []})
+    for number in (2, 3):
+        s.run(number, "a", 10, 12, suspend=False)
+
+
+@breaks("no_suspend_keeps_to_sure_share")
+def pool_grabbed_by_opting_out(s: Sample) -> None:
+    _refuse_suspension(s, slots=2)
+
+
+@allowed
+def sure_share_is_rounded_up(s: Sample) -> None:
+    _refuse_suspension(s, slots=3)
