@@ -58,7 +58,7 @@ The last three rows patched a running pool's script, and have no commit. The loo
 I expected to lose only the 0.8 ms that one more program takes. But lowering the whole cell runs no more programs, and lost too. In two pairs on 2 cores, peers with lowered
 tasks used 36 and 40% more CPU. I believe that a peer which never waits forms smaller batches, but did not count them. Seventeen other commits also lie between the two builds.
 
-So since 1a1c3fe a cell whose last eight tasks were brief lowers nothing, unless a task then runs for 250 ms. On a crowded machine with Linux 7.3:
+So from 1a1c3fe until [the new launcher](launching-commands.md), a cell whose last eight tasks were brief lowered nothing, unless a task then ran for 250 ms. On a crowded machine with Linux 7.3:
 
 | | old | 1a1c3fe |
 | --- | --- | --- |

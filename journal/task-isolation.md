@@ -1,5 +1,7 @@
 # Isolating tasks at 2,000 a second
 
+Cells are as decided here. [Launching commands](launching-commands.md) replaced the shell and Perl in them, and added the freezer and lanes' own identities.
+
 ## Problem
 
 A task must not reach the peer's secrets or other teams, and must leave no process behind, under a

@@ -7,6 +7,7 @@ import dev.allot.node.exec.linux.Host;
 import dev.allot.node.log.Log;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
@@ -20,8 +21,8 @@ record Cgroups(@Nullable Cgroup memory, @Nullable Cgroup pids, @Nullable Cgroup 
   private static final String SUBTREE = "cgroup.subtree_control";
 
   /** Makes children of the peer's own groups, to hold the cells' groups. */
-  static Cgroups createRoots(Log log) {
-    String name = "allot-" + UUID.randomUUID();
+  static Cgroups createRoots(String prefix, Log log) {
+    String name = prefix + UUID.randomUUID();
     return new Cgroups(
         createRoot("memory", name, "tasks get no memory limit", log),
         createRoot("pids", name, "tasks' processes are counted only now and then", log),
@@ -80,6 +81,19 @@ record Cgroups(@Nullable Cgroup memory, @Nullable Cgroup pids, @Nullable Cgroup 
 
   private static List<String> words(Cgroup group, String file) throws IOException {
     return Splitter.onPattern("\\s").omitEmptyStrings().splitToList(group.read(file));
+  }
+
+  /** The groups beside these whose names begin so. */
+  List<Path> siblings(String prefix) throws IOException {
+    List<Path> own = folders();
+    List<Path> found = new ArrayList<>();
+    for (Path folder : own) {
+      Folders.list(requireNonNull(folder.getParent())).stream()
+          .filter(
+              other -> other.getFileName().toString().startsWith(prefix) && !own.contains(other))
+          .forEach(found::add);
+    }
+    return found;
   }
 
   /** Only names the children. */

@@ -12,6 +12,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Removes a peer's cells: their processes, cgroups and folders. A peer that stops does it itself.
@@ -43,7 +44,7 @@ record Janitor(Path cells, List<Path> groups) {
   }
 
   void clean(Supplier<List<Long>> processes) throws IOException {
-    killAll(processes, this::removeGroups);
+    killAll(processes, () -> removeGroups(groups));
     Folders.wipe(cells);
   }
 
@@ -68,7 +69,27 @@ record Janitor(Path cells, List<Path> groups) {
     }
   }
 
-  private boolean removeGroups() {
+  /** For the groups of a peer whose janitor was killed with it, as a service manager does. */
+  static void removeAbandoned(List<Path> groups) {
+    killAll(() -> groups.stream().flatMap(Janitor::members).toList(), () -> removeGroups(groups));
+  }
+
+  private static Stream<Long> members(Path root) {
+    List<String> pids = new ArrayList<>();
+    try {
+      for (Path cell : Folders.list(root)) {
+        if (Files.isDirectory(cell)) {
+          pids.addAll(Files.readAllLines(cell.resolve("cgroup.procs")));
+        }
+      }
+    } catch (IOException _) {
+      // It was removed meanwhile.
+    }
+    // A process of another PID namespace is listed as 0.
+    return pids.stream().map(Long::valueOf).filter(pid -> pid > 0);
+  }
+
+  private static boolean removeGroups(List<Path> groups) {
     groups.forEach(Janitor::removeGroup);
     return groups.stream().noneMatch(Files::exists);
   }

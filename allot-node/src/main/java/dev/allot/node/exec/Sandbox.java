@@ -7,6 +7,7 @@ import dev.allot.node.log.Log;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.util.List;
 import java.util.UUID;
 
@@ -48,9 +49,11 @@ final class Sandbox implements AutoCloseable {
     priority = CpuPriority.find(log);
     blank = Folders.replace(folder.resolve("blank"), "", "---------");
     cells = Folders.create(createCellsFolder(folder, isolation), CellFiles.MODE);
-    groups = means.cgroups() ? Cgroups.createRoots(log) : Cgroups.NONE;
+    String groupPrefix = groupPrefix(folder);
+    groups = means.cgroups() ? Cgroups.createRoots(groupPrefix, log) : Cgroups.NONE;
     janitor = new Janitor(cells, groups.folders());
     try {
+      Janitor.removeAbandoned(groups.siblings(groupPrefix));
       groups.limitMemory(memoryMb << 20, Long.MAX_VALUE);
       groups.limitProcesses(allProcesses);
       zygote = Zygote.start(janitor.command());
@@ -64,6 +67,14 @@ final class Sandbox implements AutoCloseable {
       close();
       throw e;
     }
+  }
+
+  /**
+   * Only earlier starts on this very folder have it, and the folder's lock says that they ended.
+   */
+  private static String groupPrefix(Path folder) throws IOException {
+    Object inode = Files.readAttributes(folder, BasicFileAttributes.class).fileKey();
+    return "allot-" + HiddenPaths.nameOf(folder.resolve(inode.toString())).substring(0, 16) + "-";
   }
 
   private CallList limitsOfEveryCell() {

@@ -5,6 +5,7 @@ import static dev.allot.node.exec.TestRunner.await;
 import static dev.allot.node.exec.TestRunner.shell;
 import static dev.allot.node.exec.TestRunner.sleepers;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -153,18 +154,7 @@ class LifetimeTest extends RunnerCase {
   @Test
   void evenFrozenNothingOutlivesAKilledPeer() throws Exception {
     Path data = folder.resolve("doomed");
-    Process doomed =
-        new ProcessBuilder(
-                ProcessHandle.current().info().command().orElseThrow(),
-                "--enable-native-access=ALL-UNNAMED",
-                "-cp",
-                System.getProperty("java.class.path"),
-                DoomedPeer.class.getName(),
-                data.toString(),
-                seconds,
-                isolation().name(),
-                Boolean.toString(means().cgroups()))
-            .start();
+    Process doomed = startDoomed(data);
     try {
       await(() -> sleepers(seconds).size() == 3 && stoppedSleepers() == 3);
     } finally {
@@ -175,6 +165,40 @@ class LifetimeTest extends RunnerCase {
         () ->
             Arrays.stream(data.resolve("data/tasks").toFile().list())
                 .noneMatch(name -> name.contains("cells")));
+  }
+
+  @Test
+  void theNextStartRemovesWhatAKilledJanitorLeft() throws Exception {
+    assumeCgroup("freezer");
+    assumeFalse(Cgroup.ofPeer("freezer").unified(), "in version 2, the frozen can die");
+    Path data = folder.resolve("doomed");
+    Process doomed = startDoomed(data);
+    try {
+      await(() -> sleepers(seconds).size() == 3 && stoppedSleepers() == 3);
+      doomed.children().forEach(ProcessHandle::destroyForcibly);
+    } finally {
+      doomed.destroyForcibly().waitFor();
+    }
+    assertThat(sleepers(seconds)).as("the frozen cannot die").hasSize(3);
+
+    try (TestRunner next = new TestRunner(data, means())) {
+      assertEnded(next.sh("true"), 0, "");
+      assertThat(sleepers(seconds)).isEmpty();
+    }
+  }
+
+  private Process startDoomed(Path data) throws IOException {
+    return new ProcessBuilder(
+            ProcessHandle.current().info().command().orElseThrow(),
+            "--enable-native-access=ALL-UNNAMED",
+            "-cp",
+            System.getProperty("java.class.path"),
+            DoomedPeer.class.getName(),
+            data.toString(),
+            seconds,
+            isolation().name(),
+            Boolean.toString(means().cgroups()))
+        .start();
   }
 
   static final class DoomedPeer {
