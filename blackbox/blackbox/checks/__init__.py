@@ -55,6 +55,7 @@ CHECKS: list[Check] = [
     durability.accepted_gets_result,
     durability.refused_never_runs,
     durability.minority_refuses,
+    durability.nothing_is_refused,
     durability.no_false_not_found,
     durability.expiry_is_on_time,
     results.one_id_for_each_key,

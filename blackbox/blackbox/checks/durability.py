@@ -49,6 +49,14 @@ def minority_refuses(history: History) -> Iterator[str]:
             yield f"nothing was refused in the minority from {history.when(begin)}"
 
 
+def nothing_is_refused(history: History) -> Iterator[str]:
+    """In a `served` window, nothing happens that should turn a submission away."""
+    for window in history.marks("served"):
+        for first, *_ in history.submissions.values():
+            if first.status == "refused" and window.data["since"] < first.call.sent < window.at:
+                yield f"{history.cite(first.call)} was refused: {first.call.reply}"
+
+
 def no_false_not_found(history: History) -> Iterator[str]:
     for call in history.calls:
         # A team is told nothing of other teams' tasks.

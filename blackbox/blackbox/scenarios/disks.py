@@ -9,7 +9,7 @@ from blackbox.rig import disk
 from blackbox.rig.peer import Peer
 from blackbox.scenarios.stage import TREE, Stage, scenario
 from blackbox.tasks import HOUR_MS
-from blackbox.timing import wait_until
+from blackbox.timing import now, wait_until
 from blackbox.tree import with_settings
 
 HELD = {"weight": 1, "paused": True}
@@ -219,6 +219,7 @@ def greedy_tasks(stage: Stage) -> None:
         peer.options = ["--slot-processes", "50"]
     _found_on_small_disks(stage)
     stage.load.mix(["web/ads", "web/search"])
+    since = now()
     for work, reason in (
         ("while sleep 0.1; do head -c 2M /dev/zero >>big; done", "scratch"),
         ("for n in $(seq 200); do sleep 100 & done", "processes"),
@@ -226,3 +227,4 @@ def greedy_tasks(stage: Stage) -> None:
         requests = [stage.tasks.command("batch", HOUR_MS, work=work) for _ in range(6)]
         stage.finish(stage.store([stage.foretell(r, "failed", reason=reason) for r in requests]))
         stage.wait(2)
+    stage.recorder.mark("served", since=since)

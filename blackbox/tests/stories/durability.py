@@ -69,3 +69,9 @@ def expired_task_runs_again(s: Sample) -> None:
 def result_goes_in_time(s: Sample) -> None:
     s.age(7)
     s.fail(20, "GET /v1/tasks/t1", 404)
+
+
+@breaks("nothing_is_refused")
+def refused_for_another_team(s: Sample) -> None:
+    s.submit(5, request(2), "refused")
+    s.mark("served", 10, since=0)
