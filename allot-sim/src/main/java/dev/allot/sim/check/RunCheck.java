@@ -15,6 +15,7 @@ import dev.allot.sim.world.Observer;
 import dev.allot.workload.format.Workload;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -29,8 +30,13 @@ public final class RunCheck implements Observer {
   private final Map<PeerId, Integer> slotsInUse = new HashMap<>();
   private final Map<Machine, Set<PeerId>> workersOfProcess = new HashMap<>();
   private final Set<PeerId> crashed = new HashSet<>();
+  private final Map<TaskStory.Run, Suspended> suspended = new LinkedHashMap<>();
   private int repeatedRuns;
   private int suspensions;
+  private int suspensionsCutShort;
+
+  /** A task that has lost its slot to another, on a peer that was in touch. */
+  public record Suspended(TaskStory story, Machine machine) {}
 
   private record Attempt(String taskId, int attempt) {}
 
@@ -46,7 +52,7 @@ public final class RunCheck implements Observer {
   public void runStarted(
       Machine machine, PeerId peer, String taskId, int attempt, TaskRequest request) {
     TaskStory story = tasks.exists(request.key(), taskId);
-    TaskStory.Run run = new TaskStory.Run(peer, attempt, request, pool.world().nowMicros());
+    TaskStory.Run run = new TaskStory.Run(story, peer, attempt, request, pool.world().nowMicros());
     workersOfProcess.computeIfAbsent(machine, _ -> new HashSet<>()).add(peer);
     checkPlacement(machine, story);
     for (TaskStory.Run other : story.runs) {
@@ -68,13 +74,17 @@ public final class RunCheck implements Observer {
   @Override
   public void runSuspended(Machine machine, PeerId peer, String taskId, int attempt) {
     TaskStory.Run run = open(taskId, attempt);
+    boolean inTouch = pool.host(machine.index()).ready();
     SUSPENSION.require(
-        run.maySuspend || !pool.host(machine.index()).ready(),
+        run.maySuspend || !inTouch,
         "%s is in touch, and suspends %s against its wish",
         machine,
         taskId);
     if (!run.suspended()) {
-      suspensions++;
+      if (inTouch) {
+        suspensions++;
+        suspended.put(run, new Suspended(run.story, machine));
+      }
       run.suspend(pool.world().nowMicros());
       vacate(run);
     }
@@ -85,6 +95,7 @@ public final class RunCheck implements Observer {
     TaskStory.Run run = open(taskId, attempt);
     SUSPENSION.require(run.suspended(), "%s resumes %s, which is not suspended", machine, taskId);
     run.resume(pool.world().nowMicros());
+    suspended.remove(run);
     occupy(machine, run);
   }
 
@@ -140,6 +151,7 @@ public final class RunCheck implements Observer {
     TaskStory.Run run = open(taskId, attempt);
     running.remove(new Attempt(taskId, attempt));
     run.endMicros = pool.world().nowMicros();
+    suspensionsCutShort += suspended.remove(run) == null ? 0 : 1;
     if (!run.suspended()) {
       vacate(run);
     }
@@ -148,6 +160,18 @@ public final class RunCheck implements Observer {
   @Override
   public void crashed(Machine machine) {
     crashed.addAll(requireNonNullElse(workersOfProcess.remove(machine), Set.of()));
+    int before = suspended.size();
+    suspended.values().removeIf(each -> each.machine().equals(machine));
+    suspensionsCutShort += before - suspended.size();
+  }
+
+  public List<Suspended> suspended() {
+    return List.copyOf(suspended.values());
+  }
+
+  /** Those that a cancel, a removal or a crash ended. */
+  public int suspensionsCutShort() {
+    return suspensionsCutShort;
   }
 
   public int suspensions() {

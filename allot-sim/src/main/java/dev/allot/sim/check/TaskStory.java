@@ -83,6 +83,7 @@ public final class TaskStory {
 
   /** One start, by the worker's own record. */
   static final class Run {
+    final TaskStory story;
     final PeerId peer;
     final int attempt;
     final String lane;
@@ -93,7 +94,8 @@ public final class TaskStory {
     private long suspendedSinceMicros = -1;
     private long suspendedMicros;
 
-    Run(PeerId peer, int attempt, TaskRequest request, long startMicros) {
+    Run(TaskStory story, PeerId peer, int attempt, TaskRequest request, long startMicros) {
+      this.story = story;
       this.peer = peer;
       this.attempt = attempt;
       this.lane = request.lane();

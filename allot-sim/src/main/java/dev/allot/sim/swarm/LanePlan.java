@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.allot.api.Lanes;
 import dev.allot.api.Times;
+import dev.allot.lane.Lane;
 import dev.allot.workload.format.LanePaths;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,10 +22,10 @@ record LanePlan(SortedMap<String, Lanes.Node> nodes) {
   private static final int DEEPEST = 3;
 
   /** No cap is below {@code widestTask}, so that every task can run. */
-  static LanePlan draw(Dice dice, int widestTask) {
+  static LanePlan draw(Dice dice, int widestTask, int fewestLeaves) {
     LanePlan plan = new LanePlan(new TreeMap<>());
     plan.grow(dice, "", 1, dice.chance(0.3) ? widestTask : 0);
-    return plan;
+    return plan.leaves().size() >= fewestLeaves ? plan : draw(dice, widestTask, fewestLeaves);
   }
 
   private void grow(Dice dice, String prefix, int depth, int leastCap) {
@@ -64,6 +65,15 @@ record LanePlan(SortedMap<String, Lanes.Node> nodes) {
     nodes.forEach(
         (path, node) -> Optional.ofNullable(node.cap()).ifPresent(cap -> caps.put(path, cap)));
     return caps;
+  }
+
+  /** The least cap of the lane and the groups above it. */
+  int capOver(String leaf) {
+    return caps().entrySet().stream()
+        .filter(cap -> Lane.within(leaf, cap.getKey()))
+        .mapToInt(Map.Entry::getValue)
+        .min()
+        .orElse(Integer.MAX_VALUE);
   }
 
   /** The limit of the lane, or of the nearest group above it that has one. */

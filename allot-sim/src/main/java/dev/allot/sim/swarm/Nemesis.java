@@ -6,6 +6,7 @@ import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import dev.allot.env.Address;
 import dev.allot.env.Envelope;
+import dev.allot.sim.check.RunCheck;
 import dev.allot.sim.pool.Host;
 import dev.allot.sim.pool.SimulatedPool;
 import dev.allot.sim.world.Machine;
@@ -30,6 +31,7 @@ final class Nemesis implements Observer {
   private final Scenario scenario;
   private final Dice dice;
   private final Faults faults;
+  private final RunCheck runs;
   private final Consumer<String> log;
   private final Set<Faults.Strike> inForce = new LinkedHashSet<>();
   private final Multiset<Class<?>> messageKinds = HashMultiset.create();
@@ -38,12 +40,13 @@ final class Nemesis implements Observer {
   private int ambushes;
   private int strikes;
 
-  Nemesis(SimulatedPool pool, Scenario scenario, Faults faults, Consumer<String> log) {
+  Nemesis(SimulatedPool pool, Scenario scenario, Faults faults, RunCheck runs, Consumer<String> log) {
     this.pool = pool;
     this.world = pool.world();
     this.scenario = scenario;
     this.dice = new Dice(world.forkRandom());
     this.faults = faults;
+    this.runs = runs;
     this.log = log;
   }
 
@@ -71,11 +74,18 @@ final class Nemesis implements Observer {
         dice.between(0, 2 * scenario.faultGapMs()),
         () -> {
           if (raging && storm == ofStorm) {
-            strike(dice.oneOf(pool.hosts()));
+            strike(drawVictim());
             ambushes = dice.chance(0.5) ? dice.between(1, 3) : 0;
             planNext(ofStorm);
           }
         });
+  }
+
+  private Host drawVictim() {
+    List<RunCheck.Suspended> suspended = runs.suspended();
+    return !suspended.isEmpty() && dice.chance(0.5)
+        ? pool.host(dice.oneOf(suspended).machine().index())
+        : dice.oneOf(pool.hosts());
   }
 
   @Override

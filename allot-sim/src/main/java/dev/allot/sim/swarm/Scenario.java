@@ -12,6 +12,7 @@ import java.util.Locale;
  * @param widestTask the most slots that one task takes
  * @param slotMemoryMb the least memory that a peer has for each of its slots
  * @param fussy how often a task is never to be suspended, has a {@code near}, or declares memory
+ * @param crowded whether lanes wake in turn with enough long tasks to fill the pool
  * @param faults the kinds of fault in play; leaving some out lets the others go deeper
  * @param storms how many times faults rage and are healed
  * @param encoded whether every message passes through the wire's codec
@@ -25,6 +26,7 @@ record Scenario(
     LanePlan lanes,
     int batchGapMs,
     int longestTaskMs,
+    boolean crowded,
     List<FaultKind> faults,
     int faultGapMs,
     int storms,
@@ -44,15 +46,17 @@ record Scenario(
     }
     int widestTask = dice.logBetween(1, 8);
     List<FaultKind> kinds = List.of(FaultKind.values());
+    boolean crowded = dice.chance(0.3);
     return new Scenario(
         peers,
         dice.chance(0.01) ? 64 : dice.logBetween(1, 8),
         widestTask,
         slotMemoryMb,
         dice.oneOf(List.of(0.0, 0.05, 0.3)),
-        LanePlan.draw(dice, widestTask),
+        LanePlan.draw(dice, widestTask, crowded ? 2 : 1),
         dice.logBetween(50, 1000),
         dice.logBetween(100, 20_000),
+        crowded,
         dice.someOf(kinds, dice.between(1, kinds.size())),
         dice.logBetween(300, 5000),
         dice.logBetween(1, 3),
@@ -63,10 +67,11 @@ record Scenario(
   public String toString() {
     return String.format(
         Locale.ROOT,
-        "%d peers, %d shards, %d lanes, %d storms of %s",
+        "%d peers, %d shards, %d lanes, %s%d storms of %s",
         peers.size(),
         shards,
         lanes.nodes().size(),
+        crowded ? "crowded, " : "",
         storms,
         faults);
   }

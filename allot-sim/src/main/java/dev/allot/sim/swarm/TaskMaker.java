@@ -3,7 +3,6 @@ package dev.allot.sim.swarm;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.allot.api.TaskRequest;
-import dev.allot.lane.Lane;
 import dev.allot.sim.check.TaskCheck;
 import dev.allot.sim.check.TaskStory;
 import dev.allot.sim.pool.MemoryUse;
@@ -14,9 +13,8 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 
-/** Draws tasks of every kind, as long as the pool could clear its backlog in a few seconds. */
+/** Draws tasks of every kind, as long as the pool could clear its backlog in good time. */
 final class TaskMaker {
   /** Enough to make its lane's next tasks wait at the shard until it is committed. */
   private static final String LARGE_INPUT = "x".repeat(255 << 10);
@@ -25,25 +23,28 @@ final class TaskMaker {
 
   private static final double LONGEST_BACKLOG_MS = 4000;
   private static final int MOST_UNANSWERED = 20;
+  private static final int MOST_BURSTS = 3;
+
+  /** Long enough for the tasks that it displaces to need a turn. */
+  private static final int LONGEST_BURST_MS = 50_000;
 
   private final Scenario scenario;
   private final TaskCheck check;
   private final Dice dice;
-  private final Set<String> capped;
   private final double poolSlots;
   private final Map<TaskStory, Double> poolMsOfUnfinished = new LinkedHashMap<>();
+  private final Map<String, List<TaskStory>> bursts = new LinkedHashMap<>();
   private final Map<String, MemoryUse.Profile> memoryByKey = new HashMap<>();
 
   TaskMaker(Scenario scenario, TaskCheck check, Dice dice) {
     this.scenario = scenario;
     this.check = check;
     this.dice = dice;
-    capped = scenario.lanes().caps().keySet();
     poolSlots = scenario.peers().stream().mapToInt(Workload.Group::slots).sum();
   }
 
   List<TaskStory> drawBatch(List<String> lanes) {
-    poolMsOfUnfinished.keySet().removeIf(story -> story.outcome() != null || !story.mayBeStored());
+    poolMsOfUnfinished.keySet().removeIf(TaskMaker::over);
     double backlogMs = poolMsOfUnfinished.values().stream().mapToDouble(ms -> ms).sum();
     List<TaskStory> batch = new ArrayList<>();
     long unanswered =
@@ -53,14 +54,41 @@ final class TaskMaker {
     }
     for (int left = dice.logBetween(1, 8); left > 0 && backlogMs < LONGEST_BACKLOG_MS; left--) {
       long durationMs = dice.logBetween(5, scenario.longestTaskMs());
-      String lane = dice.oneOf(lanes);
-      TaskStory story =
-          check.create(drawTask(lane, durationMs), scenario.lanes().timeLimitMs(lane));
+      TaskStory story = create(drawTask(dice.oneOf(lanes), durationMs), durationMs);
       poolMsOfUnfinished.put(story, (durationMs + 100) / slotsOpenTo(story.request()));
-      memoryByKey.put(story.key(), drawUse(story.request(), durationMs));
       batch.add(story);
     }
     return batch;
+  }
+
+  /** Wakes a lane with long tasks for all the slots that it may use, unless too many are awake. */
+  List<TaskStory> drawBurst() {
+    bursts.values().removeIf(burst -> burst.stream().allMatch(TaskMaker::over));
+    String lane = dice.oneOf(scenario.lanes().leaves());
+    List<TaskStory> burst = new ArrayList<>();
+    if (bursts.size() == MOST_BURSTS || bursts.putIfAbsent(lane, burst) != null) {
+      return burst;
+    }
+    int longestMs = dice.logBetween(2000, LONGEST_BURST_MS);
+    while (burst.size() < Math.min(poolSlots, scenario.lanes().capOver(lane))) {
+      long durationMs = dice.between(longestMs / 2, longestMs);
+      TaskRequest task = drawTask(lane, durationMs);
+      // Tasks that run one or two at a time would outlast the wait for every result.
+      if (task.maySuspend() && task.memoryMb() == null && task.slots() == null) {
+        burst.add(create(task, durationMs));
+      }
+    }
+    return burst;
+  }
+
+  private TaskStory create(TaskRequest task, long durationMs) {
+    TaskStory story = check.create(task, scenario.lanes().timeLimitMs(task.lane()));
+    memoryByKey.put(story.key(), drawUse(story.request(), durationMs));
+    return story;
+  }
+
+  private static boolean over(TaskStory story) {
+    return story.outcome() != null || !story.mayBeStored();
   }
 
   /** What a task really uses. One that was not drawn here uses nothing. */
@@ -82,7 +110,7 @@ final class TaskMaker {
       return 1;
     }
     boolean confined =
-        task.slots() != null || capped.stream().anyMatch(path -> Lane.within(task.lane(), path));
+        task.slots() != null || scenario.lanes().capOver(task.lane()) < Integer.MAX_VALUE;
     return confined ? 3 : poolSlots;
   }
 

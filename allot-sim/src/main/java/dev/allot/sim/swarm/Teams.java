@@ -12,6 +12,7 @@ import dev.allot.api.Usage;
 import dev.allot.gateway.PoolApi;
 import dev.allot.sim.check.AuditCheck;
 import dev.allot.sim.check.Promise;
+import dev.allot.sim.check.RunCheck;
 import dev.allot.sim.check.TaskCheck;
 import dev.allot.sim.check.TaskStory;
 import dev.allot.sim.pool.MemoryUse;
@@ -24,10 +25,13 @@ import java.util.function.Consumer;
 
 /** Clients that submit, resend, read, cancel and audit, each time through any peer. */
 final class Teams {
+  private static final double BURST_GAP_MS = 1500;
+
   private final SimulatedPool pool;
   private final World world;
   private final Scenario scenario;
   private final TaskCheck check;
+  private final RunCheck runs;
   private final Admin admin;
   private final Dice dice;
   private final TaskMaker maker;
@@ -36,11 +40,12 @@ final class Teams {
   private List<TaskStory> probes = List.of();
   private boolean working;
 
-  Teams(SimulatedPool pool, Scenario scenario, TaskCheck check, Admin admin) {
+  Teams(SimulatedPool pool, Scenario scenario, TaskCheck check, RunCheck runs, Admin admin) {
     this.pool = pool;
     this.world = pool.world();
     this.scenario = scenario;
     this.check = check;
+    this.runs = runs;
     this.admin = admin;
     this.dice = new Dice(world.forkRandom());
     this.maker = new TaskMaker(scenario, check, dice);
@@ -81,9 +86,14 @@ final class Teams {
       admin.resumeEveryLane();
       return;
     }
-    List<TaskStory> batch = maker.drawBatch(admin.leaves());
-    stories.addAll(batch);
-    submitter.send(batch, false);
+    send(maker.drawBatch(admin.leaves()));
+    if (scenario.crowded() && dice.chance(scenario.batchGapMs() / BURST_GAP_MS)) {
+      send(maker.drawBurst());
+    }
+    List<RunCheck.Suspended> suspended = runs.suspended();
+    if (!suspended.isEmpty() && dice.chance(0.5)) {
+      followUp(dice.oneOf(suspended).story());
+    }
     if (!stories.isEmpty()) {
       followUp(stories.get(stories.size() - dice.logBetween(1, stories.size())));
     }
@@ -96,6 +106,11 @@ final class Teams {
     if (dice.chance(0.03)) {
       admin.edit();
     }
+  }
+
+  private void send(List<TaskStory> batch) {
+    stories.addAll(batch);
+    submitter.send(batch, false);
   }
 
   /** What an open page asks for. */

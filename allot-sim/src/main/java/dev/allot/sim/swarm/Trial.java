@@ -84,9 +84,9 @@ public final class Trial {
     runs = new RunCheck(pool, tasks, views, scenario.lanes().caps());
     Dice faultDice = new Dice(world.forkRandom());
     Faults faults = new Faults(pool, new Targets(pool, views, faultDice), losses, faultDice);
-    nemesis = new Nemesis(pool, scenario, faults, log);
+    nemesis = new Nemesis(pool, scenario, faults, runs, log);
     operator = new Operator(pool, views, log);
-    teams = new Teams(pool, scenario, tasks, new Admin(pool, views, scenario));
+    teams = new Teams(pool, scenario, tasks, runs, new Admin(pool, views, scenario));
     List.of(
             fingerprint,
             copies,
@@ -128,7 +128,7 @@ public final class Trial {
       losses.recovered(pool.hosts().size());
       teams.setWorking(true);
       nemesis.begin();
-      world.runForMs(dice.logBetween(3000, LONGEST_STORM_MS));
+      world.runForMs(dice.logBetween(scenario.crowded() ? 10_000 : 3000, LONGEST_STORM_MS));
       long stormEpoch = views.latest().epoch();
       nemesis.heal();
       world.runForMs(Faults.LONGEST_RESTART_MS);
@@ -199,6 +199,7 @@ public final class Trial {
             tasks.outcomes().size(),
             runs.repeatedRuns(),
             runs.suspensions(),
+            runs.suspensionsCutShort(),
             operator.acted() ? 1 : 0);
     return new Verdict(seed, scenario.toString(), failure, tally, fingerprint.value());
   }

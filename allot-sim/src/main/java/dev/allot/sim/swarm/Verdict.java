@@ -22,8 +22,9 @@ public record Verdict(
       long results,
       long repeatedRuns,
       long suspensions,
+      long suspensionsCutShort,
       long trialsWithOperator) {
-    public static final Tally NONE = new Tally(0, 0, 0, 0, 0, 0, 0);
+    public static final Tally NONE = new Tally(0, 0, 0, 0, 0, 0, 0, 0);
 
     public Tally plus(Tally other) {
       return new Tally(
@@ -33,6 +34,7 @@ public record Verdict(
           results + other.results,
           repeatedRuns + other.repeatedRuns,
           suspensions + other.suspensions,
+          suspensionsCutShort + other.suspensionsCutShort,
           trialsWithOperator + other.trialsWithOperator);
     }
 
@@ -40,13 +42,14 @@ public record Verdict(
     public String toString() {
       return String.format(
           Locale.ROOT,
-          "%,d simulated s, %,d events, %,d faults, %,d results, %,d repeated runs, %,d suspensions, %,d needed an operator",
+          "%,d simulated s, %,d events, %,d faults, %,d results, %,d repeated runs, %,d suspensions (%,d cut short), %,d needed an operator",
           simulatedMs / 1000,
           events,
           faults,
           results,
           repeatedRuns,
           suspensions,
+          suspensionsCutShort,
           trialsWithOperator);
     }
   }

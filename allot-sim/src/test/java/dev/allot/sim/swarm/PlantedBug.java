@@ -52,6 +52,23 @@ enum PlantedBug {
       "fresh.then(reply, view -> sendUnlessInvalid(view.charter().lanes()));",
       "sendUnlessInvalid(lanes);",
       Promise.PROGRESS),
+  SUSPEND_AGAINST_ITS_WISH(
+      "worker/Execution",
+      "return assignment.request().maySuspend();",
+      "return true;",
+      Promise.SUSPENSION),
+  LET_THE_TIME_LIMIT_RUN_ON(
+      "worker/Execution",
+      "limitMs, () -> kill(",
+      "limitMs - suspendedMicros / 1000, () -> kill(",
+      Promise.SUSPENSION),
+  CHARGE_THE_TIME_SUSPENDED(
+      "worker/Execution",
+      "            usedMs(),\n",
+      "usedMs() + suspendedMicros / 1000 * slots(),",
+      Promise.CONSERVATION),
+  SKIP_THE_MEMORY_CHECK(
+      "scheduler/RunQueue", " && reservedMb + moreMb <= memoryMb", "", Promise.PLACEMENT),
   DECIDE_ON_HALF_THE_VOTES(
       "membership/Seats",
       "survivors >= majority(voters.size())",

@@ -29,6 +29,8 @@ class SwarmTest {
     assertThat(summary.failures()).isEmpty();
     assertThat(summary.tally().results()).isGreaterThan(20 * summary.seeds());
     assertThat(summary.tally().repeatedRuns()).isGreaterThan(summary.seeds());
+    assertThat(summary.tally().suspensions()).isGreaterThan(5 * summary.seeds());
+    assertThat(summary.tally().suspensionsCutShort()).isGreaterThan(summary.seeds());
   }
 
   @Test
