@@ -695,7 +695,7 @@ components:
         held_ms: {type: integer}
     PoolStatus:
       type: object
-      required: [peer, ready, epoch, peers, slots, lanes, shards, waiting_for]
+      required: [peer, ready, epoch, peers, slots, lanes, shards, waiting_for, borrowers, troubles]
       properties:
         peer: {type: string}
         ready: {type: boolean}
@@ -706,6 +706,26 @@ components:
         lanes: {type: array, items: {$ref: "#/components/schemas/PoolStatus.Lane"}}
         shards: {type: array, items: {$ref: "#/components/schemas/PoolStatus.Shard"}}
         waiting_for: {type: array, items: {type: string}, description: "What is stuck, and why."}
+        slots_suspended: {type: integer, description: "Those of all lanes' suspended tasks, which are not in use. Left out with `slots_in_use`."}
+        borrowers:
+          type: array
+          items: {$ref: "#/components/schemas/PoolStatus.Borrower"}
+          description: Most first. Empty unless one of `lanes` has work that does not run, and is a slot or more short of its due.
+        troubles: {type: array, items: {$ref: "#/components/schemas/PoolStatus.Trouble"}}
+    PoolStatus.Borrower:
+      type: object
+      required: [lane, slots]
+      properties:
+        lane: {type: string}
+        slots: {type: number, description: Those that it uses beyond its due.}
+    PoolStatus.Trouble:
+      type: object
+      description: A peer that cannot start commands, or that fails tasks which others run.
+      required: [peer, host, what]
+      properties:
+        peer: {type: string}
+        host: {type: string}
+        what: {type: string, description: Words to follow its name. A team's token gets no details.}
     PoolStatus.Lane:
       type: object
       description: While one of the lane's shards is out of reach, its figures are unknown and left out.
@@ -715,6 +735,7 @@ components:
         running: {type: integer, description: Slots in use.}
         waiting: {type: integer, description: Tasks not started.}
         due: {type: number, description: Slots that the tree gives it under the present demand.}
+        suspended: {type: integer, description: The slots that its suspended tasks would take.}
     PoolStatus.Shard:
       type: object
       required: [shard, replicas, serving]
@@ -727,7 +748,7 @@ components:
       required: [cause, message]
       properties:
         cause:
-          enum: [finished, running, shard_unreachable, paused, no_eligible_peer, capped,
+          enum: [finished, running, suspended, shard_unreachable, paused, no_eligible_peer, capped,
                  no_allowance, over_share, behind_others, next_in_line]
         message: {type: string}
     Output:

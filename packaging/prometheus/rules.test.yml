@@ -213,6 +213,19 @@ tests:
         exp_samples:
           - {labels: '{alertname="AllotPoolShrank"}', value: 1}
 
+  - name: one peer keeps failing tasks, and another is set aside for a moment
+    interval: 15s
+    input_series:
+      - series: 'allot_peer_troubles{job="allot", instance="a", host="broken", peer="p"}'
+        values: 1x8 stale 1x8 stale 1x20
+      - series: 'allot_peer_troubles{job="allot", instance="a", host="hiccup", peer="q"}'
+        values: 1x2 stale
+    promql_expr_test:
+      - expr: count by (alertname, host) (max_over_time(ALERTS{alertstate="firing"}[10m]))
+        eval_time: 8m
+        exp_samples:
+          - {labels: '{alertname="AllotPeerFailsTasks", host="broken"}', value: 1}
+
   - name: a peer is out of touch
     interval: 15s
     input_series:

@@ -118,6 +118,15 @@ groups:
           summary: "{{ $labels.instance }} is down, or is not a caught-up member."
           description: Read its log, and run `allot status --url URL --key FILE` with its URL.
 
+      # A peer that is set aside is tried again each minute, which leaves gaps.
+      - alert: AllotPeerFailsTasks
+        expr: max by (job, host) (max_over_time(allot_peer_troubles[2m])) > 0
+        for: 5m
+        labels: {severity: warning, promise: recovery}
+        annotations:
+          summary: "{{ $labels.host }} cannot start commands, or fails tasks that other peers run."
+          description: Run `allot status` for the cause. The pool avoids the peer meanwhile, so its slots are lost.
+
       # A dead peer is removed from the pool within seconds, and discovery then forgets it.
       - alert: AllotPoolShrank
         expr: max by (job) (max_over_time(allot_peers[1h])) - max by (job) (allot_peers) > 0

@@ -15,6 +15,7 @@ const leaves = upTo(1000).map((index) => {
     due,
     running: Math.round(due),
     waiting: index * 20,
+    suspended: 0,
   };
 });
 
@@ -53,6 +54,8 @@ export const LARGE_POOL = {
       serving: shard !== 13,
     })),
     waiting_for: ["shard 13 waits for a disk"],
+    borrowers: [0, 1, 2, 3, 4].map((index) => ({ lane: leaves[index].lane, slots: 9 - index })),
+    troubles: [{ peer: "peer9", host: "<b>host9</b>", what: "cannot start commands: no space" }],
   },
   usage: {
     from_ms: Date.now() - 60 * STEP_MS,

@@ -127,6 +127,28 @@ test("long output is followed to its end while the task runs", async (t) => {
   await see(page, "cancelled while running");
 });
 
+test("a borrower's tasks are shown as suspended when another lane wakes", async (t) => {
+  /** @param {string} lane */
+  const tasks = (lane) => Array(12).fill({ lane, job: "long", command: ["sleep", "600"] });
+  /** @param {string} lane */
+  const cancel = (lane) => pool.call("POST", "/v1/jobs/cancel", { lane, job: "long" });
+  const ids = await Promise.all(tasks("batch").map((task) => pool.submit(task)));
+  const page = await visit(t);
+  await see(page, "100% of the pool's 12");
+  await pool.submit(...tasks("web/search"));
+  await see(page, /of the pool's 12; \d+ suspended/);
+  await photograph(page, "suspended");
+
+  const read = await Promise.all(ids.map((id) => pool.call("GET", `/v1/tasks/${id}`)));
+  await showTask(page, read.find((task) => task.suspended).id);
+  await page.locator(".badge.suspended").waitFor();
+  await see(page, "It is suspended on peer");
+  await photograph(page, "suspended-task");
+  await cancel("batch");
+  await page.locator("dt", { hasText: "Suspended" }).waitFor();
+  await cancel("web/search");
+});
+
 test("standard error is shown apart", async (t) => {
   const id = await pool.submit({ lane: "batch", command: ["sh", "-c", "echo a; echo b >&2"] });
   const page = await visit(t);
@@ -191,6 +213,7 @@ test("of 1,000 lanes, the one that is behind is easy to find", async (t) => {
   await page.getByRole("button", { name: "team-31" }).click();
   assert.deepEqual((await laneNames(page)).slice(0, 2), ["team-31", "lane-4"]);
   await row(page, "lane-4").getByText("50%").waitFor();
+  await see(page, "team-0/lane-2 is 7 slots over its share; and 2 more lanes.");
   await photograph(page, "large-lanes");
 
   await page.getByLabel("Filter lanes").pressSequentially("team-7/");
@@ -210,7 +233,7 @@ test("a backlog that is out of reach reads unknown, as does every sum over it", 
   await page.route("**/v1/status", (route) => route.fulfill({ json }));
   await see(page, "1 of 1,000 lanes out of reach");
   assert.equal(await page.locator(".tiles").getByText("unknown").count(), 2);
-  assert.equal(await row(page, "team-0").getByText("unknown").count(), 3);
+  assert.equal(await row(page, "team-0").getByText("unknown").count(), 4);
   assert.equal(await row(page, "team-1").getByText("unknown").count(), 0);
   await photograph(page, "unknown");
 });
@@ -221,7 +244,8 @@ test("of 4,000 peers, those in trouble come first", async (t) => {
   await see(page, "5 suspect");
   assert.equal(await page.locator(".squares i").count(), 4000);
   const states = await page.locator("td .badge").allTextContents();
-  assert.deepEqual(states.slice(4, 6), ["suspect", "draining"]);
+  assert.deepEqual(states.slice(4, 7), ["suspect", "failing", "draining"]);
+  await see(page, "<b>host9</b> (peer peer9) cannot start commands");
   assert.equal(await page.locator(".shards .bad").textContent(), "13not serving");
   await photograph(page, "large-peers");
   await page.getByLabel("Filter peers").fill("gpu");

@@ -1,6 +1,7 @@
 package dev.allot.api;
 
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -11,6 +12,8 @@ import org.jspecify.annotations.Nullable;
  * @param ready the answering peer is a member and has caught up
  * @param slotsInUse by all lanes, also those that the caller's token does not show
  * @param waitingFor what is stuck and what it waits for, in sentences
+ * @param slotsSuspended those of all lanes' suspended tasks, which are not in use
+ * @param borrowers who holds the slots that one of these lanes waits for, most first
  */
 public record PoolStatus(
     String peer,
@@ -21,9 +24,12 @@ public record PoolStatus(
     @Nullable Long slotsInUse,
     List<Lane> lanes,
     List<Shard> shards,
-    List<String> waitingFor) {
+    List<String> waitingFor,
+    @Nullable Long slotsSuspended,
+    List<Borrower> borrowers,
+    List<Trouble> troubles) {
 
-  /** With no count of the slots in use. */
+  /** With no counts for the whole pool, no borrowers and no troubles. */
   public PoolStatus(
       String peer,
       boolean ready,
@@ -33,11 +39,37 @@ public record PoolStatus(
       List<Lane> lanes,
       List<Shard> shards,
       List<String> waitingFor) {
-    this(peer, ready, epoch, peers, slots, null, lanes, shards, waitingFor);
+    this(
+        peer,
+        ready,
+        epoch,
+        peers,
+        slots,
+        null,
+        lanes,
+        shards,
+        waitingFor,
+        null,
+        List.of(),
+        List.of());
   }
 
-  public PoolStatus withLanes(List<Lane> shown) {
-    return new PoolStatus(peer, ready, epoch, peers, slots, slotsInUse, shown, shards, waitingFor);
+  /** A part of it, in which borrowers are named only if one of the lanes shown waits for them. */
+  public PoolStatus showing(List<Lane> shown, List<Trouble> told) {
+    List<Borrower> named = shown.stream().anyMatch(Lane::waitsForItsShare) ? borrowers : List.of();
+    return new PoolStatus(
+        peer,
+        ready,
+        epoch,
+        peers,
+        slots,
+        slotsInUse,
+        shown,
+        shards,
+        waitingFor,
+        slotsSuspended,
+        named,
+        told);
   }
 
   public List<Integer> unreachableShards() {
@@ -45,17 +77,22 @@ public record PoolStatus(
   }
 
   /**
-   * The load of one leaf. All three figures are null while one of its shards is out of reach.
+   * The load of one leaf. All its figures are null while one of its shards is out of reach.
    *
    * @param running slots in use
    * @param waiting tasks not started
    * @param due slots that the weight tree gives it under the present demand
+   * @param suspended the slots that its suspended tasks would take
    */
   public record Lane(
-      String lane, @Nullable Long running, @Nullable Long waiting, @Nullable Double due) {
+      String lane,
+      @Nullable Long running,
+      @Nullable Long waiting,
+      @Nullable Double due,
+      @Nullable Long suspended) {
 
     public static Lane unknown(String lane) {
-      return new Lane(lane, null, null, null);
+      return new Lane(lane, null, null, null, null);
     }
 
     /** The load of a group, which is unknown if that of any of its leaves is. */
@@ -63,21 +100,63 @@ public record PoolStatus(
       long running = 0;
       long waiting = 0;
       double due = 0;
+      long suspended = 0;
       for (Lane leaf : leaves) {
-        if (leaf.running == null || leaf.waiting == null || leaf.due == null) {
+        if (leaf.running == null
+            || leaf.waiting == null
+            || leaf.due == null
+            || leaf.suspended == null) {
           return unknown(group);
         }
         running += leaf.running;
         waiting += leaf.waiting;
         due += leaf.due;
+        suspended += leaf.suspended;
       }
-      return new Lane(group, running, waiting, due);
+      return new Lane(group, running, waiting, due, suspended);
     }
 
     public boolean surelyIdle() {
-      return running != null && waiting != null && running + waiting == 0;
+      return running != null
+          && waiting != null
+          && suspended != null
+          && running + waiting + suspended == 0;
+    }
+
+    /** Whether it has work that does not run, and is a slot or more short of its due. */
+    public boolean waitsForItsShare() {
+      return waiting != null
+          && suspended != null
+          && waiting + suspended > 0
+          && slotsOverDue() <= -1;
+    }
+
+    private double slotsOverDue() {
+      return running == null || due == null ? 0 : running - due;
     }
   }
+
+  /** A lane that uses this many slots beyond its due, while another waits for its own. */
+  public record Borrower(String lane, double slots) {
+    public static List<Borrower> among(List<Lane> leaves) {
+      if (leaves.stream().noneMatch(Lane::waitsForItsShare)) {
+        return List.of();
+      }
+      return leaves.stream()
+          .map(leaf -> new Borrower(leaf.lane(), leaf.slotsOverDue()))
+          .filter(borrower -> borrower.slots >= 1)
+          .sorted(Comparator.comparingDouble(Borrower::slots).reversed())
+          .toList();
+    }
+  }
+
+  /**
+   * A peer that is set aside, or that fails tasks which others run.
+   *
+   * @param host its machine's name
+   * @param what words to follow that name
+   */
+  public record Trouble(String peer, String host, String what) {}
 
   /** A shard's replicas, owner first, and whether its owner is heard to serve it. */
   public record Shard(int shard, List<String> replicas, boolean serving) {}

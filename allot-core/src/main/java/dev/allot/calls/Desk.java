@@ -2,7 +2,6 @@ package dev.allot.calls;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.allot.api.PoolStatus;
 import dev.allot.dispatch.Dispatcher;
 import dev.allot.env.Loop;
 import dev.allot.env.PeerId;
@@ -10,7 +9,6 @@ import dev.allot.env.Runner;
 import dev.allot.lane.Lane;
 import dev.allot.lane.LaneTree;
 import dev.allot.routing.Router;
-import dev.allot.scheduler.PoolLoad;
 import dev.allot.shard.FeedPart;
 import dev.allot.shard.NewTask;
 import dev.allot.shard.Shard;
@@ -21,7 +19,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
 
 /** Answers calls, from this peer's shards and its tasks' output. */
 public final class Desk {
@@ -29,6 +26,7 @@ public final class Desk {
   private final Dispatcher dispatcher;
   private final Runner runner;
   private final Intake intake;
+  private final LoadReader loads;
   private final Map<PeerId, LastSubmit> lastSubmits = new HashMap<>();
 
   private record LastSubmit(long id, long epoch) {}
@@ -38,6 +36,11 @@ public final class Desk {
     this.dispatcher = dispatcher;
     this.runner = runner;
     intake = new Intake(loop, () -> router.view().charter().lanes(), dispatcher::shard);
+    loads = new LoadReader(router, dispatcher);
+  }
+
+  public LoadReader loads() {
+    return loads;
   }
 
   public long intakeTasks() {
@@ -108,22 +111,7 @@ public final class Desk {
   }
 
   public void receive(PeerId from, CallMessage.ReadLoad read) {
-    PoolLoad load = dispatcher.load();
-    List<PoolStatus.Lane> lanes = new ArrayList<>();
-    for (Lane lane : router.view().charter().lanes().leavesWithin("")) {
-      int id = lane.id();
-      if (lane.open() || load.running(id) + load.suspended(id) + load.waitingTasks(id) > 0) {
-        lanes.add(
-            new PoolStatus.Lane(
-                lane.path(), Math.round(load.running(id)), load.waitingTasks(id), load.due(id)));
-      }
-    }
-    List<Integer> serving =
-        IntStream.range(0, router.view().shards().count())
-            .filter(dispatcher::serving)
-            .boxed()
-            .toList();
-    router.send(from, new CallMessage.Answer(read.id(), new Response.Loads(lanes, serving)));
+    router.send(from, new CallMessage.Answer(read.id(), loads.read()));
   }
 
   /**

@@ -72,7 +72,9 @@ public sealed interface Response {
   record Feed(List<FeedPart> parts, List<Integer> notOwned) implements Response {}
 
   /** Each leaf's load, and the shards that some owner serves. */
-  record Loads(List<PoolStatus.Lane> lanes, List<Integer> serving) implements Response {}
+  record Loads(
+      List<PoolStatus.Lane> lanes, List<Integer> serving, List<PoolStatus.Trouble> troubles)
+      implements Response {}
 
   /** Null if the worker has no such output. */
   record Printed(Runner.@Nullable Output output) implements Response {}

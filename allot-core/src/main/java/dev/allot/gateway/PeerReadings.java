@@ -1,5 +1,6 @@
 package dev.allot.gateway;
 
+import dev.allot.api.PoolStatus;
 import dev.allot.lane.Lane;
 import dev.allot.shard.ShardReadings;
 import dev.allot.view.Member;
@@ -11,9 +12,23 @@ import java.util.List;
  *
  * @param waitingFor how many things its status lists as stuck
  * @param intakeTasks tasks that wait to be let into its shards, a large one counting for several
+ * @param borrowers as gossip tells them, those whose first shard it owns
+ * @param troubles as gossip tells them, those of the peers whose home it is
  */
 public record PeerReadings(
-    boolean ready, int waitingFor, Pool pool, List<ShardReadings> shards, long intakeTasks) {
+    boolean ready,
+    int waitingFor,
+    Pool pool,
+    List<ShardReadings> shards,
+    long intakeTasks,
+    List<PoolStatus.Borrower> borrowers,
+    List<PoolStatus.Trouble> troubles) {
+
+  /** For a peer that is in no pool. */
+  public static PeerReadings outside(int waitingFor) {
+    return new PeerReadings(false, waitingFor, Pool.UNKNOWN, List.of(), 0, List.of(), List.of());
+  }
+
   /** The pool in this peer's view. */
   public record Pool(
       long epoch,

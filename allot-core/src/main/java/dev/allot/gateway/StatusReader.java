@@ -40,10 +40,11 @@ public final class StatusReader {
           Response.Loads loads =
               response instanceof Response.Loads heard
                   ? heard
-                  : new Response.Loads(List.of(), List.of());
+                  : new Response.Loads(List.of(), List.of(), List.of());
           View view = router.view();
           Set<Integer> serving = Set.copyOf(loads.serving());
           List<PoolStatus.Lane> lanes = lanesOf(view, loads.lanes(), serving);
+          PoolStatus.Lane all = PoolStatus.Lane.sum("", lanes);
           reply.ok(
               new PoolStatus(
                   self.toString(),
@@ -51,10 +52,13 @@ public final class StatusReader {
                   view.epoch(),
                   view.members().size(),
                   view.slots(),
-                  PoolStatus.Lane.sum("", lanes).running(),
+                  all.running(),
                   lanes,
                   shardsOf(view, serving),
-                  waitingFor));
+                  waitingFor,
+                  all.suspended(),
+                  PoolStatus.Borrower.among(lanes),
+                  loads.troubles()));
         });
   }
 

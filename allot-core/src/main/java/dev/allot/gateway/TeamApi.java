@@ -258,7 +258,19 @@ public final class TeamApi implements PoolApi {
   }
 
   private PoolStatus ownStatus(PoolStatus all) {
-    return all.withLanes(own(all.lanes(), PoolStatus.Lane::lane));
+    return all.showing(
+        own(all.lanes(), PoolStatus.Lane::lane),
+        all.troubles().stream().map(this::ownTrouble).distinct().toList());
+  }
+
+  /** The details may tell of another team's work. */
+  private PoolStatus.Trouble ownTrouble(PoolStatus.Trouble trouble) {
+    return subtree.isEmpty()
+        ? trouble
+        : new PoolStatus.Trouble(
+            trouble.peer(),
+            trouble.host(),
+            "is avoided for some work; a token for the whole pool shows why");
   }
 
   private <T> List<T> own(List<T> entries, Function<T, String> laneOf) {

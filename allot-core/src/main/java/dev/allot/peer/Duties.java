@@ -3,6 +3,7 @@ package dev.allot.peer;
 import dev.allot.calls.CallMessage;
 import dev.allot.calls.Caller;
 import dev.allot.calls.Desk;
+import dev.allot.calls.LoadReader;
 import dev.allot.dispatch.DispatchMessage;
 import dev.allot.dispatch.Dispatcher;
 import dev.allot.env.Context;
@@ -25,6 +26,7 @@ import java.util.stream.IntStream;
 
 /** What an incarnation does once a view has admitted it: work, own shards, and answer calls. */
 final class Duties {
+  private final PeerId self;
   final Router router;
   final Worker worker;
   final Dispatcher dispatcher;
@@ -37,6 +39,7 @@ final class Duties {
 
   Duties(Context context, Runner runner, Membership membership, View view, int slots) {
     this.membership = membership;
+    self = context.self();
     router = new Router(context, view, this::receive);
     worker = new Worker(context, runner, router, membership::inTouch, slots);
     dispatcher = new Dispatcher(context, router, membership::propose);
@@ -62,8 +65,15 @@ final class Duties {
             .filter(Objects::nonNull)
             .map(shard -> shard.dials().read(view))
             .toList();
+    LoadReader loads = desk.loads();
     return new PeerReadings(
-        membership.inTouch(), waitingFor, PeerReadings.Pool.of(view), owned, desk.intakeTasks());
+        membership.inTouch(),
+        waitingFor,
+        PeerReadings.Pool.of(view),
+        owned,
+        desk.intakeTasks(),
+        loads.ownBorrowers(),
+        loads.troublesHomedAt(self));
   }
 
   void receive(PeerId from, Message message) {

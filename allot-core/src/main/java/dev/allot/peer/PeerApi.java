@@ -169,10 +169,7 @@ final class PeerApi implements PoolApi {
     Incarnation life = present.get();
     Duties duties = life.duties();
     int waitingFor = life.membership.waitingFor().size() + life.replication.waitingFor().size();
-    reply.ok(
-        duties == null
-            ? new PeerReadings(false, waitingFor, PeerReadings.Pool.UNKNOWN, List.of(), 0)
-            : duties.readings(waitingFor));
+    reply.ok(duties == null ? PeerReadings.outside(waitingFor) : duties.readings(waitingFor));
   }
 
   @Override

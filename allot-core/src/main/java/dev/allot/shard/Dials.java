@@ -95,7 +95,8 @@ public final class Dials {
   private ShardReadings.LanePart read(Holder holder) {
     return new ShardReadings.LanePart(
         state.lanes.get(holder.lane()).path(),
-        Math.round(holder.meter().servingSlots()),
+        holder.meter().servingSlots(),
+        holder.meter().suspendedSlots(),
         holder.waitingTasks(),
         (long) holder.dueMs,
         holder.serviceMs(),

@@ -33,7 +33,8 @@ public record ShardReadings(
   /** This shard's part of a lane. Slot-time is since the lane began; waits, since the takeover. */
   public record LanePart(
       String lane,
-      long runningSlots,
+      double runningSlots,
+      long suspendedSlots,
       long waitingTasks,
       long dueMs,
       long receivedMs,

@@ -1,6 +1,7 @@
 package dev.allot.cli.output;
 
 import dev.allot.api.Outage;
+import dev.allot.api.PoolStatus;
 import java.math.BigDecimal;
 import java.time.Instant;
 import java.time.ZoneId;
@@ -81,5 +82,9 @@ public final class Text {
 
   public static String word(Enum<?> constant) {
     return constant.name().toLowerCase(Locale.ROOT);
+  }
+
+  public static String trouble(PoolStatus.Trouble trouble) {
+    return printable(trouble.host() + " (peer " + trouble.peer() + ") " + trouble.what());
   }
 }

@@ -1,6 +1,7 @@
 package dev.allot.node.api;
 
 import com.google.common.collect.Maps;
+import dev.allot.api.PoolStatus;
 import dev.allot.gateway.PeerReadings;
 import dev.allot.lane.Lane;
 import dev.allot.shard.ShardReadings;
@@ -50,6 +51,8 @@ final class PoolMetrics {
     addTasks();
     addLanes();
     addWaits();
+    addBorrowers(peer.borrowers());
+    addTroubles(peer.troubles());
   }
 
   static List<MetricSnapshot> of(PeerReadings peer) {
@@ -131,7 +134,12 @@ final class PoolMetrics {
 
   /** Slot-time totals are gauges: they step back when a run or an uncommitted write is lost. */
   private void addLanes() {
-    gauge("allot_lane_running_slots", "Slots in use.", lanes, l -> (double) l.runningSlots());
+    gauge("allot_lane_running_slots", "Slots in use.", lanes, l -> l.runningSlots());
+    gauge(
+        "allot_lane_suspended_slots",
+        "Slots of suspended tasks.",
+        lanes,
+        l -> (double) l.suspendedSlots());
     gauge("allot_lane_waiting_tasks", "Tasks not started.", lanes, l -> (double) l.waitingTasks());
     gauge("allot_lane_due_slot_seconds", "Its share so far.", lanes, l -> seconds(l.dueMs()));
     gauge(
@@ -140,6 +148,20 @@ final class PoolMetrics {
         lanes,
         l -> seconds(l.receivedMs()));
     gauge("allot_lane_spent_slot_seconds", "Charged so far.", lanes, l -> seconds(l.spentMs()));
+  }
+
+  private void addBorrowers(List<PoolStatus.Borrower> borrowers) {
+    Map<Labels, Double> slots = new LinkedHashMap<>();
+    borrowers.forEach(
+        each -> slots.merge(Labels.of("lane", each.lane()), each.slots(), Double::sum));
+    gauge("allot_lane_borrowed_slots", "Beyond its due, while another lane waits.", slots, s -> s);
+  }
+
+  private void addTroubles(List<PoolStatus.Trouble> troubles) {
+    Map<Labels, Integer> counts = new LinkedHashMap<>();
+    troubles.forEach(
+        each -> counts.merge(Labels.of("host", each.host(), "peer", each.peer()), 1, Integer::sum));
+    gauge("allot_peer_troubles", "Reasons that status gives for avoiding it.", counts, n -> n);
   }
 
   private void addWaits() {

@@ -58,7 +58,10 @@ export function signIn(problem) {
  * @param {Error[]} failures
  */
 export function problems(status, failures) {
-  const stuck = status?.waiting_for ?? [];
+  const stuck = [
+    ...(status?.waiting_for ?? []),
+    ...(status?.troubles ?? []).map(({ host, peer, what }) => `${host} (peer ${peer}) ${what}`),
+  ];
   const lines = [
     ...new Set(failures.map((failure) => `Not up to date: ${failure.message}`)),
     ...(status?.ready === false ? ["This peer is not in touch with the pool."] : []),
@@ -75,7 +78,8 @@ export function problems(status, failures) {
 }
 
 /** @param {Status} status */
-export function summary({ lanes, shards, slots, slots_in_use: running = NaN, peers, epoch }) {
+export function summary(status) {
+  const { lanes, shards, slots, slots_in_use: running = NaN, peers, epoch } = status;
   if (peers === 0) {
     return note("This peer is not in a pool now, so it has no figures. Open another peer's page.");
   }
@@ -89,7 +93,8 @@ export function summary({ lanes, shards, slots, slots_in_use: running = NaN, pee
     tile(
       "Slots in use",
       amount(running),
-      `${Number.isNaN(running) ? "" : percent(running, slots)} of the pool's ${amount(slots)}`,
+      `${Number.isNaN(running) ? "" : percent(running, slots)} of the pool's ${amount(slots)}` +
+        (status.slots_suspended ? `; ${amount(status.slots_suspended)} suspended` : ""),
     ),
     tile(
       "Backlog",

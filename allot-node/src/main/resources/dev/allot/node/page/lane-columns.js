@@ -37,6 +37,12 @@ export function laneColumns(charted, period) {
     { title: "Running", class: "number", cell: ({ lane }) => amount(lane.running) },
     { title: "Due", class: "number", cell: ({ lane }) => amount(lane.due) },
     {
+      title: "Suspended",
+      hint: "Slots of tasks that have given way, and will go on",
+      class: "number",
+      cell: ({ lane }) => amount(lane.suspended),
+    },
+    {
       title: period,
       hint: "The area is slots received; the line is slots due",
       class: "drawing",

@@ -9,6 +9,7 @@ import { sum } from "./format.js";
  * @property {number} running
  * @property {number} due
  * @property {number} waiting
+ * @property {number} suspended
  * @property {{received: number[], due: number[]}} history mean slots in each step
  * @property {boolean} partial the history lacks a shard
  */
@@ -76,10 +77,10 @@ function leafLoads(status, usage) {
   /** @param {number[]} stepsMs */
   const slots = (stepsMs = none) => stepsMs.map((ms) => ms / (usage?.step_ms ?? 1));
   return new Map(
-    status.lanes.map(({ lane, running = NaN, due = NaN, waiting = NaN }) => {
+    status.lanes.map(({ lane, running = NaN, due = NaN, waiting = NaN, suspended = NaN }) => {
       const used = usageOf.get(lane);
       const history = { received: slots(used?.received_ms), due: slots(used?.due_ms) };
-      return [lane, { running, due, waiting, history, partial: used?.partial ?? false }];
+      return [lane, { running, due, waiting, suspended, history, partial: used?.partial ?? false }];
     }),
   );
 }
@@ -98,6 +99,7 @@ export function total(loads) {
     running: sum(loads.map((load) => load.running)),
     due: sum(loads.map((load) => load.due)),
     waiting: sum(loads.map((load) => load.waiting)),
+    suspended: sum(loads.map((load) => load.suspended)),
     history: { received: steps("received"), due: steps("due") },
     partial: loads.some((load) => load.partial),
   };

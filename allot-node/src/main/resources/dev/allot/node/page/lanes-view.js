@@ -1,6 +1,8 @@
 // The weight tree: what each lane is due and receives, its backlog and its start wait.
 
 import { get, Polled } from "./api.js";
+import { html } from "./dom.js";
+import { amount, counted } from "./format.js";
 import { chartedLanes, historyChart } from "./lane-chart.js";
 import { laneColumns } from "./lane-columns.js";
 import { buildTree, everyLane, receivedOfDue } from "./lane-tree.js";
@@ -11,6 +13,7 @@ import { card, choice, filterBox, leftOut, matcher, note, table } from "./parts.
 /** @import {Lane} from "./lane-tree.js" */
 
 const MAX_ROWS = 300;
+const BORROWERS_NAMED = 3;
 /** A tree with more rows than this starts with its groups folded. */
 const UNFOLDED_ROWS = 40;
 
@@ -29,6 +32,19 @@ const ORDERS = {
   "Longest backlog": (lane) => lane.waiting,
   "Longest wait": (lane) => lane.waits?.p99_ms ?? 0,
 };
+
+/** @param {Status} status */
+function borrowed({ borrowers }) {
+  const named = borrowers
+    .slice(0, BORROWERS_NAMED)
+    .map(({ lane, slots }) => `${lane} is ${amount(slots)} slots over its share`);
+  const unnamed = borrowers.length - named.length;
+  const all = unnamed > 0 ? [...named, `and ${counted(unnamed, "more lane")}`] : named;
+  return (
+    all.length > 0 &&
+    html("p", { class: "note warn" }, `A lane waits for its share, while ${all.join("; ")}.`)
+  );
+}
 
 export class LanesView {
   settings = { "lane-filter": "", "lane-order": "Tree order", period: "Last hour" };
@@ -77,6 +93,7 @@ export class LanesView {
       card(
         "Weight tree",
         tools,
+        borrowed(status),
         table(laneColumns(charted, this.settings.period), rows, MAX_ROWS),
         leftOut(this.#waits.value?.unreachable_shards ?? []),
       ),

@@ -12,7 +12,7 @@ import { badge, card, filterBox, matcher, table } from "./parts.js";
 const MAX_ROWS = 25;
 /** More zones than this are drawn as one. */
 const MAX_ZONES = 24;
-const STATES = ["suspect", "draining", "up"];
+const STATES = ["suspect", "failing", "draining", "up"];
 
 export class PeersView {
   settings = { "peer-filter": "" };
@@ -29,11 +29,16 @@ export class PeersView {
       return [];
     }
     const byAddress = new Intl.Collator("en", { numeric: true }).compare;
-    const peers = this.#peers.value.peers.toSorted(
-      (one, other) =>
-        STATES.indexOf(one.state) - STATES.indexOf(other.state) ||
-        byAddress(one.address, other.address),
-    );
+    const troubled = new Set(status.troubles.map((trouble) => trouble.peer));
+    const peers = this.#peers.value.peers
+      .map((peer) =>
+        peer.state === "up" && troubled.has(peer.id) ? { ...peer, state: "failing" } : peer,
+      )
+      .toSorted(
+        (one, other) =>
+          STATES.indexOf(one.state) - STATES.indexOf(other.state) ||
+          byAddress(one.address, other.address),
+      );
     const matches = matcher(this.settings["peer-filter"]);
     const found = peers.filter(({ id, host = "", address, state, zone, labels }) =>
       [id, host, address, state, zone, ...labels].some(matches),

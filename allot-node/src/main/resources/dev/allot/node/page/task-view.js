@@ -45,7 +45,12 @@ export class TaskView {
       html(
         "div",
         { class: "columns" },
-        card(`Task ${task.id}`, [badge(task.state)], reason, facts(task)),
+        card(
+          `Task ${task.id}`,
+          [badge(task.suspended ? "suspended" : task.state)],
+          reason,
+          facts(task),
+        ),
         card("History", [], html("ol", { class: "history" }, events(task))),
       ),
       task.attempts > 0 && this.#outputCard(task),
@@ -100,6 +105,7 @@ function facts({ lane, key, job, request, result }) {
     Command: request?.command && JSON.stringify(request.command),
     "Exit code": result?.exit_code,
     Host: result?.host,
+    Suspended: result?.suspended_ms ? duration(result.suspended_ms) : undefined,
     Charged: result && slotTime(result.charged_ms),
   }).filter(([, value]) => value !== undefined);
   return html(
@@ -125,7 +131,8 @@ function events(task) {
       const waited = duration(Math.max(0, startedAtMs - task.accepted_at_ms));
       return event(title, `${moment(startedAtMs)}, ${waited} after it was accepted`);
     }
-    return event(title, last && task.state === "running" ? "Running" : "Failed, or lost its peer");
+    const going = task.suspended ? "Suspended" : "Running";
+    return event(title, last && task.state === "running" ? going : "Failed, or lost its peer");
   });
   const accepted = event("Accepted", moment(task.accepted_at_ms));
   if (!result) {

@@ -25,7 +25,10 @@ export interface Status {
   peers: number;
   slots: number;
   slots_in_use?: number;
-  lanes: { lane: string; running?: number; waiting?: number; due?: number }[];
+  lanes: { lane: string; running?: number; waiting?: number; due?: number; suspended?: number }[];
+  slots_suspended?: number;
+  borrowers: { lane: string; slots: number }[];
+  troubles: { peer: string; host: string; what: string }[];
   shards: Shard[];
   waiting_for: string[];
 }
@@ -84,6 +87,7 @@ export interface Result {
   started_at_ms?: number;
   finished_at_ms: number;
   charged_ms: number;
+  suspended_ms?: number;
   reason?: string;
 }
 
@@ -95,6 +99,7 @@ export interface Task {
   state: string;
   accepted_at_ms: number;
   attempts: number;
+  suspended?: boolean;
   peers?: string[];
   result?: Result;
   request?: { command?: string[] };

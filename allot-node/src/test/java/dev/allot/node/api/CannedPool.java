@@ -34,6 +34,10 @@ import java.util.stream.LongStream;
 
 /** A protocol that gives fixed answers and keeps what it was asked. */
 final class CannedPool implements PoolApi {
+  private static final List<PoolStatus.Borrower> BORROWERS =
+      List.of(new PoolStatus.Borrower("a/b", 1.5));
+  private static final List<PoolStatus.Trouble> TROUBLES =
+      List.of(new PoolStatus.Trouble("p", "h", "cannot start commands"));
   static final Task TASK =
       new Task(
           "t1",
@@ -141,9 +145,10 @@ final class CannedPool implements PoolApi {
 
   @Override
   public void status(Reply<PoolStatus> reply) {
-    var lanes = List.of(new PoolStatus.Lane("a/b", 4L, 5L, 2.5));
+    var lanes = List.of(new PoolStatus.Lane("a/b", 4L, 5L, 2.5, 1L));
     var shards = List.of(new PoolStatus.Shard(0, List.of("p"), true));
-    reply.ok(new PoolStatus("p", true, 7, 1, 8, lanes, shards, List.of()));
+    reply.ok(
+        new PoolStatus("p", true, 7, 1, 8, 4L, lanes, shards, List.of(), 1L, BORROWERS, TROUBLES));
   }
 
   @Override
@@ -194,12 +199,18 @@ final class CannedPool implements PoolApi {
     var leaves = LaneTree.of(new Lanes(Map.of("a", Lanes.Node.of(3))), 1).leavesWithin("");
     var waits =
         new WaitCounts(LongStream.generate(() -> 1).limit(WaitCounts.BUCKETS).toArray(), 1_500);
-    var lane = new ShardReadings.LanePart("a/b", 4, 5, 2_500, 2_000, 1_000, waits);
+    var lane = new ShardReadings.LanePart("a/b", 4, 1, 5, 2_500, 2_000, 1_000, waits);
     var tasks = new ShardReadings.TaskCounts(1, 9, 1, 9, 0);
     var shard = new ShardReadings(0, true, true, 7, 6_000, 0, tasks, List.of(lane));
     reply.ok(
         new PeerReadings(
-            true, 0, new PeerReadings.Pool(7, 1, 0, 8, 1, 7_000, leaves), List.of(shard), 0));
+            true,
+            0,
+            new PeerReadings.Pool(7, 1, 0, 8, 1, 7_000, leaves),
+            List.of(shard),
+            0,
+            BORROWERS,
+            TROUBLES));
   }
 
   @Override

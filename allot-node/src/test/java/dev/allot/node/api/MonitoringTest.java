@@ -44,6 +44,15 @@ class MonitoringTest {
   }
 
   @Test
+  void suspensionsAndTroublesAreExported() {
+    assertThat(server.get("/metrics").body().lines())
+        .contains(
+            "allot_lane_suspended_slots{lane=\"a/b\",shard=\"0\"} 1.0",
+            "allot_lane_borrowed_slots{lane=\"a/b\"} 1.5",
+            "allot_peer_troubles{host=\"h\",peer=\"p\"} 1.0");
+  }
+
+  @Test
   void discoveryGivesEachPeersHttpAddress() {
     assertThat(server.get("/v1/targets").body())
         .contains("\"targets\":[\"h:2\"]", "\"__scheme__\":\"https\"");

@@ -40,7 +40,8 @@ final class Nemesis implements Observer {
   private int ambushes;
   private int strikes;
 
-  Nemesis(SimulatedPool pool, Scenario scenario, Faults faults, RunCheck runs, Consumer<String> log) {
+  Nemesis(
+      SimulatedPool pool, Scenario scenario, Faults faults, RunCheck runs, Consumer<String> log) {
     this.pool = pool;
     this.world = pool.world();
     this.scenario = scenario;

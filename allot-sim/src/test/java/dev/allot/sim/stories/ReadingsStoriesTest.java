@@ -4,15 +4,21 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
 import dev.allot.api.Lanes;
+import dev.allot.api.PoolStatus;
 import dev.allot.api.Task;
+import dev.allot.api.TaskRequest;
 import dev.allot.api.Usage;
 import dev.allot.api.Waits;
 import dev.allot.gateway.PeerReadings;
 import dev.allot.gateway.PoolApi;
+import dev.allot.gateway.TeamApi;
 import dev.allot.shard.ShardReadings;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** The figures behind the page and the alert rules, on a pool of 5 peers with 2 slots each. */
@@ -20,6 +26,8 @@ class ReadingsStoriesTest {
   private static final int SHARDS = 8;
   private static final Map<String, Lanes.Node> LANES =
       Map.of("team", Lanes.Node.group(1, Map.of("a", Stage.lane(1))));
+  private static final Map<String, Lanes.Node> TWO_LANES =
+      Map.of("early", Stage.lane(1), "late", Stage.lane(1));
 
   private final Stage stage = new Stage(SHARDS, LANES, Stage.peers(5, 2));
 
@@ -79,6 +87,101 @@ class ReadingsStoriesTest {
     assertThat(spentMs + sum(ShardReadings::heldMs)).isEqualTo(view.mintedMs());
   }
 
+  @Test
+  void suspendedSlotsAreCountedByLane() {
+    Stage two = new Stage(SHARDS, TWO_LANES, Stage.peers(5, 2));
+    two.submit(10, Stage.sleep("early", 600_000));
+    two.world.runForMs(10_000);
+    two.submit(10, Stage.sleep("late", 600_000));
+    two.world.runForMs(10_000);
+
+    PoolStatus status = two.call(PoolApi::status);
+    long suspended =
+        10 - two.running().stream().filter(task -> task.lane().equals("early")).count();
+    assertThat(suspended).isGreaterThanOrEqualTo(4);
+    assertThat(status.slotsInUse()).isEqualTo(10);
+    assertThat(status.lanes().getFirst().suspended()).isEqualTo(suspended);
+    assertThat(
+            readings(two)
+                .flatMap(peer -> peer.shards().stream())
+                .flatMap(shard -> shard.lanes().stream())
+                .mapToLong(ShardReadings.LanePart::suspendedSlots)
+                .sum())
+        .isEqualTo(status.slotsSuspended());
+  }
+
+  @Test
+  void aLaneThatKeepsAnotherWaitingIsNamedOnceAndOnlyToWhoWaits() {
+    Stage two = new Stage(SHARDS, TWO_LANES, Stage.peers(5, 2));
+    two.pool.hosts().forEach(host -> host.machine().commands().setUseMb(_ -> Long.MAX_VALUE));
+    two.submit(10, Stage.sleep("early", 600_000));
+    two.world.runForMs(10_000);
+    assertThat(two.call(PoolApi::status).borrowers()).isEmpty();
+
+    two.submit(10, Stage.sleep("late", 600_000));
+    two.world.runForMs(10_000);
+
+    assertThat(statusFor(two, "late").borrowers())
+        .singleElement()
+        .matches(borrower -> borrower.lane().equals("early") && Math.round(borrower.slots()) == 5);
+    assertThat(statusFor(two, "early").borrowers()).isEmpty();
+    assertThat(readings(two).flatMap(peer -> peer.borrowers().stream())).hasSize(1);
+  }
+
+  @Test
+  void aPeerThatCannotStartCommandsIsNamedOnce() {
+    stage.pool.host(4).machine().setLaunchesFail(true);
+    stage.submit(400, TaskRequest.builder("team/a").command(List.of("sleep", "1")).build());
+    stage.world.runForMs(25_000);
+
+    List<PoolStatus.Trouble> troubles = stage.call(PoolApi::status).troubles();
+    assertThat(troubles)
+        .singleElement()
+        .matches(trouble -> trouble.what().contains("this peer cannot run commands"))
+        .extracting(PoolStatus.Trouble::peer)
+        .isEqualTo(stage.call(stage.pool.host(4), PoolApi::status).peer());
+    assertThat(readings(stage).flatMap(peer -> peer.troubles().stream())).isEqualTo(troubles);
+    assertThat(statusFor(stage, "team").troubles())
+        .singleElement()
+        .matches(trouble -> !trouble.what().contains("cannot run commands"));
+  }
+
+  @Test
+  void manyBusyLanesAddUpToThePoolsSlots() {
+    Map<String, Lanes.Node> lanes = new TreeMap<>();
+    IntStream.range(0, 60).forEach(lane -> lanes.put("lane" + lane, Stage.lane(1)));
+    Stage many = new Stage(SHARDS, lanes, Stage.peers(5, 2));
+    lanes.keySet().forEach(lane -> many.submit(40, Stage.sleep(lane, 50)));
+    many.world.runForMs(2_000);
+
+    for (int look = 0; look < 20; look++) {
+      many.world.runForMs(300);
+      assertThat(many.call(PoolApi::status).slotsInUse()).isBetween(8L, 10L);
+    }
+  }
+
+  @Test
+  void aLaneWhoseTasksNoPeerFitsIsDueNothingAndWaitsForNobody() {
+    Stage two = new Stage(SHARDS, TWO_LANES, Stage.peers(5, 2));
+    two.submit(10, Stage.sleep("early", 600_000));
+    two.submit(10, Stage.sleep("late", 1_000, 0, 1, "gpu"));
+    two.world.runForMs(30_000);
+
+    PoolStatus status = two.call(PoolApi::status);
+    assertThat(status.lanes().getLast()).isEqualTo(new PoolStatus.Lane("late", 0L, 10L, 0.0, 0L));
+    assertThat(status.borrowers()).isEmpty();
+    Usage usage = two.call((api, reply) -> api.usage(60_000, 1, reply));
+    assertThat(usage.lanes().getLast().dueMs()).containsOnly(0L);
+  }
+
+  private static PoolStatus statusFor(Stage stage, String team) {
+    return stage.call((api, reply) -> new TeamApi(api, team, true).status(reply));
+  }
+
+  private static Stream<PeerReadings> readings(Stage stage) {
+    return stage.pool.hosts().stream().map(host -> stage.call(host, PoolApi::readings));
+  }
+
   private List<String> submit(int count, long sleepMs) {
     return stage.submit(count, Stage.sleep("team/a", sleepMs));
   }
@@ -88,8 +191,6 @@ class ReadingsStoriesTest {
   }
 
   private List<ShardReadings> shards() {
-    return stage.pool.hosts().stream()
-        .flatMap(host -> stage.call(host, PoolApi::readings).shards().stream())
-        .toList();
+    return readings(stage).flatMap(peer -> peer.shards().stream()).toList();
   }
 }

@@ -1,12 +1,14 @@
 package dev.allot.cli.command.pool;
 
 import dev.allot.api.Peers;
+import dev.allot.api.PoolStatus;
 import dev.allot.cli.command.ReportCommand;
 import dev.allot.cli.output.Table;
+import dev.allot.cli.output.Text;
 import dev.allot.client.AllotClient;
 import picocli.CommandLine.Command;
 
-@Command(name = "peers", description = "List the members of the pool.")
+@Command(name = "peers", description = "List the members of the pool, and those in trouble.")
 public final class PeersCommand extends ReportCommand<Peers> {
   @Override
   protected Peers fetch(AllotClient client) {
@@ -28,5 +30,8 @@ public final class PeersCommand extends ReportCommand<Peers> {
           String.join(",", peer.labels()));
     }
     table.print(out());
+    for (PoolStatus.Trouble trouble : client.status().troubles()) {
+      out().println(Text.trouble(trouble));
+    }
   }
 }

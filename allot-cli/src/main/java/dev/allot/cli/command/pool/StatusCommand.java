@@ -1,5 +1,7 @@
 package dev.allot.cli.command.pool;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.allot.api.Outage;
 import dev.allot.api.PoolStatus;
 import dev.allot.cli.command.OperatorKey;
@@ -9,6 +11,7 @@ import dev.allot.cli.output.Text;
 import dev.allot.client.AllotClient;
 import java.io.IOException;
 import java.util.List;
+import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
@@ -16,6 +19,8 @@ import picocli.CommandLine.Mixin;
     name = "status",
     description = "Show the pool's health, its busy lanes, and anything that is stuck.")
 public final class StatusCommand extends ReportCommand<PoolStatus> {
+  private static final int BORROWERS_NAMED = 3;
+
   @Mixin final OperatorKey key = new OperatorKey();
 
   @Override
@@ -36,27 +41,41 @@ public final class StatusCommand extends ReportCommand<PoolStatus> {
       summarize(status, summary);
     }
     status.waitingFor().forEach(sentence -> summary.add("stuck", sentence));
+    status.troubles().forEach(each -> summary.add("trouble", Text.trouble(each)));
     summary.print(out());
 
     List<PoolStatus.Lane> busy =
         status.lanes().stream().filter(lane -> !lane.surelyIdle()).toList();
     if (!busy.isEmpty()) {
-      var lanes = new Table("LANE", ">DUE", ">RUNNING", ">WAITING");
+      var lanes = new Table("LANE", ">DUE", ">RUNNING", ">WAITING", ">SUSPENDED", "");
       for (PoolStatus.Lane lane : busy) {
         lanes.add(
             lane.lane(),
             Text.orUnknown(lane.due(), Text::decimal),
             Text.orUnknown(lane.running(), Text::count),
-            Text.orUnknown(lane.waiting(), Text::count));
+            Text.orUnknown(lane.waiting(), Text::count),
+            Text.orUnknown(lane.suspended(), Text::count),
+            lane.waitsForItsShare() ? "waits for its share" : "");
       }
       out().println();
       lanes.print(out());
     }
   }
 
+  private static String describe(List<PoolStatus.Borrower> borrowers) {
+    int unnamed = borrowers.size() - BORROWERS_NAMED;
+    return borrowers.stream()
+            .limit(BORROWERS_NAMED)
+            .map(
+                each -> each.lane() + " is " + Text.decimal(each.slots()) + " slots over its share")
+            .collect(Collectors.joining("; "))
+        + (unnamed > 0 ? "; and " + Text.count(unnamed, "more lane") : "");
+  }
+
   private static void summarize(PoolStatus status, Table summary) {
     Long waiting = PoolStatus.Lane.sum("", status.lanes()).waiting();
     List<Integer> unreachable = status.unreachableShards();
+    long suspended = requireNonNullElse(status.slotsSuspended(), 0L);
     int shards = status.shards().size();
     summary.add("pool", Text.count(status.peers(), "peer") + ", epoch " + status.epoch());
     summary.add(
@@ -64,7 +83,13 @@ public final class StatusCommand extends ReportCommand<PoolStatus> {
         Text.orUnknown(status.slotsInUse(), Text::count)
             + " of "
             + Text.count(status.slots())
-            + " in use");
+            + " in use"
+            + (suspended == 0
+                ? ""
+                : "; tasks of " + Text.count(suspended, "slot") + " are suspended"));
+    if (!status.borrowers().isEmpty()) {
+      summary.add("borrowed", describe(status.borrowers()));
+    }
     summary.add("backlog", Text.orUnknown(waiting, tasks -> Text.count(tasks, "task")));
     summary.add("shards", (shards - unreachable.size()) + " of " + shards + " serving");
     if (!unreachable.isEmpty()) {
