@@ -64,7 +64,8 @@ public final class LocalBench implements AutoCloseable {
   public LocalBench(Workload workload, @Nullable Path keptDir, List<String> jvmFlags)
       throws IOException {
     if (needsOwnNetwork(workload) && !Firewall.inOwnNamespace()) {
-      throw new LocalPoolException("a split can be made only in the bench's own network namespace");
+      throw new LocalPoolException(
+          "packets can be dropped only in the bench's own network namespace");
     }
     this.workload = workload;
     this.keepFiles = keptDir != null;
@@ -79,7 +80,8 @@ public final class LocalBench implements AutoCloseable {
 
   /** If so, run the bench through {@link Firewall#runInOwnNamespace}. */
   public static boolean needsOwnNetwork(Workload workload) {
-    return has(workload, Fault.Kind.SPLIT);
+    return workload.faults().stream()
+        .anyMatch(fault -> fault.kind() == Fault.Kind.SPLIT || fault.loss() != null);
   }
 
   /** {@code progress} gets a line a few times a second, on any thread. */
@@ -169,7 +171,7 @@ public final class LocalBench implements AutoCloseable {
     Workload.Group group = workload.groupOf(peer);
     List<String> arguments = new ArrayList<>();
     arguments.addAll(List.of("--record-runs", runsDir().resolve(peer + ".tsv").toString()));
-    if (has(workload, Fault.Kind.GOSSIP_LAG) || has(workload, Fault.Kind.CLOCK)) {
+    if (workload.faults().stream().anyMatch(fault -> fault.kind().takesMs())) {
       arguments.addAll(List.of("--tampering", Processes.prepareTampering(dir, peer).toString()));
     }
     String zone = group.zone().isEmpty() ? null : group.zone();
@@ -185,10 +187,6 @@ public final class LocalBench implements AutoCloseable {
 
   private Path runsDir() {
     return dir.resolve("runs");
-  }
-
-  private static boolean has(Workload workload, Fault.Kind kind) {
-    return workload.faults().stream().anyMatch(fault -> fault.kind() == kind);
   }
 
   private static Path emptyFolder(Path folder) throws IOException {

@@ -48,6 +48,8 @@ class BenchTest {
         """
         {"at_s": 0, "do": "gossip_lag", "ms": 200},
         {"at_s": 0, "do": "clock", "count": 3, "ms": 3600000},
+        {"at_s": 0, "do": "slow_disk", "count": 3, "ms": 20},
+        {"at_s": 0, "do": "slow_network", "count": 3, "ms": 5},
         {"at_s": 2, "do": "kill", "count": 1, "for_s": 0.1}
         """;
     JsonNode report =

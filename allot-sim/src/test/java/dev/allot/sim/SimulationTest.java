@@ -31,12 +31,16 @@ class SimulationTest {
   }
 
   private static Report runOneStream(String groupKeys, String streamKeys) {
+    return runOneStream(groupKeys, streamKeys, "");
+  }
+
+  private static Report runOneStream(String groupKeys, String streamKeys, String faults) {
     String json =
         """
         {"seed": 1, "run_s": 12, "warmup_s": 4, "pool": [{"peers": 3, "slots": 8%s}], "lanes": {"a": 1},
-         "streams": [{"lane": "a", "duration_ms": {"fixed": 50}, %s}]}
+         "streams": [{"lane": "a", "duration_ms": {"fixed": 50}, %s}], "faults": [%s]}
         """
-            .formatted(groupKeys, streamKeys);
+            .formatted(groupKeys, streamKeys, faults);
     Report report = Simulation.run(WorkloadFile.parse(json));
     assertThat(report.violations()).isEmpty();
     return report;
@@ -50,6 +54,19 @@ class SimulationTest {
     assertThat(commands.figures().startWaitP50Ms() - sleeps.figures().startWaitP50Ms())
         .as("the time that a simulated spawn takes")
         .isCloseTo(3, within(0.5));
+  }
+
+  @Test
+  void slowDisksAndNetworksDelayEveryStart() {
+    String trickle = "\"arrival\": {\"per_s\": 20}, \"watch_wait\": true";
+    String everywhere = "{\"at_s\": 0, \"fraction\": 1, \"do\": %s}";
+    Report disks = runOneStream("", trickle, everywhere.formatted("\"slow_disk\", \"ms\": 40"));
+    Report delay = runOneStream("", trickle, everywhere.formatted("\"slow_network\", \"ms\": 40"));
+    Report loss =
+        runOneStream("", trickle, everywhere.formatted("\"slow_network\", \"loss\": 0.02"));
+    assertThat(disks.figures().startWaitP50Ms()).as("a sync at least").isGreaterThan(40);
+    assertThat(delay.figures().startWaitP50Ms()).as("a round trip at least").isGreaterThan(80);
+    assertThat(loss.figures().startWaitP99Ms()).as("a packet sent again").isGreaterThan(200);
   }
 
   @Test

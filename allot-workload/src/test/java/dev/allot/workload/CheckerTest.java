@@ -108,6 +108,10 @@ class CheckerTest {
   }
 
   private static Report runWithPauses(Bug bug, boolean allowed) {
+    return runWithPauses(bug, allowed, 1, "");
+  }
+
+  private static Report runWithPauses(Bug bug, boolean allowed, long pauseS, String faults) {
     String json =
         """
         {"seed": 1, "run_s": 110, "warmup_s": 10, "pool": [{"peers": 5, "slots": 8}],
@@ -115,11 +119,12 @@ class CheckerTest {
          "streams": [
           {"lane": "a", "arrival": {"outstanding": 100}, "duration_ms": {"fixed": 4000}},
           {"lane": "b", "arrival": {"outstanding": 100}, "duration_ms": {"fixed": 3000},
-           "suspend": %s}]}
+           "suspend": %s}],
+         "faults": [%s]}
         """
-            .formatted(allowed);
+            .formatted(allowed, faults);
     FakeDriver driver = new FakeDriver(WorkloadFile.parse(json), bug);
-    driver.pool.pauseMicros = 1_000_000;
+    driver.pool.pauseMicros = pauseS * 1_000_000;
     return driver.runAndJudge();
   }
 
@@ -141,6 +146,16 @@ class CheckerTest {
   })
   void namesABugInSuspension(Bug bug, String what) {
     assertThat(runWithPauses(bug).violations()).extracting(Violation::what).containsExactly(what);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"60, clock, 0", "61, clock, 1", "61, slow_network, 0"})
+  void namesAPauseOverAMinuteThatNoFaultExplains(long pauseS, String fault, int violations) {
+    String faults = "{\"at_s\": 0, \"do\": \"%s\", \"count\": 1, \"ms\": 9}".formatted(fault);
+
+    assertThat(runWithPauses(Bug.NONE, true, pauseS, faults).violations())
+        .hasSize(violations)
+        .allMatch(violation -> violation.what().equals("a task was suspended for over 60 s"));
   }
 
   @Test

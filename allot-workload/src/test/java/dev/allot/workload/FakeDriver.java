@@ -156,6 +156,16 @@ final class FakeDriver implements Driver, Machines {
   }
 
   @Override
+  public void setDiskDelay(int peer, long delayMs) {
+    note("disk " + delayMs);
+  }
+
+  @Override
+  public void setNetworkDelay(int peer, long delayMs, double loss) {
+    note("network " + delayMs + " " + loss);
+  }
+
+  @Override
   public void setClockOffset(int peer, long offsetMs) {
     note("clock " + offsetMs);
   }

@@ -78,6 +78,8 @@ final class FakePool {
   /** Each task of lane b is suspended for this long, a second into its run. Its slot idles. */
   long pauseMicros;
 
+  private static final long PAUSE_AFTER_MICROS = 1_000_000;
+
   /** The feed is still passing over others' results. */
   boolean passingOver;
 
@@ -208,13 +210,14 @@ final class FakePool {
     boolean pauses = pauseMicros > 0 && job.request.lane().equals("b");
     if (pauses) {
       driver.afterMicros(
-          1_000_000, () -> runs.suspended(driver.nowMicros(), peer, job.id, attempt));
-      driver.afterMicros(
-          1_000_000 + pauseMicros,
+          PAUSE_AFTER_MICROS,
           () -> {
-            runs.resumed(driver.nowMicros(), peer, job.id, attempt);
+            runs.suspended(driver.nowMicros(), peer, job.id, attempt);
             job.pausedMicros = bug == Bug.CHARGES_FOR_A_PAUSE ? 0 : pauseMicros;
           });
+      driver.afterMicros(
+          PAUSE_AFTER_MICROS + pauseMicros,
+          () -> runs.resumed(driver.nowMicros(), peer, job.id, attempt));
     }
     driver.afterMicros(
         job.request.sleepMs() * 1000
@@ -234,7 +237,9 @@ final class FakePool {
       if (running.getOrDefault(job.peer, new ArrayList<>()).remove(job)) {
         runningByLane.merge(lane, -1, Integer::sum);
       }
-      chargedMs = (driver.nowMicros() - job.startedAt - job.pausedMicros) / 1000;
+      long sinceStart = driver.nowMicros() - job.startedAt;
+      chargedMs =
+          (sinceStart - Math.clamp(sinceStart - PAUSE_AFTER_MICROS, 0, job.pausedMicros)) / 1000;
     }
     chargedMs *= strikes(Bug.CHARGES_A_TASK_TWICE, job) ? 2 : 1;
     chargedMs *= strikes(Bug.CHARGES_NOTHING, job) ? 0 : 1;

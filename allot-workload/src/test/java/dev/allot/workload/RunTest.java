@@ -51,6 +51,8 @@ class RunTest {
             {"at_s": 8, "do": "rollback", "count": 1, "age_s": 3, "for_s": 1},
             {"at_s": 10, "do": "wipe", "count": 1, "for_s": 1, "every_s": 2, "times": 2},
             {"at_s": 20, "do": "split", "count": 2, "over_s": 2, "for_s": 3},
+            {"at_s": 25, "do": "slow_disk", "count": 1, "ms": 80, "for_s": 1},
+            {"at_s": 27, "do": "slow_network", "count": 1, "ms": 20, "loss": 0.25, "for_s": 1},
             {"at_s": 30, "do": "leave", "count": 1, "for_s": 1},
             {"at_s": 40, "do": "join", "count": 1, "for_s": 30}
             """);
@@ -77,6 +79,10 @@ class RunTest {
             "21 splits [2]",
             "23 splits [1]",
             "24 splits []",
+            "25 disk 80",
+            "26 disk",
+            "27 network 20 0.25",
+            "28 network 0 0.0",
             "30 leave",
             "35 start",
             "40 start 5",

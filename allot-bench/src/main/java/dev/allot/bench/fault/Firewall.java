@@ -10,25 +10,31 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
- * Splits a local pool by dropping its packets with nftables. It works only in a network namespace
- * that the bench made for itself, so the machine's own firewall is never touched.
+ * Drops a local pool's packets with nftables, for splits and loss. It works only in a network
+ * namespace that the bench made for itself, so the machine's own firewall is never touched.
  */
 public final class Firewall {
   /** Names the namespace from which the bench was started again. */
   private static final String OUTER_NAMESPACE = "allot.outerNetwork";
 
   private static final String NEEDS =
-      "a split needs unshare, ip and nft (Debian: util-linux, iproute2, nftables), and user namespaces";
+      "a split or loss needs unshare, ip and nft (Debian: util-linux, iproute2, nftables), and user namespaces";
   private static final List<String> UNSHARE =
       List.of("unshare", "--user", "--map-current-user", "--keep-caps", "--net");
 
   /** Debian keeps ip and nft off an ordinary user's path. */
   private static final String WITH_SYSTEM_PATH = "PATH=$PATH:/usr/sbin:/sbin; ";
+
+  private static final int LOSS_STEPS = 1_000_000;
+
+  /** The splits in force, and by peer the fraction of its packets to other peers that is lost. */
+  record Rules(List<Split> splits, Map<Integer, Double> losses) {}
 
   private final List<String> hosts;
 
@@ -59,19 +65,28 @@ public final class Firewall {
   }
 
   /** Replaces all the rules in one transaction. */
-  void enforce(List<Split> splits) {
-    checkState(inOwnNamespace(), "a split may be made only in the bench's own network namespace");
+  void enforce(Rules wanted) {
+    checkState(
+        inOwnNamespace(), "packets may be dropped only in the bench's own network namespace");
     List<String> rules = new ArrayList<>();
-    for (Split split : splits) {
+    for (Split split : wanted.splits()) {
       String inside = hostsWhere(split.peers()::contains);
       String outside = hostsWhere(peer -> !split.peers().contains(peer));
       if (!outside.isEmpty()) {
-        rules.add(dropRule(inside, outside));
+        rules.add(dropRule(inside, outside, ""));
         if (!split.oneWay()) {
-          rules.add(dropRule(outside, inside));
+          rules.add(dropRule(outside, inside, ""));
         }
       }
     }
+    wanted
+        .losses()
+        .forEach(
+            (lossy, loss) -> {
+              String chance =
+                  "numgen random mod " + LOSS_STEPS + " < " + (long) Math.ceil(loss * LOSS_STEPS);
+              rules.add(dropRule(hosts.get(lossy), hostsWhere(_ -> true), chance));
+            });
     shell(List.of(), WITH_SYSTEM_PATH + "nft -f -", ruleset(rules));
   }
 
@@ -82,8 +97,8 @@ public final class Firewall {
         .collect(Collectors.joining(", "));
   }
 
-  private static String dropRule(String from, String to) {
-    return "ip saddr { " + from + " } ip daddr { " + to + " } drop";
+  private static String dropRule(String from, String to, String condition) {
+    return "ip saddr { " + from + " } ip daddr { " + to + " } " + condition + " drop";
   }
 
   /** Packets are dropped as they arrive, so that the sender hears nothing, as on a real network. */
@@ -92,7 +107,7 @@ public final class Firewall {
         table ip allot {}
         delete table ip allot
         table ip allot {
-          chain splits {
+          chain faults {
             type filter hook input priority 0
             %s
           }

@@ -7,7 +7,9 @@ import dev.allot.bench.pool.LocalPeer;
 import dev.allot.workload.driver.Machines;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
@@ -28,10 +30,14 @@ public final class Processes implements Machines, AutoCloseable {
       Executors.newCachedThreadPool(Thread.ofPlatform().name("fault-", 0).daemon().factory());
   private final List<Executor> byPeer = new ArrayList<>();
   private final Executor network = MoreExecutors.newSequentialExecutor(threads);
-  private final AtomicReference<@Nullable List<Split>> splitsOwed = new AtomicReference<>();
+  private final AtomicReference<Firewall.@Nullable Rules> rulesOwed = new AtomicReference<>();
   private final Set<Integer> meantToRun = ConcurrentHashMap.newKeySet();
   private final Set<Integer> paused = ConcurrentHashMap.newKeySet();
   private final long[] clockOffsetsMs;
+  private final long[] diskDelaysMs;
+  private final long[] networkDelaysMs;
+  private final Map<Integer, Double> losses = new HashMap<>();
+  private List<Split> splits = List.of();
   private long gossipLagMs;
 
   /** {@code dir} holds the tampering files, and takes the copies of disks. */
@@ -43,6 +49,8 @@ public final class Processes implements Machines, AutoCloseable {
         new Firewall(
             peers.stream().map(p -> HostAndPort.fromString(p.address()).getHost()).toList());
     clockOffsetsMs = new long[peers.size()];
+    diskDelaysMs = new long[peers.size()];
+    networkDelaysMs = new long[peers.size()];
     for (LocalPeer peer : peers) {
       byPeer.add(MoreExecutors.newSequentialExecutor(threads));
       if (peer.isAlive()) {
@@ -154,11 +162,26 @@ public final class Processes implements Machines, AutoCloseable {
     act(peer, process -> process.replaceDataWith(dir.resolve("disk-" + copy)));
   }
 
-  /** Peers are cut off one call at a time, so only the latest state is worth a run of nft. */
   @Override
   public void setSplits(List<Split> splits) {
-    splitsOwed.set(splits);
-    thread.execute(() -> network.execute(() -> thread.guard(this::enforceLatestSplits)));
+    this.splits = splits;
+    changeFirewall();
+  }
+
+  @Override
+  public void setDiskDelay(int peer, long delayMs) {
+    diskDelaysMs[peer] = delayMs;
+    tamper(peer);
+  }
+
+  @Override
+  public void setNetworkDelay(int peer, long delayMs, double loss) {
+    networkDelaysMs[peer] = delayMs;
+    tamper(peer);
+    if (loss != losses.getOrDefault(peer, 0.0)) {
+      losses.compute(peer, (_, _) -> loss > 0 ? loss : null);
+      changeFirewall();
+    }
   }
 
   @Override
@@ -183,15 +206,23 @@ public final class Processes implements Machines, AutoCloseable {
     thread.execute(onLeft);
   }
 
-  private void enforceLatestSplits() {
-    List<Split> splits = splitsOwed.getAndSet(null);
-    if (splits != null) {
-      firewall.enforce(splits);
+  /** Peers are struck one call at a time, so only the latest state is worth a run of nft. */
+  private void changeFirewall() {
+    rulesOwed.set(new Firewall.Rules(splits, Map.copyOf(losses)));
+    thread.execute(() -> network.execute(() -> thread.guard(this::enforceLatestRules)));
+  }
+
+  private void enforceLatestRules() {
+    Firewall.Rules rules = rulesOwed.getAndSet(null);
+    if (rules != null) {
+      firewall.enforce(rules);
     }
   }
 
   private void tamper(int peer) {
-    var settings = new Tampering.Settings(gossipLagMs, clockOffsetsMs[peer]);
+    var settings =
+        new Tampering.Settings(
+            gossipLagMs, clockOffsetsMs[peer], diskDelaysMs[peer], networkDelaysMs[peer]);
     act(peer, _ -> settings.writeTo(tamperingFile(dir, peer)));
   }
 

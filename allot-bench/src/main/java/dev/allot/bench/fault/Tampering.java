@@ -16,15 +16,15 @@ import java.nio.file.StandardCopyOption;
 import java.util.function.Consumer;
 
 /**
- * The two faults that cannot be made from outside a process. The bench writes them to a file, and
- * the peer, through a wrapped {@link Environment}, obeys it.
+ * The faults that cannot be made from outside a process on every kernel. The bench writes them to a
+ * file, and the peer, through a wrapped {@link Environment}, obeys it.
  */
 public final class Tampering {
   private static final long POLL_MS = 100;
   private static final ObjectMapper JSON = Json.builder().build();
 
-  record Settings(long gossipLagMs, long clockOffsetMs) {
-    static final Settings NONE = new Settings(0, 0);
+  record Settings(long gossipLagMs, long clockOffsetMs, long diskDelayMs, long networkDelayMs) {
+    static final Settings NONE = new Settings(0, 0, 0, 0);
 
     void writeTo(Path file) {
       try {
@@ -46,16 +46,17 @@ public final class Tampering {
     this.real = real;
   }
 
-  /** The same world, with its wall clock and its gossip as the file says. */
+  /** The same world, with its wall clock, its disk and its network as the file says. */
   public static Environment wrap(Environment real, Path file) {
     Tampering tampering = new Tampering(file, real);
     tampering.read();
     real.loop().everyMs(POLL_MS, tampering::read);
+    var disk = new SlowDisk(real.loop(), () -> tampering.settings.diskDelayMs());
     return new Environment(
         tampering.new SkewedLoop(),
         tampering.new LaggingNetwork(),
-        real.store(),
-        real.stateFile(),
+        disk.slowing(real.store()),
+        disk.slowing(real.stateFile()),
         real.runner(),
         real.random(),
         real.trace());
@@ -92,12 +93,16 @@ public final class Tampering {
   }
 
   private final class LaggingNetwork implements Network {
+    private final DelayLine line = new DelayLine(real.loop());
+
     @Override
     public void send(Address to, Envelope envelope) {
+      Runnable send =
+          () -> line.after(settings.networkDelayMs(), () -> real.network().send(to, envelope));
       if (settings.gossipLagMs() > 0 && envelope.body() instanceof Message.Gossip) {
-        real.loop().afterMs(settings.gossipLagMs(), () -> real.network().send(to, envelope));
+        real.loop().afterMs(settings.gossipLagMs(), send);
       } else {
-        real.network().send(to, envelope);
+        send.run();
       }
     }
 

@@ -117,6 +117,16 @@ public final class SimulatedDriver implements Driver, Machines {
   }
 
   @Override
+  public void setDiskDelay(int peer, long delayMs) {
+    machine(peer).disk().setSyncDelayMs(delayMs);
+  }
+
+  @Override
+  public void setNetworkDelay(int peer, long delayMs, double loss) {
+    world.network().setSlowSender(machine(peer), delayMs, loss);
+  }
+
+  @Override
   public void setClockOffset(int peer, long offsetMs) {
     long formerMs = requireNonNullElse(clockOffsetsMs.put(peer, offsetMs), 0L);
     machine(peer).moveWallClockMs(offsetMs - formerMs);

@@ -41,6 +41,7 @@ public final class Disk {
   boolean full;
   long syncs;
   private long extraSyncMicros;
+  private long syncDelayMicros;
 
   Disk(SplittableRandom random, Consumer<List<Mutation>> onDurable) {
     this.onDurable = onDurable;
@@ -82,6 +83,11 @@ public final class Disk {
   /** Makes each sync take up to this much longer; zero ends it. */
   public void setSlowMs(long extraMs) {
     extraSyncMicros = extraMs * 1000;
+  }
+
+  /** Makes each sync take exactly this much longer; zero ends it. */
+  public void setSyncDelayMs(long delayMs) {
+    syncDelayMicros = delayMs * 1000;
   }
 
   /** While it is full, writes to the store throw and writes to state files never finish. */
@@ -132,7 +138,7 @@ public final class Disk {
   long beginSync() {
     syncs++;
     long limit = random.nextDouble() < SLOW_SYNC_CHANCE ? MAX_SLOW_SYNC_MICROS : MAX_SYNC_MICROS;
-    return random.nextLong(MIN_SYNC_MICROS, limit + extraSyncMicros);
+    return syncDelayMicros + random.nextLong(MIN_SYNC_MICROS, limit + extraSyncMicros);
   }
 
   void finishFileWrite() {

@@ -55,7 +55,10 @@ final class Endpoint implements Network {
     }
     Envelope arriving = fabric.transcode(envelope, machine.traffic());
     long now = world.nowMicros();
-    link.lastArrivalMicros = Math.max(link.lastArrivalMicros, now + fabric.oneWayMicros());
+    link.lastArrivalMicros =
+        Math.max(
+            link.lastArrivalMicros,
+            now + fabric.oneWayMicros() + fabric.senderDelayMicros(machine));
     for (int copies = fabric.copies(); copies > 0; copies--) {
       long delay = link.lastArrivalMicros - now + fabric.latenessMicros(envelope.body());
       world.schedule(delay, new Delivery(link.far.machine, arriving));
@@ -125,7 +128,9 @@ final class Endpoint implements Network {
     }
     long cpuMicros = fabric.handshakeCpuMicros();
     long openAtMicros =
-        Math.max(loop.occupy(cpuMicros), far.loop.occupy(cpuMicros)) + fabric.handshakeMicros();
+        Math.max(loop.occupy(cpuMicros), far.loop.occupy(cpuMicros))
+            + fabric.handshakeMicros()
+            + 2 * (fabric.senderDelayMicros(machine) + fabric.senderDelayMicros(target));
     Link link = new Link(far, openAtMicros);
     Link back = new Link(this, openAtMicros);
     link.back = back;

@@ -8,7 +8,9 @@ import dev.allot.env.Message;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
 
@@ -19,7 +21,15 @@ public final class Fabric {
   private static final long MIN_HANDSHAKE_MICROS = 2000;
   private static final long MAX_HANDSHAKE_MICROS = 5000;
 
+  /** Linux's least and greatest waits before TCP sends a packet again. */
+  private static final long MIN_RESEND_MICROS = 200_000;
+
+  private static final long MAX_RESEND_MICROS = 120_000_000;
+
+  private record SlowSender(long delayMicros, double loss) {}
+
   private final SplittableRandom random;
+  private final Map<Machine, SlowSender> slowSenders = new HashMap<>();
   private final List<Split> splits = new ArrayList<>();
   private Weather weather = Weather.CALM;
   private long extraDelayMicros;
@@ -74,6 +84,11 @@ public final class Fabric {
     extraDelayMicros = delayMicros;
   }
 
+  /** Delays what one machine sends. TCP resends a lost packet, and later ones wait behind it. */
+  public void setSlowSender(Machine machine, long delayMs, double loss) {
+    slowSenders.put(machine, new SlowSender(delayMs * 1000, loss));
+  }
+
   /** A new link then keeps both its ends busy, and takes up to the given time after that. */
   public void setSlowHandshakes(long cpuMicros, long longestMicros) {
     handshakeCpuMicros = cpuMicros;
@@ -88,6 +103,7 @@ public final class Fabric {
   /** Ends every split, delay and lag, and calms the weather. */
   public void heal() {
     splits.clear();
+    slowSenders.clear();
     weather = Weather.CALM;
     extraDelayMicros = 0;
     gossipLagMicros = 0;
@@ -109,6 +125,21 @@ public final class Fabric {
 
   long oneWayMicros() {
     return extraDelayMicros + random.nextLong(MIN_ONE_WAY_MICROS, MAX_ONE_WAY_MICROS);
+  }
+
+  /** What the sender's own slowness adds to its next packet. */
+  long senderDelayMicros(Machine sender) {
+    SlowSender slow = slowSenders.isEmpty() ? null : slowSenders.get(sender);
+    if (slow == null) {
+      return 0;
+    }
+    long delayMicros = slow.delayMicros();
+    long waitMicros = MIN_RESEND_MICROS + slow.delayMicros();
+    while (happens(slow.loss())) {
+      delayMicros += waitMicros;
+      waitMicros = Math.min(2 * waitMicros, MAX_RESEND_MICROS);
+    }
+    return delayMicros;
   }
 
   long handshakeMicros() {

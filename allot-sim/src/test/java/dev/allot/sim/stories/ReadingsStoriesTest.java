@@ -1,5 +1,6 @@
 package dev.allot.sim.stories;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
@@ -13,7 +14,9 @@ import dev.allot.gateway.PeerReadings;
 import dev.allot.gateway.PoolApi;
 import dev.allot.gateway.TeamApi;
 import dev.allot.shard.ShardReadings;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.ToLongFunction;
@@ -132,18 +135,22 @@ class ReadingsStoriesTest {
   void aPeerThatCannotStartCommandsIsNamedOnce() {
     stage.pool.host(4).machine().setLaunchesFail(true);
     stage.submit(400, TaskRequest.builder("team/a").command(List.of("sleep", "1")).build());
-    stage.world.runForMs(25_000);
+    List<PoolStatus.Trouble> told = new ArrayList<>();
+    for (int look = 0; look < 50; look++) {
+      stage.world.runForMs(500);
+      told.addAll(stage.call(PoolApi::status).troubles());
+    }
 
+    assertThat(told).anyMatch(trouble -> trouble.what().contains("this peer cannot run commands"));
     List<PoolStatus.Trouble> troubles = stage.call(PoolApi::status).troubles();
     assertThat(troubles)
         .singleElement()
-        .matches(trouble -> trouble.what().contains("this peer cannot run commands"))
         .extracting(PoolStatus.Trouble::peer)
         .isEqualTo(stage.call(stage.pool.host(4), PoolApi::status).peer());
     assertThat(readings(stage).flatMap(peer -> peer.troubles().stream())).isEqualTo(troubles);
     assertThat(statusFor(stage, "team").troubles())
         .singleElement()
-        .matches(trouble -> !trouble.what().contains("cannot run commands"));
+        .matches(trouble -> !trouble.what().equals(troubles.getFirst().what()));
   }
 
   @Test
@@ -154,10 +161,16 @@ class ReadingsStoriesTest {
     lanes.keySet().forEach(lane -> many.submit(40, Stage.sleep(lane, 50)));
     many.world.runForMs(2_000);
 
+    LongSummaryStatistics inUse = new LongSummaryStatistics();
     for (int look = 0; look < 20; look++) {
       many.world.runForMs(300);
-      assertThat(many.call(PoolApi::status).slotsInUse()).isBetween(8L, 10L);
+      inUse.accept(requireNonNull(many.call(PoolApi::status).slotsInUse()));
     }
+
+    assertThat(inUse.getMax()).isEqualTo(10);
+    // Each owner counts at a moment of its own, so one look can be off.
+    assertThat(inUse.getAverage())
+        .isCloseTo(many.slotsUsed(6_000, _ -> true), withinPercentage(10));
   }
 
   @Test

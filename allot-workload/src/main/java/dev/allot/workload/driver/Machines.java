@@ -42,6 +42,12 @@ public interface Machines {
   /** Delays all gossip by this much from now on, also on peers started later. */
   void setGossipLag(long lagMs);
 
+  /** Makes each of the peer's syncs take this much longer, also after a restart. */
+  void setDiskDelay(int peer, long delayMs);
+
+  /** Delays what the peer sends to other peers, and drops that fraction of its packets. */
+  void setNetworkDelay(int peer, long delayMs, double loss);
+
   /** Sets how far the peer's wall clock is from true time, also after a restart. */
   void setClockOffset(int peer, long offsetMs);
 }

@@ -19,7 +19,8 @@ import org.jspecify.annotations.Nullable;
  * @param overS the time over which its peers are spread
  * @param ageS for a rollback: how old the disk is that comes back
  * @param oneWay for a split: only what the picked peers send is lost
- * @param ms the gossip's lag, or the clock's move
+ * @param ms the gossip's lag, the clock's move, or what is added to each sync or packet
+ * @param loss for a slow network: the fraction of the packets sent that are dropped
  * @param lanes for a reweight: new weights and new lanes
  */
 public record Fault(
@@ -35,7 +36,10 @@ public record Fault(
     @Nullable Double ageS,
     boolean oneWay,
     @Nullable Long ms,
+    @Nullable Double loss,
     Map<String, Double> lanes) {
+
+  private static final long MOST_DELAY_MS = 86_400_000;
 
   /** What a fault does. */
   public enum Kind {
@@ -47,11 +51,18 @@ public record Fault(
     LEAVE,
     JOIN,
     GOSSIP_LAG,
+    SLOW_DISK,
+    SLOW_NETWORK,
     CLOCK,
     REWEIGHT;
 
     public boolean picksPeers() {
       return this != GOSSIP_LAG && this != REWEIGHT;
+    }
+
+    /** It delays something or moves a clock, which a real peer must do to itself. */
+    public boolean takesMs() {
+      return this == GOSSIP_LAG || this == SLOW_DISK || this == SLOW_NETWORK || this == CLOCK;
     }
 
     /** The process dies without warning. */
@@ -91,10 +102,13 @@ public record Fault(
     checkArgument((ageS != null) == (kind == Kind.ROLLBACK), "age_s and rollback go together");
     checkArgument(ageS == null || ageS > 0, "age_s must be more than 0");
     checkArgument(!oneWay || kind == Kind.SPLIT, "one_way is for a split");
+    checkArgument(loss == null || kind == Kind.SLOW_NETWORK, "loss is for slow_network");
+    checkArgument(loss == null || (loss > 0 && loss < 1), "loss must be over 0, and under 1");
+    checkArgument(ms == null || kind.takesMs(), "%s takes no ms", kind);
+    checkArgument(ms != null || loss != null || !kind.takesMs(), "%s takes ms", kind);
     checkArgument(
-        (ms != null) == (kind == Kind.GOSSIP_LAG || kind == Kind.CLOCK),
-        "gossip_lag and clock take ms, and no other fault does");
-    checkArgument(kind != Kind.GOSSIP_LAG || ms == null || ms > 0, "ms must be more than 0");
+        ms == null || kind == Kind.CLOCK || (ms >= (loss == null ? 1 : 0) && ms <= MOST_DELAY_MS),
+        "ms must be more than 0, and at most a day");
     lanes = Collections.unmodifiableMap(new LinkedHashMap<>(requireNonNullElse(lanes, Map.of())));
     checkArgument(lanes.isEmpty() != (kind == Kind.REWEIGHT), "lanes and reweight go together");
   }

@@ -42,7 +42,11 @@ final class FairnessCheck {
     return history.strikes().stream()
         .filter(strike -> strike.span().overlaps(window))
         .map(History.Strike::kind)
-        .filter(kind -> kind == Fault.Kind.SPLIT || (kind == Fault.Kind.GOSSIP_LAG && lagIsLong))
+        .filter(
+            kind ->
+                kind == Fault.Kind.SPLIT
+                    || kind == Fault.Kind.SLOW_NETWORK
+                    || (kind == Fault.Kind.GOSSIP_LAG && lagIsLong))
         .findFirst()
         .map(kind -> "the network was not healthy (" + kind + ")");
   }

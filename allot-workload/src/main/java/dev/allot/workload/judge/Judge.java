@@ -53,7 +53,7 @@ public final class Judge {
     checks = new TaskChecks(history, removals, findings);
     meter = new Meter(workload);
     service = new Service(history, removals, meter);
-    pauses = new Pauses(window);
+    pauses = new Pauses(history, findings);
     chargedMsByStream = new long[workload.streams().size()];
     notes = new ArrayList<>(history.notes());
     runs.peaks().forEach(this::checkSlots);

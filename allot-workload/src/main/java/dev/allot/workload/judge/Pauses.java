@@ -1,21 +1,37 @@
 package dev.allot.workload.judge;
 
 import dev.allot.workload.format.Span;
+import dev.allot.workload.history.Findings;
+import dev.allot.workload.history.History;
+import dev.allot.workload.history.TaskLog;
 import dev.allot.workload.judge.TaskRuns.Attempt;
 import dev.allot.workload.report.Report;
+import dev.allot.workload.report.Violation.Promise;
 import java.util.List;
 import java.util.function.ToLongFunction;
 
-/** Counts the suspensions of the runs that reach into the window, wherever they fall. */
+/**
+ * Counts the suspensions of the runs that reach into the window, wherever they fall. Holds every
+ * suspension to the limit.
+ */
 final class Pauses {
+  private static final long LONGEST_MICROS = 60_000_000;
+
+  /** The time that the pool has to recover from a fault. */
+  private static final long RECOVERY_MICROS = 60_000_000;
+
+  private final History history;
+  private final Findings findings;
   private final Span window;
   private long tasks;
   private long suspendedTasks;
   private long suspensions;
   private long longestMicros;
 
-  Pauses(Span window) {
-    this.window = window;
+  Pauses(History history, Findings findings) {
+    this.history = history;
+    this.findings = findings;
+    window = history.workload().window();
   }
 
   /** Takes the runs of one task. */
@@ -24,6 +40,7 @@ final class Pauses {
     long before = suspensions;
     for (Attempt attempt : attempts) {
       long endedAt = endOf.applyAsLong(attempt);
+      attempt.pauses().forEach(pause -> check(attempt, pause, endedAt));
       if (window.overlaps(new Span(attempt.startedAt(), endedAt))) {
         inWindow = true;
         for (Span pause : attempt.pauses()) {
@@ -35,6 +52,29 @@ final class Pauses {
     }
     tasks += inWindow ? 1 : 0;
     suspendedTasks += suspensions > before ? 1 : 0;
+  }
+
+  /** A pool on other machines may have had faults of which the load knows nothing. */
+  private void check(Attempt attempt, Span pause, long endedAt) {
+    Span lasted = new Span(pause.fromMicros(), Math.min(pause.toMicros(), endedAt));
+    if (lasted.lengthMicros() > LONGEST_MICROS
+        && history.clockUncertaintyMicros() == null
+        && history.strikes().stream().noneMatch(strike -> explains(strike, lasted))) {
+      findings.add(Promise.CAPACITY, "a task was suspended for over 60 s", attempt::toString);
+    }
+  }
+
+  /** A worker that is cut off from the pool, or from its allowance, must keep its tasks still. */
+  private static boolean explains(History.Strike strike, Span pause) {
+    Span span = strike.span();
+    long endedAt =
+        switch (strike.kind()) {
+          case KILL, WIPE, ROLLBACK, PAUSE ->
+              span.toMicros() == TaskLog.NEVER ? span.fromMicros() : span.toMicros();
+          case SPLIT, SLOW_DISK, SLOW_NETWORK -> span.toMicros();
+          case LEAVE, JOIN, GOSSIP_LAG, CLOCK, REWEIGHT -> Long.MIN_VALUE;
+        };
+    return span.fromMicros() < pause.toMicros() && pause.fromMicros() - RECOVERY_MICROS < endedAt;
   }
 
   Report.Suspension figures() {

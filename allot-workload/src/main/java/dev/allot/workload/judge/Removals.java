@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 final class Removals {
   private static final long HOLDINGS_LIMIT_MICROS = 60_000_000;
 
-  /** A removal may be agreed some time after the pause or split that caused it has ended. */
+  /** A removal may be agreed some time after the pause, split or delay that caused it has ended. */
   private static final long AFTERMATH_MICROS = 30_000_000;
 
   private final History history;
@@ -80,7 +80,8 @@ final class Removals {
     }
     return switch (strike.kind()) {
       case KILL, WIPE, ROLLBACK, LEAVE -> true;
-      case PAUSE, SPLIT -> life.removed() && life.lastSeenAt() - AFTERMATH_MICROS < span.toMicros();
+      case PAUSE, SPLIT, SLOW_DISK, SLOW_NETWORK ->
+          life.removed() && life.lastSeenAt() - AFTERMATH_MICROS < span.toMicros();
       case JOIN, GOSSIP_LAG, CLOCK, REWEIGHT -> false;
     };
   }

@@ -1,6 +1,6 @@
 package dev.allot.workload.load;
 
-import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import dev.allot.workload.driver.Machines;
 import dev.allot.workload.format.Fault;
@@ -28,7 +28,7 @@ final class Faults {
   private final Reweights reweights;
   private final Deque<Step> steps = new ArrayDeque<>();
 
-  /** The splits, lags, clock moves and reweights in force, oldest first. */
+  /** The splits, delays, clock moves and reweights in force, oldest first. */
   private final List<Blow> inForce = new ArrayList<>();
 
   private long lastActAt = Long.MIN_VALUE;
@@ -92,7 +92,7 @@ final class Faults {
       case PAUSE -> peers.inTurn(peer, () -> peers.pause(peer));
       case LEAVE -> peers.inTurn(peer, () -> peers.leave(peer));
       case JOIN -> peers.start(peer);
-      case SPLIT, GOSSIP_LAG, CLOCK, REWEIGHT -> {
+      case SPLIT, GOSSIP_LAG, SLOW_DISK, SLOW_NETWORK, CLOCK, REWEIGHT -> {
         inForce.add(blow);
         enforce(blow);
       }
@@ -109,7 +109,7 @@ final class Faults {
         peers.inTurn(peer, () -> peers.leave(peer));
         record(Fault.Kind.LEAVE, peer, TaskLog.NEVER);
       }
-      case SPLIT, GOSSIP_LAG, CLOCK, REWEIGHT -> {
+      case SPLIT, GOSSIP_LAG, SLOW_DISK, SLOW_NETWORK, CLOCK, REWEIGHT -> {
         inForce.remove(blow);
         enforce(blow);
       }
@@ -138,6 +138,13 @@ final class Faults {
     switch (kind) {
       case SPLIT -> split(alike);
       case GOSSIP_LAG -> client.machines().setGossipLag(sumMs(alike, changed.peer()));
+      case SLOW_DISK ->
+          client.machines().setDiskDelay(changed.peer(), sumMs(alike, changed.peer()));
+      case SLOW_NETWORK ->
+          client
+              .machines()
+              .setNetworkDelay(
+                  changed.peer(), sumMs(alike, changed.peer()), loss(alike, changed.peer()));
       case CLOCK -> client.machines().setClockOffset(changed.peer(), sumMs(alike, changed.peer()));
       default -> reweights.enforce(alike.stream().map(Blow::fault).toList());
     }
@@ -146,8 +153,15 @@ final class Faults {
   private static long sumMs(List<Blow> blows, int peer) {
     return blows.stream()
         .filter(blow -> blow.peer() == peer)
-        .mapToLong(blow -> requireNonNull(blow.fault().ms()))
+        .mapToLong(blow -> requireNonNullElse(blow.fault().ms(), 0L))
         .sum();
+  }
+
+  private static double loss(List<Blow> blows, int peer) {
+    return blows.stream()
+        .filter(blow -> blow.peer() == peer)
+        .mapToDouble(blow -> requireNonNullElse(blow.fault().loss(), 0.0))
+        .reduce(0, (one, other) -> one + other - one * other);
   }
 
   private void split(List<Blow> cutOff) {

@@ -1,0 +1,108 @@
+package dev.allot.bench.fault;
+
+import dev.allot.env.DiskException;
+import dev.allot.env.Loop;
+import dev.allot.env.Mutation;
+import dev.allot.env.Room;
+import dev.allot.env.StateFile;
+import dev.allot.env.Store;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** Makes a real disk's syncs end late. */
+record SlowDisk(Loop loop, LongSupplier delayMs) {
+
+  StateFile slowing(StateFile real) {
+    DelayLine line = new DelayLine(loop);
+    return new StateFile() {
+      @Override
+      public byte @Nullable [] read(String name) {
+        return real.read(name);
+      }
+
+      @Override
+      public void write(String name, byte[] content, Runnable onDurable) {
+        real.write(name, content, () -> line.after(delayMs.getAsLong(), onDurable));
+      }
+    };
+  }
+
+  Store slowing(Store real) {
+    return new SlowStore(real, new DelayLine(loop), delayMs);
+  }
+
+  private record SlowStore(Store real, DelayLine syncs, LongSupplier delayMs) implements Store {
+    @Override
+    public void sync(Runnable onDurable) {
+      real.sync(() -> syncs.after(delayMs.getAsLong(), onDurable));
+    }
+
+    @Override
+    public boolean reopen() {
+      boolean reopened = real.reopen();
+      if (reopened) {
+        syncs.clear();
+      }
+      return reopened;
+    }
+
+    @Override
+    public void salvage() {
+      syncs.clear();
+      real.salvage();
+    }
+
+    @Override
+    public void erase() {
+      syncs.clear();
+      real.erase();
+    }
+
+    @Override
+    public byte @Nullable [] get(byte[] key) {
+      return real.get(key);
+    }
+
+    @Override
+    public List<Row> scan(byte[] from, byte[] to, int maxRows, int maxBytes) {
+      return real.scan(from, to, maxRows, maxBytes);
+    }
+
+    @Override
+    public void fetch(List<byte[]> keys, Consumer<List<Row>> onFound) {
+      real.fetch(keys, onFound);
+    }
+
+    @Override
+    public void write(List<Mutation> mutations) {
+      real.write(mutations);
+    }
+
+    @Override
+    public void onFailure(Consumer<DiskException> listener) {
+      real.onFailure(listener);
+    }
+
+    @Override
+    public boolean exists() {
+      return real.exists();
+    }
+
+    @Override
+    public Room room() {
+      return real.room();
+    }
+
+    @Override
+    public void onRoomChanged(Runnable listener) {
+      real.onRoomChanged(listener);
+    }
+
+    @Override
+    public void discardDamaged() {
+      real.discardDamaged();
+    }
+  }
+}
