@@ -67,13 +67,16 @@ class LifetimeTest extends RunnerCase {
   void aFreezeAtAnyMomentHoldsUntilThaw() throws InterruptedException {
     for (int micros = 0; micros < 3000; micros += 500) {
       assertThat(peer.sh("true").code()).isZero();
-      TestRunner.Started task = peer.start(shell("a", "sleep 0.1; sleep 0.1; printf end"));
+      TestRunner.Started task = peer.start(shell("a", "exec sleep $1", seconds));
       TimeUnit.MICROSECONDS.sleep(micros);
       task.run().freeze();
-      Thread.sleep(300);
-      assertThat(task.exit()).isNotDone();
+      // Time for a freeze that was lost to show as a sleeper that never stops.
+      Thread.sleep(100);
+      await(() -> sleepers(seconds).size() == stoppedSleepers());
       task.run().thaw();
-      assertEnded(task.exit().join(), 0, "end");
+      await(() -> sleepers(seconds).size() == 1 && stoppedSleepers() == 0);
+      task.run().kill();
+      assertEnded(task.exit().join(), 137, "");
     }
   }
 
