@@ -33,6 +33,9 @@ An id is freed only when each of the lane's shards has said that it holds no que
 The shard first folds the lane's counters into its root's, which keeps every balance, and writes a snapshot, since counters otherwise merge by maximum and would come back.
 A submission that names an id must also match the lane's path and shard.
 
+The first story in which lanes came and went failed: under a retention of 20 s none died. A job's counts are shelved after 30 s, by when the sweep that deletes them had passed, and a quiet shard starts no other.
+Counts whose results have expired are no longer shelved. On a real pool with a retention of 15 s, a removed lane was gone within 100 s, across four restarts of a majority, and the audit balanced.
+
 Not covered: `allot recover` from a disk older than the retention can bring back rows of a dead lane, under an id that is vacant or another lane's.
 
 ## Decrees

@@ -36,3 +36,5 @@ It may take a member for gone only if no majority of the old incarnations answer
 
 The swarm's first moves left running peers with seeds that had all moved away. Nobody knew anybody's address, and nothing can mend that: `--join` must lead to some peer.
 Its seeds now follow their peers, as names in DNS do. It then passed 500 seeds.
+
+On a real pool of three, two peers were killed and started at new ports, four times over. Each time a task had run within 3 s.

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.snakeyaml.engine.v2.api.LoadSettings;
 import org.snakeyaml.engine.v2.api.YamlUnicodeReader;
@@ -34,6 +35,8 @@ import org.snakeyaml.engine.v2.schema.CoreSchema;
 /** Reads the nodes of one YAML or JSON file. Every error names its line. */
 final class YamlFile {
   private static final int MAX_NESTING = 200;
+  private static final Pattern FENCE_OR_COMMENT = Pattern.compile("(?m)^\\h*+(```|//).*");
+  private static final Pattern SPACE_INDENT = Pattern.compile("(?m)^\\t*+ \\h*+[^#\\s]");
 
   private final Path file;
 
@@ -49,9 +52,7 @@ final class YamlFile {
             .setMaxAliasesForCollections(maxAliases)
             .build();
     try {
-      String text = new YamlUnicodeReader(new ByteArrayInputStream(bytes)).readAllAsString();
-      // Text copied from a web page has no-break spaces, which no name or value may hold.
-      text = text.replace('\u00a0', ' ');
+      String text = tidy(new YamlUnicodeReader(new ByteArrayInputStream(bytes)).readAllAsString());
       refuseCycles(new Parse(settings).parseString(text));
       return new Compose(settings).composeString(text);
     } catch (MarkedYamlEngineException e) {
@@ -62,6 +63,14 @@ final class YamlFile {
     } catch (YamlEngineException | IOException e) {
       throw ApiException.invalid(file + " is not YAML or JSON text in UTF-8: " + e.getMessage());
     }
+  }
+
+  /** Undoes what editors and web pages do to a file, and keeps its line numbers. */
+  private static String tidy(String saved) {
+    // No name or value may hold a no-break space.
+    String text = FENCE_OR_COMMENT.matcher(saved.replace('\u00a0', ' ')).replaceAll("");
+    // Beside spaces a tab has no certain width, so the parser is left to refuse it.
+    return SPACE_INDENT.matcher(text).find() ? text : text.replace('\t', ' ');
   }
 
   /** The composer never returns from merging a mapping into itself. */

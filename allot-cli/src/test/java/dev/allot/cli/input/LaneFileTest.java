@@ -41,6 +41,8 @@ class LaneFileTest {
   @ValueSource(
       strings = {
         CLEAN,
+        "```yaml\n" + CLEAN + "```\n",
+        "// teams\nlanes:\n\tweb:\n\t\tweight: 3\n\t\tlanes:\n\t\t\tads: {weight: 0.5, cap: 4, paused: true}\n",
         "\ufeff---\r\n# teams\r\nlanes:\r\n web:\r\n  weight:\u00a0'3'\r\n  lanes: {ads: {weight: .5, cap: 4.0, paused: yes}}",
         "{\"lanes\":{\"web\":{\"weight\":3,\"cap\":null,\"lanes\":{\"ads\":{\"weight\":5e-1,\"cap\":4,\"paused\":true}}}}}",
         "{\n\t\"lanes\":\t{\n\t\t\"web\": {\"weight\": 3, \"lanes\": {\n\t\t\t\"ads\": {\"weight\": 0.5, \"cap\": 4, \"paused\": true}}}\n\t}\n}\n"
@@ -52,6 +54,13 @@ class LaneFileTest {
   @Test
   void readsWhatWindowsSavesAsUnicode() throws IOException {
     assertThat(read(("\ufeff" + CLEAN).getBytes(StandardCharsets.UTF_16LE))).isEqualTo(TREE);
+  }
+
+  @Test
+  void doesNotGuessHowWideATabIsBesideSpaces() {
+    assertThatThrownBy(() -> read("lanes:\n  a:\n\tweight: 1\n".getBytes(UTF_8)))
+        .hasMessageContaining("line 3")
+        .hasMessageContaining("TAB");
   }
 
   @Test
