@@ -9,8 +9,6 @@ import dev.allot.routing.Router;
 import dev.allot.task.TaskRules;
 import dev.allot.view.Charter;
 import dev.allot.view.Revision;
-import java.time.Instant;
-import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -109,10 +107,9 @@ final class TokenCalls {
           "Authorization: the token is wrong, or was revoked or replaced, or its lane was removed");
     }
     if (token.expiresAtMs() != null && loop.wallMs() >= token.expiresAtMs()) {
-      Instant end = Instant.ofEpochMilli(token.expiresAtMs()).truncatedTo(ChronoUnit.SECONDS);
       throw new ApiException(
           ApiError.Code.UNAUTHORIZED,
-          "Authorization: the token '" + token.name() + "' expired at " + end);
+          "Authorization: the token '" + token.name() + "' has expired");
     }
     return new TeamApi(pool, token.lane(), token.readOnly());
   }

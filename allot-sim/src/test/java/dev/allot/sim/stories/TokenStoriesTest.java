@@ -122,7 +122,7 @@ class TokenStoriesTest {
 
     stage.world.runForMs(5_000);
     assertThatThrownBy(() -> as("brief", PoolApi::lanes))
-        .hasMessageContaining("'brief' expired at");
+        .hasMessageContaining("'brief' has expired");
   }
 
   private Task task(String token, String id) {
