@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.allot.api.Task;
 import dev.allot.codec.Codec;
+import dev.allot.env.Room;
 import dev.allot.env.Store;
 import dev.allot.task.TaskId;
 import java.util.ArrayList;
@@ -26,6 +27,9 @@ final class Expiry {
   private static final long MAX_CREDIT_BYTES = 32 << 20;
   private static final long LONGEST_REST_MS = 30_000;
   private static final int RESTS_PER_SWEEP = 20;
+
+  /** A deletion takes as much room again as its rows, until a compaction gives both back. */
+  private static final long TIGHT_DISK_REST_MS = 1_000;
 
   private final ShardState state;
   private final Batch batch;
@@ -94,6 +98,9 @@ final class Expiry {
     }
     if (!blocks.isEmpty()) {
       stepping = true;
+      if (batch.room() != Room.AMPLE) {
+        restUntilAgeMs = state.ageMs + TIGHT_DISK_REST_MS;
+      }
       // These rows are long out of every cache, and nothing else writes those of a finished task.
       batch.fetch(keys, rows -> delete(blocks, rows));
     }
