@@ -5,7 +5,7 @@ import java.io.File;
 import java.nio.file.Path;
 
 /** The size of the disk that holds a store, and how much of it is free. */
-record Space(long totalBytes, long freeBytes) {
+public record Space(long totalBytes, long freeBytes) {
   private static final long MIB = 1 << 20;
 
   /** Measures a disk. */
@@ -23,12 +23,16 @@ record Space(long totalBytes, long freeBytes) {
    * takes a quarter more to leave a level than to enter it, so that duties do not flap.
    */
   Room room(Room before, long tableBytes) {
-    long margin =
-        Math.clamp(totalBytes / 10, 64 * MIB, Math.min(1024 * MIB + tableBytes, 2048 * MIB));
+    long margin = Math.min(mostMarginBytes(totalBytes), 1024 * MIB + tableBytes);
     if (freeBytes < (before.atLeast(Room.LOW) ? margin : margin * 5 / 4) / 2) {
       return Room.SHORT;
     }
     return freeBytes < (before == Room.AMPLE ? margin : margin * 5 / 4) ? Room.LOW : Room.AMPLE;
+  }
+
+  /** The most that a store on such a disk wants free before it takes new tasks. */
+  public static long mostMarginBytes(long totalBytes) {
+    return Math.clamp(totalBytes / 10, 64 * MIB, 2048 * MIB);
   }
 
   /** Whether RocksDB, which begins by writing its log out as a table, is worth opening to write. */

@@ -1,6 +1,7 @@
 package dev.allot.node.exec;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import com.google.common.hash.Hashing;
 import java.io.IOException;
@@ -24,6 +25,8 @@ import org.jspecify.annotations.Nullable;
 final class HiddenPaths {
   /** The folder of links. A cell mounts its own folder over it, which also puts it out of reach. */
   static final Path REGISTRY = Path.of("/var/tmp/allot-" + TaskUser.PEER_UID);
+
+  private static final long RETURN_WITHIN_MS = 60_000;
 
   /** What the registry held, and which of the peer's own paths did not exist then. */
   private record Listing(Stamp registry, List<Path> paths, List<Path> ownMissing) {}
@@ -80,7 +83,7 @@ final class HiddenPaths {
     for (Path link : Folders.list(REGISTRY)) {
       try {
         Path path = Files.readSymbolicLink(link);
-        if (Files.exists(path)) {
+        if (Files.exists(path) || mayComeBack(path)) {
           paths.add(path);
         } else {
           Files.delete(link);
@@ -90,6 +93,12 @@ final class HiddenPaths {
       }
     }
     return paths;
+  }
+
+  /** A key that is deleted and written anew must not lose its link in between. */
+  private static boolean mayComeBack(Path missing) {
+    long folderChangedAtMs = requireNonNull(missing.getParent()).toFile().lastModified();
+    return System.currentTimeMillis() - folderChangedAtMs < RETURN_WITHIN_MS;
   }
 
   /** Sorts the paths, and leaves out those inside another. */

@@ -1,5 +1,6 @@
 package dev.allot.node.exec;
 
+import dev.allot.node.disk.Space;
 import dev.allot.node.exec.linux.Host;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -34,7 +35,7 @@ final class ScratchWatch {
   private static final int REST_PER_MEASURING = 10;
 
   /** A disk may take this long to count a wiped folder as free. */
-  private static final long ROOM_MEMORY_MS = 10_000;
+  private static final long WIPE_DELAY_MS = 10_000;
 
   /** A running task. */
   interface User {
@@ -54,14 +55,17 @@ final class ScratchWatch {
   private final Map<User, Long> users = new ConcurrentHashMap<>();
 
   private final AtomicBoolean watching = new AtomicBoolean();
+  private final long leastFloorBytes;
   private long roomBytes;
-  private long roomSeenAtMs;
+  private long wipedByMs = nowMs();
   private long measureAtMs = nowMs();
 
   ScratchWatch(Path folder, @Nullable Integer slotLimitMb, ScheduledExecutorService timer) {
     this.folder = folder;
     this.slotLimitMb = slotLimitMb;
     this.timer = timer;
+    // Or else a task within its limit could have the store refuse every team's new tasks.
+    leastFloorBytes = Space.mostMarginBytes(folder.toFile().getTotalSpace()) * 3 / 2;
   }
 
   /** Throws if the disk has no room for another task. */
@@ -115,7 +119,7 @@ final class ScratchWatch {
     long startMs = nowMs();
     long freeBytes = Host.freeBytes(folder);
     boolean matters = slotLimitMb != null || freeBytes < MOST_FLOOR_BYTES;
-    if (freeBytes < Math.max(floorBytes(), FULL_BYTES) || (matters && startMs >= measureAtMs)) {
+    if (freeBytes < floorBytes() || (matters && startMs >= measureAtMs)) {
       judge(freeBytes);
       measureAtMs =
           nowMs() + Math.max(MOST_PERIOD_MS / 2, REST_PER_MEASURING * (nowMs() - startMs));
@@ -129,11 +133,8 @@ final class ScratchWatch {
     long usedBytes = sizes.values().stream().mapToLong(Long::longValue).sum();
     // What is written meanwhile must not count as both free and used.
     long room = Math.min(freeBytesBefore, Host.freeBytes(folder)) + usedBytes;
-    if (room >= roomBytes || nowMs() - roomSeenAtMs > ROOM_MEMORY_MS) {
-      roomBytes = room;
-      roomSeenAtMs = nowMs();
-    }
-    long allowedBytes = roomBytes - floorBytes();
+    roomBytes = nowMs() < wipedByMs ? Math.max(room, roomBytes) : room;
+    long allowedBytes = Math.max(0, roomBytes - floorBytes());
     List<Map.Entry<User, Long>> largestFirst =
         sizes.entrySet().stream()
             .sorted(Comparator.comparingLong(size -> -size.getValue() / size.getKey().slots()))
@@ -149,6 +150,7 @@ final class ScratchWatch {
         user.exceeded(
             "out of scratch space: it had %d MiB, the most of any task, and the peer's disk has %d MiB for all"
                 .formatted(bytes >> 20, allowedBytes >> 20));
+        wipedByMs = nowMs() + WIPE_DELAY_MS;
         usedBytes -= bytes;
       }
     }
@@ -161,7 +163,7 @@ final class ScratchWatch {
   }
 
   private long floorBytes() {
-    return Math.min(roomBytes / ROOM_PER_FLOOR, MOST_FLOOR_BYTES);
+    return Math.clamp(roomBytes / ROOM_PER_FLOOR, leastFloorBytes, MOST_FLOOR_BYTES);
   }
 
   private static long nowMs() {

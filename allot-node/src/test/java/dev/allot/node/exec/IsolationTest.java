@@ -71,6 +71,17 @@ class IsolationTest extends RunnerCase {
   }
 
   @Test
+  void aNeighboursKeyStaysHiddenThoughItWasGoneForAMoment() throws IOException {
+    try (TestRunner neighbour = new TestRunner(folder.resolve("neighbour"), isolation())) {
+      Files.delete(neighbour.key);
+      peer.sh("true");
+      Folders.replace(neighbour.key, "SECRET", "rw-r--r--");
+
+      assertThat(peer.said("cat \"$1\"", neighbour.key)).contains("Permission denied");
+    }
+  }
+
+  @Test
   void aReplacedKeyStaysHidden() throws IOException {
     peer.sh("true");
     Path next = Folders.replace(folder.resolve("next"), "SECRET", "rw-r--r--");

@@ -97,16 +97,19 @@ class LimitsTest extends RunnerCase {
   void theTaskThatFillsTheDiskFailsAlone() throws IOException, InterruptedException {
     assumeTrue(isolation() == Isolation.NAMESPACES, "scratch folders are on another disk");
     Path disk = Folders.create(folder.resolve("disk"), "rwxr-xr-x");
-    assumeTrue(onHost("mount -t tmpfs -o size=64m small $1", disk).isEmpty(), "it cannot mount");
+    assumeTrue(onHost("mount -t tmpfs -o size=200m small $1", disk).isEmpty(), "it cannot mount");
     try (TestRunner small = open(disk, TaskLimits.DEFAULT)) {
       TestRunner.Started modest =
           small.start(shell("b", "head -c 5M /dev/zero >a; sleep $1", seconds));
       await(() -> sleepers(seconds).size() == 1);
       for (String rest : new String[] {"", "; sleep 300"}) {
-        assertThat(small.sh("head -c 100M /dev/zero >a" + rest).reason())
+        assertThat(small.sh("head -c 300M /dev/zero >a" + rest).reason())
             .startsWith("out of scratch space");
       }
-      assertEnded(small.sh("head -c 30M /dev/zero >a; sleep 0.6"), 0, "");
+      assertThat(small.sh("head -c 130M /dev/zero >a; sleep 300").reason())
+          .as("it leaves the store only its margin")
+          .startsWith("out of scratch space");
+      assertEnded(small.sh("head -c 80M /dev/zero >a; sleep 0.6"), 0, "");
       assertThat(modest.exit()).isNotDone();
 
       Path filler = Folders.create(disk.resolve("open"), "rwxrwxrwx").resolve("filler");
