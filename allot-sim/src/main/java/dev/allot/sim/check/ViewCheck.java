@@ -32,6 +32,9 @@ public final class ViewCheck implements Observer {
   private final TreeMap<Long, AgreedView> views = new TreeMap<>();
   private final Map<PeerId, Long> lastEpochAsMember = new HashMap<>();
 
+  /** Removed incarnations that a forced view lists again. They must stay suspects, and so idle. */
+  private final Set<PeerId> revived = new HashSet<>();
+
   private final Map<Machine, Long> storedEpochs = new HashMap<>();
 
   private final SetMultimap<String, Long> leavesByPath = HashMultimap.create();
@@ -47,8 +50,11 @@ public final class ViewCheck implements Observer {
     switch (fact) {
       case MembershipFact.DecreeChosen(Decree decree) ->
           chosen(machine, decree.epoch(), decree.id());
-      case MembershipFact.RecoveryForced(AgreedView view) ->
-          chosen(machine, view.epoch(), view.id());
+      case MembershipFact.RecoveryForced(AgreedView view) -> {
+        chosen(machine, view.epoch(), view.id());
+        // It goes on from the last view that a disk still has, which may be from before a removal.
+        view.members().stream().map(Member::id).filter(this::removed).forEach(revived::add);
+      }
       case MembershipFact.ViewInstalled(AgreedView view) -> installed(machine, view);
       case MembershipFact.ViewStored(long epoch) -> storedEpochs.merge(machine, epoch, Math::max);
       default -> {}
@@ -90,6 +96,9 @@ public final class ViewCheck implements Observer {
   private void noteMembers(View view) {
     Long previousEpoch = views.lowerKey(view.epoch());
     for (Member member : view.members()) {
+      if (revived.contains(member.id()) && member.state() == Member.State.SUSPECT) {
+        continue;
+      }
       Long last = lastEpochAsMember.get(member.id());
       Promise.RECOVERY.require(
           last == null || previousEpoch == null || last >= previousEpoch,
