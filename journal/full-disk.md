@@ -21,9 +21,9 @@ This was harder. The test: 400 MiB disks, tasks of 2 KiB that do not compress, s
 | --- | --- | --- |
 | d1649d8 | Stuck on the reserve with 45 MiB free | Opening RocksDB takes a 48 MiB table. Its sizes now scale with a small disk. |
 | f5a9cc6 | Stuck with 9 MiB free | A deletion first copies the old row into a footprint, so a burst of expiry took the room that its compaction needed. |
-| 7c3f0eb | Cancelled 124,892 of 146,479 in 3.5 minutes, in waves, and was then down to 8 MiB free | Expiry is paced on a tight disk, but the cancel outran it, and some compactions were larger than the 58 MiB that was free. |
+| 7c3f0eb | Cancelled 124,892 of 146,479 in 3.5 minutes, in waves, and was then stuck with 1 MiB free | Expiry is paced on a tight disk, but the cancel outran it, and some compactions were larger than the 58 MiB that was free. |
 
-**This is not solved.** Nothing was lost and the pool answered throughout, but an operator may have to add space. Next: pace a large cancel by what expiry frees, and compact one shard's range at a time.
+**This is not solved.** The pool still answered reads, but an operator has to add space. Next: pace a large cancel by what expiry frees, and compact one shard's range at a time.
 
 We had assumed that a cancel is small. A cancelled task keeps its request, for reruns, and its footprint has it too. Cancelling 200,000 small tasks used half the reserve on the first 73,600.
 So on a full disk a large job's running tasks stop at once, and the rest are recorded as room comes. Recording a job's cancel in one row would be better, but each task needs its own result.
