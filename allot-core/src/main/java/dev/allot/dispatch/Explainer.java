@@ -26,6 +26,9 @@ import java.util.Locale;
 final class Explainer {
   private static final int LANES_NAMED = 3;
 
+  private static final String STUCK =
+      ", with tasks that hold too much memory to be suspended, and will repay that";
+
   private final OwnedShard owned;
   private final Scheduler scheduler;
   private final PoolLoad load;
@@ -93,7 +96,7 @@ final class Explainer {
           "Shard %d has spent its allowance, and waits for the pool to mint more.",
           owned.shard.id());
     }
-    if (shape.pinned() && partition.pinnedRoom(fit.width()) < fit.width()) {
+    if (shape.pinned() && partition.pinnedRoom() < fit.width()) {
       return say(
           Cause.OVER_SHARE,
           "It may not be suspended, and lane %s already runs all such tasks that it may: %.1f slots, its share when every lane is busy.",
@@ -144,13 +147,11 @@ final class Explainer {
             .filter(lane -> excess(lane) >= 1)
             .sorted(Comparator.comparingDouble(this::excess).reversed())
             .limit(LANES_NAMED)
-            .map(lane -> "lane " + lane.path() + " " + use(lane))
+            .map(lane -> "lane " + lane.path() + " " + use(lane) + (load.stuck(lane.id()) ? STUCK : ""))
             .toList();
     return over.isEmpty()
         ? ""
-        : " Over their shares: "
-            + String.join("; ", over)
-            + ". Their tasks are being suspended; any that hold too much memory for that must end first.";
+        : " Over their shares: " + String.join("; ", over) + ".";
   }
 
   private double excess(Lane lane) {

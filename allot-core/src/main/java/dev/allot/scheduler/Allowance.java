@@ -20,6 +20,7 @@ final class Allowance {
   /** Lag is bounded at this many times that margin. More would spoil a later ten minutes. */
   private static final double LAG_BOUND = 3;
 
+  private static final double REPAY_WITHIN_MS = 600_000;
   private static final double SIBLINGS_LEVEL_MS = 5_000;
   private static final double IDLE_LAG_FADES_MS = 30_000;
 
@@ -53,6 +54,9 @@ final class Allowance {
   private double rounding;
   private long delegatedAtMs;
   private long servedMs;
+
+  /** Debt for slots that could not be taken back is not forgiven at the bound. */
+  private double deepestMs;
 
   Allowance(Purse purse, Meter meter, long nowMs) {
     this.purse = purse;
@@ -116,9 +120,15 @@ final class Allowance {
     servedMs = serviceMs;
     double nextMs = lagMs + dueMs + levellingMs * Math.min(1, elapsedMs / SIBLINGS_LEVEL_MS);
     if (satisfied()) {
-      nextMs *= Math.max(0, 1 - elapsedMs / IDLE_LAG_FADES_MS);
+      // Idleness pays a debt off no faster than the share that it gives up.
+      double fadeMs = nextMs * Math.min(1, elapsedMs / IDLE_LAG_FADES_MS);
+      nextMs -= Math.max(fadeMs, -entitlement / siblings * elapsedMs);
     }
-    purse.delegate(Math.round(Math.clamp(nextMs, -boundMs(), boundMs())) - lagMs);
+    deepestMs =
+        meter.stuck()
+            ? Math.max(-REPAY_WITHIN_MS * share, Math.min(nextMs, deepestMs))
+            : Math.min(0, Math.max(nextMs, deepestMs));
+    purse.delegate(Math.round(Math.clamp(nextMs, Math.min(deepestMs, -boundMs()), boundMs())) - lagMs);
     return dueMs;
   }
 
@@ -129,6 +139,10 @@ final class Allowance {
 
   void rest(long nowMs) {
     delegatedAtMs = nowMs;
+  }
+
+  long boundedLagMs() {
+    return Math.max(lagMs(), Math.round(-boundMs()));
   }
 
   long lagMs() {

@@ -1,5 +1,6 @@
 package dev.allot.scheduler;
 
+import dev.allot.task.OwnerMessage;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.HashMultiset;
@@ -40,6 +41,7 @@ public final class Meter {
   private long runningSlots;
   private long suspendedSlots;
   private long pinnedSlots;
+  private long stuckRuns;
   private long allowanceMs;
   private long usedMs;
   private long meteredAtMs;
@@ -84,11 +86,12 @@ public final class Meter {
   }
 
   /** Takes a worker's own count. */
-  public void progress(long claim, long ranMs, boolean suspended, boolean spent) {
-    Run run = run(claim);
-    run.missedTopUp = spent;
+  public void progress(OwnerMessage.Progress news) {
+    Run run = run(news.claim());
+    run.missedTopUp = news.spent();
     if (run.state != Run.State.SILENT) {
-      change(run, suspended ? Run.State.SUSPENDED : Run.State.RUNNING, ranMs);
+      Run.State running = news.stuck() ? Run.State.STUCK : Run.State.RUNNING;
+      change(run, news.suspended() ? Run.State.SUSPENDED : running, news.usedMs());
     }
   }
 
@@ -147,6 +150,10 @@ public final class Meter {
 
   int slotsAt(PeerId worker) {
     return slotsByWorker.count(worker);
+  }
+
+  boolean stuck() {
+    return stuckRuns > 0;
   }
 
   long pinnedSlots() {
@@ -210,11 +217,12 @@ public final class Meter {
 
   private void count(Run run, long sign) {
     advance();
-    runningSlots += run.state == Run.State.RUNNING ? sign * run.slots : 0;
+    runningSlots += run.running() ? sign * run.slots : 0;
+    stuckRuns += run.state == Run.State.STUCK ? sign : 0;
     suspendedSlots += run.state == Run.State.SUSPENDED ? sign * run.slots : 0;
     pinnedSlots += run.pinned ? sign * run.slots : 0;
     allowanceMs += sign * run.allowanceMs;
-    usedMs += sign * run.usedMs(meteredAtMs);
+    usedMs += run.state == Run.State.SILENT ? 0 : sign * run.usedMs(meteredAtMs);
   }
 
   private void advance() {

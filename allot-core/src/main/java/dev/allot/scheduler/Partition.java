@@ -39,13 +39,13 @@ public final class Partition {
   private final Backlog backlog;
   private final LongSupplier permits;
   private final Allowance allowance;
+  private final PinnedQuota quota = new PinnedQuota();
   private final Scheduler pool;
   private final Loop loop;
   private final Map<PeerId, Long> refusedAtMs = new LinkedHashMap<>();
   private List<Integer> shards = List.of();
   private boolean paused;
   private @Nullable PoolLoad followed;
-  private long siblingsPinned;
   private long demand;
   private List<Backlog.Line> lines = List.of();
   private Standing next = new Standing(Grade.STOPPED, 0);
@@ -106,13 +106,9 @@ public final class Partition {
     return lines.stream().mapToInt(this::width).max().orElse(0);
   }
 
-  /** Tasks that are never suspended stay within the lane's sure share, or one at a time. */
-  public long pinnedRoom(int width) {
-    long own = meter.pinnedSlots();
-    double sure = allowance.sureShare();
-    double room =
-        Math.min(sure - siblingsPinned, Math.max(width, Math.ceil(sure / siblings()))) - own;
-    return own + siblingsPinned == 0 ? Math.max(width, (long) room) : Math.max(0, (long) room);
+  /** The slots in which it may still start tasks that are never suspended. */
+  public long pinnedRoom() {
+    return Math.max(0, quota.slots() - meter.pinnedSlots());
   }
 
   int siblings() {
@@ -262,18 +258,33 @@ public final class Partition {
 
   private PartitionLoad report() {
     boolean heldUp = heldUp();
-    boolean starved = allowance.starved() && !heldUp;
+    boolean starved = allowance.starved() && !heldUp && !pool.load().anyStuck();
     return new PartitionLoad(
         lane,
         (float) meter.servingSlots(),
         meter.suspendedSlots(),
-        meter.pinnedSlots(),
+        pinned(),
         starved ? Math.min(demand, (long) Math.ceil(meter.servingSlots()) + 1) : demand,
         backlog.waitingTasks(),
-        allowance.lagMs(),
+        allowance.boundedLagMs(),
         starved,
         heldUp,
+        meter.stuck(),
         want());
+  }
+
+  private PartitionLoad.@Nullable Pinned pinned() {
+    long waiting = 0;
+    int width = 0;
+    for (Backlog.Line line : lines.reversed()) {
+      if (line.shape().pinned()) {
+        width = width(line);
+        waiting += line.tasks() * width;
+      }
+    }
+    return waiting + meter.pinnedSlots() == 0
+        ? null
+        : new PartitionLoad.Pinned(meter.pinnedSlots(), waiting, width);
   }
 
   /** Whether the peers' CPU keeps it from its part of the service, and no cap or scarce peer. */
@@ -293,7 +304,7 @@ public final class Partition {
   /** The most that a line could add to the demand. Siblings share the peers that are scarce. */
   private long usableSlots(Backlog.Line line) {
     if (line.shape().pinned()) {
-      return pinnedRoom(width(line));
+      return pinnedRoom();
     }
     long slots = fit(line).slots();
     return scarce(line)
@@ -325,8 +336,7 @@ public final class Partition {
     }
     followed = load;
     allowance.follow(load, shard, lane, siblings(), pool.sureShare(lane), pool.rationed());
-    PartitionLoad echo = load.of(shard, lane);
-    siblingsPinned = load.total(lane).pinned - (echo == null ? 0 : echo.pinned());
+    quota.follow(load, lane, shards, shard, pool.sureShare(lane), loop.nowMs());
   }
 
   private void readLines() {
@@ -352,7 +362,7 @@ public final class Partition {
 
   private boolean mayStart(Backlog.Line line, int slots) {
     return slots <= permits.getAsLong()
-        && (!line.shape().pinned() || slots <= pinnedRoom(slots))
+        && (!line.shape().pinned() || slots <= pinnedRoom())
         && !meter.windowFull()
         && backlog.canFund(slots);
   }

@@ -26,6 +26,7 @@ public final class PoolLoad {
   private final double[] entitlements;
   private final boolean full;
   private final boolean heldUp;
+  private final boolean anyStuck;
   private final double busyPart;
   private final double dueScale;
 
@@ -33,7 +34,8 @@ public final class PoolLoad {
   static final class Total {
     double serving;
     long suspended;
-    long pinned;
+    boolean anyPinned;
+    boolean stuck;
     long demand;
     long waitingTasks;
     long lagMs;
@@ -41,7 +43,8 @@ public final class PoolLoad {
     private void add(PartitionLoad load) {
       serving += load.serving();
       suspended += load.suspended();
-      pinned += load.pinned();
+      anyPinned |= load.pinned() != null;
+      stuck |= load.stuck();
       demand += load.demand();
       waitingTasks += load.waitingTasks();
       lagMs += load.lagMs();
@@ -79,6 +82,7 @@ public final class PoolLoad {
       }
     }
     heldUp = anyHeldUp;
+    anyStuck = Arrays.stream(totals).anyMatch(total -> total.stuck);
     // Virtual time advances with service, so lanes are given in all what they get in all.
     double capacity = Math.min((double) slots, serving + (rationed ? 0 : vacant));
     double[] demand = new double[totals.length];
@@ -126,6 +130,15 @@ public final class PoolLoad {
   /** Its share of the slots, as users should read it. */
   public double due(int lane) {
     return share(lane) * dueScale;
+  }
+
+  /** Whether it holds slots that are called, and cannot be freed for lack of memory. */
+  public boolean stuck(int lane) {
+    return total(lane).stuck;
+  }
+
+  boolean anyStuck() {
+    return anyStuck;
   }
 
   public boolean idle() {

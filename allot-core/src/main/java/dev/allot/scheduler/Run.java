@@ -30,6 +30,8 @@ public final class Run {
 
   enum State {
     RUNNING,
+    /** It runs, though it is called, because suspending it would free too little memory. */
+    STUCK,
     SUSPENDED,
     /** It will probably end in no result: its worker is suspect, or it was cancelled. */
     SILENT
@@ -62,7 +64,11 @@ public final class Run {
     return missedTopUp;
   }
 
+  boolean running() {
+    return state == State.RUNNING || state == State.STUCK;
+  }
+
   long usedMs(long nowMs) {
-    return usedMs + (state == State.RUNNING ? (nowMs - sinceMs) * slots : 0);
+    return usedMs + (running() ? (nowMs - sinceMs) * slots : 0);
   }
 }

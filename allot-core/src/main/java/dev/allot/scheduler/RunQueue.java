@@ -1,5 +1,6 @@
 package dev.allot.scheduler;
 
+import java.util.Collections;
 import static java.util.Objects.requireNonNull;
 
 import dev.allot.env.Loop;
@@ -42,6 +43,10 @@ public final class RunQueue<T extends RunQueue.Task> {
   private final int slots;
   private final long memoryMb;
   private final Set<T> running = new LinkedHashSet<>();
+
+  /** The running tasks that give way to any that can pay. */
+  private final Set<T> yielding = new LinkedHashSet<>();
+
   private final Map<T, Pause> suspended = new LinkedHashMap<>();
   private final Map<T, Long> turnEndsAtMs = new LinkedHashMap<>();
   private int busySlots;
@@ -88,7 +93,7 @@ public final class RunQueue<T extends RunQueue.Task> {
     return !turnBlocked
         && (grade(task).pays() || waitingBorrower() == Offer.NOBODY)
         && (task.suspendable() || leavesRoomForTurns(task))
-        && run(task, victim -> givesWay(victim, task), FAIR_ORDER);
+        && run(task);
   }
 
   public void remove(T task) {
@@ -96,11 +101,22 @@ public final class RunQueue<T extends RunQueue.Task> {
       busySlots -= task.slots();
       reservedMb -= task.limitMb();
       turnEndsAtMs.remove(task);
+      yielding.remove(task);
     } else {
       suspendedSlots -= task.slots();
       reservedMb -= requireNonNull(suspended.remove(task)).heldMb();
     }
     turnBlocked &= !suspended.isEmpty();
+  }
+
+  /** Call it when a task's standing has changed. Patience spares a borrower its first suspension. */
+  public void regraded(T task) {
+    boolean yields = Grade.BORROWED.before(grade(task)) || (!grade(task).pays() && task.wasSuspended());
+    if (yields && running.contains(task)) {
+      yielding.add(task);
+    } else if (!yielding.isEmpty()) {
+      yielding.remove(task);
+    }
   }
 
   /** Resumes the tasks that can pay, and with {@code borrowers} the others, in the fair order. */
@@ -112,7 +128,7 @@ public final class RunQueue<T extends RunQueue.Task> {
     List<T> ready = new ArrayList<>(suspended.keySet());
     ready.removeIf(task -> task.suspendable() && !(task.funded() && grade(task).before(bar)));
     ready.sort(FAIR_ORDER);
-    ready.forEach(task -> run(task, victim -> givesWay(victim, task), FAIR_ORDER));
+    ready.forEach(this::run);
   }
 
   /** Suspends the tasks that may not go on, and gives turns. Call it every {@link #TURN_MS}. */
@@ -142,10 +158,8 @@ public final class RunQueue<T extends RunQueue.Task> {
     int freed = 0;
     long freedMb = 0;
     int counted = freeSlots();
-    for (T task : running) {
-      if (!turnBlocked
-          && yields(task)
-          && mayBeSuspended(task)
+    for (T task : yielding) {
+      if (!turnBlocked && mayBeSuspended(task)
           && roomToSuspend(freed + task.slots())) {
         freed += task.slots();
         freedMb += task.limitMb() - heldMb(task);
@@ -171,6 +185,13 @@ public final class RunQueue<T extends RunQueue.Task> {
     return Offer.NOBODY;
   }
 
+  /** Whether memory keeps every slot that could be called from being freed. */
+  public boolean outOfMemory() {
+    return !yielding.isEmpty()
+        && freeSlots() == 0
+        && callableSlots().values().stream().allMatch(slots -> slots == 0);
+  }
+
   public boolean anySuspended() {
     return !suspended.isEmpty();
   }
@@ -189,7 +210,7 @@ public final class RunQueue<T extends RunQueue.Task> {
             Comparator.comparing(Task::wasSuspended)
                 .thenComparing(other -> other.lane() == task.lane())
                 .thenComparing(FAIR_ORDER);
-        if (run(task, _ -> true, order)) {
+        if (run(task, running, _ -> true, order)) {
           turnEndsAtMs.put(task, loop.nowMs() + TURN_MS);
         } else {
           // It lacks memory, which new tasks would keep from it for good.
@@ -199,22 +220,30 @@ public final class RunQueue<T extends RunQueue.Task> {
     }
   }
 
+  private boolean run(T task) {
+    Set<T> rivals = grade(task).takesBack() ? running : grade(task).pays() ? yielding : Set.of();
+    return run(task, rivals, victim -> givesWay(victim, task), FAIR_ORDER);
+  }
+
   /** Runs a task if there is room, or if suspending the last few in this order makes room. */
-  private boolean run(T task, Predicate<T> givesWay, Comparator<Task> order) {
+  private boolean run(T task, Set<T> rivals, Predicate<T> givesWay, Comparator<Task> order) {
     Pause pause = suspended.get(task);
     int neededSlots = task.slots();
     long neededMb = task.limitMb() - (pause == null ? 0 : pause.heldMb());
     if (!fits(neededSlots, neededMb)) {
-      List<T> candidates = new ArrayList<>(running);
-      candidates.removeIf(other -> !mayBeSuspended(other) || !givesWay.test(other));
-      candidates.sort(order.reversed());
-      List<T> victims = new ArrayList<>();
-      for (T victim : candidates) {
-        if (!fits(neededSlots, neededMb)) {
-          victims.add(victim);
-          neededSlots -= victim.slots();
-          neededMb -= victim.limitMb() - heldMb(victim);
+      List<T> candidates = new ArrayList<>();
+      for (T rival : rivals) {
+        if (givesWay.test(rival) && mayBeSuspended(rival)) {
+          candidates.add(rival);
         }
+      }
+      List<T> victims = new ArrayList<>();
+      while (!fits(neededSlots, neededMb) && !candidates.isEmpty()) {
+        T victim = Collections.max(candidates, order);
+        candidates.remove(victim);
+        victims.add(victim);
+        neededSlots -= victim.slots();
+        neededMb -= victim.limitMb() - heldMb(victim);
       }
       if (!fits(neededSlots, neededMb)
           || (pause == null && !roomToSuspend(task.slots() - neededSlots))) {
@@ -230,6 +259,7 @@ public final class RunQueue<T extends RunQueue.Task> {
     running.add(task);
     busySlots += task.slots();
     reservedMb += task.limitMb();
+    regraded(task);
     task.run();
     return true;
   }
@@ -239,6 +269,7 @@ public final class RunQueue<T extends RunQueue.Task> {
     long heldMb = heldMb(task);
     running.remove(task);
     turnEndsAtMs.remove(task);
+    yielding.remove(task);
     busySlots -= task.slots();
     suspendedSlots += task.slots();
     reservedMb += heldMb - task.limitMb();
@@ -247,17 +278,8 @@ public final class RunQueue<T extends RunQueue.Task> {
 
   /** A new task gains its lane nothing by suspending one of its own that is no narrower. */
   private static boolean givesWay(Task victim, Task taker) {
-    if (victim.lane() == taker.lane() && !taker.wasSuspended() && victim.slots() >= taker.slots()) {
-      return false;
-    }
-    return grade(taker).takesBack()
-        ? grade(taker).before(grade(victim))
-        : grade(taker).pays() && yields(victim);
-  }
-
-  /** Patience spares a borrower only its first suspension. */
-  private static boolean yields(Task task) {
-    return Grade.BORROWED.before(grade(task)) || (!grade(task).pays() && task.wasSuspended());
+    return grade(taker).before(grade(victim))
+        && (victim.lane() != taker.lane() || taker.wasSuspended() || victim.slots() < taker.slots());
   }
 
   private boolean mayBeSuspended(T task) {

@@ -135,7 +135,7 @@ final class Claims {
       Claim claim = state.claims.get(news.task());
       if (claim != null && claim.number() == news.claim()) {
         Meter meter = state.queueOf(news.task()).holder.meter();
-        meter.progress(news.claim(), news.usedMs(), news.suspended(), news.spent());
+        meter.progress(news);
         noteStart(claim);
         if (!mustStop(claim)) {
           unconfirmed.remove(news.claim());

@@ -15,8 +15,13 @@ public sealed interface OwnerMessage extends Message {
   record Report(int shard, List<Outcome> outcomes, List<Progress> progress, @Nullable Offer offer)
       implements OwnerMessage {}
 
-  /** A claim that the worker has, and the slot-time that it has used. */
-  record Progress(TaskRef task, long claim, long usedMs, boolean suspended, boolean spent) {}
+  /**
+   * A claim that the worker has, and the slot-time that it has used.
+   *
+   * @param spent it has no allowance left
+   * @param stuck it is called, but suspending it would free too little memory
+   */
+  record Progress(TaskRef task, long claim, long usedMs, boolean suspended, boolean spent, boolean stuck) {}
 
   /**
    * A worker's word to its home.

@@ -44,6 +44,7 @@ final class Execution implements RunQueue.Task {
   private long ranMicros;
   private long suspendedMicros;
   private boolean wasSuspended;
+  private boolean stuck;
   private Loop.@Nullable Timer timer;
   private Runner.@Nullable Run process;
   private @Nullable String killedBecause;
@@ -127,10 +128,16 @@ final class Execution implements RunQueue.Task {
     allowanceMs = Math.max(allowanceMs, renewal.allowanceMs());
   }
 
+  void noteRoom(boolean outOfMemory) {
+    boolean now = outOfMemory && phase == Phase.RUNNING && standing.grade() == Standing.Grade.CALLED;
+    unreported |= now != stuck;
+    stuck = now;
+  }
+
   OwnerMessage.Progress progress() {
     unreported = false;
     return new OwnerMessage.Progress(
-        assignment.task(), assignment.claim(), usedMs(), phase == Phase.SUSPENDED, !funded());
+        assignment.task(), assignment.claim(), usedMs(), phase == Phase.SUSPENDED, !funded(), stuck);
   }
 
   @Override

@@ -83,6 +83,7 @@ public final class Worker {
       if (execution != null) {
         regraded |= !execution.funded() || !renewal.standing().grade().pays();
         execution.renew(renewal);
+        queue.regraded(execution);
       }
     }
     if (!orders.renewals().isEmpty()) {
@@ -151,7 +152,9 @@ public final class Worker {
       queue.review();
     }
     fillSlots(offers.slots() == 0);
+    boolean outOfMemory = queue.outOfMemory();
     for (Execution execution : links.executions()) {
+      execution.noteRoom(outOfMemory);
       if (execution.unreported || !execution.funded()) {
         links.report(links.to(execution.shard), execution.progress());
       }
