@@ -1,0 +1,159 @@
+package dev.allot.scheduler;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.allot.api.Lanes;
+import dev.allot.env.Address;
+import dev.allot.env.ManualLoop;
+import dev.allot.env.PeerId;
+import dev.allot.lane.LaneTree;
+import dev.allot.ledger.Account;
+import dev.allot.ledger.Counter;
+import dev.allot.ledger.Ledger;
+import dev.allot.ledger.Purse;
+import dev.allot.task.Offer;
+import dev.allot.task.Shape;
+import dev.allot.task.Standing;
+import dev.allot.task.TaskRef;
+import dev.allot.view.Member;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** A scheduler that owns the only shard, with no pool around it. */
+final class Rig implements Scheduler.Outbox {
+  final ManualLoop loop = new ManualLoop();
+  final Ledger ledger = new Ledger();
+  final List<Grant> grants = new ArrayList<>();
+  final LaneTree tree;
+  final Scheduler scheduler;
+  int declined;
+  private long claims;
+
+  record Grant(Team team, long claim, PeerId worker, Standing standing, long atMs) {}
+
+  Rig(Map<String, Lanes.Node> lanes, List<Member> members) {
+    tree = LaneTree.of(new Lanes(lanes), 1);
+    scheduler = new Scheduler(loop, new SplittableRandom(1), tree, members);
+    ledger.merge(new Counter(Account.MINT, Account.root(0), Long.MAX_VALUE / 4));
+  }
+
+  static List<Member> peers(int count, int slots) {
+    return IntStream.rangeClosed(1, count)
+        .mapToObj(
+            i ->
+                new Member(
+                    new PeerId(i), new Address("m" + i, 1), i, slots, List.of(), "", Member.State.UP))
+        .toList();
+  }
+
+  void round(Offer... offers) {
+    scheduler.round(List.of(offers), this);
+  }
+
+  @Override
+  public void pass(int shard, Offer offer) {
+    throw new AssertionError("there is no other owner");
+  }
+
+  @Override
+  public void decline(Offer offer, int slots) {
+    declined += slots;
+  }
+
+  /** A lane's plain tasks, each known only by the text that places it. */
+  final class Team implements Backlog, Backlog.Line {
+    final int lane;
+    final Purse purse;
+    final Meter meter = new Meter(loop);
+    final Partition partition;
+    final Deque<String> tasks = new ArrayDeque<>();
+    boolean near;
+
+    Team(String path) {
+      lane = requireNonNull(tree.open(path)).id();
+      purse = new Purse(ledger, 0, lane);
+      purse.follow(tree.lineage(lane));
+      partition = scheduler.add(0, lane, purse, meter, this, () -> Long.MAX_VALUE);
+    }
+
+    void add(int count, String prefix) {
+      IntStream.range(0, count).forEach(i -> tasks.add(prefix + i));
+    }
+
+    @Nullable PartitionLoad tick() {
+      return scheduler.tick(partition, false);
+    }
+
+    void finish(Grant grant) {
+      purse.settle(Purse.DEPOSIT_MS, loop.nowMs() - grant.atMs());
+      meter.close(grant.claim());
+    }
+
+    @Override
+    public List<Line> lines() {
+      return tasks.isEmpty() ? List.of() : List.of(this);
+    }
+
+    @Override
+    public long waitingTasks() {
+      return tasks.size();
+    }
+
+    @Override
+    public boolean canFund(int slots) {
+      return true;
+    }
+
+    @Override
+    public void renew(Run run, Standing standing, long topUpMs) {}
+
+    @Override
+    public void accrueDue(double ms) {}
+
+    @Override
+    public List<PeerId> takeRefusals() {
+      return List.of();
+    }
+
+    @Override
+    public Shape shape() {
+      return Shape.PLAIN;
+    }
+
+    @Override
+    public long tasks() {
+      return tasks.size();
+    }
+
+    @Override
+    public long point() {
+      return Ring.pointOf(tasks.getFirst());
+    }
+
+    @Override
+    public boolean near() {
+      return near;
+    }
+
+    @Override
+    public boolean shuns(PeerId worker, int fittingPeers) {
+      return false;
+    }
+
+    @Override
+    public void grant(PeerId worker, int slots, Standing standing, long offer) {
+      tasks.removeFirst();
+      purse.deposit(Purse.DEPOSIT_MS);
+      meter.open(
+          new Run(new TaskRef(lane, claims), ++claims, worker, 1, false, loop.nowMs()),
+          Purse.DEPOSIT_MS);
+      grants.add(new Grant(this, claims, worker, standing, loop.nowMs()));
+    }
+  }
+}

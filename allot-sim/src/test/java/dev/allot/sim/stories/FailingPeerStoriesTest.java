@@ -1,0 +1,67 @@
+package dev.allot.sim.stories;
+
+import static dev.allot.sim.stories.Stage.lane;
+import static dev.allot.sim.stories.Stage.peers;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.allot.api.Task;
+import dev.allot.api.TaskRequest;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.api.Test;
+
+/** One machine of five on which commands fail at once, as with a missing mount. */
+class FailingPeerStoriesTest {
+  private final Stage stage = new Stage(8, Map.of("a", lane(1)), peers(5, 8));
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3, 4})
+  void itFailsFewOfAJob(int broken) {
+    stage.pool.host(broken).machine().commands().setFailing(true);
+    List<String> ids = stage.submit(100, command(0, "sleep", "2"));
+    stage.world.runForMs(10_000);
+
+    assertThat(count(ids, Task.State.FAILED)).isBetween(1L, 10L);
+    assertThat(count(ids, Task.State.SUCCEEDED)).isEqualTo(100 - count(ids, Task.State.FAILED));
+  }
+
+  @Test
+  void retriesGoElsewhere() {
+    stage.pool.host(2).machine().commands().setFailing(true);
+    List<String> ids = stage.submit(100, command(1, "sleep", "2"));
+    stage.world.runForMs(10_000);
+
+    assertThat(count(ids, Task.State.SUCCEEDED)).isEqualTo(100);
+  }
+
+  @Test
+  void fiveRetriesOutlastAFaultOfThreeSecondsEverywhere() {
+    stage.world.machines().forEach(machine -> machine.commands().setFailing(true));
+    List<String> ids = stage.submit(20, command(5, "true"));
+    stage.world.runForMs(3_000);
+    stage.world.machines().forEach(machine -> machine.commands().setFailing(false));
+    stage.world.runForMs(6_000);
+
+    assertThat(count(ids, Task.State.SUCCEEDED)).isEqualTo(20);
+  }
+
+  @Test
+  void aJobThatFailsEverywhereEndsQuicklyOnAllPeers() {
+    List<String> ids = stage.submit(2_000, command(0, "false"));
+    stage.world.runForMs(2_000);
+
+    assertThat(count(ids, Task.State.FAILED)).isEqualTo(2_000);
+    assertThat(stage.runs(_ -> true).subList(1_500, 2_000).stream().map(Stage.Run::machine).distinct())
+        .hasSize(5);
+  }
+
+  private long count(List<String> ids, Task.State state) {
+    return ids.stream().filter(id -> stage.task(id).state() == state).count();
+  }
+
+  private static TaskRequest command(int retries, String... words) {
+    return TaskRequest.builder("a").job("j").command(List.of(words)).retries(retries).build();
+  }
+}

@@ -1,0 +1,62 @@
+package dev.allot.sim.stories;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.allot.sim.patch.Patch;
+import dev.allot.sim.patch.PatchedPeer;
+import java.io.IOException;
+import java.nio.file.Path;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** The ledger, the worker's share and the ring each decide something: a story fails without it. */
+@Execution(ExecutionMode.CONCURRENT)
+class MeansTest {
+  @ParameterizedTest
+  @EnumSource
+  void theStoryHolds(Means means) {
+    means.play();
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void itFailsWithoutTheMeans(Removal removal, @TempDir Path folder) throws IOException {
+    try (PatchedPeer peer = new PatchedPeer(removal.patch, folder)) {
+      assertThat(peer.call(Means.class, "run", String.class, removal.means.name()))
+          .isNotEqualTo(Means.PASSED);
+    }
+  }
+
+  enum Removal {
+    ORDER_IGNORES_THE_BALANCE(
+        Means.DELEGATED_ALLOWANCE,
+        "scheduler/Allowance",
+        "return purse.balanceMs() + meter.unspentMs();",
+        "return purse.floatMs();"),
+    DELEGATION_IGNORES_WEIGHTS(
+        Means.DELEGATED_ALLOWANCE, "scheduler/Allowance", ": share * elapsedMs;", ": 2 * elapsedMs;"),
+    DEMAND_IS_MINTED_FOR(
+        Means.FIXED_BUDGET,
+        "dispatch/Treasury",
+        "freeMs + floatsMs >=",
+        "freeMs - 10_000 * reachable.stream().flatMap(each -> each.load.lanes().stream())"
+            + ".mapToLong(lane -> lane.waitingTasks()).sum() >="),
+    THE_WORKER_SPENDS_NOTHING(
+        Means.LOCAL_SHARE, "worker/Execution", "allowanceMs - usedMs() >", "allowanceMs >"),
+    THE_WORKER_IGNORES_DEADLINES(
+        Means.LOCAL_SHARE, "scheduler/RunQueue", "ready.sort(FAIR_ORDER);", ""),
+    A_CONSTANT_FOR_THE_HASH(
+        Means.HASH_RING, "scheduler/Ring", "binarySearch(points, point)", "binarySearch(points, 0)");
+
+    final Means means;
+    final Patch patch;
+
+    Removal(Means means, String file, String right, String wrong) {
+      this.means = means;
+      patch = new Patch(file, right, wrong);
+    }
+  }
+}

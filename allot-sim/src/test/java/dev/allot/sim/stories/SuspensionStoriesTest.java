@@ -1,0 +1,115 @@
+package dev.allot.sim.stories;
+
+import static dev.allot.sim.stories.Stage.lane;
+import static dev.allot.sim.stories.Stage.peers;
+import static dev.allot.sim.stories.Stage.resultOf;
+import static dev.allot.sim.stories.Stage.sleep;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
+
+import dev.allot.api.Explanation;
+import dev.allot.api.Lanes;
+import dev.allot.api.Result;
+import dev.allot.api.Task;
+import dev.allot.api.TaskRequest;
+import dev.allot.api.Usage;
+import dev.allot.gateway.PoolApi;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Taking borrowed slots back, as the two teams see it. */
+class SuspensionStoriesTest {
+  private static final Map<String, Lanes.Node> LANES = Map.of("batch", lane(1), "web", lane(3));
+
+  @Test
+  void aWakingTeamGetsItsShareAtOnceAndTheBorrowerLosesNothing() {
+    Stage stage = new Stage(8, LANES, peers(5, 8));
+    List<String> batch = stage.submit(40, sleep("batch", 100_000));
+    stage.world.runForMs(5_000);
+
+    stage.submit(300, sleep("web", 3_000));
+    stage.world.runForMs(20_000);
+    assertThat(stage.slotsUsed(20_000, "web")).isCloseTo(30, withinPercentage(5));
+    assertThat(batch).map(stage::why).contains(Explanation.Cause.SUSPENDED);
+
+    stage.world.runForMs(130_000);
+    assertThat(stage.runs(_ -> true)).hasSize(340);
+    assertThat(batch).map(id -> resultOf(stage.task(id)).chargedMs()).containsOnly(100_000L);
+  }
+
+  @Test
+  void aSuspendedTaskThatIsCancelledPaysOnlyForWhatItRan() {
+    Stage stage = new Stage(1, LANES, peers(3, 4));
+    List<String> batch = stage.submit(12, sleep("batch", 600_000));
+    stage.world.runForMs(5_000);
+    stage.submit(9, sleep("web", 600_000));
+    stage.world.runForMs(10_000);
+    String id =
+        batch.stream()
+            .filter(each -> Boolean.TRUE.equals(stage.task(each).suspended()))
+            .findFirst()
+            .orElseThrow();
+
+    Result result = resultOf(stage.call((api, reply) -> api.cancel(id, reply)));
+
+    assertThat(result.chargedMs()).isBetween(4_900L, 5_100L);
+    assertThat(result.suspendedMs()).isBetween(9_900L, 10_100L);
+  }
+
+  @Test
+  void aClaimThatIsCancelledBeforeItStartsPaysNothing() {
+    Stage stage = new Stage(1, LANES, peers(3, 4));
+    stage.submit(12, pinned("web", 600_000));
+    String wide = stage.submit(1, sleep("batch", 1_000, 0, 4)).getFirst();
+    stage.world.runForMs(20_000);
+
+    Task cancelled = stage.call((api, reply) -> api.cancel(wide, reply));
+
+    assertThat(cancelled.state()).isEqualTo(Task.State.CANCELLED);
+    assertThat(cancelled.attempts()).isZero();
+    assertThat(resultOf(cancelled).startedAtMs()).isNull();
+    assertThat(stage.call(PoolApi::ledger).spentMs()).isZero();
+  }
+
+  @Test
+  void tasksThatMayNotBeSuspendedFillTheirLanesSureShareAndNoMore() {
+    Stage stage = new Stage(8, LANES, peers(3, 4));
+    stage.submit(12, pinned("batch", 10_000));
+
+    for (int look = 0; look < 200; look++) {
+      stage.world.runForMs(250);
+      assertThat(stage.running()).hasSizeLessThanOrEqualTo(3);
+    }
+
+    assertThat(stage.jobs("pinned").getFirst().succeeded()).isEqualTo(12);
+  }
+
+  @Test
+  void aTaskWhoseMemoryTakesMoreSlotsThanItsCapWaitsAndSaysSo() {
+    Stage stage = new Stage(1, Map.of("a", new Lanes.Node(1, 2, null, null, null)), peers(3, 4));
+    String fits = stage.submit(1, sleep("a", 1_000).toBuilder().memoryMb(8_192).build()).getFirst();
+    String not = stage.submit(1, sleep("a", 1_000).toBuilder().memoryMb(8_193).build()).getFirst();
+    stage.world.runForMs(10_000);
+
+    assertThat(resultOf(stage.task(fits)).chargedMs()).isEqualTo(2_000);
+    assertThat(stage.why(not)).isEqualTo(Explanation.Cause.CAPPED);
+  }
+
+  @Test
+  void aTaskThatNoPeerFitsIsDueNothing() {
+    Stage stage = new Stage(1, LANES, peers(3, 4));
+    stage.submit(1, sleep("web", 1_000, 0, 999));
+    stage.world.runForMs(30_000);
+
+    Usage usage = stage.call((api, reply) -> api.usage(30_000, 1, reply));
+
+    assertThat(usage.lanes()).flatMap(Usage.Lane::dueMs).allMatch(ms -> ms == 0);
+  }
+
+  private static TaskRequest pinned(String lane, long sleepMs) {
+    return sleep(lane, sleepMs).toBuilder().suspend(false).job("pinned").build();
+  }
+}
