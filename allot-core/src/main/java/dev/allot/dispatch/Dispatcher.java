@@ -191,7 +191,10 @@ public final class Dispatcher {
     }
     List<Offer> offered = offers;
     offers = new ArrayList<>();
-    scheduler.round(offered, mail);
+    long againInMs = scheduler.round(offered, mail);
+    if (againInMs > 0) {
+      context.loop().afterMs(againInMs, this::scheduleRound);
+    }
     shards.values().forEach(owned -> owned.shard.flushIfDue());
     roundPending = false;
     mail.send();

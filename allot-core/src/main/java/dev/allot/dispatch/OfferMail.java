@@ -26,8 +26,8 @@ final class OfferMail implements Scheduler.Outbox {
   }
 
   @Override
-  public void decline(Offer offer, int slots) {
-    router.send(offer.worker(), new WorkerMessage.Declined(offer.serial(), slots));
+  public void decline(Offer offer, int slots, boolean poolFull) {
+    router.send(offer.worker(), new WorkerMessage.Declined(offer.serial(), slots, poolFull));
   }
 
   void send() {

@@ -17,8 +17,11 @@ import java.util.List;
  * Whatever reaches a lane repays its loans first, so it never has both units and debt.
  */
 public final class Purse {
-  /** What each slot of a claimed task holds ahead of its use. It is EEVDF's request. */
-  public static final long DEPOSIT_MS = 10_000;
+  /** What a lane must have for each slot that it runs, to pay for it. It is EEVDF's request. */
+  public static final long DEPOSIT_MS = 5_000;
+
+  /** What a worker is given with each slot of a claim, which outlasts a change of owner. */
+  public static final long FIRST_ALLOWANCE_MS = 2 * DEPOSIT_MS;
 
   private final Ledger ledger;
   private final Account root;

@@ -14,11 +14,11 @@ import dev.allot.task.Standing.Grade;
  * </pre>
  */
 final class Allowance {
-  /** Tasks are suspended only for a lane that is off its target by this part, and by a slot. */
-  private static final double PATIENCE = 0.2;
+  /** Tasks are suspended only for a lane that is off its target by this part, and by two slots. */
+  private static final double PATIENCE = 0.3;
 
   /** Lag is bounded at this many times that margin. More would spoil a later ten minutes. */
-  private static final double LAG_BOUND = 3;
+  private static final double LAG_BOUND = 4;
 
   private static final double REPAY_WITHIN_MS = 600_000;
   private static final double SIBLINGS_LEVEL_MS = 5_000;
@@ -27,8 +27,8 @@ final class Allowance {
   /** A lane's tasks fall on its shards by chance; this many standard deviations are not excess. */
   private static final double SPREAD = 3;
 
-  /** Siblings take turns, over this time, at being the first to round up. */
-  private static final long ROUNDING_TURNS_MS = 120_000;
+  /** Each sibling in turn is the first to round up, for this long. */
+  private static final long ROUNDING_TURN_MS = 30_000;
 
   /** A lag this small is not worth gossiping about. */
   private static final long NO_LAG_MS = 1_000;
@@ -54,6 +54,7 @@ final class Allowance {
   private double rounding;
   private long delegatedAtMs;
   private long servedMs;
+  private double fractionMs;
 
   /** Debt for slots that could not be taken back is not forgiven at the bound. */
   private double deepestMs;
@@ -86,15 +87,15 @@ final class Allowance {
    * identity the sum is then the lane's own target, rounded.
    */
   void round(int index, long wallMs) {
-    double turn = (double) Math.floorMod(wallMs, ROUNDING_TURNS_MS) / ROUNDING_TURNS_MS;
-    rounding = ((double) index / siblings + turn) % 1;
+    rounding = (Math.floorMod(index + wallMs / ROUNDING_TURN_MS, siblings) + 0.5) / siblings;
   }
 
   /** Sets the float for this demand, of tasks that are about this wide, and reads the target. */
   void meet(long demand, double width, long nowMs, boolean shrink) {
     double usual = spread(entitlement, width);
     content = demand <= usual && demand + siblingsDemand <= Math.ceil(entitlement);
-    sureSlots = spread(sure, width);
+    boolean modest = content && demand + siblingsDemand <= Math.ceil(sure);
+    sureSlots = modest ? spread(sure, width) : Math.ceil(sure / siblings);
     if (content) {
       rate = Math.max(sure / siblings, Math.min(usual, 2.0 * demand));
     } else {
@@ -118,7 +119,7 @@ final class Allowance {
     // A lane that gets all that it asks for is due just that, which gossip only samples.
     double dueMs = satisfied() ? (double) (serviceMs - servedMs) : share * elapsedMs;
     servedMs = serviceMs;
-    double nextMs = lagMs + dueMs + levellingMs * Math.min(1, elapsedMs / SIBLINGS_LEVEL_MS);
+    double nextMs = lagMs + fractionMs + dueMs + levellingMs * Math.min(1, elapsedMs / SIBLINGS_LEVEL_MS);
     if (satisfied()) {
       // Idleness pays a debt off no faster than the share that it gives up.
       double fadeMs = nextMs * Math.min(1, elapsedMs / IDLE_LAG_FADES_MS);
@@ -128,7 +129,9 @@ final class Allowance {
         meter.stuck()
             ? Math.max(-REPAY_WITHIN_MS * share, Math.min(nextMs, deepestMs))
             : Math.min(0, Math.max(nextMs, deepestMs));
-    purse.delegate(Math.round(Math.clamp(nextMs, Math.min(deepestMs, -boundMs()), boundMs())) - lagMs);
+    nextMs = Math.clamp(nextMs, Math.min(deepestMs, -boundMs()), boundMs());
+    fractionMs = nextMs - Math.rint(nextMs);
+    purse.delegate((long) Math.rint(nextMs) - lagMs);
     return dueMs;
   }
 
@@ -173,8 +176,9 @@ final class Allowance {
     return new Standing(grade, (float) ((position - target) * Purse.DEPOSIT_MS / (rate + 1e-6)));
   }
 
-  boolean content() {
-    return content;
+  /** Whether it is under its share, or has woken since the last gossip, and so should not wait. */
+  boolean prompt() {
+    return content || !backlogged;
   }
 
   /** Whether a partition that ran only up to here would be too far behind to wait. */
@@ -183,7 +187,7 @@ final class Allowance {
   }
 
   boolean withinSureShare(double position) {
-    return position <= (content ? sureSlots : Math.ceil(sure / siblings));
+    return position <= sureSlots;
   }
 
   double target() {
@@ -207,7 +211,7 @@ final class Allowance {
   }
 
   private static double margin(double slots) {
-    return PATIENCE * slots + 1;
+    return PATIENCE * slots + 2;
   }
 
   /** The most that one partition is likely to have of a lane's slots. */

@@ -60,10 +60,10 @@ public final class Meter {
     meteredAtMs = loop.nowMs();
   }
 
-  /** A run starts with one deposit unspent. Any more allowance is taken to be used. */
-  public void open(Run run, long givenMs) {
+  /** A new owner inherits runs that are older than its meter, and guesses until it hears. */
+  public void open(Run run, long givenMs, long ageMs) {
     run.allowanceMs = givenMs;
-    run.usedMs = Math.max(0, givenMs - run.slots * Purse.DEPOSIT_MS);
+    run.usedMs = Math.clamp(ageMs * run.slots, 0, Math.max(0, givenMs - run.slots * Purse.DEPOSIT_MS));
     runs.put(run.claim, run);
     slotsByWorker.add(run.worker, run.slots);
     count(run, 1);
@@ -107,7 +107,7 @@ public final class Meter {
     Run run = run(claim);
     double transitMs = (double) Math.max(0, run.usedMs(loop.nowMs()) - ranMs);
     // A word from its worker has already taken some of the transit out.
-    if (run.usedMs == 0 && transitMs > 0) {
+    if (!run.corrected && transitMs > 0) {
       quickestTransitMs = Math.min(quickestTransitMs, transitMs / run.slots);
     }
     recentTransitMs += transitMs;
@@ -208,10 +208,11 @@ public final class Meter {
 
   private void change(Run run, Run.State state, long ranMs) {
     count(run, -1);
-    run.state = state;
     run.usedMs = ranMs;
     run.sinceMs = meteredAtMs;
-    run.stale = true;
+    run.stale |= state != run.state || run.missedTopUp || state == Run.State.SUSPENDED;
+    run.state = state;
+    run.corrected = true;
     count(run, 1);
   }
 

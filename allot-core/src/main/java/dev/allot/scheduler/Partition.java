@@ -18,8 +18,10 @@ import org.jspecify.annotations.Nullable;
 
 /** One lane on one shard, which is the unit that competes for slots. */
 public final class Partition {
-  /** A run is topped up to a whole deposit when it has less than this left for each slot. */
+  /** A run is topped up when it has less than this left for each slot. */
   private static final long TOP_UP_BELOW_MS = 6_500;
+
+  private static final long MAX_AHEAD_MS = 30_000;
 
   /** A run that may end before it could hear of a new standing is not told. */
   private static final long REGRADE_AFTER_MS = 200;
@@ -32,6 +34,9 @@ public final class Partition {
 
   /** The pool does not wait for tasks shorter than this, or a team could stop it with them. */
   private static final double SHORTEST_HELD_UP_MS = 25;
+
+  /** A long task that is started in haste, and then called, stays suspended for long. */
+  private static final long DEFER_MS = 10;
 
   final Meter meter;
   private final int shard;
@@ -53,6 +58,7 @@ public final class Partition {
   private long pushes;
   private long refusals;
   private long tickedAtMs;
+  private long wokeAtMs;
 
   Partition(
       int shard,
@@ -131,6 +137,7 @@ public final class Partition {
       refusedAtMs.put(worker, loop.nowMs());
     }
     readLines();
+    wokeAtMs = demand == 0 ? loop.nowMs() : wokeAtMs;
     demand = meter.activeSlots();
     for (Backlog.Line line : lines) {
       demand += Math.min(line.tasks() * width(line), usableSlots(line));
@@ -184,6 +191,11 @@ public final class Partition {
         && (pool.load().full() || allowance.withinSureShare(position()));
   }
 
+  /** For how much longer it leaves free slots to the sure shares of lanes that woke with it. */
+  long defersMs() {
+    return allowance.withinSureShare(position()) ? 0 : wokeAtMs + DEFER_MS - loop.nowMs();
+  }
+
   /** Answers the slots that the task takes. */
   int grant(Backlog.Line line, Member peer, long offer, boolean takeBack) {
     int slots = line.shape().slotsOn(peer);
@@ -232,7 +244,7 @@ public final class Partition {
         continue;
       }
       boolean suspended = run.state == Run.State.SUSPENDED;
-      boolean pressing = overdue || (suspended && (allowance.content() || run.slots > 1));
+      boolean pressing = overdue || (suspended && (allowance.prompt() || run.slots > 1));
       Standing standing = allowance.standing(position, pressing, pool.rationed());
       position += run.slots * (suspended ? 1 : meter.efficiency());
       long leftMs = run.allowanceMs - run.usedMs(nowMs);
@@ -240,10 +252,15 @@ public final class Partition {
       if (low || run.stale || (matters(run, standing.grade()) && oldEnough(run, nowMs))) {
         run.stale = false;
         run.told = standing.grade();
-        backlog.renew(run, standing, low ? run.slots * Purse.DEPOSIT_MS - leftMs : 0);
+        backlog.renew(run, standing, low ? aheadMs(run, nowMs) - leftMs : 0);
         run.missedTopUp = false;
       }
     }
+  }
+
+  /** A run that has been long will probably go on, and larger top-ups take fewer messages. */
+  private static long aheadMs(Run run, long nowMs) {
+    return Math.clamp(run.usedMs(nowMs), run.slots * Purse.FIRST_ALLOWANCE_MS, run.slots * MAX_AHEAD_MS);
   }
 
   /** A run that goes on and can pay gains little from a better grade, which can wait. */
@@ -292,7 +309,8 @@ public final class Partition {
     return meter.congested()
         && meter.meanRunMs() >= SHORTEST_HELD_UP_MS
         && next.grade().pays()
-        && demand * siblings() > allowance.sureShare() * pool.load().busyPart()
+        // As many of its tasks again are on their way in, or their results out.
+        && 2 * demand * siblings() > allowance.sureShare() * pool.load().busyPart()
         && permits.getAsLong() > meter.claimedSlots()
         && lines.stream().noneMatch(this::scarce);
   }
@@ -348,7 +366,7 @@ public final class Partition {
 
   private void rank() {
     double position = position();
-    boolean pressing = allowance.content() || allowance.overdue(position);
+    boolean pressing = allowance.prompt() || allowance.overdue(position);
     next = allowance.standing(position, pressing, pool.rationed());
     if (pool.rationed() && !next.grade().pays() && allowance.lagMs() < 0) {
       next = new Standing(Grade.STOPPED, next.deadlineMs());

@@ -15,7 +15,7 @@ public final class PoolLoad {
   /** Lag that all lanes have in common is taken out in this time. */
   private static final double DRIFT_FADES_MS = 20_000;
 
-  private static final double LEADER_CREDIT_MS = 2_000;
+  private static final double LEADER_CREDIT_MS = 500;
 
   private static final Total NONE = new Total();
 
@@ -110,7 +110,7 @@ public final class PoolLoad {
         mostMs = Math.max(mostMs, totals[lane].lagMs / Math.max(1, exact.share(lane)));
       }
     }
-    return Math.clamp(mostMs - LEADER_CREDIT_MS, -DRIFT_FADES_MS, 0);
+    return Math.clamp(4 * (mostMs - LEADER_CREDIT_MS), -DRIFT_FADES_MS, 0);
   }
 
   /** The slots in which the lane's tasks run. */

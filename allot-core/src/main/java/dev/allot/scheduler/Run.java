@@ -28,6 +28,9 @@ public final class Run {
 
   boolean missedTopUp;
 
+  /** Its use is no longer reckoned from its grant. */
+  boolean corrected;
+
   enum State {
     RUNNING,
     /** It runs, though it is called, because suspending it would free too little memory. */

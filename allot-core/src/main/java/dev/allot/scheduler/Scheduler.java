@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * partitions' backlogs, and with offers that it passes on or declines.
  */
 public final class Scheduler {
-  /** An offer that has been passed on this often goes to whoever can use it where it is. */
+  /** An offer that has been passed on this often stops looking for a lane that can pay. */
   private static final int MAX_HOPS = 4;
 
   /** Loans stay rationed for this long after a lane was last held up. */
@@ -38,6 +38,7 @@ public final class Scheduler {
   private Collection<Member> members;
   private List<Vacancy> vacancies = List.of();
   private PoolLoad load;
+  private long againInMs;
   private long rationedUntilMs = Long.MIN_VALUE;
 
   // Made when first needed.
@@ -50,7 +51,7 @@ public final class Scheduler {
   public interface Outbox {
     void pass(int shard, Offer offer);
 
-    void decline(Offer offer, int slots);
+    void decline(Offer offer, int slots, boolean poolFull);
   }
 
   public Scheduler(Loop loop, RandomGenerator random, LaneTree tree, Collection<Member> members) {
@@ -96,8 +97,9 @@ public final class Scheduler {
     return partition.tick(topUps);
   }
 
-  /** Starts all that can start now. */
-  public void round(List<Offer> offers, Outbox outbox) {
+  /** Starts all that can start now. Answers how soon more could with no news, or 0. */
+  public long round(List<Offer> offers, Outbox outbox) {
+    againInMs = 0;
     waiting.clear();
     for (Partition partition : partitions) {
       if (partition.hasWaiting()) {
@@ -109,6 +111,7 @@ public final class Scheduler {
     push(Backlog.Line::near);
     offers.forEach(offer -> place(offer, outbox));
     push(_ -> true);
+    return againInMs;
   }
 
   public Ring ring() {
@@ -158,7 +161,7 @@ public final class Scheduler {
   private void place(Offer offer, Outbox outbox) {
     int place = ring().placeOf(offer.worker());
     if (place < 0) {
-      outbox.decline(offer, offer.slots());
+      outbox.decline(offer, offer.slots(), false);
       return;
     }
     Member peer = ring().at(place);
@@ -177,10 +180,11 @@ public final class Scheduler {
         }
       }
       Grade bar = best == null ? tooPoor : best.standing().grade();
-      // A start that would soon be called is worth a longer search.
-      int maxHops = best == null || Grade.BORROWED.before(bar) ? 2 * MAX_HOPS : MAX_HOPS;
+      // Payers that an offer has missed this often are old news. A borrower will then do, but a
+      // task that was called as it started would only be suspended.
+      Grade from = offer.hops() < MAX_HOPS ? Grade.SURE : Grade.BORROWED;
       Takers.Taker taker =
-          offer.hops() < maxHops ? takers().before(bar, peer, offer.borrower(), random) : null;
+          offer.hops() < 2 * MAX_HOPS ? takers().draw(from, bar, peer, offer.borrower(), random) : null;
       if (taker != null) {
         int slots = Math.min(left, taker.unmet);
         taker.unmet -= slots;
@@ -189,7 +193,7 @@ public final class Scheduler {
       } else if (best != null && bestLine != null) {
         left -= best.grant(bestLine, peer, offer.serial(), bestLine.shape().slotsOn(peer) > left);
       } else {
-        outbox.decline(offer, left);
+        outbox.decline(offer, left, load.full() && !rationed());
         if (offer.free()) {
           placement().declined(peer.id(), left);
         }
@@ -218,6 +222,10 @@ public final class Scheduler {
       boolean vacancyWillDo =
           takeBack || (!load.full() && partition.standing().grade().before(Grade.CALLED));
       if (!vacancyWillDo || !partition.mayPush(line) || !which.test(line)) {
+        continue;
+      }
+      if (!takeBack && partition.defersMs() > 0) {
+        againInMs = Math.max(againInMs, partition.defersMs());
         continue;
       }
       boolean nearFirst = takeBack && load.full() && line.near();

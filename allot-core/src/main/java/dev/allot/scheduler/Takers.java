@@ -70,10 +70,11 @@ final class Takers {
             });
   }
 
-  /** One whose grade is better than {@code bar}, and that could use this peer. */
-  @Nullable Taker before(Grade bar, Member peer, int butLane, RandomGenerator random) {
+  /** One of the best grade from {@code from} to just before {@code bar}, and that could use this peer. */
+  @Nullable Taker draw(Grade from, Grade bar, Member peer, int butLane, RandomGenerator random) {
     for (Map.Entry<Grade, Lottery> entry : byGrade.entrySet()) {
-      for (int draw = 0; draw < DRAWS && entry.getKey().before(bar); draw++) {
+      boolean wanted = !entry.getKey().before(from) && entry.getKey().before(bar);
+      for (int draw = 0; draw < DRAWS && wanted; draw++) {
         Taker taker = entry.getValue().draw(random);
         if (taker.unmet > 0
             && taker.lane != butLane

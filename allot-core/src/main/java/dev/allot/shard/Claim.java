@@ -55,7 +55,7 @@ public record Claim(
         failures,
         peerFaults,
         chargedMs,
-        width * Purse.DEPOSIT_MS,
+        width * Purse.FIRST_ALLOWANCE_MS,
         nowMs,
         false,
         width);

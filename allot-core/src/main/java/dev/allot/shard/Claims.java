@@ -107,7 +107,8 @@ final class Claims {
             slots,
             claim.allowanceMs(),
             standing,
-            offer));
+            offer,
+            queue.failing != null && queue.failing.tries(worker, loop.nowMs())));
   }
 
   /** Its worker hears of a top-up once that is committed, so it never spends what was not given. */

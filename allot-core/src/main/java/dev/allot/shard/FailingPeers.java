@@ -19,6 +19,7 @@ final class FailingPeers {
   /** With nothing running, and no result for this long, no more evidence will come by waiting. */
   private static final long EVIDENCE_MS = 5_000;
 
+  private static final long LONGEST_AVOIDED_MS = 600_000;
   private static final int MAX_PEERS = 256;
 
   private final Map<PeerId, Streak> streaks = new LinkedHashMap<>();
@@ -29,16 +30,30 @@ final class FailingPeers {
   /** Failures after which the same peer succeeded, and which so were the tasks' own. */
   private long forgiven;
 
-  /** A peer's failures since its last success, and the count of results at the latest. */
-  private record Streak(int failures, long atResult) {}
+  /** A peer's failures since its last success, and when the latest was, or the latest try. */
+  private record Streak(int failures, long atResult, long atMs) {}
 
   void failed(PeerId worker, long nowMs) {
     Streak before = streaks.get(worker);
     if (before != null || streaks.size() < MAX_PEERS) {
-      streaks.put(worker, new Streak(before == null ? 1 : before.failures() + 1, results));
+      streaks.put(worker, new Streak(before == null ? 1 : before.failures() + 1, results, nowMs));
     }
     results++;
     lastResultAtMs = nowMs;
+  }
+
+  /** The worker has seen the job fail more than once, for this shard or for others. */
+  void warned(PeerId worker, long nowMs) {
+    if (!streaks.containsKey(worker)) {
+      failed(worker, nowMs);
+      failed(worker, nowMs);
+    }
+  }
+
+  /** Notes a grant, so that a peer is tried with one task. Answers whether it is known to fail. */
+  boolean tries(PeerId worker, long nowMs) {
+    return streaks.computeIfPresent(worker, (_, old) -> new Streak(old.failures(), results, nowMs)) != null
+        || streaks.size() >= MAX_PEERS;
   }
 
   void succeeded(PeerId worker, long nowMs) {
@@ -49,13 +64,14 @@ final class FailingPeers {
     lastResultAtMs = nowMs;
   }
 
-  /** Failures come quickly, so tasks that still run count as going well. */
+  /** If most peers fail the tasks, none is to blame. */
   boolean avoids(PeerId worker, int fittingPeers, long running, long nowMs) {
     Streak streak = streaks.get(worker);
     return streak != null
-        && streaks.size() <= Math.min(fittingPeers / 2, successes + running)
+        && streaks.size() <= Math.min(fittingPeers / 2, MAX_PEERS - 1)
         && (running > 0 || nowMs - lastResultAtMs < EVIDENCE_MS)
         && results - streak.atResult() < Math.scalb(RESULTS_BEFORE_A_TRY, streak.failures() - 1)
+        && nowMs - streak.atMs() < LONGEST_AVOIDED_MS
         && unlikely(streak);
   }
 

@@ -1,5 +1,6 @@
 package dev.allot.shard;
 
+import dev.allot.env.Loop;
 import static java.util.Objects.requireNonNull;
 
 import dev.allot.api.Task;
@@ -87,7 +88,7 @@ public final class Holder {
   }
 
   /** Keeps the meter in step with a change of a claim. */
-  void follow(@Nullable Claim before, @Nullable Claim after, boolean pinned, long nowMs) {
+  void follow(@Nullable Claim before, @Nullable Claim after, boolean pinned, Loop loop) {
     boolean same = before != null && after != null && before.number() == after.number();
     if (before != null && before.worker() != null && !same) {
       meter.close(before.number());
@@ -99,8 +100,9 @@ public final class Holder {
       meter.toppedUp(after.number(), after.allowanceMs());
     } else {
       meter.open(
-          new Run(after.task(), after.number(), after.worker(), after.slots(), pinned, nowMs),
-          after.allowanceMs());
+          new Run(after.task(), after.number(), after.worker(), after.slots(), pinned, loop.nowMs()),
+          after.allowanceMs(),
+          loop.wallMs() - after.grantedAtMs());
     }
     if (after.stopping()) {
       meter.silence(after.number(), true);
@@ -112,12 +114,14 @@ public final class Holder {
     PeerId worker = requireNonNull(claim.worker());
     if (outcome.kind() == Outcome.Kind.GIVEN_BACK) {
       refusals.add(worker);
+      if (Outcome.FAILS_HERE.equals(outcome.reason())) {
+        queue.failingPeers().warned(worker, nowMs);
+      }
       return;
     }
     meter.ended(claim.number(), outcome.meteredMs());
-    if (outcome.ending() == Task.State.FAILED) {
-      queue.failing = queue.failing == null ? new FailingPeers() : queue.failing;
-      queue.failing.failed(worker, nowMs);
+    if (outcome.kind() == Outcome.Kind.RAN && outcome.ending() == Task.State.FAILED) {
+      queue.failingPeers().failed(worker, nowMs);
     } else if (outcome.ending() == Task.State.SUCCEEDED && queue.failing != null) {
       queue.failing.succeeded(worker, nowMs);
       failing.remove(worker);

@@ -62,7 +62,7 @@ public final class LaneBacklog implements dev.allot.scheduler.Backlog {
     return batch.writable()
         && log.room().atLeast(Room.LOW)
         && claims.mayGrant()
-        && holder.purse().canRaise(slots * Purse.DEPOSIT_MS);
+        && holder.purse().canRaise(slots * Purse.FIRST_ALLOWANCE_MS);
   }
 
   @Override

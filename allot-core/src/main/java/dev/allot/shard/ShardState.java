@@ -152,7 +152,7 @@ final class ShardState {
     if (next != null) {
       count(queue, next, 1);
     }
-    queue.holder.follow(previous, next, queue.key().shape().pinned(), loop.nowMs());
+    queue.holder.follow(previous, next, queue.key().shape().pinned(), loop);
     changedClaims.add(task);
     changed(queue);
   }

@@ -97,6 +97,11 @@ public final class TaskQueue {
     return batch.unlessLost(this::next);
   }
 
+  FailingPeers failingPeers() {
+    failing = failing == null ? new FailingPeers() : failing;
+    return failing;
+  }
+
   long head() {
     return front.head();
   }

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param slots those that it takes on this worker
  * @param allowanceMs the escrow that comes with it
  * @param offer the serial of the offer that it answers, or {@link Offer#NONE}
+ * @param warned the owner knows that this job has been failing on this worker
  */
 public record Assignment(
     TaskRef task,
@@ -20,7 +21,8 @@ public record Assignment(
     int slots,
     long allowanceMs,
     Standing standing,
-    long offer) {
+    long offer,
+    boolean warned) {
 
   /**
    * What the lane file says of the task's lane. The worker's own view may be too old to tell.

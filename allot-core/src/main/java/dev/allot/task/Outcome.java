@@ -26,6 +26,9 @@ public record Outcome(
   /** The reason of a run that its worker killed because the owner asked. */
   public static final String CANCELLED = "cancelled while running";
 
+  /** The reason of a claim that is given back because its job keeps failing on this worker. */
+  public static final String FAILS_HERE = "its job fails here";
+
   /** Only {@code RAN} is a result. */
   public enum Kind {
     RAN,
@@ -47,7 +50,7 @@ public record Outcome(
     return kind == Kind.RAN && exitCode == 0 ? Task.State.SUCCEEDED : Task.State.FAILED;
   }
 
-  public static Outcome givenBack(TaskRef task, long claim) {
-    return new Outcome(task, claim, Kind.GIVEN_BACK, 0, "", null, 0, 0, 0, "", 0, 0, 0);
+  public static Outcome givenBack(TaskRef task, long claim, @Nullable String reason) {
+    return new Outcome(task, claim, Kind.GIVEN_BACK, 0, "", reason, 0, 0, 0, "", 0, 0, 0);
   }
 }

@@ -1,8 +1,8 @@
 package dev.allot.task;
 
 /**
- * A claim's place in the fair order, which is EEVDF's: those that can pay come first, and then the
- * earliest virtual deadline.
+ * A claim's place in the fair order, which is EEVDF's: the earliest virtual deadline comes
+ * first. Those that can pay are those whose deadlines have been reached.
  *
  * @param deadlineMs when, at its lane's rate, the lane will have earned this claim's deposit;
  *     negative if it already has
@@ -38,8 +38,6 @@ public record Standing(Grade grade, float deadlineMs) implements Comparable<Stan
 
   @Override
   public int compareTo(Standing other) {
-    return grade == other.grade
-        ? Float.compare(deadlineMs, other.deadlineMs)
-        : grade.compareTo(other.grade);
+    return Float.compare(deadlineMs, other.deadlineMs);
   }
 }

@@ -30,6 +30,10 @@ public sealed interface WorkerMessage extends Message {
    */
   record Renewal(long claim, long allowanceMs, Standing standing) {}
 
-  /** No lane wants these slots of an offer. */
-  record Declined(long serial, int slots) implements WorkerMessage {}
+  /**
+   * The owners that were tried do not want these slots of an offer.
+   *
+   * @param poolFull some other may, so free slots should soon be offered again
+   */
+  record Declined(long serial, int slots, boolean poolFull) implements WorkerMessage {}
 }

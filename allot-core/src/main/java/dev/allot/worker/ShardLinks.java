@@ -52,7 +52,7 @@ final class ShardLinks {
   }
 
   void giveBack(ShardLink link, TaskRef task, long claim) {
-    finish(link, Outcome.givenBack(task, claim));
+    finish(link, Outcome.givenBack(task, claim, null));
   }
 
   void report(ShardLink link, OwnerMessage.Progress progress) {

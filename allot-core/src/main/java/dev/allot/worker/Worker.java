@@ -42,6 +42,7 @@ public final class Worker {
   private final ShardLinks links;
   private final HeldTasks held;
   private final LaunchHealth health;
+  private final FailingJobs failures = new FailingJobs();
   private int toldVacant;
   private long toldHomeAtMs;
   private boolean settling;
@@ -99,6 +100,8 @@ public final class Worker {
     fillSlots(true);
     if (vacant() != toldVacant) {
       settleSoon();
+    } else if (declined.poolFull() && vacant() > 0) {
+      settleAfter(4 * SETTLE_MS);
     }
   }
 
@@ -172,6 +175,11 @@ public final class Worker {
       links.giveBack(link, assignment.task(), assignment.claim());
       return;
     }
+    if (failures.shouldWarn(assignment)) {
+      links.finish(link, Outcome.givenBack(assignment.task(), assignment.claim(), Outcome.FAILS_HERE));
+      settleSoon();
+      return;
+    }
     long limitMb =
         requireNonNullElse(assignment.request().memoryMb(), assignment.slots() * memoryOfSlotMb)
             .longValue();
@@ -215,6 +223,7 @@ public final class Worker {
     links.finish(link, outcome);
     link.freed += execution.slots();
     health.note(execution.assignment.request(), outcome);
+    failures.note(execution.assignment, outcome);
     offers.runEnded();
     fillSlots(false);
   }
@@ -253,12 +262,16 @@ public final class Worker {
   }
 
   private void settleSoon() {
+    settleAfter(SETTLE_MS);
+  }
+
+  private void settleAfter(long delayMs) {
     if (!settling) {
       settling = true;
       context
           .loop()
           .afterMs(
-              SETTLE_MS,
+              delayMs,
               () -> {
                 settling = false;
                 tellHome(true);

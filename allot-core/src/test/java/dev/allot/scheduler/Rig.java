@@ -62,7 +62,7 @@ final class Rig implements Scheduler.Outbox {
   }
 
   @Override
-  public void decline(Offer offer, int slots) {
+  public void decline(Offer offer, int slots, boolean poolFull) {
     declined += slots;
   }
 
@@ -152,7 +152,7 @@ final class Rig implements Scheduler.Outbox {
       purse.deposit(Purse.DEPOSIT_MS);
       meter.open(
           new Run(new TaskRef(lane, claims), ++claims, worker, 1, false, loop.nowMs()),
-          Purse.DEPOSIT_MS);
+          Purse.DEPOSIT_MS, 0);
       grants.add(new Grant(this, claims, worker, standing, loop.nowMs()));
     }
   }

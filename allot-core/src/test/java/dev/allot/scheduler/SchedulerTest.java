@@ -54,11 +54,10 @@ class SchedulerTest {
       ended.team().finish(ended);
 
       Map<Rig.Team, Double> deadlines = new HashMap<>();
-      double rounding = rig.loop.wallMs() / 120_000.0;
       rates.forEach(
           (team, rate) -> {
             long held = running.stream().filter(grant -> grant.team().equals(team)).count();
-            double askedMs = servedMs.getOrDefault(team, 0L) + (held + 1 - rounding) * Purse.DEPOSIT_MS;
+            double askedMs = servedMs.getOrDefault(team, 0L) + (held + 0.5) * Purse.DEPOSIT_MS;
             deadlines.put(team, askedMs / rate);
           });
       int before = rig.grants.size();
@@ -91,11 +90,11 @@ class SchedulerTest {
       rates.keySet().forEach(Rig.Team::tick);
     }
 
-    // Each has had its float, of 10 s, and then 100 s of its share.
+    // Each has had its float, of 5 s, and then 100 s of its share.
     Account team = Account.of(Account.Kind.LANE, 0, rig.tree.get(x.lane).parent());
-    assertThat(passed(rig, Account.root(0), team)).isCloseTo(45 * 110_000L, withinPercentage(1));
+    assertThat(passed(rig, Account.root(0), team)).isCloseTo(45 * 105_000L, withinPercentage(1));
     assertThat(passed(rig, team, Account.of(Account.Kind.LANE, 0, x.lane)))
-        .isCloseTo(15 * 110_000L, withinPercentage(1));
+        .isCloseTo(15 * 105_000L, withinPercentage(1));
   }
 
   @Test

@@ -6,7 +6,6 @@ import dev.allot.api.TaskRequest;
 import dev.allot.sim.check.TaskCheck;
 import dev.allot.sim.check.TaskStory;
 import dev.allot.sim.pool.MemoryUse;
-import dev.allot.task.Shape;
 import dev.allot.workload.format.Workload;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -98,7 +97,7 @@ final class TaskMaker {
 
   /** Most tasks are small. The others fill their limit, at once or only by their end. */
   private MemoryUse.Profile drawUse(TaskRequest task, long durationMs) {
-    int eachMb = (int) Shape.memoryOfSlotMb(scenario.slotMemoryMb(), 1);
+    int eachMb = 3 * scenario.slotMemoryMb() / 4;
     int limitMb = requireNonNullElse(task.memoryMb(), eachMb * task.slotsOrDefault());
     int firstMb = dice.chance(0.1) ? limitMb : dice.logBetween(1, limitMb);
     return new MemoryUse.Profile(firstMb, dice.chance(0.2) ? limitMb : firstMb, durationMs);

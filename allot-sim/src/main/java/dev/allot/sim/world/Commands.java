@@ -9,6 +9,7 @@ public final class Commands {
   private static final long DEFAULT_USE_MB = 100;
 
   boolean launchesFail;
+  boolean failing;
   long memoryMb = DEFAULT_MEMORY_MB;
   ToLongFunction<TaskRequest> useMb = _ -> DEFAULT_USE_MB;
 
@@ -20,5 +21,10 @@ public final class Commands {
   /** Sets how much memory a run takes just now. A command fails if it starts over its limit. */
   public void setUseMb(ToLongFunction<TaskRequest> useMb) {
     this.useMb = useMb;
+  }
+
+  /** Makes every command fail at once, as if the machine lacked something that they need. */
+  public void setFailing(boolean fail) {
+    failing = fail;
   }
 }

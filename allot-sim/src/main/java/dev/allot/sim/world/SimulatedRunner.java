@@ -49,7 +49,7 @@ final class SimulatedRunner implements Runner {
       return new Command(0, 0, () -> limitMb, false, _ -> onExit.accept(killed));
     }
     List<String> command = requireNonNull(launch.request().command());
-    String program = command.getFirst();
+    String program = commands.failing ? "false" : command.getFirst();
     boolean computes = program.equals("compute");
     long micros =
         computes || program.equals("sleep") ? (long) (Double.parseDouble(command.get(1)) * 1e6) : 0;

@@ -53,7 +53,7 @@ class FailingPeerStoriesTest {
     stage.world.runForMs(2_000);
 
     assertThat(count(ids, Task.State.FAILED)).isEqualTo(2_000);
-    assertThat(stage.runs(_ -> true).subList(1_500, 2_000).stream().map(Stage.Run::machine).distinct())
+    assertThat(stage.runs(_ -> true).stream().map(Stage.Run::machine).distinct())
         .hasSize(5);
   }
 

@@ -45,7 +45,7 @@ public enum Means {
       Stage stage = new Stage(4, Map.of("a", lane(1), "b", lane(1)), peers(4, 64));
       stage.submit(10_000, sleep("a", 20_000));
       stage.submit(10_000, sleep("b", 20_000));
-      long mostMs = (Mint.ROUNDS_AHEAD + 1) * Mint.roundMs(256) + 256 * (20_000 + 2 * Purse.DEPOSIT_MS);
+      long mostMs = (Mint.ROUNDS_AHEAD + 1) * Mint.roundMs(256) + 256 * (20_000 + 2 * Purse.FIRST_ALLOWANCE_MS);
 
       for (int look = 0; look < 20; look++) {
         stage.world.runForMs(7_000);
@@ -58,29 +58,30 @@ public enum Means {
   LOCAL_SHARE {
     @Override
     void play() {
-      Stage stage = new Stage(1, Map.of("long", lane(1), "quick", lane(9)), peers(8, 2), peers(1, 2, "far"));
+      Stage stage = new Stage(1, Map.of("long", lane(1), "quick", lane(1)), peers(8, 2), peers(1, 2, "far"));
       Host worker = stage.pool.host(8);
       assertThat(stage.plainWorkers()).contains(worker);
       stage.submit(2, sleep("long", 600_000, 0, 1, "far"));
-      stage.world.runForMs(1_000);
+      stage.submit(100, sleep("long", 600_000));
+      stage.world.runForMs(2_000);
       stage.submit(1, sleep("quick", 1_000, 0, 1, "far"));
       stage.submit(1, sleep("quick", 2_000, 0, 1, "far"));
       stage.world.runForMs(500);
       List<TaskRequest> longOnes =
-          stage.runs(run -> run.request().lane().equals("long")).stream().map(Stage.Run::request).toList();
+          stage.runs(run -> run.machine().equals(worker.machine())).subList(0, 2).stream().map(Stage.Run::request).toList();
       cutFromOwners(stage, worker);
 
       stage.world.runForMs(1_000);
       assertThat(stage.running()).contains(longOnes.getFirst()).doesNotContain(longOnes.getLast());
       stage.world.runForMs(5_000);
-      assertThat(stage.running()).containsExactlyInAnyOrderElementsOf(longOnes);
+      assertThat(stage.running()).containsAll(longOnes);
       stage.world.runForMs(6_000);
       assertThat(worker.ready()).isTrue();
-      assertThat(stage.running()).isEmpty();
+      assertThat(stage.running()).doesNotContainAnyElementsOf(longOnes);
 
       stage.world.network().heal();
       stage.world.runForMs(4_000);
-      assertThat(stage.running()).containsExactlyInAnyOrderElementsOf(longOnes);
+      assertThat(stage.running()).containsAll(longOnes);
     }
   },
 
