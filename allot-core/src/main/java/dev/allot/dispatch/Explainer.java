@@ -147,11 +147,11 @@ final class Explainer {
             .filter(lane -> excess(lane) >= 1)
             .sorted(Comparator.comparingDouble(this::excess).reversed())
             .limit(LANES_NAMED)
-            .map(lane -> "lane " + lane.path() + " " + use(lane) + (load.stuck(lane.id()) ? STUCK : ""))
+            .map(
+                lane ->
+                    "lane " + lane.path() + " " + use(lane) + (load.stuck(lane.id()) ? STUCK : ""))
             .toList();
-    return over.isEmpty()
-        ? ""
-        : " Over their shares: " + String.join("; ", over) + ".";
+    return over.isEmpty() ? "" : " Over their shares: " + String.join("; ", over) + ".";
   }
 
   private double excess(Lane lane) {

@@ -95,7 +95,7 @@ final class Allowance {
     double usual = spread(entitlement, width);
     content = demand <= usual && demand + siblingsDemand <= Math.ceil(entitlement);
     boolean modest = content && demand + siblingsDemand <= Math.ceil(sure);
-    sureSlots = modest ? spread(sure, width) : Math.ceil(sure / siblings);
+    sureSlots = modest ? spread(sure, width) : sure / siblings + rounding;
     if (content) {
       rate = Math.max(sure / siblings, Math.min(usual, 2.0 * demand));
     } else {
@@ -119,7 +119,8 @@ final class Allowance {
     // A lane that gets all that it asks for is due just that, which gossip only samples.
     double dueMs = satisfied() ? (double) (serviceMs - servedMs) : share * elapsedMs;
     servedMs = serviceMs;
-    double nextMs = lagMs + fractionMs + dueMs + levellingMs * Math.min(1, elapsedMs / SIBLINGS_LEVEL_MS);
+    double nextMs =
+        lagMs + fractionMs + dueMs + levellingMs * Math.min(1, elapsedMs / SIBLINGS_LEVEL_MS);
     if (satisfied()) {
       // Idleness pays a debt off no faster than the share that it gives up.
       double fadeMs = nextMs * Math.min(1, elapsedMs / IDLE_LAG_FADES_MS);
@@ -187,7 +188,7 @@ final class Allowance {
   }
 
   boolean withinSureShare(double position) {
-    return position <= sureSlots;
+    return position <= Math.max(1, sureSlots);
   }
 
   double target() {

@@ -1,6 +1,5 @@
 package dev.allot.scheduler;
 
-import dev.allot.task.OwnerMessage;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.HashMultiset;
@@ -8,6 +7,7 @@ import com.google.common.collect.Multiset;
 import dev.allot.env.Loop;
 import dev.allot.env.PeerId;
 import dev.allot.ledger.Purse;
+import dev.allot.task.OwnerMessage;
 import dev.allot.task.Standing;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -51,6 +51,8 @@ public final class Meter {
   private double recentMs;
   private double recentTransitMs;
   private double recentEndedSlots;
+  private double servedInTickMs;
+  private double meanServingSlots;
   private double efficiency = 1;
   private double windowSlots;
   private double quickestTransitMs = Double.POSITIVE_INFINITY;
@@ -63,7 +65,8 @@ public final class Meter {
   /** A new owner inherits runs that are older than its meter, and guesses until it hears. */
   public void open(Run run, long givenMs, long ageMs) {
     run.allowanceMs = givenMs;
-    run.usedMs = Math.clamp(ageMs * run.slots, 0, Math.max(0, givenMs - run.slots * Purse.DEPOSIT_MS));
+    run.usedMs =
+        Math.clamp(ageMs * run.slots, 0, Math.max(0, givenMs - run.slots * Purse.DEPOSIT_MS));
     runs.put(run.claim, run);
     slotsByWorker.add(run.worker, run.slots);
     count(run, 1);
@@ -111,6 +114,7 @@ public final class Meter {
       quickestTransitMs = Math.min(quickestTransitMs, transitMs / run.slots);
     }
     recentTransitMs += transitMs;
+    servedInTickMs -= transitMs;
     recentEndedSlots += run.slots;
   }
 
@@ -160,6 +164,11 @@ public final class Meter {
     return pinnedSlots;
   }
 
+  /** The slots that really ran, as a mean over the last tick. */
+  double meanServingSlots() {
+    return meanServingSlots;
+  }
+
   double efficiency() {
     return efficiency;
   }
@@ -190,6 +199,11 @@ public final class Meter {
       efficiency = Math.clamp(1 - recentTransitMs / (recentMs + 1), LEAST_EFFICIENCY, 1);
     } else {
       efficiency = 1;
+    }
+    if (elapsedMs > 0) {
+      // More transit may come to light in a tick than was metered in it, and is carried over.
+      meanServingSlots = Math.max(0, servedInTickMs) / elapsedMs;
+      servedInTickMs = runningSlots > 0 ? Math.min(0, servedInTickMs) : 0;
     }
     windowSlots = recentEndedSlots * MAX_TRANSIT_MS / SMOOTHING_MS;
     double kept = Math.max(0, 1 - elapsedMs / SMOOTHING_MS);
@@ -231,6 +245,7 @@ public final class Meter {
     long moreMs = runningSlots * (nowMs - meteredAtMs);
     usedMs += moreMs;
     recentMs += (double) moreMs;
+    servedInTickMs += (double) moreMs;
     meteredAtMs = nowMs;
   }
 }

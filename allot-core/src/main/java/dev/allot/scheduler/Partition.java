@@ -27,7 +27,7 @@ public final class Partition {
   private static final long REGRADE_AFTER_MS = 200;
 
   /** A peer that gave a claim back gets no more, unless it asks, for this long. */
-  private static final long REFUSAL_MS = 1_000;
+  private static final long REFUSAL_MS = 250;
 
   /** Unasked claims in a tick, once most of them come back. The limit then grows by this factor. */
   private static final int FEW_PUSHES = 8;
@@ -37,6 +37,8 @@ public final class Partition {
 
   /** A long task that is started in haste, and then called, stays suspended for long. */
   private static final long DEFER_MS = 10;
+
+  private static final double DEMAND_KEPT = 0.98;
 
   final Meter meter;
   private final int shard;
@@ -52,6 +54,7 @@ public final class Partition {
   private boolean paused;
   private @Nullable PoolLoad followed;
   private long demand;
+  private double recentDemand;
   private List<Backlog.Line> lines = List.of();
   private Standing next = new Standing(Grade.STOPPED, 0);
   private long pushLimit = Integer.MAX_VALUE;
@@ -216,12 +219,11 @@ public final class Partition {
     meter.tick(nowMs - tickedAtMs);
     tickedAtMs = nowMs;
     follow(pool.load());
-    if (demand == 0 && !hasWaiting() && meter.claimedSlots() == 0 && allowance.settled()) {
+    if (recentDemand < 1 && demand == 0 && !hasWaiting() && meter.claimedSlots() == 0 && allowance.settled()) {
       allowance.rest(nowMs);
       return null;
     }
     backlog.accrueDue(allowance.delegate(nowMs));
-    allowance.round(shards.indexOf(shard), loop.wallMs());
     refusedAtMs.values().removeIf(atMs -> nowMs - atMs >= REFUSAL_MS);
     pushLimit =
         2 * refusals > pushes && refusals >= FEW_PUSHES / 2
@@ -230,21 +232,25 @@ public final class Partition {
     pushes = 0;
     refusals = 0;
     refresh(true);
+    // Under congestion many tasks are on their way in, or their results out, and are not seen here.
+    recentDemand = Math.max((double) demand, (meter.congested() || pool.rationed()) ? recentDemand * DEMAND_KEPT : 0);
     renewRuns(nowMs, topUps);
     return report();
   }
 
   /** The oldest runs are paid for first, so a lane finishes tasks rather than begins more. */
   private void renewRuns(long nowMs, boolean topUps) {
-    boolean overdue =
-        allowance.overdue(meter.servingSlots() + 1) && demand > meter.servingSlots() + 1;
+    // A lane that seems to be under its share may not have heard of one that has just woken.
+    boolean behind = !allowance.prompt() && demand > meter.servingSlots() + 1;
+    double wouldRun = meter.servingSlots() + 1;
     double position = 1;
     for (Run run : meter.runs()) {
       if (run.state == Run.State.SILENT) {
         continue;
       }
       boolean suspended = run.state == Run.State.SUSPENDED;
-      boolean pressing = overdue || (suspended && (allowance.prompt() || run.slots > 1));
+      boolean pressing = (behind && allowance.overdue(wouldRun)) || (suspended && run.slots > 1);
+      wouldRun += (suspended && pressing) ? run.slots : 0;
       Standing standing = allowance.standing(position, pressing, pool.rationed());
       position += run.slots * (suspended ? 1 : meter.efficiency());
       long leftMs = run.allowanceMs - run.usedMs(nowMs);
@@ -260,7 +266,8 @@ public final class Partition {
 
   /** A run that has been long will probably go on, and larger top-ups take fewer messages. */
   private static long aheadMs(Run run, long nowMs) {
-    return Math.clamp(run.usedMs(nowMs), run.slots * Purse.FIRST_ALLOWANCE_MS, run.slots * MAX_AHEAD_MS);
+    return Math.clamp(
+        run.usedMs(nowMs), run.slots * Purse.FIRST_ALLOWANCE_MS, run.slots * MAX_AHEAD_MS);
   }
 
   /** A run that goes on and can pay gains little from a better grade, which can wait. */
@@ -278,10 +285,10 @@ public final class Partition {
     boolean starved = allowance.starved() && !heldUp && !pool.load().anyStuck();
     return new PartitionLoad(
         lane,
-        (float) meter.servingSlots(),
+        (float) meter.meanServingSlots(),
         meter.suspendedSlots(),
         pinned(),
-        starved ? Math.min(demand, (long) Math.ceil(meter.servingSlots()) + 1) : demand,
+        starved ? Math.min(demand, (long) Math.ceil(meter.servingSlots()) + 1) : (long) recentDemand,
         backlog.waitingTasks(),
         allowance.boundedLagMs(),
         starved,
@@ -309,8 +316,7 @@ public final class Partition {
     return meter.congested()
         && meter.meanRunMs() >= SHORTEST_HELD_UP_MS
         && next.grade().pays()
-        // As many of its tasks again are on their way in, or their results out.
-        && 2 * demand * siblings() > allowance.sureShare() * pool.load().busyPart()
+        && recentDemand * siblings() > allowance.sureShare() * pool.load().busyPart()
         && permits.getAsLong() > meter.claimedSlots()
         && lines.stream().noneMatch(this::scarce);
   }
@@ -354,6 +360,7 @@ public final class Partition {
     }
     followed = load;
     allowance.follow(load, shard, lane, siblings(), pool.sureShare(lane), pool.rationed());
+    allowance.round(shards.indexOf(shard), loop.wallMs());
     quota.follow(load, lane, shards, shard, pool.sureShare(lane), loop.nowMs());
   }
 

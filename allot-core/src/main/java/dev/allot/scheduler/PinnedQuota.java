@@ -24,7 +24,8 @@ final class PinnedQuota {
   }
 
   void follow(PoolLoad load, int lane, List<Integer> shards, int shard, double sure, long nowMs) {
-    long part = divide(load, lane, shards, shards.indexOf(shard), Math.max(1, (long) (sure + 1e-6)));
+    long part =
+        divide(load, lane, shards, shards.indexOf(shard), Math.max(1, (long) (sure + 1e-6)));
     if (slots < 0 || part <= slots) {
       slots = part;
       raisedTo = part;

@@ -1,6 +1,5 @@
 package dev.allot.scheduler;
 
-import java.util.Collections;
 import static java.util.Objects.requireNonNull;
 
 import dev.allot.env.Loop;
@@ -9,6 +8,7 @@ import dev.allot.task.Shape;
 import dev.allot.task.Standing;
 import dev.allot.task.Standing.Grade;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -109,9 +109,12 @@ public final class RunQueue<T extends RunQueue.Task> {
     turnBlocked &= !suspended.isEmpty();
   }
 
-  /** Call it when a task's standing has changed. Patience spares a borrower its first suspension. */
+  /**
+   * Call it when a task's standing has changed. Patience spares a borrower its first suspension.
+   */
   public void regraded(T task) {
-    boolean yields = Grade.BORROWED.before(grade(task)) || (!grade(task).pays() && task.wasSuspended());
+    boolean yields =
+        Grade.BORROWED.before(grade(task)) || (!grade(task).pays() && task.wasSuspended());
     if (yields && running.contains(task)) {
       yielding.add(task);
     } else if (!yielding.isEmpty()) {
@@ -159,8 +162,7 @@ public final class RunQueue<T extends RunQueue.Task> {
     long freedMb = 0;
     int counted = freeSlots();
     for (T task : yielding) {
-      if (!turnBlocked && mayBeSuspended(task)
-          && roomToSuspend(freed + task.slots())) {
+      if (!turnBlocked && mayBeSuspended(task) && roomToSuspend(freed + task.slots())) {
         freed += task.slots();
         freedMb += task.limitMb() - heldMb(task);
         int more = usable(slots - busySlots + freed, memoryMb - reservedMb + freedMb) - counted;
@@ -279,7 +281,9 @@ public final class RunQueue<T extends RunQueue.Task> {
   /** A new task gains its lane nothing by suspending one of its own that is no narrower. */
   private static boolean givesWay(Task victim, Task taker) {
     return grade(taker).before(grade(victim))
-        && (victim.lane() != taker.lane() || taker.wasSuspended() || victim.slots() < taker.slots());
+        && (victim.lane() != taker.lane()
+            || taker.wasSuspended()
+            || victim.slots() < taker.slots());
   }
 
   private boolean mayBeSuspended(T task) {

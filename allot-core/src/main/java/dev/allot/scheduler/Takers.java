@@ -70,7 +70,10 @@ final class Takers {
             });
   }
 
-  /** One of the best grade from {@code from} to just before {@code bar}, and that could use this peer. */
+  /**
+   * One of the best grade from {@code from} to just before {@code bar}, and that could use this
+   * peer.
+   */
   @Nullable Taker draw(Grade from, Grade bar, Member peer, int butLane, RandomGenerator random) {
     for (Map.Entry<Grade, Lottery> entry : byGrade.entrySet()) {
       boolean wanted = !entry.getKey().before(from) && entry.getKey().before(bar);

@@ -52,7 +52,8 @@ final class FailingPeers {
 
   /** Notes a grant, so that a peer is tried with one task. Answers whether it is known to fail. */
   boolean tries(PeerId worker, long nowMs) {
-    return streaks.computeIfPresent(worker, (_, old) -> new Streak(old.failures(), results, nowMs)) != null
+    return streaks.computeIfPresent(worker, (_, old) -> new Streak(old.failures(), results, nowMs))
+            != null
         || streaks.size() >= MAX_PEERS;
   }
 

@@ -1,9 +1,9 @@
 package dev.allot.shard;
 
-import dev.allot.env.Loop;
 import static java.util.Objects.requireNonNull;
 
 import dev.allot.api.Task;
+import dev.allot.env.Loop;
 import dev.allot.env.PeerId;
 import dev.allot.lane.LaneTree;
 import dev.allot.ledger.Purse;
@@ -100,7 +100,8 @@ public final class Holder {
       meter.toppedUp(after.number(), after.allowanceMs());
     } else {
       meter.open(
-          new Run(after.task(), after.number(), after.worker(), after.slots(), pinned, loop.nowMs()),
+          new Run(
+              after.task(), after.number(), after.worker(), after.slots(), pinned, loop.nowMs()),
           after.allowanceMs(),
           loop.wallMs() - after.grantedAtMs());
     }

@@ -21,7 +21,8 @@ public sealed interface OwnerMessage extends Message {
    * @param spent it has no allowance left
    * @param stuck it is called, but suspending it would free too little memory
    */
-  record Progress(TaskRef task, long claim, long usedMs, boolean suspended, boolean spent, boolean stuck) {}
+  record Progress(
+      TaskRef task, long claim, long usedMs, boolean suspended, boolean spent, boolean stuck) {}
 
   /**
    * A worker's word to its home.

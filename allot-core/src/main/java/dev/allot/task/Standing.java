@@ -1,8 +1,8 @@
 package dev.allot.task;
 
 /**
- * A claim's place in the fair order, which is EEVDF's: the earliest virtual deadline comes
- * first. Those that can pay are those whose deadlines have been reached.
+ * A claim's place in the fair order, which is EEVDF's: the earliest virtual deadline comes first.
+ * Those that can pay are those whose deadlines have been reached.
  *
  * @param deadlineMs when, at its lane's rate, the lane will have earned this claim's deposit;
  *     negative if it already has

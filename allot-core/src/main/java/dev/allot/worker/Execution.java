@@ -129,7 +129,8 @@ final class Execution implements RunQueue.Task {
   }
 
   void noteRoom(boolean outOfMemory) {
-    boolean now = outOfMemory && phase == Phase.RUNNING && standing.grade() == Standing.Grade.CALLED;
+    boolean now =
+        outOfMemory && phase == Phase.RUNNING && standing.grade() == Standing.Grade.CALLED;
     unreported |= now != stuck;
     stuck = now;
   }
@@ -137,7 +138,12 @@ final class Execution implements RunQueue.Task {
   OwnerMessage.Progress progress() {
     unreported = false;
     return new OwnerMessage.Progress(
-        assignment.task(), assignment.claim(), usedMs(), phase == Phase.SUSPENDED, !funded(), stuck);
+        assignment.task(),
+        assignment.claim(),
+        usedMs(),
+        phase == Phase.SUSPENDED,
+        !funded(),
+        stuck);
   }
 
   @Override

@@ -25,9 +25,9 @@ final class LaunchHealth {
     return context.loop().nowMs() < setAsideUntilMs;
   }
 
-  /** Null unless it is set aside. */
+  /** Null once a command has launched. */
   @Nullable String trouble() {
-    return setAside() ? "cannot start commands: " + reason : null;
+    return setAsideForMs > 0 ? "cannot start commands: " + reason : null;
   }
 
   /** Launches that fail together count once. */

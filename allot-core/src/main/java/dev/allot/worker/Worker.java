@@ -176,7 +176,8 @@ public final class Worker {
       return;
     }
     if (failures.shouldWarn(assignment)) {
-      links.finish(link, Outcome.givenBack(assignment.task(), assignment.claim(), Outcome.FAILS_HERE));
+      links.finish(
+          link, Outcome.givenBack(assignment.task(), assignment.claim(), Outcome.FAILS_HERE));
       settleSoon();
       return;
     }

@@ -48,7 +48,13 @@ final class Rig implements Scheduler.Outbox {
         .mapToObj(
             i ->
                 new Member(
-                    new PeerId(i), new Address("m" + i, 1), i, slots, List.of(), "", Member.State.UP))
+                    new PeerId(i),
+                    new Address("m" + i, 1),
+                    i,
+                    slots,
+                    List.of(),
+                    "",
+                    Member.State.UP))
         .toList();
   }
 
@@ -152,7 +158,8 @@ final class Rig implements Scheduler.Outbox {
       purse.deposit(Purse.DEPOSIT_MS);
       meter.open(
           new Run(new TaskRef(lane, claims), ++claims, worker, 1, false, loop.nowMs()),
-          Purse.DEPOSIT_MS, 0);
+          Purse.DEPOSIT_MS,
+          0);
       grants.add(new Grant(this, claims, worker, standing, loop.nowMs()));
     }
   }

@@ -34,7 +34,8 @@ class RunQueueTest {
   void tasksAtTheirLimitsMakeRoomOnlyAsFarAsTheReserveGoes() {
     fill(LIMIT_MB);
 
-    assertThat(IntStream.range(0, SLOTS).filter(_ -> start(new Fake(2, Grade.SURE, -1)))).hasSize(2);
+    assertThat(IntStream.range(0, SLOTS).filter(_ -> start(new Fake(2, Grade.SURE, -1))))
+        .hasSize(2);
     live.forEach(task -> task.regrade(task.lane == 1 ? Grade.CALLED : Grade.SURE, 1));
     assertThat(queue.outOfMemory()).isTrue();
   }

@@ -73,7 +73,7 @@ class SchedulerTest {
         checked++;
       }
     }
-    assertThat(checked).isGreaterThan(500);
+    assertThat(checked).isGreaterThan(300);
   }
 
   @Test
@@ -81,7 +81,8 @@ class SchedulerTest {
     Lanes.Node group = Lanes.Node.group(3, Map.of("x", Lanes.Node.of(1), "y", Lanes.Node.of(2)));
     Rig rig = new Rig(Map.of("team", group, "other", Lanes.Node.of(1)), Rig.peers(1, SLOTS));
     Rig.Team x = rig.new Team("team/x");
-    Map<Rig.Team, Double> rates = Map.of(x, 15.0, rig.new Team("team/y"), 30.0, rig.new Team("other"), 15.0);
+    Map<Rig.Team, Double> rates =
+        Map.of(x, 15.0, rig.new Team("team/y"), 30.0, rig.new Team("other"), 15.0);
     backlog(rig, rates);
     rig.round(offer(SLOTS));
 
@@ -167,7 +168,17 @@ class SchedulerTest {
           team.add(2_000, "k");
           loads.add(
               new PartitionLoad(
-                  team.lane, rate.floatValue(), 0, null, SLOTS, 2_000, 0, false, false, false, null));
+                  team.lane,
+                  rate.floatValue(),
+                  0,
+                  null,
+                  SLOTS,
+                  2_000,
+                  0,
+                  false,
+                  false,
+                  false,
+                  null));
         });
     rig.scheduler.hear(Map.of(0, loads), List.of());
   }

@@ -8,9 +8,9 @@ import dev.allot.api.Task;
 import dev.allot.api.TaskRequest;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.api.Test;
 
 /** One machine of five on which commands fail at once, as with a missing mount. */
 class FailingPeerStoriesTest {
@@ -53,8 +53,7 @@ class FailingPeerStoriesTest {
     stage.world.runForMs(2_000);
 
     assertThat(count(ids, Task.State.FAILED)).isEqualTo(2_000);
-    assertThat(stage.runs(_ -> true).stream().map(Stage.Run::machine).distinct())
-        .hasSize(5);
+    assertThat(stage.runs(_ -> true).stream().map(Stage.Run::machine).distinct()).hasSize(5);
   }
 
   private long count(List<String> ids, Task.State state) {

@@ -9,10 +9,10 @@ import static org.assertj.core.api.Assertions.withinPercentage;
 import dev.allot.api.Lanes;
 import dev.allot.api.LedgerReport;
 import dev.allot.api.TaskRequest;
+import dev.allot.gateway.PoolApi;
 import dev.allot.ledger.Mint;
 import dev.allot.ledger.Purse;
 import dev.allot.peer.Peer;
-import dev.allot.gateway.PoolApi;
 import dev.allot.sim.pool.Host;
 import dev.allot.sim.world.Machine;
 import java.util.HashSet;
@@ -45,7 +45,9 @@ public enum Means {
       Stage stage = new Stage(4, Map.of("a", lane(1), "b", lane(1)), peers(4, 64));
       stage.submit(10_000, sleep("a", 20_000));
       stage.submit(10_000, sleep("b", 20_000));
-      long mostMs = (Mint.ROUNDS_AHEAD + 1) * Mint.roundMs(256) + 256 * (20_000 + 2 * Purse.FIRST_ALLOWANCE_MS);
+      long mostMs =
+          (Mint.ROUNDS_AHEAD + 1) * Mint.roundMs(256)
+              + 256 * (20_000 + 2 * Purse.FIRST_ALLOWANCE_MS);
 
       for (int look = 0; look < 20; look++) {
         stage.world.runForMs(7_000);
@@ -58,7 +60,8 @@ public enum Means {
   LOCAL_SHARE {
     @Override
     void play() {
-      Stage stage = new Stage(1, Map.of("long", lane(1), "quick", lane(1)), peers(8, 2), peers(1, 2, "far"));
+      Stage stage =
+          new Stage(1, Map.of("long", lane(1), "quick", lane(1)), peers(8, 2), peers(1, 2, "far"));
       Host worker = stage.pool.host(8);
       assertThat(stage.plainWorkers()).contains(worker);
       stage.submit(2, sleep("long", 600_000, 0, 1, "far"));
@@ -68,7 +71,9 @@ public enum Means {
       stage.submit(1, sleep("quick", 2_000, 0, 1, "far"));
       stage.world.runForMs(500);
       List<TaskRequest> longOnes =
-          stage.runs(run -> run.machine().equals(worker.machine())).subList(0, 2).stream().map(Stage.Run::request).toList();
+          stage.runs(run -> run.machine().equals(worker.machine())).subList(0, 2).stream()
+              .map(Stage.Run::request)
+              .toList();
       cutFromOwners(stage, worker);
 
       stage.world.runForMs(1_000);
@@ -141,7 +146,9 @@ public enum Means {
   private static void cutFromOwners(Stage stage, Host worker) {
     List<Machine> owners =
         stage.pool.hosts().stream()
-            .filter(host -> host.peer() instanceof Peer peer && peer.id().equals(stage.view().shards().set(0).owner()))
+            .filter(
+                host ->
+                    host.peer() != null && host.peer().id().equals(stage.view().shards().set(0).owner()))
             .map(Host::machine)
             .toList();
     stage.world.network().cut(List.of(worker.machine()), owners);

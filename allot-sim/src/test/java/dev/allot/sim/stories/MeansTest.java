@@ -37,7 +37,10 @@ class MeansTest {
         "return purse.balanceMs() + meter.unspentMs();",
         "return purse.floatMs();"),
     DELEGATION_IGNORES_WEIGHTS(
-        Means.DELEGATED_ALLOWANCE, "scheduler/Allowance", ": share * elapsedMs;", ": 2 * elapsedMs;"),
+        Means.DELEGATED_ALLOWANCE,
+        "scheduler/Allowance",
+        ": share * elapsedMs;",
+        ": 2 * elapsedMs;"),
     DEMAND_IS_MINTED_FOR(
         Means.FIXED_BUDGET,
         "dispatch/Treasury",
@@ -49,7 +52,10 @@ class MeansTest {
     THE_WORKER_IGNORES_DEADLINES(
         Means.LOCAL_SHARE, "scheduler/RunQueue", "ready.sort(FAIR_ORDER);", ""),
     A_CONSTANT_FOR_THE_HASH(
-        Means.HASH_RING, "scheduler/Ring", "binarySearch(points, point)", "binarySearch(points, 0)");
+        Means.HASH_RING,
+        "scheduler/Ring",
+        "binarySearch(points, point)",
+        "binarySearch(points, 0)");
 
     final Means means;
     final Patch patch;
