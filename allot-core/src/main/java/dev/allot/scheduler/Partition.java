@@ -219,7 +219,11 @@ public final class Partition {
     meter.tick(nowMs - tickedAtMs);
     tickedAtMs = nowMs;
     follow(pool.load());
-    if (recentDemand < 1 && demand == 0 && !hasWaiting() && meter.claimedSlots() == 0 && allowance.settled()) {
+    if (recentDemand < 1
+        && demand == 0
+        && !hasWaiting()
+        && meter.claimedSlots() == 0
+        && allowance.settled()) {
       allowance.rest(nowMs);
       return null;
     }
@@ -233,7 +237,10 @@ public final class Partition {
     refusals = 0;
     refresh(true);
     // Under congestion many tasks are on their way in, or their results out, and are not seen here.
-    recentDemand = Math.max((double) demand, (meter.congested() || pool.rationed()) ? recentDemand * DEMAND_KEPT : 0);
+    recentDemand =
+        Math.max(
+            (double) demand,
+            (meter.congested() || pool.rationed()) ? recentDemand * DEMAND_KEPT : 0);
     renewRuns(nowMs, topUps);
     return report();
   }
@@ -288,7 +295,9 @@ public final class Partition {
         (float) meter.meanServingSlots(),
         meter.suspendedSlots(),
         pinned(),
-        starved ? Math.min(demand, (long) Math.ceil(meter.servingSlots()) + 1) : (long) recentDemand,
+        starved
+            ? Math.min(demand, (long) Math.ceil(meter.servingSlots()) + 1)
+            : (long) recentDemand,
         backlog.waitingTasks(),
         allowance.boundedLagMs(),
         starved,

@@ -12,7 +12,6 @@ import dev.allot.api.TaskRequest;
 import dev.allot.gateway.PoolApi;
 import dev.allot.ledger.Mint;
 import dev.allot.ledger.Purse;
-import dev.allot.peer.Peer;
 import dev.allot.sim.pool.Host;
 import dev.allot.sim.world.Machine;
 import java.util.HashSet;
@@ -148,7 +147,8 @@ public enum Means {
         stage.pool.hosts().stream()
             .filter(
                 host ->
-                    host.peer() != null && host.peer().id().equals(stage.view().shards().set(0).owner()))
+                    host.peer() != null
+                        && host.peer().id().equals(stage.view().shards().set(0).owner()))
             .map(Host::machine)
             .toList();
     stage.world.network().cut(List.of(worker.machine()), owners);
