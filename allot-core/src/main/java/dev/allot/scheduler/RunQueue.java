@@ -143,9 +143,6 @@ public final class RunQueue<T extends RunQueue.Task> {
         suspend(task);
       }
     }
-    while (running.size() > 1 && !safe()) {
-      suspend(Collections.max(running, Comparator.comparingLong(task -> task.limitMb() - heldMb(task))));
-    }
     giveTurns();
   }
 
@@ -312,22 +309,12 @@ public final class RunQueue<T extends RunQueue.Task> {
   }
 
   private boolean fits(int moreSlots, long moreMb) {
-    return busySlots + moreSlots <= slots && (running.isEmpty() || safe());
-  }
-
-  /** What is in use leaves room for any one task to reach its limit, and then end. */
-  private boolean safe() {
-    long usedMb = suspended.values().stream().mapToLong(Pause::heldMb).sum();
-    long mostMb = 0;
-    for (T task : running) {
-      usedMb += heldMb(task);
-      mostMb = Math.max(mostMb, task.limitMb() - heldMb(task));
-    }
-    return usedMb + mostMb <= memoryMb;
+    return busySlots + moreSlots <= slots && reservedMb + moreMb <= memoryMb;
   }
 
   private int usable(int freeSlots, long freeMb) {
-    return safe() ? freeSlots : 0;
+    long eachMb = Shape.memoryOfSlotMb(memoryMb, slots);
+    return eachMb == 0 ? freeSlots : Math.clamp(freeMb / eachMb, 0, freeSlots);
   }
 
   private static long heldMb(Task task) {

@@ -16,7 +16,7 @@ public record Shape(int slots, List<String> labels, int memoryMb, boolean pinned
   public static final Shape PLAIN = new Shape(1, List.of(), 0, false);
 
   /** Running tasks may use this much of a peer's memory. The rest holds suspended ones. */
-  private static final double RUNNING_PART = 1;
+  private static final double RUNNING_PART = 0.75;
 
   public static Shape of(TaskRequest task) {
     return new Shape(
