@@ -251,7 +251,10 @@ public final class Partition {
     boolean behind = !allowance.prompt() && demand > meter.servingSlots() + 1;
     double wouldRun = meter.servingSlots() + 1;
     double position = 1;
-    for (Run run : meter.runs()) {
+    for (Run run :
+        meter.runs().stream()
+            .sorted(java.util.Comparator.comparingLong(each -> each.usedMs(nowMs) / 10_000))
+            .toList()) {
       if (run.state == Run.State.SILENT) {
         continue;
       }
