@@ -251,10 +251,7 @@ public final class Partition {
     boolean behind = !allowance.prompt() && demand > meter.servingSlots() + 1;
     double wouldRun = meter.servingSlots() + 1;
     double position = 1;
-    for (Run run :
-        meter.runs().stream()
-            .sorted(java.util.Comparator.comparingLong(each -> each.usedMs(nowMs) / 10_000))
-            .toList()) {
+    for (Run run : meter.runs()) {
       if (run.state == Run.State.SILENT) {
         continue;
       }
