@@ -194,11 +194,6 @@ public final class RunQueue<T extends RunQueue.Task> {
         && callableSlots().values().stream().allMatch(slots -> slots == 0);
   }
 
-  /** The slots that a lane under its share could have. */
-  public int takeableSlots() {
-    return running.stream().filter(task -> task.suspendable() && !grade(task).takesBack()).mapToInt(Task::slots).sum();
-  }
-
   public boolean anySuspended() {
     return !suspended.isEmpty();
   }

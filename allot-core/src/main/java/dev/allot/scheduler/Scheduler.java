@@ -232,7 +232,7 @@ public final class Scheduler {
       }
       boolean nearFirst = takeBack && load.full() && line.near();
       Member peer = nearFirst ? null : placement().vacancyFor(partition, line);
-      if (nearFirst) {
+      if (peer == null && takeBack) {
         peer = placement().peerFor(partition, line);
       }
       if (peer != null) {

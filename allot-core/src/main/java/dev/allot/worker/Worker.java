@@ -297,8 +297,7 @@ public final class Worker {
       spokenFor = Math.max(0, spokenFor - called.getValue());
     }
     String trouble = health.trouble();
-    vacant += queue.takeableSlots();
-    if (!spare.isEmpty() || vacant != toldVacant || (again && (vacant > 0 || trouble != null))) {
+    if (!spare.isEmpty() || vacant != toldVacant || (again && trouble != null)) {
       toldVacant = vacant;
       toldHomeAtMs = context.loop().nowMs();
       router.send(router.homeOf(context.self()), new OwnerMessage.Spare(vacant, spare, trouble));
