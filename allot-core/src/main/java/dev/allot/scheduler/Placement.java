@@ -92,7 +92,7 @@ final class Placement {
             + (line.near() ? 1.0 / partition.siblings() : 0);
     return peer -> {
       int has = partition.meter.slotsAt(peer.id());
-      return part > 0 && has + shape.slotsOn(peer) <= peer.slots();
+      return has < part * peer.slots() && has + shape.slotsOn(peer) <= peer.slots();
     };
   }
 
