@@ -96,3 +96,19 @@ A seed averages about 45 simulated seconds, 35 faults and 170 results. Six threa
 Seeds 500,000 to 599,999 on `15e1f48` broke no promise of safety, but three failed on a flood of messages: 544098, 550168 and 591136. All had a network that repeats messages.
 A borrowed slot may now make 32 hops, twice as many as before, and each copy of it was passed on and could be copied again. The 41,000 seeds run just before had not shown it.
 An owner now takes in a far-travelled slot once for each count of hops. All 100,000 then passed (`3503d49`). Going back to 16 hops would only have made the growth rarer.
+
+## Crowds, and lost packets
+
+The swarm kept its backlog to 4 s of the pool's time, so a seed had about 3 suspensions and faults seldom met one. Now, in 30% of seeds, lanes wake in turn with
+a pool's worth of long tasks, and faults and cancels aim at suspended tasks. 5,000 seeds then had 117,958 suspensions, of which a cancel, a removal or a crash ended 7,594.
+No promise broke. Tasks that are wide, declare memory or may not be suspended are left out of the bursts, as they run one or two at a time and would outlast the wait for results.
+
+A workload's `loss` is of packets, beneath TCP. On 3 peers that each lose 5%, with 20 tasks a second, the start wait in ms was:
+
+| | p50 | p99 |
+| --- | --- | --- |
+| Real processes, with nftables dropping packets | 88 | 917 |
+| Simulated, each loss costing a timeout of 200 ms (e7b0f53) | 852 | 3,159 |
+| Simulated, with the answer to the next packet revealing a loss (chosen) | 154 | 1,157 |
+
+The bench makes delays inside the peer, as netem is missing from some kernels, the one at hand among them.

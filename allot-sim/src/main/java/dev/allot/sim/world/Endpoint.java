@@ -55,10 +55,10 @@ final class Endpoint implements Network {
     }
     Envelope arriving = fabric.transcode(envelope, machine.traffic());
     long now = world.nowMicros();
+    long slowMicros = fabric.senderDelayMicros(machine, now - link.lastSentMicros);
+    link.lastSentMicros = now;
     link.lastArrivalMicros =
-        Math.max(
-            link.lastArrivalMicros,
-            now + fabric.oneWayMicros() + fabric.senderDelayMicros(machine));
+        Math.max(link.lastArrivalMicros, now + fabric.oneWayMicros() + slowMicros);
     for (int copies = fabric.copies(); copies > 0; copies--) {
       long delay = link.lastArrivalMicros - now + fabric.latenessMicros(envelope.body());
       world.schedule(delay, new Delivery(link.far.machine, arriving));
@@ -129,8 +129,7 @@ final class Endpoint implements Network {
     long cpuMicros = fabric.handshakeCpuMicros();
     long openAtMicros =
         Math.max(loop.occupy(cpuMicros), far.loop.occupy(cpuMicros))
-            + fabric.handshakeMicros()
-            + 2 * (fabric.senderDelayMicros(machine) + fabric.senderDelayMicros(target));
+            + fabric.handshakeMicros(machine, target);
     Link link = new Link(far, openAtMicros);
     Link back = new Link(this, openAtMicros);
     link.back = back;
@@ -173,6 +172,7 @@ final class Endpoint implements Network {
     Link back = this;
     long lastArrivalMicros;
     long lastUsedMicros;
+    long lastSentMicros;
 
     Link(Endpoint far, long openAtMicros) {
       this.far = far;

@@ -21,7 +21,7 @@ public final class Fabric {
   private static final long MIN_HANDSHAKE_MICROS = 2000;
   private static final long MAX_HANDSHAKE_MICROS = 5000;
 
-  /** Linux's least and greatest waits before TCP sends a packet again. */
+  /** Linux's least and greatest timeouts, after which TCP sends a packet again. */
   private static final long MIN_RESEND_MICROS = 200_000;
 
   private static final long MAX_RESEND_MICROS = 120_000_000;
@@ -127,23 +127,31 @@ public final class Fabric {
     return extraDelayMicros + random.nextLong(MIN_ONE_WAY_MICROS, MAX_ONE_WAY_MICROS);
   }
 
-  /** What the sender's own slowness adds to its next packet. */
-  long senderDelayMicros(Machine sender) {
+  /**
+   * What the sender's own slowness adds to its next packet.
+   *
+   * @param gapMicros between packets on its link: the answer to the next one reveals a loss
+   */
+  long senderDelayMicros(Machine sender, long gapMicros) {
     SlowSender slow = slowSenders.isEmpty() ? null : slowSenders.get(sender);
     if (slow == null) {
       return 0;
     }
     long delayMicros = slow.delayMicros();
-    long waitMicros = MIN_RESEND_MICROS + slow.delayMicros();
+    long waitMicros = Math.min(gapMicros, MIN_RESEND_MICROS);
     while (happens(slow.loss())) {
-      delayMicros += waitMicros;
-      waitMicros = Math.min(2 * waitMicros, MAX_RESEND_MICROS);
+      delayMicros += waitMicros + slow.delayMicros() + 2 * oneWayMicros();
+      waitMicros = Math.clamp(2 * waitMicros, MIN_RESEND_MICROS, MAX_RESEND_MICROS);
     }
     return delayMicros;
   }
 
-  long handshakeMicros() {
-    return 4 * extraDelayMicros + random.nextLong(MIN_HANDSHAKE_MICROS, longestHandshakeMicros);
+  long handshakeMicros(Machine one, Machine other) {
+    long slowMicros =
+        senderDelayMicros(one, Long.MAX_VALUE) + senderDelayMicros(other, Long.MAX_VALUE);
+    return 2 * slowMicros
+        + 4 * extraDelayMicros
+        + random.nextLong(MIN_HANDSHAKE_MICROS, longestHandshakeMicros);
   }
 
   long handshakeCpuMicros() {
