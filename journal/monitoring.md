@@ -39,3 +39,19 @@ So a lane's figures are now absent unless all of its shards report. A flag besid
 A fixed list missed added peers, and raised a false alarm for their shards. With discovery alone, a peer that dies or never joins is in no list, and raises nothing; hence `AllotPoolShrank`, and the fixed list beside it.
 Serving `allot_ready` with no token would also have covered a peer that never joined, but not one that is down. The rule reads `up` instead.
 The first sample passed `promtool check`, and got 401 from every peer on a real run: discovery in Prometheus 2.42 needs `type: Bearer` spelled out.
+
+## Counting the slots in use
+
+With 300 lanes of 40 ms tasks on 4 real peers of 8 slots:
+
+| count | read, of 32 |
+| --- | --- |
+| Each shard's own claims, less their usual time in transit, summed over a scrape (e7b0f53) | 37.8 to 41.6 |
+| Gossip's figures, scaled to the pool's slots and rounded together by largest remainder | 32 in 58 looks of 60; 20 and 28 in the others |
+
+The guess was that rounding each lane was the whole fault, and that unrounded metrics would add up. But a lane with a task now and then has no recent
+transit to subtract, so its claims count whole while they wait at a worker. `/metrics` therefore exports gossip's figure too, once for each lane.
+The low looks remain because each owner counts at a moment of its own.
+
+A team is told which lanes are over their shares only while one of its own waits, as `why` would tell it the same. It is not told why a peer is avoided,
+as that names another team's lane.

@@ -1,5 +1,7 @@
 package dev.allot.calls;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.allot.api.PoolStatus;
 import dev.allot.dispatch.Dispatcher;
 import dev.allot.dispatch.Trouble;
@@ -12,10 +14,10 @@ import dev.allot.view.View;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** Puts what an owner has heard of the whole pool in users' terms. */
@@ -29,29 +31,41 @@ public final class LoadReader {
   }
 
   Response.Loads read() {
-    List<Integer> serving =
-        IntStream.range(0, router.view().shards().count())
-            .filter(dispatcher::serving)
-            .boxed()
-            .toList();
-    return new Response.Loads(lanes(), serving, troubles(_ -> true));
+    return new Response.Loads(lanes(), serving(), troubles(_ -> true));
   }
 
-  /** Every owner hears of them all, so each is left to the owner of its lane's first shard. */
-  public List<PoolStatus.Borrower> ownBorrowers() {
-    Set<String> own =
-        router.view().charter().lanes().leavesWithin("").stream()
-            .filter(leaf -> dispatcher.shard(leaf.shards().getFirst()) != null)
-            .map(Lane::path)
-            .collect(Collectors.toSet());
-    return PoolStatus.Borrower.among(lanes()).stream()
-        .filter(borrower -> own.contains(borrower.lane()))
+  /** Every owner hears it all, so each lane and each trouble is left to one of them. */
+  public Hearsay partOf(PeerId self) {
+    View view = router.view();
+    List<Integer> serving = serving();
+    List<PoolStatus.Lane> all = lanes();
+    Map<String, Long> running = new HashMap<>();
+    all.forEach(each -> running.put(each.lane(), requireNonNull(each.running())));
+    Map<String, Double> borrowed = new HashMap<>();
+    PoolStatus.Borrower.among(all).forEach(each -> borrowed.put(each.lane(), each.slots()));
+    List<Hearsay.LaneUse> own = new ArrayList<>();
+    for (Lane leaf : view.charter().lanes().leavesWithin("")) {
+      int first = leaf.shards().getFirst();
+      if (dispatcher.shard(first) != null && serving.containsAll(leaf.shards())) {
+        own.add(
+            new Hearsay.LaneUse(
+                leaf.path(),
+                first,
+                running.getOrDefault(leaf.path(), 0L),
+                borrowed.get(leaf.path())));
+      }
+    }
+    return new Hearsay(
+        serving.size() == view.shards().count() ? PoolStatus.Lane.sum("", all).running() : null,
+        own,
+        troubles(worker -> router.homeOf(worker).equals(self)));
+  }
+
+  private List<Integer> serving() {
+    return IntStream.range(0, router.view().shards().count())
+        .filter(dispatcher::serving)
+        .boxed()
         .toList();
-  }
-
-  /** Those of the peers whose home is this one. */
-  public List<PoolStatus.Trouble> troublesHomedAt(PeerId home) {
-    return troubles(worker -> router.homeOf(worker).equals(home));
   }
 
   private List<PoolStatus.Lane> lanes() {

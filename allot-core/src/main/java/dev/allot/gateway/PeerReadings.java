@@ -1,6 +1,6 @@
 package dev.allot.gateway;
 
-import dev.allot.api.PoolStatus;
+import dev.allot.calls.Hearsay;
 import dev.allot.lane.Lane;
 import dev.allot.shard.ShardReadings;
 import dev.allot.view.Member;
@@ -8,12 +8,10 @@ import dev.allot.view.View;
 import java.util.List;
 
 /**
- * What one peer can tell without asking any other: its view, and the shards that it owns.
+ * What one peer can tell without asking any other: its view, the shards that it owns, and gossip.
  *
  * @param waitingFor how many things its status lists as stuck
  * @param intakeTasks tasks that wait to be let into its shards, a large one counting for several
- * @param borrowers as gossip tells them, those whose first shard it owns
- * @param troubles as gossip tells them, those of the peers whose home it is
  */
 public record PeerReadings(
     boolean ready,
@@ -21,12 +19,11 @@ public record PeerReadings(
     Pool pool,
     List<ShardReadings> shards,
     long intakeTasks,
-    List<PoolStatus.Borrower> borrowers,
-    List<PoolStatus.Trouble> troubles) {
+    Hearsay hearsay) {
 
   /** For a peer that is in no pool. */
   public static PeerReadings outside(int waitingFor) {
-    return new PeerReadings(false, waitingFor, Pool.UNKNOWN, List.of(), 0, List.of(), List.of());
+    return new PeerReadings(false, waitingFor, Pool.UNKNOWN, List.of(), 0, Hearsay.NONE);
   }
 
   /** The pool in this peer's view. */

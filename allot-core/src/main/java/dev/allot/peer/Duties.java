@@ -3,7 +3,6 @@ package dev.allot.peer;
 import dev.allot.calls.CallMessage;
 import dev.allot.calls.Caller;
 import dev.allot.calls.Desk;
-import dev.allot.calls.LoadReader;
 import dev.allot.dispatch.DispatchMessage;
 import dev.allot.dispatch.Dispatcher;
 import dev.allot.env.Context;
@@ -65,15 +64,13 @@ final class Duties {
             .filter(Objects::nonNull)
             .map(shard -> shard.dials().read(view))
             .toList();
-    LoadReader loads = desk.loads();
     return new PeerReadings(
         membership.inTouch(),
         waitingFor,
         PeerReadings.Pool.of(view),
         owned,
         desk.intakeTasks(),
-        loads.ownBorrowers(),
-        loads.troublesHomedAt(self));
+        desk.loads().partOf(self));
   }
 
   void receive(PeerId from, Message message) {

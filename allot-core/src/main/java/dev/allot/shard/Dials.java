@@ -95,7 +95,6 @@ public final class Dials {
   private ShardReadings.LanePart read(Holder holder) {
     return new ShardReadings.LanePart(
         state.lanes.get(holder.lane()).path(),
-        holder.meter().servingSlots(),
         holder.meter().suspendedSlots(),
         holder.waitingTasks(),
         (long) holder.dueMs,

@@ -33,7 +33,6 @@ public record ShardReadings(
   /** This shard's part of a lane. Slot-time is since the lane began; waits, since the takeover. */
   public record LanePart(
       String lane,
-      double runningSlots,
       long suspendedSlots,
       long waitingTasks,
       long dueMs,

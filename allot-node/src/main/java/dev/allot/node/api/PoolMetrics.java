@@ -2,6 +2,7 @@ package dev.allot.node.api;
 
 import com.google.common.collect.Maps;
 import dev.allot.api.PoolStatus;
+import dev.allot.calls.Hearsay;
 import dev.allot.gateway.PeerReadings;
 import dev.allot.lane.Lane;
 import dev.allot.shard.ShardReadings;
@@ -51,8 +52,8 @@ final class PoolMetrics {
     addTasks();
     addLanes();
     addWaits();
-    addBorrowers(peer.borrowers());
-    addTroubles(peer.troubles());
+    addUse(peer.hearsay());
+    addTroubles(peer.hearsay().troubles());
   }
 
   static List<MetricSnapshot> of(PeerReadings peer) {
@@ -134,7 +135,6 @@ final class PoolMetrics {
 
   /** Slot-time totals are gauges: they step back when a run or an uncommitted write is lost. */
   private void addLanes() {
-    gauge("allot_lane_running_slots", "Slots in use.", lanes, l -> l.runningSlots());
     gauge(
         "allot_lane_suspended_slots",
         "Slots of suspended tasks.",
@@ -150,11 +150,22 @@ final class PoolMetrics {
     gauge("allot_lane_spent_slot_seconds", "Charged so far.", lanes, l -> seconds(l.spentMs()));
   }
 
-  private void addBorrowers(List<PoolStatus.Borrower> borrowers) {
-    Map<Labels, Double> slots = new LinkedHashMap<>();
-    borrowers.forEach(
-        each -> slots.merge(Labels.of("lane", each.lane()), each.slots(), Double::sum));
-    gauge("allot_lane_borrowed_slots", "Beyond its due, while another lane waits.", slots, s -> s);
+  private void addUse(Hearsay heard) {
+    Map<Labels, Long> running = new LinkedHashMap<>();
+    Map<Labels, Double> borrowed = new LinkedHashMap<>();
+    for (Hearsay.LaneUse lane : heard.lanes()) {
+      Labels labels = labelsOf(lane.firstShard()).add("lane", lane.lane());
+      running.put(labels, lane.running());
+      if (lane.borrowed() != null) {
+        borrowed.put(labels, lane.borrowed());
+      }
+    }
+    Map<Labels, Long> pool =
+        heard.slotsInUse() == null ? Map.of() : Map.of(Labels.EMPTY, heard.slotsInUse());
+    gauge("allot_slots_in_use", "By all lanes.", pool, Long::doubleValue);
+    gauge(
+        "allot_lane_running_slots", "Slots in use, on all its shards.", running, Long::doubleValue);
+    gauge("allot_lane_borrowed_slots", "Beyond its due, while another waits.", borrowed, s -> s);
   }
 
   private void addTroubles(List<PoolStatus.Trouble> troubles) {

@@ -19,6 +19,7 @@ import dev.allot.api.Token;
 import dev.allot.api.Usage;
 import dev.allot.api.Waits;
 import dev.allot.calls.Caller;
+import dev.allot.calls.Hearsay;
 import dev.allot.gateway.PeerReadings;
 import dev.allot.gateway.PoolApi;
 import dev.allot.gateway.TeamApi;
@@ -199,7 +200,7 @@ final class CannedPool implements PoolApi {
     var leaves = LaneTree.of(new Lanes(Map.of("a", Lanes.Node.of(3))), 1).leavesWithin("");
     var waits =
         new WaitCounts(LongStream.generate(() -> 1).limit(WaitCounts.BUCKETS).toArray(), 1_500);
-    var lane = new ShardReadings.LanePart("a/b", 4, 1, 5, 2_500, 2_000, 1_000, waits);
+    var lane = new ShardReadings.LanePart("a/b", 1, 5, 2_500, 2_000, 1_000, waits);
     var tasks = new ShardReadings.TaskCounts(1, 9, 1, 9, 0);
     var shard = new ShardReadings(0, true, true, 7, 6_000, 0, tasks, List.of(lane));
     reply.ok(
@@ -209,8 +210,7 @@ final class CannedPool implements PoolApi {
             new PeerReadings.Pool(7, 1, 0, 8, 1, 7_000, leaves),
             List.of(shard),
             0,
-            BORROWERS,
-            TROUBLES));
+            new Hearsay(4L, List.of(new Hearsay.LaneUse("a/b", 0, 4, 1.5)), TROUBLES)));
   }
 
   @Override

@@ -48,7 +48,8 @@ class MonitoringTest {
     assertThat(server.get("/metrics").body().lines())
         .contains(
             "allot_lane_suspended_slots{lane=\"a/b\",shard=\"0\"} 1.0",
-            "allot_lane_borrowed_slots{lane=\"a/b\"} 1.5",
+            "allot_lane_borrowed_slots{lane=\"a/b\",shard=\"0\"} 1.5",
+            "allot_slots_in_use 4.0",
             "allot_peer_troubles{host=\"h\",peer=\"p\"} 1.0");
   }
 

@@ -128,7 +128,10 @@ class ReadingsStoriesTest {
         .singleElement()
         .matches(borrower -> borrower.lane().equals("early") && Math.round(borrower.slots()) == 5);
     assertThat(statusFor(two, "early").borrowers()).isEmpty();
-    assertThat(readings(two).flatMap(peer -> peer.borrowers().stream())).hasSize(1);
+    assertThat(readings(two).flatMap(peer -> peer.hearsay().lanes().stream()))
+        .hasSize(2)
+        .filteredOn(lane -> lane.borrowed() != null)
+        .hasSize(1);
   }
 
   @Test
@@ -147,7 +150,8 @@ class ReadingsStoriesTest {
         .singleElement()
         .extracting(PoolStatus.Trouble::peer)
         .isEqualTo(stage.call(stage.pool.host(4), PoolApi::status).peer());
-    assertThat(readings(stage).flatMap(peer -> peer.troubles().stream())).isEqualTo(troubles);
+    assertThat(readings(stage).flatMap(peer -> peer.hearsay().troubles().stream()))
+        .isEqualTo(troubles);
     assertThat(statusFor(stage, "team").troubles())
         .singleElement()
         .matches(trouble -> !trouble.what().equals(troubles.getFirst().what()));
@@ -165,6 +169,7 @@ class ReadingsStoriesTest {
     for (int look = 0; look < 20; look++) {
       many.world.runForMs(300);
       inUse.accept(requireNonNull(many.call(PoolApi::status).slotsInUse()));
+      readings(many).forEach(peer -> inUse.accept(requireNonNull(peer.hearsay().slotsInUse())));
     }
 
     assertThat(inUse.getMax()).isEqualTo(10);
