@@ -54,6 +54,7 @@ Warm, it gave 5,328 and 2,595 a second with tasks below the peers, and 4,827 and
 - The first scratch rule failed the largest task whenever the disk was low. When something else fills the disk, the largest may hold 5 MiB. A task must now also hold a real part of what was free when it began.
 - That rule also went by the most room seen in the last 10 s, as a disk is slow to count a wiped folder as free. On a new peer that was from before the store took its reserve, and the first task to fail did so 7 s late. Its floor also lay
   below the store's margin, so other teams were refused meanwhile. The black-box scenario `greedy-tasks` found both.
+- A command that failed while the disk was full was first reported as the peer's fault. `failing-peer` then caught one that exits with 3 on purpose being run twice and charged nothing. The cause cannot be known, so the result only mentions the disk.
 - A JVM takes longer to start than a shell, so the janitor lost a race that it used to win: `allot bench` deleted a killed peer's folder while the janitor did. It now waits.
 
 ## Where it was run

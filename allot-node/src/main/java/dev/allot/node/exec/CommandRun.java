@@ -132,7 +132,6 @@ final class CommandRun implements Runner.Run {
     CannotRun refusal = spawn.refusal();
     int code = spawn.code();
     String reason = null;
-    String peerFault = null;
     if (breach != null) {
       code = Spawn.KILLED;
       reason = breach;
@@ -142,7 +141,8 @@ final class CommandRun implements Runner.Run {
     } else if (!wishes.killWanted() && !spawn.mainEnded()) {
       reason = "its cell's first process was killed";
     } else if (!wishes.killWanted() && diskFull) {
-      peerFault = "this peer's disk was full, and the command ended with exit code " + code;
+      // Nothing tells whether it would have failed anyway, so it must not run again unasked.
+      reason = "its peer's disk was full, which may be the cause";
     }
     return new Runner.Exit(
         code,
@@ -151,7 +151,7 @@ final class CommandRun implements Runner.Run {
         reason,
         spawn.cpuMs(),
         megabytes(Math.max(peakMemoryBytes, spawn.largestProcessBytes())),
-        peerFault,
+        null,
         true);
   }
 

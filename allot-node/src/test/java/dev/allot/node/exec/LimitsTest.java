@@ -113,7 +113,9 @@ class LimitsTest extends RunnerCase {
       assertThat(modest.exit()).isNotDone();
 
       Path filler = Folders.create(disk.resolve("open"), "rwxrwxrwx").resolve("filler");
-      assertThat(small.sh("cat /dev/zero >$1", filler).peerFault()).contains("disk was full");
+      assertThat(small.sh("cat /dev/zero >$1; exit 3", filler))
+          .extracting(Runner.Exit::code, Runner.Exit::reason, Runner.Exit::peerFault)
+          .containsExactly(3, "its peer's disk was full, which may be the cause", null);
       assertThat(small.sh("true"))
           .matches(exit -> !exit.mayHaveRun() && exit.peerFault().endsWith("is full"));
     } finally {
