@@ -10,34 +10,19 @@ import dev.allot.task.Shape;
 import dev.allot.task.Standing;
 import dev.allot.task.Standing.Grade;
 import dev.allot.view.Member;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** One lane on one shard, which is the unit that competes for slots. */
 public final class Partition {
-  /** A run is topped up when it has less than this left for each slot. */
-  private static final long TOP_UP_BELOW_MS = 6_500;
-
-  private static final long MAX_AHEAD_MS = 30_000;
-
-  /** A run that may end before it could hear of a new standing is not told. */
-  private static final long REGRADE_AFTER_MS = 200;
-
-  /** A peer that gave a claim back gets no more, unless it asks, for this long. */
-  private static final long REFUSAL_MS = 250;
-
-  /** Unasked claims in a tick, once most of them come back. The limit then grows by this factor. */
-  private static final int FEW_PUSHES = 8;
-
   /** The pool does not wait for tasks shorter than this, or a team could stop it with them. */
   private static final double SHORTEST_HELD_UP_MS = 25;
 
   /** A long task that is started in haste, and then called, stays suspended for long. */
   private static final long DEFER_MS = 10;
 
+  /** Of the highest demand that was seen under congestion, in each tick. */
   private static final double DEMAND_KEPT = 0.98;
 
   final Meter meter;
@@ -49,7 +34,8 @@ public final class Partition {
   private final PinnedQuota quota = new PinnedQuota();
   private final Scheduler pool;
   private final Loop loop;
-  private final Map<PeerId, Long> refusedAtMs = new LinkedHashMap<>();
+  private final Refusals refusals = new Refusals();
+  private final Renewals renewals;
   private List<Integer> shards = List.of();
   private boolean paused;
   private @Nullable PoolLoad followed;
@@ -57,9 +43,6 @@ public final class Partition {
   private double recentDemand;
   private List<Backlog.Line> lines = List.of();
   private Standing next = new Standing(Grade.STOPPED, 0);
-  private long pushLimit = Integer.MAX_VALUE;
-  private long pushes;
-  private long refusals;
   private long tickedAtMs;
   private long wokeAtMs;
 
@@ -80,6 +63,7 @@ public final class Partition {
     this.pool = pool;
     this.loop = loop;
     allowance = new Allowance(purse, meter, loop.nowMs());
+    renewals = new Renewals(meter, allowance, backlog);
     tickedAtMs = loop.nowMs();
   }
 
@@ -89,10 +73,6 @@ public final class Partition {
 
   public int lane() {
     return lane;
-  }
-
-  public boolean paused() {
-    return paused;
   }
 
   /** That of its next task, as of the last round. */
@@ -136,8 +116,7 @@ public final class Partition {
   void refresh(boolean shrink) {
     follow(pool.load());
     for (PeerId worker : backlog.takeRefusals()) {
-      refusals++;
-      refusedAtMs.put(worker, loop.nowMs());
+      refusals.refused(worker, loop.nowMs());
     }
     readLines();
     wokeAtMs = demand == 0 ? loop.nowMs() : wokeAtMs;
@@ -158,9 +137,7 @@ public final class Partition {
         boolean vouched =
             slots <= offered && line.shape().memoryMb() == 0 && !line.shape().pinned();
         boolean room =
-            vouched
-                || (!refusedAtMs.containsKey(peer.id())
-                    && (slots <= offered || next.grade().pays()));
+            vouched || (!refusals.by(peer.id()) && (slots <= offered || next.grade().pays()));
         if (room && mayStart(line, slots) && !line.shuns(peer.id(), fit(line).peers())) {
           return line;
         }
@@ -171,13 +148,13 @@ public final class Partition {
 
   /** Whether a task may be sent to a peer that has not asked for it. */
   boolean tries(Backlog.Line line, Member peer) {
-    return !refusedAtMs.containsKey(peer.id())
+    return !refusals.by(peer.id())
         && mayStart(line, line.shape().slotsOn(peer))
         && !line.shuns(peer.id(), fit(line).peers());
   }
 
   boolean mayPush(Backlog.Line line) {
-    return pushes < pushLimit && mayStart(line, width(line));
+    return refusals.mayPush() && mayStart(line, width(line));
   }
 
   /** Single slots that come free never add up to room for a wide task, so it presses. */
@@ -207,7 +184,9 @@ public final class Partition {
       standing = new Standing(Grade.PAID, standing.deadlineMs());
     }
     line.grant(peer.id(), slots, standing, offer);
-    pushes += offer == Offer.NONE ? 1 : 0;
+    if (offer == Offer.NONE) {
+      refusals.pushed();
+    }
     readLines();
     rank();
     return slots;
@@ -228,63 +207,15 @@ public final class Partition {
       return null;
     }
     backlog.accrueDue(allowance.delegate(nowMs));
-    refusedAtMs.values().removeIf(atMs -> nowMs - atMs >= REFUSAL_MS);
-    pushLimit =
-        2 * refusals > pushes && refusals >= FEW_PUSHES / 2
-            ? FEW_PUSHES
-            : Math.min(Integer.MAX_VALUE, pushLimit * FEW_PUSHES);
-    pushes = 0;
-    refusals = 0;
+    refusals.tick(nowMs);
     refresh(true);
     // Under congestion many tasks are on their way in, or their results out, and are not seen here.
     recentDemand =
         Math.max(
             (double) demand,
             (meter.congested() || pool.rationed()) ? recentDemand * DEMAND_KEPT : 0);
-    renewRuns(nowMs, topUps);
+    renewals.renew(demand, pool.rationed(), topUps, nowMs);
     return report();
-  }
-
-  /** The oldest runs are paid for first, so a lane finishes tasks rather than begins more. */
-  private void renewRuns(long nowMs, boolean topUps) {
-    // A lane that seems to be under its share may not have heard of one that has just woken.
-    boolean behind = !allowance.prompt() && demand > meter.servingSlots() + 1;
-    double wouldRun = meter.servingSlots() + 1;
-    double position = 1;
-    for (Run run : meter.runs()) {
-      if (run.state == Run.State.SILENT) {
-        continue;
-      }
-      boolean suspended = run.state == Run.State.SUSPENDED;
-      boolean pressing = (behind && allowance.overdue(wouldRun)) || (suspended && run.slots > 1);
-      wouldRun += (suspended && pressing) ? run.slots : 0;
-      Standing standing = allowance.standing(position, pressing, pool.rationed());
-      position += run.slots * (suspended ? 1 : meter.efficiency());
-      long leftMs = run.allowanceMs - run.usedMs(nowMs);
-      boolean low = topUps && leftMs < run.slots * TOP_UP_BELOW_MS;
-      if (low || run.stale || (matters(run, standing.grade()) && oldEnough(run, nowMs))) {
-        run.stale = false;
-        run.told = standing.grade();
-        backlog.renew(run, standing, low ? aheadMs(run, nowMs) - leftMs : 0);
-        run.missedTopUp = false;
-      }
-    }
-  }
-
-  /** A run that has been long will probably go on, and larger top-ups take fewer messages. */
-  private static long aheadMs(Run run, long nowMs) {
-    return Math.clamp(
-        run.usedMs(nowMs), run.slots * Purse.FIRST_ALLOWANCE_MS, run.slots * MAX_AHEAD_MS);
-  }
-
-  /** A run that goes on and can pay gains little from a better grade, which can wait. */
-  private static boolean matters(Run run, Grade grade) {
-    return run.told.before(grade)
-        || (grade.before(run.told) && (run.state == Run.State.SUSPENDED || !run.told.pays()));
-  }
-
-  private boolean oldEnough(Run run, long nowMs) {
-    return (nowMs - run.openedAtMs) * meter.efficiency() >= REGRADE_AFTER_MS;
   }
 
   private PartitionLoad report() {

@@ -1,5 +1,6 @@
 package dev.allot.peer;
 
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.classes;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -51,6 +52,21 @@ class ArchitectureTest {
         .dependOnClassesThat()
         .haveNameMatching(
             "java\\.time\\.(Clock|Instant)|java\\.util\\.(Random|UUID)|java\\.security\\.SecureRandom")
+        .check(PROTOCOL);
+  }
+
+  @Test
+  void theSchedulerKnowsNoShardLogOrLink() {
+    classes()
+        .that()
+        .resideInAPackage("dev.allot.scheduler")
+        .should()
+        .onlyDependOnClassesThat()
+        .resideInAnyPackage(
+            "dev.allot.(scheduler|ledger|lane|task|view|env)",
+            "java..",
+            "com.google..",
+            "org.jspecify..")
         .check(PROTOCOL);
   }
 
