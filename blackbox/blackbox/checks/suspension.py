@@ -113,11 +113,11 @@ def no_suspend_is_kept(history: History) -> Iterator[str]:
 
 
 def no_suspend_keeps_to_sure_share(history: History) -> Iterator[str]:
-    """The sure share is rounded up, or a small lane could run none."""
+    """A lane whose sure share is too small for its tasks runs one at a time."""
     slots = max((call.reply["slots"] for call in history.replies("/v1/status")), default=math.inf)
     rigid = [task for task in history.runs if not history.request(task).get("suspend", True)]
     for lane, share in leaf_shares(history.tree).items() if rigid else []:
-        runs = (task for task in rigid if task["lane"] == lane)
+        runs = [task for task in rigid if task["lane"] == lane]
         used, at = max(slots_at_starts(history, runs), default=(0, 0.0))
-        if used >= (sure := share * slots) + 1:
+        if used > max([sure := share * slots, *map(history.slots, runs)]):
             yield f"{lane} is sure of {sure:.1f} slots, and held {used} at {history.when(at)}"

@@ -4,6 +4,7 @@ import time
 
 from blackbox.checks.lanes import SPREADS_S
 from blackbox.checks.suspension import LONGEST_PAUSE_S
+from blackbox.metrics import series
 from blackbox.record import Json
 from blackbox.rig.peer import Peer
 from blackbox.rig.pool import StuckError
@@ -80,11 +81,15 @@ def share_back(stage: Stage) -> None:
     _take_back(stage, 9, 15)
     stage.wait(1)
     id = _suspended(stage, borrowers)[0]["id"]
-    for command in (["why", id], ["task", id], ["status"]):
-        said = stage.pool.allot(*command).stdout
-        stage.require("suspension", "suspended" in said.lower(), f"allot {command} shows: {said}")
-    scrapes = "".join(stage.pool.client.get(u, "/metrics").reply["text"] for u in stage.pool.urls)
-    stage.require("suspension", "suspended" in scrapes, "the metrics count what is suspended")
+    stage.require_cause(id, "suspended")
+    said = stage.pool.allot("status").stdout
+    stage.require("suspension", "suspended" in said.lower(), f"allot status shows it: {said}")
+    scrapes = [stage.pool.client.get(url, "/metrics") for url in stage.pool.urls]
+    counts = [
+        sum(n for scrape in scrapes for _, n in series(scrape, "allot_lane_suspended_slots")),
+        stage.ask("GET", "/v1/status").reply["slots_suspended"],
+    ]
+    stage.require("suspension", counts == [9, 9], f"metrics and status count 9 slots: {counts}")
     stage.hold_due({"owner": 9, "borrower": 3}, after_s=0, for_s=6)
 
 

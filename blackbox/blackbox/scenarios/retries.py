@@ -1,6 +1,5 @@
 """Commands that fail because of where or when they run."""
 
-import re
 import time
 from pathlib import Path
 
@@ -26,11 +25,8 @@ def _failed(stage: Stage, requests: list[Json]) -> int:
     return sum(task["state"] != "succeeded" for task in stage.read(ids))
 
 
-def _shown_as_failing(stage: Stage) -> list[str]:
-    """The hosts that `allot status` names, though all are up."""
-    _asked, _, said = stage.pool.allot("status").stdout.partition("\n")
-    members = stage.pool.members(stage.pool.peers[0]).values()
-    return [m["host"] for m in members if re.search(f"{m['host']}|{m['id'][:8]}", said)]
+def _shown_as_failing(stage: Stage) -> set[str]:
+    return {trouble["host"] for trouble in stage.ask("GET", "/v1/status").reply["troubles"]}
 
 
 def _lack_mount(stage: Stage, retries: int, most_failed: int) -> None:
@@ -44,7 +40,8 @@ def _lack_mount(stage: Stage, retries: int, most_failed: int) -> None:
     failed = _failed(stage, requests)
     stage.require("bad peer", failed <= most_failed, f"{most_failed} fail at most: {failed}")
     shown = _shown_as_failing(stage)
-    stage.require("bad peer", shown == [victim.host], f"status shows {victim.host}: {shown}")
+    named = shown == {victim.host} and victim.host in stage.pool.allot("status").stdout
+    stage.require("bad peer", named, f"the status shows {victim.host}: {shown}")
     since = now()
     stage.finish(stage.store([stage.tasks.command("web/ads", 1000) for _ in range(40)]))
     stage.require("bad peer", stage.has_worked(victim, since), "it still runs other work")

@@ -52,3 +52,9 @@ def old_cap_outlasts_the_cut(s: Sample) -> None:
     s.mark("cut", 9, links=[["peer1", "peer2"]])
     s.mark("healthy", 12)
     _lower_cap(s, second_start=13.5)
+
+
+@breaks("caps_hold")
+def suspended_task_left_out_of_the_cap(s: Sample) -> None:
+    s.suspend(s.run(2, "b", 10, 16), 11, 15)
+    s.run(3, "b", 12, 13)

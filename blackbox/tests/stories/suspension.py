@@ -121,9 +121,9 @@ def _refuse_suspension(s: Sample, slots: int) -> None:
 
 @breaks("no_suspend_keeps_to_sure_share")
 def pool_grabbed_by_opting_out(s: Sample) -> None:
-    _refuse_suspension(s, slots=2)
+    _refuse_suspension(s, slots=3)
 
 
 @allowed
-def sure_share_is_rounded_up(s: Sample) -> None:
-    _refuse_suspension(s, slots=3)
+def sure_share_is_used_in_full(s: Sample) -> None:
+    _refuse_suspension(s, slots=4)
