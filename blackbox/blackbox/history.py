@@ -12,8 +12,8 @@ from blackbox.record import AUDITOR, Call, Effect, Event, Json, LoggedStart, Mar
 
 # Views are polled, so a removal is seen up to this long after it happened.
 POLLING_LAG_S = 3.0
-# How far a line of a peer's run log may be from the moment that it tells of.
-LOG_SKEW_S = 0.02
+# A peer reads its clock once for a result and once for its run log, and may lose its CPU between.
+LOG_SKEW_S = 0.1
 # The marks after which a peer may leave the view.
 FAULTS = ("kill", "exit", "terminate", "drain", "pause", "cut", "clock")
 
