@@ -57,6 +57,30 @@ went unanswered. No client can keep tasks `waiting` against that, so a lane also
 A pool is founded with at least 46,080 slot-seconds, which 32 surviving slots would spend in 24 minutes, so a mint that stopped would go unseen.
 `shard-lost` therefore adds a peer of 1,000 slots after the kill, and demands that the live shards spend more than had been minted before it.
 
+## Suspension
+
+Once tasks can be suspended, a result's start and finish no longer say when it ran. The unchanged checks saw up to 16 tasks on 8 slots, in 13 of the first 25 scenarios.
+
+| to know when a task ran | verdict |
+| --- | --- |
+| Subtract `suspended_ms` | Enough for charges. It does not say when, so slots and shares in a window cannot be judged. |
+| Poll each task's `suspended` | Only reasoned about. Beside a backlog of short tasks, a borrower is suspended dozens of times, often for under 100 ms. |
+| The pauses in the peers' run logs | Chosen for all tasks, and held to `suspended_ms`. Alone it would be the accused's word. |
+| A command that writes its own clock, CPU time and memory ten times a second | Chosen as the witness for those logs. Its child computes in a session of its own and has a timer that sends it SIGCONT, so a mere SIGSTOP would show. |
+
+The SPIN model got top-ups, local spending and suspension: 5.1 million states, and it holds. Searched depth first, one planted bug took 66 million states to find,
+as a broken ledger has no bound. Breadth first, none of the ten takes over 44,000.
+
+Found on the first builds that suspend, on 3 to 5 real peers:
+
+| finding | figures |
+| --- | --- |
+| A lane's first job got its share back in steps. | Nine tasks, accepted in 30 ms, started after 0.16 to 1.3 s; the lane's second job within 0.25 s. It was first taken for the machine's load, until starts on different peers fell in the same 10 ms. Mended in `ca8bff9`. |
+| `--no-suspend` was rationed shard by shard. | With a sure share of 3, four ran, and later one at a time on an idle pool. Mended in `4ea74b6`. |
+| A peer with a missing mount, and the count of slots in use. | 40 of 100 tasks failed; "68 of 40" slots. Mended in `ca8bff9` and `942f824`. |
+| One team's scratch files got another's submissions refused. | 312 in 12 s. Tasks could stay inside the store's margin. Mended in `c8fef44`. |
+| A command that fails anyway ran twice beside a full disk. | 2 tasks in a run of `failing-peer`, twice. Mended in `91e378f`. |
+
 ## What it found
 
 On a shared 32-core machine with a load average of 40 to 200, which matters for the times.
@@ -99,3 +123,6 @@ On a shared 32-core machine with a load average of 40 to 200, which matters for 
 - **A second demand that nobody had promised.** `mass-start` first wanted every shard serving and all peers in one epoch within 240 s. With 120 peers on four CPUs
   (0.2.0) and with 80 (a later build) nobody was removed, but shards were still moving. The peers now get all CPUs back before they must be healthy.
   No build has removed a peer in it, 0.2.0 included, so it guards the promise and does not reproduce the removals seen among 4,000.
+- **A mount that was missing everywhere.** `missing-mount` first used `--hide` on one peer, and all 100 tasks failed: peers on one host hide each other's paths. The peer now has a mount namespace of its own.
+- **Ticks that hid pauses.** Any gap under 0.3 s first counted as time awake, so a borrower that was suspended many times briefly seemed undercharged. A gap that holds a logged pause now counts for nothing.
+- **Two readings of one clock.** A pause in the run log and in the result differed by 21 ms at a load average of 120, where 20 ms were allowed. It is 100 ms now.
