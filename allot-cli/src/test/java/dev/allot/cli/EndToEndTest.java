@@ -195,6 +195,21 @@ class EndToEndTest {
   }
 
   @Test
+  void everyWayOfWaitingFailsUnlessTheWorkSucceeded() {
+    String good = shell.ok("submit --lane batch --job good -- true");
+    String bad = shell.ok("submit --lane batch --job bad -- false");
+
+    shell.ok("task --wait", good);
+    shell.ok("job watch good");
+    for (String words : List.of("task --wait " + bad, "task --wait --json " + bad, "job watch bad")) {
+      Shell.Outcome outcome = shell.run(words);
+      assertThat(outcome.exitCode()).as(words).isEqualTo(1);
+      assertThat(outcome.out()).contains("failed");
+    }
+    assertThat(shell.ok("task", bad)).contains("failed");
+  }
+
+  @Test
   void rerunSendsOnlyTheFailuresAndOnlyOnce() {
     shell.run("submit --lane batch --job odd --array 0-3 --wait -- expr {} % 2");
 

@@ -16,6 +16,10 @@ public abstract class ReportCommand<T> extends Subcommand {
 
   protected abstract void print(T report, AllotClient client);
 
+  protected int exitCode(T report) {
+    return OK;
+  }
+
   protected AllotClient connect() throws IOException {
     return connection.open(host());
   }
@@ -29,6 +33,6 @@ public abstract class ReportCommand<T> extends Subcommand {
     } else {
       print(report, client);
     }
-    return OK;
+    return exitCode(report);
   }
 }

@@ -52,23 +52,31 @@ public final class JobWatcher {
   }
 
   /**
-   * Shows progress, then the counts, and returns whether every task succeeded: in the job itself,
-   * or when {@code allot job rerun} ran it again.
+   * Shows progress, then the counts, and returns whether the job has {@link #succeeded}.
    *
    * @param parts reads the job's counts in each of its lanes
    */
   public static boolean await(
-      AllotClient client, String name, Supplier<List<Job>> parts, PrintWriter err) {
+      AllotClient client, Supplier<List<Job>> parts, PrintWriter err) {
     Job ended;
     try (var progress = new Progress(err, "finished", sum(parts.get()).total())) {
       ended = watch(() -> sum(parts.get()), job -> progress.show(job.total() - job.unfinished()));
     }
     err.println(JobText.summary(ended));
+    return succeeded(client, ended, parts, err);
+  }
+
+  /**
+   * Whether every task of a job that has ended succeeded: in the job itself, or when {@code allot
+   * job rerun} ran it again, which this waits for.
+   */
+  public static boolean succeeded(
+      AllotClient client, Job ended, Supplier<List<Job>> parts, PrintWriter err) {
     long unsuccessful = ended.total() - ended.succeeded();
     if (unsuccessful == 0) {
       return true;
     }
-    String rerun = Rerun.nameAfter(name);
+    String rerun = Rerun.nameAfter(ended.job());
     List<String> lanes = parts.get().stream().map(Job::lane).toList();
     Supplier<List<Job>> rerunParts =
         () -> lanes.stream().flatMap(lane -> client.jobs(lane, rerun).stream()).toList();
@@ -77,6 +85,6 @@ public final class JobWatcher {
       return false;
     }
     err.println("What did not succeed was run again, as " + Text.printable(rerun) + ":");
-    return await(client, rerun, rerunParts, err);
+    return await(client, rerunParts, err);
   }
 }

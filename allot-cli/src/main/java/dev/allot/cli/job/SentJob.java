@@ -28,7 +28,7 @@ public record SentJob(String job, Set<String> lanes, long tasks, long known) {
       String earlier = known == 0 ? "" : ", " + Text.count(known) + " of them earlier";
       err.println(Text.count(tasks, "task") + " accepted" + earlier + ".");
     }
-    return !wait || JobWatcher.await(client, job, () -> parts(client), err);
+    return !wait || JobWatcher.await(client, () -> parts(client), err);
   }
 
   private List<Job> parts(AllotClient client) {

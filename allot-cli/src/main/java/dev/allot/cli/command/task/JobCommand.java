@@ -62,13 +62,13 @@ public final class JobCommand extends Subcommand {
     @Override
     public Integer call() throws IOException {
       AllotClient client = connection.open(host());
-      return JobWatcher.await(client, job.name, () -> job.parts(client), err()) ? OK : FAILED;
+      return JobWatcher.await(client, () -> job.parts(client), err()) ? OK : FAILED;
     }
   }
 
   @Command(
       name = "watch",
-      description = "Print a job's counts whenever they change, until it ends.")
+      description = "Print a job's counts whenever they change, until it ends. Fails as wait does.")
   static final class Watch extends Subcommand {
     @Mixin final NamedJob job = new NamedJob();
     @Mixin final Connection connection = new Connection();
@@ -77,8 +77,8 @@ public final class JobCommand extends Subcommand {
     @Override
     public Integer call() throws IOException {
       AllotClient client = connection.open(host());
-      JobWatcher.watch(() -> job.counts(client), this::show);
-      return OK;
+      Job ended = JobWatcher.watch(() -> job.counts(client), this::show);
+      return JobWatcher.succeeded(client, ended, () -> job.parts(client), err()) ? OK : FAILED;
     }
 
     private void show(Job counts) {

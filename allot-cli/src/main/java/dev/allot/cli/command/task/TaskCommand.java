@@ -13,7 +13,7 @@ public final class TaskCommand extends ReportCommand<Task> {
   @Parameters(paramLabel = "ID", description = "What `allot submit` printed.")
   String id;
 
-  @Option(names = "--wait", description = "Wait until it has a result.")
+  @Option(names = "--wait", description = "Wait until it has a result. Fails unless it succeeded.")
   boolean wait;
 
   @Override
@@ -24,5 +24,10 @@ public final class TaskCommand extends ReportCommand<Task> {
   @Override
   protected void print(Task task, AllotClient client) {
     TaskText.print(task, out());
+  }
+
+  @Override
+  protected int exitCode(Task task) {
+    return wait && task.state() != Task.State.SUCCEEDED ? FAILED : OK;
   }
 }
