@@ -201,7 +201,8 @@ class EndToEndTest {
 
     shell.ok("task --wait", good);
     shell.ok("job watch good");
-    for (String words : List.of("task --wait " + bad, "task --wait --json " + bad, "job watch bad")) {
+    for (String words :
+        List.of("task --wait " + bad, "task --wait --json " + bad, "job watch bad")) {
       Shell.Outcome outcome = shell.run(words);
       assertThat(outcome.exitCode()).as(words).isEqualTo(1);
       assertThat(outcome.out()).contains("failed");

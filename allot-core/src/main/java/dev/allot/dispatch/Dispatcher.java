@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Drives this peer's shards: each turn it runs the scheduler, and then appends their batches. */
@@ -52,7 +53,12 @@ public final class Dispatcher {
     View view = router.view();
     board = new Board(context.loop(), router);
     scheduler =
-        new Scheduler(context.loop(), context.random(), view.charter().lanes(), view.members());
+        new Scheduler(
+            context.loop(),
+            context.random(),
+            view.charter().lanes(),
+            view.members(),
+            this::guarded);
     transfers = new Transfers(router, this::shard);
     treasury = new Treasury(context.loop(), router, board, transfers, propose);
     permits = new CapPermits(board, transfers, view.charter().lanes());
@@ -81,6 +87,14 @@ public final class Dispatcher {
   public @Nullable Shard shard(int id) {
     OwnedShard owned = shards.get(id);
     return owned == null ? null : owned.shard;
+  }
+
+  private <T> @Nullable T guarded(int id, Supplier<@Nullable T> work) {
+    return requireNonNull(shard(id)).unlessStopped(work);
+  }
+
+  private void forEachShard(Consumer<OwnedShard> work) {
+    shards.values().forEach(owned -> owned.shard.guarded(() -> work.accept(owned)));
   }
 
   public PoolLoad load() {
@@ -153,7 +167,7 @@ public final class Dispatcher {
       case DispatchMessage.AskForFunds request -> {
         OwnedShard donor = shards.get(request.donor());
         if (donor != null) {
-          treasury.give(donor.shard, donor.neededSlots(), request);
+          donor.shard.guarded(() -> treasury.give(donor.shard, donor.neededSlots(), request));
         }
       }
       case DispatchMessage.Transfer transfer -> transfers.receive(from, transfer);
@@ -162,9 +176,9 @@ public final class Dispatcher {
   }
 
   private void followView(View view) {
-    shards.values().forEach(OwnedShard::followHolders);
+    forEachShard(OwnedShard::followHolders);
     scheduler.viewChanged(view.charter().lanes(), view.members());
-    shards.values().forEach(owned -> owned.followLanes(view.charter().lanes()));
+    forEachShard(owned -> owned.followLanes(view.charter().lanes()));
     if (!ticking) {
       ticking = true;
       context.loop().afterMs(0, this::tick);
@@ -185,10 +199,8 @@ public final class Dispatcher {
 
   /** A task and its claim go in the same write whenever it can start at once. */
   private void round() {
-    for (OwnedShard owned : shards.values()) {
-      owned.followHolders();
-      owned.shard.guarded(() -> permits.passOn(owned));
-    }
+    forEachShard(OwnedShard::followHolders);
+    forEachShard(permits::passOn);
     List<Offer> offered = offers;
     offers = new ArrayList<>();
     long againInMs = scheduler.round(offered, mail);

@@ -62,7 +62,8 @@ final class Duties {
         IntStream.range(0, view.shards().count())
             .mapToObj(dispatcher::shard)
             .filter(Objects::nonNull)
-            .map(shard -> shard.dials().read(view))
+            .map(shard -> shard.unlessStopped(() -> shard.dials().read(view)))
+            .filter(Objects::nonNull)
             .toList();
     return new PeerReadings(
         membership.inTouch(),

@@ -1,5 +1,7 @@
 package dev.allot.scheduler;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.allot.env.Loop;
 import dev.allot.lane.Lane;
 import dev.allot.lane.LaneTree;
@@ -16,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +35,7 @@ public final class Scheduler {
 
   private final Loop loop;
   private final RandomGenerator random;
+  private final Guard guard;
   private final List<Partition> partitions = new ArrayList<>();
   private final BitSet ownShards = new BitSet();
   private final List<Partition> waiting = new ArrayList<>();
@@ -54,7 +58,15 @@ public final class Scheduler {
     void decline(Offer offer, int slots, boolean poolFull);
   }
 
-  public Scheduler(Loop loop, RandomGenerator random, LaneTree tree, Collection<Member> members) {
+  /** Keeps an error in one shard's partitions from stopping the others. */
+  public interface Guard {
+    /** Null if the shard has stopped, by this work or before it. */
+    <T> @Nullable T run(int shard, Supplier<@Nullable T> work);
+  }
+
+  public Scheduler(
+      Loop loop, RandomGenerator random, LaneTree tree, Collection<Member> members, Guard guard) {
+    this.guard = guard;
     this.loop = loop;
     this.random = random;
     this.members = members;
@@ -103,8 +115,12 @@ public final class Scheduler {
     waiting.clear();
     for (Partition partition : partitions) {
       if (partition.hasWaiting()) {
-        partition.refresh(false);
-        waiting.add(partition);
+        guard.run(
+            partition.shard(),
+            () -> {
+              partition.refresh(false);
+              return waiting.add(partition);
+            });
       }
     }
     // An offer is from any peer at all, which would not do for a task that asks to be near others.
@@ -168,13 +184,14 @@ public final class Scheduler {
     Grade tooPoor = offer.free() ? Grade.STOPPED : Grade.BORROWED;
     int left = offer.slots();
     while (left > 0) {
+      int offered = left;
       Partition best = null;
       Backlog.Line bestLine = null;
       for (Partition each : waiting) {
         if (each.standing().grade().before(tooPoor)
             && each.lane() != offer.borrower()
             && (best == null || each.standing().compareTo(best.standing()) < 0)) {
-          Backlog.Line line = each.lineFor(peer, left);
+          Backlog.Line line = guard.run(each.shard(), () -> each.lineFor(peer, offered));
           best = line == null ? best : each;
           bestLine = line == null ? bestLine : line;
         }
@@ -193,7 +210,7 @@ public final class Scheduler {
         left -= slots;
         outbox.pass(taker.shard, offer.passedOn(slots));
       } else if (best != null && bestLine != null) {
-        left -= best.grant(bestLine, peer, offer.serial(), bestLine.shape().slotsOn(peer) > left);
+        left -= grant(best, bestLine, peer, offer, left);
       } else {
         outbox.decline(offer, left, load.full() && !rationed());
         if (offer.free()) {
@@ -204,6 +221,13 @@ public final class Scheduler {
     }
   }
 
+  private int grant(Partition partition, Backlog.Line line, Member peer, Offer offer, int left) {
+    boolean takeBack = line.shape().slotsOn(peer) > left;
+    return requireNonNullElse(
+        guard.run(partition.shard(), () -> partition.grant(line, peer, offer.serial(), takeBack)),
+        0);
+  }
+
   /** Sends tasks to peers that have not asked: to free slots, or to take borrowed ones back. */
   private void push(Predicate<Backlog.Line> which) {
     if (waiting.size() > 1 && !load.full()) {
@@ -212,7 +236,9 @@ public final class Scheduler {
     for (Partition partition : waiting) {
       boolean pushed = true;
       while (pushed) {
-        pushed = pushOne(partition, which);
+        pushed =
+            requireNonNullElse(
+                guard.run(partition.shard(), () -> pushOne(partition, which)), false);
       }
     }
   }

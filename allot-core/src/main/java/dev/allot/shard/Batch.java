@@ -78,7 +78,7 @@ final class Batch {
   }
 
   /** As {@link #guarded}, for a read. Null if the disk has failed. */
-  <T> @Nullable T unlessLost(Supplier<T> read) {
+  <T> @Nullable T unlessLost(Supplier<@Nullable T> read) {
     try {
       return lost ? null : read.get();
     } catch (RuntimeException e) {

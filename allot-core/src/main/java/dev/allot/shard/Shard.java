@@ -16,6 +16,7 @@ import dev.allot.view.View;
 import java.util.Collection;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -121,6 +122,11 @@ public final class Shard {
     batch.guarded(action);
   }
 
+  /** As {@link #guarded}, for work that has an answer. Null if the shard has stopped. */
+  public <T> @Nullable T unlessStopped(Supplier<@Nullable T> work) {
+    return batch.unlessLost(work);
+  }
+
   public void close() {
     loop.close();
   }
@@ -160,9 +166,12 @@ public final class Shard {
 
   /** Takes in another shard's committed counter. */
   public void receiveTransfer(Currency currency, Counter counter, Runnable onCommitted) {
-    state.books.ledger(currency).merge(counter);
-    batch.guarded(claims::payArrears);
-    batch.afterCommit(onCommitted);
+    batch.guarded(
+        () -> {
+          state.books.ledger(currency).merge(counter);
+          claims.payArrears();
+          batch.afterCommit(onCommitted);
+        });
   }
 
   /** Every transfer that this shard has made. All are committed if it has just opened. */
@@ -170,8 +179,10 @@ public final class Shard {
     return state.books.transfersOut();
   }
 
-  public FeedPart readFeed(long fromBlock, String subtree, @Nullable String job, int maxBytes) {
-    return results.read(fromBlock, subtree, job, maxBytes);
+  /** Null if the shard has stopped. */
+  public @Nullable FeedPart readFeed(
+      long fromBlock, String subtree, @Nullable String job, int maxBytes) {
+    return batch.unlessLost(() -> results.read(fromBlock, subtree, job, maxBytes));
   }
 
   public List<LaneUsage> usageBetween(List<Long> wallMs) {

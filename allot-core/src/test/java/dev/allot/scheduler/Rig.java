@@ -22,6 +22,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -33,14 +34,30 @@ final class Rig implements Scheduler.Outbox {
   final LaneTree tree;
   final Scheduler scheduler;
   int declined;
+  boolean stopped;
+
+  /** The backlogs throw at this call of theirs, counting down from now. */
+  int callsUntilError = Integer.MAX_VALUE;
+
   private long claims;
+
+  private static final class PlantedError extends RuntimeException {}
 
   record Grant(Team team, long claim, PeerId worker, Standing standing, long atMs) {}
 
   Rig(Map<String, Lanes.Node> lanes, List<Member> members) {
     tree = LaneTree.of(new Lanes(lanes), 1);
-    scheduler = new Scheduler(loop, new SplittableRandom(1), tree, members);
+    scheduler = new Scheduler(loop, new SplittableRandom(1), tree, members, this::guarded);
     ledger.merge(new Counter(Account.MINT, Account.root(0), Long.MAX_VALUE / 4));
+  }
+
+  private <T> @Nullable T guarded(int shard, Supplier<@Nullable T> work) {
+    try {
+      return stopped ? null : work.get();
+    } catch (PlantedError _) {
+      stopped = true;
+      return null;
+    }
   }
 
   static List<Member> peers(int count, int slots) {
@@ -70,6 +87,12 @@ final class Rig implements Scheduler.Outbox {
   @Override
   public void decline(Offer offer, int slots, boolean poolFull) {
     declined += slots;
+  }
+
+  private void called() {
+    if (--callsUntilError == 0) {
+      throw new PlantedError();
+    }
   }
 
   /** A lane's plain tasks, each known only by the text that places it. */
@@ -103,6 +126,7 @@ final class Rig implements Scheduler.Outbox {
 
     @Override
     public List<Line> lines() {
+      called();
       return tasks.isEmpty() ? List.of() : List.of(this);
     }
 
@@ -113,6 +137,7 @@ final class Rig implements Scheduler.Outbox {
 
     @Override
     public boolean canFund(int slots) {
+      called();
       return true;
     }
 
@@ -139,6 +164,7 @@ final class Rig implements Scheduler.Outbox {
 
     @Override
     public long point() {
+      called();
       return Ring.pointOf(tasks.getFirst());
     }
 
@@ -149,11 +175,13 @@ final class Rig implements Scheduler.Outbox {
 
     @Override
     public boolean shuns(PeerId worker, int fittingPeers) {
+      called();
       return false;
     }
 
     @Override
     public void grant(PeerId worker, int slots, Standing standing, long offer) {
+      called();
       tasks.removeFirst();
       purse.deposit(Purse.DEPOSIT_MS);
       meter.open(

@@ -26,6 +26,20 @@ class SchedulerTest {
   private static final long STEP_MS = 50;
   private static final int SLOTS = 60;
 
+  @Test
+  void anErrorAtAnyStepOfARoundStopsOnlyItsShardAndLosesNoOfferedSlot() {
+    for (int call = 1; call <= 30; call++) {
+      Rig rig = new Rig(Map.of("a", Lanes.Node.of(1)), Rig.peers(1, SLOTS));
+      backlog(rig, Map.of(rig.new Team("a"), (double) SLOTS));
+      rig.callsUntilError = call;
+
+      rig.round(offer(3));
+
+      assertThat(rig.stopped).as("call %d", call).isTrue();
+      assertThat(rig.grants.size() + rig.declined).isGreaterThanOrEqualTo(3);
+    }
+  }
+
   /**
    * The twin is EEVDF as the paper has it. A lane's next request becomes eligible at the virtual
    * time that pays for all it has had and holds, and the earliest deadline goes first.

@@ -56,8 +56,7 @@ public final class JobWatcher {
    *
    * @param parts reads the job's counts in each of its lanes
    */
-  public static boolean await(
-      AllotClient client, Supplier<List<Job>> parts, PrintWriter err) {
+  public static boolean await(AllotClient client, Supplier<List<Job>> parts, PrintWriter err) {
     Job ended;
     try (var progress = new Progress(err, "finished", sum(parts.get()).total())) {
       ended = watch(() -> sum(parts.get()), job -> progress.show(job.total() - job.unfinished()));

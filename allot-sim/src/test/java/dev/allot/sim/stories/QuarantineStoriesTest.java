@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.allot.api.ResultPage;
 import dev.allot.api.Task;
 import dev.allot.api.TaskRequest;
 import dev.allot.env.PeerId;
@@ -24,12 +25,39 @@ import org.junit.jupiter.api.Test;
 /** An internal error stops one shard, and not its owner. */
 class QuarantineStoriesTest {
   private static final String FIRST_JOURNAL_ROW_OF_SHARD_0 = "00004a0000000000000000";
+  private static final String FIRST_RESULTS_OF_SHARD_0 = "0000520000000000000001";
 
   private final Stage stage = new Stage(4, Map.of("a", lane(1)), peers(3, 4));
 
   @Test
   void aShardThatCannotBeLoadedIsNamedAndRetriedEverMoreSeldomWhileTheRestServe() {
     stage.submit(tasks(0, "before"));
+    List<RuntimeException> errors = restartWithUnreadable(FIRST_JOURNAL_ROW_OF_SHARD_0);
+    stage.world.runForMs(100_000);
+
+    assertThat(errors).hasSizeBetween(5, 10);
+    assertThat(stage.call(PoolApi::status).waitingFor())
+        .singleElement()
+        .asString()
+        .startsWith("Shard 0 is quarantined");
+    assertOtherShardsServe();
+  }
+
+  @Test
+  void anUnreadableResultStopsNoPeerWhenTheFeedIsRead() {
+    stage.submit(tasks(0, "before"));
+    stage.world.runForMs(2_000);
+    List<RuntimeException> errors = restartWithUnreadable(FIRST_RESULTS_OF_SHARD_0);
+    stage.world.runForMs(20_000);
+
+    ResultPage page = stage.call((api, reply) -> api.results(null, null, 0, reply));
+
+    assertThat(page.unreachableShards()).containsExactly(0);
+    assertThat(errors).isNotEmpty();
+    assertOtherShardsServe();
+  }
+
+  private List<RuntimeException> restartWithUnreadable(String row) {
     stage.world.machines().forEach(Machine::crash);
     List<RuntimeException> errors = new ArrayList<>();
     stage.world.watch(
@@ -41,18 +69,15 @@ class QuarantineStoriesTest {
         });
     for (Machine machine : stage.world.machines()) {
       DiskImage image = DiskImage.of(machine);
-      assertThat(image.rows().put(FIRST_JOURNAL_ROW_OF_SHARD_0, new byte[] {1})).isNotNull();
+      assertThat(image.rows().put(row, new byte[] {1})).isNotNull();
       image.writeTo(machine, stage.world);
     }
 
     stage.pool.hosts().forEach(stage.pool::start);
-    stage.world.runForMs(100_000);
+    return errors;
+  }
 
-    assertThat(errors).hasSizeBetween(5, 10);
-    assertThat(stage.call(PoolApi::status).waitingFor())
-        .singleElement()
-        .asString()
-        .startsWith("Shard 0 is quarantined");
+  private void assertOtherShardsServe() {
     for (int shard = 1; shard < 4; shard++) {
       List<String> ids = stage.submit(tasks(shard, "after"));
       stage.world.runForMs(2_000);
