@@ -34,6 +34,7 @@ final class Batch {
   private long appendedBytes;
   private boolean used;
   private boolean lost;
+  private boolean withheld;
 
   private static final class LogLost extends RuntimeException {}
 
@@ -114,7 +115,16 @@ final class Batch {
   }
 
   boolean writable() {
-    return log.writable() && !lost;
+    return log.writable() && !lost && !withheld;
+  }
+
+  /** Keeps the shard from taking, starting or showing tasks, while its own writes go on. */
+  void withhold(boolean now) {
+    withheld = now;
+  }
+
+  boolean withheld() {
+    return withheld;
   }
 
   boolean lost() {

@@ -42,6 +42,9 @@ final class Expiry {
   /** No block that is left is older. */
   private long oldestAgeMs;
 
+  /** Blocks before this one are due, whatever their age. */
+  private long dueBefore;
+
   private long restUntilAgeMs;
   private byte[] sweepFrom = firstQueue();
   private long sweptToBlock;
@@ -66,8 +69,13 @@ final class Expiry {
     }
   }
 
-  private boolean expired(long ageMs) {
-    return ageMs + keepMs <= state.ageMs;
+  /** For results that are known to have expired once already. */
+  void expireThrough(long block) {
+    dueBefore = Math.max(dueBefore, block + 1);
+  }
+
+  private boolean expired(long block, long ageMs) {
+    return block < dueBefore || ageMs + keepMs <= state.ageMs;
   }
 
   /** Lets rows fall due in bulk, since a step reads a whole page however little of it is due. */
@@ -78,7 +86,7 @@ final class Expiry {
   private void step() {
     if (state.ageMs < restUntilAgeMs
         || state.firstBlock == state.nextBlock
-        || !expired(oldestAgeMs)) {
+        || !expired(state.firstBlock, oldestAgeMs)) {
       return;
     }
     List<Store.Row> blocks = new ArrayList<>();
@@ -88,7 +96,7 @@ final class Expiry {
             Rows.results(state.firstBlock), Rows.results(state.nextBlock), STEP_ROWS, STEP_BYTES)) {
       ResultBlock block = Codec.PLAIN.decode(row.value(), ResultBlock.class);
       oldestAgeMs = block.ageMs();
-      if (!expired(block.ageMs())) {
+      if (!expired(Rows.numberOf(row.key()), block.ageMs())) {
         restUntilAgeMs = state.ageMs + restMs();
         break;
       }
@@ -123,7 +131,7 @@ final class Expiry {
     batch.afterCommit(
         () -> {
           stepping = false;
-          if (creditBytes > 0) {
+          if (creditBytes > 0 || state.firstBlock < dueBefore) {
             step();
           }
         });

@@ -37,6 +37,9 @@ public final class Holder {
 
   double dueMs;
 
+  /** Of the lane whose rows it stands for, which may not be the one that has its id now. */
+  long serial;
+
   /** A peer that fails a job's tasks, which run well elsewhere. */
   public record Failing(PeerId worker, String job, long atMs) {}
 
@@ -44,6 +47,7 @@ public final class Holder {
     this.lane = lane;
     this.purse = purse;
     this.meter = meter;
+    serial = lanes.get(lane).serial();
     team = teamIn(lanes);
     purse.follow(lanes.lineage(lane));
   }
@@ -133,7 +137,7 @@ public final class Holder {
   }
 
   ShardRecord.HolderRow row() {
-    return new ShardRecord.HolderRow(lane, 0, (long) dueMs, purse.floatMs());
+    return new ShardRecord.HolderRow(lane, 0, (long) dueMs, purse.floatMs(), serial);
   }
 
   private Assignment.Team teamIn(LaneTree lanes) {

@@ -42,6 +42,7 @@ public final class Shard {
   private final Tasks tasks;
   private final History history;
   private final Expiry expiry;
+  private final DeadLanes deadLanes;
   private final Dials dials;
   private long tickedAtMs;
   private long sampledAtAgeMs;
@@ -73,6 +74,7 @@ public final class Shard {
     tasks = new Tasks(state, batch, backlog, jobs, claims, results, loop);
     history = new History(state, batch, loop.wallMs());
     expiry = new Expiry(state, batch, results);
+    deadLanes = new DeadLanes(state, batch, jobs, tasks, expiry);
     dials = new Dials(state, this::writable, loop);
     tickedAtMs = loop.nowMs();
     sampledAtAgeMs = state.ageMs;
@@ -135,6 +137,7 @@ public final class Shard {
     batch.guarded(
         () -> {
           state.follow(view.charter());
+          deadLanes.find();
           state.suspectAllBut(router::answers);
           if (claims.fence(view)) {
             batch.use();
@@ -179,10 +182,10 @@ public final class Shard {
     return state.books.transfersOut();
   }
 
-  /** Null if the shard has stopped. */
+  /** Null if the shard cannot answer now. */
   public @Nullable FeedPart readFeed(
       long fromBlock, String subtree, @Nullable String job, int maxBytes) {
-    return batch.unlessLost(() -> results.read(fromBlock, subtree, job, maxBytes));
+    return batch.withheld() ? null : batch.unlessLost(() -> results.read(fromBlock, subtree, job, maxBytes));
   }
 
   public List<LaneUsage> usageBetween(List<Long> wallMs) {
@@ -210,6 +213,7 @@ public final class Shard {
       long retentionMs = router.view().charter().retentionMs();
       history.expire(loop.wallMs(), retentionMs);
       expiry.tick(retentionMs);
+      deadLanes.tick();
     }
     batch.guarded(claims::payArrears);
     if (log.writable()) {

@@ -41,8 +41,9 @@ public record ShardRecord(
    * A lane's cumulative due on this shard, and its float.
    *
    * @param meterMs only in data format 1, where a claim's escrow is reckoned from it
+   * @param serial its lane's; absent in data format 1, where that is the lane's id
    */
-  public record HolderRow(int lane, long meterMs, long dueMs, long floatMs) {}
+  public record HolderRow(int lane, long meterMs, long dueMs, long floatMs, long serial) {}
 
   /** Counters of one currency. */
   public record Book(Currency currency, List<Counter> counters) {}

@@ -98,15 +98,17 @@ final class ShardState {
         _ -> {
           holdersVersion++;
           Purse purse = new Purse(books.ledger(Currency.SLOT_TIME), shard, lane);
-          return new Holder(lane, lanes, purse, new Meter(loop));
+          Holder holder = new Holder(lane, lanes, purse, new Meter(loop));
+          changed(holder);
+          return holder;
         });
   }
 
   /** Drops the holders and accounts of lanes that have no queue. */
   void retire(Set<Integer> gone) {
-    if (books.retire(gone)) {
+    boolean hadAccounts = books.retire(gone);
+    if (holders.keySet().removeAll(gone) || hadAccounts) {
       retiredLanes.addAll(gone);
-      holders.keySet().removeAll(gone);
       changedHolders.removeIf(holder -> gone.contains(holder.lane()));
       holdersVersion++;
     }
@@ -252,6 +254,7 @@ final class ShardState {
     Map<Long, QueueRow> queueRows = new LinkedHashMap<>();
     Map<TaskRef, Claim> openClaims = new LinkedHashMap<>();
     Map<Integer, Long> meters = new HashMap<>();
+    Map<Integer, Long> serials = new HashMap<>();
     for (ShardRecord entry : journal) {
       entry.shelvedQueues().forEach(queueRows::remove);
       entry.queues().forEach(row -> queueRows.put(row.id(), row));
@@ -260,6 +263,7 @@ final class ShardState {
       entry.books().forEach(books::merge);
       for (ShardRecord.HolderRow row : entry.holders()) {
         meters.put(row.lane(), row.meterMs());
+        serials.put(row.lane(), row.serial());
         holder(row.lane()).purse().restoreFloat(row.floatMs());
         holder(row.lane()).dueMs = (double) row.dueMs();
       }
@@ -271,6 +275,10 @@ final class ShardState {
       nextBlock = entry.nextBlock();
     }
     queueRows.values().forEach(this::addQueue);
+    for (Holder holder : holders.values()) {
+      long serial = serials.getOrDefault(holder.lane(), 0L);
+      holder.serial = serial == 0 ? holder.lane() : serial;
+    }
     openClaims.forEach((task, claim) -> setClaim(task, upgraded(claim, meters)));
   }
 

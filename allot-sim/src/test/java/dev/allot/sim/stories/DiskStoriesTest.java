@@ -7,8 +7,12 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Maps;
+import dev.allot.api.ApiError;
 import dev.allot.api.Job;
+import dev.allot.api.Lanes;
+import dev.allot.api.LedgerReport;
 import dev.allot.api.Reply;
+import dev.allot.api.ResultPage;
 import dev.allot.api.Submission;
 import dev.allot.api.Task;
 import dev.allot.api.TaskRequest;
@@ -16,8 +20,10 @@ import dev.allot.env.Room;
 import dev.allot.gateway.PoolApi;
 import dev.allot.sim.world.Disk;
 import dev.allot.sim.world.Machine;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -156,6 +162,58 @@ class DiskStoriesTest {
     assertThat(kept).allMatch(id -> stage.task(id).state() == Task.State.WAITING);
     assertThat(complaints(stage)).isEmpty();
     assertThat(stage.world.machines()).allMatch(machine -> machine.disk().keepsDamagedStore());
+  }
+
+  @Test
+  void anOldDiskBringsNothingOfADeadLaneToTheLaneThatHasItsId() {
+    Stage stage = new Stage(1, Map.of("a", lane(1), "old", lane(1)), peers(3, 4));
+    int id = requireNonNull(stage.view().charter().lanes().leaf("old")).id();
+    TaskRequest secret = Stage.inJob("old", "j").withKey("same");
+    List<String> ids = new ArrayList<>(stage.submit(List.of(secret)));
+    ids.addAll(stage.submit(2, sleep("old", 600_000)));
+    ids.addAll(stage.submit(300, sleep("old", 10, 0, 1, "gpu")));
+    ids.addAll(stage.submit(5, sleep("old", 10, 0, 4)));
+    List<String> kept = stage.submit(5, sleep("a", 10, 0, 1, "gpu"));
+    stage.world.runForMs(1_000);
+    Map<Machine, Disk.Snapshot> old =
+        Maps.toMap(stage.world.machines(), machine -> machine.disk().snapshot());
+
+    ids.forEach(task -> stage.<Task>call((api, reply) -> api.cancel(task, reply)));
+    setLanes(stage, "10s", Map.of("a", lane(1)));
+    assertThat(stage.world.runUntil(() -> !stage.view().charter().lanes().has(id), 120_000))
+        .isTrue();
+    setLanes(stage, "7d", Map.of("a", lane(1), "new", lane(1)));
+    assertThat(requireNonNull(stage.view().charter().lanes().leaf("new")).id()).isEqualTo(id);
+    stage.world.runForMs(5_000);
+    stage.world.machines().forEach(Machine::crash);
+    old.forEach((machine, snapshot) -> machine.disk().tearLog(snapshot));
+    stage.pool.hosts().forEach(stage.pool::start);
+    stage.world.runForMs(30_000);
+    int runs = stage.runs(_ -> true).size();
+    stage.<String>call((api, reply) -> api.forceRecovery(0, true, reply));
+
+    for (int look = 0; look < 100; look++) {
+      stage.world.runForMs(50);
+      ResultPage page = stage.call((api, reply) -> api.results("new", null, 0, reply));
+      assertThat(page.tasks()).isEmpty();
+    }
+    assertThat(stage.runs(_ -> true)).hasSize(runs);
+    assertThat(stage.jobs("j")).isEmpty();
+    ids.forEach(task -> Stage.assertFails(() -> stage.task(task), ApiError.Code.NOT_FOUND));
+    assertThat(kept).allMatch(task -> stage.task(task).state() == Task.State.WAITING);
+    LedgerReport audit = stage.call(PoolApi::ledger);
+    assertThat(audit.spentMs() + audit.heldMs()).isEqualTo(audit.mintedMs());
+
+    String own = stage.submit(List.of(Stage.inJob("new", "j").withKey("same"))).getFirst();
+    stage.world.machines().forEach(Machine::crash);
+    stage.pool.hosts().forEach(stage.pool::start);
+    stage.world.runForMs(30_000);
+    assertThat(stage.task(own).state()).isEqualTo(Task.State.SUCCEEDED);
+  }
+
+  private static void setLanes(Stage stage, String retention, Map<String, Lanes.Node> nodes) {
+    Lanes lanes = new Lanes(new TreeMap<>(nodes), retention);
+    stage.<Lanes>call((api, reply) -> api.setLanes(lanes, true, reply));
   }
 
   private static Stage stage(int peers) {
