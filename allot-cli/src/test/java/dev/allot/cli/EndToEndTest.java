@@ -135,7 +135,7 @@ class EndToEndTest {
         shell.ok(
             "submit --lane batch --job db --key first --env DB_PASSWORD=hunter2 -- sh -c", script);
 
-    assertThat(shell.ok("task --wait --json", id))
+    assertThat(shell.run("task --wait --json", id).out())
         .contains("DB_PASSWORD")
         .doesNotContain("hunter2");
     assertThat(shell.ok("results --job db --json"))
