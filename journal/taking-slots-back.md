@@ -37,6 +37,9 @@ Making small lanes the last to borrow changed nothing (`main-job` seed 1 was 2.9
 A waking lane at first took back only until it was within its margin, and got 28.2 of 30 slots over 20 s. A lane that gossip does not yet know as backlogged now takes all that it can pay for.
 The same story showed that a lane with no backlog, which had filled the pool exactly, counted as under its share, so that 32 of its 40 tasks were protected.
 
+**Wide tasks.** At first a wide task that could pay was owed, so it could suspend anyone, and slots that fitted no task counted as capacity. Two steady lanes of 3-slot tasks on 8-slot peers
+were then always behind, and suspended 62% of each other's tasks. A wide task now suspends only narrower ones, and slots that a full pool has declined are no capacity: 0.5%.
+
 ## Spare slots against suspension
 
 | For a trickle | `main-job`: p99, utilisation | `small-pool`: p99 | A job, `real-jobs`: p99 |
@@ -81,8 +84,9 @@ as the victim's lane is repaid from the next slot that comes free anywhere. Then
 | --- | --- | --- |
 | The owner knows, from workers' gossip (`51a1fe6`) | 5.0 ms, 0.0% | 4.2 |
 | The ring alone (`f20709f`) | 4.7 ms, 0.0% | 0.5 |
-| **The ring, with a bound on each partition's load** | H17 | H17D |
+| **The ring, with a bound on each partition's load** | 4.9 ms, 0.0% | 0.5 |
 
+The three are level, so the bound has yet to earn its place on this load; it is what keeps the 240 claims of a waking lane within 8 for each of 40 peers.
 A claim that finds no room comes back, and goes on in the next write. With misses this rare, a claim that moves on with no write would gain nothing, so it was not built; it would have to name its candidates, and a new owner would have to ask them all.
 
 ## Short of CPU

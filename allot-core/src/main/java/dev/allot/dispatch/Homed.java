@@ -33,7 +33,7 @@ final class Homed {
     words.forEach(
         (worker, word) -> {
           if (word.spare().vacant() > 0) {
-            vacancies.add(new Vacancy(worker, word.spare().vacant()));
+            vacancies.add(new Vacancy(worker, word.spare().vacant(), word.spare().unwanted()));
           }
         });
     return vacancies;

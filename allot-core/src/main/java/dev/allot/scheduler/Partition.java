@@ -128,7 +128,8 @@ public final class Partition {
     rank();
   }
 
-  /** The first line whose task could take this many of a peer's slots, or make room there. */
+  /** The first line whose task could take this many of a peer's slots, or make room there: a wide
+   * task does that rather than let narrower ones of its lane pass it for ever. */
   Backlog.@Nullable Line lineFor(Member peer, int offered) {
     for (Backlog.Line line : lines) {
       if (line.shape().fits(peer)) {
@@ -137,7 +138,7 @@ public final class Partition {
         boolean vouched =
             slots <= offered && line.shape().memoryMb() == 0 && !line.shape().pinned();
         boolean room =
-            vouched || (!refusals.by(peer.id()) && (slots <= offered || next.grade().pays()));
+            vouched || (!refusals.by(peer.id()) && (slots <= offered || (next.grade().pays() && lines.size() > 1)));
         if (room && mayStart(line, slots) && !line.shuns(peer.id(), fit(line).peers())) {
           return line;
         }
@@ -157,17 +158,12 @@ public final class Partition {
     return refusals.mayPush() && mayStart(line, width(line));
   }
 
-  /** Single slots that come free never add up to room for a wide task, so it presses. */
-  Standing standingOf(int slots) {
-    return slots > 1 ? allowance.standing(position(), true, pool.rationed()) : next;
-  }
-
   /**
    * Until gossip says that the pool is full, lanes that wake together would each take their share
    * of an empty one from the others.
    */
   boolean mayTakeBack(int slots) {
-    return standingOf(slots).grade().takesBack()
+    return (next.grade().takesBack() || (slots > 1 && next.grade().pays()))
         && (pool.load().full() || allowance.withinSureShare(position()));
   }
 
@@ -179,7 +175,7 @@ public final class Partition {
   /** Answers the slots that the task takes. */
   int grant(Backlog.Line line, Member peer, long offer, boolean takeBack) {
     int slots = line.shape().slotsOn(peer);
-    Standing standing = standingOf(slots);
+    Standing standing = next;
     if (!takeBack && standing.grade() == Grade.OWED) {
       standing = new Standing(Grade.PAID, standing.deadlineMs());
     }

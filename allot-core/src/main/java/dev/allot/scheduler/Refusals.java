@@ -9,8 +9,8 @@ final class Refusals {
   /** A peer that gave a claim back gets no more, unless it asks, for this long. */
   private static final long REFUSAL_MS = 250;
 
-  /** Unasked claims in a tick, once most of them come back. The limit then grows by this factor. */
-  private static final int FEW_PUSHES = 8;
+  /** Unasked claims in a tick are cut to a few once most come back, and then grow by this factor. */
+  private static final int GROWTH = 8;
 
   private final Map<PeerId, Long> refusedAtMs = new LinkedHashMap<>();
   private long pushLimit = Integer.MAX_VALUE;
@@ -36,8 +36,8 @@ final class Refusals {
 
   void tick(long nowMs) {
     refusedAtMs.values().removeIf(atMs -> nowMs - atMs >= REFUSAL_MS);
-    boolean mostCameBack = 2 * refusals > pushes && refusals >= FEW_PUSHES / 2;
-    pushLimit = mostCameBack ? FEW_PUSHES : Math.min(Integer.MAX_VALUE, pushLimit * FEW_PUSHES);
+    boolean mostCameBack = 2 * refusals > pushes && refusals >= Math.min(pushLimit, GROWTH / 2);
+    pushLimit = mostCameBack ? Math.clamp(pushes - refusals, 1, GROWTH) : Math.min(Integer.MAX_VALUE, pushLimit * GROWTH);
     pushes = 0;
     refusals = 0;
   }

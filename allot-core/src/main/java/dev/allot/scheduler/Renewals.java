@@ -35,7 +35,7 @@ final class Renewals {
         continue;
       }
       boolean suspended = run.state == Run.State.SUSPENDED;
-      boolean pressing = (behind && allowance.overdue(wouldRun)) || (suspended && run.slots > 1);
+      boolean pressing = behind && allowance.overdue(wouldRun);
       wouldRun += (suspended && pressing) ? run.slots : 0;
       Standing standing = allowance.standing(position, pressing, rationed);
       position += run.slots * (suspended ? 1 : meter.efficiency());

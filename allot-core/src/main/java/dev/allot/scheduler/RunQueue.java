@@ -223,7 +223,8 @@ public final class RunQueue<T extends RunQueue.Task> {
   }
 
   private boolean run(T task) {
-    Set<T> rivals = grade(task).takesBack() ? running : grade(task).pays() ? yielding : Set.of();
+    boolean presses = grade(task).takesBack() || task.slots() > 1;
+    Set<T> rivals = !grade(task).pays() ? Set.of() : presses ? running : yielding;
     return run(task, rivals, victim -> givesWay(victim, task), FAIR_ORDER);
   }
 
@@ -278,12 +279,15 @@ public final class RunQueue<T extends RunQueue.Task> {
     suspended.put(task, new Pause(loop.nowMs(), heldMb));
   }
 
-  /** A new task gains its lane nothing by suspending one of its own that is no narrower. */
-  private static boolean givesWay(Task victim, Task taker) {
+  private boolean givesWay(T victim, T taker) {
+    // Single slots that come free never add up to room for a wide task.
+    if (victim.slots() < taker.slots() && !grade(victim).takesBack()) {
+      return true;
+    }
+    // A new task would gain its lane nothing by suspending one of its own.
     return grade(taker).before(grade(victim))
-        && (victim.lane() != taker.lane()
-            || taker.wasSuspended()
-            || victim.slots() < taker.slots());
+        && (grade(taker).takesBack() || yielding.contains(victim))
+        && (victim.lane() != taker.lane() || taker.wasSuspended());
   }
 
   private boolean mayBeSuspended(T task) {

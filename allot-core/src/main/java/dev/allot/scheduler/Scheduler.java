@@ -160,7 +160,7 @@ public final class Scheduler {
 
   private void hear(LaneTree tree, Map<Integer, List<PartitionLoad>> shards, List<Vacancy> free) {
     vacancies = free;
-    long vacant = free.stream().mapToLong(Vacancy::slots).sum();
+    long vacant = free.stream().filter(each -> !each.unwanted()).mapToLong(Vacancy::slots).sum();
     load = new PoolLoad(tree, shards, slots(), vacant, rationed());
     if (load.heldUp()) {
       rationedUntilMs = loop.nowMs() + RATIONED_FOR_MS;
@@ -202,7 +202,7 @@ public final class Scheduler {
       Grade from = offer.hops() < MAX_HOPS ? Grade.SURE : Grade.BORROWED;
       Takers.Taker taker =
           offer.hops() < 2 * MAX_HOPS
-              ? takers().draw(from, bar, peer, offer.borrower(), random)
+              ? takers().draw(from, bar, peer, offer, random)
               : null;
       if (taker != null) {
         int slots = Math.min(left, taker.unmet);
@@ -210,7 +210,7 @@ public final class Scheduler {
         left -= slots;
         outbox.pass(taker.shard, offer.passedOn(slots));
       } else if (best != null && bestLine != null) {
-        left -= grant(best, bestLine, peer, offer, left);
+        left -= grant(best, bestLine, peer, offer);
       } else {
         outbox.decline(offer, left, load.full() && !rationed());
         if (offer.free()) {
@@ -221,10 +221,9 @@ public final class Scheduler {
     }
   }
 
-  private int grant(Partition partition, Backlog.Line line, Member peer, Offer offer, int left) {
-    boolean takeBack = line.shape().slotsOn(peer) > left;
+  private int grant(Partition partition, Backlog.Line line, Member peer, Offer offer) {
     return requireNonNullElse(
-        guard.run(partition.shard(), () -> partition.grant(line, peer, offer.serial(), takeBack)),
+        guard.run(partition.shard(), () -> partition.grant(line, peer, offer.serial(), false)),
         0);
   }
 

@@ -1,5 +1,7 @@
 package dev.allot.scheduler;
 
+import dev.allot.task.Offer;
+import dev.allot.task.Shape;
 import dev.allot.task.Standing.Grade;
 import dev.allot.view.Member;
 import java.util.ArrayList;
@@ -74,14 +76,15 @@ final class Takers {
    * One of the best grade from {@code from} to just before {@code bar}, and that could use this
    * peer.
    */
-  @Nullable Taker draw(Grade from, Grade bar, Member peer, int butLane, RandomGenerator random) {
+  @Nullable Taker draw(Grade from, Grade bar, Member peer, Offer offer, RandomGenerator random) {
     for (Map.Entry<Grade, Lottery> entry : byGrade.entrySet()) {
       boolean wanted = !entry.getKey().before(from) && entry.getKey().before(bar);
       for (int draw = 0; draw < DRAWS && wanted; draw++) {
         Taker taker = entry.getValue().draw(random);
+        Shape shape = taker.want.shape();
         if (taker.unmet > 0
-            && taker.lane != butLane
-            && (taker.want.shape() == null || taker.want.shape().fits(peer))) {
+            && taker.lane != offer.borrower()
+            && (shape == null || (shape.fits(peer) && shape.slotsOn(peer) <= offer.slots()))) {
           return taker;
         }
       }

@@ -43,6 +43,8 @@ public final class Worker {
   private final HeldTasks held;
   private final LaunchHealth health;
   private final FailingJobs failures = new FailingJobs();
+  private long retryMs = SETTLE_MS;
+  private boolean unwanted;
   private int toldVacant;
   private long toldHomeAtMs;
   private boolean settling;
@@ -97,11 +99,13 @@ public final class Worker {
 
   public void receive(WorkerMessage.Declined declined) {
     offers.close(declined.serial(), declined.slots());
+    unwanted = declined.poolFull();
     fillSlots(true);
     if (vacant() != toldVacant) {
       settleSoon();
-    } else if (declined.poolFull() && vacant() > 0) {
-      settleAfter(4 * SETTLE_MS);
+    } else if (unwanted && vacant() > 0 && retryMs < REMIND_MS / 4) {
+      retryMs *= 2;
+      settleAfter(retryMs);
     }
   }
 
@@ -226,6 +230,7 @@ public final class Worker {
     health.note(execution.assignment.request(), outcome);
     failures.note(execution.assignment, outcome);
     offers.runEnded();
+    retryMs = SETTLE_MS;
     fillSlots(false);
   }
 
@@ -300,7 +305,7 @@ public final class Worker {
     if (!spare.isEmpty() || vacant != toldVacant || (again && trouble != null)) {
       toldVacant = vacant;
       toldHomeAtMs = context.loop().nowMs();
-      router.send(router.homeOf(context.self()), new OwnerMessage.Spare(vacant, spare, trouble));
+      router.send(router.homeOf(context.self()), new OwnerMessage.Spare(vacant, unwanted, spare, trouble));
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.allot.sim.stories;
 
+import java.util.ArrayList;
 import static dev.allot.sim.stories.Stage.lane;
 import static dev.allot.sim.stories.Stage.peers;
 import static dev.allot.sim.stories.Stage.resultOf;
@@ -94,6 +95,20 @@ class SuspensionStoriesTest {
 
     assertThat(resultOf(stage.task(fits)).chargedMs()).isEqualTo(2_000);
     assertThat(stage.why(not)).isEqualTo(Explanation.Cause.CAPPED);
+  }
+
+  @Test
+  void steadyLanesOfWideTasksThatLeaveSlotsOverSeldomSuspendEachOther() {
+    Stage stage = new Stage(8, LANES, peers(12, 8));
+    List<String> ids = new ArrayList<>();
+    for (int i = 0; i < 40; i++) {
+      ids.addAll(stage.submit(3, sleep("batch", 5_000 + 300 * i, 0, 3)));
+      ids.addAll(stage.submit(9, sleep("web", 17_000 - 300 * i, 0, 3)));
+    }
+    stage.world.runForMs(300_000);
+
+    assertThat(ids.subList(80, 400)).filteredOn(id -> !Long.valueOf(0).equals(resultOf(stage.task(id)).suspendedMs()))
+        .hasSizeLessThan(7);
   }
 
   @Test
