@@ -128,8 +128,10 @@ public final class Partition {
     rank();
   }
 
-  /** The first line whose task could take this many of a peer's slots, or make room there: a wide
-   * task does that rather than let narrower ones of its lane pass it for ever. */
+  /**
+   * The first line whose task could take this many of a peer's slots, or make room there: a wide
+   * task does that rather than let narrower ones of its lane pass it for ever.
+   */
   Backlog.@Nullable Line lineFor(Member peer, int offered) {
     for (Backlog.Line line : lines) {
       if (line.shape().fits(peer)) {
@@ -138,7 +140,9 @@ public final class Partition {
         boolean vouched =
             slots <= offered && line.shape().memoryMb() == 0 && !line.shape().pinned();
         boolean room =
-            vouched || (!refusals.by(peer.id()) && (slots <= offered || (next.grade().pays() && lines.size() > 1)));
+            vouched
+                || (!refusals.by(peer.id())
+                    && (slots <= offered || (next.grade().pays() && lines.size() > 1)));
         if (room && mayStart(line, slots) && !line.shuns(peer.id(), fit(line).peers())) {
           return line;
         }

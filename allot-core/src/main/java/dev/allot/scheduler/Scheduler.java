@@ -201,9 +201,7 @@ public final class Scheduler {
       // task that was called as it started would only be suspended.
       Grade from = offer.hops() < MAX_HOPS ? Grade.SURE : Grade.BORROWED;
       Takers.Taker taker =
-          offer.hops() < 2 * MAX_HOPS
-              ? takers().draw(from, bar, peer, offer, random)
-              : null;
+          offer.hops() < 2 * MAX_HOPS ? takers().draw(from, bar, peer, offer, random) : null;
       if (taker != null) {
         int slots = Math.min(left, taker.unmet);
         taker.unmet -= slots;

@@ -31,7 +31,8 @@ public sealed interface OwnerMessage extends Message {
    * @param unwanted a full pool has declined them
    * @param trouble why it takes no tasks, if an operator should know
    */
-  record Spare(int vacant, boolean unwanted, List<Offer> offers, @Nullable String trouble) implements OwnerMessage {}
+  record Spare(int vacant, boolean unwanted, List<Offer> offers, @Nullable String trouble)
+      implements OwnerMessage {}
 
   /** Offers that another owner passes on. */
   record Offers(List<Offer> offers) implements OwnerMessage {}

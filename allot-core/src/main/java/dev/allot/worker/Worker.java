@@ -305,7 +305,8 @@ public final class Worker {
     if (!spare.isEmpty() || vacant != toldVacant || (again && trouble != null)) {
       toldVacant = vacant;
       toldHomeAtMs = context.loop().nowMs();
-      router.send(router.homeOf(context.self()), new OwnerMessage.Spare(vacant, unwanted, spare, trouble));
+      router.send(
+          router.homeOf(context.self()), new OwnerMessage.Spare(vacant, unwanted, spare, trouble));
     }
   }
 

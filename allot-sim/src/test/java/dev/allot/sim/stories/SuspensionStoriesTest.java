@@ -1,6 +1,5 @@
 package dev.allot.sim.stories;
 
-import java.util.ArrayList;
 import static dev.allot.sim.stories.Stage.lane;
 import static dev.allot.sim.stories.Stage.peers;
 import static dev.allot.sim.stories.Stage.resultOf;
@@ -15,6 +14,7 @@ import dev.allot.api.Task;
 import dev.allot.api.TaskRequest;
 import dev.allot.api.Usage;
 import dev.allot.gateway.PoolApi;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -107,7 +107,8 @@ class SuspensionStoriesTest {
     }
     stage.world.runForMs(300_000);
 
-    assertThat(ids.subList(80, 400)).filteredOn(id -> !Long.valueOf(0).equals(resultOf(stage.task(id)).suspendedMs()))
+    assertThat(ids.subList(80, 400))
+        .filteredOn(id -> !Long.valueOf(0).equals(resultOf(stage.task(id)).suspendedMs()))
         .hasSizeLessThan(7);
   }
 
