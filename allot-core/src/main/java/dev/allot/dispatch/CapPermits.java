@@ -118,6 +118,8 @@ final class CapPermits {
     Partition local = firstInLine(owned, cap);
     Standing bar = local == null ? null : local.standing();
     boolean blocked = local != null && local.widestSlots() > unused(owned, cap);
+    // A permit that moves lies idle until its new shard is offered a slot, so a payer keeps it.
+    boolean keeps = local != null && !blocked && local.standing().grade().pays();
     Board.Posted best = null;
     int bestIndex = 0;
     for (Board.Posted posted : board.shards()) {
@@ -127,6 +129,7 @@ final class CapPermits {
         // Equals that each hold too few for a wide task would wait for each other for good.
         boolean yields = best == null && blocked && posted.load.shard() < shard;
         if (posted.permitsUnmet[i] > 0
+            && (!keeps || outranks(want.standing(), local))
             && want.currency().equals(currency)
             && (rank < 0 || (rank == 0 && yields))) {
           bar = want.standing();
@@ -142,6 +145,10 @@ final class CapPermits {
     best.permitsUnmet[bestIndex] -= count;
     transfers.pay(owned.shard, currency, best.load.shard(), count);
     return true;
+  }
+
+  private static boolean outranks(Standing want, @Nullable Partition local) {
+    return local == null || want.equals(OVERDRAWN) || want.grade().before(local.standing().grade());
   }
 
   private @Nullable Partition firstInLine(OwnedShard owned, Lane cap) {

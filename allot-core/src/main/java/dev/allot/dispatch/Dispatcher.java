@@ -200,13 +200,13 @@ public final class Dispatcher {
   /** A task and its claim go in the same write whenever it can start at once. */
   private void round() {
     forEachShard(OwnedShard::followHolders);
-    forEachShard(permits::passOn);
     List<Offer> offered = offers;
     offers = new ArrayList<>();
     long againInMs = scheduler.round(offered, mail);
     if (againInMs > 0) {
       context.loop().afterMs(againInMs, this::scheduleRound);
     }
+    forEachShard(permits::passOn);
     shards.values().forEach(owned -> owned.shard.flushIfDue());
     roundPending = false;
     mail.send();

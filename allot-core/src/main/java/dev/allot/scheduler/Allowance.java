@@ -14,7 +14,7 @@ import dev.allot.task.Standing.Grade;
  * </pre>
  */
 final class Allowance {
-  /** Tasks are suspended only for a lane that is off its target by this part, and by two slots. */
+  /** Tasks are suspended only for a lane that is off its target by this part, a slot and a task. */
   private static final double PATIENCE = 0.3;
 
   /** Lag is bounded at this many times that margin. More would spoil a later ten minutes. */
@@ -43,11 +43,13 @@ final class Allowance {
   private double sure;
   private long siblingsDemand;
   private boolean backlogged;
+  private boolean laneRests;
   private int siblings = 1;
 
   // From the partition's own demand.
   private double rate;
   private double sureSlots;
+  private double taskWidth = 1;
   private double target;
   private boolean content = true;
 
@@ -79,6 +81,7 @@ final class Allowance {
     sure = sureShare;
     siblingsDemand = total.demand - demand;
     backlogged = load.backlogged(lane) && demand > 0;
+    laneRests = total.serving == 0 && total.suspended == 0;
     siblings = partitions;
   }
 
@@ -92,6 +95,7 @@ final class Allowance {
 
   /** Sets the float for this demand, of tasks that are about this wide, and reads the target. */
   void meet(long demand, double width, long nowMs, boolean shrink) {
+    taskWidth = width;
     double usual = spread(entitlement, width);
     content = demand <= usual && demand + siblingsDemand <= Math.ceil(entitlement);
     boolean modest = content && demand + siblingsDemand <= Math.ceil(sure);
@@ -108,6 +112,10 @@ final class Allowance {
       purse.holdFloat(floatMs);
     }
     target = (fundsMs() + share * (nowMs - delegatedAtMs)) / Purse.DEPOSIT_MS + rounding;
+    // A lane that is due only part of a slot would take minutes to earn a whole deposit.
+    if (rests() && lagMs() >= 0) {
+      target = Math.max(1 + (double) lagMs() / Purse.DEPOSIT_MS, target);
+    }
   }
 
   /** Delegates what the partition has been due since the last call, and answers how much. */
@@ -187,6 +195,11 @@ final class Allowance {
     return position <= target - margin(rate);
   }
 
+  /** Whether its whole lane runs nothing. */
+  boolean rests() {
+    return laneRests && meter.activeSlots() == 0;
+  }
+
   boolean withinSureShare(double position) {
     return position <= Math.max(1, sureSlots);
   }
@@ -211,8 +224,8 @@ final class Allowance {
     return LAG_BOUND * margin(Math.max(rate, entitlement / siblings)) * Purse.DEPOSIT_MS;
   }
 
-  private static double margin(double slots) {
-    return PATIENCE * slots + 2;
+  private double margin(double slots) {
+    return PATIENCE * slots + 1 + taskWidth;
   }
 
   /** The most that one partition is likely to have of a lane's slots. */

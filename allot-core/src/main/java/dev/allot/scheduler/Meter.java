@@ -38,6 +38,10 @@ public final class Meter {
   private final Loop loop;
   private final Map<Long, Run> runs = new LinkedHashMap<>();
   private final Multiset<PeerId> slotsByWorker = HashMultiset.create();
+
+  /** The running slots at each worker, of all the partitions that share the count. */
+  private Multiset<PeerId> ownersSlots = HashMultiset.create();
+
   private long runningSlots;
   private long suspendedSlots;
   private long pinnedSlots;
@@ -152,6 +156,21 @@ public final class Meter {
     return runs.values();
   }
 
+  /** Moves its runs into another count of the slots at each worker. */
+  void countIn(Multiset<PeerId> slots) {
+    for (Run run : runs.values()) {
+      if (run.running()) {
+        ownersSlots.remove(run.worker, run.slots);
+        slots.add(run.worker, run.slots);
+      }
+    }
+    ownersSlots = slots;
+  }
+
+  int ownersSlotsAt(PeerId worker) {
+    return ownersSlots.count(worker);
+  }
+
   int slotsAt(PeerId worker) {
     return slotsByWorker.count(worker);
   }
@@ -234,6 +253,9 @@ public final class Meter {
     advance();
     runningSlots += run.running() ? sign * run.slots : 0;
     stuckRuns += run.state == Run.State.STUCK ? sign : 0;
+    if (run.running()) {
+      ownersSlots.setCount(run.worker, (int) (ownersSlots.count(run.worker) + sign * run.slots));
+    }
     suspendedSlots += run.state == Run.State.SUSPENDED ? sign * run.slots : 0;
     pinnedSlots += run.pinned ? sign * run.slots : 0;
     allowanceMs += sign * run.allowanceMs;

@@ -153,7 +153,9 @@ public final class Partition {
 
   /** Whether a task may be sent to a peer that has not asked for it. */
   boolean tries(Backlog.Line line, Member peer) {
-    return !refusals.by(peer.id())
+    // One that has died gives nothing back, and all that it was sent would count as attempted.
+    return meter.ownersSlotsAt(peer.id()) < 2 * peer.slots()
+        && !refusals.by(peer.id())
         && mayStart(line, line.shape().slotsOn(peer))
         && !line.shuns(peer.id(), fit(line).peers());
   }
@@ -280,8 +282,10 @@ public final class Partition {
     for (Backlog.Line line : lines) {
       if (next.grade() != Grade.STOPPED && mayStart(line, width(line))) {
         long slots = next.grade().pays() ? wantedSlots() : line.tasks() * width(line);
+        // Payers keep their own slots, so one that has none might never be offered any.
+        boolean passedOver = next.grade() == Grade.PAID && allowance.rests();
         return new PartitionLoad.Want(
-            next.grade(),
+            passedOver ? Grade.OWED : next.grade(),
             Math.clamp(Math.min(slots, permits.getAsLong()), 1, Integer.MAX_VALUE),
             line.shape().equals(Shape.PLAIN) ? null : line.shape());
       }

@@ -2,7 +2,10 @@ package dev.allot.scheduler;
 
 import static java.util.Objects.requireNonNullElse;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import dev.allot.env.Loop;
+import dev.allot.env.PeerId;
 import dev.allot.lane.Lane;
 import dev.allot.lane.LaneTree;
 import dev.allot.ledger.Purse;
@@ -37,6 +40,7 @@ public final class Scheduler {
   private final RandomGenerator random;
   private final Guard guard;
   private final List<Partition> partitions = new ArrayList<>();
+  private final Multiset<PeerId> slotsByWorker = HashMultiset.create();
   private final BitSet ownShards = new BitSet();
   private final List<Partition> waiting = new ArrayList<>();
   private Collection<Member> members;
@@ -77,12 +81,14 @@ public final class Scheduler {
   public Partition add(
       int shard, int lane, Purse purse, Meter meter, Backlog backlog, LongSupplier permits) {
     Partition partition = new Partition(shard, lane, purse, meter, backlog, permits, this, loop);
+    meter.countIn(slotsByWorker);
     partitions.add(partition);
     ownShards.set(shard);
     return partition;
   }
 
   public void remove(Predicate<Partition> which) {
+    partitions.stream().filter(which).forEach(each -> each.meter.countIn(HashMultiset.create()));
     partitions.removeIf(which);
     ownShards.clear();
     partitions.forEach(partition -> ownShards.set(partition.shard()));

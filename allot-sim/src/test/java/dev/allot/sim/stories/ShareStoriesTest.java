@@ -83,6 +83,30 @@ class ShareStoriesTest {
   }
 
   @Test
+  void aLaneThatIsDuePartOfASlotRunsBriefTasksAsSoonAsItHasEarnedThem() {
+    Stage stage = new Stage(SHARDS, Map.of("big", lane(3600), "tiny", lane(1)), peers(5, 8));
+    stage.submit(3_000, sleep("big", 700));
+    stage.world.runForMs(5_000);
+
+    stage.submit(8, sleep("tiny", 10));
+    stage.world.runForMs(12_000);
+
+    assertThat(stage.runs(run -> run.request().lane().equals("tiny"))).hasSize(8);
+  }
+
+  @Test
+  void aCappedGroupGivesOneLaneAllThatTheOtherLeaves() {
+    var group = new Lanes.Node(3, 16, null, null, Map.of("few", lane(1), "many", lane(1)));
+    Stage stage = new Stage(SHARDS, Map.of("group", group, "other", lane(1)), peers(5, 8));
+    stage.submit(4, sleep("group/few", 600_000));
+    stage.submit(1_500, sleep("group/many", 700));
+    stage.submit(3_000, sleep("other", 900));
+    stage.world.runForMs(40_000);
+
+    assertThat(stage.slotsUsed(20_000, "group/many")).isBetween(11.6, 12.0);
+  }
+
+  @Test
   void aCappedLaneAloneReachesItsCap() {
     var capped = new Lanes.Node(1, 10, null, null, null);
     Stage stage = new Stage(SHARDS, Map.of("a", capped), peers(6, 8));

@@ -15,8 +15,10 @@ import dev.allot.api.TaskRequest;
 import dev.allot.api.Usage;
 import dev.allot.gateway.PoolApi;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Taking borrowed slots back, as the two teams see it. */
@@ -110,6 +112,20 @@ class SuspensionStoriesTest {
     assertThat(ids.subList(80, 400))
         .filteredOn(id -> !Long.valueOf(0).equals(resultOf(stage.task(id)).suspendedMs()))
         .hasSizeLessThan(7);
+  }
+
+  @Test
+  void aPeerThatHasDiedIsSentFewClaimsHoweverManyLanesWake() {
+    Map<String, Lanes.Node> lanes = new HashMap<>();
+    IntStream.range(0, 500).forEach(i -> lanes.put("l" + i, lane(1)));
+    Stage stage = new Stage(2, lanes, peers(8, 8));
+    stage.plainWorkers().getLast().machine().powerOff();
+
+    List<String> ids =
+        stage.submit(lanes.keySet().stream().map(lane -> sleep(lane, 100).withKey("k")).toList());
+    stage.world.runForMs(40_000);
+
+    assertThat(ids).filteredOn(id -> stage.task(id).attempts() > 1).hasSizeBetween(1, 2 * 16);
   }
 
   @Test
