@@ -119,7 +119,7 @@ final class CapPermits {
     Standing bar = local == null ? null : local.standing();
     boolean blocked = local != null && local.widestSlots() > unused(owned, cap);
     // A permit that moves lies idle until its new shard is offered a slot, so a payer keeps it.
-    boolean keeps = local != null && !blocked && local.standing().grade().pays();
+    boolean keeps = local != null && !blocked && local.paysAndRuns();
     Board.Posted best = null;
     int bestIndex = 0;
     for (Board.Posted posted : board.shards()) {

@@ -100,6 +100,11 @@ public final class Partition {
     return Math.max(0, quota.slots() - meter.pinnedSlots());
   }
 
+  /** Whether it can pay for another task, and shows by those it runs that it can start one. */
+  public boolean paysAndRuns() {
+    return next.grade().pays() && meter.activeSlots() > 0;
+  }
+
   int siblings() {
     return Math.max(1, shards.size());
   }
@@ -315,9 +320,10 @@ public final class Partition {
     }
   }
 
+  /** A lane that the peers' CPU holds up would gain nothing by taking slots back. */
   private void rank() {
     double position = position();
-    boolean pressing = allowance.prompt() || allowance.overdue(position);
+    boolean pressing = allowance.prompt() || (allowance.overdue(position) && !meter.congested());
     next = allowance.standing(position, pressing, pool.rationed());
     if (pool.rationed() && !next.grade().pays() && allowance.lagMs() < 0) {
       next = new Standing(Grade.STOPPED, next.deadlineMs());

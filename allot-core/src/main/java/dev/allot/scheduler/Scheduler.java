@@ -227,8 +227,7 @@ public final class Scheduler {
 
   private int grant(Partition partition, Backlog.Line line, Member peer, Offer offer) {
     return requireNonNullElse(
-        guard.run(partition.shard(), () -> partition.grant(line, peer, offer.serial(), false)),
-        0);
+        guard.run(partition.shard(), () -> partition.grant(line, peer, offer.serial(), false)), 0);
   }
 
   /** Sends tasks to peers that have not asked: to free slots, or to take borrowed ones back. */

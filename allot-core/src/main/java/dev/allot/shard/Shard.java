@@ -185,7 +185,9 @@ public final class Shard {
   /** Null if the shard cannot answer now. */
   public @Nullable FeedPart readFeed(
       long fromBlock, String subtree, @Nullable String job, int maxBytes) {
-    return batch.withheld() ? null : batch.unlessLost(() -> results.read(fromBlock, subtree, job, maxBytes));
+    return batch.withheld()
+        ? null
+        : batch.unlessLost(() -> results.read(fromBlock, subtree, job, maxBytes));
   }
 
   public List<LaneUsage> usageBetween(List<Long> wallMs) {

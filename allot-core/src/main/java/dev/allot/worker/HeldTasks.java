@@ -1,6 +1,7 @@
 package dev.allot.worker;
 
 import dev.allot.env.Loop;
+import dev.allot.task.Standing;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -64,7 +65,7 @@ final class HeldTasks {
   }
 
   private static long dueAtMs(Execution execution) {
-    return execution.arrivedAtMs
-        - (execution.assignment.standing().grade().pays() ? HEAD_START_MS : 0);
+    Standing.Grade grade = execution.assignment.standing().grade();
+    return execution.arrivedAtMs - (grade.takesBack() ? HOLD_MS : grade.pays() ? HEAD_START_MS : 0);
   }
 }

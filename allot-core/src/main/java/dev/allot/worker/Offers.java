@@ -19,6 +19,8 @@ final class Offers {
   /** Tasks in hand also bridge a stall this long, such as an owner's pause or a slow sync. */
   private static final double STALL_MICROS = 20_000;
 
+  private static final double AT_ONCE_MICROS = 500;
+
   private final PeerId self;
   private final Loop loop;
   private final LinkedHashMap<Long, Open> open = new LinkedHashMap<>();
@@ -83,6 +85,12 @@ final class Offers {
   void forgetAll() {
     open.clear();
     slots = 0;
+  }
+
+  /** Whether tasks end so often that waiting for the next is as quick as suspending one. */
+  boolean slotFreesAtOnce() {
+    return recentEnds * AT_ONCE_MICROS > RATE_WINDOW_MICROS
+        && loop.nowMicros() - lastEndMicros < STALL_MICROS;
   }
 
   void runEnded() {

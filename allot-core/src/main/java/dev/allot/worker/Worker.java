@@ -191,7 +191,9 @@ public final class Worker {
     Execution execution =
         new Execution(context, runner, link.shard, assignment, limitMb, this::ended);
     link.executions.put(assignment.claim(), execution);
-    if (queue.start(execution)) {
+    if (assignment.slots() == 1 && queue.freeSlots() == 0 && offers.slotFreesAtOnce()) {
+      held.add(execution);
+    } else if (queue.start(execution)) {
       if (toldVacant > 0) {
         settleSoon();
       }
