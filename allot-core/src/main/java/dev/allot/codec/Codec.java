@@ -1,13 +1,23 @@
 package dev.allot.codec;
 
 import com.fasterxml.jackson.annotation.JsonFormat;
+import com.fasterxml.jackson.databind.BeanDescription;
+import com.fasterxml.jackson.databind.DeserializationConfig;
 import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.JsonDeserializer;
+import com.fasterxml.jackson.databind.JsonSerializer;
 import com.fasterxml.jackson.databind.MapperFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.SerializationConfig;
+import com.fasterxml.jackson.databind.deser.BeanDeserializer;
+import com.fasterxml.jackson.databind.deser.BeanDeserializerModifier;
 import com.fasterxml.jackson.databind.introspect.Annotated;
 import com.fasterxml.jackson.databind.introspect.AnnotatedClass;
 import com.fasterxml.jackson.databind.introspect.JacksonAnnotationIntrospector;
 import com.fasterxml.jackson.databind.jsontype.NamedType;
+import com.fasterxml.jackson.databind.module.SimpleModule;
+import com.fasterxml.jackson.databind.ser.BeanSerializer;
+import com.fasterxml.jackson.databind.ser.BeanSerializerModifier;
 import com.fasterxml.jackson.dataformat.cbor.databind.CBORMapper;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -30,12 +40,21 @@ public final class Codec {
   /** A codec that also knows the records of these sealed interfaces by their simple names. */
   public Codec(List<Class<?>> families) {
     mapper =
-        CBORMapper.builder()
-            .annotationIntrospector(new RecordsAsArrays())
-            .disable(MapperFeature.AUTO_DETECT_IS_GETTERS)
-            .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
+        format()
+            .addModule(
+                new SimpleModule()
+                    .setSerializerModifier(new Writers())
+                    .setDeserializerModifier(new Readers()))
             .build();
     families.forEach(family -> mapper.registerSubtypes(family.getPermittedSubclasses()));
+  }
+
+  /** Defines the format. The writers and readers added to it only make it quicker. */
+  static CBORMapper.Builder format() {
+    return CBORMapper.builder()
+        .annotationIntrospector(new RecordsAsArrays())
+        .disable(MapperFeature.AUTO_DETECT_IS_GETTERS)
+        .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES);
   }
 
   public byte[] encode(Object value) {
@@ -51,6 +70,34 @@ public final class Codec {
       return mapper.readValue(bytes, type);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
+    }
+  }
+
+  private static boolean isArrayOfComponents(BeanDescription type) {
+    return type.isRecordType()
+        && !type.getClassAnnotations().has(JsonFormat.class)
+        && type.getBeanClass().getRecordComponents().length > 0;
+  }
+
+  private static final class Writers extends BeanSerializerModifier {
+    @Override
+    public JsonSerializer<?> modifySerializer(
+        SerializationConfig config, BeanDescription type, JsonSerializer<?> plain) {
+      return plain instanceof BeanSerializer bean && isArrayOfComponents(type)
+          ? new RecordWriter(bean)
+          : plain;
+    }
+  }
+
+  private static final class Readers extends BeanDeserializerModifier {
+    @Override
+    public JsonDeserializer<?> modifyDeserializer(
+        DeserializationConfig config, BeanDescription type, JsonDeserializer<?> plain) {
+      return plain instanceof BeanDeserializer bean
+              && isArrayOfComponents(type)
+              && type.findJsonValueAccessor() == null
+          ? new RecordReader(bean)
+          : plain;
     }
   }
 
