@@ -48,6 +48,10 @@ public final class RunQueue<T extends RunQueue.Task> {
   private final Set<T> yielding = new LinkedHashSet<>();
 
   private final Map<T, Pause> suspended = new LinkedHashMap<>();
+
+  /** The suspended tasks that need not wait for a spare slot. Each task's end looks for these. */
+  private final Set<T> owedASlot = new LinkedHashSet<>();
+
   private final Map<T, Long> turnEndsAtMs = new LinkedHashMap<>();
   private int busySlots;
   private int suspendedSlots;
@@ -105,6 +109,7 @@ public final class RunQueue<T extends RunQueue.Task> {
     } else {
       suspendedSlots -= task.slots();
       reservedMb -= requireNonNull(suspended.remove(task)).heldMb();
+      owedASlot.remove(task);
     }
     turnBlocked &= !suspended.isEmpty();
   }
@@ -120,11 +125,16 @@ public final class RunQueue<T extends RunQueue.Task> {
     } else if (!yielding.isEmpty()) {
       yielding.remove(task);
     }
+    if (suspended.containsKey(task) && (grade(task).pays() || !task.suspendable())) {
+      owedASlot.add(task);
+    } else if (!owedASlot.isEmpty()) {
+      owedASlot.remove(task);
+    }
   }
 
   /** Resumes the tasks that can pay, and with {@code borrowers} the others, in the fair order. */
   public void resume(boolean borrowers) {
-    if (suspended.isEmpty()) {
+    if (borrowers ? suspended.isEmpty() : owedASlot.isEmpty()) {
       return;
     }
     Grade bar = borrowers ? Grade.STOPPED : Grade.BORROWED;
@@ -272,11 +282,11 @@ public final class RunQueue<T extends RunQueue.Task> {
     long heldMb = heldMb(task);
     running.remove(task);
     turnEndsAtMs.remove(task);
-    yielding.remove(task);
     busySlots -= task.slots();
     suspendedSlots += task.slots();
     reservedMb += heldMb - task.limitMb();
     suspended.put(task, new Pause(loop.nowMs(), heldMb));
+    regraded(task);
   }
 
   private boolean givesWay(T victim, T taker) {

@@ -52,6 +52,21 @@ class RunQueueTest {
   }
 
   @Test
+  void anEndLooksAtNoStoppedTaskUntilOneCanPayAgain() {
+    fill(10);
+    live.forEach(task -> task.regrade(Grade.STOPPED, 1));
+    queue.review();
+    live.forEach(task -> task.looks = 0);
+
+    queue.resume(false);
+    assertThat(live).allMatch(task -> !task.running && task.looks == 0);
+
+    live.getLast().regrade(Grade.PAID, -1);
+    queue.resume(false);
+    assertThat(live).filteredOn(task -> task.running).containsExactly(live.getLast());
+  }
+
+  @Test
   void noPauseReachesAMinuteEvenWithTheMostTasksSuspended() {
     fill(10);
     for (int lane = 2; start(new Fake(lane, Grade.OWED, -1)); lane++) {
@@ -116,6 +131,7 @@ class RunQueueTest {
     Standing standing;
     long usedMb = 10;
     long suspendedAtMs = -1;
+    int looks;
     boolean running;
 
     Fake(int lane, Grade grade, float deadlineMs) {
@@ -165,6 +181,7 @@ class RunQueueTest {
 
     @Override
     public Standing standing() {
+      looks++;
       return standing;
     }
 
