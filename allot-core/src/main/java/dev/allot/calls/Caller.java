@@ -169,7 +169,8 @@ public final class Caller {
         fail("this peer is cut off from most of the pool");
       } else if (loop.nowMs() >= deadlineMs) {
         fail(reason);
-      } else if (request instanceof Request.Submit && set.waiting() != null) {
+      } else if ((request instanceof Request.Submit || request instanceof Request.FindKeys)
+          && set.waiting() != null) {
         // That can last for minutes, and answers from the lane's other shards wait for this one.
         fail("shard " + shard + " " + set.waiting());
       } else if (!router.answers(set.owner())) {

@@ -150,7 +150,7 @@ public final class Desk {
   private boolean meant(Lane lane, NewTask task, CallMessage.Call call) {
     return lane.open()
         ? lane.path().equals(task.request().lane())
-            && lane.shardOf(requireNonNull(task.request().key())) == call.shard()
+            && lane.shardsOf(requireNonNull(task.request().key())).contains(call.shard())
         : router.view().epoch() >= call.epoch();
   }
 
@@ -160,7 +160,7 @@ public final class Desk {
       case Request.Submit submit ->
           intake.submit(new IntakeLine.CallId(from, call.id()), shard, submit.tasks(), reply);
       case Request.FindKeys find ->
-          tasks.findKeys(find.keys(), any -> reply.accept(new Response.KeysFound(any)));
+          tasks.findKeys(find.keys(), places -> reply.accept(new Response.KeysFound(places)));
       case Request.CompareKeys compare ->
           tasks.compareKeys(
               compare.keys(),

@@ -35,8 +35,8 @@ public sealed interface Response {
   /** In the order of the tasks. */
   record Admissions(List<Admitted> tasks) implements Response {}
 
-  /** Whether the shard has accepted any of the keys. */
-  record KeysFound(boolean any) implements Response {}
+  /** The places of the keys that the shard may have accepted. */
+  record KeysFound(List<Integer> places) implements Response {}
 
   /** The places of the keys that were accepted with another digest. */
   record Conflicts(List<Integer> places) implements Response {}

@@ -68,9 +68,11 @@ final class Admissibility {
     for (TaskRequest task : tasks) {
       Lane lane = lanes.leaf(task.lane());
       if (lane != null && task.key() != null) {
-        keysByShard
-            .computeIfAbsent(lane.shardOf(task.key()), _ -> new ArrayList<>())
-            .add(new LaneKey(lane.id(), task.key()));
+        for (int shard : lane.shardsOf(task.key())) {
+          keysByShard
+              .computeIfAbsent(shard, _ -> new ArrayList<>())
+              .add(new LaneKey(lane.id(), task.key()));
+        }
       }
     }
     List<Gather.Question> questions = new ArrayList<>();
@@ -78,7 +80,7 @@ final class Admissibility {
         (shard, keys) ->
             questions.add(new Gather.Question(shard, new Request.FindKeys(lanes.version(), keys))));
     List<Boolean> found = new ArrayList<>();
-    new Gather<>(caller, Response.KeysFound.class, keys -> found.add(keys.any()))
+    new Gather<>(caller, Response.KeysFound.class, keys -> found.add(!keys.places().isEmpty()))
         .atOnce(
             questions,
             0,

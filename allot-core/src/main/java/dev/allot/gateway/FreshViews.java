@@ -45,8 +45,15 @@ final class FreshViews {
     List<Lane> known = router.view().charter().lanes().leavesWithin(lane);
     if (!known.isEmpty()) {
       action.accept(known);
-      return;
+    } else {
+      withLatestLeaves(lane, reply, action);
     }
+  }
+
+  /**
+   * As {@link #withLeaves}, for an answer that must cover shards to which a lane has just spread.
+   */
+  void withLatestLeaves(String lane, Reply<?> reply, Consumer<List<Lane>> action) {
     then(
         reply,
         view -> {

@@ -21,8 +21,10 @@ import dev.allot.calls.Caller;
 import dev.allot.env.Context;
 import dev.allot.membership.Membership;
 import dev.allot.routing.Router;
+import dev.allot.shard.Shard;
 import dev.allot.view.View;
 import java.util.List;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,10 +48,16 @@ public final class Gateway {
   private final StatusReader status;
   private final CharterEditor editor;
   private final LaneReaper reaper;
+  private final LaneSpreader spreader;
   private final LaneCalls lanes;
   private final TokenCalls tokens;
 
-  public Gateway(Context context, Router router, Caller caller, Membership membership) {
+  public Gateway(
+      Context context,
+      Router router,
+      Caller caller,
+      Membership membership,
+      IntFunction<@Nullable Shard> ownShards) {
 
     this.router = router;
 
@@ -66,6 +74,7 @@ public final class Gateway {
     status = new StatusReader(context.self(), router, caller);
     editor = new CharterEditor(context, membership, fresh, router.view());
     reaper = new LaneReaper(context, router, caller, editor);
+    spreader = new LaneSpreader(context, router, ownShards, editor);
     lanes = new LaneCalls(caller, fresh, editor);
     tokens = new TokenCalls(context.loop(), router, fresh, editor);
   }
@@ -73,6 +82,7 @@ public final class Gateway {
   public void viewChanged(View view) {
     editor.viewChanged(view);
     reaper.viewChanged();
+    spreader.viewChanged();
   }
 
   public void submit(List<TaskRequest> requests, Reply<List<Submission>> reply) {

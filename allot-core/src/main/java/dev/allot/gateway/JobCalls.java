@@ -36,7 +36,7 @@ final class JobCalls {
 
   void count(String lane, @Nullable String job, Reply<List<Job>> reply) {
     checkName(job);
-    fresh.withLeaves(lane, reply, leaves -> count(lane, leaves, job, reply));
+    fresh.withLatestLeaves(lane, reply, leaves -> count(lane, leaves, job, reply));
   }
 
   private void count(String lane, List<Lane> leaves, @Nullable String job, Reply<List<Job>> reply) {
@@ -63,7 +63,7 @@ final class JobCalls {
 
   void cancel(String lane, String job, Reply<List<Job>> reply) {
     checkName(job);
-    fresh.withLeaves(
+    fresh.withLatestLeaves(
         lane,
         reply,
         leaves -> {

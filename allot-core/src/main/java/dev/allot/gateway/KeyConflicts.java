@@ -48,9 +48,10 @@ final class KeyConflicts {
       }
       Lane lane = router.view().charter().lanes().leaf(task.lane());
       if (lane != null && task.key() != null) {
-        byShard
-            .computeIfAbsent(lane.shardOf(task.key()), _ -> new ArrayList<>())
-            .add(new Item(i, new LaneKey(lane.id(), task.key()), TaskRules.digest(task)));
+        Item item = new Item(i, new LaneKey(lane.id(), task.key()), TaskRules.digest(task));
+        for (int shard : lane.shardsOf(task.key())) {
+          byShard.computeIfAbsent(shard, _ -> new ArrayList<>()).add(item);
+        }
       }
     }
     Deque<Piece> pieces = new ArrayDeque<>();

@@ -15,6 +15,7 @@ import dev.allot.lane.Lane;
 import dev.allot.lane.LaneTree;
 import dev.allot.routing.Router;
 import dev.allot.shard.Admitted;
+import dev.allot.shard.LaneKey;
 import dev.allot.shard.NewTask;
 import dev.allot.task.TaskId;
 import dev.allot.task.TaskRules;
@@ -24,7 +25,6 @@ import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 
 /** Checks submitted tasks, sends each to its shard, and says truthfully what became of it. */
 final class Submitter {
@@ -33,6 +33,7 @@ final class Submitter {
   private static final int COST_PER_PIECE = 250;
   private static final int COST_PER_STEP = 500;
 
+  private static final int KEYS_PER_SEARCH = 1_000;
   private static final int MAX_KEY_DRAWS = 64;
 
   private final Context context;
@@ -71,6 +72,7 @@ final class Submitter {
     private final String window;
     private final Submission[] answers;
     private final Map<Integer, Piece> pieces = new LinkedHashMap<>();
+    private final List<Item> toSearchFor = new ArrayList<>();
     private final long firstOrigin = context.random().nextLong();
     private LaneTree lanes = router.view().charter().lanes();
     private int unanswered;
@@ -132,6 +134,7 @@ final class Submitter {
         context.loop().afterMicros(0, () -> send(rest));
       } else {
         pieces.forEach(this::call);
+        search(lanes, toSearchFor);
       }
     }
 
@@ -143,16 +146,51 @@ final class Submitter {
       NewTask keyed =
           new NewTask(
               lane.id(), firstOrigin + index, task.key() != null ? task : task.withKey(key));
-      int shard = lane.shardOf(key);
-      int cost = NewTask.cost(task);
-      Piece piece = pieces.computeIfAbsent(shard, _ -> new Piece());
-      piece.items.add(new Item(index, keyed));
-      piece.cost += cost;
+      Item item = new Item(index, keyed, NewTask.cost(task));
+      // A key that was made just now can be on no other shard.
+      if (task.key() == null || lane.formerWidths().isEmpty()) {
+        add(pieces, lane.shardOf(key), item);
+      } else {
+        toSearchFor.add(item);
+        if (toSearchFor.size() == KEYS_PER_SEARCH) {
+          search(lanes, List.copyOf(toSearchFor));
+          toSearchFor.clear();
+        }
+      }
+      return item.cost();
+    }
+
+    private void add(Map<Integer, Piece> unsent, int shard, Item item) {
+      Piece piece = unsent.computeIfAbsent(shard, _ -> new Piece());
+      piece.items.add(item);
+      piece.cost += item.cost();
       if (piece.cost >= COST_PER_PIECE) {
-        pieces.remove(shard);
+        unsent.remove(shard);
         call(shard, piece);
       }
-      return cost;
+    }
+
+    /** Sends each task to the shard that has its key, or else to the one that takes it now. */
+    private void search(LaneTree tree, List<Item> items) {
+      new KeySearch<>(
+              caller,
+              tree,
+              Item::laneKey,
+              byShard -> {
+                Map<Integer, Piece> unsent = new LinkedHashMap<>();
+                byShard.forEach((shard, item) -> add(unsent, shard, item));
+                unsent.forEach(this::call);
+              },
+              (List<Item> lost, ApiError error) ->
+                  fail(lost, Submission.Status.REFUSED, error, false))
+          .start(items);
+    }
+
+    /** Their lane has spread since they were sent. */
+    private void sendAgain(List<Item> moved) {
+      fresh.then(
+          Reply.of(_ -> {}, error -> fail(moved, Submission.Status.REFUSED, error, false)),
+          view -> search(view.charter().lanes(), moved));
     }
 
     private void call(int shard, Piece piece) {
@@ -163,20 +201,32 @@ final class Submitter {
           0,
           Response.Admissions.class,
           admissions -> {
+            List<Item> moved = new ArrayList<>();
             for (int i = 0; i < items.size(); i++) {
-              answers[items.get(i).index()] =
-                  answer(shard, items.get(i), admissions.tasks().get(i));
+              Admitted admitted = admissions.tasks().get(i);
+              if (admitted.equals(Admitted.MOVED)) {
+                moved.add(items.get(i));
+              } else {
+                answers[items.get(i).index()] = answer(shard, items.get(i), admitted);
+              }
             }
-            answered(items.size(), false);
+            answered(items.size() - moved.size(), false);
+            if (!moved.isEmpty()) {
+              sendAgain(moved);
+            }
           },
           failure -> {
             Submission.Status status =
                 failure.mayHaveActed() ? Submission.Status.UNKNOWN : Submission.Status.REFUSED;
-            ApiError error = failure.toError();
-            items.forEach(
-                item -> answers[item.index()] = new Submission(null, item.key(), status, error));
-            answered(items.size(), failure.overloaded());
+            fail(items, status, failure.toError(), failure.overloaded());
           });
+    }
+
+    private void fail(
+        List<Item> items, Submission.Status status, ApiError error, boolean overloaded) {
+      items.forEach(
+          item -> answers[item.index()] = new Submission(null, item.key(), status, error));
+      answered(items.size(), overloaded);
     }
 
     private void answered(int count, boolean overloaded) {
@@ -227,9 +277,13 @@ final class Submitter {
     return new Submission(id, item.key(), admitted.status(), error);
   }
 
-  private record Item(int index, NewTask task) {
-    @Nullable String key() {
-      return task.request().key();
+  private record Item(int index, NewTask task, int cost) {
+    String key() {
+      return requireNonNull(task.request().key());
+    }
+
+    LaneKey laneKey() {
+      return new LaneKey(task.lane(), key());
     }
   }
 }

@@ -1,13 +1,20 @@
 package dev.allot.lane;
 
+import static com.google.common.base.Preconditions.checkArgument;
+import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNullElse;
+
 import com.google.common.hash.Hashing;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A node of the weight tree: a leaf, which holds tasks, or a group. Its id and shards never change
- * while it lives. Once it has died, a new lane may get its id.
+ * A node of the weight tree: a leaf, which holds tasks, or a group. Its id never changes while it
+ * lives, and its shards are only added to. Once it has died, a new lane may get its id.
  *
  * @param cap the most slots in use under it, or {@link #NO_CAP}
  * @param capVersion the tree version that last changed the cap
@@ -17,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param account its own setting; see {@link LaneTree#accountOf}
  * @param timeLimitMs its own setting; see {@link LaneTree#timeLimitMsOf}
  * @param serial counts the lanes that the pool has made, so no two ever share one
+ * @param formerWidths the numbers of shards that it had before each time that it spread, rising
  */
 public record Lane(
     int id,
@@ -31,9 +39,11 @@ public record Lane(
     boolean open,
     @Nullable String account,
     @Nullable Long timeLimitMs,
-    long serial) {
+    long serial,
+    List<Integer> formerWidths) {
 
   public static final int ROOT = 0;
+  public static final int DEFAULT_SHARDS = 4;
   public static final int NO_CAP = Integer.MAX_VALUE;
   public static final long DEFAULT_MAX_WAITING = 20_000_000;
 
@@ -45,12 +55,26 @@ public record Lane(
   /** A lane that was stored without a serial is from when ids never repeated. */
   public Lane {
     serial = serial == 0 ? id : serial;
+    formerWidths = requireNonNullElse(formerWidths, List.of());
   }
 
   /** What stands for an id that no lane has now. It outdates the permits of every earlier cap. */
   static Lane vacant(int id, long treeVersion) {
     return new Lane(
-        id, ROOT, FORMER + id, 1, NO_CAP, treeVersion, false, List.of(), 0, false, null, null, -1);
+        id,
+        ROOT,
+        FORMER + id,
+        1,
+        NO_CAP,
+        treeVersion,
+        false,
+        List.of(),
+        0,
+        false,
+        null,
+        null,
+        -1,
+        List.of());
   }
 
   Lane closed(int newParent, String newPath, boolean nowPaused) {
@@ -67,7 +91,39 @@ public record Lane(
         false,
         account,
         timeLimitMs,
-        serial);
+        serial,
+        formerWidths);
+  }
+
+  /**
+   * The lane on its shards and those that follow them. The width must be a multiple of the present
+   * one, so that a key stays where it is or moves to a new shard, and never between old ones.
+   */
+  public Lane spreadTo(int width, int shardCount) {
+    checkArgument(width > shards.size() && width % shards.size() == 0 && width <= shardCount);
+    List<Integer> wider =
+        IntStream.range(0, width).mapToObj(i -> (shards.getFirst() + i) % shardCount).toList();
+    checkState(wider.subList(0, shards.size()).equals(shards), "a lane's shards are consecutive");
+    return new Lane(
+        id,
+        parent,
+        path,
+        weight,
+        cap,
+        capVersion,
+        paused,
+        wider,
+        maxWaiting,
+        open,
+        account,
+        timeLimitMs,
+        serial,
+        widths());
+  }
+
+  /** Every number of shards that it has had, rising. */
+  List<Integer> widths() {
+    return Stream.concat(formerWidths.stream(), Stream.of(shards.size())).toList();
   }
 
   /** The path that its tasks were sent to, even if that has since passed to another lane. */
@@ -79,10 +135,26 @@ public record Lane(
     return !shards.isEmpty();
   }
 
-  /** The shard that holds the task with this key, for as long as the pool exists. */
+  /** The only shard that takes a new task with this key. The task then stays there for good. */
   public int shardOf(String key) {
-    int hash = Hashing.murmur3_32_fixed().hashUnencodedChars(key).asInt();
-    return shards.get(Math.floorMod(hash, shards.size()));
+    return shards.get(placeOf(key));
+  }
+
+  /** The shards that may hold this key: those that took it before the lane spread, then its own. */
+  public List<Integer> shardsOf(String key) {
+    int place = placeOf(key);
+    List<Integer> holders = new ArrayList<>(formerWidths.size() + 1);
+    for (int width : formerWidths) {
+      if (place >= width && !holders.contains(shards.get(place % width))) {
+        holders.add(shards.get(place % width));
+      }
+    }
+    holders.add(shards.get(place));
+    return holders;
+  }
+
+  private int placeOf(String key) {
+    return Math.floorMod(Hashing.murmur3_32_fixed().hashUnencodedChars(key).asInt(), shards.size());
   }
 
   /**
@@ -90,8 +162,22 @@ public record Lane(
    * could.
    */
   public long maxWaitingOn(int shard) {
-    long extra = shards.indexOf(shard) < maxWaiting % shards.size() ? 1 : 0;
-    return Math.max(1, maxWaiting / shards.size() + extra);
+    int width = widthWith(shard);
+    long extra = shards.indexOf(shard) < maxWaiting % width ? 1 : 0;
+    return Math.max(1, maxWaiting / width + extra);
+  }
+
+  /**
+   * The width at which the lane came to this shard. Limits are divided by it, as what waits there
+   * does not move when the lane spreads further.
+   */
+  public int widthWith(int shard) {
+    for (int width : formerWidths) {
+      if (shards.indexOf(shard) < width) {
+        return width;
+      }
+    }
+    return shards.size();
   }
 
   /** Whether {@code path} is {@code subtree} or lies under it. The empty path is the root. */

@@ -1,5 +1,8 @@
 package dev.allot.lane;
 
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
 import dev.allot.api.Lanes;
 import java.util.HashMap;
 import java.util.List;
@@ -21,7 +24,22 @@ final class LaneEdit {
 
   static LaneTree.Change of(LaneTree before, Lanes wanted, int shardCount) {
     List<Lane> open = before.all().stream().filter(Lane::open).toList();
-    return new LaneEdit(before, wanted, open, shardCount).close(LaneEdit::removed);
+    LaneEdit edit = new LaneEdit(before, wanted, open, shardCount);
+    edit.spread(wanted.lanes(), "", shardCount);
+    return edit.close(LaneEdit::removed);
+  }
+
+  /** Gives lanes the further shards that the file asks for, where their keys allow it. */
+  private void spread(Map<String, Lanes.Node> nodes, String parent, int shardCount) {
+    nodes.forEach(
+        (name, node) -> {
+          Lane lane = requireNonNull(listed.get(LaneRules.join(parent, name)));
+          int width = Math.min(requireNonNullElse(node.shards(), 0), shardCount);
+          if (lane.leaf() && width > lane.shards().size() && width % lane.shards().size() == 0) {
+            next.put(lane.id(), lane.spreadTo(width, shardCount));
+          }
+          spread(node.children(), lane.path(), shardCount);
+        });
   }
 
   /**

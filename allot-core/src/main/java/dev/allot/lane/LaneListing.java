@@ -16,8 +16,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Gives each lane of a lane file its id, serial and shards: those that it has, or new ones. */
 final class LaneListing {
-  static final int DEFAULT_SHARDS = 4;
-
   private final LaneTree before;
   private final Map<Identity, Lane> known = new HashMap<>();
   private final SortedMap<Integer, Lane> listed = new TreeMap<>();
@@ -100,7 +98,8 @@ final class LaneListing {
             true,
             node.account(),
             LaneRules.timeLimitMs(node),
-            entry.serial());
+            entry.serial(),
+            old == null ? List.of() : old.formerWidths());
     listed.put(lane.id(), lane);
     shards.forEach(shard -> shardLoad[shard] += entry.share() / shards.size());
     return lane;
@@ -108,7 +107,7 @@ final class LaneListing {
 
   /** Consecutive shards, as those have different owners. */
   private List<Integer> quietestShards(Lanes.Node node) {
-    int count = Math.min(requireNonNullElse(node.shards(), DEFAULT_SHARDS), shardLoad.length);
+    int count = Math.min(requireNonNullElse(node.shards(), Lane.DEFAULT_SHARDS), shardLoad.length);
     int quietest = 0;
     double leastLoad = Double.POSITIVE_INFINITY;
     for (int first = 0; first < shardLoad.length; first++) {

@@ -3,6 +3,7 @@ package dev.allot.lane;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import com.google.common.collect.Range;
 import dev.allot.api.ApiException;
 import dev.allot.api.Lanes;
 import dev.allot.api.Times;
@@ -94,13 +95,14 @@ final class LaneRules {
     nodes.forEach(
         (name, node) -> {
           String path = join(parent, name);
-          int shards = requireNonNull(tree.open(path)).shards().size();
+          List<Integer> widths = requireNonNull(tree.open(path)).widths();
           require(
-              node.shards() == null || Math.min(node.shards(), shardCount) == shards,
+              node.shards() == null
+                  || Range.encloseAll(widths).contains(Math.min(node.shards(), shardCount)),
               path,
-              "shards stays "
-                  + shards
-                  + ", as when the lane was first made, since its keys are placed by it;"
+              "shards is "
+                  + widths.getLast()
+                  + ", and can only grow to a multiple of that, since its keys are placed by it;"
                   + " for another number, make a lane with a new name");
           checkShardsKept(node.children(), path, tree, shardCount);
         });

@@ -75,7 +75,20 @@ public final class LaneTree {
   public static LaneTree of(Lanes lanes, int shardCount) {
     Lane root =
         new Lane(
-            Lane.ROOT, Lane.ROOT, "", 1, Lane.NO_CAP, 0, false, List.of(), 0, true, null, null, 0);
+            Lane.ROOT,
+            Lane.ROOT,
+            "",
+            1,
+            Lane.NO_CAP,
+            0,
+            false,
+            List.of(),
+            0,
+            true,
+            null,
+            null,
+            0,
+            List.of());
     return new LaneTree(new Stored(0, List.of(root), 1, 0)).edit(lanes, shardCount);
   }
 
@@ -229,7 +242,7 @@ public final class LaneTree {
   }
 
   private Lanes.Node toNode(Lane lane) {
-    boolean usualShards = !lane.leaf() || lane.shards().size() == LaneListing.DEFAULT_SHARDS;
+    boolean usualShards = !lane.leaf() || lane.shards().size() == Lane.DEFAULT_SHARDS;
     return new Lanes.Node(
         lane.weight(),
         lane.cap() == Lane.NO_CAP ? null : lane.cap(),

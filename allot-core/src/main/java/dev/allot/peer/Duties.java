@@ -44,7 +44,7 @@ final class Duties {
     dispatcher = new Dispatcher(context, router, membership::propose);
     desk = new Desk(context.loop(), router, dispatcher, runner);
     caller = new Caller(context.loop(), router, membership::inTouch);
-    gateway = new Gateway(context, router, caller, membership);
+    gateway = new Gateway(context, router, caller, membership, dispatcher::shard);
   }
 
   void viewChanged(View view) {

@@ -9,5 +9,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param task null if it was refused
  */
-public record Admitted(
-    Submission.Status status, @Nullable TaskRef task, @Nullable String refusal) {}
+public record Admitted(Submission.Status status, @Nullable TaskRef task, @Nullable String refusal) {
+  /** The lane has spread. The shard does not have the key, and will never take it. */
+  public static final Admitted MOVED =
+      new Admitted(Submission.Status.REFUSED, null, "the key now belongs to another shard");
+}

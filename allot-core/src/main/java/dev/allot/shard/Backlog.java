@@ -42,6 +42,10 @@ final class Backlog {
     if (known != null) {
       return new Admitted(statusOfRepeat(known, digest, task.origin()), known.task(), null);
     }
+    Lane lane = state.lanes.get(task.lane());
+    if (lane.open() && lane.shardOf(request.key()) != state.shard) {
+      return Admitted.MOVED;
+    }
     QueueKey key = QueueKey.of(task.lane(), request);
     TaskQueue queue = state.queuesByKey.get(key);
     String refusal = refusal(key, queue);
@@ -136,7 +140,7 @@ final class Backlog {
         Math.max(
             LEAST_WAITING_BYTES,
             LongMath.saturatedMultiply(lane.maxWaiting(), BYTES_PER_WAITING_TASK));
-    if (queues.waitingBytes() >= maxBytes / lane.shards().size()) {
+    if (queues.waitingBytes() >= maxBytes / lane.widthWith(state.shard)) {
       return (maxBytes >> 20) + " MiB of waiting tasks, which follows from its max_waiting";
     }
     if (queues.shapes().size() >= MAX_SHAPES_PER_LANE && queues.of(key.shape()) == null) {

@@ -36,6 +36,13 @@ public final class Dials {
         .toList();
   }
 
+  /** How many tasks of each lane, by id, have started under this owner. */
+  public Map<Integer, Long> starts() {
+    Map<Integer, Long> starts = new LinkedHashMap<>();
+    state.holders.forEach((lane, holder) -> starts.put(lane, holder.waits.total().count()));
+    return starts;
+  }
+
   public ShardReadings read(View view) {
     long heldMs = undelegatedAndLaneMs();
     long heldByRemovedMs = 0;

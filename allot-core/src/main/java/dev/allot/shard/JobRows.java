@@ -77,7 +77,7 @@ final class JobRows {
   }
 
   /** Null if that is too long to find, or the disk may have failed, as it then reads as empty. */
-  @Nullable Span spanOf(String subtree, String job) {
+  @Nullable Span spanOf(String subtree, @Nullable String job) {
     List<Integer> lanes =
         state.lanes.leavesWithin(subtree).stream()
             .filter(lane -> lane.shards().contains(state.shard))

@@ -158,8 +158,10 @@ final class Results {
     if (expired || from >= committedUpTo) {
       return new FeedPart(state.shard, from, List.of(), expired, false);
     }
-    // A reader who is far behind need not go through every other job.
-    JobRows.Span span = job == null || recent.containsKey(from) ? null : jobs.spanOf(subtree, job);
+    // A reader who is far behind need not go through every other job, nor one whose lane has just
+    // spread here through the shard's whole past.
+    boolean skips = (job != null || fromBlock == FeedPart.OLDEST) && !recent.containsKey(from);
+    JobRows.Span span = skips ? jobs.spanOf(subtree, job) : null;
     if (span == null) {
       return read(from, lane -> Lane.within(state.lanes.get(lane).path(), subtree), maxBytes);
     }

@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +30,7 @@ public final class Tasks {
   private final Retirement retirement;
   private final Results results;
   private final Loop loop;
+  private long committedUnderLaneVersion = -1;
 
   Tasks(
       ShardState state,
@@ -97,11 +99,27 @@ public final class Tasks {
     }
   }
 
-  /** Answers whether any of these keys, each given with its lane, has been accepted. */
-  public void findKeys(List<LaneKey> keys, Consumer<Boolean> reply) {
-    boolean any =
-        keys.stream().anyMatch(key -> batch.read(Rows.key(key.lane(), key.key())) != null);
-    batch.afterCommit(() -> reply.accept(any));
+  /**
+   * Answers with the places of the keys that may have been accepted. Of the others, it never takes
+   * one that its present tree of lanes refuses or sends elsewhere.
+   */
+  public void findKeys(List<LaneKey> keys, Consumer<List<Integer>> reply) {
+    List<Integer> places =
+        IntStream.range(0, keys.size())
+            .filter(i -> batch.read(Rows.key(keys.get(i).lane(), keys.get(i).key())) != null)
+            .boxed()
+            .toList();
+    long version = state.lanes.version();
+    // One commit under this tree fences earlier owners, and later ones have a later view.
+    if (version == committedUnderLaneVersion && batch.writable()) {
+      reply.accept(places);
+      return;
+    }
+    batch.afterCommit(
+        () -> {
+          committedUnderLaneVersion = version;
+          reply.accept(places);
+        });
   }
 
   /** Answers with the places of the keys that were accepted with other digests than these. */

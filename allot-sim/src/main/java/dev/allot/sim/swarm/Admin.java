@@ -1,6 +1,7 @@
 package dev.allot.sim.swarm;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import dev.allot.api.Lanes;
 import dev.allot.api.Reply;
@@ -11,8 +12,8 @@ import java.util.List;
 import java.util.TreeMap;
 
 /**
- * Edits the lanes while they are in use. The founding lanes are reweighted and paused, and keep
- * their caps. A few guest lanes also come and go, change their caps, and are given children.
+ * Edits the lanes while they are in use. The founding lanes are reweighted, paused and spread, and
+ * keep their caps. A few guest lanes also come and go, change their caps, and are given children.
  */
 final class Admin {
   private static final List<String> GUESTS = List.of("guest1", "guest2");
@@ -42,10 +43,11 @@ final class Admin {
 
   void edit() {
     String guest = dice.oneOf(GUESTS);
-    switch (dice.between(1, 6)) {
+    switch (dice.between(1, 8)) {
       case 1 -> plan.nodes().keySet().removeIf(path -> Lane.within(path, guest));
       case 2 -> addLeaf(guest);
       case 3 -> addLeaf(guest + "/child");
+      case 4, 5 -> spread(dice.oneOf(plan.leaves()));
       default ->
           change(
               dice.oneOf(List.copyOf(plan.nodes().keySet())),
@@ -78,8 +80,22 @@ final class Admin {
     plan.nodes()
         .put(
             path,
-            new Lanes.Node(weight, node.cap(), paused, null, null, node.maxWaiting())
+            new Lanes.Node(weight, node.cap(), paused, node.shards(), null, node.maxWaiting())
                 .withTimeLimit(node.timeLimit()));
+  }
+
+  /** A swarm's load is too light to make a lane spread by itself. */
+  private void spread(String leaf) {
+    Lanes.Node node = requireNonNull(plan.nodes().get(leaf));
+    int width = 2 * requireNonNullElse(node.shards(), Lane.DEFAULT_SHARDS);
+    if (width <= scenario.shards() && !isGuest(leaf)) {
+      plan.nodes()
+          .put(
+              leaf,
+              new Lanes.Node(
+                      node.weight(), node.cap(), node.paused(), width, null, node.maxWaiting())
+                  .withTimeLimit(node.timeLimit()));
+    }
   }
 
   private void apply() {

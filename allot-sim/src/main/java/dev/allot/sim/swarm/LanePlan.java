@@ -37,7 +37,8 @@ record LanePlan(SortedMap<String, Lanes.Node> nodes) {
         nodes.put(path, new Lanes.Node(drawWeight(dice), cap, null, null, null, null));
         grow(dice, path + "/", depth + 1, leastCap);
       } else {
-        nodes.put(path, new Lanes.Node(drawWeight(dice), cap, null, null, null, maxWaiting));
+        Integer shards = dice.chance(0.4) ? Integer.valueOf(dice.between(1, 2)) : null;
+        nodes.put(path, new Lanes.Node(drawWeight(dice), cap, null, shards, null, maxWaiting));
       }
       if (dice.chance(0.1)) {
         nodes.computeIfPresent(

@@ -17,11 +17,14 @@ class FeedStoriesTest {
 
   @Test
   void aLaneBehindManyOtherResultsIsListedWhole() {
+    // A reader skips what lies before the lane's first result.
+    List<String> wanted = new ArrayList<>(stage.submit(30, Stage.sleep("b", 10)));
+    stage.world.runForMs(1_000);
     // A failed task's result keeps its request, which makes these results slow to pass over.
     stage.submit(
         120, TaskRequest.builder("a").command(List.of("false")).stdin("x".repeat(140_000)).build());
     stage.world.runForMs(5_000);
-    List<String> wanted = stage.submit(30, Stage.sleep("b", 10));
+    wanted.addAll(stage.submit(30, Stage.sleep("b", 10)));
     stage.world.runForMs(5_000);
     stage.world.network().setExtraDelayMicros(150_000);
 

@@ -58,15 +58,15 @@ class LaneStoriesTest {
   }
 
   @Test
-  void anotherNumberOfShardsIsRefused() {
+  void aNumberOfShardsThatWouldMoveKeysBetweenThemIsRefused() {
     Lanes before = apply(Map.of("b", onShards(4), "c", onShards(2)));
 
-    assertThatThrownBy(() -> apply(Map.of("c", onShards(8))))
-        .hasMessageStartingWith("c: shards stays 2");
-    Lanes other = new Lanes(Map.of("b", onShards(8)));
+    assertThatThrownBy(() -> apply(Map.of("c", onShards(5))))
+        .hasMessageStartingWith("c: shards is 2");
+    Lanes other = new Lanes(Map.of("b", onShards(2)));
     assertThatThrownBy(
             () -> stage.<Lanes>call((api, reply) -> api.previewLanes(other, true, reply)))
-        .hasMessageStartingWith("b: shards stays 4");
+        .hasMessageStartingWith("b: shards is 4");
     assertThat(stage.<Lanes>call(PoolApi::lanes)).isEqualTo(before);
   }
 
