@@ -647,7 +647,7 @@ components:
         max_waiting: {type: integer, description: The most tasks that may wait in it.}
         time_limit: {type: string, description: "The longest that its tasks may run, such as `1h30m`. Inherited by lanes under it that have none."}
         account: {type: string, description: The Unix account that its tasks run under. Inherited in the same way.}
-        shards: {type: integer, description: How many shards a new lane is spread over.}
+        shards: {type: integer, description: "How many shards the lane has at least. It can only grow, to a multiple."}
         lanes: {type: object, additionalProperties: {$ref: "#/components/schemas/Lanes.Node"}}
     Peers:
       type: object

@@ -33,7 +33,7 @@ public record Lanes(
    * @param weight its share among its siblings
    * @param cap the most slots that it and everything under it may use
    * @param paused nothing under it starts
-   * @param shards how many shards a new lane is spread over
+   * @param shards how many shards the lane has at least
    * @param maxWaiting the most tasks that may wait in a lane
    * @param account the Unix account that tasks under it run as, unless a lane below names another
    * @param timeLimit the longest that tasks under it may run, unless a lane below says otherwise,
