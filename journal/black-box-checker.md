@@ -126,3 +126,5 @@ On a shared 32-core machine with a load average of 40 to 200, which matters for 
 - **A mount that was missing everywhere.** `missing-mount` first used `--hide` on one peer, and all 100 tasks failed: peers on one host hide each other's paths. The peer now has a mount namespace of its own.
 - **Ticks that hid pauses.** Any gap under 0.3 s first counted as time awake, so a borrower that was suspended many times briefly seemed undercharged. A gap that holds a logged pause now counts for nothing.
 - **Two readings of one clock.** A pause in the run log and in the result differed by 21 ms at a load average of 120, where 20 ms were allowed. It is 100 ms now.
+- **Starved, not frozen.** Commands at nice 19 were silent for up to 6 s on a crowded machine, and seemed frozen in secret. They now report the kernel's count of their wait for a CPU.
+- **A window shorter than the lag.** Over 20 s a borrower due 3 slots had 2.76 to 2.99, as it repaid what it had just had. `backlog-back` keeps the 5%, over 60 s.

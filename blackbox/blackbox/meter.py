@@ -34,6 +34,11 @@ def _cpu_s(pid: int) -> float:
     return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
 
 
+def _starved_s() -> float:
+    """How long it has waited for a CPU."""
+    return int(Path("/proc/self/schedstat").read_text().split()[1]) / 1e9
+
+
 def main(me: str) -> None:
     work_s, hold_mb, grown_mb, grow_at_s, spin = (
         float(os.environ.get(name, 0))
@@ -42,14 +47,14 @@ def main(me: str) -> None:
     spinner = _start_spinner() if spin else None
     held: list[bytes] = []
     awake_s, last = 0.0, time.time()
-    while awake_s < work_s:
+    while awake_s < work_s or len(held) < hold_mb:
         wanted_mb = grown_mb if grown_mb and awake_s >= grow_at_s else hold_mb
         report_by = time.time() + TICK_S
         while len(held) < wanted_mb and time.time() < report_by:
             held.append(b"x" * (1 << 20))
         now, cpu_s = time.time(), _cpu_s(spinner) if spinner else 0
         with Path(os.environ["EFFECTS"]).open("a") as effects:
-            effects.write(f"tick {me} {now} {cpu_s} {len(held)}\n")
+            effects.write(f"tick {me} {now} {cpu_s} {len(held)} {_starved_s()}\n")
         awake_s, last = awake_s + min(now - last, AWAKE_GAP_S), now
         time.sleep(TICK_S)
     if spinner:

@@ -49,7 +49,7 @@ class Effect:
     """A line that a real command wrote: its `start`, its `end`, or a `beat` in between.
 
     It writes `fail` in place of `end` if it lacks a file. A metered one writes each `tick`, with
-    the CPU time and the memory that it has used.
+    the CPU time and the memory that it has used, and the time that it has waited for a CPU.
     """
 
     phase: str
@@ -60,6 +60,7 @@ class Effect:
     at: float
     cpu_s: float = 0
     memory_mb: float = 0
+    starved_s: float = 0
 
 
 @dataclass(frozen=True)

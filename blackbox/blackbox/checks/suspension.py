@@ -14,8 +14,8 @@ from blackbox.tree import leaf_shares
 LONGEST_PAUSE_S = 60.0
 # How long a freeze may take to reach a process that waits for a CPU.
 FREEZE_S = 0.5
-# A command at nice 19 may wait this long for a CPU, but no longer.
-STARVED_S = 3.0
+# A command that is silent for longer, and not for want of a CPU, is frozen.
+STALL_S = 3.0
 MOST_SUSPENDED = 0.02
 
 
@@ -58,7 +58,8 @@ def only_suspension_is_free(history: History) -> Iterator[str]:
             times = [started, *(tick.at for tick in ticks), ended]
             gaps = list(itertools.pairwise(times))
             least_s = sum(b - a for a, b in gaps if not _paused_s(history, ticks[0], a, b)) * 0.98
-            most_s = sum(min(b - a, STARVED_S) for a, b in gaps) * 1.02
+            silent_s = sum(max(0, b - a - STALL_S) for a, b in gaps[1:-1]) - ticks[-1].starved_s
+            most_s = (ended - started - max(0, silent_s)) * 1.02
             charged_s = task["result"]["charged_ms"] / 1000 / history.slots(task)
             if not least_s <= charged_s <= most_s:
                 yield f"it was awake for {least_s:.1f} to {most_s:.1f} s: {task['result']}"

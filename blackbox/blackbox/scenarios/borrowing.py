@@ -96,10 +96,11 @@ def share_back(stage: Stage) -> None:
 @scenario(peers=3, tree=PAIR)
 def backlog_back(stage: Stage) -> None:
     """The owner comes back with a backlog of short and of wide tasks, and keeps its share."""
-    _borrow_all(stage, 20)
+    _borrow_all(stage, 30)
     stage.finish(stage.store_promptly([stage.tasks.metered("owner", 1, slots=4)], AT_ONCE_S))
     stage.load.keep_backlog("owner", 80, (200, 800))
-    stage.hold_due({"owner": 9, "borrower": 3})
+    # The borrower first repays what it had while the owner woke, which a short window would show.
+    stage.hold_due({"owner": 9, "borrower": 3}, for_s=60)
 
 
 @scenario(peers=3, tree=SQUEEZE)

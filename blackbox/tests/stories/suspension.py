@@ -127,3 +127,10 @@ def pool_grabbed_by_opting_out(s: Sample) -> None:
 @allowed
 def sure_share_is_used_in_full(s: Sample) -> None:
     _refuse_suspension(s, slots=4)
+
+
+@allowed
+def silent_for_want_of_a_cpu(s: Sample) -> None:
+    s.run(2, "a", 10, 22)
+    s.ticks(2, 10, 12)
+    s.ticks(2, 20, 22, starved_s=8)
