@@ -11,6 +11,7 @@ import dev.allot.routing.Router;
 import dev.allot.scheduler.PoolLoad;
 import dev.allot.scheduler.Scheduler;
 import dev.allot.shard.Holder;
+import dev.allot.shard.Pace;
 import dev.allot.shard.Shard;
 import dev.allot.task.Offer;
 import dev.allot.task.OwnerMessage;
@@ -42,6 +43,7 @@ public final class Dispatcher {
   private final Gossip gossip;
   private final Homed homed;
   private final OfferMail mail;
+  private final Pace pace;
   private List<Offer> offers = new ArrayList<>();
   private boolean roundPending;
   private boolean ticking;
@@ -65,10 +67,11 @@ public final class Dispatcher {
     gossip = new Gossip(context, router, board);
     homed = new Homed(context.loop());
     mail = new OfferMail(router);
+    pace = new Pace(context.loop(), context.store());
   }
 
   public void open(int id, ShardLog log) {
-    Shard shard = new Shard(id, log, context, router, this::scheduleRound);
+    Shard shard = new Shard(id, log, context, router, pace, this::scheduleRound);
     OwnedShard owned = new OwnedShard(shard, scheduler, permits);
     shards.put(id, owned);
     followView(router.view());

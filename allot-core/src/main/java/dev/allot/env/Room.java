@@ -10,11 +10,11 @@ public enum Room {
   /** No task starts either, which leaves the rest of the disk to expiry. */
   SHORT,
 
+  /** Nothing expires either, until a compaction has given back what deletions took. */
+  SCARCE,
+
   /** The store lives on its reserve, which is for cancels and the results of running tasks. */
   RESERVE,
-
-  /** Half the reserve is used. A large cancelled job's waiting tasks get their results later. */
-  HALF_RESERVE,
 
   /** Nothing can be written. */
   NONE;

@@ -49,6 +49,9 @@ public interface Store {
   /** As last measured. Asking does not open the store. */
   Room room();
 
+  /** About how much is still free when the room stops being ample. */
+  long marginBytes();
+
   /** Names who is told, in a turn of its own, when {@link #room} changes. */
   void onRoomChanged(Runnable listener);
 

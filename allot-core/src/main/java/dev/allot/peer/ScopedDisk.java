@@ -63,6 +63,11 @@ record ScopedDisk(Store store, StateFile stateFile, Scope scope) implements Stor
   }
 
   @Override
+  public long marginBytes() {
+    return store.marginBytes();
+  }
+
+  @Override
   public Room room() {
     return store.room();
   }

@@ -63,7 +63,7 @@ record ShardOverview(View view) {
     String state =
         switch (disk.room()) {
           case AMPLE, LOW -> "is nearly full";
-          case SHORT, RESERVE, HALF_RESERVE -> "is full";
+          case SHORT, SCARCE, RESERVE -> "is full";
           case NONE -> "is full or failing, and cannot be written";
         };
     return "disk of " + requireNonNull(view.member(disk.member())).address() + " " + state;
@@ -108,8 +108,8 @@ record ShardOverview(View view) {
     String effect =
         switch (disk.room()) {
           case AMPLE, LOW -> "refuse new tasks";
-          case SHORT, RESERVE, HALF_RESERVE ->
-              "take and start no tasks. Cancels work, but a large job's goes on only as room comes";
+          case SHORT, SCARCE, RESERVE ->
+              "take and start no tasks. Cancels work, but a large job's results are recorded only as room comes";
           case NONE -> "cannot serve";
         };
     return "Its %d shards %s. Free some space, add a peer, or shorten the retention."

@@ -127,6 +127,9 @@ final class Backlog {
     if (fullDisk != null) {
       return fullDisk + ", so it takes no new tasks";
     }
+    if (queue != null && queue.cancelling) {
+      return "job " + key.job() + " is still being cancelled; wait, or use another name";
+    }
     String limit = limitReached(lane, key, queue);
     return limit == null ? null : "lane " + lane.path() + " is at its limit of " + limit;
   }

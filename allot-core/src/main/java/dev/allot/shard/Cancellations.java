@@ -26,26 +26,39 @@ public final class Cancellations {
   private static final int CANCELS_PER_BATCH = 200;
   private static final int BYTES_PER_BATCH = 512 << 10;
 
-  private static final long FULL_DISK_PAUSE_MS = 100;
-  private static final int BYTES_ON_FULL_DISK = 1 << 20;
+  /** Well inside the time for which a gateway holds the call. */
+  private static final long ANSWER_WITHIN_MS = 10_000;
+
+  /** A job with no more than this on the shard is cancelled at once, however full the disk. */
+  private static final int SMALL_JOB_BYTES = 32 << 10;
+
+  private static final long LONGEST_PAUSE_MS = 100;
 
   private final ShardState state;
   private final Batch batch;
   private final Backlog backlog;
   private final Claims claims;
   private final Results results;
+  private final Pace pace;
   private final Loop loop;
 
   /** The jobs that are being cancelled, which take turns. */
   private final SequencedMap<JobName, Sweep> sweeps = new LinkedHashMap<>();
 
   private boolean sweeping;
-  private long bytesSinceRoom;
+  private long restUntilMs = Long.MIN_VALUE;
 
   private record JobName(int lane, String job) {}
 
   Cancellations(
-      ShardState state, Batch batch, Backlog backlog, Claims claims, Results results, Loop loop) {
+      ShardState state,
+      Batch batch,
+      Backlog backlog,
+      Claims claims,
+      Results results,
+      Pace pace,
+      Loop loop) {
+    this.pace = pace;
     this.state = state;
     this.batch = batch;
     this.backlog = backlog;
@@ -76,61 +89,87 @@ public final class Cancellations {
     }
   }
 
-  /** Runs {@code then} once every task of the job has a committed result. */
+  /**
+   * Runs {@code then} once every task of the job has a committed result. If that would take long,
+   * it runs once the running tasks have theirs, and the rest are marked never to start.
+   */
   void cancelJob(int lane, String job, Runnable then) {
-    sweeps.computeIfAbsent(new JobName(lane, job), Sweep::new).join(then);
+    Sweep sweep = sweepOf(lane, job);
+    sweep.answer.askers.add(then);
+    List.copyOf(state.holder(lane).waiting().ofJob(job)).forEach(sweep::hold);
     if (!sweeping) {
       sweepOn();
     }
   }
 
+  /** Takes up the cancels that earlier owners have answered and not finished. */
+  void resume() {
+    for (TaskQueue queue : state.queues.values()) {
+      if (queue.cancelling) {
+        sweepOf(queue.key().lane(), queue.key().job()).hold(queue);
+      }
+    }
+    sweepOn();
+  }
+
+  private Sweep sweepOf(int lane, String job) {
+    return sweeps.computeIfAbsent(new JobName(lane, job), _ -> new Sweep());
+  }
+
   private void sweepOn() {
     Map.Entry<JobName, Sweep> next = sweeps.pollFirstEntry();
     sweeping = next != null;
-    if (next != null) {
-      if (!next.getValue().step()) {
-        sweeps.put(next.getKey(), next.getValue());
-      }
-      batch.afterCommit(
-          batch.room() == Room.AMPLE
-              ? this::sweepOn
-              : () -> loop.afterMs(FULL_DISK_PAUSE_MS, () -> batch.guarded(this::sweepOn)));
+    if (next == null) {
+      return;
+    }
+    if (!next.getValue().step()) {
+      sweeps.put(next.getKey(), next.getValue());
+    }
+    if (batch.used()) {
+      batch.afterCommit(this::sweepOn);
+    } else {
+      // Even an empty batch would take some of a full disk's reserve.
+      long pauseMs =
+          resting() ? Math.min(restUntilMs - loop.nowMs(), LONGEST_PAUSE_MS) : LONGEST_PAUSE_MS;
+      loop.afterMs(pauseMs, () -> batch.guarded(this::sweepOn));
     }
   }
 
-  /**
-   * A cancelled task takes more room than a waiting one, until it expires. So a large job could use
-   * up the room that expiry and every other cancel need.
-   */
-  private boolean roomForLargeJobs() {
-    if (batch.room().atLeast(Room.LOW)) {
-      bytesSinceRoom = 0;
+  private boolean resting() {
+    return loop.nowMs() < restUntilMs;
+  }
+
+  /** A large job must not use up the room that compaction, expiry and every other cancel need. */
+  private long bytesForLargeJob() {
+    return resting() || !batch.room().atLeast(Room.LOW) ? 0 : pace.stepBytes();
+  }
+
+  /** Those who wait to hear of a sweep. */
+  private static final class Answer {
+    final List<Runnable> askers = new ArrayList<>();
+
+    /** Results that are not committed yet, and one more until the sweep's own step is. */
+    int awaited = 1;
+
+    void committed() {
+      if (--awaited == 0) {
+        askers.forEach(Runnable::run);
+      }
     }
-    return bytesSinceRoom < BYTES_ON_FULL_DISK && batch.room().atLeast(Room.RESERVE);
   }
 
   /** Cancels one job, for all who have asked. Its queues are held, so it gains no new claims. */
   private final class Sweep {
-    private final JobName name;
     private final SequencedSet<TaskQueue> held = new LinkedHashSet<>();
     private final SequencedSet<TaskRef> claimed = new LinkedHashSet<>();
-    private final List<Runnable> askers = new ArrayList<>();
+    private final long beganAtMs = loop.nowMs();
+    private Answer answer = new Answer();
     private boolean claimsListed;
 
-    /** Results that are not committed yet, and one more until the last step is. */
-    private int awaited = 1;
-
-    Sweep(JobName name) {
-      this.name = name;
-    }
-
-    void join(Runnable then) {
-      askers.add(then);
-      for (TaskQueue queue : state.holder(name.lane()).waiting().ofJob(name.job())) {
-        if (held.add(queue)) {
-          state.hold(queue, 1);
-          claimsListed = false;
-        }
+    void hold(TaskQueue queue) {
+      if (held.add(queue)) {
+        state.hold(queue, 1);
+        claimsListed = false;
       }
     }
 
@@ -143,27 +182,53 @@ public final class Cancellations {
             .map(Claim::task)
             .forEach(claimed::add);
       }
-      for (int count = 0, bytes = 0;
-          count < CANCELS_PER_BATCH && bytes < BYTES_PER_BATCH;
-          count++) {
+      boolean large = large();
+      long waitingBytes = large ? bytesForLargeJob() : BYTES_PER_BATCH;
+      int bytes = 0;
+      for (int count = 0; count < CANCELS_PER_BATCH && bytes < BYTES_PER_BATCH; count++) {
         if (!claimed.isEmpty()) {
           bytes += cancelClaimed(claimed.removeFirst());
         } else if (held.isEmpty()) {
-          batch.afterCommit(this::recorded);
+          answerOnceCommitted();
           return true;
         } else if (held.getFirst().waiting() == 0) {
+          mark(held.getFirst(), false);
           state.hold(held.removeFirst(), -1);
-        } else if (held.getFirst().skipping
-            || (held.getFirst().waiting() > CANCELS_PER_BATCH && !roomForLargeJobs())) {
+        } else if (held.getFirst().skipping || bytes >= waitingBytes) {
           break;
         } else {
           OpenTask task = backlog.take(held.getFirst());
           claims.cancel(task);
-          bytesSinceRoom += task.row().length;
           bytes += task.row().length;
         }
       }
+      if (large && bytes > 0) {
+        restUntilMs = loop.nowMs() + pace.restMsAfter(bytes, batch.room());
+      }
+      boolean slow =
+          (large && batch.room() != Room.AMPLE) || loop.nowMs() - beganAtMs >= ANSWER_WITHIN_MS;
+      if (slow && claimed.isEmpty() && !answer.askers.isEmpty()) {
+        held.forEach(queue -> mark(queue, true));
+        answerOnceCommitted();
+      }
       return false;
+    }
+
+    private boolean large() {
+      return held.stream().mapToLong(TaskQueue::waiting).sum() > CANCELS_PER_BATCH
+          || held.stream().mapToLong(TaskQueue::waitingBytes).sum() > SMALL_JOB_BYTES;
+    }
+
+    private void mark(TaskQueue queue, boolean cancelling) {
+      if (queue.cancelling != cancelling) {
+        queue.cancelling = cancelling;
+        state.changed(queue);
+      }
+    }
+
+    private void answerOnceCommitted() {
+      batch.afterCommit(answer::committed);
+      answer = new Answer();
     }
 
     private int cancelClaimed(TaskRef task) {
@@ -172,15 +237,10 @@ public final class Cancellations {
         return 0;
       }
       OpenTask open = backlog.load(task);
-      awaited++;
-      cancel(open, _ -> recorded());
+      Answer awaiting = answer;
+      awaiting.awaited++;
+      cancel(open, _ -> awaiting.committed());
       return open.row().length;
-    }
-
-    private void recorded() {
-      if (--awaited == 0) {
-        askers.forEach(Runnable::run);
-      }
     }
   }
 }

@@ -28,12 +28,10 @@ final class Expiry {
   private static final long LONGEST_REST_MS = 30_000;
   private static final int RESTS_PER_SWEEP = 20;
 
-  /** A deletion takes as much room again as its rows, until a compaction gives both back. */
-  private static final long TIGHT_DISK_REST_MS = 1_000;
-
   private final ShardState state;
   private final Batch batch;
   private final Results results;
+  private final Pace pace;
   private long keepMs;
   private long creditBytes;
   private long creditedBytes;
@@ -51,7 +49,8 @@ final class Expiry {
   private long sweepBeganAgeMs = -1;
   private long nextSweepAgeMs;
 
-  Expiry(ShardState state, Batch batch, Results results) {
+  Expiry(ShardState state, Batch batch, Results results, Pace pace) {
+    this.pace = pace;
     this.state = state;
     this.batch = batch;
     this.results = results;
@@ -62,7 +61,8 @@ final class Expiry {
     keepMs = retentionMs;
     long earned = CREDIT_PER_BYTE * (results.bytesRecorded() - creditedBytes);
     creditedBytes = results.bytesRecorded();
-    creditBytes = Math.clamp(creditBytes + earned, 0, MAX_CREDIT_BYTES);
+    // Credit that was saved up while nothing was due would be spent in a burst.
+    creditBytes = anyDue() ? Math.clamp(creditBytes + earned, 0, MAX_CREDIT_BYTES) : 0;
     sweepQueues();
     if (!stepping) {
       step();
@@ -83,17 +83,28 @@ final class Expiry {
     return Math.min(keepMs / 20, LONGEST_REST_MS);
   }
 
+  private boolean anyDue() {
+    return state.firstBlock < state.nextBlock && expired(state.firstBlock, oldestAgeMs);
+  }
+
+  private boolean hurried() {
+    return creditBytes > 0 || state.firstBlock < dueBefore;
+  }
+
   private void step() {
-    if (state.ageMs < restUntilAgeMs
-        || state.firstBlock == state.nextBlock
-        || !expired(state.firstBlock, oldestAgeMs)) {
+    if (state.ageMs < restUntilAgeMs || !anyDue()) {
       return;
     }
+    boolean paced = !hurried() || batch.room() != Room.AMPLE;
+    long bytes = 0;
     List<Store.Row> blocks = new ArrayList<>();
     List<byte[]> keys = new ArrayList<>();
     for (Store.Row row :
         batch.scan(
-            Rows.results(state.firstBlock), Rows.results(state.nextBlock), STEP_ROWS, STEP_BYTES)) {
+            Rows.results(state.firstBlock),
+            Rows.results(state.nextBlock),
+            STEP_ROWS,
+            (int) Math.min(STEP_BYTES, pace.stepBytes()))) {
       ResultBlock block = Codec.PLAIN.decode(row.value(), ResultBlock.class);
       oldestAgeMs = block.ageMs();
       if (!expired(Rows.numberOf(row.key()), block.ageMs())) {
@@ -101,13 +112,15 @@ final class Expiry {
         break;
       }
       blocks.add(row);
-      creditBytes -= block.bytes();
+      bytes += block.bytes();
       addKeys(block, keys);
     }
     if (!blocks.isEmpty()) {
       stepping = true;
-      if (batch.room() != Room.AMPLE) {
-        restUntilAgeMs = state.ageMs + TIGHT_DISK_REST_MS;
+      creditBytes -= bytes;
+      if (paced) {
+        restUntilAgeMs =
+            Math.max(restUntilAgeMs, state.ageMs + pace.restMsAfter(bytes, batch.room()));
       }
       // These rows are long out of every cache, and nothing else writes those of a finished task.
       batch.fetch(keys, rows -> delete(blocks, rows));
@@ -131,7 +144,7 @@ final class Expiry {
     batch.afterCommit(
         () -> {
           stepping = false;
-          if (creditBytes > 0 || state.firstBlock < dueBefore) {
+          if (hurried()) {
             step();
           }
         });

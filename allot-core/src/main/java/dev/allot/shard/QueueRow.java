@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param lastBlock the block of its latest result
  * @param firstBlock that of its first; null if it has none, or had before this was recorded
  * @param waitingBytes the stored size of its tasks that were never claimed
+ * @param cancelling whether its waiting tasks are cancelled, though they have no results yet
  */
 public record QueueRow(
     long id,
@@ -26,9 +27,10 @@ public record QueueRow(
     long lost,
     long lastBlock,
     @Nullable Long firstBlock,
-    long waitingBytes) {
+    long waitingBytes,
+    boolean cancelling) {
   static QueueRow empty(long id, QueueKey key) {
-    return new QueueRow(id, key, 0, 0, 0, 0, 0, 0, 0, 0, null, 0);
+    return new QueueRow(id, key, 0, 0, 0, 0, 0, 0, 0, 0, null, 0, false);
   }
 
   /** The counts of two emptied queues of one job. */
@@ -48,7 +50,8 @@ public record QueueRow(
         firstKnown
             ? Long.valueOf(Math.min(requireNonNull(firstBlock), requireNonNull(other.firstBlock)))
             : null,
-        0);
+        0,
+        false);
   }
 
   Job toJob(String lane) {

@@ -50,7 +50,7 @@ public final class Shard {
   private long savedFirstBlock;
 
   /** Loads the shard from its log. {@code onChange} asks for a {@link #flushIfDue} in this turn. */
-  public Shard(int id, ShardLog log, Context context, Router router, Runnable onChange) {
+  public Shard(int id, ShardLog log, Context context, Router router, Pace pace, Runnable onChange) {
     this.id = id;
     this.log = log;
     this.context = context;
@@ -71,9 +71,9 @@ public final class Shard {
     results = new Results(state, batch, jobs);
     outbox = new WorkerOrders(id, batch, router, onChange, loop);
     claims = new Claims(state, backlog, results, outbox, router, onChange, loop);
-    tasks = new Tasks(state, batch, backlog, jobs, claims, results, loop);
+    tasks = new Tasks(state, batch, backlog, jobs, claims, results, pace, loop);
     history = new History(state, batch, loop.wallMs());
-    expiry = new Expiry(state, batch, results);
+    expiry = new Expiry(state, batch, results, pace);
     deadLanes = new DeadLanes(state, batch, jobs, tasks, expiry);
     dials = new Dials(state, this::writable, loop);
     tickedAtMs = loop.nowMs();
@@ -85,6 +85,7 @@ public final class Shard {
     viewChanged(router.view());
     claims.checkAll();
     state.queues.values().forEach(backlog::skipCancelled);
+    tasks.resumeCancels();
   }
 
   public int id() {

@@ -40,6 +40,9 @@ public final class TaskQueue {
   /** Whether it is held until its head has passed a long run of cancelled tasks. */
   boolean skipping;
 
+  /** See {@link QueueRow#cancelling}. */
+  boolean cancelling;
+
   int claims;
   long running;
   long usedAtMs;
@@ -69,6 +72,7 @@ public final class TaskQueue {
     lost = row.lost();
     lastBlock = row.lastBlock();
     firstBlock = row.firstBlock();
+    cancelling = row.cancelling();
   }
 
   public Holder holder() {
@@ -127,7 +131,8 @@ public final class TaskQueue {
         lost,
         lastBlock,
         firstBlock,
-        waitingBytes);
+        waitingBytes,
+        cancelling);
   }
 
   TaskRef append(TaskRequest request, long nowMs) {

@@ -39,13 +39,14 @@ public final class Tasks {
       JobRows jobs,
       Claims claims,
       Results results,
+      Pace pace,
       Loop loop) {
     this.state = state;
     this.batch = batch;
     this.backlog = backlog;
     window = new CommitWindow(batch);
     jobCounts = new JobCounts(state, batch, jobs, loop);
-    cancellations = new Cancellations(state, batch, backlog, claims, results, loop);
+    cancellations = new Cancellations(state, batch, backlog, claims, results, pace, loop);
     retirement = new Retirement(state, batch, jobs, cancellations);
     this.results = results;
     this.loop = loop;
@@ -147,6 +148,10 @@ public final class Tasks {
     } else {
       count.run();
     }
+  }
+
+  void resumeCancels() {
+    cancellations.resume();
   }
 
   /** See {@link Retirement#retire}. */

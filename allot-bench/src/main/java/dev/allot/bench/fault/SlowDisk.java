@@ -91,6 +91,11 @@ record SlowDisk(Loop loop, LongSupplier delayMs) {
     }
 
     @Override
+    public long marginBytes() {
+      return real.marginBytes();
+    }
+
+    @Override
     public Room room() {
       return real.room();
     }

@@ -27,7 +27,7 @@ final class Backend {
   private final Log log;
   private final Reserve reserve;
   private final WriteBehind behind = new WriteBehind();
-  private final Compactor compactor = new Compactor();
+  private final Compactor compactor;
 
   /** Keeps a reader's database open. It is taken alone only to swap the reference. */
   private final ReadWriteLock reading = new ReentrantReadWriteLock();
@@ -44,6 +44,7 @@ final class Backend {
     this.gauge = gauge;
     diskBytes = gauge.read().totalBytes();
     this.log = log;
+    compactor = new Compactor(gauge);
     reserve = new Reserve(folder);
     behind.add(reserve.read());
     boolean fresh = behind.take().isEmpty() && SyncMark.read(folder) == 0;
@@ -96,7 +97,7 @@ final class Backend {
     }
     if (!writable) {
       reserve.append(added);
-      setRoom(reserve.room(), gauge.read());
+      setRoom(Room.RESERVE, gauge.read());
     }
   }
 
@@ -107,7 +108,14 @@ final class Backend {
     if (!writable && space.fitsATable() && System.nanoTime() - retryAtNanos >= 0) {
       unlessFull(this::resume);
     }
-    setRoom(writable ? space.room(room, database.tableBytes()) : reserve.room(), space);
+    if (writable) {
+      unlessFull(() -> database.fitInto(space.freeBytes()));
+    }
+    setRoom(
+        writable
+            ? space.room(room, database.tableBytes(), compactor.freeBytesAfter())
+            : Room.RESERVE,
+        space);
     if (writable) {
       reserve.grow();
       compactor.runIfDue(database, room);
@@ -153,8 +161,8 @@ final class Backend {
             case AMPLE -> "has room again";
             case LOW -> "is nearly full";
             case SHORT -> "is full";
-            case RESERVE -> "is full, and the store lives on its reserve";
-            case HALF_RESERVE, NONE -> "is full, and half the store's reserve is used";
+            case SCARCE -> "is full, and expiry waits for a compaction";
+            case RESERVE, NONE -> "is full, and the store lives on its reserve";
           };
       log.say("the disk of " + folder + " " + state + " (" + space + ")");
     }

@@ -16,11 +16,23 @@ final class Compactor {
   private static final long LEAST_REST_MS = Duration.ofMinutes(1).toMillis();
   private static final long LONGEST_REST_MS = Duration.ofDays(1).toMillis();
   private static final int TIMES_SOONER_IF_TIGHT = 10;
+  private static final int TIMES_SOONER_IF_FULL = 50;
 
   private final Executor thread = Threads.onDemand("compact", 1);
+  private final Space.Gauge gauge;
   private volatile boolean running;
   private volatile long restingSinceNanos = System.nanoTime();
+  private volatile long freeBytesAfter = Long.MAX_VALUE;
   private long compactedUpTo;
+
+  Compactor(Space.Gauge gauge) {
+    this.gauge = gauge;
+  }
+
+  /** What the last compaction left free on the disk. */
+  long freeBytesAfter() {
+    return freeBytesAfter;
+  }
 
   void runIfDue(Database database, Room room) {
     if (running || database.sequence() == compactedUpTo) {
@@ -33,6 +45,7 @@ final class Compactor {
       thread.execute(
           () -> {
             database.compact();
+            freeBytesAfter = gauge.read().freeBytes();
             restingSinceNanos = System.nanoTime();
             running = false;
           });
@@ -41,6 +54,11 @@ final class Compactor {
 
   static long restMs(long tableBytes, Room room) {
     long restMs = Math.clamp((tableBytes >> 20) * REST_MS_PER_MIB, LEAST_REST_MS, LONGEST_REST_MS);
-    return room == Room.AMPLE ? restMs : restMs / TIMES_SOONER_IF_TIGHT;
+    return switch (room) {
+      case AMPLE -> restMs;
+      case LOW -> restMs / TIMES_SOONER_IF_TIGHT;
+      // Sooner than the least, the footprints of what was deleted would still be there.
+      default -> Math.max(restMs / TIMES_SOONER_IF_FULL, LEAST_REST_MS / TIMES_SOONER_IF_TIGHT);
+    };
   }
 }

@@ -43,6 +43,7 @@ final class Database implements AutoCloseable {
   /** Null if it is open only to be read. */
   private final @Nullable SyncMark synced;
 
+  private int mostNewTables = RocksSettings.MOST_NEW_TABLES;
   private boolean closed;
 
   /**
@@ -210,6 +211,19 @@ final class Database implements AutoCloseable {
       // It was halted, or the next write fails too and names the cause.
     } finally {
       inUse.readLock().unlock();
+    }
+  }
+
+  /** Holds writes back before the new tables, which are all merged at once, outgrow this room. */
+  void fitInto(long freeBytes) {
+    int tables = settings.newTablesThatFit(freeBytes);
+    if (tables != mostNewTables) {
+      try {
+        db.setOptions(RocksSettings.newTablesUpTo(tables));
+      } catch (RocksDBException e) {
+        throw failure(e);
+      }
+      mostNewTables = tables;
     }
   }
 

@@ -6,7 +6,6 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import dev.allot.codec.Codec;
 import dev.allot.env.DiskException;
 import dev.allot.env.Mutation;
-import dev.allot.env.Room;
 import dev.allot.node.log.Failures;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -65,10 +64,6 @@ final class Reserve {
     } catch (IOException e) {
       throw failure(e);
     }
-  }
-
-  Room room() {
-    return length < BYTES / 2 ? Room.RESERVE : Room.HALF_RESERVE;
   }
 
   private static List<Mutation> decode(ByteBuffer records) {

@@ -12,11 +12,17 @@ import org.rocksdb.CompressionType;
 import org.rocksdb.DBOptions;
 import org.rocksdb.IndexType;
 import org.rocksdb.LRUCache;
+import org.rocksdb.MutableColumnFamilyOptions;
 import org.rocksdb.Options;
 import org.rocksdb.WALRecoveryMode;
 
 /** How RocksDB is set up. Memory is taken as it is used, so a quiet store stays small. */
 final class RocksSettings implements AutoCloseable {
+  /** In level 0, where writes stop. */
+  static final int MOST_NEW_TABLES = 128;
+
+  private static final int LEAST_NEW_TABLES = 8;
+  private static final int NEW_TABLES_MERGED = 12;
   private static final long MIB = 1 << 20;
   private static final int HINT_BYTES = 7;
 
@@ -43,8 +49,10 @@ final class RocksSettings implements AutoCloseable {
     // A stalled write stalls every shard here, so flushes and compactions may fall far behind.
     options.setWriteBufferSize(bufferBytes).setMaxWriteBufferNumber(4).setArenaBlockSize(MIB / 4);
     // Each new table spans every shard, so merging it rewrites the level below. Do that seldom.
-    options.setLevel0FileNumCompactionTrigger(12);
-    options.setLevel0SlowdownWritesTrigger(64).setLevel0StopWritesTrigger(128);
+    options.setLevel0FileNumCompactionTrigger(NEW_TABLES_MERGED);
+    options
+        .setLevel0SlowdownWritesTrigger(MOST_NEW_TABLES / 2)
+        .setLevel0StopWritesTrigger(MOST_NEW_TABLES);
     options.setMaxBackgroundJobs(2).setAvoidUnnecessaryBlockingIO(true);
     options.setCompressionType(CompressionType.LZ4_COMPRESSION);
 
@@ -78,6 +86,20 @@ final class RocksSettings implements AutoCloseable {
         var rows = requireNonNull(ColumnFamilyOptions.getColumnFamilyOptionsFromProps(hints))) {
       return new Options(shared, rows).setAllowConcurrentMemtableWrite(false);
     }
+  }
+
+  /** A power of two, so that it seldom changes. */
+  int newTablesThatFit(long freeBytes) {
+    long tables = freeBytes / 2 / options.writeBufferSize();
+    return Integer.highestOneBit(Math.clamp(tables, LEAST_NEW_TABLES, MOST_NEW_TABLES));
+  }
+
+  static MutableColumnFamilyOptions newTablesUpTo(int tables) {
+    return MutableColumnFamilyOptions.builder()
+        .setLevel0FileNumCompactionTrigger(Math.min(NEW_TABLES_MERGED, tables / 4))
+        .setLevel0SlowdownWritesTrigger(tables / 2)
+        .setLevel0StopWritesTrigger(tables)
+        .build();
   }
 
   /** Down to the last level, beside the usual compactions and not instead of them. */

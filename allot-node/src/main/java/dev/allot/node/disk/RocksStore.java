@@ -30,6 +30,7 @@ public final class RocksStore implements Store, AutoCloseable {
   private final Path erased;
   private final DamagedStores damaged;
   private final Space.Gauge gauge;
+  private final long marginBytes;
   private final NettyLoop loop;
   private final Log log;
   private final ExecutorService syncer = Threads.onDemand("sync", 1);
@@ -47,6 +48,7 @@ public final class RocksStore implements Store, AutoCloseable {
 
   RocksStore(Path folder, Space.Gauge gauge, NettyLoop loop, Log log) {
     this.gauge = gauge;
+    marginBytes = gauge.read().marginBytes(0);
     this.damaged = new DamagedStores(folder.toAbsolutePath());
     this.folder = folder.toAbsolutePath();
     this.erased = this.folder.resolveSibling("erased");
@@ -115,6 +117,11 @@ public final class RocksStore implements Store, AutoCloseable {
   @Override
   public boolean exists() {
     return Files.isDirectory(folder);
+  }
+
+  @Override
+  public long marginBytes() {
+    return marginBytes;
   }
 
   @Override

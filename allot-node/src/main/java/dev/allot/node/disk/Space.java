@@ -21,13 +21,23 @@ public record Space(long totalBytes, long freeBytes) {
   /**
    * Half the margin holds the largest compaction, without which deleted rows give no room back. It
    * takes a quarter more to leave a level than to enter it, so that duties do not flap.
+   *
+   * @param compactedFreeBytes what the last compaction left free. Expiry may always use a part of
+   *     that, or a disk that nothing else frees would stay full.
    */
-  Room room(Room before, long tableBytes) {
-    long margin = Math.min(mostMarginBytes(totalBytes), 1024 * MIB + tableBytes);
+  Room room(Room before, long tableBytes, long compactedFreeBytes) {
+    long margin = marginBytes(tableBytes);
+    if (freeBytes < Math.min(margin / 2, compactedFreeBytes) * 3 / 4) {
+      return Room.SCARCE;
+    }
     if (freeBytes < (before.atLeast(Room.LOW) ? margin : margin * 5 / 4) / 2) {
       return Room.SHORT;
     }
     return freeBytes < (before == Room.AMPLE ? margin : margin * 5 / 4) ? Room.LOW : Room.AMPLE;
+  }
+
+  long marginBytes(long tableBytes) {
+    return Math.min(mostMarginBytes(totalBytes), 1024 * MIB + tableBytes);
   }
 
   /** The most that a store on such a disk wants free before it takes new tasks. */

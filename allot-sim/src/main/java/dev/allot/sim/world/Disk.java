@@ -35,6 +35,7 @@ public final class Disk {
   Runnable onDamage = () -> {};
   Runnable onRoomChanged = () -> {};
   Room room = Room.AMPLE;
+  long marginBytes = 1 << 30;
   boolean storeDamaged;
   boolean logTorn;
   boolean keepsDamagedStore;
@@ -75,6 +76,10 @@ public final class Disk {
   }
 
   /** What the store reports. It can still be written. */
+  public void setMarginBytes(long bytes) {
+    marginBytes = bytes;
+  }
+
   public void setRoom(Room left) {
     room = left;
     onRoomChanged.run();

@@ -142,6 +142,11 @@ final class SimulatedStore implements Store {
   }
 
   @Override
+  public long marginBytes() {
+    return disk.marginBytes;
+  }
+
+  @Override
   public Room room() {
     return disk.hasStore() ? disk.room : Room.AMPLE;
   }

@@ -24,8 +24,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** Disks that run out of room, and logs that lose their ends. */
 class DiskStoriesTest {
@@ -73,12 +76,12 @@ class DiskStoriesTest {
   }
 
   @Test
-  void aHalfUsedReserveStopsALargeJobsRunningTasksAndRecordsTheRestOnceThereIsRoom() {
+  void aFullDiskStopsALargeJobsRunningTasksAndRecordsTheRestOnceThereIsRoom() {
     Stage stage = stage(3);
     stage.submit(1_000, TaskRequest.builder("a").sleepMs(600_000L).job("j").build());
     stage.world.runForMs(1_000);
     stage.submit(40, Stage.inJob("a", "small"));
-    stage.world.machines().forEach(machine -> machine.disk().setRoom(Room.HALF_RESERVE));
+    stage.world.machines().forEach(machine -> machine.disk().setRoom(Room.RESERVE));
     stage.world.runForMs(1_000);
 
     stage
@@ -98,6 +101,90 @@ class DiskStoriesTest {
     stage.world.machines().forEach(machine -> machine.disk().setRoom(Room.AMPLE));
     stage.world.runForMs(1_000);
     assertThat(stage.jobs("j")).map(Job::cancelled).containsExactly(1_000L);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"LOW", "SHORT", "SCARCE", "RESERVE"})
+  void aLargeJobsCancelIsAnsweredAtOnceOnATightDiskAndOutlastsItsOwners(Room room) {
+    Stage stage = stage(3);
+    stage.world.machines().forEach(machine -> machine.disk().setMarginBytes(64 << 20));
+    TaskRequest task = largeTask();
+    IntStream.range(0, 10).forEach(_ -> stage.submit(1_000, task));
+    stage.world.runForMs(1_000);
+    stage.world.machines().forEach(machine -> machine.disk().setRoom(room));
+    stage.world.runForMs(1_000);
+    long askedAtMs = stage.world.nowMs();
+
+    Job job = stage.<List<Job>>call((api, reply) -> api.cancelJob("a", "j", reply)).getFirst();
+
+    assertThat(stage.world.nowMs() - askedAtMs).isLessThan(500);
+    assertThat(job.running()).isZero();
+    stage.world.runForMs(1_000);
+    assertThat(stage.jobs("j").getFirst().cancelled()).as("in a second").isBetween(12L, 7_000L);
+
+    stage.world.machines().forEach(Machine::crash);
+    stage.world.machines().forEach(machine -> machine.disk().setRoom(Room.AMPLE));
+    stage.pool.hosts().forEach(stage.pool::start);
+    stage.world.runForMs(30_000);
+    assertThat(stage.jobs("j")).map(Job::cancelled).containsExactly(10_000L);
+    assertThat(stage.runs(_ -> true)).hasSize(12);
+
+    stage.submit(5, task);
+    stage.world.runForMs(1_000);
+    assertThat(stage.jobs("j")).map(Job::running).containsExactly(5L);
+  }
+
+  @Test
+  void aCancelThatSlowDisksDrawOutIsAnsweredInTimeAndTakesNoLaterTaskWithIt() {
+    Stage stage = new Stage(1, Map.of("a", lane(1)), peers(3, 0));
+    IntStream.range(0, 20).forEach(_ -> stage.submit(1_000, Stage.inJob("a", "j")));
+    stage.world.machines().forEach(machine -> machine.disk().setSlowMs(400));
+
+    Job job = stage.<List<Job>>call((api, reply) -> api.cancelJob("a", "j", reply)).getFirst();
+    List<Submission> later =
+        stage.call((api, reply) -> api.submit(List.of(Stage.inJob("a", "j")), reply));
+
+    assertThat(job.waiting()).isPositive();
+    assertThat(requireNonNull(later.getFirst().error()).message()).contains("being cancelled");
+    stage.world.runForMs(60_000);
+    assertThat(stage.jobs("j")).map(Job::cancelled).containsExactly(20_000L);
+  }
+
+  @Test
+  void cancelsAndExpiryOnAllShardsTogetherTakeLittleOfASmallDisksMarginInASecond() {
+    Map<String, Lanes.Node> wide = Map.of("a", new Lanes.Node(1, null, null, 64, null));
+    Stage stage = new Stage(64, wide, peers(3, 0));
+    stage.world.machines().forEach(machine -> machine.disk().setMarginBytes(64 << 20));
+    TaskRequest task =
+        TaskRequest.builder("a").command(List.of("echo", "x".repeat(4_000))).job("j").build();
+    IntStream.range(0, 80).forEach(_ -> stage.submit(100, task));
+    LongSupplier resultBytes =
+        () ->
+            stage.pool.host(0).machine().disk().scan(new byte[] {0}, new byte[] {-1}).stream()
+                .filter(row -> row.key()[2] == 'R')
+                .mapToLong(row -> row.value().length)
+                .sum();
+
+    stage
+        .pool
+        .host(0)
+        .<List<Job>>call(
+            (api, reply) -> api.cancelJob("a", "j", reply), Reply.of(_ -> {}, _ -> {}));
+    stage.world.runForMs(1_000);
+    assertThat(resultBytes.getAsLong()).isBetween(1L << 20, 10L << 20);
+    stage.world.runForMs(20_000);
+    long all = resultBytes.getAsLong();
+    assertThat(all).isGreaterThan(8_000 * 4_000);
+
+    setLanes(stage, "10s", wide);
+    stage.world.runForMs(1_000);
+    assertThat(all - resultBytes.getAsLong()).isLessThan(12L << 20);
+    stage.world.runForMs(30_000);
+    assertThat(resultBytes.getAsLong()).isZero();
+  }
+
+  private static TaskRequest largeTask() {
+    return TaskRequest.builder("a").sleepMs(600_000L).job("j").near("x".repeat(200)).build();
   }
 
   @Test

@@ -97,9 +97,17 @@ public final class JobCommand extends Subcommand {
 
     @Override
     protected List<Job> fetch(AllotClient client) {
-      return job.partsToChange(client).stream()
-          .flatMap(part -> client.cancelJob(part.lane(), part.job()).stream())
-          .toList();
+      List<Job> parts =
+          job.partsToChange(client).stream()
+              .flatMap(part -> client.cancelJob(part.lane(), part.job()).stream())
+              .toList();
+      if (parts.stream().anyMatch(part -> part.waiting() > 0)) {
+        err()
+            .println(
+                "allot: the cancel stands, and the tasks that waited will never start. They count as"
+                    + " waiting until their results are recorded, which on a full disk needs room");
+      }
+      return parts;
     }
 
     @Override
