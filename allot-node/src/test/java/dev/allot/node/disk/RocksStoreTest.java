@@ -250,6 +250,7 @@ class RocksStoreTest {
 
   private void writeOrCompare(SplittableRandom random, SortedMap<String, String> expected) {
     int first = random.nextInt(10, 50);
+    int limit = random.nextBoolean() ? 100 : 1 + first % 4;
     String key = Integer.toString(first);
     String end = Integer.toString(first + random.nextInt(1, 5));
     switch (random.nextInt(12)) {
@@ -262,9 +263,9 @@ class RocksStoreTest {
         expected.remove(key);
       }
       case 2 ->
-          assertThat(store.scan(bytes(key), bytes(end), 1 + first % 4, 10_000))
+          assertThat(store.scan(bytes(key), bytes(end), limit, 10_000))
               .map(row -> new String(row.value(), UTF_8))
-              .isEqualTo(expected.subMap(key, end).values().stream().limit(1 + first % 4).toList());
+              .isEqualTo(expected.subMap(key, end).values().stream().limit(limit).toList());
       case 3, 4, 5, 6 -> {
         expected.put(key, "v" + random.nextInt());
         store.write(List.of(Mutation.put(bytes(key), bytes(expected.get(key)))));

@@ -5,6 +5,8 @@ import static dev.allot.sim.check.Promise.ONE_RESULT;
 import static dev.allot.sim.check.Promise.RECOVERY;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.HashBasedTable;
+import com.google.common.collect.Table;
 import dev.allot.api.Task;
 import dev.allot.api.TaskRequest;
 import dev.allot.env.PeerId;
@@ -23,6 +25,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Judges each batch as a shard commits it. No balance is negative, and no shard takes in more than
@@ -34,6 +37,8 @@ public final class CommitCheck implements Observer {
   private final Map<Term, Long> fencedEpochs = new HashMap<>();
   private final Set<Grant> grants = new HashSet<>();
   private final Set<String> recorded = new HashSet<>();
+
+  private final Table<Integer, Long, Integer> laneByQueue = HashBasedTable.create();
 
   private record Term(int shard, long number) {}
 
@@ -71,6 +76,12 @@ public final class CommitCheck implements Observer {
         taskId);
   }
 
+  /** The id of the task's lane. Null only if {@link ShardModel#mayBeInheritedUnseen}. */
+  @Nullable Integer laneOf(String taskId) {
+    TaskId id = requireNonNull(TaskId.parse(taskId));
+    return laneByQueue.get(id.shard(), id.ref().queue());
+  }
+
   /** The tasks that shards committed and that have no result among these, and the other way. */
   public List<TaskId> unmatched(List<Task> results) {
     Set<TaskId> stored = new HashSet<>();
@@ -90,6 +101,9 @@ public final class CommitCheck implements Observer {
 
   private void check(Term term, ShardRecord changes) {
     fencedEpochs.put(term, changes.fencedEpoch());
+    changes
+        .queues()
+        .forEach(queue -> laneByQueue.put(term.shard(), queue.id(), queue.key().lane()));
     for (Claim claim : changes.claims()) {
       PeerId worker = claim.worker();
       if (worker != null) {

@@ -13,12 +13,14 @@ import dev.allot.api.Result;
 import dev.allot.api.Submission;
 import dev.allot.api.Task;
 import dev.allot.api.TaskRequest;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +33,7 @@ public final class TaskCheck {
 
   private final Copies copies;
   private final ViewCheck views;
+  private final CommitCheck commits;
   private final Map<String, TaskStory> byKey = new LinkedHashMap<>();
   private final Table<TaskStory, String, TaskStory> namesakes = HashBasedTable.create();
 
@@ -45,7 +48,8 @@ public final class TaskCheck {
    */
   public record Send(List<TaskStory> batch, long epoch, List<TaskStory> existing) {}
 
-  public TaskCheck(Copies copies, ViewCheck views) {
+  public TaskCheck(Copies copies, ViewCheck views, CommitCheck commits) {
+    this.commits = commits;
     this.copies = copies;
     this.views = views;
   }
@@ -112,7 +116,7 @@ public final class TaskCheck {
   /** The answer tells the task's sender that no send up to this one has stored it. */
   private void denied(TaskStory story, Send send) {
     DURABILITY.require(
-        !send.existing().contains(story) || views.passedOn(story.request().lane()),
+        !send.existing().contains(story) || ownLaneWas(story, ViewCheck.Leaf::passedOn),
         "%s is stored, but its resend was invalid",
         story);
     story.deniedSinceEpoch = Math.max(story.deniedSinceEpoch, send.epoch());
@@ -126,7 +130,7 @@ public final class TaskCheck {
   private void checkNotDenied(TaskStory story) {
     DURABILITY.require(
         story.deniedSinceEpoch == TaskStory.NEVER_DENIED
-            || views.passedOn(story.request().lane())
+            || ownLaneWas(story, ViewCheck.Leaf::passedOn)
             || views.reopenedSince(story.request().lane(), story.deniedSinceEpoch),
         "%s is stored, though its sender was told that its lane is gone",
         story);
@@ -160,15 +164,33 @@ public final class TaskCheck {
   private TaskStory inLaterLane(TaskStory first, String id) {
     TaskStory other = namesakes.get(first, id);
     if (other == null) {
-      int tasks = 2 + namesakes.row(first).size();
+      List<String> ids = new ArrayList<>(namesakes.row(first).keySet());
+      ids.add(requireNonNull(first.id));
+      ids.add(id);
+      List<Integer> lanes = ids.stream().map(commits::laneOf).filter(Objects::nonNull).toList();
+      long named =
+          views.leavesNamed(first.request().lane()).stream()
+              .map(ViewCheck.Leaf::serial)
+              .distinct()
+              .count();
       ONE_RESULT.require(
-          tasks <= views.lanesNamed(first.request().lane()), "%s is also %s", first, id);
+          ids.size() <= named && Set.copyOf(lanes).size() == lanes.size(),
+          "%s is also %s",
+          first,
+          id);
       other = new TaskStory(first.request(), first.timeLimitMs);
       other.id = id;
       other.sendsNotRefused = 1;
       namesakes.put(first, id, other);
     }
     return other;
+  }
+
+  /** What befell another lane of the same name excuses nothing. */
+  private boolean ownLaneWas(TaskStory story, Predicate<ViewCheck.Leaf> state) {
+    Integer lane = commits.laneOf(requireNonNull(story.id));
+    return views.leavesNamed(story.request().lane()).stream()
+        .anyMatch(leaf -> (lane == null || lane == leaf.id()) && state.test(leaf));
   }
 
   private Stream<TaskStory> stories() {
@@ -214,7 +236,9 @@ public final class TaskCheck {
 
   private boolean cancelWasAsked(TaskStory story) {
     JobName job = new JobName(story.request().lane(), story.request().job());
-    return story.cancelAsked || cancelledJobs.contains(job) || views.stranded(job.lane());
+    return story.cancelAsked
+        || cancelledJobs.contains(job)
+        || ownLaneWas(story, ViewCheck.Leaf::stranded);
   }
 
   /** The tasks that may be stored, and that the feed has not yielded. */

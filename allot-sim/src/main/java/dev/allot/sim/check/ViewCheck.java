@@ -37,9 +37,11 @@ public final class ViewCheck implements Observer {
 
   private final Map<Machine, Long> storedEpochs = new HashMap<>();
 
-  private final SetMultimap<String, Long> leavesByPath = HashMultimap.create();
-  private final Set<String> everPassedOn = new HashSet<>();
-  private final Set<String> everStranded = new HashSet<>();
+  /** Every state of every leaf, by the path that its tasks were sent to. */
+  private final SetMultimap<String, Leaf> leaves = HashMultimap.create();
+
+  /** One state of a lane. */
+  record Leaf(int id, long serial, boolean passedOn, boolean stranded) {}
 
   public ViewCheck(Consumer<View> onNewView) {
     this.onNewView = onNewView;
@@ -112,30 +114,15 @@ public final class ViewCheck implements Observer {
 
   private void noteLanes(LaneTree tree) {
     for (Lane leaf : tree.leavesWithin("")) {
-      if (leaf.open()) {
-        leavesByPath.put(leaf.path(), leaf.serial());
-      } else if (tree.stranded(leaf.id())) {
-        everStranded.add(leaf.sentTo());
-      }
-      if (tree.passedOn(leaf.sentTo())) {
-        everPassedOn.add(leaf.sentTo());
-      }
+      boolean passedOn = !leaf.path().equals(leaf.sentTo());
+      leaves.put(
+          leaf.sentTo(), new Leaf(leaf.id(), leaf.serial(), passedOn, tree.stranded(leaf.id())));
     }
   }
 
-  /** How many lanes have taken tasks under this name. Each has keys of its own. */
-  int lanesNamed(String path) {
-    return leavesByPath.get(path).size();
-  }
-
-  /** Whether a lane that had this name has lost it to another. */
-  boolean passedOn(String path) {
-    return everPassedOn.contains(path);
-  }
-
-  /** Whether a lane of this name was removed while it was paused. */
-  boolean stranded(String path) {
-    return everStranded.contains(path);
+  /** The states of all the lanes that have had this name. */
+  Set<Leaf> leavesNamed(String path) {
+    return leaves.get(path);
   }
 
   /** The newest view that any peer has adopted. */

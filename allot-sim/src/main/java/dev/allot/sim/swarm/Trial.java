@@ -80,7 +80,7 @@ public final class Trial {
     fingerprint = new Fingerprint(world);
     views = new ViewCheck(silent ? _ -> {} : narrator::adopted);
     commits = new CommitCheck(views);
-    tasks = new TaskCheck(copies, views);
+    tasks = new TaskCheck(copies, views, commits);
     runs = new RunCheck(pool, tasks, views, scenario.lanes().caps());
     Dice faultDice = new Dice(world.forkRandom());
     Faults faults = new Faults(pool, new Targets(pool, views, faultDice), losses, faultDice);
