@@ -23,7 +23,24 @@ This was harder. The test: 400 MiB disks, tasks of 2 KiB that do not compress, s
 | f5a9cc6 | Stuck with 9 MiB free | A deletion first copies the old row into a footprint, so a burst of expiry took the room that its compaction needed. |
 | 7c3f0eb | Cancelled 124,892 of 146,479 in 3.5 minutes, in waves, and was then stuck with 1 MiB free | Expiry is paced on a tight disk, but the cancel outran it, and some compactions were larger than the 58 MiB that was free. |
 
-**This is not solved.** The pool still answered reads, but an operator has to add space. Next: pace a large cancel by what expiry frees, and compact one shard's range at a time.
+It is a race: a second run of that code got through in under 4 minutes. Spreading the lane over all 64 shards made it certain, and showed the cause.
+RocksDB's log had compactions of at most 18 MiB while writes were slow. After a burst the new tables, which are all merged at once, needed 47 MiB, and that compaction was tried again for ever.
+Every bound had been for one shard, so 64 of them wrote 56 MB in one round of commits, before any had heard that the disk was tight.
 
-We had assumed that a cancel is small. A cancelled task keeps its request, for reruns, and its footprint has it too. Cancelling 200,000 small tasks used half the reserve on the first 73,600.
-So on a full disk a large job's running tasks stop at once, and the rest are recorded as room comes. Recording a job's cancel in one row would be better, but each task needs its own result.
+| Code, with 64 shards | The cancel's answer | Then |
+| --- | --- | --- |
+| 8d7bdfa | "out of reach" | Stuck at 20,600 of 134,085, with 1 MiB free |
+| A stored mark; each shard paced only on a tight disk; room kept for a compaction (never committed) | at once | Stuck at 22,240 of 130,037, with 0 to 16 MiB free. The first burst came while the disk was still ample. |
+| **The same, with one pace for all of an owner's shards, at all times** | at once | All 141,680 recorded in under 3 minutes. No disk was measured under 31 MiB at a change of level, and the reserve was never used. |
+
+Each row is one run, on a machine that other work kept busy. Four things make up the last:
+
+- **The cancel is a mark on the job's queues.** We had assumed that a cancel is small, but a cancelled task keeps its request, for reruns, and its footprint has it too. So the answer waits only for the mark, and the results follow.
+  This replaced an allowance of 1 MiB a shard on a full disk, which on 64 shards was more than the reserve. The tasks count as waiting until then, because whoever reads results would otherwise miss them.
+- **`Pace` gives large cancels and overdue expiry 1/32 of the margin a second**: 2 MiB for each owner here, and 32 MiB on a disk of 10 GiB or more. Expiry that only keeps up with new results is exempt.
+  Its credit used to be saved up while nothing was due, and the first test of the pace saw 33 MB go in one second. It now lapses.
+- **Expiry stops at three eighths of the margin, until the next compaction.** A fixed floor would never free a disk that is already under it, so it is at most three quarters of what that compaction left.
+- **RocksDB holds writes back before its new tables take half of what is free.**
+
+Compacting one shard's range at a time was the earlier plan. It was not built: new tables span all shards, so their merge is no smaller for it.
+Not solved: if another program leaves less room than one compaction needs, nothing in the store can free any. Cancels still work, on the reserve.

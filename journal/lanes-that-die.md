@@ -36,7 +36,17 @@ A submission that names an id must also match the lane's path and shard.
 The first story in which lanes came and went failed: under a retention of 20 s none died. A job's counts are shelved after 30 s, by when the sweep that deletes them had passed, and a quiet shard starts no other.
 Counts whose results have expired are no longer shelved. On a real pool with a retention of 15 s, a removed lane was gone within 100 s, across four restarts of a majority, and the audit balanced.
 
-Not covered: `allot recover` from a disk older than the retention can bring back rows of a dead lane, under an id that is vacant or another lane's.
+## An old disk
+
+`allot recover` from a disk older than the retention brings back rows of a dead lane, under an id that may be another team's. That team would read its results and run its tasks.
+A shard now stores each holder's serial, and compares it with the view's. Three ways to deal with a mismatch were compared by reading:
+
+1. Hide the rows wherever they are read. Keys, feeds, counts and the scheduler would each need the test, for good.
+2. Rewrite the result blocks without the lane. It is a second kind of deletion, and races with expiry.
+3. **Serve nobody, cancel the lane's tasks, and expire all results up to its last.** Chosen. The lane died only because that result had expired, so nothing older was still promised, and cancel, expiry and retirement exist already.
+
+This showed that retiring a lane dropped its holder only if it had ever had allowance. A holder left over would have passed for a dead lane's, so it is now always dropped.
+Not covered: if the *view* is forced back to before a lane was made, while a shard keeps that lane's rows, the next new lane can get the same id and serial.
 
 ## Decrees
 
