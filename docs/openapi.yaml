@@ -153,6 +153,7 @@ paths:
     post:
       operationId: cancelJob
       summary: Cancel what is unfinished of a job.
+      description: A large job's tasks may still count as waiting in the answer. They never start.
       requestBody:
         required: true
         content:

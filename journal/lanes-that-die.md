@@ -46,7 +46,7 @@ A shard now stores each holder's serial, and compares it with the view's. Three 
 3. **Serve nobody, cancel the lane's tasks, and expire all results up to its last.** Chosen. The lane died only because that result had expired, so nothing older was still promised, and cancel, expiry and retirement exist already.
 
 This showed that retiring a lane dropped its holder only if it had ever had allowance. A holder left over would have passed for a dead lane's, so it is now always dropped.
-Not covered: if the *view* is forced back to before a lane was made, while a shard keeps that lane's rows, the next new lane can get the same id and serial.
+Not covered: a *view* that is forced back to before a lane was made, while a shard keeps that lane's rows. The next new lane can get the same id and serial; and if the serials do differ, other lanes' earlier results expire too soon.
 
 ## Decrees
 
