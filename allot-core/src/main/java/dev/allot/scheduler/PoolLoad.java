@@ -17,6 +17,7 @@ public final class PoolLoad {
 
   private static final double LEADER_CREDIT_MS = 500;
 
+  private static final double STEADIED = 0.7;
   private static final Total NONE = new Total();
 
   private final LaneTree tree;
@@ -29,10 +30,12 @@ public final class PoolLoad {
   private final boolean anyStuck;
   private final double busyPart;
   private final double dueScale;
+  private double steadyPart;
 
   /** One lane, over its partitions. */
   static final class Total {
     double serving;
+    double steadyServing;
     long suspended;
     boolean anyPinned;
     boolean stuck;
@@ -42,6 +45,7 @@ public final class PoolLoad {
 
     private void add(PartitionLoad load) {
       serving += load.serving();
+      steadyServing = serving;
       suspended += load.suspended();
       anyPinned |= load.pinned() != null;
       stuck |= load.stuck();
@@ -116,7 +120,23 @@ public final class PoolLoad {
   /** The slots in which the lane's tasks run. */
   public double running(int lane) {
     // A suspension is reported later than the start that caused it.
-    return total(lane).serving / Math.max(1, busyPart);
+    return total(lane).steadyServing / Math.max(1, steadyPart);
+  }
+
+  /**
+   * Each owner counts over a tick of its own, so while slots change hands between them, one sum is
+   * off either way. Users read a mean over a few.
+   */
+  void steadyWith(PoolLoad previous, long slots) {
+    double sum = 0;
+    for (int lane = 0; lane < totals.length; lane++) {
+      Total total = totals[lane];
+      if (total.waitingTasks > 0) {
+        total.steadyServing += STEADIED * (previous.total(lane).steadyServing - total.serving);
+      }
+      sum += total.steadyServing;
+    }
+    steadyPart = sum / Math.max(1, (double) slots);
   }
 
   public long suspended(int lane) {

@@ -167,7 +167,9 @@ public final class Scheduler {
   private void hear(LaneTree tree, Map<Integer, List<PartitionLoad>> shards, List<Vacancy> free) {
     vacancies = free;
     long vacant = free.stream().filter(each -> !each.unwanted()).mapToLong(Vacancy::slots).sum();
+    PoolLoad previous = load;
     load = new PoolLoad(tree, shards, slots(), vacant, rationed());
+    load.steadyWith(previous, slots());
     if (load.heldUp()) {
       rationedUntilMs = loop.nowMs() + RATIONED_FOR_MS;
     }
