@@ -23,8 +23,8 @@ import org.jspecify.annotations.Nullable;
 final class LaneSpreader {
   private static final long EVERY_MS = 4_000;
 
-  /** On one shard. That is about a tenth of what an owner's thread can do. */
-  private static final long BUSY_STARTS_A_SECOND = 1_500;
+  /** On one shard. That is about a third of what an owner's thread can do. */
+  private static final long BUSY_STARTS_A_SECOND = 3_000;
 
   /** Steps are large, as a user's key is looked for once for each. */
   private static final int GROWTH = 4;

@@ -20,7 +20,7 @@ public final class LoadThread implements Executor, AutoCloseable {
   private final EventLoop loop = own.next();
   private final EventLoopGroup carriers =
       group(
-          "load-io", Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, MOST_CARRIERS));
+          "load-io", Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, MOST_CARRIERS));
   private final CompletableFuture<Void> failure = new CompletableFuture<>();
   private final long wallMinusNanoTimeMicros = wallMinusNanoTimeMicros();
 

@@ -25,10 +25,13 @@ import org.junit.jupiter.api.Test;
 class SpreadStoriesTest {
   @Test
   void aBusyLaneSpreadsByItselfAndADeepOneDoesNot() {
-    Stage stage = new Stage(16, Map.of("busy", lane(1), "deep", lane(1)), peers(6, 25));
+    Stage stage = new Stage(16, Map.of("busy", lane(1), "deep", lane(1)), peers(6, 50));
     stage.submit(5_000, Stage.sleep("deep", 60_000));
-    for (int batch = 0; batch < 70; batch++) {
-      stage.submit(1_000, Stage.sleep("busy", 8));
+    stage.submit(100, Stage.sleep("busy", 4));
+    stage.world.runForMs(5_000);
+    assertThat(width(stage, "busy")).isEqualTo(4);
+    for (int batch = 0; batch < 100 && width(stage, "busy") == 4; batch++) {
+      stage.submit(1_000, Stage.sleep("busy", 4));
     }
     stage.world.runUntil(() -> width(stage, "busy") > 4, 15_000);
 

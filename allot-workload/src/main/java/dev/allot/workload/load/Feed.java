@@ -25,7 +25,7 @@ final class Feed {
 
   private static final long PAUSE_MS = 20;
   private static final int RESULTS_A_SECOND_FOR_ONE = 10_000;
-  private static final int MOST_FOLLOWERS = 16;
+  private static final int MOST_FOLLOWERS = 64;
 
   private final Client client;
   private final @Nullable String lane;
