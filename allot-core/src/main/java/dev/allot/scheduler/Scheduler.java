@@ -36,9 +36,6 @@ public final class Scheduler {
   /** Loans stay rationed for this long after a lane was last held up. */
   private static final long RATIONED_FOR_MS = 10_000;
 
-  /** With this part of the pool vacant, any lane can find a slot by itself. */
-  private static final double AMPLE_VACANCY = 0.125;
-
   private final Loop loop;
   private final RandomGenerator random;
   private final Guard guard;
@@ -49,7 +46,6 @@ public final class Scheduler {
   private Collection<Member> members;
   private List<Vacancy> vacancies = List.of();
   private PoolLoad load;
-  private boolean ampleVacancy;
   private long againInMs;
   private long rationedUntilMs = Long.MIN_VALUE;
 
@@ -171,7 +167,6 @@ public final class Scheduler {
   private void hear(LaneTree tree, Map<Integer, List<PartitionLoad>> shards, List<Vacancy> free) {
     vacancies = free;
     long vacant = free.stream().filter(each -> !each.unwanted()).mapToLong(Vacancy::slots).sum();
-    ampleVacancy = vacant >= AMPLE_VACANCY * slots();
     PoolLoad previous = load;
     load = new PoolLoad(tree, shards, slots(), vacant, rationed());
     load.steadyWith(previous, slots());
@@ -180,11 +175,6 @@ public final class Scheduler {
     }
     placement = null;
     takers = null;
-  }
-
-  /** Rationing then keeps the shares, and passing slots between owners would only cost time. */
-  private boolean slotsToSpare() {
-    return ampleVacancy && rationed();
   }
 
   private long slots() {
@@ -220,8 +210,7 @@ public final class Scheduler {
       Grade from = offer.hops() < MAX_HOPS ? Grade.SURE : Grade.BORROWED;
       Takers.Taker taker =
           offer.hops() < 2 * MAX_HOPS ? takers().draw(from, bar, peer, offer, random) : null;
-      // A task of another shape may fit few of the vacancies.
-      if (taker != null && (taker.want.shape() != null || !slotsToSpare())) {
+      if (taker != null) {
         int slots = Math.min(left, taker.unmet);
         taker.unmet -= slots;
         left -= slots;
@@ -263,9 +252,7 @@ public final class Scheduler {
       boolean takeBack = partition.mayTakeBack(ring().fit(line.shape()).width());
       // On a full pool every lane would pounce on each vacancy, so offers fill those.
       boolean vacancyWillDo =
-          takeBack
-              || ((!load.full() || slotsToSpare())
-                  && partition.standing().grade().before(Grade.CALLED));
+          takeBack || (!load.full() && partition.standing().grade().before(Grade.CALLED));
       if (!vacancyWillDo || !partition.mayPush(line) || !which.test(line)) {
         continue;
       }
