@@ -22,6 +22,15 @@ final class CpuPriority {
   private static final int LOWEST = 19;
   private static final int PRIO_PROCESS = 0;
 
+  /**
+   * Since Linux 6.12 a thread that wakes takes the core at once from one with a longer slice, and
+   * the usual one is at most 3 ms. Else each kernel thread behind a sync waits for a clock tick.
+   */
+  private static final long SLICE_NANOS = 4_000_000;
+
+  private static final int SCHED_ATTR_BYTES = 48;
+  private static final int SCHED_FLAG_KEEP_POLICY = 8;
+
   /** One for all of the host's peers, so that each comes before its neighbours' tasks too. */
   private static final String SHARED_GROUP = "allot";
 
@@ -103,6 +112,9 @@ final class CpuPriority {
   void lower(CallList list) {
     if (niceWorks) {
       list.call(Syscall.SETPRIORITY, PRIO_PROCESS, 0, LOWEST).require("setpriority");
+      int attributes =
+          list.words(SCHED_ATTR_BYTES, SCHED_FLAG_KEEP_POLICY, LOWEST, SLICE_NANOS, 0, 0);
+      list.call(Syscall.SCHED_SETATTR, 0, attributes, 0);
     }
   }
 
