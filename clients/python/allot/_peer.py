@@ -48,6 +48,7 @@ class Reply:
     was_sent: bool = True
     retry_after_s: float = 0
     silent: bool = False
+    slow: bool = False
 
     @property
     def transient(self) -> bool:
@@ -178,7 +179,8 @@ def _read(response: http.client.HTTPResponse, peer: SplitResult) -> Reply:
         error = AllotError(cause.get("code", "unavailable"), message)
     retry_after = response.getheader("Retry-After", "")
     retry_after_s = int(retry_after) if retry_after.isdigit() else 0
-    return Reply(response.status, body, error, retry_after_s=retry_after_s)
+    slow = response.getheader("Allot-Slow") is not None
+    return Reply(response.status, body, error, retry_after_s=retry_after_s, slow=slow)
 
 
 def parse_url(text: str) -> SplitResult:

@@ -99,6 +99,8 @@ class Attempts:
         self._silent_peers += reply.silent
         transport.ever_connected |= reply.was_sent
         self._last = reply
+        if reply.slow:
+            transport.current = (self._peer_index + 1) % len(transport.peers)
         if reply.error is not None:
             self.failure = reply.error
         return reply

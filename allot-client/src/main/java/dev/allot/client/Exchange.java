@@ -108,6 +108,6 @@ final class Exchange implements AutoCloseable {
       }
     }
     return new Response(
-        peer, status, json, Duration.ofSeconds(connection.getHeaderFieldInt("Retry-After", 0)));
+        peer, status, json, Duration.ofSeconds(connection.getHeaderFieldInt("Retry-After", 0)), connection.getHeaderField("Allot-Slow") != null);
   }
 }

@@ -13,7 +13,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import javax.net.ssl.SSLHandshakeException;
 import org.jspecify.annotations.Nullable;
 
-/** Keeps to one peer while it serves, and moves to the next when it does not. */
+/** Keeps to one peer while it serves, and moves to the next when it does not, or is slow. */
 final class Failover {
   private static final long FIRST_PAUSE_MS = 50;
   private static final long LONGEST_PAUSE_MS = 1_000;
@@ -100,6 +100,9 @@ final class Failover {
         everConnected = true;
         retryAfterMs = response.retryAfter().toMillis();
         peersAnswer = response.isOk() ? null : response.failure();
+        if (response.slow()) {
+          moveOn();
+        }
         return response;
       } catch (Http.SilentException e) {
         silentPeers++;
@@ -116,6 +119,10 @@ final class Failover {
       }
     }
 
+    private void moveOn() {
+      current.compareAndSet(peerIndex, (peerIndex + 1) % config.urls().size());
+    }
+
     private Duration probeLimit() {
       return FIRST_PROBE_LIMIT.multipliedBy(1L << Math.min(silentPeers / 2, MOST_DOUBLINGS));
     }
@@ -130,7 +137,7 @@ final class Failover {
      */
     boolean prepareNext() {
       int peers = config.urls().size();
-      current.compareAndSet(peerIndex, (peerIndex + 1) % peers);
+      moveOn();
       long leftMs = config.patience().minusNanos(System.nanoTime() - startNs).toMillis();
       if (Thread.currentThread().isInterrupted()) {
         return false;

@@ -12,8 +12,12 @@ import java.net.HttpURLConnection;
 import java.net.URI;
 import java.time.Duration;
 
-/** A peer's reply. */
-record Response(URI peer, int status, JsonNode body, Duration retryAfter) {
+/**
+ * A peer's reply.
+ *
+ * @param slow the peer says that another would serve the next call sooner
+ */
+record Response(URI peer, int status, JsonNode body, Duration retryAfter, boolean slow) {
 
   /** Ignores unknown fields, so that an old client works with newer peers. */
   static final ObjectMapper JSON =

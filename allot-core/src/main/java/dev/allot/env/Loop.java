@@ -8,6 +8,9 @@ public interface Loop {
   /** Time of day, for records that people read. It may jump. */
   long wallMicros();
 
+  /** The CPU time that this thread has used. */
+  long cpuMicros();
+
   Timer afterMicros(long delayMicros, Runnable action);
 
   /** Runs the action once the input at hand is handled, so that its effects can be batched. */

@@ -32,6 +32,11 @@ public final class Scope implements Loop {
   }
 
   @Override
+  public long cpuMicros() {
+    return loop.cpuMicros();
+  }
+
+  @Override
   public long wallMicros() {
     return loop.wallMicros();
   }

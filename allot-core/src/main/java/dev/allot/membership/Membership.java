@@ -45,6 +45,9 @@ public interface Membership {
    */
   boolean inTouch();
 
+  /** Whether this peer's round trips are far longer than its neighbours', and not from its work. */
+  boolean slow();
+
   /** What stands between this peer and a working membership, in sentences for an operator. */
   List<String> waitingFor();
 

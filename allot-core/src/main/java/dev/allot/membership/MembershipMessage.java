@@ -21,6 +21,7 @@ public sealed interface MembershipMessage extends Message {
    * @param echoMs the {@code sentAtMs} of the receiver's last beat
    * @param heldMs how long ago that one came, or -1 if none has
    * @param voterAges see {@link Pulse}
+   * @param roundTripMs see {@link Sluggishness#ownMs}
    * @param replyTo set if it wants an answer at once
    */
   @SuppressWarnings("ArrayRecordComponent") // Never compared, and sent too often to box.
@@ -31,6 +32,7 @@ public sealed interface MembershipMessage extends Message {
       long echoMs,
       long heldMs,
       byte[] voterAges,
+      long roundTripMs,
       @Nullable Address replyTo)
       implements MembershipMessage {}
 

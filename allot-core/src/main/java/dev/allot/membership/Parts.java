@@ -1,5 +1,6 @@
 package dev.allot.membership;
 
+import dev.allot.env.Loop;
 import dev.allot.view.AgreedView;
 import dev.allot.view.Decree;
 import java.util.List;
@@ -10,6 +11,7 @@ final class Parts {
   final Strain strain = new Strain();
   final Pulse pulse;
   final Witnesses witnesses;
+  final Sluggishness sluggishness;
   final Watch watch;
   final ViewFeed feed;
   final Joiner joiner;
@@ -22,10 +24,11 @@ final class Parts {
   final Refresher refresher;
   final OperatorRequests operator;
 
-  Parts(Self self, BiConsumer<AgreedView, List<Decree>> install) {
+  Parts(Self self, Loop loop, BiConsumer<AgreedView, List<Decree>> install) {
     pulse = new Pulse(self);
     witnesses = new Witnesses(self);
-    watch = new Watch(self, strain, pulse, witnesses, this::submit);
+    sluggishness = new Sluggishness(loop);
+    watch = new Watch(self, strain, pulse, witnesses, sluggishness, this::submit);
     feed = new ViewFeed(self, watch::neighbours, install);
     joiner = new Joiner(self, strain);
     acceptor = new Acceptor(self, feed, joiner);

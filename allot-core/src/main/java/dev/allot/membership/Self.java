@@ -51,6 +51,10 @@ final class Self {
     return config.listen();
   }
 
+  String zone() {
+    return config.zone();
+  }
+
   List<Address> seeds() {
     return config.join();
   }

@@ -1,5 +1,7 @@
 package dev.allot.membership;
 
+import dev.allot.view.ShardAmendment;
+import dev.allot.view.ShardTable;
 import dev.allot.api.ApiError;
 import dev.allot.api.Lanes;
 import dev.allot.api.Reply;
@@ -22,6 +24,11 @@ public final class ViewKeeper implements Membership {
   /** Only the chair knows which suspects are excused, so the other voters seldom remind it. */
   private static final int REMINDER_TICKS = 8;
 
+  private static final int STEP_ASIDE_TICKS = 4;
+
+  /** Where more are slow, the machines are crowded, and moving shards would only add work. */
+  private static final int MOST_STEPPING_ASIDE = 4;
+
   private final Self self;
   private final Parts parts;
   private final Installer installer;
@@ -33,7 +40,7 @@ public final class ViewKeeper implements Membership {
     self =
         new Self(
             context, config, memoryMb, new VoterDisk(context), own -> receive(context.self(), own));
-    parts = new Parts(self, this::install);
+    parts = new Parts(self, context.loop(), this::install);
     installer = new Installer(self, parts, listener);
     inbox = new Inbox(self, parts, installer);
   }
@@ -72,9 +79,34 @@ public final class ViewKeeper implements Membership {
     parts.standing.tick();
     ticks++;
     watchSuspects(elapsedMs);
+    stepAsideIfSlow();
     if (ticks % CHORE_TICKS == 0 && parts.chair.warm()) {
       parts.doorman.beckonMissingSeeds();
     }
+  }
+
+  private void stepAsideIfSlow() {
+    boolean wasSlow = slow();
+    parts.sluggishness.judge(parts.watch.reportedRoundTripsMs());
+    if (slow() != wasSlow) {
+      self.log(
+          wasSlow
+              ? "this peer answers as quickly as its neighbours again"
+              : "this peer's round trips take %d ms, far longer than its neighbours'; look at its network and CPU"
+                  .formatted(parts.sluggishness.ownMs()));
+    }
+    ShardTable shards = self.view().shards();
+    if (slow()
+        && (!wasSlow || ticks % STEP_ASIDE_TICKS == 0)
+        && shards.benched().size() < Math.min(MOST_STEPPING_ASIDE, ShardTable.mostBenched(self.view().members().size()))
+        && !shards.benched().contains(self.id())) {
+      propose(new ShardAmendment.Bench(0, shards.set(0).term(), self.id(), false));
+    }
+  }
+
+  @Override
+  public boolean slow() {
+    return parts.sluggishness.slow();
   }
 
   private void watchSuspects(long elapsedMs) {

@@ -47,6 +47,7 @@ final class Watch {
   private final Pulse pulse;
   private final Witnesses witnesses;
   private final Accuser accuser;
+  private final Sluggishness sluggishness;
 
   /** Members that are watched for a while although they are no neighbours. */
   private final Expiring<PeerId, WatchedLink> strangers;
@@ -58,7 +59,8 @@ final class Watch {
   private long ticks;
   private long warmAtMs;
 
-  Watch(Self self, Strain strain, Pulse pulse, Witnesses witnesses, Consumer<Petition> submit) {
+  Watch(Self self, Strain strain, Pulse pulse, Witnesses witnesses, Sluggishness sluggishness, Consumer<Petition> submit) {
+    this.sluggishness = sluggishness;
     this.self = self;
     this.strain = strain;
     this.pulse = pulse;
@@ -131,6 +133,18 @@ final class Watch {
     }
   }
 
+  /** Those of the neighbours in this peer's zone. */
+  long[] reportedRoundTripsMs() {
+    return neighbours.values().stream()
+        .filter(this::inOwnZone)
+        .mapToLong(WatchedLink::reportedRoundTripMs)
+        .toArray();
+  }
+
+  private boolean inOwnZone(WatchedLink link) {
+    return link.member().zone().equals(self.zone());
+  }
+
   private boolean pressing(WatchedLink link) {
     return link.neededSince(
         self.nowMs() - (link.owesAnswer() ? Accuser.NEED_LIFE_MS : ASK_NEEDED_FOR_MS));
@@ -154,7 +168,7 @@ final class Watch {
     long nextInMs =
         Math.max(periodTicks() * TICK_MS + strain.allowanceMs(), warmAtMs - self.nowMs());
     Address replyTo = wantAnswer ? self.address() : null;
-    return new Beat(self.epoch(), self.nowMs(), nextInMs, echoMs, heldMs, pulse.ages(), replyTo);
+    return new Beat(self.epoch(), self.nowMs(), nextInMs, echoMs, heldMs, pulse.ages(), sluggishness.ownMs(), replyTo);
   }
 
   void receive(PeerId from, Beat beat) {
@@ -163,6 +177,9 @@ final class Watch {
       if (beat.heldMs() == 0 && link.everConfirmed() && trusted(from) != null) {
         long askedAtMs = Math.max(beat.echoMs(), strain.awakeSinceMs());
         strain.answerTookMs(self.nowMs() - askedAtMs, self.nowMs());
+      }
+      if (beat.heldMs() >= 0 && neighbours.containsKey(from) && inOwnZone(link)) {
+        sluggishness.add(self.nowMs() - beat.echoMs() - beat.heldMs());
       }
       link.receive(beat, self.nowMs());
     }

@@ -58,6 +58,10 @@ final class WatchedLink {
     return last == null ? -1 : nowMs - receivedAtMs;
   }
 
+  long reportedRoundTripMs() {
+    return last == null ? Sluggishness.UNKNOWN : last.roundTripMs();
+  }
+
   long dueAtMs() {
     return dueAtMs;
   }

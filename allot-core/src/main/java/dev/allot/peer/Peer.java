@@ -49,6 +49,11 @@ public final class Peer implements Network.Listener {
     return present.duties() != null && present.membership.inTouch();
   }
 
+  /** Whether clients would be served sooner by another peer. */
+  public boolean slow() {
+    return present.membership.slow();
+  }
+
   /** Lets running tasks finish, hands over its shards, and has itself removed. */
   public void leave(Runnable whenLeft) {
     if (onLeft != null) {

@@ -182,7 +182,7 @@ public final class Replicas implements Replication {
     if (roomUntold()) {
       membership.propose(new ShardAmendment.DiskRoom(0, term, context.self(), fitness.room()));
     }
-    if (fitness.mayReturn()) {
+    if (fitness.mayReturn() && !membership.slow()) {
       membership.propose(new ShardAmendment.Unbench(0, term, context.self()));
     }
     if (!fitness.failing()) {

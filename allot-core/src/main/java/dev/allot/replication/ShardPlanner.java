@@ -97,8 +97,7 @@ public final class ShardPlanner {
       case ShardAmendment.Whole _ -> draft.markWhole();
       case ShardAmendment.Lacks lacks -> draft.markLacking(lacks.replica());
       case ShardAmendment.Bench bench -> {
-        // When the whole pool is slow, crowding the shards onto fewer peers makes it worse.
-        if (bench.broken() || benched.size() < Math.max(1, members / 4)) {
+        if (bench.broken() || benched.size() < ShardTable.mostBenched(members)) {
           benched.add(bench.replica());
         }
       }

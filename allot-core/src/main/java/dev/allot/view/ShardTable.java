@@ -9,7 +9,7 @@ import java.util.List;
 /**
  * Which peers hold each shard.
  *
- * @param benched members whose disks are full or slow, which hold shards only if no others can
+ * @param benched members that are slow or whose disks are full, which hold shards only if no others can
  * @param tightDisks members that say that their disks are short of room
  */
 public record ShardTable(List<ReplicaSet> sets, List<PeerId> benched, List<TightDisk> tightDisks) {
@@ -24,6 +24,11 @@ public record ShardTable(List<ReplicaSet> sets, List<PeerId> benched, List<Tight
 
   public ShardTable(List<ReplicaSet> sets, List<PeerId> benched) {
     this(sets, benched, List.of());
+  }
+
+  /** When the whole pool is slow, crowding the shards onto fewer peers makes it worse. */
+  public static int mostBenched(int members) {
+    return Math.max(1, members / 4);
   }
 
   public Room room(PeerId member) {

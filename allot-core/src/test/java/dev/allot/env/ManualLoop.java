@@ -7,6 +7,7 @@ import java.util.PriorityQueue;
 public final class ManualLoop implements Loop {
   private final PriorityQueue<Due> timers =
       new PriorityQueue<>(Comparator.comparingLong(Due::atMicros).thenComparingLong(Due::order));
+  private long cpuMicros;
   private long nowMicros;
   private long scheduled;
 
@@ -25,6 +26,16 @@ public final class ManualLoop implements Loop {
   @Override
   public long nowMicros() {
     return nowMicros;
+  }
+
+  /** Counts as work, and moves no clock. */
+  public void spendCpuMs(long ms) {
+    cpuMicros += 1000 * ms;
+  }
+
+  @Override
+  public long cpuMicros() {
+    return cpuMicros;
   }
 
   @Override

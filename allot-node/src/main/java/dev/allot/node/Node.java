@@ -141,7 +141,7 @@ public final class Node implements AutoCloseable {
     var pool = new PoolCalls(loop, peer.api());
     var tokens =
         new Tokens(pool, () -> keys.key().acceptedOperatorTokens(), snapshot::adminTokenHash);
-    HttpServer http = own(new HttpServer(routes, tokens, metrics, log));
+    HttpServer http = own(new HttpServer(routes, tokens, snapshot::slow, metrics, log));
     var tls =
         endpoint.secure()
             ? HttpsCertificates.serving(() -> keys.key().identity(), endpoint.hosts())

@@ -16,6 +16,7 @@ final class PeerSnapshot {
   private final Peer peer;
   private final StateFile state;
   private volatile boolean ready;
+  private volatile boolean slow;
   private volatile @Nullable String adminTokenHash;
 
   PeerSnapshot(Peer peer, StateFile state, Log log) {
@@ -38,6 +39,11 @@ final class PeerSnapshot {
       state.write(TOKEN_FILE, hash.getBytes(UTF_8), () -> {});
     }
     ready = peer.ready();
+    slow = peer.slow();
+  }
+
+  boolean slow() {
+    return slow;
   }
 
   boolean ready() {

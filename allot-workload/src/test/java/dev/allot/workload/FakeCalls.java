@@ -58,6 +58,11 @@ record FakeCalls(FakeDriver driver, int peer) implements PeerCalls {
         });
   }
 
+  @Override
+  public boolean saysSlow() {
+    return false;
+  }
+
   private void ifLive(Consumer<FakePool> call) {
     driver.afterMicros(
         ONE_WAY_MICROS,

@@ -67,6 +67,7 @@ public final class HttpPeer implements PeerCalls {
   private final LoadThread thread;
   private final Connections quick;
   private final Connections bulk;
+  private volatile boolean saysSlow;
 
   private HttpPeer(URI url, String token, SslContext tls, LoadThread thread) {
     this.url = url;
@@ -137,6 +138,11 @@ public final class HttpPeer implements PeerCalls {
     get("/v1/status", PoolStatus.class, answer);
   }
 
+  @Override
+  public boolean saysSlow() {
+    return saysSlow;
+  }
+
   /** Answers with the peer's time of day in microseconds, and warms a connection on the way. */
   public void ping(Reply<Long> answer) {
     call(quick, HttpMethod.GET, "/healthz", null, HttpPeer::time, answer);
@@ -158,6 +164,7 @@ public final class HttpPeer implements PeerCalls {
         new Connections.Outcome() {
           @Override
           public void replied(FullHttpResponse reply) {
+            saysSlow = reply.headers().contains("Allot-Slow");
             try {
               T value = reader.read(reply);
               thread.execute(() -> answer.ok(value));

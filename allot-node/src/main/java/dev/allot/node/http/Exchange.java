@@ -280,6 +280,9 @@ final class Exchange {
         || status.equals(HttpResponseStatus.SERVICE_UNAVAILABLE)) {
       headers.setInt(HttpHeaderNames.RETRY_AFTER, 1);
     }
+    if (server.slow()) {
+      headers.set("Allot-Slow", "true");
+    }
     response.headers().forEach(headers::set);
     if (!keepAlive) {
       headers.set(HttpHeaderNames.CONNECTION, "close");

@@ -1,5 +1,6 @@
 package dev.allot.node.http;
 
+import java.util.function.BooleanSupplier;
 import dev.allot.env.Address;
 import dev.allot.node.log.Log;
 import dev.allot.node.loop.Threads;
@@ -27,13 +28,15 @@ public final class HttpServer implements AutoCloseable {
   }
 
   private final Router router;
+  private final BooleanSupplier slow;
   private final Observer observer;
   private final Log log;
   private final EventLoopGroup thread = Threads.eventLoop("http");
   private final ExecutorService longWork = Threads.onDemand("json", 2);
   private final Accounts accounts = new Accounts();
 
-  public HttpServer(List<Route> routes, Tokens tokens, Observer observer, Log log) {
+  public HttpServer(List<Route> routes, Tokens tokens, BooleanSupplier slow, Observer observer, Log log) {
+    this.slow = slow;
     this.router = new Router(routes, tokens);
     this.observer = observer;
     this.log = log;
@@ -73,6 +76,11 @@ public final class HttpServer implements AutoCloseable {
 
   Router router() {
     return router;
+  }
+
+  /** Whether clients should rather go to another peer. */
+  boolean slow() {
+    return slow.getAsBoolean();
   }
 
   Observer observer() {

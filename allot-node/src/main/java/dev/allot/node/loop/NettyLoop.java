@@ -1,5 +1,6 @@
 package dev.allot.node.loop;
 
+import java.lang.management.ManagementFactory;
 import static com.google.common.base.Preconditions.checkState;
 
 import dev.allot.env.Loop;
@@ -50,6 +51,11 @@ public final class NettyLoop implements Loop, Executor, AutoCloseable {
   @Override
   public long nowMicros() {
     return (System.nanoTime() - originNanos) / 1000;
+  }
+
+  @Override
+  public long cpuMicros() {
+    return ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() / 1000;
   }
 
   @Override

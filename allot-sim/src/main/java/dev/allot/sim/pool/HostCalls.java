@@ -1,5 +1,6 @@
 package dev.allot.sim.pool;
 
+import dev.allot.peer.Peer;
 import dev.allot.api.Lanes;
 import dev.allot.api.LedgerReport;
 import dev.allot.api.Peers;
@@ -50,5 +51,11 @@ record HostCalls(Host host) implements PeerCalls {
   @Override
   public void status(Reply<PoolStatus> answer) {
     host.call(PoolApi::status, answer);
+  }
+
+  @Override
+  public boolean saysSlow() {
+    Peer peer = host.peer();
+    return peer != null && peer.slow();
   }
 }

@@ -14,6 +14,7 @@ final class ProcessLoop implements Loop {
   private boolean inTurn;
   private boolean busy;
   private long busyUntilMicros;
+  private long occupiedMicros;
 
   ProcessLoop(World world, Machine machine) {
     this.world = world;
@@ -23,6 +24,11 @@ final class ProcessLoop implements Loop {
   @Override
   public long nowMicros() {
     return world.nowMicros();
+  }
+
+  @Override
+  public long cpuMicros() {
+    return occupiedMicros - Math.max(0, busyUntilMicros - world.nowMicros());
   }
 
   @Override
@@ -106,6 +112,7 @@ final class ProcessLoop implements Loop {
 
   /** Holds input back for this much longer, and returns when the loop will be free. */
   long occupy(long micros) {
+    occupiedMicros += micros;
     busyUntilMicros = Math.max(busyUntilMicros, world.nowMicros()) + micros;
     if (!busy && micros > 0) {
       busy = true;

@@ -158,6 +158,11 @@ final class Host implements Network.Listener, ShardLog.Listener, Membership {
   }
 
   @Override
+  public boolean slow() {
+    return false;
+  }
+
+  @Override
   public boolean inTouch() {
     throw new UnsupportedOperationException();
   }

@@ -31,4 +31,7 @@ public interface PeerCalls {
   void ledger(Reply<LedgerReport> answer);
 
   void status(Reply<PoolStatus> answer);
+
+  /** Whether its latest answer told clients to go to another peer. */
+  boolean saysSlow();
 }

@@ -72,7 +72,13 @@ final class Calls {
 
     @Override
     public void ok(T value) {
-      end(waiting -> waiting.ok(value));
+      end(
+          waiting -> {
+            if (driver.peer(peer).saysSlow()) {
+              targets.leave(peer);
+            }
+            waiting.ok(value);
+          });
     }
 
     @Override

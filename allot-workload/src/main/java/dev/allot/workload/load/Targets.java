@@ -16,6 +16,10 @@ import java.util.stream.IntStream;
  */
 final class Targets {
   private static final long SHUN_MICROS = 2_000_000;
+
+  /** The real clients come back to a peer only when all the others have failed them. */
+  private static final long LEAVE_MICROS = 60_000_000;
+
   private static final int DRAWS = 32;
   private static final int COPIES = 3;
 
@@ -78,7 +82,12 @@ final class Targets {
   }
 
   void shun(int peer) {
-    shunnedUntil.put(peer, clock.now() + SHUN_MICROS);
+    shunnedUntil.merge(peer, clock.now() + SHUN_MICROS, Math::max);
+  }
+
+  /** The peer has said that it is slow. */
+  void leave(int peer) {
+    shunnedUntil.put(peer, clock.now() + LEAVE_MICROS);
   }
 
   void forgive() {
