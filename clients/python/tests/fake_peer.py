@@ -8,6 +8,7 @@ from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 class FakePeer(BaseHTTPRequestHandler):
     protocol_version = "HTTP/1.1"
+    says_slow = False
 
     @classmethod
     def serve(cls, test: unittest.TestCase) -> str:
@@ -26,5 +27,7 @@ class FakePeer(BaseHTTPRequestHandler):
         text = json.dumps(body).encode()
         self.send_response_only(status)
         self.send_header("Content-Length", str(len(text)))
+        if self.says_slow:
+            self.send_header("Allot-Slow", "true")
         self.end_headers()
         self.wfile.write(text)

@@ -44,6 +44,25 @@ class ResendingTest(unittest.TestCase):
         self.assertNotEqual(self.keys[0][0], made_up.key)
         self.assertEqual(self.keys[1:], [[made_up.key, "mine"]] * 3)
 
+    def test_a_peer_that_says_that_it_is_slow_gets_no_second_call(self) -> None:
+        slow_calls: list[bool] = []
+
+        class Healthy(FakePeer):
+            def do_POST(self) -> None:
+                slow_calls.append(self.says_slow)
+                self.reply({"tasks": [{"key": k, "status": "duplicate"} for k in self.read_keys()]})
+
+        class Slow(Healthy):
+            says_slow = True
+
+        urls = f"http://{Slow.serve(self)},http://{Healthy.serve(self)}"
+        while not any(slow_calls):
+            slow_calls.clear()
+            client = Client(urls, "token")
+            for _ in range(3):
+                client.submit([TaskRequest("batch", sleep_ms=1)])
+        self.assertEqual(slow_calls, [True, False, False])
+
     def test_refusals_alone_stay_refused(self) -> None:
         client = Client(self.serve("refused"), "token", patience_s=0.2)
         [outcome] = client.submit([TaskRequest("batch", sleep_ms=1)])

@@ -33,6 +33,8 @@ final class ScriptedPeer implements AutoCloseable {
   /** Gets a permit for each probe that is answered. */
   final Semaphore probes = new Semaphore(0);
 
+  volatile boolean saysSlow;
+
   private final ExecutorService threads = Executors.newCachedThreadPool();
   private final List<Step> script;
   private final HttpServer server;
@@ -91,6 +93,9 @@ final class ScriptedPeer implements AutoCloseable {
       Step step = script.get(Math.min(requests.size(), script.size() - 1));
       requests.add(tasks);
       Answer answer = step.apply(tasks);
+      if (saysSlow) {
+        exchange.getResponseHeaders().set("Allot-Slow", "true");
+      }
       if (answer != null) {
         exchange.sendResponseHeaders(answer.status(), 0);
         Response.JSON.writeValue(exchange.getResponseBody(), answer.body());

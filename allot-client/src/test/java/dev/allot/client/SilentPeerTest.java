@@ -60,6 +60,21 @@ class SilentPeerTest {
   }
 
   @Test
+  void aPeerThatSaysThatItIsSlowGetsNoSecondCall() throws IOException {
+    try (var slow = new ScriptedPeer(all(ACCEPTED));
+        var healthy = new ScriptedPeer(all(ACCEPTED))) {
+      slow.saysSlow = true;
+      while (slow.requests.isEmpty()) {
+        AllotClient client = client(slow.url(), healthy.url());
+        for (int call = 0; call < 3; call++) {
+          assertThat(client.submit(TASK).status()).isEqualTo(ACCEPTED);
+        }
+      }
+      assertThat(slow.requests).hasSize(1);
+    }
+  }
+
+  @Test
   void aSlowPeerThatAnswersProbesIsWaitedFor() throws IOException {
     var peers = new ArrayList<ScriptedPeer>();
     ScriptedPeer.Step afterTwoProbes =

@@ -31,6 +31,16 @@ class PriorityTest extends RunnerCase {
   }
 
   @Test
+  void aTaskHasALongerSliceThanTheKernelsThreads() {
+    Runtime.Version kernel =
+        Runtime.Version.parse(System.getProperty("os.version").replaceAll("^(\\d+\\.\\d+).*", "$1.1"));
+    assumeTrue(kernel.compareTo(Runtime.Version.parse("6.12")) > 0, "no slices before Linux 6.12");
+    assumeTrue(Files.exists(Path.of("/proc/self/sched")), "the kernel does not show slices");
+
+    assertThat(peer.sh("grep se.slice /proc/self/sched").output()).endsWith(" 4000000\n");
+  }
+
+  @Test
   void aCellStartsAndEndsTasksAtThePeersPriority() throws IOException {
     assertThat(peer.sh("cut -d ' ' -f 19 /proc/$PPID/stat").output().strip())
         .isEqualTo(TestRunner.onHost("nice"));

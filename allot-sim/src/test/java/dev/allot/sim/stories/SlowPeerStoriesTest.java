@@ -1,0 +1,59 @@
+package dev.allot.sim.stories;
+
+import static dev.allot.sim.stories.Stage.lane;
+import static dev.allot.sim.stories.Stage.peers;
+import static dev.allot.sim.stories.Stage.sleep;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.allot.api.Lanes;
+import dev.allot.sim.pool.Host;
+import dev.allot.workload.format.Workload;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** A machine whose network is late and lossy, but never silent for long. */
+class SlowPeerStoriesTest {
+  private static final Map<String, Lanes.Node> LANES = Map.of("batch", lane(1), "quick", lane(1));
+
+  @Test
+  void itHoldsUpNoStartAfterFiveSecondsAndGetsShardsAgainOnceWell() {
+    Stage stage = new Stage(16, LANES, peers(8, 4));
+    Host sick = stage.pool.host(3);
+    stage.submit(2_000, sleep("batch", 3_000));
+    stage.world.runForMs(5_000);
+
+    stage.world.network().setSlowSender(sick.machine(), 30, 0.1);
+    stage.world.runForMs(5_000);
+
+    assertThat(stage.pool.hosts())
+        .filteredOn(host -> requireNonNull(host.peer()).slow())
+        .containsExactly(sick);
+    for (int task = 0; task < 100; task++) {
+      long sentAtMs = stage.world.nowMs();
+      String id = stage.submit(1, sleep("quick", 50)).getFirst();
+      stage.world.runForMs(400);
+      Stage.Run run = stage.runs(each -> each.id().equals(id)).getFirst();
+      assertThat(run.fromMs() - sentAtMs).isLessThan(20);
+      assertThat(run.machine()).isNotEqualTo(sick.machine());
+      assertThat(stage.plainWorkers()).containsExactly(sick);
+    }
+    assertThat(stage.running()).hasSizeGreaterThan(7 * 4);
+
+    stage.world.network().setSlowSender(sick.machine(), 0, 0);
+    stage.world.runForMs(10_000);
+    assertThat(stage.plainWorkers()).isEmpty();
+  }
+
+  @Test
+  void aDistantZoneKeepsItsCopies() {
+    Stage stage =
+        new Stage(16, LANES, peers(6, 4), new Workload.Group(1, 4, List.of(), "far away"));
+
+    stage.world.network().setSlowSender(stage.pool.host(6).machine(), 30, 0);
+    stage.world.runForMs(20_000);
+
+    assertThat(stage.view().shards().benched()).isEmpty();
+  }
+}
