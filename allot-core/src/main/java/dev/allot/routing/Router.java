@@ -17,7 +17,7 @@ import java.util.Set;
 import java.util.function.BiConsumer;
 
 /**
- * Shard owners talk to each other directly. Every other peer talks through its home, an owner that
+ * Shard owners talk to each other directly. In a large pool every other peer talks through its home, an owner that
  * consistent hashing picks. So the links that a task's start needs are always open already.
  */
 public final class Router {
@@ -25,6 +25,12 @@ public final class Router {
    * Peers whose views differ may disagree about homes; after this many hops a message goes direct.
    */
   private static final int MAX_HOPS = 2;
+
+  /**
+   * In the largest pool an owner has about this many links for each shard anyway: one to its owner,
+   * and one to a peer that it is home to.
+   */
+  private static final int DIRECT_PEERS_PER_SHARD = 2;
 
   private final Context context;
   private final BiConsumer<PeerId, Message> local;
@@ -118,7 +124,7 @@ public final class Router {
   }
 
   public PeerId nextHop(PeerId to) {
-    if (view.members().size() <= view.shards().count()) {
+    if (view.members().size() <= DIRECT_PEERS_PER_SHARD * view.shards().count()) {
       return to;
     }
     PeerId self = context.self();
