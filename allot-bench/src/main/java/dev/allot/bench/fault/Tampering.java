@@ -77,6 +77,11 @@ public final class Tampering {
     }
 
     @Override
+    public long cpuMicros() {
+      return real.loop().cpuMicros();
+    }
+
+    @Override
     public long wallMicros() {
       return real.loop().wallMicros() + 1000 * settings.clockOffsetMs();
     }
