@@ -1,5 +1,7 @@
 package dev.allot.scheduler;
 
+import dev.allot.view.ShardTable;
+import java.util.Set;
 import com.google.common.hash.Hashing;
 import dev.allot.env.PeerId;
 import dev.allot.task.Shape;
@@ -20,6 +22,7 @@ public final class Ring {
 
   private final long[] points;
   private final Member[] peers;
+  private final Set<PeerId> slow;
   private final Map<PeerId, Integer> places = new HashMap<>();
   private final Map<Shape, Fit> fits = new HashMap<>();
 
@@ -33,7 +36,7 @@ public final class Ring {
 
   private record Placed(long point, Member peer) {}
 
-  Ring(Collection<Member> members) {
+  Ring(Collection<Member> members, Collection<PeerId> benched) {
     List<Placed> sorted =
         members.stream()
             .filter(member -> member.state() == Member.State.UP && member.slots() > 0)
@@ -45,6 +48,7 @@ public final class Ring {
     for (int place = 0; place < peers.length; place++) {
       places.put(peers[place].id(), place);
     }
+    slow = benched.size() <= ShardTable.mostBenched(peers.length) ? Set.copyOf(benched) : Set.of();
   }
 
   public static long pointOf(String text) {
@@ -68,6 +72,11 @@ public final class Ring {
   int after(long point) {
     int found = Arrays.binarySearch(points, point);
     return (found < 0 ? -found - 1 : found) % points.length;
+  }
+
+  /** A slow peer gets only the tasks that it asks for, unless too few others fit them. */
+  boolean passesOver(Member peer, Shape shape) {
+    return slow.contains(peer.id()) && fit(shape).peers() > 2 * slow.size();
   }
 
   public Fit fit(Shape shape) {
