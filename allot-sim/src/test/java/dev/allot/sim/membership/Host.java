@@ -131,6 +131,11 @@ final class Host implements Network.Listener, Membership.Listener {
     }
 
     @Override
+    public long cpuMicros() {
+      return 0;
+    }
+
+    @Override
     public long wallMicros() {
       return environment.loop().wallMicros();
     }
