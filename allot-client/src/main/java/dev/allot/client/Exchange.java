@@ -108,6 +108,10 @@ final class Exchange implements AutoCloseable {
       }
     }
     return new Response(
-        peer, status, json, Duration.ofSeconds(connection.getHeaderFieldInt("Retry-After", 0)), connection.getHeaderField("Allot-Slow") != null);
+        peer,
+        status,
+        json,
+        Duration.ofSeconds(connection.getHeaderFieldInt("Retry-After", 0)),
+        connection.getHeaderField("Allot-Slow") != null);
   }
 }

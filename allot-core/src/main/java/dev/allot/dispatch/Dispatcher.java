@@ -180,7 +180,7 @@ public final class Dispatcher {
 
   private void followView(View view) {
     forEachShard(OwnedShard::followHolders);
-    scheduler.viewChanged(view.charter().lanes(), view.members());
+    scheduler.viewChanged(view.charter().lanes(), view.members(), view.shards().benched());
     forEachShard(owned -> owned.followLanes(view.charter().lanes()));
     if (!ticking) {
       ticking = true;

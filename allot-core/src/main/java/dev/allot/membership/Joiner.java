@@ -144,7 +144,8 @@ final class Joiner {
     List<Member> unheard =
         offer.witnesses().stream().filter(w -> !witnessesHeard.contains(w.id())).toList();
     lastReason = "It cannot reach " + unheard.stream().map(Member::address).toList() + ".";
-    Beat ping = new Beat(0, self.nowMs(), 0, 0, -1, new byte[0], Sluggishness.UNKNOWN, self.address());
+    Beat ping =
+        new Beat(0, self.nowMs(), 0, 0, -1, new byte[0], Sluggishness.UNKNOWN, self.address());
     unheard.forEach(witness -> self.send(witness.address(), witness.id(), ping));
   }
 

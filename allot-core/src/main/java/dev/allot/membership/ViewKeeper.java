@@ -1,7 +1,5 @@
 package dev.allot.membership;
 
-import dev.allot.view.ShardAmendment;
-import dev.allot.view.ShardTable;
 import dev.allot.api.ApiError;
 import dev.allot.api.Lanes;
 import dev.allot.api.Reply;
@@ -13,6 +11,8 @@ import dev.allot.membership.Petition.Amend;
 import dev.allot.view.AgreedView;
 import dev.allot.view.Amendment;
 import dev.allot.view.Decree;
+import dev.allot.view.ShardAmendment;
+import dev.allot.view.ShardTable;
 import dev.allot.view.View;
 import java.util.ArrayList;
 import java.util.List;
@@ -98,7 +98,8 @@ public final class ViewKeeper implements Membership {
     ShardTable shards = self.view().shards();
     if (slow()
         && (!wasSlow || ticks % STEP_ASIDE_TICKS == 0)
-        && shards.benched().size() < Math.min(MOST_STEPPING_ASIDE, ShardTable.mostBenched(self.view().members().size()))
+        && shards.benched().size()
+            < Math.min(MOST_STEPPING_ASIDE, ShardTable.mostBenched(self.view().members().size()))
         && !shards.benched().contains(self.id())) {
       propose(new ShardAmendment.Bench(0, shards.set(0).term(), self.id(), false));
     }

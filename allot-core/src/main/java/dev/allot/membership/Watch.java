@@ -59,7 +59,13 @@ final class Watch {
   private long ticks;
   private long warmAtMs;
 
-  Watch(Self self, Strain strain, Pulse pulse, Witnesses witnesses, Sluggishness sluggishness, Consumer<Petition> submit) {
+  Watch(
+      Self self,
+      Strain strain,
+      Pulse pulse,
+      Witnesses witnesses,
+      Sluggishness sluggishness,
+      Consumer<Petition> submit) {
     this.sluggishness = sluggishness;
     this.self = self;
     this.strain = strain;
@@ -168,7 +174,15 @@ final class Watch {
     long nextInMs =
         Math.max(periodTicks() * TICK_MS + strain.allowanceMs(), warmAtMs - self.nowMs());
     Address replyTo = wantAnswer ? self.address() : null;
-    return new Beat(self.epoch(), self.nowMs(), nextInMs, echoMs, heldMs, pulse.ages(), sluggishness.ownMs(), replyTo);
+    return new Beat(
+        self.epoch(),
+        self.nowMs(),
+        nextInMs,
+        echoMs,
+        heldMs,
+        pulse.ages(),
+        sluggishness.ownMs(),
+        replyTo);
   }
 
   void receive(PeerId from, Beat beat) {

@@ -17,8 +17,9 @@ import java.util.Set;
 import java.util.function.BiConsumer;
 
 /**
- * Shard owners talk to each other directly. In a large pool every other peer talks through its home, an owner that
- * consistent hashing picks. So the links that a task's start needs are always open already.
+ * Shard owners talk to each other directly. In a large pool every other peer talks through its
+ * home, an owner that consistent hashing picks. So the links that a task's start needs are always
+ * open already.
  */
 public final class Router {
   /**

@@ -1,17 +1,17 @@
 package dev.allot.scheduler;
 
-import dev.allot.view.ShardTable;
-import java.util.Set;
 import com.google.common.hash.Hashing;
 import dev.allot.env.PeerId;
 import dev.allot.task.Shape;
 import dev.allot.view.Member;
+import dev.allot.view.ShardTable;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * The peers that take tasks, on a ring of consistent hashing. A peer's point comes from its

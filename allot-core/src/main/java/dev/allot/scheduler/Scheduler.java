@@ -44,6 +44,7 @@ public final class Scheduler {
   private final BitSet ownShards = new BitSet();
   private final List<Partition> waiting = new ArrayList<>();
   private Collection<Member> members;
+  private List<PeerId> benched = List.of();
   private List<Vacancy> vacancies = List.of();
   private PoolLoad load;
   private long againInMs;
@@ -94,7 +95,8 @@ public final class Scheduler {
     partitions.forEach(partition -> ownShards.set(partition.shard()));
   }
 
-  public void viewChanged(LaneTree tree, Collection<Member> newMembers) {
+  public void viewChanged(LaneTree tree, Collection<Member> newMembers, List<PeerId> newBenched) {
+    benched = newBenched;
     members = newMembers;
     ring = null;
     sureShares = null;
@@ -138,7 +140,7 @@ public final class Scheduler {
 
   public Ring ring() {
     if (ring == null) {
-      ring = new Ring(members);
+      ring = new Ring(members, benched);
     }
     return ring;
   }

@@ -9,7 +9,8 @@ import java.util.List;
 /**
  * Which peers hold each shard.
  *
- * @param benched members that are slow or whose disks are full, which hold shards only if no others can
+ * @param benched members that are slow or whose disks are full, which hold shards only if no others
+ *     can
  * @param tightDisks members that say that their disks are short of room
  */
 public record ShardTable(List<ReplicaSet> sets, List<PeerId> benched, List<TightDisk> tightDisks) {

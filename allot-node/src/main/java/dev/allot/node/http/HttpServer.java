@@ -1,6 +1,5 @@
 package dev.allot.node.http;
 
-import java.util.function.BooleanSupplier;
 import dev.allot.env.Address;
 import dev.allot.node.log.Log;
 import dev.allot.node.loop.Threads;
@@ -16,6 +15,7 @@ import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Serves a table of routes. */
@@ -35,7 +35,8 @@ public final class HttpServer implements AutoCloseable {
   private final ExecutorService longWork = Threads.onDemand("json", 2);
   private final Accounts accounts = new Accounts();
 
-  public HttpServer(List<Route> routes, Tokens tokens, BooleanSupplier slow, Observer observer, Log log) {
+  public HttpServer(
+      List<Route> routes, Tokens tokens, BooleanSupplier slow, Observer observer, Log log) {
     this.slow = slow;
     this.router = new Router(routes, tokens);
     this.observer = observer;

@@ -1,12 +1,12 @@
 package dev.allot.node.loop;
 
-import java.lang.management.ManagementFactory;
 import static com.google.common.base.Preconditions.checkState;
 
 import dev.allot.env.Loop;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.SingleThreadEventLoop;
+import java.lang.management.ManagementFactory;
 import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.ArrayList;

@@ -55,7 +55,11 @@ final class TestServer implements AutoCloseable {
     var served = Stream.concat(routes.stream(), Page.routes().stream()).toList();
     server =
         new HttpServer(
-            served, new Tokens(calls, () -> List.of(OPERATOR), adminHash::get), () -> false, metrics, test.log);
+            served,
+            new Tokens(calls, () -> List.of(OPERATOR), adminHash::get),
+            () -> false,
+            metrics,
+            test.log);
     var tls =
         host.equals("127.0.0.1")
             ? null

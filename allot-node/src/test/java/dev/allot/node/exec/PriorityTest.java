@@ -33,7 +33,8 @@ class PriorityTest extends RunnerCase {
   @Test
   void aTaskHasALongerSliceThanTheKernelsThreads() {
     Runtime.Version kernel =
-        Runtime.Version.parse(System.getProperty("os.version").replaceAll("^(\\d+\\.\\d+).*", "$1.1"));
+        Runtime.Version.parse(
+            System.getProperty("os.version").replaceAll("^(\\d+\\.\\d+).*", "$1.1"));
     assumeTrue(kernel.compareTo(Runtime.Version.parse("6.12")) > 0, "no slices before Linux 6.12");
     assumeTrue(Files.exists(Path.of("/proc/self/sched")), "the kernel does not show slices");
 

@@ -1,6 +1,5 @@
 package dev.allot.sim.pool;
 
-import dev.allot.peer.Peer;
 import dev.allot.api.Lanes;
 import dev.allot.api.LedgerReport;
 import dev.allot.api.Peers;
@@ -11,6 +10,7 @@ import dev.allot.api.Submission;
 import dev.allot.api.Task;
 import dev.allot.api.TaskRequest;
 import dev.allot.gateway.PoolApi;
+import dev.allot.peer.Peer;
 import dev.allot.workload.driver.PeerCalls;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

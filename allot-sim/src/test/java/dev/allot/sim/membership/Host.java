@@ -132,7 +132,7 @@ final class Host implements Network.Listener, Membership.Listener {
 
     @Override
     public long cpuMicros() {
-      return 0;
+      return environment.loop().cpuMicros();
     }
 
     @Override
