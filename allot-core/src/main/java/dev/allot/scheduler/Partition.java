@@ -161,6 +161,7 @@ public final class Partition {
     // One that has died gives nothing back, and all that it was sent would count as attempted.
     return meter.ownersSlotsAt(peer.id()) < 2 * peer.slots()
         && !refusals.by(peer.id())
+        && !pool.ring().passesOver(peer, line.shape())
         && mayStart(line, line.shape().slotsOn(peer))
         && !line.shuns(peer.id(), fit(line).peers());
   }
