@@ -1,5 +1,7 @@
 package dev.allot.env;
 
+import java.util.function.DoubleConsumer;
+
 /** The peer's single thread of control, and its clocks. No promise rests on either clock. */
 public interface Loop {
   /** Monotonic time. It keeps running while the process is paused. */
@@ -15,6 +17,11 @@ public interface Loop {
 
   /** Runs the action once the input at hand is handled, so that its effects can be batched. */
   void atEndOfTurn(Runnable action);
+
+  /** Finds the part of a core that this process could get now, by using one for a moment. */
+  default void tryCpu(DoubleConsumer onShare) {
+    onShare.accept(1);
+  }
 
   default long nowMs() {
     return nowMicros() / 1000;

@@ -1,5 +1,7 @@
 package dev.allot.env;
 
+import java.util.function.DoubleConsumer;
+
 /** A loop whose pending actions can all be dropped at once, when whatever they belong to ends. */
 public final class Scope implements Loop {
   private final Loop loop;
@@ -34,6 +36,11 @@ public final class Scope implements Loop {
   @Override
   public long cpuMicros() {
     return loop.cpuMicros();
+  }
+
+  @Override
+  public void tryCpu(DoubleConsumer onShare) {
+    loop.tryCpu(share -> guard(() -> onShare.accept(share)).run());
   }
 
   @Override

@@ -22,6 +22,9 @@ final class Sluggishness {
   /** A peer that works more than this is late from its duties, as its successor would be. */
   private static final double MOST_BUSY = 0.25;
 
+  private static final double LEAST_CPU_SHARE = 0.2;
+  private static final long TRIAL_EVERY_MS = 5_000;
+
   private static final long NEVER = Long.MIN_VALUE;
 
   private final Loop loop;
@@ -30,6 +33,7 @@ final class Sluggishness {
   private long ownMs = UNKNOWN;
   private long lateSinceMicros = NEVER;
   private long cpuThenMicros;
+  private long nextTrialMs = NEVER;
   private boolean slow;
 
   Sluggishness(Loop loop) {
@@ -71,9 +75,13 @@ final class Sluggishness {
     }
   }
 
+  /** A starved peer is quick again as soon as it has no duties, so it must show that it has CPU. */
   private void clear() {
-    slow = false;
     lateSinceMicros = NEVER;
+    if (slow && loop.nowMs() >= nextTrialMs) {
+      nextTrialMs = loop.nowMs() + TRIAL_EVERY_MS;
+      loop.tryCpu(share -> slow &= share < LEAST_CPU_SHARE);
+    }
   }
 
   private void confirm() {

@@ -35,6 +35,7 @@ public final class ViewKeeper implements Membership {
   private final Inbox inbox;
   private long tickedAtMs;
   private long ticks;
+  private boolean wasSlow;
 
   public ViewKeeper(Context context, PeerConfig config, long memoryMb, Listener listener) {
     self =
@@ -86,7 +87,6 @@ public final class ViewKeeper implements Membership {
   }
 
   private void stepAsideIfSlow() {
-    boolean wasSlow = slow();
     parts.sluggishness.judge(parts.watch.reportedRoundTripsMs());
     if (slow() != wasSlow) {
       self.log(
@@ -103,6 +103,7 @@ public final class ViewKeeper implements Membership {
         && !shards.benched().contains(self.id())) {
       propose(new ShardAmendment.Bench(0, shards.set(0).term(), self.id(), false));
     }
+    wasSlow = slow();
   }
 
   @Override

@@ -2,11 +2,14 @@ package dev.allot.env;
 
 import java.util.Comparator;
 import java.util.PriorityQueue;
+import java.util.function.DoubleConsumer;
 
 /** A loop whose time passes only when a test says so. */
 public final class ManualLoop implements Loop {
   private final PriorityQueue<Due> timers =
       new PriorityQueue<>(Comparator.comparingLong(Due::atMicros).thenComparingLong(Due::order));
+  public double cpuShare = 1;
+
   private long cpuMicros;
   private long nowMicros;
   private long scheduled;
@@ -36,6 +39,11 @@ public final class ManualLoop implements Loop {
   @Override
   public long cpuMicros() {
     return cpuMicros;
+  }
+
+  @Override
+  public void tryCpu(DoubleConsumer onShare) {
+    onShare.accept(cpuShare);
   }
 
   @Override

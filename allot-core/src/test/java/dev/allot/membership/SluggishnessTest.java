@@ -22,6 +22,18 @@ class SluggishnessTest {
   }
 
   @Test
+  void aStarvedPeerStaysSlowWhileItIsIdle() {
+    loop.cpuShare = 0.05;
+    beat(4_000, 200, 900);
+    beat(60_000, 3, 3);
+    assertThat(own.slow()).isTrue();
+
+    loop.cpuShare = 0.9;
+    beat(6_000, 3, 3);
+    assertThat(own.slow()).isFalse();
+  }
+
+  @Test
   void slowNeighboursDoNotMakeItSlow() {
     beat(10_000, 3, 500);
     assertThat(own.slow()).isFalse();

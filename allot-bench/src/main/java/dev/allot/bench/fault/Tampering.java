@@ -14,6 +14,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.function.Consumer;
+import java.util.function.DoubleConsumer;
 
 /**
  * The faults that cannot be made from outside a process on every kernel. The bench writes them to a
@@ -79,6 +80,11 @@ public final class Tampering {
     @Override
     public long cpuMicros() {
       return real.loop().cpuMicros();
+    }
+
+    @Override
+    public void tryCpu(DoubleConsumer onShare) {
+      real.loop().tryCpu(onShare);
     }
 
     @Override

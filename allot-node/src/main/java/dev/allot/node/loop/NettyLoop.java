@@ -18,6 +18,7 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import java.util.function.DoubleConsumer;
 
 /**
  * The protocol's thread, which also reads and writes the links to other peers, so that a message
@@ -28,6 +29,9 @@ import java.util.function.Consumer;
  * hears what arrived before it acts on a timeout.
  */
 public final class NettyLoop implements Loop, Executor, AutoCloseable {
+  /** Long enough to use up a small cgroup quota several times. */
+  private static final long CPU_TRIAL_MICROS = 40_000;
+
   private final EventLoopGroup group = Threads.eventLoop("protocol");
   private final SingleThreadEventLoop thread = (SingleThreadEventLoop) group.next();
   private final long originNanos = System.nanoTime();
@@ -56,6 +60,23 @@ public final class NettyLoop implements Loop, Executor, AutoCloseable {
   @Override
   public long cpuMicros() {
     return ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() / 1000;
+  }
+
+  @Override
+  public void tryCpu(DoubleConsumer onShare) {
+    Thread.ofPlatform()
+        .daemon()
+        .name("cpu-trial")
+        .start(
+            () -> {
+              long fromMicros = nowMicros();
+              long untilCpuMicros = cpuMicros() + CPU_TRIAL_MICROS;
+              while (cpuMicros() < untilCpuMicros) {
+                Thread.onSpinWait();
+              }
+              double share = (double) CPU_TRIAL_MICROS / (nowMicros() - fromMicros);
+              execute(() -> onShare.accept(share));
+            });
   }
 
   @Override
