@@ -73,6 +73,7 @@ final class RecordWriter extends JsonSerializer<Object> implements ResolvableSer
     types.writeTypeSuffix(out, type);
   }
 
+  @SuppressWarnings("IfChainToSwitch")
   private void writeComponents(Object record, JsonGenerator out, SerializerProvider provider)
       throws IOException {
     try {
