@@ -99,7 +99,8 @@ def lanes_reshaped(stage: Stage) -> None:
     abandoned = [stage.tasks.command("abandoned", 100) for _ in range(100)]
     stage.store([stage.foretell(request, "cancelled") for request in abandoned])
     tree = {"lanes": KEPT | {"divided": {"weight": 1, "lanes": {"child": {"weight": 1}}}}}
-    for field, value in (("weight", 0), ("weight", -1), ("weight", 1e300), ("shards", 8)):
+    absurd = (("weight", 0), ("weight", -1), ("weight", 1e300), ("shards", 1), ("shards", 3))
+    for field, value in absurd:
         call = stage.ask(
             "PUT", "/v1/lanes", with_settings(tree, "kept", **{field: value}), force="true"
         )

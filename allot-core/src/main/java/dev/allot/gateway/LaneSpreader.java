@@ -68,7 +68,7 @@ final class LaneSpreader {
     for (int id = 0; id < router.view().shards().count(); id++) {
       Shard shard = ownShards.apply(id);
       if (shard != null) {
-        read(shard, readings, busy);
+        shard.guarded(() -> read(shard, readings, busy));
       }
     }
     last = readings;

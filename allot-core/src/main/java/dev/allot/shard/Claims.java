@@ -275,15 +275,15 @@ final class Claims {
     if (queue.returned.remove(task)) {
       queue.pausing.add(task);
       state.changed(queue);
-      loop.afterMs(
-          pauseMs,
-          () -> {
-            if (queue.pausing.remove(task)) {
-              queue.returned.add(task);
-              state.changed(queue);
-              onWaiting.run();
-            }
-          });
+      loop.afterMs(pauseMs, () -> state.cache.batch.guarded(() -> endPause(queue, task)));
+    }
+  }
+
+  private void endPause(TaskQueue queue, TaskRef task) {
+    if (queue.pausing.remove(task)) {
+      queue.returned.add(task);
+      state.changed(queue);
+      onWaiting.run();
     }
   }
 
