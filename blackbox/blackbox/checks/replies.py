@@ -40,6 +40,10 @@ def errors_are_explained(history: History) -> Iterator[str]:
             yield f"{history.cite(call)} gave {call.status} with no cause: {call.reply}"
 
 
+def _waits(lane: Json) -> bool:
+    return bool(lane.get("waiting") or lane.get("suspended"))
+
+
 def _lanes_named(call: Call) -> set[str]:
     """The lanes whose tasks or figures a reply shows, or in which it stored a task."""
     if call.path == "/v1/tasks":
@@ -47,7 +51,11 @@ def _lanes_named(call: Call) -> set[str]:
         return {request["lane"] for request, outcome in outcomes if "id" in outcome}
     if call.path == "/v1/ledger":
         return set(call.reply.get("lanes", {}))
-    lists = [value for value in call.reply.values() if isinstance(value, list)]
+    shown = dict(call.reply)
+    # A team that waits is told who holds its slots.
+    if call.path == "/v1/status" and any(map(_waits, shown.get("lanes", []))):
+        shown.pop("borrowers", None)
+    lists = [value for value in shown.values() if isinstance(value, list)]
     entries = [call.reply, *(entry for found in lists for entry in found)]
     return {entry["lane"] for entry in entries if isinstance(entry, dict) and "lane" in entry}
 

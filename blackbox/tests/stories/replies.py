@@ -49,3 +49,19 @@ def revoked_token_works(s: Sample) -> None:
 @allowed
 def own_task(s: Sample) -> None:
     _team_reads(s, "a", "/v1/tasks/t1", s.task)
+
+
+def _name_borrower(s: Sample, waiting: int) -> None:
+    s.call(4, "POST /v1/tokens", {"token": "secret"}, {"name": "team", "lane": "a"})
+    lanes, borrowers = [{"lane": "a", "waiting": waiting}], [{"lane": "b", "slots": 1}]
+    s.call(5, "GET /v1/status", {"slots": 4, "lanes": lanes, "borrowers": borrowers}, actor="team")
+
+
+@allowed
+def waiting_team_is_told_who_borrows(s: Sample) -> None:
+    _name_borrower(s, waiting=1)
+
+
+@breaks("tokens_keep_to_their_lanes")
+def idle_team_is_told_who_borrows(s: Sample) -> None:
+    _name_borrower(s, waiting=0)
