@@ -128,3 +128,4 @@ On a shared 32-core machine with a load average of 40 to 200, which matters for 
 - **Two readings of one clock.** A pause in the run log and in the result differed by 21 ms at a load average of 120, where 20 ms were allowed. It is 100 ms now.
 - **Starved, not frozen.** Commands at nice 19 were silent for up to 6 s on a crowded machine, and seemed frozen in secret. They now report the kernel's count of their wait for a CPU.
 - **A window shorter than the lag.** Over 20 s a borrower due 3 slots had 2.76 to 2.99, as it repaid what it had just had. `backlog-back` keeps the 5%, over 60 s.
+- **Damage that hit only padding.** `damaged-vote` failed 6 of 6 runs once the state files kept 64 KiB of room for a full disk: cutting one in half left its content whole. It is now cut to 1,000 bytes.

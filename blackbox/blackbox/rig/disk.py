@@ -47,6 +47,11 @@ def cut_in_half(file: Path) -> None:
     os.truncate(file, file.stat().st_size // 2)
 
 
+def cut_to_stub(file: Path) -> None:
+    """For a file that is mostly padding, which a cut in half would take and no more."""
+    os.truncate(file, 1000)
+
+
 def cut_last_byte(file: Path) -> None:
     os.truncate(file, file.stat().st_size - 1)
 

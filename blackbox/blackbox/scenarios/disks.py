@@ -141,7 +141,7 @@ def damaged_vote(stage: Stage) -> None:
     """Membership's files are zeroed or cut off. Each peer must say so, and go on as a new disk."""
     stage.begin()
     victims = stage.pick(2)
-    harms = [("membership", disk.zero_all), ("view", disk.cut_in_half)]
+    harms = [("membership", disk.zero_all), ("view", disk.cut_to_stub)]
     for victim, (name, harm) in zip(victims, harms, strict=True):
         stage.pool.kill(victim)
         _harm_and_heal(stage, victim, victim.data / "state" / name, harm)
