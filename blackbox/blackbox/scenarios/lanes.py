@@ -16,6 +16,7 @@ CAPPED_TREE = {
         "group": {"weight": 5, "cap": 20, "lanes": {"a": {"weight": 1}, "b": {"weight": 1}}},
     }
 }
+NARROW_TREE = {"lanes": {"narrow": {"weight": 1, "shards": 1}}}
 MAX_WAITING = 50
 GROUP_OF_20 = {"weight": 1, "lanes": {f"lane{n}": {"weight": n + 1} for n in range(20)}}
 KEPT: Json = {"kept": {"weight": 1, "shards": 2}}
@@ -122,6 +123,25 @@ def lanes_reshaped(stage: Stage) -> None:
         stage.require("lanes", statuses == ["duplicate", "refused"], what)
     stage.store([stage.tasks.command("divided/child", 100) for _ in range(20)])
     stage.pool.kill(*stage.pool.peers)
+
+
+@scenario(tree=NARROW_TREE)
+def lane_spreads(stage: Stage) -> None:
+    """A lane in use goes from 1 shard to 32, through a crash and a split. Its keys stay exact."""
+    stage.begin()
+    for shards, fault in ((2, None), (8, stage.pool.kill), (32, stage.pool.split)):
+        if fault:
+            fault(*stage.pick(1))
+        stage.apply(with_settings(NARROW_TREE, "narrow", shards=shards))
+        stage.wait(3)
+        stage.send(list(stage.load.stored().values()))
+        stage.pool.heal()
+    stage.pool.kill(*stage.pool.peers)
+    stage.pool.heal()
+    stage.send(list(stage.load.stored().values()))
+    stage.pool.await_rest()
+    used = len(stage.pool.owners("narrow"))
+    stage.require("lanes", used > 8, f"the lane uses its new shards: {used}")
 
 
 @scenario(tree={"lanes": {f"group{number}": GROUP_OF_20 for number in range(50)}})
