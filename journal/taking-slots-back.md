@@ -108,6 +108,7 @@ Shares on `short-of-cpu` now hold, at 44% utilisation: the peers have CPU for 55
 ## Smaller things
 
 - **No-suspend slots** were first rationed by each shard alone. A black-box check ran 4 in a share of 3, and 1 at a time where 3 were due. The lane's shards now divide the share from the same gossip, and one takes more only a second after the others could have heard.
+- **One point on the ring for each peer** gave five equal peers 130, 70, 47, 41 and 12 of 300 `near` texts. More points would mean sorting 64,000 of them at each view, so a key now makes 12 probes instead.
 - **Top-ups** of a fixed 10 s were 15 messages for each long task. Growing them with the run's age, to 30 s, made that 4.
 - **Rounding** first turned continuously, which moved a lane's target by a whole slot every 30 s. Siblings now swap fractions, and the sum stays.
 - **A broken peer** was judged by each shard from its own results. Each of four shards then lost a peer's worth of tasks to learn it: 11 to 39 of 100. The worker now warns a shard that does not know, by giving its claim back: at most 9.

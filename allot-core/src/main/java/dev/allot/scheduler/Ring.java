@@ -20,6 +20,8 @@ import java.util.Set;
 public final class Ring {
   private static final int MAX_SHAPES_REMEMBERED = 1_000;
 
+  private static final int PROBES = 12;
+
   private final long[] points;
   private final Member[] peers;
   private final Set<PeerId> slow;
@@ -68,10 +70,24 @@ public final class Ring {
     return places.getOrDefault(peer, -1);
   }
 
-  /** The place of the first peer at or after a point. The ring must not be empty. */
-  int after(long point) {
-    int found = Arrays.binarySearch(points, point);
-    return (found < 0 ? -found - 1 : found) % points.length;
+  /**
+   * The place of the peer that a point belongs to. One point for each peer leaves very uneven gaps,
+   * so a key is hashed several times, and the probe that lands closest before a peer wins (Appleton
+   * and O'Reilly). The ring must not be empty.
+   */
+  int after(long key) {
+    int best = 0;
+    long closest = -1;
+    for (int probe = 0; probe < PROBES; probe++) {
+      long point = Hashing.murmur3_128().hashLong(key + probe).asLong();
+      int found = Arrays.binarySearch(points, point);
+      int place = (found < 0 ? -found - 1 : found) % points.length;
+      if (Long.compareUnsigned(points[place] - point, closest) <= 0) {
+        closest = points[place] - point;
+        best = place;
+      }
+    }
+    return best;
   }
 
   /** A slow peer gets only the tasks that it asks for, unless too few others fit them. */

@@ -162,6 +162,15 @@ class SchedulerTest {
     assertThat(before.stream().distinct()).hasSizeGreaterThan(250);
   }
 
+  @Test
+  void differentNearsSpreadOverASmallPool() {
+    List<PeerId> homes = placeEach(Rig.peers(5, 8));
+
+    assertThat(homes.stream().distinct().map(peer -> Collections.frequency(homes, peer)))
+        .hasSize(5)
+        .allMatch(tasks -> tasks > 100 && tasks < 300);
+  }
+
   private static List<PeerId> placeEach(List<Member> members) {
     Rig rig = new Rig(Map.of("a", Lanes.Node.of(1)), members);
     Rig.Team team = rig.new Team("a");

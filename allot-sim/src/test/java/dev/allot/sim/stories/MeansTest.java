@@ -52,10 +52,7 @@ class MeansTest {
     THE_WORKER_IGNORES_DEADLINES(
         Means.LOCAL_SHARE, "scheduler/RunQueue", "ready.sort(FAIR_ORDER);", ""),
     A_CONSTANT_FOR_THE_HASH(
-        Means.HASH_RING,
-        "scheduler/Ring",
-        "binarySearch(points, point)",
-        "binarySearch(points, 0)");
+        Means.HASH_RING, "scheduler/Ring", "hashLong(key + probe)", "hashLong(probe)");
 
     final Means means;
     final Patch patch;
