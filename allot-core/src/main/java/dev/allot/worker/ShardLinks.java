@@ -16,16 +16,20 @@ import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/**
- * A worker's links to the shards. It sends each shard's news in one report at the end of a turn.
- */
+/** A worker's links to the shards. It gathers each shard's news into one report. */
 final class ShardLinks {
+  /** Half of the stall that held tasks bridge, so the other half is still bridged. */
+  private static final long LINGER_MS = 10;
+
   private final Loop loop;
   private final Router router;
   private final Function<ShardLink, @Nullable Offer> offerWith;
   private ShardTable known;
   private final Map<Integer, ShardLink> links = new LinkedHashMap<>();
   private final Set<ShardLink> withNews = new LinkedHashSet<>();
+  private boolean sending;
+  private Loop.@Nullable Timer linger;
+  private int lingering;
 
   ShardLinks(Loop loop, Router router, Function<ShardLink, @Nullable Offer> offerWith) {
     this.loop = loop;
@@ -49,6 +53,22 @@ final class ShardLinks {
   void finish(ShardLink link, Outcome outcome) {
     link.ended(outcome, loop.nowMs());
     tell(link);
+  }
+
+  /**
+   * Each report costs a commit on three disks. So an outcome waits for others, as long as the
+   * worker holds more tasks to go on with than it has outcomes waiting.
+   */
+  void finishRun(ShardLink link, Outcome outcome, int heldTasks) {
+    if (++lingering >= heldTasks) {
+      finish(link, outcome);
+      return;
+    }
+    link.ended(outcome, loop.nowMs());
+    withNews.add(link);
+    if (linger == null) {
+      linger = loop.afterMs(LINGER_MS, this::sendSoon);
+    }
   }
 
   void giveBack(ShardLink link, TaskRef task, long claim) {
@@ -78,13 +98,24 @@ final class ShardLinks {
   }
 
   private void tell(ShardLink link) {
-    if (withNews.isEmpty()) {
+    withNews.add(link);
+    sendSoon();
+  }
+
+  private void sendSoon() {
+    if (!sending) {
+      sending = true;
       loop.atEndOfTurn(this::sendReports);
     }
-    withNews.add(link);
   }
 
   private void sendReports() {
+    sending = false;
+    lingering = 0;
+    if (linger != null) {
+      linger.cancel();
+      linger = null;
+    }
     for (ShardLink link : withNews) {
       OwnerMessage.Report report = link.takeReport(offerWith.apply(link));
       if (report != null) {

@@ -227,7 +227,7 @@ public final class Worker {
       return;
     }
     ShardLink link = links.to(execution.shard);
-    links.finish(link, outcome);
+    links.finishRun(link, outcome, held.slots());
     link.freed += execution.slots();
     health.note(execution.assignment.request(), outcome);
     failures.note(execution.assignment, outcome);
