@@ -1,14 +1,11 @@
 package dev.allot.node.exec;
 
-import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
-
 import dev.allot.node.exec.linux.Account;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** A cell's folder. The peer changes it only while no task is in the cell. */
@@ -20,8 +17,8 @@ final class CellFiles {
   private final Path onHost;
   private final Path inside;
 
-  /** The scratch folder's attributes when it was made, while there is one. */
-  private @Nullable Map<String, Object> fresh;
+  /** Of the scratch folder when it was last seen empty, while there is one. */
+  private @Nullable Stamp fresh;
 
   private boolean hasScript;
 
@@ -52,7 +49,7 @@ final class CellFiles {
   void prepare(Account account, @Nullable String script) throws IOException {
     if (fresh == null) {
       give(Folders.create(onHost.resolve(SCRATCH), "rwx------"), account);
-      fresh = scratchAttributes();
+      fresh = Stamp.of(onHost.resolve(SCRATCH));
     }
     if (script != null) {
       wipe(SCRIPT);
@@ -81,21 +78,18 @@ final class CellFiles {
   }
 
   private boolean scratchIsFresh() {
-    try {
-      if (!scratchAttributes().equals(fresh)) {
-        return false;
-      }
-      // A change within one tick of the clock leaves its time as it was.
-      try (DirectoryStream<Path> entries = Files.newDirectoryStream(onHost.resolve(SCRATCH))) {
-        return !entries.iterator().hasNext();
-      }
+    if (fresh == null || fresh.status() == null || !fresh.seemsToHold()) {
+      return false;
+    }
+    if (fresh.settled()) {
+      return true;
+    }
+    fresh = Stamp.of(fresh.path());
+    try (DirectoryStream<Path> entries = Files.newDirectoryStream(fresh.path())) {
+      return !entries.iterator().hasNext();
     } catch (IOException _) {
       return false;
     }
-  }
-
-  private Map<String, Object> scratchAttributes() throws IOException {
-    return Files.readAttributes(onHost.resolve(SCRATCH), "unix:ino,mode,ctime", NOFOLLOW_LINKS);
   }
 
   /** A task under the peer's own account can change the folder itself too. */

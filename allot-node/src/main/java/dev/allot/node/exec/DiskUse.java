@@ -1,6 +1,6 @@
 package dev.allot.node.exec;
 
-import dev.allot.node.exec.linux.Host;
+import dev.allot.node.exec.linux.FileStatus;
 import java.io.IOException;
 import java.nio.file.FileVisitResult;
 import java.nio.file.Files;
@@ -42,17 +42,22 @@ final class DiskUse extends SimpleFileVisitor<Path> {
       if (target.startsWith(folder)
           && target.toString().endsWith(" (deleted)")
           && counted.add(Files.readAttributes(open, BasicFileAttributes.class).fileKey())) {
-        bytes += Host.allocatedBytes(open);
+        bytes += allocatedBytes(open);
       }
     } catch (IOException _) {
       // It was closed.
     }
   }
 
+  private static long allocatedBytes(Path file) throws IOException {
+    FileStatus status = FileStatus.of(file);
+    return status == null ? 0 : status.allocatedBytes();
+  }
+
   @Override
   public FileVisitResult visitFile(Path file, BasicFileAttributes attributes) {
     try {
-      bytes += attributes.size() > BLOCK_BYTES ? Host.allocatedBytes(file) : BLOCK_BYTES;
+      bytes += attributes.size() > BLOCK_BYTES ? allocatedBytes(file) : BLOCK_BYTES;
     } catch (IOException _) {
       // It was deleted.
     }

@@ -1,16 +1,10 @@
 package dev.allot.node.exec;
 
-import static java.util.Objects.requireNonNull;
-
+import dev.allot.node.exec.linux.FileStatus;
 import java.io.IOException;
-import java.nio.file.AccessDeniedException;
-import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.nio.file.attribute.FileTime;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 
 /**
  * How a cell's view of the files differs from the host's. A cell serves only while its plan equals
@@ -21,7 +15,7 @@ record FilePlan(List<Cover> covers, List<Path> readOnly) {
   private static final int GROUP_AND_OTHER_BITS = 0077;
 
   /** A path to hide. Inode and birth reveal a replaced file, whose mount the kernel drops. */
-  record Cover(Path path, boolean folder, long inode, FileTime birth) {}
+  record Cover(Path path, boolean folder, long inode, long bornNanos) {}
 
   static FilePlan of(List<Path> hidden) throws IOException {
     if (TaskUser.PEER_IS_ROOT) {
@@ -38,22 +32,11 @@ record FilePlan(List<Cover> covers, List<Path> readOnly) {
   private static List<Cover> covers(List<Path> hidden) throws IOException {
     List<Cover> covers = new ArrayList<>();
     for (Path path : hidden) {
-      try {
-        Map<String, Object> file =
-            Files.readAttributes(path, "unix:uid,mode,ino,isDirectory,creationTime");
-        boolean closed =
-            !TaskUser.mayBe((int) requireNonNull(file.get("uid")))
-                && ((int) requireNonNull(file.get("mode")) & GROUP_AND_OTHER_BITS) == 0;
-        if (!closed) {
-          covers.add(
-              new Cover(
-                  path,
-                  (boolean) requireNonNull(file.get("isDirectory")),
-                  (long) requireNonNull(file.get("ino")),
-                  (FileTime) requireNonNull(file.get("creationTime"))));
-        }
-      } catch (NoSuchFileException | AccessDeniedException _) {
-        // What the peer cannot reach, its tasks cannot.
+      // What the peer cannot reach, its tasks cannot.
+      FileStatus file = FileStatus.of(path);
+      if (file != null
+          && (TaskUser.mayBe(file.uid()) || (file.mode() & GROUP_AND_OTHER_BITS) != 0)) {
+        covers.add(new Cover(path, file.isFolder(), file.inode(), file.bornNanos()));
       }
     }
     return covers;

@@ -1,40 +1,49 @@
 package dev.allot.node.exec;
 
+import dev.allot.node.exec.linux.FileStatus;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.BasicFileAttributes;
-import java.nio.file.attribute.FileTime;
-import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Tells by one {@code stat} that a file, or a folder's list of names, is as it was.
  *
+ * @param status null if it could not be reached
  * @param settled false if the last change was so recent that another could get the same time
  */
-record Stamp(Path path, @Nullable Version version, boolean settled) {
+record Stamp(Path path, @Nullable FileStatus status, boolean settled) {
   private static final long CLOCK_TICK_MS = 20;
 
-  record Version(Object file, FileTime changed) {}
+  /** Some file systems keep only whole seconds. */
+  private static final long SECOND_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   static Stamp of(Path path) {
-    Version version = versionOf(path);
-    boolean settled =
-        version == null
-            || Math.abs(System.currentTimeMillis() - version.changed().toMillis()) > CLOCK_TICK_MS;
-    return new Stamp(path, version, settled);
+    long nowMs = System.currentTimeMillis();
+    FileStatus status = statusOf(path);
+    return new Stamp(path, status, status == null || isSettled(status.changedNanos(), nowMs));
+  }
+
+  private static boolean isSettled(long changedNanos, long nowMs) {
+    long tickMs = CLOCK_TICK_MS + (changedNanos % SECOND_NANOS == 0 ? 1000 : 0);
+    return Math.abs(nowMs - TimeUnit.NANOSECONDS.toMillis(changedNanos)) > tickMs;
   }
 
   boolean holds() {
-    return settled && Objects.equals(version, versionOf(path));
+    return settled && seemsToHold();
   }
 
-  /** Null if it cannot be reached. */
-  private static @Nullable Version versionOf(Path path) {
+  /** Until it is settled, this misses a change in the same tick of the clock as the last. */
+  boolean seemsToHold() {
+    FileStatus now = statusOf(path);
+    return now == null || status == null
+        ? now == null && status == null
+        : now.isUnchangedSince(status);
+  }
+
+  private static @Nullable FileStatus statusOf(Path path) {
     try {
-      BasicFileAttributes attributes = Files.readAttributes(path, BasicFileAttributes.class);
-      return new Version(attributes.fileKey(), attributes.lastModifiedTime());
+      return FileStatus.of(path);
     } catch (IOException _) {
       return null;
     }

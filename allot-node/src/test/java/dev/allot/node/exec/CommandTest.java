@@ -183,6 +183,15 @@ class CommandTest extends RunnerCase {
   }
 
   @Test
+  void aScratchFolderThatLayUntouchedIsStillWipedAfterAChange() {
+    for (String change : List.of("touch a", "chmod 500 .")) {
+      assertEnded(peer.sh("sleep 0.05"), 0, "");
+      assertEnded(peer.sh(change), 0, "");
+      assertEnded(peer.sh("ls -A; stat -c %a ."), 0, "700\n");
+    }
+  }
+
+  @Test
   void aTaskThatWrecksItsCellIsNotThePeersFault() {
     peer.sh("cd .. && mkdir -p script/a && chmod 0 .");
     assertEnded(script("cat"), 0, "in|");

@@ -10,8 +10,6 @@ import java.nio.file.Path;
 /** What the peer asks of the kernel that Java has no word for. */
 public final class Host {
   private static final int OUTPUT_AT = Libc.BUFFER_BYTES / 2;
-  private static final int STATX_NLINK_AND_BLOCKS = 0x404;
-  private static final int SECTOR_BYTES = 512;
 
   /** Makes a disk that runs out of inodes count as one that runs out of space. */
   private static final long MOST_BYTES_PER_INODE = 64 * 1024;
@@ -65,16 +63,5 @@ public final class Host {
     return inodes > 0 && Long.compareUnsigned(freeInodes, bytes / MOST_BYTES_PER_INODE) < 0
         ? freeInodes * MOST_BYTES_PER_INODE
         : bytes;
-  }
-
-  /** What a file takes of its disk, shared among its names. Holes take nothing. */
-  public static long allocatedBytes(Path file) throws IOException {
-    long name = Libc.inBuffer(Names.bytes(file));
-    check(
-        "statx",
-        syscall(Syscall.STATX, Linux.AT_FDCWD, name, 0, STATX_NLINK_AND_BLOCKS, name + OUTPUT_AT));
-    ByteBuffer fields = Libc.buffer();
-    int links = Math.max(1, fields.getInt(OUTPUT_AT + 16));
-    return fields.getLong(OUTPUT_AT + 48) * SECTOR_BYTES / links;
   }
 }

@@ -40,6 +40,7 @@ public final class Linux {
   public static final int EINTR = 4;
   public static final int ENOEXEC = 8;
   public static final int EAGAIN = 11;
+  public static final int EACCES = 13;
   public static final int ENOTDIR = 20;
   public static final int EINVAL = 22;
   public static final int ECONNRESET = 104;
