@@ -31,9 +31,11 @@ final class Rehearsal {
   private static final int SLOTS = 16;
   private static final int JOB_TASKS = 600;
   private static final int SINGLE_TASKS = 60;
-  private static final int REAL_COMMANDS = 100;
   private static final int TASK_MS = 30;
   private static final Duration EXIT_LIMIT = Duration.ofMinutes(1);
+
+  /** Enough for the recording peer's part of them to make the launcher's code hot. */
+  private static final int REAL_COMMANDS = 5_000;
 
   /** The other peers are cheap, and run the commands even on a host that cannot isolate them. */
   private static final PeerSpec EXTRA =
@@ -93,8 +95,7 @@ final class Rehearsal {
 
   private void play(Map<String, String> environment) {
     runCommands(environment);
-    client.submit(
-        Collections.nCopies(REAL_COMMANDS, TaskRequest.command("quick", null, List.of("true"))));
+    runRealCommands();
     fillPool();
     pool.peers().getLast().kill();
     fillPool();
@@ -113,6 +114,12 @@ final class Rehearsal {
     for (String command : COMMANDS) {
       new Main(environment, stdio).run(command.replace("ID", id).split(" ", -1));
     }
+  }
+
+  private void runRealCommands() {
+    TaskRequest command = TaskRequest.command("quick", null, List.of("echo", "hello"));
+    String last = client.submit(Collections.nCopies(REAL_COMMANDS, command)).getLast().id();
+    client.task(requireNonNull(last), Duration.ofSeconds(20));
   }
 
   /** Two teams queue more than the pool can run, while a third sends one task at a time. */
