@@ -28,7 +28,8 @@ public final class Meter {
   /** Distance alone makes the usual transit up to this many times the quickest, a local one. */
   private static final double DISTANCE = 3;
 
-  private static final double HICCUP_MS = 25;
+  /** A worker holds short tasks for 20 ms on purpose, and the rest is for a hiccup. */
+  private static final double HICCUP_MS = 45;
 
   /** The window: claims in transit may be this many, and what ends in {@link #MAX_TRANSIT_MS}. */
   private static final int FREE_TRANSIT_SLOTS = 8;
@@ -56,6 +57,8 @@ public final class Meter {
   private double recentTransitMs;
   private double recentEndedSlots;
   private double servedInTickMs;
+  private double queuedInTickMs;
+  private boolean queuedInLastTick;
   private double meanServingSlots;
   private double efficiency = 1;
   private double windowSlots;
@@ -120,6 +123,7 @@ public final class Meter {
     recentTransitMs += transitMs;
     servedInTickMs -= transitMs;
     recentEndedSlots += run.slots;
+    queuedInTickMs += transitMs - Math.min(usualTransitMs(), MAX_TRANSIT_MS) * run.slots;
   }
 
   public boolean suspended(long claim) {
@@ -199,8 +203,12 @@ public final class Meter {
 
   /** Whether claims spend much of their time in queues inside the peers. Distance is no queue. */
   boolean congested() {
-    return efficiency < CONGESTED_BELOW
-        && recentTransitMs > (DISTANCE * quickestTransitMs + HICCUP_MS) * recentEndedSlots;
+    return efficiency < CONGESTED_BELOW && recentTransitMs > usualTransitMs() * recentEndedSlots;
+  }
+
+  /** The sums that fade remember congestion for seconds after it has ended. */
+  boolean stillCongested() {
+    return queuedInLastTick && congested();
   }
 
   /** Whether more claims would only lengthen those queues. */
@@ -224,11 +232,17 @@ public final class Meter {
       meanServingSlots = Math.max(0, servedInTickMs) / elapsedMs;
       servedInTickMs = runningSlots > 0 ? Math.min(0, servedInTickMs) : 0;
     }
+    queuedInLastTick = queuedInTickMs > 0;
+    queuedInTickMs = 0;
     windowSlots = recentEndedSlots * MAX_TRANSIT_MS / SMOOTHING_MS;
     double kept = Math.max(0, 1 - elapsedMs / SMOOTHING_MS);
     recentMs *= kept;
     recentTransitMs *= kept;
     recentEndedSlots *= kept;
+  }
+
+  private double usualTransitMs() {
+    return DISTANCE * quickestTransitMs + HICCUP_MS;
   }
 
   private double transitSlots() {

@@ -193,6 +193,11 @@ public final class PoolLoad {
     return full;
   }
 
+  /** Whether at least two lanes ask for slots. */
+  boolean contested() {
+    return Arrays.stream(totals).filter(total -> total.demand > 0).count() > 1;
+  }
+
   boolean heldUp() {
     return heldUp;
   }

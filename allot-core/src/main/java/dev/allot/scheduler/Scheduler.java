@@ -172,7 +172,10 @@ public final class Scheduler {
     PoolLoad previous = load;
     load = new PoolLoad(tree, shards, slots(), vacant, rationed());
     load.steadyWith(previous, slots());
-    if (load.heldUp()) {
+    if (!load.contested()) {
+      // A lane that is alone leaves nobody behind.
+      rationedUntilMs = Long.MIN_VALUE;
+    } else if (load.heldUp()) {
       rationedUntilMs = loop.nowMs() + RATIONED_FOR_MS;
     }
     placement = null;
