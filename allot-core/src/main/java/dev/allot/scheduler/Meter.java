@@ -28,8 +28,10 @@ public final class Meter {
   /** Distance alone makes the usual transit up to this many times the quickest, a local one. */
   private static final double DISTANCE = 3;
 
-  /** A worker holds short tasks for 20 ms on purpose, and the rest is for a hiccup. */
-  private static final double HICCUP_MS = 45;
+  private static final double HICCUP_MS = 25;
+
+  /** A worker that is busy with short tasks holds each for about this long on purpose. */
+  private static final double HELD_MS = 20;
 
   /** The window: claims in transit may be this many, and what ends in {@link #MAX_TRANSIT_MS}. */
   private static final int FREE_TRANSIT_SLOTS = 8;
@@ -58,7 +60,7 @@ public final class Meter {
   private double recentEndedSlots;
   private double servedInTickMs;
   private double queuedInTickMs;
-  private boolean queuedInLastTick;
+  private long queuedForMs;
   private double meanServingSlots;
   private double efficiency = 1;
   private double windowSlots;
@@ -123,7 +125,7 @@ public final class Meter {
     recentTransitMs += transitMs;
     servedInTickMs -= transitMs;
     recentEndedSlots += run.slots;
-    queuedInTickMs += transitMs - Math.min(usualTransitMs(), MAX_TRANSIT_MS) * run.slots;
+    queuedInTickMs += transitMs - (usualTransitMs() + HELD_MS) * run.slots;
   }
 
   public boolean suspended(long claim) {
@@ -206,9 +208,9 @@ public final class Meter {
     return efficiency < CONGESTED_BELOW && recentTransitMs > usualTransitMs() * recentEndedSlots;
   }
 
-  /** The sums that fade remember congestion for seconds after it has ended. */
-  boolean stillCongested() {
-    return queuedInLastTick && congested();
+  /** Whether it is congested beyond doubt: by no cold start, and by no flood that has passed. */
+  boolean longCongested() {
+    return queuedForMs >= SMOOTHING_MS && congested();
   }
 
   /** Whether more claims would only lengthen those queues. */
@@ -232,7 +234,8 @@ public final class Meter {
       meanServingSlots = Math.max(0, servedInTickMs) / elapsedMs;
       servedInTickMs = runningSlots > 0 ? Math.min(0, servedInTickMs) : 0;
     }
-    queuedInLastTick = queuedInTickMs > 0;
+    // A tick in which nothing ended says nothing.
+    queuedForMs = queuedInTickMs < 0 ? 0 : queuedForMs + (queuedInTickMs > 0 ? elapsedMs : 0);
     queuedInTickMs = 0;
     windowSlots = recentEndedSlots * MAX_TRANSIT_MS / SMOOTHING_MS;
     double kept = Math.max(0, 1 - elapsedMs / SMOOTHING_MS);

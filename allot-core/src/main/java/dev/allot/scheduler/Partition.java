@@ -261,7 +261,7 @@ public final class Partition {
 
   /** Whether the peers' CPU keeps it from its part of the service, and no cap or scarce peer. */
   private boolean heldUp() {
-    return meter.stillCongested()
+    return (pool.rationed() ? meter.congested() : meter.longCongested())
         && meter.meanRunMs() >= SHORTEST_HELD_UP_MS
         && next.grade().pays()
         && recentDemand * siblings() > allowance.sureShare() * pool.load().busyPart()
