@@ -17,13 +17,14 @@ class BriefTasksTest {
        "streams": [
          {"lane": "a", "arrival": {"outstanding": 2000}, "duration_ms": {"fixed": 2}, "to_s": 4},
          {"lane": "a", "arrival": {"outstanding": 500}, "duration_ms": {"fixed": 50}, "from_s": 4},
-         {"lane": "%s", "arrival": {"outstanding": 500}, "duration_ms": {"fixed": 50}, "from_s": 4}]}
+         {"lane": "SECOND", "arrival": {"outstanding": 500}, "duration_ms": {"fixed": 50}, "from_s": 4}]}
       """;
 
   @ParameterizedTest
   @ValueSource(strings = {"a", "b"})
   void slotsStayBusyAfterTheFlood(String secondLane) {
-    Report report = new Simulation(WorkloadFile.parse(WORKLOAD.formatted(secondLane))).run(_ -> {});
+    Report report =
+        new Simulation(WorkloadFile.parse(WORKLOAD.replace("SECOND", secondLane))).run(_ -> {});
 
     assertThat(report.violations()).isEmpty();
     assertThat(report.figures().utilisation()).isGreaterThan(0.99);

@@ -36,9 +36,10 @@ record Stamp(Path path, @Nullable FileStatus status, boolean settled) {
   /** Until it is settled, this misses a change in the same tick of the clock as the last. */
   boolean seemsToHold() {
     FileStatus now = statusOf(path);
-    return now == null || status == null
-        ? now == null && status == null
-        : now.isUnchangedSince(status);
+    if (status == null) {
+      return now == null;
+    }
+    return now != null && now.isUnchangedSince(status);
   }
 
   private static @Nullable FileStatus statusOf(Path path) {
