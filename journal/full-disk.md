@@ -33,7 +33,8 @@ Every bound had been for one shard, so 64 of them wrote 56 MB in one round of co
 | A stored mark; each shard paced only on a tight disk; room kept for a compaction (never committed) | at once | Stuck at 22,240 of 130,037, with 0 to 16 MiB free. The first burst came while the disk was still ample. |
 | **The same, with one pace for all of an owner's shards, at all times** | at once | All 141,680 recorded in under 3 minutes. No disk was measured under 31 MiB at a change of level, and the reserve was never used. |
 
-Each row is one run, on a machine that other work kept busy. Four things make up the last:
+Each row is one run, on a machine that other work kept busy. The last code got through three more: on 64 shards in 2.3 minutes, on 4 in 4.1, and on 4 with the default retention, so that nothing expired, in 5.
+The least that any of them had free at a change of level was 23 MiB. Four things make it up:
 
 - **The cancel is a mark on the job's queues.** We had assumed that a cancel is small, but a cancelled task keeps its request, for reruns, and its footprint has it too. So the answer waits only for the mark, and the results follow.
   This replaced an allowance of 1 MiB a shard on a full disk, which on 64 shards was more than the reserve. The tasks count as waiting until then, because whoever reads results would otherwise miss them.
