@@ -88,7 +88,7 @@ public final class DataFolder implements AutoCloseable {
 
   private void prepare(Log log) throws IOException {
     Path format = root.resolve(FORMAT);
-    if (!Files.exists(format) || !hasFormat(format, log)) {
+    if (!Files.exists(format) || !isCurrent(format, log)) {
       String line = "allot data format " + Codec.FORMAT_VERSION + "\n";
       DurableFiles.replace(format, ByteBuffer.wrap(line.getBytes(UTF_8)));
     }
@@ -98,19 +98,21 @@ public final class DataFolder implements AutoCloseable {
     DurableFiles.syncFolder(root);
   }
 
-  private static boolean hasFormat(Path format, Log log) throws IOException {
+  /** An earlier format is read as it is, but its release must not open the folder again. */
+  private static boolean isCurrent(Path format, Log log) throws IOException {
     var line = FORMAT_LINE.matcher(new String(Files.readAllBytes(format), UTF_8).strip());
     if (!line.matches()) {
       // All else is checksummed, so damage here need not keep the peer from healing.
       log.say(format + " is damaged; writing it again");
       return false;
     }
-    if (Integer.parseInt(line.group(1)) != Codec.FORMAT_VERSION) {
+    int version = Integer.parseInt(line.group(1));
+    if (version > Codec.FORMAT_VERSION) {
       throw new IOException(
-          "it has format %s, and this release reads format %d"
-              .formatted(line.group(1), Codec.FORMAT_VERSION));
+          "it has format %d, and this release reads formats up to %d"
+              .formatted(version, Codec.FORMAT_VERSION));
     }
-    return true;
+    return version == Codec.FORMAT_VERSION;
   }
 
   @Override

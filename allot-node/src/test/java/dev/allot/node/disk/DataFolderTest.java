@@ -46,7 +46,17 @@ class DataFolderTest {
   }
 
   @Test
-  void anotherFormatIsRefusedButADamagedMarkIsRepaired() throws IOException {
+  void anEarlierFormatOpensAndIsMarkedSoThatItsReleaseRefusesIt() throws IOException {
+    Files.writeString(parent.resolve("format"), "allot data format 1\n");
+
+    DataFolder.open(parent, log).close();
+
+    assertThat(Codec.FORMAT_VERSION).isGreaterThan(1);
+    assertThat(parent.resolve("format")).hasContent("allot data format " + Codec.FORMAT_VERSION);
+  }
+
+  @Test
+  void aLaterFormatIsRefusedButADamagedMarkIsRepaired() throws IOException {
     Files.writeString(parent.resolve("format"), "allot data format 99\n");
     assertThatThrownBy(() -> DataFolder.open(parent, log)).hasMessageContaining("format 99");
 

@@ -64,11 +64,24 @@ record FormatSample(
   static final TaskRequest ONCE =
       TaskRequest.builder("team/a").key("once").sleepMs(600_000L).atMostOnce(true).build();
 
+  /** Sets the components that format 2 added. */
+  private static final TaskRequest SCRIPT =
+      TaskRequest.builder("held")
+          .script("#!/bin/sh\ncat")
+          .stdinBase64("AP8K")
+          .stdout("/tmp/out")
+          .stderr("/tmp/err")
+          .memoryMb(64)
+          .suspend(false)
+          .near("data")
+          .build();
+
   static Lanes lanes(double weightOfHeld) {
     var leaf = new Lanes.Node(2, null, null, 2, null, 500L);
     var team = new Lanes.Node(3, 7, null, null, Map.of("a", leaf));
-    var held = new Lanes.Node(weightOfHeld, null, true, 1, null);
-    return new Lanes(new TreeMap<>(Map.of("team", team, "held", held)));
+    var held =
+        new Lanes.Node(weightOfHeld, null, true, 1, null).withAccount("games").withTimeLimit("1h");
+    return new Lanes(new TreeMap<>(Map.of("team", team, "held", held)), "30d");
   }
 
   static Path file(int version) {
@@ -88,7 +101,8 @@ record FormatSample(
   private static FormatSample make() throws ReflectiveOperationException {
     Stage stage = new Stage(2, lanes(1).lanes(), PEERS);
     stage.<Token>call(
-        (api, reply) -> api.addToken(new Token("ci", "team", null), TOKEN_HASH, reply));
+        (api, reply) ->
+            api.addToken(new Token("ci", "team", null, true, Long.MAX_VALUE), TOKEN_HASH, reply));
     stage.submit(List.of(FULL));
     stage.submit(3, sleep("team/a", 1_500));
     String unwanted = stage.submit(1, sleep("held", 10)).getFirst();
@@ -97,7 +111,7 @@ record FormatSample(
 
     List<String> unfinished = new ArrayList<>(stage.submit(List.of(ONCE)));
     unfinished.addAll(stage.submit(1, sleep("team/a", 20_000)));
-    unfinished.addAll(stage.submit(1, sleep("held", 10)));
+    unfinished.addAll(stage.submit(1, SCRIPT));
     stage.world.runForMs(2_000);
     ResultPage page = stage.call((api, reply) -> api.results(null, null, 0, reply));
     long spentMs = stage.call(PoolApi::ledger).spentMs();
