@@ -47,7 +47,19 @@ Each row is one run, and runs of one build differ by a fifth.
 | | 420,000 | 36,900; 36,400 | 38,900; 33,500 | 1.5; 1.9 s |
 
 So ten times the load leaves 84 to 89% of the best run, short of the 90% that we aimed at, and one answer took 2.1 s. The rate no longer depends on how great the excess is.
-It needs measuring again on an idle machine.
+
+On an otherwise idle machine, by the same method, with one new pool for each row:
+
+| Build | Finished, of 65,000 offered | Of 650,000 | Ratio | Longest answer |
+| --- | --- | --- | --- | --- |
+| `8d7bdfa` | 55,400 | 54,000 | 97% | 1.6 s |
+| `b047d65` | 58,500 | 64,500 | 110% | 1.7 s |
+| | 53,000 | 61,400 | 116% | 1.5 s |
+| | 62,500 | 54,900 | **88%** | 1.6 s |
+
+Every answer came within 2 s, and none was `unknown`. The mean under ten times the load is above that near capacity, though one pool of four missed 90%.
+The first pool also finished 50,800 of 50,000 and 52,500 of 80,000, so the dip just over capacity did not come back. The heavy step ran last, on warmer peers, which favours it.
+`b047d65` has [compiler flags](cpu-for-a-task.md) that were not kept. The view changed once in two of the ten steps, and I did not find out why.
 
 ## Wrong guesses
 
