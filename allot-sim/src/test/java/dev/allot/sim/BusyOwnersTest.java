@@ -49,6 +49,26 @@ class BusyOwnersTest {
     assertThat(served.get("long")).isCloseTo(onePart, withinPercentage(5));
   }
 
+  @Test
+  void theOthersGoOnWhenTheLaneThatWasHeldUpEnds() {
+    String heavy = "{\"fixed\": 100}";
+    Simulation simulation =
+        new Simulation(
+            WorkloadFile.parse(
+                WORKLOAD
+                    .replace(heavy, heavy + ", \"to_s\": 30")
+                    .replace("\"run_s\": 100, \"warmup_s\": 40", "\"run_s\": 45, \"warmup_s\": 33")));
+    simulation.world().watch(new CostlyStarts());
+
+    Report report = simulation.run(_ -> {});
+
+    // They had 8 slots each before, and want 24.
+    assertThat(report.lanes())
+        .filteredOn(lane -> lane.lane().startsWith("light"))
+        .hasSize(2)
+        .allSatisfy(lane -> assertThat(lane.servedSlots()).isGreaterThan(12));
+  }
+
   private static final class CostlyStarts implements Observer {
     @Override
     public void sent(Machine from, Address to, Envelope envelope) {
