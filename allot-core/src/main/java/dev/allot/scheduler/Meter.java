@@ -9,6 +9,7 @@ import dev.allot.env.PeerId;
 import dev.allot.ledger.Purse;
 import dev.allot.task.OwnerMessage;
 import dev.allot.task.Standing;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -38,6 +39,9 @@ public final class Meter {
 
   private static final double MAX_TRANSIT_MS = 1_000;
 
+  /** Ticks in about a second, which is the longest that a task waits to be let in. */
+  private static final int TICKS_UNSEEN = 4;
+
   private final Loop loop;
   private final Map<Long, Run> runs = new LinkedHashMap<>();
   private final Multiset<PeerId> slotsByWorker = HashMultiset.create();
@@ -45,6 +49,7 @@ public final class Meter {
   /** The running slots at each worker, of all the partitions that share the count. */
   private Multiset<PeerId> ownersSlots = HashMultiset.create();
 
+  private final long[] endedSlotsByTick = new long[TICKS_UNSEEN + 1];
   private long runningSlots;
   private long suspendedSlots;
   private long pinnedSlots;
@@ -126,6 +131,7 @@ public final class Meter {
     servedInTickMs -= transitMs;
     recentEndedSlots += run.slots;
     queuedInTickMs += transitMs - (usualTransitMs() + HELD_MS) * run.slots;
+    endedSlotsByTick[0] += run.slots;
   }
 
   public boolean suspended(long claim) {
@@ -218,6 +224,11 @@ public final class Meter {
     return transitSlots() > windowSlots + FREE_TRANSIT_SLOTS;
   }
 
+  /** The slots of the runs that ended so lately that their successors may still be on their way. */
+  long justEndedSlots() {
+    return Arrays.stream(endedSlotsByTick).sum();
+  }
+
   double meanRunMs() {
     return recentMs * efficiency / recentEndedSlots;
   }
@@ -237,6 +248,8 @@ public final class Meter {
     // A tick in which nothing ended says nothing.
     queuedForMs = queuedInTickMs < 0 ? 0 : queuedForMs + (queuedInTickMs > 0 ? elapsedMs : 0);
     queuedInTickMs = 0;
+    System.arraycopy(endedSlotsByTick, 0, endedSlotsByTick, 1, TICKS_UNSEEN);
+    endedSlotsByTick[0] = 0;
     windowSlots = recentEndedSlots * MAX_TRANSIT_MS / SMOOTHING_MS;
     double kept = Math.max(0, 1 - elapsedMs / SMOOTHING_MS);
     recentMs *= kept;

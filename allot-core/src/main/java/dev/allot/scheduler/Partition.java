@@ -218,10 +218,10 @@ public final class Partition {
     refusals.tick(nowMs);
     refresh(true);
     // Under congestion many tasks are on their way in, or their results out, and are not seen here.
+    // They are no more than have just ended, or a lane that is done would hold up all the others.
+    long unseen = (meter.congested() || pool.rationed()) ? meter.justEndedSlots() : 0;
     recentDemand =
-        Math.max(
-            (double) demand,
-            (meter.congested() || pool.rationed()) ? recentDemand * DEMAND_KEPT : 0);
+        Math.clamp(recentDemand * DEMAND_KEPT, (double) demand, (double) (demand + unseen));
     renewals.renew(demand, pool.rationed(), topUps, nowMs);
     return report();
   }

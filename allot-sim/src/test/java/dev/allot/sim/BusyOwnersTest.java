@@ -57,7 +57,8 @@ class BusyOwnersTest {
             WorkloadFile.parse(
                 WORKLOAD
                     .replace(heavy, heavy + ", \"to_s\": 30")
-                    .replace("\"run_s\": 100, \"warmup_s\": 40", "\"run_s\": 45, \"warmup_s\": 33")));
+                    .replace(
+                        "\"run_s\": 100, \"warmup_s\": 40", "\"run_s\": 45, \"warmup_s\": 33")));
     simulation.world().watch(new CostlyStarts());
 
     Report report = simulation.run(_ -> {});
