@@ -16,6 +16,8 @@ Rates are from the owners' counters, every 5 s. The machines' speed drifted by 2
 | 80 | `55c8a62`, with the cure for the stall below | 350 | 333 to 377 |
 
 That is 2.9 times 0.3.0's figure, and **misses** 400,000. It is at most 78% of linear, as the run on 10 machines was of older code. The gains of the single changes were not told apart.
+Only the first run of 80 was judged, each load by itself: 32 million tasks and no violation. The checkers counted 294,000 a second in all, as two of their windows take in the stall.
+The ten lanes of the first load were within 0.7% of their shares. A checker that sees only some lanes of several groups cannot tell their due.
 
 ## Where the time goes
 
