@@ -31,6 +31,10 @@ final class Rehearsal {
   private static final int SLOTS = 16;
   private static final int JOB_TASKS = 600;
   private static final int SINGLE_TASKS = 60;
+
+  /** Enough that code which runs once for each counts as hot at the recording peer. */
+  private static final int SINGLE_COMMANDS = 400;
+
   private static final int TASK_MS = 30;
   private static final Duration EXIT_LIMIT = Duration.ofMinutes(1);
 
@@ -77,7 +81,7 @@ final class Rehearsal {
 
   private Rehearsal(LocalPool pool) {
     this.pool = pool;
-    this.client = new AllotClient(new ClientConfig(pool.urls().subList(0, 2), pool.token()));
+    this.client = new AllotClient(new ClientConfig(pool.urls().subList(0, 1), pool.token()));
   }
 
   /** The arguments are a folder to work in, and the JVM flags that make a peer record. */
@@ -96,6 +100,7 @@ final class Rehearsal {
   private void play(Map<String, String> environment) {
     runCommands(environment);
     runRealCommands();
+    startSingleCommands();
     fillPool();
     pool.peers().getLast().kill();
     fillPool();
@@ -120,6 +125,18 @@ final class Rehearsal {
     TaskRequest command = TaskRequest.command("quick", null, List.of("echo", "hello"));
     String last = client.submit(Collections.nCopies(REAL_COMMANDS, command)).getLast().id();
     client.task(requireNonNull(last), Duration.ofSeconds(20));
+  }
+
+  /** Each takes a slot back from a command. In a real pool that is too rare to be compiled soon. */
+  private void startSingleCommands() {
+    TaskRequest filler =
+        TaskRequest.builder("bulk/a").job("filler").command(List.of("sleep", "600")).build();
+    client.submit(Collections.nCopies(pool.peers().size() * SLOTS, filler));
+    for (int task = 0; task < SINGLE_COMMANDS; task++) {
+      var echo = TaskRequest.command("quick", null, List.of("echo", "hello"));
+      client.task(requireNonNull(client.submit(echo).id()), Duration.ofMillis(TASK_MS));
+    }
+    client.cancelJob("bulk/a", "filler");
   }
 
   /** Two teams queue more than the pool can run, while a third sends one task at a time. */
