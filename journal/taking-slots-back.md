@@ -105,10 +105,23 @@ One mechanism replaces the brake: virtual time advances with service, and while 
 
 Shares on `short-of-cpu` now hold, at 44% utilisation: the peers have CPU for 55 of the short lanes' 128 slots, and the long lanes are kept to the same pace. That helps nobody, but it is what the promise says.
 
+## Lanes due less than a slot
+
+Checks at other sizes found three faults, all from a fixed deposit being large beside such a lane's income.
+
+| Seen | Cause | Now |
+| --- | --- | --- |
+| Real peers: a lane of one part in 3,600 waited a minute to run 10 ms tasks. | It had to earn most of a deposit first. | A lane that runs nothing can pay as soon as it is not in debt, as in EEVDF. |
+| It then could pay, and still waited. | Every other partition paid for its own slots, and so kept them. | It asks for offers as if it were owed. |
+| `crowd.json`: a lane due 0.57 slots was 7.8% under. `tiny-lanes.json`, written to show it: 6.1 and 8.5%. | Margins and rounding let lag swing by 50 s of a slot. | The deposit shrinks with a share under 4 slots: 1.1, 0.7 and 2.1%, for twice the suspensions. |
+
 ## Smaller things
 
 - **No-suspend slots** were first rationed by each shard alone. A black-box check ran 4 in a share of 3, and 1 at a time where 3 were due. The lane's shards now divide the share from the same gossip, and one takes more only a second after the others could have heard.
 - **One point on the ring for each peer** gave five equal peers 130, 70, 47, 41 and 12 of 300 `near` texts. More points would mean sorting 64,000 of them at each view, so a key now makes 12 probes instead.
+- **A cap's permits** went to the earliest deadline at each task's end, and lay idle until their new shard was offered a slot: 10 slots of 12. A payer now keeps its own. Two swarm seeds then stalled, where the payer could never start; it must also be running something.
+- **Claims sent to a dead peer.** With 1,000 waking lanes, killing one 8-slot peer cost 520 tasks an attempt, as each partition bounded only its own. An owner now has at most twice a peer's slots there: 77.
+- **Taking slots back under congestion** only added claims to the queues. One real run of `short-tasks` in three fell to 66,000 a second, with 15,000 suspensions. Without it, three ran at 119,000 to 126,000.
 - **Top-ups** of a fixed 10 s were 15 messages for each long task. Growing them with the run's age, to 30 s, made that 4.
 - **Rounding** first turned continuously, which moved a lane's target by a whole slot every 30 s. Siblings now swap fractions, and the sum stays.
 - **A broken peer** was judged by each shard from its own results. Each of four shards then lost a peer's worth of tasks to learn it: 11 to 39 of 100. The worker now warns a shard that does not know, by giving its claim back: at most 9.

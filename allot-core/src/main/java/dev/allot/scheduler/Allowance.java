@@ -33,6 +33,11 @@ final class Allowance {
   /** A lag this small is not worth gossiping about. */
   private static final long NO_LAG_MS = 1_000;
 
+  /** A smaller lane has a smaller deposit, or one slot's worth of lag would be much of its due. */
+  private static final double SMALL_LANE_SLOTS = 4;
+
+  private static final double LEAST_DEPOSIT = 0.02;
+
   private final Purse purse;
   private final Meter meter;
 
@@ -40,6 +45,7 @@ final class Allowance {
   private double share;
   private double levellingMs;
   private double entitlement;
+  private double depositMs = Purse.DEPOSIT_MS;
   private double sure;
   private long siblingsDemand;
   private boolean backlogged;
@@ -78,6 +84,7 @@ final class Allowance {
     share = part * load.share(lane);
     levellingMs = echo == null || total.demand == 0 ? 0 : part * total.lagMs - echo.lagMs();
     entitlement = Math.max(rationed ? 0 : sureShare, load.entitlement(lane));
+    depositMs = Purse.DEPOSIT_MS * Math.clamp(entitlement / SMALL_LANE_SLOTS, LEAST_DEPOSIT, 1);
     sure = sureShare;
     siblingsDemand = total.demand - demand;
     backlogged = load.backlogged(lane) && demand > 0;
@@ -107,14 +114,14 @@ final class Allowance {
     }
     // Lanes that wake together each take the pool for their own, and must not empty the root.
     long mostMs = (purse.rootMs() + purse.floatMs()) / 2;
-    long floatMs = Math.min((long) (rate * Purse.DEPOSIT_MS), mostMs);
+    long floatMs = Math.min((long) (rate * depositMs), mostMs);
     if (shrink || floatMs > purse.floatMs()) {
       purse.holdFloat(floatMs);
     }
-    target = (fundsMs() + share * (nowMs - delegatedAtMs)) / Purse.DEPOSIT_MS + rounding;
+    target = (fundsMs() + share * (nowMs - delegatedAtMs)) / depositMs + rounding;
     // A lane that is due only part of a slot would take minutes to earn a whole deposit.
     if (rests() && lagMs() >= 0) {
-      target = Math.max(1 + (double) lagMs() / Purse.DEPOSIT_MS, target);
+      target = Math.max(1 + (double) lagMs() / depositMs, target);
     }
   }
 
@@ -182,7 +189,7 @@ final class Allowance {
     } else {
       grade = pressing ? Grade.OWED : Grade.PAID;
     }
-    return new Standing(grade, (float) ((position - target) * Purse.DEPOSIT_MS / (rate + 1e-6)));
+    return new Standing(grade, (float) ((position - target) * depositMs / (rate + 1e-6)));
   }
 
   /** Whether it is under its share, or has woken since the last gossip, and so should not wait. */

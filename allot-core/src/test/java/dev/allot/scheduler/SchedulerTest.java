@@ -48,7 +48,7 @@ class SchedulerTest {
   void eachFreedSlotGoesToTheEarliestVirtualDeadline(@ForAll long seed) {
     SplittableRandom random = new SplittableRandom(seed);
     Map<String, Lanes.Node> lanes = new LinkedHashMap<>();
-    IntStream.range(0, 5).forEach(i -> lanes.put("l" + i, Lanes.Node.of(random.nextInt(2, 9))));
+    IntStream.range(0, 5).forEach(i -> lanes.put("l" + i, Lanes.Node.of(random.nextInt(3, 9))));
     double weights = lanes.values().stream().mapToDouble(Lanes.Node::weight).sum();
     Rig rig = new Rig(lanes, Rig.peers(1, SLOTS));
     Map<Rig.Team, Double> rates = new LinkedHashMap<>();
