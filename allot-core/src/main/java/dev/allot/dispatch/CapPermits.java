@@ -51,11 +51,12 @@ final class CapPermits {
         .orElse(null);
   }
 
-  /** The most slots that the lane's caps let it start on this shard now. */
-  long headroom(OwnedShard owned, int lane) {
+  /** The most slots that its caps let a partition start now. A borrower leaves them to payers. */
+  long headroom(OwnedShard owned, Partition partition) {
     long slots = Long.MAX_VALUE;
-    for (Lane cap : capsOver(lane)) {
-      slots = Math.min(slots, usable(owned, cap));
+    for (Lane cap : capsOver(partition.lane())) {
+      boolean leaves = !partition.standing().grade().pays() && payerWants(owned, cap);
+      slots = Math.min(slots, leaves ? 0 : usable(owned, cap));
     }
     return slots;
   }
@@ -84,6 +85,21 @@ final class CapPermits {
         passed = passToBest(owned, cap);
       }
     }
+  }
+
+  private boolean payerWants(OwnedShard owned, Lane cap) {
+    for (Board.Posted posted : board.shards()) {
+      for (int i = 0; i < posted.permitsUnmet.length; i++) {
+        ShardLoad.PermitWant want = posted.load.permitWants().get(i);
+        if (posted.load.shard() != owned.shard.id()
+            && posted.permitsUnmet[i] > 0
+            && want.standing().grade().pays()
+            && want.currency().equals(Currency.permitsOf(cap))) {
+          return true;
+        }
+      }
+    }
+    return false;
   }
 
   private List<Lane> capsOver(int lane) {

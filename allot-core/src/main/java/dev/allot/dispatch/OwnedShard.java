@@ -1,5 +1,7 @@
 package dev.allot.dispatch;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.allot.lane.Lane;
 import dev.allot.lane.LaneTree;
 import dev.allot.ledger.Purse;
@@ -51,7 +53,7 @@ final class OwnedShard {
                   holder.purse(),
                   holder.meter(),
                   shard.backlogOf(holder),
-                  () -> permits.headroom(this, holder.lane())));
+                  () -> permits.headroom(this, requireNonNull(partitions.get(holder)))));
     }
   }
 

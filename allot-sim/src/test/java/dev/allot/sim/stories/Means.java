@@ -100,7 +100,7 @@ public enum Means {
       long cutAtMs = stage.world.nowMs();
       stage.world.runForMs(1_000);
 
-      assertThat(stage.runs(run -> run.fromMs() > cutAtMs + 1)).hasSizeGreaterThan(3);
+      assertThat(stage.runs(run -> run.fromMs() > cutAtMs + 1)).isNotEmpty();
     }
   },
 
