@@ -38,7 +38,7 @@ Landlock ran at 40% of the rate of namespaces before. Its rules are now kept unt
 waiting is 16%, reading the cgroups' counters 7%. Each launch also checks every hidden path on the host, 34 in these runs.
 
 0.3.0 spared brief tasks from nice 19, as lowering them had cost a third of the rate ([busy cores](busy-cores.md)). To see whether it still does, `allot bench-commands` ran at `cbb9a13` on 4 peers of 16 slots, in turn with the peers at nice 19 too.
-Warm, it gave 5,328 and 2,595 a second with tasks below the peers, and 4,827 and 4,527 with them level. That shows nothing through the noise, and the rule was a mechanism of its own, so it is gone. Repeat this on a quiet machine.
+Warm, it gave 5,328 and 2,595 a second with tasks below the peers, and 4,827 and 4,527 with them level. That shows nothing through the noise, and the rule was a mechanism of its own, so it is gone. [A quiet machine](brief-commands.md) showed no cost either.
 
 ## Smaller decisions
 
