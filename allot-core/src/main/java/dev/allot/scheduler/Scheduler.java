@@ -189,7 +189,7 @@ public final class Scheduler {
   /** Gives each slot to the best grade, here or elsewhere. Among equals it stays here. */
   private void place(Offer offer, Outbox outbox) {
     int place = ring().placeOf(offer.worker());
-    if (place < 0) {
+    if (place < 0 || (rationed() && needless(ring().at(place)))) {
       outbox.decline(offer, offer.slots(), false);
       return;
     }
@@ -230,6 +230,11 @@ public final class Scheduler {
         return;
       }
     }
+  }
+
+  /** Tasks at a slow peer look like a pool short of CPU, and would keep loans rationed for good. */
+  private boolean needless(Member peer) {
+    return peer.labels().isEmpty() && ring().passesOver(peer, Shape.PLAIN);
   }
 
   private int grant(Partition partition, Backlog.Line line, Member peer, Offer offer) {

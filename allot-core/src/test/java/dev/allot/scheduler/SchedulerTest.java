@@ -27,6 +27,31 @@ class SchedulerTest {
   private static final int SLOTS = 60;
 
   @Test
+  void aSlowPeersOfferIsDeclinedOnlyWhileLoansAreRationed() {
+    for (boolean heldUp : List.of(false, true)) {
+      List<Member> peers = Rig.peers(5, SLOTS);
+      Rig rig = new Rig(Map.of("a", Lanes.Node.of(1), "b", Lanes.Node.of(1)), peers);
+      Member slow = peers.getFirst();
+      rig.scheduler.viewChanged(rig.tree, peers, List.of(slow.id()));
+      List<Rig.Team> teams = List.of(rig.new Team("a"), rig.new Team("b"));
+      teams.forEach(team -> team.add(3, "task"));
+      List<PartitionLoad> loads =
+          teams.stream()
+              .map(
+                  team ->
+                      new PartitionLoad(team.lane, 0, 0, null, 3, 3, 0, false, heldUp, false, null))
+              .toList();
+      rig.scheduler.hear(Map.of(0, loads), List.of());
+
+      rig.round(new Offer(slow.id(), 1, 2, Offer.NOBODY, 0));
+
+      assertThat(rig.grants)
+          .filteredOn(grant -> grant.worker().equals(slow.id()))
+          .hasSize(heldUp ? 0 : 2);
+    }
+  }
+
+  @Test
   void anErrorAtAnyStepOfARoundStopsOnlyItsShardAndLosesNoOfferedSlot() {
     for (int call = 1; call <= 30; call++) {
       Rig rig = new Rig(Map.of("a", Lanes.Node.of(1)), Rig.peers(1, SLOTS));
