@@ -6,7 +6,14 @@ and one machine that was 30 ms late and lost a tenth of its packets took the p99
 **Method.** `busy-machines.json`, cut to 150 s, on 80 virtual machines of 4 cores (Linux 7.3, ext4), and a quarter of it on 20. Their traffic is tunnelled on the same cores.
 Every pool was new, and grows quicker for minutes, so only equal ages compare. Times are in ms. *Old* is 8d7bdfa. Neither 0.3.0 nor the first working commit was run again.
 
-@RESULTS@
+| 80 machines, in turn; median and p99 | old | new | old | new |
+| --- | --- | --- | --- | --- |
+| Trickle, 30 to 90 s | 26.9, 56 | 22.3, 73 | 26.1, 49 | 22.3, 53 |
+| Trickle, 90 to 150 s | 24.6, 44 | 21.1, 49, one machine sick | 24.8, 47 | 20.7, 40 |
+| Bursts of 64, 30 to 90 s | 38.9, 60 | 30.2, 58 | 36.4, 78 | 30.6, 49 |
+| Bursts, 90 to 150 s | 34.5, 58 | 32.2, 49, one machine sick | 33.4, 61 | 26.2, 44 |
+
+*New* is 8315e11 with the training of ea7d7d9, less a few of others' commits. The median fell by a sixth, and is two thirds of 0.3.0's. **The healthy p99 did not clearly move.** Old was not run with a sick machine.
 
 ## Where the time goes
 
@@ -65,7 +72,19 @@ It took 2 s on real machines. The bench then moves its seats, owners push it no 
 A hot owner is late too, and so would its successor be; so a peer whose protocol thread uses a quarter of a core stays, and at most four step aside. Those limits are reasoned, not measured.
 
 **Wrong guess: that short round trips mean health.** One of five peers was held to 5% of a core. Benched, it had nothing to do and answered at once, so it came back after 10 and 20 s, and stalled starts for 3.1 and 1.8 s.
-Now it must first get a fifth of a core while it spins for 40 ms (8315e11). @STARVED@
+Now it must first get a fifth of a core while it spins for 40 ms (8315e11).
+
+**That was not enough.** In two pools of three it went on getting a quarter of the tasks. We believe that its late results looked like a pool short of CPU, so loans were rationed and tasks waited for offers, its own among them.
+Its offers are now declined while loans are rationed. Other changes to rationing came in between, and we did not separate them.
+Four teams sent 10 commands a second each through the other four peers. Pools ran side by side; each figure is one pool's, from about 20 s after the fault, and leaves out tasks that ran on the starved peer:
+
+| | median | p99 | longest |
+| --- | --- | --- | --- |
+| Old | 251, 237, 1,621 | 11,900, 10,700, 30,900 | 16,800, 16,500, 40,800 |
+| With the trial of CPU | 15, 297, 197 | 24, 1,317, 1,338 | 47, 2,366, 4,170 |
+| **And offers declined**; none ran there | 13, 16, 15, 15, 14, 48 | 22, 28, 25, 25, 25, 139 | 28, 42, 37, 31, 37, 192 |
+
+The sixth pool was slow before the fault too, with a p99 of 62; we did not find why. In the first 20 s the longest waits were still 0.9 to 3.7 s.
 
 ## Not built
 
