@@ -101,6 +101,8 @@ One mechanism replaces the brake: virtual time advances with service, and while 
 | With no loans and all lanes in debt, service could only fall. | The heavy lane fell from 47 slots to 24. Virtual time now keeps the lane that is furthest behind in credit. |
 | Time in claims that were given back counted as transit. | A lane that waited for two labelled peers stopped the other 64 slots for 10 s. |
 | The quickest transit was taken from a run that had been suspended. | Distance read as congestion, and 28% of the pool was in use. We raised the threshold twice before we looked. |
+| Rationing lasted its 10 s even when the lane that was held up had ended. | The other lanes kept to a third of what they asked for, on an idle pool. It now ends with that lane's demand. |
+| A lane that was alone was rationed against itself, after it had spread. | `one-lane` fell from 97 to 86% utilisation. |
 | The slots that ran were sampled at the tick, not averaged. | A bias of 2.5% in capacity put two lanes 5% apart. |
 
 Shares on `short-of-cpu` now hold, at 44% utilisation: the peers have CPU for 55 of the short lanes' 128 slots, and the long lanes are kept to the same pace. That helps nobody, but it is what the promise says.

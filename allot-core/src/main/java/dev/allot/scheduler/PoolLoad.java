@@ -3,8 +3,10 @@ package dev.allot.scheduler;
 import dev.allot.lane.Lane;
 import dev.allot.lane.LaneTree;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,7 +28,7 @@ public final class PoolLoad {
   private final Shares shares;
   private final double[] entitlements;
   private final boolean full;
-  private final boolean heldUp;
+  private final BitSet heldUp = new BitSet();
   private final boolean anyStuck;
   private final double busyPart;
   private final double dueScale;
@@ -71,7 +73,6 @@ public final class PoolLoad {
     Arrays.fill(totals, NONE);
     double serving = 0;
     double lagMs = 0;
-    boolean anyHeldUp = false;
     for (List<PartitionLoad> loads : shards.values()) {
       for (PartitionLoad load : loads) {
         if (load.lane() < totals.length) {
@@ -81,11 +82,12 @@ public final class PoolLoad {
           totals[load.lane()].add(load);
           serving += load.serving();
           lagMs += load.starved() ? 0 : (double) load.lagMs();
-          anyHeldUp |= load.heldUp();
+          if (load.heldUp()) {
+            heldUp.set(load.lane());
+          }
         }
       }
     }
-    heldUp = anyHeldUp;
     anyStuck = Arrays.stream(totals).anyMatch(total -> total.stuck);
     // Virtual time advances with service, so lanes are given in all what they get in all.
     double capacity = Math.min((double) slots, serving + (rationed ? 0 : vacant));
@@ -198,8 +200,9 @@ public final class PoolLoad {
     return Arrays.stream(totals).filter(total -> total.demand > 0).count() > 1;
   }
 
-  boolean heldUp() {
-    return heldUp;
+  /** The lanes that the peers' CPU holds up. */
+  IntStream heldUp() {
+    return heldUp.stream();
   }
 
   LaneTree tree() {

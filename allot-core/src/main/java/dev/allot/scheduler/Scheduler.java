@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.LongSupplier;
@@ -33,7 +34,7 @@ public final class Scheduler {
   /** An offer that has been passed on this often stops looking for a lane that can pay. */
   private static final int MAX_HOPS = 4;
 
-  /** Loans stay rationed for this long after a lane was last held up. */
+  /** Loans stay rationed for this long after a lane was last held up, unless it is done. */
   private static final long RATIONED_FOR_MS = 10_000;
 
   private final Loop loop;
@@ -43,6 +44,7 @@ public final class Scheduler {
   private final Multiset<PeerId> slotsByWorker = HashMultiset.create();
   private final BitSet ownShards = new BitSet();
   private final List<Partition> waiting = new ArrayList<>();
+  private final Map<Integer, Long> heldUpUntilMs = new LinkedHashMap<>();
   private Collection<Member> members;
   private List<PeerId> benched = List.of();
   private List<Vacancy> vacancies = List.of();
@@ -172,12 +174,11 @@ public final class Scheduler {
     PoolLoad previous = load;
     load = new PoolLoad(tree, shards, slots(), vacant, rationed());
     load.steadyWith(previous, slots());
-    if (!load.contested()) {
-      // A lane that is alone leaves nobody behind.
-      rationedUntilMs = Long.MIN_VALUE;
-    } else if (load.heldUp()) {
-      rationedUntilMs = loop.nowMs() + RATIONED_FOR_MS;
-    }
+    load.heldUp().forEach(lane -> heldUpUntilMs.put(lane, loop.nowMs() + RATIONED_FOR_MS));
+    // A lane that is alone leaves nobody behind, and one that is done cannot be left behind.
+    boolean contested = load.contested();
+    heldUpUntilMs.keySet().removeIf(lane -> !contested || load.total(lane).demand == 0);
+    rationedUntilMs = heldUpUntilMs.values().stream().reduce(Long.MIN_VALUE, Math::max);
     placement = null;
     takers = null;
   }

@@ -67,7 +67,7 @@ class BusyOwnersTest {
     assertThat(report.lanes())
         .filteredOn(lane -> lane.lane().startsWith("light"))
         .hasSize(2)
-        .allSatisfy(lane -> assertThat(lane.servedSlots()).isGreaterThan(12));
+        .allSatisfy(lane -> assertThat(lane.servedSlots()).isGreaterThan(20));
   }
 
   private static final class CostlyStarts implements Observer {
