@@ -89,6 +89,20 @@ class SuspensionStoriesTest {
   }
 
   @Test
+  void tasksThatMayNotBeSuspendedFindTheLastBorrowedSlotsOfTheirSureShare() {
+    Stage stage = new Stage(8, LANES, peers(3, 4));
+    stage.submit(12, sleep("batch", 3_600_000));
+
+    for (int round = 0; round < 40; round++) {
+      stage.world.runForMs(30_000);
+      stage.submit(9, pinned("web", 6_000));
+      stage.world.runForMs(2_500);
+
+      assertThat(stage.running()).filteredOn(task -> "web".equals(task.lane())).hasSize(9);
+    }
+  }
+
+  @Test
   void aTaskWhoseMemoryTakesMoreSlotsThanItsCapWaitsAndSaysSo() {
     Stage stage = new Stage(1, Map.of("a", new Lanes.Node(1, 2, null, null, null)), peers(3, 4));
     String fits = stage.submit(1, sleep("a", 1_000).toBuilder().memoryMb(8_192).build()).getFirst();
