@@ -18,7 +18,7 @@ Simulated, it had a share error of 1.4% on `larkspur-400.json` and 0.12% on `thi
 | CPU for a task | 0.115, 0.111, 0.107 ms | 0.117, 0.118, 0.118 ms |
 | Worst share error | 19, 10, 9.9% | 2.0, 2.3, 2.1% |
 
-[docs/performance.md](../docs/performance.md) has 0.2.0 beside today's code.
+`60ba4ef` is the first working commit of the scheduler that [takes slots back](taking-slots-back.md). [docs/performance.md](../docs/performance.md) has 0.3.0 beside today's code.
 
 ## Decisions
 
