@@ -121,7 +121,7 @@ Checks at other sizes found three faults, all from a fixed deposit being large b
 
 - **No-suspend slots** were first rationed by each shard alone. A black-box check ran 4 in a share of 3, and 1 at a time where 3 were due. The lane's shards now divide the share from the same gossip, and one takes more only a second after the others could have heard.
 - **A no-suspend task within its sure share waited 6.4 s** in a black-box run. We guessed at the ring's load bound, but letting it give way changed nothing in 40 simulated rounds. What did reproduce a wait is the slot that a peer keeps for turns:
-  with 3 of 12 slots pinned by one lane, another could pin 6 of its 9. The bound on pauses forces that, so it is documented. We have not shown that it was that run's cause.
+  with 3 of 12 slots pinned by one lane, another could pin 6 of its 9. The bound on pauses forces that, so it is documented. A later run's record confirmed it as the cause.
 - **One point on the ring for each peer** gave five equal peers 130, 70, 47, 41 and 12 of 300 `near` texts. More points would mean sorting 64,000 of them at each view, so a key now makes 12 probes instead.
 - **A cap's permits** went to the earliest deadline at each task's end, and lay idle until their new shard was offered a slot: 10 slots of 12. A payer now keeps its own. Two swarm seeds then stalled, where the payer could never start; it must also be running something.
 - **Claims sent to a dead peer.** With 1,000 waking lanes, killing one 8-slot peer cost 520 tasks an attempt, as each partition bounded only its own. An owner now has at most twice a peer's slots there: 77.

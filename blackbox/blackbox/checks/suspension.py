@@ -58,8 +58,10 @@ def only_suspension_is_free(history: History) -> Iterator[str]:
             times = [started, *(tick.at for tick in ticks), ended]
             gaps = list(itertools.pairwise(times))
             least_s = sum(b - a for a, b in gaps if not _paused_s(history, ticks[0], a, b)) * 0.98
-            silent_s = sum(max(0, b - a - STALL_S) for a, b in gaps[1:-1]) - ticks[-1].starved_s
-            most_s = (ended - started - max(0, silent_s)) * 1.02
+            # Only a wait for a CPU within a gap excuses that gap.
+            starved = [0, *(tick.starved_s for tick in ticks), ticks[-1].starved_s]
+            limits = [STALL_S + max(0, b - a) for a, b in itertools.pairwise(starved)]
+            most_s = sum(map(min, (b - a for a, b in gaps), limits)) * 1.02
             charged_s = task["result"]["charged_ms"] / 1000 / history.slots(task)
             if not least_s <= charged_s <= most_s:
                 yield f"it was awake for {least_s:.1f} to {most_s:.1f} s: {task['result']}"

@@ -17,8 +17,6 @@ PAIR: Json = {"lanes": {"borrower": {"weight": 1}, "owner": {"weight": 3}}}
 SQUEEZE = with_settings(PAIR, "owner", weight=999)
 # "At once", on a machine that may be busy. The benchmarks hold it to milliseconds.
 AT_ONCE_S = 1
-# How long a shard waits for more than an even part of a lane's slots that cannot be suspended.
-UNEVEN_S = 1.5
 PEER_MB = 1024
 SLOT_MB = PEER_MB // PEER_SLOTS
 # What a metered command needs besides the memory that it holds.
@@ -206,7 +204,7 @@ def no_suspend(stage: Stage) -> None:
     stage.hold_due({"borrower": 3}, after_s=1, for_s=4)
     _borrow(stage, [make("borrower", 10) for _ in range(9)])
     requests = [make("owner", 6, suspend=False) for _ in range(9)]
-    stage.finish(stage.store_promptly(requests, AT_ONCE_S + UNEVEN_S))
+    stage.finish(stage.store_promptly(requests, AT_ONCE_S))
 
 
 def _limit_memory(stage: Stage, peer: Peer, mb: int) -> None:

@@ -81,6 +81,26 @@ def frozen_in_secret_and_charged(s: Sample) -> None:
 
 
 @breaks("only_suspension_is_free")
+def frozen_before_its_first_tick(s: Sample) -> None:
+    s.run(2, "a", 10, 22)
+    s.ticks(2, 20, 22)
+
+
+@breaks("only_suspension_is_free")
+def frozen_after_its_last_tick(s: Sample) -> None:
+    s.run(2, "a", 10, 22)
+    s.ticks(2, 10, 12)
+
+
+@breaks("only_suspension_is_free")
+def frozen_after_it_was_starved(s: Sample) -> None:
+    s.run(2, "a", 10, 32)
+    s.ticks(2, 10, 11)
+    s.ticks(2, 19, 20, starved_s=8)
+    s.ticks(2, 30, 32, starved_s=8)
+
+
+@breaks("only_suspension_is_free")
 def time_before_a_pause_is_forgotten(s: Sample) -> None:
     _borrower(s)["result"]["charged_ms"] = 2000
 
