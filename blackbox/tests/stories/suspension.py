@@ -94,10 +94,10 @@ def frozen_after_its_last_tick(s: Sample) -> None:
 
 @breaks("only_suspension_is_free")
 def frozen_after_it_was_starved(s: Sample) -> None:
-    s.run(2, "a", 10, 32)
+    s.run(2, "a", 10, 28)
     s.ticks(2, 10, 11)
     s.ticks(2, 19, 20, starved_s=8)
-    s.ticks(2, 30, 32, starved_s=8)
+    s.ticks(2, 26, 28, starved_s=8)
 
 
 @breaks("only_suspension_is_free")
