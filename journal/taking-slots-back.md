@@ -115,7 +115,7 @@ Checks at other sizes found three faults, all from a fixed deposit being large b
 | --- | --- | --- |
 | Real peers: a lane of one part in 3,600 waited a minute to run 10 ms tasks. | It had to earn most of a deposit first. | A lane that runs nothing can pay as soon as it is not in debt, as in EEVDF. |
 | It then could pay, and still waited. | Every other partition paid for its own slots, and so kept them. | It asks for offers as if it were owed. |
-| `crowd.json`: a lane due 0.57 slots was 7.8% under. `tiny-lanes.json`, written to show it: 6.1 and 8.5%. | Margins and rounding let lag swing by 50 s of a slot. | The deposit shrinks with a share under 4 slots: 1.1, 0.7 and 2.1%, for twice the suspensions. |
+| `crowd.json`: a lane due 0.57 slots was 7.8% under. `tiny-lanes.json`, written to show it: 6.1 and 8.5%. | Margins and rounding let lag swing by 50 s of a slot. | The deposit shrinks with a share under 4 slots: 1.1, 0.7 and 2.1%, for twice the suspensions. `crowd.json` is then 1.9% off. |
 
 ## Smaller things
 
