@@ -101,15 +101,10 @@ public final class RunQueue<T extends RunQueue.Task> {
   }
 
   public void remove(T task) {
-    if (running.remove(task)) {
-      busySlots -= task.slots();
-      reservedMb -= task.limitMb();
-      turnEndsAtMs.remove(task);
-      yielding.remove(task);
+    if (running.contains(task)) {
+      removeRunning(task);
     } else {
-      suspendedSlots -= task.slots();
-      reservedMb -= requireNonNull(suspended.remove(task)).heldMb();
-      owedASlot.remove(task);
+      removeSuspended(task);
     }
     turnBlocked &= !suspended.isEmpty();
   }
@@ -265,9 +260,7 @@ public final class RunQueue<T extends RunQueue.Task> {
       victims.forEach(this::suspend);
     }
     if (pause != null) {
-      suspended.remove(task);
-      suspendedSlots -= task.slots();
-      reservedMb -= pause.heldMb();
+      removeSuspended(task);
     }
     running.add(task);
     busySlots += task.slots();
@@ -280,13 +273,25 @@ public final class RunQueue<T extends RunQueue.Task> {
   private void suspend(T task) {
     task.suspend();
     long heldMb = heldMb(task);
-    running.remove(task);
-    turnEndsAtMs.remove(task);
-    busySlots -= task.slots();
+    removeRunning(task);
     suspendedSlots += task.slots();
-    reservedMb += heldMb - task.limitMb();
+    reservedMb += heldMb;
     suspended.put(task, new Pause(loop.nowMs(), heldMb));
     regraded(task);
+  }
+
+  private void removeRunning(T task) {
+    running.remove(task);
+    busySlots -= task.slots();
+    reservedMb -= task.limitMb();
+    turnEndsAtMs.remove(task);
+    yielding.remove(task);
+  }
+
+  private void removeSuspended(T task) {
+    suspendedSlots -= task.slots();
+    reservedMb -= requireNonNull(suspended.remove(task)).heldMb();
+    owedASlot.remove(task);
   }
 
   private boolean givesWay(T victim, T taker) {
