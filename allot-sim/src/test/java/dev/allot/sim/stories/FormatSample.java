@@ -29,7 +29,7 @@ import java.util.TreeMap;
 
 /**
  * The disks of a pool of three that lost power in the middle of a ballot, and what they hold.
- * Running this class writes the sample of the present format. A released sample never changes.
+ * Running this class pins the sample of the present format, for a release. It then never changes.
  *
  * @param fields values on the first disk, by name
  * @param finished every result that the pool had recorded
@@ -88,7 +88,11 @@ record FormatSample(
     return Path.of("src/test/resources/format-" + version + ".json");
   }
 
-  static FormatSample read(int version) throws IOException {
+  /** A format that is not released yet may still grow, so its sample is made afresh. */
+  static FormatSample of(int version) throws IOException, ReflectiveOperationException {
+    if (version == Codec.FORMAT_VERSION && !Files.exists(file(version))) {
+      return make();
+    }
     return Json.builder().build().readValue(file(version).toFile(), FormatSample.class);
   }
 

@@ -10,9 +10,9 @@ import dev.allot.api.Task;
 import dev.allot.api.TaskRequest;
 import dev.allot.codec.Codec;
 import dev.allot.gateway.PoolApi;
-import java.io.IOException;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -22,13 +22,19 @@ class FormatTest {
     return IntStream.rangeClosed(1, Codec.FORMAT_VERSION);
   }
 
+  @Test
+  void thePresentSampleHoldsEveryKindOfRow() throws Exception {
+    FormatSample sample = FormatSample.of(Codec.FORMAT_VERSION);
+
+    assertThat(new StoredFields(sample.disks().getFirst()).hasEveryType()).isTrue();
+  }
+
   @ParameterizedTest
   @MethodSource("versions")
   void everyStoredValueKeepsItsMeaning(int version) throws Exception {
-    FormatSample sample = FormatSample.read(version);
+    FormatSample sample = FormatSample.of(version);
     StoredFields fields = new StoredFields(sample.disks().getFirst());
 
-    assertThat(fields.hasEveryType()).isTrue();
     assertThat(sample.fields())
         .isNotEmpty()
         .allSatisfy((path, value) -> assertThat(fields.all().get(path)).as(path).isEqualTo(value));
@@ -36,8 +42,8 @@ class FormatTest {
 
   @ParameterizedTest
   @MethodSource("versions")
-  void aPoolCarriesOnFromItsOldDisks(int version) throws IOException {
-    FormatSample sample = FormatSample.read(version);
+  void aPoolCarriesOnFromItsOldDisks(int version) throws Exception {
+    FormatSample sample = FormatSample.of(version);
     Stage stage = new Stage(FormatSample.PEERS, sample.disks());
 
     assertThat(sample.finished()).hasSize(5).allMatch(task -> task.equals(stage.task(task.id())));
