@@ -13,6 +13,9 @@ public interface Runner {
   /** The memory that this peer has for all tasks together. */
   long memoryMb();
 
+  /** Whether {@link Run#setSpeed} has any effect on this peer. It never changes. */
+  boolean canSlow();
+
   /** What a sleep holds. It has no process, but in a simulation it stands in for a command. */
   default long memoryOfSleepMb(TaskRequest request) {
     return 0;
@@ -27,6 +30,7 @@ public interface Runner {
    * @param laneId never used for a second lane, so the lane's identity on the host comes from it
    * @param account the account that the lane file names, in place of that identity
    * @param memoryMb the limit, beyond which the task fails
+   * @param speed its first, as in {@link Run#setSpeed}
    */
   record Launch(
       String taskId,
@@ -34,7 +38,8 @@ public interface Runner {
       TaskRequest request,
       int laneId,
       @Nullable String account,
-      long memoryMb) {}
+      long memoryMb,
+      double speed) {}
 
   /**
    * How a run ended.
@@ -43,6 +48,10 @@ public interface Runner {
    * @param errors the tail of its standard error
    * @param reason why the runner failed it, as at a limit; the code is then not 0
    * @param peerFault why this peer could not run it, if the command is not to blame
+   * @param killed whether {@link Run#kill} ended it; if it had ended before, the code is its own
+   * @param keptFromCpuMs the last value of {@link Run#keptFromCpuMs}
+   * @param heldUpMicros the last value of {@link Run#heldUpMicros}
+   * @param endedAgoMicros how long before the callback it ended, even if the peer was stopped
    */
   record Exit(
       int code,
@@ -52,16 +61,20 @@ public interface Runner {
       long cpuMs,
       long peakMemoryMb,
       @Nullable String peerFault,
-      boolean mayHaveRun) {
+      boolean mayHaveRun,
+      boolean killed,
+      long keptFromCpuMs,
+      long heldUpMicros,
+      long endedAgoMicros) {
     private static final int CANNOT_RUN = 126;
 
     /** The end of a run that had no process to measure. */
     public static Exit of(int code, String output) {
-      return new Exit(code, output, "", null, 0, 0, null, true);
+      return new Exit(code, output, "", null, 0, 0, null, true, false, 0, 0, 0);
     }
 
     public static Exit ofPeerFault(String fault, boolean mayHaveRun) {
-      return new Exit(CANNOT_RUN, "", "", null, 0, 0, fault, mayHaveRun);
+      return new Exit(CANNOT_RUN, "", "", null, 0, 0, fault, mayHaveRun, false, 0, 0, 0);
     }
   }
 
@@ -82,7 +95,34 @@ public interface Runner {
 
     void thaw();
 
-    /** What it holds now and cannot give back: all its memory but the clean page cache. */
+    /**
+     * Gives it a part of its slots, above 0 and up to 1. Runs at 1 come first, and the others share
+     * the rest by slots times speed. The caller keeps the sum of those within the peer's slots.
+     */
+    void setSpeed(double speed);
+
+    /**
+     * Makes it wait, unharmed, when it would hold more. A ceiling at or over its limit is none. One
+     * below what it holds already takes nothing away.
+     */
+    void setMemoryCeilingMb(long ceilingMb);
+
+    /**
+     * Brings the figures below up to date, and calls back on the loop, unless the exit comes first.
+     * Without it they are up to 100 ms old, or 1 s with no cgroups, plus any stop of the peer.
+     */
+    void measure(Runnable onMeasured);
+
+    /** What it holds and cannot give back: all its memory but the caches. */
     long memoryMb();
+
+    /** Whether it waits at its memory ceiling. */
+    boolean atCeiling();
+
+    /** How long in all it was ready to run but kept from a CPU, while its speed was under 1. */
+    long keptFromCpuMs();
+
+    /** How long in all it waited for the peer: to be started, or to have its output taken. */
+    long heldUpMicros();
   }
 }

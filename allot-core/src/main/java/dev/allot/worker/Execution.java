@@ -208,7 +208,8 @@ final class Execution implements RunQueue.Task {
                   request,
                   (int) team.serial(),
                   team.account(),
-                  limitMb),
+                  limitMb,
+                  1),
               this::end);
     }
   }

@@ -41,6 +41,32 @@ final class CommandRun implements Runner.Run {
   }
 
   @Override
+  public void setSpeed(double speed) {}
+
+  @Override
+  public void setMemoryCeilingMb(long ceilingMb) {}
+
+  @Override
+  public void measure(Runnable onMeasured) {
+    onMeasured.run();
+  }
+
+  @Override
+  public boolean atCeiling() {
+    return false;
+  }
+
+  @Override
+  public long keptFromCpuMs() {
+    return 0;
+  }
+
+  @Override
+  public long heldUpMicros() {
+    return 0;
+  }
+
+  @Override
   public long memoryMb() {
     return megabytes(memoryBytes);
   }
@@ -54,14 +80,14 @@ final class CommandRun implements Runner.Run {
   Runner.Exit execute(Launcher launcher) throws IOException {
     try {
       if (!wishes.awaitStart()) {
-        return Runner.Exit.of(Spawn.KILLED, "");
+        return new Runner.Exit(Spawn.KILLED, "", "", null, 0, 0, null, true, true, 0, 0, 0);
       }
       var tenant =
           new CellPool.Tenant(
               launch.laneId(), launch.request().lane(), launcher.users().of(launch));
       return executeFor(tenant, launcher);
     } catch (CannotRun e) {
-      return new Runner.Exit(e.code(), "", "", e.getMessage(), 0, 0, null, true);
+      return new Runner.Exit(e.code(), "", "", e.getMessage(), 0, 0, null, true, false, 0, 0, 0);
     } catch (InterruptedException _) {
       throw new InterruptedIOException();
     } finally {
@@ -152,7 +178,11 @@ final class CommandRun implements Runner.Run {
         spawn.cpuMs(),
         megabytes(Math.max(peakMemoryBytes, spawn.largestProcessBytes())),
         null,
-        true);
+        true,
+        wishes.killWanted(),
+        0,
+        0,
+        0);
   }
 
   private static long megabytes(long bytes) {

@@ -97,7 +97,7 @@ public final class ProcessRunner implements Runner, AutoCloseable {
   /** Runs a command in the background, so that the first real one finds cells and loaded code. */
   public void prepare() {
     TaskRequest request = TaskRequest.command("", null, List.of("true"));
-    Launch rehearsal = new Launch("rehearsal", 0, request, 0, null, REHEARSAL_MEMORY_MB);
+    Launch rehearsal = new Launch("rehearsal", 0, request, 0, null, REHEARSAL_MEMORY_MB, 1);
     // If it fails, the first real command tries again, and reports the fault.
     launch(rehearsal, _ -> {});
   }
@@ -131,6 +131,11 @@ public final class ProcessRunner implements Runner, AutoCloseable {
           onExit.accept(exit);
         });
     return run;
+  }
+
+  @Override
+  public boolean canSlow() {
+    return false;
   }
 
   @Override

@@ -165,7 +165,7 @@ class IsolationTest extends RunnerCase {
     try (TestRunner second = new TestRunner(folder.resolve("pool/second"), isolation())) {
       assertThat(second.said("cat \"$1\"", file)).isEqualTo("SECRET\n");
     }
-    var successor = new Runner.Launch("id", 1, shell("a", "cat \"$1\"", file), 5000, null, 100);
+    var successor = new Runner.Launch("id", 1, shell("a", "cat \"$1\"", file), 5000, null, 100, 1);
     assertThat(peer.start(successor).exit().join().errors()).contains("Permission denied");
   }
 

@@ -42,7 +42,7 @@ final class LaunchBenchmark {
     for (int task = 0; task < count; task++) {
       slots.acquireUninterruptibly();
       var _ =
-          peer.start(new Runner.Launch("t" + task, 1, TRUE, 1, null, 1024))
+          peer.start(new Runner.Launch("t" + task, 1, TRUE, 1, null, 1024, 1))
               .exit()
               .thenAccept(
                   exit -> {
@@ -62,7 +62,8 @@ final class LaunchBenchmark {
     for (int task = 0; task < SINGLES; task++) {
       long start = System.nanoTime();
       checkState(
-          peer.start(new Runner.Launch("s", task, TRUE, 1, null, 1024)).exit().join().code() == 0);
+          peer.start(new Runner.Launch("s", task, TRUE, 1, null, 1024, 1)).exit().join().code()
+              == 0);
       ms[task] = (System.nanoTime() - start) / 1e6;
     }
     Arrays.sort(ms);

@@ -220,7 +220,7 @@ class OutputTest {
   }
 
   private static Runner.Launch launch(String id, TaskRequest.Builder task) {
-    return new Runner.Launch(id, 1, task.build(), 0, null, 64);
+    return new Runner.Launch(id, 1, task.build(), 0, null, 64, 1);
   }
 
   private static void keep(OutputStore store, String lane, String id, byte[] printed) {

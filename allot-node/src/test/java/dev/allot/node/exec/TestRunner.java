@@ -70,7 +70,8 @@ final class TestRunner implements AutoCloseable {
   static Runner.Launch launch(TaskRequest request, String account) {
     int laneId = Math.floorMod(request.lane().hashCode(), 1000);
     long memoryMb = request.memoryMb() == null ? 1024 : request.memoryMb();
-    return new Runner.Launch(UUID.randomUUID().toString(), 2, request, laneId, account, memoryMb);
+    return new Runner.Launch(
+        UUID.randomUUID().toString(), 2, request, laneId, account, memoryMb, 1);
   }
 
   Started start(TaskRequest request) {

@@ -45,7 +45,8 @@ final class SimulatedRunner implements Runner {
     long limitMb = launch.memoryMb();
     if (useMb.getAsLong() > limitMb) {
       String reason = "over its memory limit of " + limitMb + " MiB";
-      Exit killed = new Exit(KILLED_EXIT_CODE, "", "", reason, 0, limitMb, null, true);
+      Exit killed =
+          new Exit(KILLED_EXIT_CODE, "", "", reason, 0, limitMb, null, true, false, 0, 0, 0);
       return new Command(0, 0, () -> limitMb, false, _ -> onExit.accept(killed));
     }
     List<String> command = requireNonNull(launch.request().command());
@@ -54,6 +55,11 @@ final class SimulatedRunner implements Runner {
     long micros =
         computes || program.equals("sleep") ? (long) (Double.parseDouble(command.get(1)) * 1e6) : 0;
     return new Command(micros, program.equals("false") ? 1 : 0, useMb, computes, onExit);
+  }
+
+  @Override
+  public boolean canSlow() {
+    return false;
   }
 
   @Override
@@ -127,6 +133,32 @@ final class SimulatedRunner implements Runner {
     }
 
     @Override
+    public void setSpeed(double speed) {}
+
+    @Override
+    public void setMemoryCeilingMb(long ceilingMb) {}
+
+    @Override
+    public void measure(Runnable onMeasured) {
+      loop.afterMicros(0, onMeasured);
+    }
+
+    @Override
+    public boolean atCeiling() {
+      return false;
+    }
+
+    @Override
+    public long keptFromCpuMs() {
+      return 0;
+    }
+
+    @Override
+    public long heldUpMicros() {
+      return 0;
+    }
+
+    @Override
     public void freeze() {
       if (exit != null && !ending) {
         exit.cancel();
@@ -149,7 +181,20 @@ final class SimulatedRunner implements Runner {
     private void end() {
       ending = true;
       String output = printsItsStart && code == 0 ? beganAtMicros + "\n" : "";
-      onExit.accept(new Exit(code, output, "", null, 0, memoryMb(), null, true));
+      onExit.accept(
+          new Exit(
+              code,
+              output,
+              "",
+              null,
+              0,
+              memoryMb(),
+              null,
+              true,
+              code == KILLED_EXIT_CODE,
+              0,
+              0,
+              0));
     }
   }
 }
