@@ -648,6 +648,7 @@ components:
         max_waiting: {type: integer, description: The most tasks that may wait in it.}
         time_limit: {type: string, description: "The longest that its tasks may run, such as `1h30m`. Inherited by lanes under it that have none."}
         account: {type: string, description: The Unix account that its tasks run under. Inherited in the same way.}
+        suspend: {type: boolean, description: "If false, its tasks and those of all lanes under it are never slowed or paused. They may still borrow."}
         shards: {type: integer, description: "How many shards the lane has at least. It can only grow, to a multiple."}
         lanes: {type: object, additionalProperties: {$ref: "#/components/schemas/Lanes.Node"}}
     Peers:

@@ -38,6 +38,7 @@ public record Lanes(
    * @param account the Unix account that tasks under it run as, unless a lane below names another
    * @param timeLimit the longest that tasks under it may run, unless a lane below says otherwise,
    *     as {@link Times} reads it
+   * @param suspend false if the tasks under it are never slowed or paused, though they may borrow
    */
   @JsonFormat(
       shape = JsonFormat.Shape.OBJECT) // Jackson cannot read a recursive record as an array.
@@ -49,7 +50,8 @@ public record Lanes(
       @Nullable Map<String, Node> lanes,
       @Nullable Long maxWaiting,
       @Nullable String account,
-      @Nullable String timeLimit) {
+      @Nullable String timeLimit,
+      @Nullable Boolean suspend) {
     public Node(
         double weight,
         @Nullable Integer cap,
@@ -57,7 +59,7 @@ public record Lanes(
         @Nullable Integer shards,
         @Nullable Map<String, Node> lanes,
         @Nullable Long maxWaiting) {
-      this(weight, cap, paused, shards, lanes, maxWaiting, null, null);
+      this(weight, cap, paused, shards, lanes, maxWaiting, null, null, null);
     }
 
     public Node(
@@ -89,15 +91,20 @@ public record Lanes(
           children.isEmpty() ? null : children,
           maxWaiting,
           account,
-          timeLimit);
+          timeLimit,
+          suspend);
     }
 
     public Node withAccount(@Nullable String name) {
-      return new Node(weight, cap, paused, shards, lanes, maxWaiting, name, timeLimit);
+      return new Node(weight, cap, paused, shards, lanes, maxWaiting, name, timeLimit, suspend);
     }
 
     public Node withTimeLimit(@Nullable String time) {
-      return new Node(weight, cap, paused, shards, lanes, maxWaiting, account, time);
+      return new Node(weight, cap, paused, shards, lanes, maxWaiting, account, time, suspend);
+    }
+
+    public Node withSuspend(@Nullable Boolean allowed) {
+      return new Node(weight, cap, paused, shards, lanes, maxWaiting, account, timeLimit, allowed);
     }
 
     /** Empty for a leaf. */

@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  * @param timeLimitMs its own setting; see {@link LaneTree#timeLimitMsOf}
  * @param serial counts the lanes that the pool has made, so no two ever share one
  * @param formerWidths the numbers of shards that it had before each time that it spread, rising
+ * @param neverSlowed its own setting; see {@link LaneTree#maySlow}
  */
 public record Lane(
     int id,
@@ -40,7 +41,8 @@ public record Lane(
     @Nullable String account,
     @Nullable Long timeLimitMs,
     long serial,
-    List<Integer> formerWidths) {
+    List<Integer> formerWidths,
+    boolean neverSlowed) {
 
   public static final int ROOT = 0;
   public static final int DEFAULT_SHARDS = 4;
@@ -74,7 +76,8 @@ public record Lane(
         null,
         null,
         -1,
-        List.of());
+        List.of(),
+        false);
   }
 
   Lane closed(int newParent, String newPath, boolean nowPaused) {
@@ -92,7 +95,8 @@ public record Lane(
         account,
         timeLimitMs,
         serial,
-        formerWidths);
+        formerWidths,
+        neverSlowed);
   }
 
   /**
@@ -118,7 +122,8 @@ public record Lane(
         account,
         timeLimitMs,
         serial,
-        widths());
+        widths(),
+        neverSlowed);
   }
 
   /** Every number of shards that it has had, rising. */

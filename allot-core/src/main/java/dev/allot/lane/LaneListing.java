@@ -99,7 +99,8 @@ final class LaneListing {
             node.account(),
             LaneRules.timeLimitMs(node),
             entry.serial(),
-            old == null ? List.of() : old.formerWidths());
+            old == null ? List.of() : old.formerWidths(),
+            Boolean.FALSE.equals(node.suspend()));
     listed.put(lane.id(), lane);
     shards.forEach(shard -> shardLoad[shard] += entry.share() / shards.size());
     return lane;

@@ -88,7 +88,8 @@ public final class LaneTree {
             null,
             null,
             0,
-            List.of());
+            List.of(),
+            false);
     return new LaneTree(new Stored(0, List.of(root), 1, 0)).edit(lanes, shardCount);
   }
 
@@ -205,6 +206,11 @@ public final class LaneTree {
     return inherited(id, Lane::timeLimitMs);
   }
 
+  /** False if the lane, or any group above it, has {@code suspend: false}. */
+  public boolean maySlow(int id) {
+    return id == Lane.ROOT || (!get(id).neverSlowed() && maySlow(get(id).parent()));
+  }
+
   private <T> @Nullable T inherited(int id, Function<Lane, @Nullable T> setting) {
     T own = setting.apply(get(id));
     return own != null || id == Lane.ROOT ? own : inherited(get(id).parent(), setting);
@@ -251,7 +257,8 @@ public final class LaneTree {
         lane.leaf() ? null : nodesUnder(lane.id()),
         lane.maxWaiting() == Lane.DEFAULT_MAX_WAITING ? null : lane.maxWaiting(),
         lane.account(),
-        lane.timeLimitMs() == null ? null : Times.format(lane.timeLimitMs()));
+        lane.timeLimitMs() == null ? null : Times.format(lane.timeLimitMs()),
+        lane.neverSlowed() ? false : null);
   }
 
   @Override

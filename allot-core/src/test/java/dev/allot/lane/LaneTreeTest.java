@@ -116,6 +116,21 @@ class LaneTreeTest {
   }
 
   @Test
+  void aLaneIsNeverSlowedIfItOrAnyGroupAboveItSaysSo() {
+    Lanes.Node steady = group(Map.of("x", leaf(1))).withSuspend(false);
+    Lanes lanes = new Lanes(Map.of("a", steady, "b", leaf(1)));
+    LaneTree tree = Codec.PLAIN.decode(Codec.PLAIN.encode(LaneTree.of(lanes, 64)), LaneTree.class);
+    int x = tree.open("a/x").id();
+
+    assertThat(tree.toLanes()).isEqualTo(lanes);
+    assertThat(tree.maySlow(x)).isFalse();
+    assertThat(tree.maySlow(tree.open("b").id())).isTrue();
+    Lanes.Node overruled = steady.withChildren(Map.of("x", leaf(1).withSuspend(true)));
+    assertThat(tree.edit(new Lanes(Map.of("a", overruled)), 64).maySlow(x)).isFalse();
+    assertThat(tree.edit(new Lanes(Map.of("a", steady.withSuspend(null))), 64).maySlow(x)).isTrue();
+  }
+
+  @Test
   void absurdWeightsAreRefusedByPath() {
     for (double weight : new double[] {0, -1, 1e9, Double.NaN}) {
       Lanes lanes = new Lanes(Map.of("a", group(Map.of("x", leaf(weight)))));

@@ -28,7 +28,16 @@ public final class LaneFile {
 
   private static final int MAX_DEPTH = 64;
   private static final List<String> LANE_KEYS =
-      List.of("weight", "cap", "paused", "shards", "max_waiting", "time_limit", "account", "lanes");
+      List.of(
+          "weight",
+          "cap",
+          "paused",
+          "shards",
+          "max_waiting",
+          "time_limit",
+          "account",
+          "suspend",
+          "lanes");
 
   private final YamlFile yaml;
   private final Map<String, Node> nameByPath = new HashMap<>();
@@ -120,7 +129,8 @@ public final class LaneFile {
             : children(lanes.getValueNode(), path + "/", depth + 1),
         yaml.scalar(fields, path, "max_waiting", "a whole number", LaneFile::largeWholeNumber),
         yaml.scalar(fields, path, "account", "a name", text -> text),
-        yaml.scalar(fields, path, "time_limit", "a time", text -> text));
+        yaml.scalar(fields, path, "time_limit", "a time", text -> text),
+        yaml.scalar(fields, path, "suspend", "true or false", LaneFile::truth));
   }
 
   private static double number(String text) {

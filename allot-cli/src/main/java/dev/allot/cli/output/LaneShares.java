@@ -25,11 +25,16 @@ public final class LaneShares {
           + (node.maxWaiting() == null ? "" : ", max_waiting " + node.maxWaiting())
           + (node.timeLimit() == null ? "" : ", time_limit " + node.timeLimit())
           + (node.account() == null ? "" : ", account " + node.account())
+          + (isNeverSlowed() ? ", never slowed" : "")
           + (isPaused() ? ", paused" : "");
     }
 
     public String percent() {
       return Double.isNaN(fraction) ? "-" : Text.percent(fraction);
+    }
+
+    public boolean isNeverSlowed() {
+      return Boolean.FALSE.equals(node.suspend());
     }
 
     public boolean isPaused() {

@@ -37,6 +37,14 @@ class LaneFileTest {
 
   @TempDir Path dir;
 
+  @Test
+  void readsThatALaneIsNeverSlowed() throws IOException {
+    Path file = Files.writeString(dir.resolve("f"), "lanes: {a: {weight: 1, suspend: no}}");
+
+    assertThat(LaneFile.read(file, new PrintWriter(warnings)).lanes())
+        .containsEntry("a", Lanes.Node.of(1).withSuspend(false));
+  }
+
   @ParameterizedTest
   @ValueSource(
       strings = {
