@@ -89,6 +89,8 @@ final class RunFiles {
     }
     switch (fields.getFirst()) {
       case "S" -> runs.started(correction.apply(peer, micros), peer, task, attempt, detail);
+      case "V" ->
+          runs.speedChanged(correction.apply(peer, micros), peer, task, attempt, detail / 1e6);
       case "P" -> runs.suspended(correction.apply(peer, micros), peer, task, attempt);
       case "R" -> runs.resumed(correction.apply(peer, micros), peer, task, attempt);
       case "E" -> runs.ended(correction.apply(peer, micros), peer, task, attempt, detail == 1);

@@ -53,6 +53,17 @@ class RunFilesTest {
   }
 
   @Test
+  void speedsCountTogetherWithTheStartBeforeThem() throws IOException {
+    String shared = "S 1 p t 1 4\nV 2 p t 1 750000\nS 2 p u 1 2\nV 2 p u 1 500000\n";
+    RunLog runs = read(shared + "E 3 p u 1 0\nV 3 p t 1 1000000\n", RunFiles.Correction.NONE);
+
+    assertThat(runs.speeds(0)).containsExactly(new RunLog.Speed(2, 0.75), new RunLog.Speed(3, 1));
+    assertThat(runs.peaks()).containsExactly(new RunLog.Peak("p", 4, 1));
+    assertThat(read(shared + "V 3 p u 1 750000\nV 4 p t 1 0\n", RunFiles.Correction.NONE).peaks())
+        .containsExactly(new RunLog.Peak("p", 4.5, 3));
+  }
+
+  @Test
   void correctsADriftingClockForEveryPeerOfItsMachine() throws IOException {
     Members members = new Members();
     members.saw(new Peers(1, List.of(peer("p", "a:1"), peer("q", "a:2"), peer("r", "b:1"))), 0, 0);

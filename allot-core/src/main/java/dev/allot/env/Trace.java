@@ -16,9 +16,12 @@ public interface Trace {
   void runStarted(PeerId peer, String taskId, int attempt, TaskRequest request);
 
   /**
-   * The run was stopped for a while, to make room or because its peer is out of touch. This comes
-   * before the start or resumption of the run that gets its slots.
+   * The part of its slots that the run is given has changed, to between 0 and 1. A run starts at 1,
+   * unless this follows at once. Others are slowed before the start that needs their slots.
    */
+  void runSpeed(PeerId peer, String taskId, int attempt, double speed);
+
+  /** The run was really paused. It is given nothing until it resumes, at its latest speed. */
   void runSuspended(PeerId peer, String taskId, int attempt);
 
   /** A suspended run goes on. One that is killed while suspended just ends. */

@@ -114,6 +114,11 @@ public final class Simulation {
     }
 
     @Override
+    public void runSpeed(Machine machine, PeerId peer, String taskId, int attempt, double speed) {
+      runs.speedChanged(world.nowMicros(), peer.toString(), taskId, attempt, speed);
+    }
+
+    @Override
     public void runSuspended(Machine machine, PeerId peer, String taskId, int attempt) {
       runs.suspended(world.nowMicros(), peer.toString(), taskId, attempt);
     }

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * S wallMicros peer taskId attempt slots
+ * V wallMicros peer taskId attempt speed (in millionths)
  * P wallMicros peer taskId attempt 0 (suspended)
  * R wallMicros peer taskId attempt 0 (resumed)
  * E wallMicros peer taskId attempt killed(0|1)
@@ -31,6 +32,7 @@ public final class ProcessTrace implements Trace, AutoCloseable {
   private final Log log;
   private final @Nullable OutputStream runs;
   private final StringBuilder lines = new StringBuilder();
+  private long lineMicros;
 
   public ProcessTrace(Loop loop, Log log, @Nullable Path runsFile) throws IOException {
     this.loop = loop;
@@ -54,6 +56,11 @@ public final class ProcessTrace implements Trace, AutoCloseable {
   }
 
   @Override
+  public void runSpeed(PeerId peer, String taskId, int attempt, double speed) {
+    append('V', peer, taskId, attempt, (int) Math.round(speed * 1e6));
+  }
+
+  @Override
   public void runSuspended(PeerId peer, String taskId, int attempt) {
     append('P', peer, taskId, attempt, 0);
   }
@@ -72,10 +79,14 @@ public final class ProcessTrace implements Trace, AutoCloseable {
     if (runs == null) {
       return;
     }
+    // A speed shares the time of the line that caused it, as the slots add up only after both.
+    if (lines.isEmpty() || kind != 'V') {
+      lineMicros = loop.wallMicros();
+    }
     if (lines.isEmpty()) {
       loop.atEndOfTurn(this::writeLines);
     }
-    lines.append(kind).append('\t').append(loop.wallMicros()).append('\t').append(peer);
+    lines.append(kind).append('\t').append(lineMicros).append('\t').append(peer);
     lines.append('\t').append(taskId).append('\t').append(attempt);
     lines.append('\t').append(detail).append('\n');
   }

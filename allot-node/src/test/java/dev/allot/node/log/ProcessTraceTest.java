@@ -24,6 +24,7 @@ class ProcessTraceTest {
           () -> {
             test.loop.closeEveryTurnWith(() -> sizeAtFlush.add(file.toFile().length()));
             trace.runStarted(new PeerId(10), "t1", 2, TaskRequest.sleep("a", null, 5));
+            trace.runSpeed(new PeerId(10), "t1", 2, 0.25);
             trace.runSuspended(new PeerId(10), "t1", 2);
             trace.runResumed(new PeerId(10), "t1", 2);
             trace.runEnded(new PeerId(10), "t1", 2, false);
@@ -31,7 +32,7 @@ class ProcessTraceTest {
 
       assertThat(TestLoop.next(sizeAtFlush)).isEqualTo(Files.size(file));
       assertThat(Files.readString(file).replaceAll("\t\\d{16}\t0{15}a\tt1\t2\t", " "))
-          .isEqualTo("earlier\nS 1\nP 0\nR 0\nE 0\n");
+          .isEqualTo("earlier\nS 1\nV 250000\nP 0\nR 0\nE 0\n");
     }
   }
 

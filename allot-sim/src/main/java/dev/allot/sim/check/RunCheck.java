@@ -13,6 +13,7 @@ import dev.allot.sim.pool.SimulatedPool;
 import dev.allot.sim.world.Machine;
 import dev.allot.sim.world.Observer;
 import dev.allot.workload.format.Workload;
+import dev.allot.workload.history.RunLog;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -20,14 +21,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
-/** Judges each start, suspension and resumption of a task as it happens. */
+/** Judges each start, change of speed, suspension and resumption of a task as it happens. */
 public final class RunCheck implements Observer {
   private final SimulatedPool pool;
   private final TaskCheck tasks;
   private final ViewCheck views;
   private final Map<String, Integer> caps;
   private final Map<Attempt, TaskStory.Run> running = new HashMap<>();
-  private final Map<PeerId, Integer> slotsInUse = new HashMap<>();
+  private final Map<PeerId, Double> slotsInUse = new HashMap<>();
+  private final Map<Machine, PeerId> changedInTurn = new HashMap<>();
   private final Map<Machine, Set<PeerId>> workersOfProcess = new HashMap<>();
   private final Set<PeerId> crashed = new HashSet<>();
   private final Map<TaskStory.Run, Suspended> suspended = new LinkedHashMap<>();
@@ -69,6 +71,18 @@ public final class RunCheck implements Observer {
     story.runs.add(run);
     running.put(new Attempt(taskId, attempt), run);
     occupy(machine, run);
+    checkCaps(run);
+  }
+
+  @Override
+  public void runSpeed(Machine machine, PeerId peer, String taskId, int attempt, double speed) {
+    TaskStory.Run run = open(taskId, attempt);
+    PLACEMENT.require(speed >= 0 && speed <= 1, "%s has a speed of %s", run, speed);
+    SUSPENSION.require(
+        run.maySuspend || speed == 1, "%s slows %s against its wish", machine, taskId);
+    vacate(run);
+    run.progress.setSpeed(pool.world().nowMicros(), speed);
+    occupy(machine, run);
   }
 
   @Override
@@ -85,8 +99,8 @@ public final class RunCheck implements Observer {
         suspensions++;
         suspended.put(run, new Suspended(run.story, machine));
       }
-      run.suspend(pool.world().nowMicros());
       vacate(run);
+      run.progress.setPaused(pool.world().nowMicros(), true);
     }
   }
 
@@ -94,9 +108,10 @@ public final class RunCheck implements Observer {
   public void runResumed(Machine machine, PeerId peer, String taskId, int attempt) {
     TaskStory.Run run = open(taskId, attempt);
     SUSPENSION.require(run.suspended(), "%s resumes %s, which is not suspended", machine, taskId);
-    run.resume(pool.world().nowMicros());
+    run.progress.setPaused(pool.world().nowMicros(), false);
     suspended.remove(run);
     occupy(machine, run);
+    checkCaps(run);
   }
 
   private TaskStory.Run open(String taskId, int attempt) {
@@ -107,14 +122,28 @@ public final class RunCheck implements Observer {
   }
 
   private void occupy(Machine machine, TaskStory.Run run) {
-    int inUse = slotsInUse.merge(run.peer, run.slots, Integer::sum);
-    int slots = pool.host(machine.index()).group().slots();
-    PLACEMENT.require(inUse <= slots, "%s uses %d slots with %s", machine, inUse, run);
-    caps.forEach((lane, cap) -> checkCap(lane, cap, run));
+    slotsInUse.merge(run.peer, run.slots * run.progress.given(), Double::sum);
+    changedInTurn.put(machine, run.peer);
   }
 
   private void vacate(TaskStory.Run run) {
-    slotsInUse.merge(run.peer, -run.slots, Integer::sum);
+    slotsInUse.merge(run.peer, -run.slots * run.progress.given(), Double::sum);
+  }
+
+  /** Speeds add up only once a turn has set them all. */
+  @Override
+  public void turnEnded(Machine machine) {
+    PeerId peer = changedInTurn.remove(machine);
+    if (peer != null) {
+      double inUse = requireNonNull(slotsInUse.get(peer));
+      int slots = pool.host(machine.index()).group().slots();
+      PLACEMENT.require(
+          inUse <= slots * (1 + RunLog.ROUNDING), "%s gives out %s slots", machine, inUse);
+    }
+  }
+
+  private void checkCaps(TaskStory.Run started) {
+    caps.forEach((lane, cap) -> checkCap(lane, cap, started));
   }
 
   /** What a removed peer still runs is beyond the pool's reach, and does not count. */
@@ -152,14 +181,13 @@ public final class RunCheck implements Observer {
     running.remove(new Attempt(taskId, attempt));
     run.endMicros = pool.world().nowMicros();
     suspensionsCutShort += suspended.remove(run) == null ? 0 : 1;
-    if (!run.suspended()) {
-      vacate(run);
-    }
+    vacate(run);
   }
 
   @Override
   public void crashed(Machine machine) {
     crashed.addAll(requireNonNullElse(workersOfProcess.remove(machine), Set.of()));
+    changedInTurn.remove(machine);
     int before = suspended.size();
     suspended.values().removeIf(each -> each.machine().equals(machine));
     suspensionsCutShort += before - suspended.size();

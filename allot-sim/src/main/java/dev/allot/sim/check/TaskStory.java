@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.allot.api.Task;
 import dev.allot.api.TaskRequest;
 import dev.allot.env.PeerId;
+import dev.allot.workload.history.Odometer;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -90,9 +91,8 @@ public final class TaskStory {
     final int slots;
     final boolean maySuspend;
     final long startMicros;
+    final Odometer progress;
     long endMicros = -1;
-    private long suspendedSinceMicros = -1;
-    private long suspendedMicros;
 
     Run(TaskStory story, PeerId peer, int attempt, TaskRequest request, long startMicros) {
       this.story = story;
@@ -102,24 +102,16 @@ public final class TaskStory {
       this.slots = request.slotsOrDefault();
       this.maySuspend = request.maySuspend();
       this.startMicros = startMicros;
+      this.progress = new Odometer(startMicros);
     }
 
     boolean suspended() {
-      return suspendedSinceMicros >= 0;
+      return progress.paused();
     }
 
-    void suspend(long nowMicros) {
-      suspendedSinceMicros = nowMicros;
-    }
-
-    void resume(long nowMicros) {
-      suspendedMicros += nowMicros - suspendedSinceMicros;
-      suspendedSinceMicros = -1;
-    }
-
-    /** Its time not suspended, once it has ended. */
+    /** Its time at full speed, once it has ended. */
     long ranMicros() {
-      return (suspended() ? suspendedSinceMicros : endMicros) - startMicros - suspendedMicros;
+      return Math.round(progress.ranMicrosAt(endMicros));
     }
 
     long slotMs() {

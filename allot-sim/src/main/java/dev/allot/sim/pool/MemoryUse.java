@@ -4,41 +4,25 @@ import dev.allot.api.TaskRequest;
 import dev.allot.env.PeerId;
 import dev.allot.sim.world.Machine;
 import dev.allot.sim.world.Observer;
+import dev.allot.workload.history.Odometer;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
 /**
- * The memory that runs really take, and the check that it fits their peer. A run keeps its memory
- * while it is suspended, and grows only while it is not.
+ * The memory that runs really take, and the check that it fits their peer. A run grows with its
+ * progress, and keeps its memory while it is slowed or paused.
  */
 public final class MemoryUse implements Observer {
   /** A run grows evenly from the one size to the other, over that much running time. */
   public record Profile(long firstMb, long lastMb, long overMs) {}
 
-  private static final long NOT_RUNNING = -1;
-
   private record Attempt(String taskId, int number) {}
 
-  private static final class Use {
-    final TaskRequest request;
-    final Profile profile;
-    long ranMicros;
-    long runningSince;
-
-    Use(TaskRequest request, Profile profile, long now) {
-      this.request = request;
-      this.profile = profile;
-      runningSince = now;
-    }
-
-    long ranMicrosAt(long now) {
-      return ranMicros + (runningSince == NOT_RUNNING ? 0 : now - runningSince);
-    }
-
+  private record Use(TaskRequest request, Profile profile, Odometer progress) {
     long mbAt(long now) {
-      double grown = Math.min(1, ranMicrosAt(now) / 1e3 / profile.overMs());
+      double grown = Math.min(1, progress.ranMicrosAt(now) / 1e3 / profile.overMs());
       return profile.firstMb() + (long) (grown * (profile.lastMb() - profile.firstMb()));
     }
   }
@@ -87,26 +71,30 @@ public final class MemoryUse implements Observer {
   public void runStarted(
       Machine machine, PeerId peer, String taskId, int attempt, TaskRequest request) {
     Runs runs = runsOn(machine);
-    Use use = new Use(request, profiles.apply(request), now());
+    Use use = new Use(request, profiles.apply(request), new Odometer(now()));
     runs.uses.put(new Attempt(taskId, attempt), use);
     runs.mostMb += use.profile.lastMb();
   }
 
   @Override
+  public void runSpeed(Machine machine, PeerId peer, String taskId, int attempt, double speed) {
+    change(machine, new Attempt(taskId, attempt), progress -> progress.setSpeed(now(), speed));
+  }
+
+  @Override
   public void runSuspended(Machine machine, PeerId peer, String taskId, int attempt) {
-    setRunningSince(machine, new Attempt(taskId, attempt), NOT_RUNNING);
+    change(machine, new Attempt(taskId, attempt), progress -> progress.setPaused(now(), true));
   }
 
   @Override
   public void runResumed(Machine machine, PeerId peer, String taskId, int attempt) {
-    setRunningSince(machine, new Attempt(taskId, attempt), now());
+    change(machine, new Attempt(taskId, attempt), progress -> progress.setPaused(now(), false));
   }
 
-  private void setRunningSince(Machine machine, Attempt attempt, long since) {
+  private void change(Machine machine, Attempt attempt, Consumer<Odometer> change) {
     Use use = runsOn(machine).uses.get(attempt);
     if (use != null) {
-      use.ranMicros = use.ranMicrosAt(now());
-      use.runningSince = since;
+      change.accept(use.progress);
     }
   }
 

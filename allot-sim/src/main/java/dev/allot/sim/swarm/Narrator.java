@@ -31,6 +31,11 @@ record Narrator(World world, Consumer<String> out, boolean withMessages) impleme
   }
 
   @Override
+  public void runSpeed(Machine machine, PeerId peer, String taskId, int attempt, double speed) {
+    say(machine + " gives " + taskId + " #" + attempt + " a speed of " + (float) speed);
+  }
+
+  @Override
   public void runSuspended(Machine machine, PeerId peer, String taskId, int attempt) {
     say(machine + " suspends " + taskId + " #" + attempt);
   }

@@ -30,6 +30,13 @@ record ObservedTrace(World world, Machine machine) implements Trace {
   }
 
   @Override
+  public void runSpeed(PeerId peer, String taskId, int attempt, double speed) {
+    for (Observer observer : world.observers()) {
+      observer.runSpeed(machine, peer, taskId, attempt, speed);
+    }
+  }
+
+  @Override
   public void runSuspended(PeerId peer, String taskId, int attempt) {
     for (Observer observer : world.observers()) {
       observer.runSuspended(machine, peer, taskId, attempt);

@@ -19,6 +19,8 @@ public interface Observer {
   default void runStarted(
       Machine machine, PeerId peer, String taskId, int attempt, TaskRequest request) {}
 
+  default void runSpeed(Machine machine, PeerId peer, String taskId, int attempt, double speed) {}
+
   default void runSuspended(Machine machine, PeerId peer, String taskId, int attempt) {}
 
   default void runResumed(Machine machine, PeerId peer, String taskId, int attempt) {}

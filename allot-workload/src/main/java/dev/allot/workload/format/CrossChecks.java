@@ -54,6 +54,26 @@ final class CrossChecks {
     }
   }
 
+  static void checkSettings(
+      Set<String> lanes,
+      Map<String, Integer> caps,
+      List<String> neverSuspended,
+      List<TaskStream> streams) {
+    for (String lane : neverSuspended) {
+      checkArgument(lanes.contains(lane), "never_suspended: there is no lane %s", lane);
+    }
+    caps.forEach(
+        (lane, cap) -> {
+          checkArgument(lanes.contains(lane), "caps: there is no lane %s", lane);
+          checkArgument(cap > 0, "caps: the cap of %s must be 1 or more", lane);
+          checkArgument(
+              streams.stream()
+                  .noneMatch(s -> LanePaths.within(s.lane(), lane) && s.slotsOrDefault() > cap),
+              "caps: %s has tasks that are wider than its cap",
+              lane);
+        });
+  }
+
   private static boolean fits(TaskStream stream, Group group) {
     return group.slots() >= stream.slotsOrDefault()
         && group.labels().containsAll(stream.needs())

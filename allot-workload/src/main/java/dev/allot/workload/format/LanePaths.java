@@ -18,6 +18,11 @@ public final class LanePaths {
     return path.substring(0, Math.max(0, path.lastIndexOf('/')));
   }
 
+  /** Whether the path is that of the node, or lies under it. */
+  public static boolean within(String path, String node) {
+    return path.equals(node) || path.startsWith(node + "/");
+  }
+
   public static Lanes toTree(Map<String, Double> weights) {
     return nest(Maps.transformValues(weights, Lanes.Node::of));
   }

@@ -85,6 +85,11 @@ public record TaskStream(
     return work == Work.COMPUTE;
   }
 
+  /** A task that needs the label {@code gpu} holds one device for each of its slots. */
+  public boolean holdsDevices() {
+    return needs.contains("gpu");
+  }
+
   public boolean maySuspend() {
     return !Boolean.FALSE.equals(suspend);
   }

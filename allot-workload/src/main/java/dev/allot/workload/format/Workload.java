@@ -4,11 +4,13 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
+import com.google.common.collect.Maps;
 import dev.allot.api.Lanes;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +18,8 @@ import org.jspecify.annotations.Nullable;
  * A pool, its lanes, what they submit and what goes wrong. Times count from the first submission.
  *
  * @param lanes every node of the weight tree, by path, with its weight among its siblings
+ * @param caps the most slots that may be in use under a node, by its path
+ * @param neverSuspended the nodes that have {@code suspend: false}
  */
 public record Workload(
     @Nullable String about,
@@ -24,6 +28,8 @@ public record Workload(
     double warmupS,
     List<Group> pool,
     Map<String, Double> lanes,
+    Map<String, Integer> caps,
+    List<String> neverSuspended,
     List<TaskStream> streams,
     List<Fault> faults) {
 
@@ -72,9 +78,12 @@ public record Workload(
     checkArgument(streams != null && !streams.isEmpty(), "streams must have a stream");
     pool = List.copyOf(pool);
     lanes = Collections.unmodifiableMap(new LinkedHashMap<>(lanes));
+    caps = Collections.unmodifiableMap(new TreeMap<>(requireNonNullElse(caps, Map.of())));
+    neverSuspended = List.copyOf(requireNonNullElse(neverSuspended, List.of()));
     streams = List.copyOf(streams);
     faults = List.copyOf(requireNonNullElse(faults, List.of()));
     CrossChecks.check(pool, lanes, streams, faults);
+    CrossChecks.checkSettings(lanes.keySet(), caps, neverSuspended, streams);
   }
 
   /** The group of each peer that the pool starts with, by the peer's number. */
@@ -102,7 +111,24 @@ public record Workload(
 
   /** The tree with which the pool is founded. */
   public Lanes initialLanes() {
-    return LanePaths.toTree(lanes);
+    return lanesWith(lanes);
+  }
+
+  /** The tree with these weights, and the workload's other settings. */
+  public Lanes lanesWith(Map<String, Double> weights) {
+    return LanePaths.nest(
+        Maps.transformEntries(
+            weights,
+            (path, weight) ->
+                new Lanes.Node(weight, caps.get(path), null, null, null)
+                    .withSuspend(neverSuspended.contains(path) ? false : null)));
+  }
+
+  /** False if the stream's tasks, or their lane, ask never to be slowed, or they hold devices. */
+  public boolean maySlow(TaskStream stream) {
+    return stream.maySuspend()
+        && !stream.holdsDevices()
+        && neverSuspended.stream().noneMatch(path -> LanePaths.within(stream.lane(), path));
   }
 
   /** Every node of the tree, those that a reweight creates included. Parents come first. */
@@ -131,7 +157,8 @@ public record Workload(
   }
 
   public Workload withSeed(long newSeed) {
-    return new Workload(about, newSeed, runS, warmupS, pool, lanes, streams, faults);
+    return new Workload(
+        about, newSeed, runS, warmupS, pool, lanes, caps, neverSuspended, streams, faults);
   }
 
   /** The file's seconds in the unit of every clock and record. */

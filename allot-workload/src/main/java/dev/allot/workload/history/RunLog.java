@@ -1,21 +1,44 @@
 package dev.allot.workload.history;
 
 import dev.allot.workload.format.Span;
+import it.unimi.dsi.fastutil.floats.FloatArrayList;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
-/** The starts, pauses and ends that the executing peers recorded, on the driver's clock. */
+/** The starts, speeds, pauses and ends that the executing peers recorded, on the driver's clock. */
 public final class RunLog {
-  /** The most slots that a peer ran at once, and when it first did. */
-  public record Peak(String peer, int slots, long atMicros) {}
+  /** The part of its slots by which rounding may take a peer's speeds over them. */
+  public static final double ROUNDING = 1e-4;
+
+  private static final int NONE = -1;
+
+  /** The most slots that a peer gave out at once, and when it first did. */
+  public record Peak(String peer, double slots, long atMicros) {}
+
+  /** From this time on, a run had this speed whenever it was not paused. */
+  public record Speed(long atMicros, double speed) {}
+
+  /** What a peer gives out, counted in the order of its records, which no clock can confuse. */
+  private static final class Load {
+    Peak peak;
+    double slots;
+    long sinceMicros;
+
+    Load(String peer) {
+      peak = new Peak(peer, 0, 0);
+    }
+
+    Peak peak() {
+      return slots > peak.slots() ? new Peak(peak.peer(), slots, sinceMicros) : peak;
+    }
+  }
 
   private record Open(long idPrint, int peer, int attempt) {}
 
@@ -31,8 +54,13 @@ public final class RunLog {
   private final BitSet killed = new BitSet();
   private final BitSet suspended = new BitSet();
   private final Int2ObjectMap<List<Span>> pauses = new Int2ObjectOpenHashMap<>();
-  private final IntArrayList runningSlots = new IntArrayList();
-  private final List<Peak> peaks = new ArrayList<>();
+  private final List<Load> loads = new ArrayList<>();
+
+  // A busy pool changes speeds far more often than it starts runs, so each run's are a chain here.
+  private final IntArrayList lastSpeed = new IntArrayList();
+  private final IntArrayList speedBefore = new IntArrayList();
+  private final LongArrayList speedAt = new LongArrayList();
+  private final FloatArrayList speed = new FloatArrayList();
 
   public void started(long micros, String peerId, String taskId, int attemptNumber, int slotCount) {
     Open run = key(peerId, taskId, attemptNumber);
@@ -43,7 +71,34 @@ public final class RunLog {
     slots.add(slotCount);
     startedAt.add(micros);
     endedAt.add(TaskLog.NEVER);
-    occupy(size() - 1, micros);
+    lastSpeed.add(NONE);
+    give(size() - 1, micros, 1);
+  }
+
+  /** All the speeds of one instant take effect together with the record before them. */
+  public void speedChanged(
+      long micros, String peerId, String taskId, int attemptNumber, double newSpeed) {
+    Integer open = this.open.get(key(peerId, taskId, attemptNumber));
+    if (open == null) {
+      return;
+    }
+    int run = open;
+    double rise = suspended.get(run) ? 0 : (float) newSpeed - speedOf(run);
+    Load load = loads.get(peer.getInt(run));
+    if (micros == load.sinceMicros) {
+      load.slots += rise * slots(run);
+    } else {
+      give(run, micros, rise);
+    }
+    int last = lastSpeed.getInt(run);
+    if (last != NONE && speedAt.getLong(last) == micros) {
+      speed.set(last, (float) newSpeed);
+    } else {
+      lastSpeed.set(run, speed.size());
+      speedBefore.add(last);
+      speedAt.add(micros);
+      speed.add((float) newSpeed);
+    }
   }
 
   /** A run that is suspended already stays so, since the earlier time. */
@@ -54,7 +109,7 @@ public final class RunLog {
       pauses
           .computeIfAbsent(run.intValue(), _ -> new ArrayList<>(2))
           .add(new Span(micros, TaskLog.NEVER));
-      vacate(run);
+      give(run, micros, -speedOf(run));
     }
   }
 
@@ -62,7 +117,7 @@ public final class RunLog {
     Integer run = open.get(key(peerId, taskId, attemptNumber));
     if (run != null && suspended.get(run)) {
       endPause(run, micros);
-      occupy(run, micros);
+      give(run, micros, speedOf(run));
     }
   }
 
@@ -76,16 +131,15 @@ public final class RunLog {
       if (suspended.get(run)) {
         endPause(run, micros);
       } else {
-        vacate(run);
+        give(run, micros, -speedOf(run));
       }
     }
   }
 
   private Open key(String peerId, String taskId, int attemptNumber) {
     int number = peers.numberOf(peerId);
-    if (number == peaks.size()) {
-      peaks.add(new Peak(peerId, 0, 0));
-      runningSlots.add(0);
+    if (number == loads.size()) {
+      loads.add(new Load(peerId));
     }
     return new Open(Names.fingerprint(taskId), number, attemptNumber);
   }
@@ -96,23 +150,29 @@ public final class RunLog {
     spans.add(new Span(spans.removeLast().fromMicros(), micros));
   }
 
-  /** Slots are counted in the order of a peer's records, which no clock can confuse. */
-  private void occupy(int run, long micros) {
-    int at = peer.getInt(run);
-    int running = runningSlots.getInt(at) + slots(run);
-    runningSlots.set(at, running);
-    if (running > peaks.get(at).slots()) {
-      peaks.set(at, new Peak(peer(run), running, micros));
-    }
+  private double speedOf(int run) {
+    int last = lastSpeed.getInt(run);
+    return last == NONE ? 1 : speed.getFloat(last);
   }
 
-  private void vacate(int run) {
-    int at = peer.getInt(run);
-    runningSlots.set(at, runningSlots.getInt(at) - slots(run));
+  private void give(int run, long micros, double partOfItsSlots) {
+    Load load = loads.get(peer.getInt(run));
+    load.peak = load.peak();
+    load.slots += partOfItsSlots * slots(run);
+    load.sinceMicros = micros;
   }
 
   public List<Peak> peaks() {
-    return Collections.unmodifiableList(peaks);
+    return loads.stream().map(Load::peak).toList();
+  }
+
+  /** In order. Until the first, its speed was 1. */
+  public List<Speed> speeds(int run) {
+    List<Speed> speeds = new ArrayList<>();
+    for (int at = lastSpeed.getInt(run); at != NONE; at = speedBefore.getInt(at)) {
+      speeds.add(new Speed(speedAt.getLong(at), speed.getFloat(at)));
+    }
+    return speeds.reversed();
   }
 
   /** In order. The last ends at {@link TaskLog#NEVER} if the peer died during it. */

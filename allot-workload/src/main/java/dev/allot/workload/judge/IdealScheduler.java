@@ -1,7 +1,6 @@
 package dev.allot.workload.judge;
 
 import dev.allot.workload.format.Arrivals;
-import dev.allot.workload.format.Span;
 import dev.allot.workload.format.Workload;
 import dev.allot.workload.history.History;
 import dev.allot.workload.report.Figures;
@@ -145,7 +144,7 @@ final class IdealScheduler {
       freeSlots -= slots;
       order.change(leaf, -slots, slots, now);
       meter.started(first.stream, first.since, now);
-      meter.served(first.stream, List.of(new Span(now, endsAt)), endsAt, slots);
+      meter.served(first.stream, List.of(new Leg(now, endsAt, 1, false)), endsAt, slots);
       events.add(new Event(endsAt, first.stream, true));
     }
   }

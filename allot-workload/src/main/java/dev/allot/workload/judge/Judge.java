@@ -169,16 +169,16 @@ public final class Judge {
 
   private void checkSlots(RunLog.Peak peak) {
     Members.Life life = history.members().life(peak.peer());
-    if (life != null && peak.slots() > life.slots()) {
+    if (life != null && peak.slots() > life.slots() * (1 + RunLog.ROUNDING)) {
       findings.add(
           Promise.CAPACITY,
           "a peer ran more than its slots at once",
           () ->
-              "%s has %s slots, and ran %s at %s"
+              "%s has %s slots, and gave out %s at %s"
                   .formatted(
                       peak.peer(),
                       life.slots(),
-                      peak.slots(),
+                      (float) peak.slots(),
                       History.seconds(peak.atMicros() - history.originMicros())));
     }
   }

@@ -55,22 +55,22 @@ final class Meter {
   }
 
   void changeDemand(int stream, long atMicros, long slots) {
-    byStream.get(stream).demand.change(atMicros, slots);
+    byStream.get(stream).demand.change(atMicros, (double) slots);
   }
 
   /** Says of a change in demand that it counts only up to the lane's sure share. */
   void confineDemand(int stream, long atMicros, long slots) {
-    byStream.get(stream).confinedDemand.change(atMicros, slots);
+    byStream.get(stream).confinedDemand.change(atMicros, (double) slots);
   }
 
-  /** One run, which ran in these stretches and ended at that time. */
-  void served(int stream, List<Span> running, long endedAt, int slots) {
+  /** One run, which ran in these legs and ended at that time. */
+  void served(int stream, List<Leg> legs, long endedAt, int slots) {
     Lane lane = byStream.get(stream);
-    for (Span span : running) {
-      lane.service.change(span.fromMicros(), slots);
-      lane.service.change(span.toMicros(), -slots);
+    for (Leg leg : legs) {
+      lane.service.change(leg.fromMicros(), slots * leg.speed());
+      lane.service.change(leg.toMicros(), -slots * leg.speed());
       if (window.contains(endedAt)) {
-        lane.creditedAtFinish += (double) slots * span.lengthMicros();
+        lane.creditedAtFinish += slots * leg.ranMicros();
       }
     }
   }

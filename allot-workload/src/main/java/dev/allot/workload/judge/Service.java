@@ -65,7 +65,7 @@ final class Service {
     long endedAt = tasks.resultAt(task);
     if (recorded != null) {
       endedAt = endOf(task, recorded);
-      into.served(stream, recorded.runningUntil(endedAt), endedAt, slots);
+      into.served(stream, recorded.legsUntil(endedAt), endedAt, slots);
     }
     into.changeDemand(stream, sinceMicros, slots);
     into.changeDemand(stream, endedAt, -slots);
@@ -83,7 +83,7 @@ final class Service {
     if (lostLater && window.overlaps(new Span(discarded.startedAt(), endedAt))) {
       runsLostLater++;
       lenientMeter.served(
-          tasks.stream(task), discarded.runningUntil(endedAt), endedAt, discarded.slots());
+          tasks.stream(task), discarded.legsUntil(endedAt), endedAt, discarded.slots());
     }
   }
 
@@ -92,12 +92,15 @@ final class Service {
     if (attempt.endedAt() != TaskLog.NEVER) {
       return attempt.endedAt();
     }
-    long endedAt = attempt.startedAt() + 1000L * tasks.durationMs(task);
-    long latest = Math.min(tasks.resultAt(task), history.endedAt());
-    for (Span pause : attempt.pauses()) {
-      endedAt = pause.toMicros() == TaskLog.NEVER ? latest : endedAt + pause.lengthMicros();
+    long endedAt = Math.min(tasks.resultAt(task), history.endedAt());
+    double leftMicros = 1e3 * tasks.durationMs(task);
+    for (Leg leg : attempt.legsUntil(endedAt)) {
+      if (leg.ranMicros() > leftMicros) {
+        endedAt = leg.fromMicros() + Math.round(leftMicros / leg.speed());
+        break;
+      }
+      leftMicros -= leg.ranMicros();
     }
-    endedAt = Math.min(endedAt, latest);
     History.Strike strike = removals.fatalStrike(attempt.peer());
     if (strike != null && strike.kind().crashes()) {
       endedAt = Math.min(endedAt, strike.span().fromMicros());

@@ -22,9 +22,9 @@ final class Shares {
     final Meter.Lane meter;
     final int node;
     final Deque<Span> wakes = new ArrayDeque<>();
-    long demandNow;
-    long confinedNow;
-    long serviceNow;
+    double demandNow;
+    double confinedNow;
+    double serviceNow;
     double due;
     double service;
     int backloggedSteps;
@@ -56,7 +56,7 @@ final class Shares {
     }
     StepSeries liveSlots = liveSlots(workload, capacities);
     Deque<History.Weights> changes = new ArrayDeque<>(reweights);
-    long capacityNow = 0;
+    double capacityNow = 0;
     for (int step = 0; step < StepSeries.steps(window); step++) {
       long from = window.fromMicros() + step * StepSeries.STEP_MICROS;
       while (!changes.isEmpty() && changes.getFirst().atMicros() <= from) {
@@ -94,45 +94,44 @@ final class Shares {
     return timesToShare;
   }
 
-  private void takeStep(int step, Span span, long capacityNow) {
+  private void takeStep(int step, Span span, double capacityNow) {
     double[] demand = new double[tree.size()];
     double serviceNow = 0;
     for (Tally tally : tallies) {
       tally.demandNow += tally.meter.demand.rise(step);
       tally.serviceNow += tally.meter.service.rise(step);
       tally.confinedNow += tally.meter.confinedDemand.rise(step);
-      demand[tally.node] = (double) tally.demandNow;
-      serviceNow += (double) tally.serviceNow;
+      demand[tally.node] = tally.demandNow;
+      serviceNow += tally.serviceNow;
     }
     confine(demand, capacityNow);
     double part = (double) span.lengthMicros() / StepSeries.STEP_MICROS;
-    capacity += part * (double) capacityNow;
+    capacity += part * capacityNow;
     service += part * serviceNow;
 
     double[] due = tree.dues(demand, serviceNow);
     double halfASlot = StepSeries.STEP_MICROS / 2.0;
     for (Tally tally : tallies) {
       tally.due += part * due[tally.node];
-      tally.service += part * (double) tally.serviceNow;
+      tally.service += part * tally.serviceNow;
       // Either test alone would let off a lane: one given too little, or one given all it asks.
-      if ((double) tally.demandNow
-          > Math.min(due[tally.node], (double) tally.serviceNow) + halfASlot) {
+      if (tally.demandNow > Math.min(due[tally.node], tally.serviceNow) + halfASlot) {
         tally.backloggedSteps++;
       }
     }
     if (tallies.stream().anyMatch(tally -> !tally.wakes.isEmpty())) {
       // Of the live slots, not of the service: a pool that starts little must not look quick.
-      double[] dueOfPool = tree.dues(demand, (double) capacityNow);
+      double[] dueOfPool = tree.dues(demand, capacityNow);
       tallies.forEach(tally -> timeWake(tally, span, dueOfPool[tally.node]));
     }
   }
 
   /** Tasks that are never suspended ask for no more than their lane's sure share. */
-  private void confine(double[] demand, long capacityNow) {
+  private void confine(double[] demand, double capacityNow) {
     if (tallies.stream().anyMatch(tally -> tally.confinedNow > 0)) {
-      double[] sure = tree.sureShares((double) capacityNow);
+      double[] sure = tree.sureShares(capacityNow);
       for (Tally tally : tallies) {
-        demand[tally.node] -= Math.max(0, (double) tally.confinedNow - sure[tally.node]);
+        demand[tally.node] -= Math.max(0, tally.confinedNow - sure[tally.node]);
       }
     }
   }
@@ -143,7 +142,7 @@ final class Shares {
     if (awake == null || awake.fromMicros() >= step.toMicros()) {
       return;
     }
-    boolean atShare = due > 0 && (double) tally.serviceNow >= AT_SHARE * due;
+    boolean atShare = due > 0 && tally.serviceNow >= AT_SHARE * due;
     if (atShare || step.toMicros() >= Math.min(awake.toMicros(), window.toMicros())) {
       timesToShare.add(step.toMicros() - awake.fromMicros());
       tally.wakes.removeFirst();
@@ -163,9 +162,9 @@ final class Shares {
   private StepSeries liveSlots(Workload workload, List<History.Capacity> capacities) {
     StepSeries series = new StepSeries(window);
     long slots = workload.initialSlots();
-    series.change(0, slots);
+    series.change(0, (double) slots);
     for (History.Capacity change : capacities) {
-      series.change(change.atMicros(), change.slots() - slots);
+      series.change(change.atMicros(), (double) (change.slots() - slots));
       slots = change.slots();
     }
     return series;

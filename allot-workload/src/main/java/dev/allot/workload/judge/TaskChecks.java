@@ -65,10 +65,10 @@ final class TaskChecks {
     }
     if (undisturbed
         && !streamOf(task).maySuspend()
-        && attempts.stream().anyMatch(attempt -> !attempt.pauses().isEmpty())) {
+        && attempts.stream().anyMatch(Attempt::heldBack)) {
       findings.add(Promise.CAPACITY, "a task was suspended against its wish", evidence);
     }
-    if (recorded != null && recorded.endedAt() != TaskLog.NEVER && !recorded.pauses().isEmpty()) {
+    if (recorded != null && recorded.endedAt() != TaskLog.NEVER && recorded.heldBack()) {
       checkSuspension(task, recorded, evidence);
     }
   }
@@ -150,13 +150,15 @@ final class TaskChecks {
     }
   }
 
-  /** Both the meter and the task itself must stand still. */
+  /** Both the meter and the task itself must keep to the speed that it was given. */
   private void checkSuspension(int task, Attempt recorded, Supplier<String> evidence) {
     double mostMs = 1.01 * recorded.ranMicros() / 1e3 + CHARGE_SLACK_MS;
     if ((double) tasks.chargedMs(task) / recorded.slots() > mostMs) {
       findings.add(Promise.CONSERVATION, "a task was charged for time suspended", evidence);
     }
-    if (tasks.state(task) == Task.State.SUCCEEDED && tasks.durationMs(task) > mostMs) {
+    if (tasks.state(task) == Task.State.SUCCEEDED
+        && !streamOf(task).computes()
+        && tasks.durationMs(task) > mostMs) {
       findings.add(Promise.CAPACITY, "a task went on while it was suspended", evidence);
     }
   }

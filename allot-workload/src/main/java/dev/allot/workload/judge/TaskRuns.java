@@ -21,26 +21,45 @@ final class TaskRuns {
       long startedAt,
       long endedAt,
       boolean killed,
-      List<Span> pauses) {
-    /** The stretches before that time in which it was not suspended. */
-    List<Span> runningUntil(long micros) {
-      List<Span> running = new ArrayList<>(1 + pauses.size());
-      long from = startedAt;
-      for (Span pause : pauses) {
-        if (pause.fromMicros() < micros) {
-          running.add(new Span(from, pause.fromMicros()));
-          from = pause.toMicros();
+      List<Span> pauses,
+      List<RunLog.Speed> speeds) {
+    /**
+     * Its time before that moment, cut wherever the part of its slots that it was given changed.
+     */
+    List<Leg> legsUntil(long micros) {
+      List<Leg> legs = new ArrayList<>(1 + speeds.size() + 2 * pauses.size());
+      int nextSpeed = 0;
+      int nextPause = 0;
+      double speed = 1;
+      for (long from = startedAt; from < micros; ) {
+        while (nextSpeed < speeds.size() && speeds.get(nextSpeed).atMicros() <= from) {
+          speed = speeds.get(nextSpeed++).speed();
         }
+        while (nextPause < pauses.size() && pauses.get(nextPause).toMicros() <= from) {
+          nextPause++;
+        }
+        long to = nextSpeed < speeds.size() ? speeds.get(nextSpeed).atMicros() : micros;
+        boolean paused = false;
+        if (nextPause < pauses.size()) {
+          Span pause = pauses.get(nextPause);
+          paused = pause.contains(from);
+          to = paused ? pause.toMicros() : Math.min(to, pause.fromMicros());
+        }
+        to = Math.min(to, micros);
+        legs.add(new Leg(from, to, paused ? 0 : speed, paused));
+        from = to;
       }
-      if (from <= micros) {
-        running.add(new Span(from, micros));
-      }
-      return running;
+      return legs;
     }
 
-    /** Its time not suspended, given that it has ended. */
-    long ranMicros() {
-      return runningUntil(endedAt).stream().mapToLong(Span::lengthMicros).sum();
+    /** Its time at full speed, given that it has ended. */
+    double ranMicros() {
+      return legsUntil(endedAt).stream().mapToDouble(Leg::ranMicros).sum();
+    }
+
+    /** Whether it was ever slowed or paused. */
+    boolean heldBack() {
+      return !pauses.isEmpty() || speeds.stream().anyMatch(change -> change.speed() < 1);
     }
 
     @Override
@@ -114,7 +133,10 @@ final class TaskRuns {
               sinceOrigin(runs.startedAt(run)),
               sinceOrigin(runs.endedAt(run)),
               runs.killed(run),
-              pausesOf(run)));
+              pausesOf(run),
+              runs.speeds(run).stream()
+                  .map(change -> new RunLog.Speed(sinceOrigin(change.atMicros()), change.speed()))
+                  .toList()));
     }
     if (attempts.size() > 1) {
       attempts.sort(Comparator.comparingInt(Attempt::number).thenComparingLong(Attempt::startedAt));

@@ -3,7 +3,6 @@ package dev.allot.workload.load;
 import dev.allot.api.ApiError;
 import dev.allot.api.Lanes;
 import dev.allot.workload.format.Fault;
-import dev.allot.workload.format.LanePaths;
 import dev.allot.workload.history.History;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -40,7 +39,7 @@ final class Reweights {
     inForce.forEach(reweight -> weights.putAll(reweight.lanes()));
     client.<Lanes>call(
         client.targets().steady(),
-        (calls, answer) -> calls.setLanes(LanePaths.toTree(weights), answer),
+        (calls, answer) -> calls.setLanes(client.workload().lanesWith(weights), answer),
         _ -> applied(weights, covered),
         this::failed);
   }

@@ -26,7 +26,7 @@ class WorkloadFileTest {
 
   @Test
   void readsEveryShippedWorkload() throws IOException {
-    try (Stream<Path> files = Files.list(Path.of("../workloads"))) {
+    try (Stream<Path> files = Files.walk(Path.of("../workloads"))) {
       assertThat(files.filter(file -> file.toString().endsWith(".json")).map(WorkloadFile::read))
           .hasSizeGreaterThan(9);
     }
@@ -60,6 +60,8 @@ class WorkloadFileTest {
           "lane": "a/x"   | "lane": "a/x", "grows_from_mb": 101 | grows_from_mb must be
           "lane": "a/x"   | "lane": "a/x", "work": "idle" | work: expected one of [sleep, compute]
           {"fixed": 5}    | {"log_uniform": [9, 1]} | log_uniform is [MIN, MAX]
+          "seed": 1       | "caps": {"b": 1}      | caps: there is no lane b
+          "seed": 1       | "never_suspended": ["b"] | never_suspended: there is no lane b
           "kill"          | "melt"                | faults[0].do: expected one of [kill
           "kill"          | "rollback"            | age_s and rollback
           "at_s": 1,      | ''                    | at_s
