@@ -222,7 +222,7 @@ final class Chair implements Election.Question {
     if (election != null) {
       originals.asked();
     }
-    Draft draft = new Draft(self.view());
+    Draft draft = new Draft(self.view(), self.wallMs());
     judge.suspect(draft);
     weighed = requests.values();
     for (Petition request : weighed) {

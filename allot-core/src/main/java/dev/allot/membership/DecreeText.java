@@ -36,8 +36,12 @@ final class DecreeText {
   }
 
   private static String verb(Member member, AgreedView before) {
+    Member earlier = before.member(member.id());
+    if (earlier != null && earlier.state() == member.state()) {
+      return member.cordoned() ? "cordons" : "uncordons";
+    }
     return switch (member.state()) {
-      case UP -> before.member(member.id()) == null ? "admits" : "restores";
+      case UP -> earlier == null ? "admits" : "restores";
       case SUSPECT -> "suspects";
       case DRAINING -> "drains";
     };

@@ -33,6 +33,7 @@ final class Draft {
   private static final int MIN_TRUSTED = 2;
 
   private final AgreedView base;
+  private final long wallMs;
   private final Map<PeerId, Member> changed = new LinkedHashMap<>();
   private final Set<PeerId> removed = new LinkedHashSet<>();
   private final Set<Address> addressesTaken = new HashSet<>();
@@ -41,8 +42,9 @@ final class Draft {
   private int size;
   private int trusted;
 
-  Draft(AgreedView base) {
+  Draft(AgreedView base, long wallMs) {
     this.base = base;
+    this.wallMs = wallMs;
     size = base.roster().size();
     trusted = base.roster().trusted();
   }
@@ -81,7 +83,7 @@ final class Draft {
     Member member = member(id);
     if (member != null && member.state() != state) {
       trusted += trust(state) - trust(member.state());
-      changed.put(id, member.in(state));
+      changed.put(id, member.in(state, wallMs));
     }
   }
 
@@ -140,9 +142,7 @@ final class Draft {
 
   /** As {@link #finish(long)}, where only the given voters have a claim to their seats. */
   @Nullable Decree finish(long id, long epoch, List<PeerId> sitting) {
-    Roster roster = base.roster().with(changed.values(), removed);
-    boolean sameMembers = changed.isEmpty() && removed.isEmpty();
-    if (sameMembers && amendments.isEmpty()) {
+    if (sameMembers() && amendments.isEmpty()) {
       return null;
     }
     List<ShardAmendment> ofShards = new ArrayList<>();
@@ -152,7 +152,7 @@ final class Draft {
       switch (amendment) {
         case ShardAmendment ofShard -> ofShards.add(ofShard);
         case CharterAmendment change -> {
-          Charter amended = charter.amend(change, roster.slots());
+          Charter amended = charter.amend(change, base.slots());
           if (!amended.equals(charter)) {
             ofCharter.add(change);
             charter = amended;
@@ -160,12 +160,14 @@ final class Draft {
         }
       }
     }
+    followCordons(charter);
+    Roster roster = base.roster().with(changed.values(), removed);
     ShardTable before = base.shards();
     ShardTable table = ShardPlanner.next(before, roster.all(), ofShards, epoch);
-    if (sameMembers && ofCharter.isEmpty() && table.equals(before)) {
+    if (sameMembers() && ofCharter.isEmpty() && table.equals(before)) {
       return null;
     }
-    List<PeerId> voters = sameMembers ? base.voterIds() : Seats.draw(roster.all(), sitting);
+    List<PeerId> voters = sameMembers() ? base.voterIds() : Seats.draw(roster.all(), sitting);
     return new Decree(
         id,
         base.id(),
@@ -178,6 +180,23 @@ final class Draft {
         List.copyOf(ofCharter),
         null,
         table.tightDisks());
+  }
+
+  private boolean sameMembers() {
+    return changed.isEmpty() && removed.isEmpty();
+  }
+
+  private void followCordons(Charter charter) {
+    List<Member> affected = new ArrayList<>(changed.values());
+    if (!charter.cordons().equals(base.charter().cordons())) {
+      affected.addAll(base.members());
+    }
+    for (Member each : affected) {
+      Member member = member(each.id());
+      if (member != null && member.cordoned() != charter.cordons(member)) {
+        changed.put(member.id(), member.withCordon(!member.cordoned()));
+      }
+    }
   }
 
   private static List<Decree.ShardChange> shardChanges(ShardTable table, IntPredicate changed) {

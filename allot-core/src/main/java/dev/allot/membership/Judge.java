@@ -86,7 +86,7 @@ final class Judge {
 
   /** The accusations that the view does not show yet. */
   List<Accusation> standing() {
-    Draft unchanged = new Draft(self.view());
+    Draft unchanged = new Draft(self.view(), self.wallMs());
     return charges.values().stream()
         .map(Charge::accusation)
         .filter(accusation -> counts(accusation, unchanged))

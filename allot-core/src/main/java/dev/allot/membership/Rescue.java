@@ -122,7 +122,7 @@ final class Rescue {
   }
 
   private @Nullable Decree draft(AgreedView base) {
-    Draft draft = new Draft(base);
+    Draft draft = new Draft(base, self.wallMs());
     base.members().forEach(member -> draft.mark(member.id(), State.SUSPECT));
     int heard = 0;
     for (Present present : byDisk.values()) {

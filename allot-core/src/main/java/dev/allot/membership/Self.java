@@ -75,7 +75,9 @@ final class Self {
         Member.State.UP,
         memoryMb,
         config.host(),
-        config.url());
+        config.url(),
+        false,
+        0);
   }
 
   void hold(AgreedView next) {
@@ -161,6 +163,10 @@ final class Self {
 
   long nowMs() {
     return context.loop().nowMs();
+  }
+
+  long wallMs() {
+    return context.loop().wallMs();
   }
 
   Loop.Timer afterMs(long delayMs, Runnable action) {

@@ -101,7 +101,7 @@ public final class Router {
   /** Whether the peer may be given new tasks. */
   public boolean takesTasks(PeerId peer) {
     Member member = view.member(peer);
-    return member != null && member.state() == Member.State.UP;
+    return member != null && member.takesTasks();
   }
 
   public void send(PeerId to, Message message) {

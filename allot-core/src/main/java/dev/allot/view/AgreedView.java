@@ -2,6 +2,7 @@ package dev.allot.view;
 
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonValue;
@@ -21,6 +22,9 @@ public final class AgreedView implements View {
   /** For how many epochs a view remembers who was removed. */
   public static final long MEMORY_EPOCHS = 256;
 
+  /** Enough for some racks. Every member holds the list, and every newcomer is sent it. */
+  public static final int MOST_DEAD_LISTED = 256;
+
   private final long pool;
   private final long id;
   private final long epoch;
@@ -29,6 +33,7 @@ public final class AgreedView implements View {
   private final List<Removal> removals;
   private final ShardTable shards;
   private final Charter charter;
+  private final List<Member> dead;
   private final Supplier<Set<PeerId>> removedIds;
 
   /** Only a cache. It lets the thousands of peers of a simulation share one object for an epoch. */
@@ -46,7 +51,13 @@ public final class AgreedView implements View {
       List<PeerId> voters,
       List<Removal> removals,
       ShardTable shards,
-      Charter charter) {}
+      Charter charter,
+      List<Member> dead) {
+    /** Data format 2 lists no dead peers. */
+    public Image {
+      dead = requireNonNullElse(dead, List.of());
+    }
+  }
 
   @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
   public AgreedView(Image image) {
@@ -62,6 +73,7 @@ public final class AgreedView implements View {
     removals = image.removals();
     shards = image.shards();
     charter = image.charter();
+    dead = image.dead();
     removedIds =
         Suppliers.memoize(
             () -> image.removals().stream().map(Removal::id).collect(Collectors.toSet()));
@@ -79,7 +91,8 @@ public final class AgreedView implements View {
             decree.voters(),
             List.of(),
             new ShardTable(sets, decree.benched()),
-            requireNonNull(decree.charter())));
+            requireNonNull(decree.charter()),
+            List.of()));
   }
 
   public AgreedView next(Decree decree) {
@@ -107,7 +120,8 @@ public final class AgreedView implements View {
             decree.voters().isEmpty() ? voterIds() : decree.voters(),
             removalsAfter(decree),
             shardsAfter(decree),
-            amended);
+            amended,
+            deadAfter(decree));
     return new AgreedView(image, members);
   }
 
@@ -115,6 +129,20 @@ public final class AgreedView implements View {
     return Stream.concat(
             removals.stream().filter(old -> decree.epoch() - old.epoch() <= MEMORY_EPOCHS),
             decree.removed().stream().map(removed -> new Removal(removed, decree.epoch())))
+        .toList();
+  }
+
+  /** A suspect of data format 2 has no time, and peers that applied its removal did not list it. */
+  private List<Member> deadAfter(Decree decree) {
+    Stream<Member> died =
+        decree.removed().stream()
+            .map(removed -> requireNonNull(roster.get(removed)))
+            .filter(member -> member.suspectSinceMs() != 0);
+    List<Member> admitted =
+        decree.members().stream().filter(member -> roster.get(member.id()) == null).toList();
+    return Stream.concat(died, dead.stream())
+        .filter(member -> admitted.stream().noneMatch(member::samePeerAs))
+        .limit(MOST_DEAD_LISTED)
         .toList();
   }
 
@@ -131,7 +159,7 @@ public final class AgreedView implements View {
 
   @JsonValue
   public Image image() {
-    return new Image(pool, id, epoch, roster.all(), voterIds(), removals, shards, charter);
+    return new Image(pool, id, epoch, roster.all(), voterIds(), removals, shards, charter, dead);
   }
 
   /** The id of the pool's first view. */
@@ -200,6 +228,11 @@ public final class AgreedView implements View {
   @Override
   public Charter charter() {
     return charter;
+  }
+
+  @Override
+  public List<Member> dead() {
+    return dead;
   }
 
   @Override

@@ -17,6 +17,8 @@ import org.jspecify.annotations.Nullable;
  * @param revision counts the changes to anything but the mint
  * @param recentChanges the ids of the last few of them
  * @param retentionMs how long shards keep results and keys
+ * @param cordons the peers that start nothing new, each as it was when it was cordoned. A cordon
+ *     outlasts the member, so a peer that restarts or comes back from repair is still under it.
  */
 public record Charter(
     LaneTree lanes,
@@ -25,7 +27,8 @@ public record Charter(
     List<TeamToken> tokens,
     long revision,
     List<Long> recentChanges,
-    long retentionMs) {
+    long retentionMs,
+    List<Member> cordons) {
   private static final int CHANGES_REMEMBERED = 64;
   private static final long DEFAULT_RETENTION_MS = Lanes.DEFAULT_RETENTION.toMillis();
 
@@ -35,9 +38,10 @@ public record Charter(
   public record TeamToken(
       String name, String lane, String hash, boolean readOnly, @Nullable Long expiresAtMs) {}
 
-  /** Data format 1 has no retention. */
+  /** Data format 1 has no retention, and format 2 no cordons. */
   public Charter {
     retentionMs = retentionMs == 0 ? DEFAULT_RETENTION_MS : retentionMs;
+    cordons = requireNonNullElse(cordons, List.of());
   }
 
   public static Charter founding(Lanes lanes, String adminTokenHash, int shards, int slots) {
@@ -48,7 +52,8 @@ public record Charter(
         List.of(),
         0,
         List.of(),
-        requireNonNullElse(retentionMsIn(lanes), DEFAULT_RETENTION_MS));
+        requireNonNullElse(retentionMsIn(lanes), DEFAULT_RETENTION_MS),
+        List.of());
   }
 
   private static @Nullable Long retentionMsIn(Lanes valid) {
@@ -63,6 +68,10 @@ public record Charter(
 
   public @Nullable TeamToken token(String hash) {
     return tokens.stream().filter(token -> token.hash().equals(hash)).findFirst().orElse(null);
+  }
+
+  public boolean cordons(Member peer) {
+    return cordons.stream().anyMatch(peer::samePeerAs);
   }
 
   /** The lane file that is in force. */
@@ -86,14 +95,16 @@ public record Charter(
                     token.lane().isEmpty()
                         || (lanes.open(token.lane()) != null && next.open(token.lane()) != null))
             .toList();
-    return new Revision(change, kept.equals(tokens) ? null : kept, null, retentionMsIn(wanted));
+    return new Revision(
+        change, kept.equals(tokens) ? null : kept, null, retentionMsIn(wanted), null);
   }
 
   /** Returns this very object if the amendment changes nothing. */
   public Charter amend(CharterAmendment amendment, int slots) {
     return switch (amendment) {
       case CharterAmendment.Minted(Mint next) when next.round() == mint.round() + 1 ->
-          new Charter(lanes, next, adminTokenHash, tokens, revision, recentChanges, retentionMs);
+          new Charter(
+              lanes, next, adminTokenHash, tokens, revision, recentChanges, retentionMs, cordons);
       case CharterAmendment.Revised change when change.fromRevision() == revision ->
           revise(change.id(), change.parts());
       case CharterAmendment.MintRound old -> amend(StoredInputs.outcome(old, mint, slots), slots);
@@ -111,6 +122,7 @@ public record Charter(
         requireNonNullElse(parts.tokens(), tokens),
         revision + 1,
         Stream.concat(Stream.of(id), recentChanges.stream()).limit(CHANGES_REMEMBERED).toList(),
-        requireNonNullElse(parts.retentionMs(), retentionMs));
+        requireNonNullElse(parts.retentionMs(), retentionMs),
+        requireNonNullElse(parts.cordons(), cordons));
   }
 }

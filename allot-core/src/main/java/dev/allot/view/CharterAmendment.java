@@ -28,7 +28,8 @@ public sealed interface CharterAmendment extends Amendment {
     public int weight() {
       int lanes = parts.lanes() == null ? 0 : parts.lanes().lanes().size();
       int tokens = parts.tokens() == null ? 0 : parts.tokens().size();
-      return CharterAmendment.super.weight() + lanes + tokens;
+      int cordons = parts.cordons() == null ? 0 : parts.cordons().size();
+      return CharterAmendment.super.weight() + lanes + tokens + cordons;
     }
   }
 

@@ -13,6 +13,8 @@ import java.util.List;
  * @param memoryMb the memory that its tasks may use in all, or 0 if that is not known
  * @param host its machine's name, for people
  * @param url where it serves clients, or empty if that is not known
+ * @param cordoned whether one of the {@link Charter#cordons} is of this peer
+ * @param suspectSinceMs the wall time at which it became suspect, only for people to read; or 0
  */
 public record Member(
     PeerId id,
@@ -24,7 +26,9 @@ public record Member(
     State state,
     long memoryMb,
     String host,
-    String url) {
+    String url,
+    boolean cordoned,
+    long suspectSinceMs) {
 
   /** A member that was stored without a host name goes by its address. */
   public Member {
@@ -40,11 +44,30 @@ public record Member(
       List<String> labels,
       String zone,
       State state) {
-    this(id, address, disk, slots, labels, zone, state, 0, address.host(), "");
+    this(id, address, disk, slots, labels, zone, state, 0, address.host(), "", false, 0);
   }
 
-  public Member in(State newState) {
-    return new Member(id, address, disk, slots, labels, zone, newState, memoryMb, host, url);
+  /** Whether it may be given new tasks. Those that it has run on either way. */
+  public boolean takesTasks() {
+    return state == State.UP && !cordoned;
+  }
+
+  /** Whether both are lives of one peer: of one data folder, or of a machine set up anew. */
+  public boolean samePeerAs(Member other) {
+    return disk == other.disk || (address.equals(other.address) && host.equals(other.host));
+  }
+
+  public Member in(State newState, long wallMs) {
+    return with(newState, cordoned, newState == State.SUSPECT ? wallMs : 0);
+  }
+
+  public Member withCordon(boolean on) {
+    return with(state, on, suspectSinceMs);
+  }
+
+  private Member with(State newState, boolean cordon, long sinceMs) {
+    return new Member(
+        id, address, disk, slots, labels, zone, newState, memoryMb, host, url, cordon, sinceMs);
   }
 
   /** A suspect and a draining peer get no new tasks and give up their shard duties. */

@@ -29,6 +29,6 @@ final class StoredInputs {
             ? null
             : before.lanes().changeOfStoredDecree(change.lanes(), before.shardCount());
     return new CharterAmendment.Revised(
-        change.fromRevision(), change.id(), new Revision(lanes, change.tokens(), null, null));
+        change.fromRevision(), change.id(), new Revision(lanes, change.tokens(), null, null, null));
   }
 }

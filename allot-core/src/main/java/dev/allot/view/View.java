@@ -2,6 +2,7 @@ package dev.allot.view;
 
 import dev.allot.env.PeerId;
 import java.util.Collection;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** One agreed state of the pool. Epochs count up by one, except that a forced recovery leaps. */
@@ -19,6 +20,11 @@ public interface View {
 
   /** Every member, in order of id. */
   Collection<Member> members();
+
+  /** The latest peers that were removed as suspects and have not come back, newest first. */
+  default List<Member> dead() {
+    return List.of();
+  }
 
   /** The slots of all members. */
   int slots();
