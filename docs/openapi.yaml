@@ -568,6 +568,7 @@ components:
         suspend: {type: boolean, default: true, description: "If false it is never suspended, and runs only within its lane's sure share."}
         near: {type: string, description: Tasks with the same text prefer the same peers.}
         followed: {type: boolean, description: "Its sender reads the output with `reader=true`. The task waits for that reader, and no byte is dropped."}
+        sender: {readOnly: true, description: "The pool's own note of the token. It is never shown, and is refused in a request."}
     Outcomes:
       type: object
       required: [tasks]
@@ -599,6 +600,35 @@ components:
         request: {$ref: "#/components/schemas/TaskRequest", description: Kept if it did not succeed.}
         job: {type: string}
         suspended: {type: boolean, description: Present while a running task is suspended.}
+        speed: {type: number, description: "The part of its slots that a running task is given now, from 0 to 1."}
+        command: {type: string, description: "One line for people, cut short if it is long."}
+        submitter: {type: string, description: "The name of the token that submitted it, or `(admin)`."}
+        host: {type: string, description: "The machine of a running task. A finished one's is in its result."}
+        started_at_ms: {type: integer, description: When a running task's present attempt began.}
+        earlier_attempts:
+          type: array
+          items: {$ref: "#/components/schemas/Attempt"}
+          description: The last 10 attempts that ended and gave no result, oldest first.
+        stdout_file: {type: string, description: "The file on the peer that takes its standard output, if it named one."}
+        stderr_file: {type: string, description: As `stdout_file`.}
+        cause: {$ref: "#/components/schemas/Explanation/properties/cause", description: Why it waits. Given only in a listing.}
+    Attempt:
+      type: object
+      required: [attempt, started_at_ms, ended_at_ms]
+      properties:
+        attempt: {type: integer}
+        host: {type: string}
+        started_at_ms: {type: integer}
+        ended_at_ms: {type: integer}
+        exit_code: {type: integer, description: Missing unless the command ran to an end.}
+        reason: {type: string, description: "Why it ended, if not by itself."}
+    TaskPage:
+      type: object
+      required: [tasks]
+      properties:
+        tasks: {type: array, items: {$ref: "#/components/schemas/Task"}}
+        next: {type: string, description: "Missing on the last page. Any other page may be short, or empty."}
+        unreachable_shards: {type: array, items: {type: integer}, description: Shards that did not answer. The listing lacks their tasks.}
     Result:
       type: object
       required: [output, attempt, finished_at_ms, charged_ms]
@@ -616,6 +646,10 @@ components:
         host: {type: string, description: The machine that ran it.}
         cpu_ms: {type: integer}
         peak_memory_mb: {type: integer}
+        slowed_ms: {type: integer, description: The part of the time from start to finish for which its speed was under 1.}
+        slowed_for: {type: array, items: {type: string}, description: A few lanes for which it was slowed.}
+        mean_speed: {type: number, description: "Its speed from start to finish, from 0 to 1. Missing if it was never slowed."}
+        output_lost: {type: boolean, description: "It started, and its peer never reported what it printed."}
     ResultPage:
       type: object
       required: [tasks, next]
@@ -761,6 +795,7 @@ components:
         offset: {type: integer, description: Later than was asked for if output was cut.}
         bytes: {type: string, contentEncoding: base64}
         ended: {type: boolean, description: Nothing follows this piece.}
+        file: {type: string, description: "The file on the peer that took this stream, if the task named one."}
     Job:
       type: object
       required: [lane, job, waiting, running, succeeded, failed, cancelled, lost]
@@ -773,6 +808,30 @@ components:
         failed: {type: integer}
         cancelled: {type: integer}
         lost: {type: integer}
+        suspended: {type: integer, description: Those of the running tasks that are paused.}
+        slowed: {type: integer, description: Those of the running tasks that get only a part of their slots.}
+        charged_ms: {type: integer, description: The slot-milliseconds that its finished tasks were charged.}
+        accepted_at_ms: {type: integer, description: When its first task was accepted.}
+        finished_at_ms: {type: integer, description: When its last task finished. Missing while it has unfinished ones.}
+        expected_finish_at_ms: {type: integer, description: When it will finish at its present pace. Missing if that cannot be told.}
+    Charges:
+      type: object
+      required: [from_ms, to_ms, rows, unreachable_shards]
+      properties:
+        from_ms: {type: integer}
+        to_ms: {type: integer}
+        rows: {type: array, items: {$ref: "#/components/schemas/Charges.Row"}, description: The dearest first.}
+        unreachable_shards: {type: array, items: {type: integer}}
+    Charges.Row:
+      type: object
+      required: [lane, tasks, charged_ms, cpu_ms]
+      properties:
+        lane: {type: string}
+        job: {type: string, description: "Only by job. Empty for tasks of no job, and jobs too small to be kept apart."}
+        submitter: {type: string, description: Only by submitter. Empty for tasks from before 0.5.0.}
+        tasks: {type: integer}
+        charged_ms: {type: integer, description: Slot-milliseconds.}
+        cpu_ms: {type: integer}
     Token:
       type: object
       required: [name, lane]

@@ -1,6 +1,17 @@
 package dev.allot.api;
 
-/** How many of a job's tasks are in each state. */
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How many of a job's tasks are in each state.
+ *
+ * @param suspended those of the running ones that are paused
+ * @param slowed those of the running ones that get only a part of their slots
+ * @param chargedMs the slot-milliseconds that its finished tasks were charged
+ * @param acceptedAtMs when its first task was accepted
+ * @param finishedAtMs when its last task finished; null while it has unfinished ones
+ * @param expectedFinishAtMs when it will finish at its present pace; null if that cannot be told
+ */
 public record Job(
     String lane,
     String job,
@@ -9,7 +20,27 @@ public record Job(
     long succeeded,
     long failed,
     long cancelled,
-    long lost) {
+    long lost,
+    long suspended,
+    long slowed,
+    long chargedMs,
+    @Nullable Long acceptedAtMs,
+    @Nullable Long finishedAtMs,
+    @Nullable Long expectedFinishAtMs) {
+
+  /** A job of which only the counts by state are known. */
+  public Job(
+      String lane,
+      String job,
+      long waiting,
+      long running,
+      long succeeded,
+      long failed,
+      long cancelled,
+      long lost) {
+    this(
+        lane, job, waiting, running, succeeded, failed, cancelled, lost, 0, 0, 0, null, null, null);
+  }
 
   public long count(Task.State state) {
     return switch (state) {

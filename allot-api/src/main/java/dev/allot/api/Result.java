@@ -3,6 +3,7 @@ package dev.allot.api;
 import static java.util.Objects.requireNonNullElse;
 
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,6 +17,10 @@ import org.jspecify.annotations.Nullable;
  * @param stderr the tail of its standard error; null if it printed none
  * @param suspendedMs the part of the time from start to finish for which it was suspended
  * @param host the name of the machine that ran it
+ * @param slowedMs the part of that time for which its speed was under 1
+ * @param slowedFor the paths of a few lanes for which it was slowed; null if it never was
+ * @param meanSpeed its speed from start to finish, from 0 to 1; null if it was never slowed
+ * @param outputLost true if it started, and its peer never reported what it printed
  */
 public record Result(
     @Nullable Integer exitCode,
@@ -30,7 +35,11 @@ public record Result(
     @Nullable Long suspendedMs,
     @Nullable String host,
     @Nullable Long cpuMs,
-    @Nullable Long peakMemoryMb) {
+    @Nullable Long peakMemoryMb,
+    @Nullable Long slowedMs,
+    @Nullable List<String> slowedFor,
+    @Nullable Double meanSpeed,
+    @Nullable Boolean outputLost) {
 
   /** A result with no standard error, of a run that nobody measured. */
   public Result(
@@ -51,6 +60,10 @@ public record Result(
         finishedAtMs,
         chargedMs,
         reason,
+        null,
+        null,
+        null,
+        null,
         null,
         null,
         null,

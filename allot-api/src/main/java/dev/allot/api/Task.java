@@ -9,6 +9,14 @@ import org.jspecify.annotations.Nullable;
  * @param peers the peer of each attempt; left out when the result's peer says it all
  * @param request what was submitted; kept for a task that did not succeed, so that it can be rerun
  * @param suspended true while a running task is suspended; otherwise null
+ * @param speed the part of its slots that a running task is given now, from 0 to 1
+ * @param command one line for people, cut short if it is long
+ * @param submitter the name of the token that submitted it
+ * @param host the machine of a running task; a finished one's is in its result
+ * @param startedAtMs when a running task's present attempt began
+ * @param earlierAttempts the last few attempts that ended and gave no result, oldest first
+ * @param stdoutFile the file on the peer that takes its standard output, if it named one
+ * @param cause why a task waits; given only in a listing
  */
 public record Task(
     String id,
@@ -21,7 +29,16 @@ public record Task(
     @Nullable String job,
     @Nullable List<String> peers,
     @Nullable TaskRequest request,
-    @Nullable Boolean suspended) {
+    @Nullable Boolean suspended,
+    @Nullable Double speed,
+    @Nullable String command,
+    @Nullable String submitter,
+    @Nullable String host,
+    @Nullable Long startedAtMs,
+    @Nullable List<Attempt> earlierAttempts,
+    @Nullable String stdoutFile,
+    @Nullable String stderrFile,
+    Explanation.@Nullable Cause cause) {
 
   public Task(
       String id,
@@ -32,12 +49,59 @@ public record Task(
       int attempts,
       @Nullable Result result,
       @Nullable String job) {
-    this(id, key, lane, state, acceptedAtMs, attempts, result, job, null, null, null);
+    this(
+        id,
+        key,
+        lane,
+        state,
+        acceptedAtMs,
+        attempts,
+        result,
+        job,
+        null,
+        null,
+        null,
+        null,
+        null,
+        null,
+        null,
+        null,
+        null,
+        null,
+        null,
+        null);
   }
 
   public Task withRequest(TaskRequest shown) {
+    return with(shown, cause);
+  }
+
+  public Task withCause(Explanation.Cause why) {
+    return with(request, why);
+  }
+
+  private Task with(@Nullable TaskRequest shown, Explanation.@Nullable Cause why) {
     return new Task(
-        id, key, lane, state, acceptedAtMs, attempts, result, job, peers, shown, suspended);
+        id,
+        key,
+        lane,
+        state,
+        acceptedAtMs,
+        attempts,
+        result,
+        job,
+        peers,
+        shown,
+        suspended,
+        speed,
+        command,
+        submitter,
+        host,
+        startedAtMs,
+        earlierAttempts,
+        stdoutFile,
+        stderrFile,
+        why);
   }
 
   /** Every state but waiting and running is final. */

@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  * @param near tasks with the same text prefer the same peers
  * @param followed its sender reads the output as it comes, so the task waits for that reader where
  *     its peer would otherwise drop unread bytes
+ * @param sender set by the pool, which refuses it from a client and never shows it
  */
 public record TaskRequest(
     String lane,
@@ -48,7 +49,8 @@ public record TaskRequest(
     @Nullable Integer memoryMb,
     @Nullable Boolean suspend,
     @Nullable String near,
-    @Nullable Boolean followed) {
+    @Nullable Boolean followed,
+    @Nullable Sender sender) {
 
   /** Starts a task of this lane, with every other field at its default. */
   public static Builder builder(String lane) {
@@ -85,11 +87,16 @@ public record TaskRequest(
         .memoryMb(memoryMb)
         .suspend(suspend)
         .near(near)
-        .followed(followed);
+        .followed(followed)
+        .sender(sender);
   }
 
   public TaskRequest withKey(String newKey) {
     return toBuilder().key(newKey).build();
+  }
+
+  public TaskRequest sentBy(@Nullable Sender who) {
+    return toBuilder().sender(who).build();
   }
 
   public int slotsOrDefault() {
@@ -136,6 +143,7 @@ public record TaskRequest(
     private @Nullable Boolean suspend;
     private @Nullable String near;
     private @Nullable Boolean followed;
+    private @Nullable Sender sender;
 
     private Builder(String lane) {
       this.lane = lane;
@@ -251,6 +259,11 @@ public record TaskRequest(
       return this;
     }
 
+    private Builder sender(@Nullable Sender sender) {
+      this.sender = sender;
+      return this;
+    }
+
     public TaskRequest build() {
       return new TaskRequest(
           lane,
@@ -274,7 +287,8 @@ public record TaskRequest(
           memoryMb,
           suspend,
           near,
-          followed);
+          followed,
+          sender);
     }
   }
 }

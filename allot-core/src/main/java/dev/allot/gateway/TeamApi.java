@@ -14,6 +14,7 @@ import dev.allot.api.Peers;
 import dev.allot.api.PoolStatus;
 import dev.allot.api.Reply;
 import dev.allot.api.ResultPage;
+import dev.allot.api.Sender;
 import dev.allot.api.Submission;
 import dev.allot.api.Task;
 import dev.allot.api.TaskRequest;
@@ -36,18 +37,20 @@ public final class TeamApi implements PoolApi {
   private final PoolApi pool;
   private final String subtree;
   private final boolean readOnly;
+  private final Sender sender;
 
   /** The empty subtree is the whole pool. */
-  public TeamApi(PoolApi pool, String subtree, boolean readOnly) {
+  public TeamApi(PoolApi pool, String subtree, boolean readOnly, Sender sender) {
     this.pool = pool;
     this.subtree = subtree;
     this.readOnly = readOnly;
+    this.sender = sender;
   }
 
   @Override
   public void submit(List<TaskRequest> tasks, Reply<List<Submission>> reply) {
     if (mayChange(reply) && allAllowed(tasks, reply)) {
-      pool.submit(tasks, reply);
+      pool.submit(tasks.stream().map(task -> task.sentBy(sender)).toList(), reply);
     }
   }
 

@@ -3,6 +3,7 @@ package dev.allot.gateway;
 import dev.allot.api.ApiError;
 import dev.allot.api.ApiException;
 import dev.allot.api.Reply;
+import dev.allot.api.Sender;
 import dev.allot.api.Token;
 import dev.allot.env.Loop;
 import dev.allot.routing.Router;
@@ -111,7 +112,7 @@ final class TokenCalls {
           ApiError.Code.UNAUTHORIZED,
           "Authorization: the token '" + token.name() + "' has expired");
     }
-    return new TeamApi(pool, token.lane(), token.readOnly());
+    return new TeamApi(pool, token.lane(), token.readOnly(), new Sender(token.name(), null));
   }
 
   private static List<Token> tokensOf(Charter charter) {

@@ -303,7 +303,11 @@ final class Claims {
         outcome.suspendedMs(),
         worker == null ? null : worker.host(),
         measured ? Long.valueOf(outcome.cpuMs()) : null,
-        measured ? Long.valueOf(outcome.peakMemoryMb()) : null);
+        measured ? Long.valueOf(outcome.peakMemoryMb()) : null,
+        /* slowedMs= */ null,
+        /* slowedFor= */ null,
+        /* meanSpeed= */ null,
+        null);
   }
 
   private void reclaim(Claim claim) {

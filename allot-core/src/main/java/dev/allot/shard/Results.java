@@ -68,8 +68,17 @@ final class Results {
         result,
         request.job(),
         resultNamesPeer ? null : attempts.stream().map(PeerId::toString).toList(),
-        mayBeRerun ? request : null,
-        (taskState == Task.State.RUNNING && state.suspended(task.ref())) ? true : null);
+        mayBeRerun ? request.sentBy(null) : null,
+        (taskState == Task.State.RUNNING && state.suspended(task.ref())) ? true : null,
+        /* speed= */ null,
+        null,
+        request.sender() == null ? null : request.sender().name(),
+        null,
+        null,
+        null,
+        request.stdout(),
+        request.stderr(),
+        null);
   }
 
   /** The caller closes the task's claim and charges it, in the same batch. */

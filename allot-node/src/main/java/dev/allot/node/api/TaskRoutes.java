@@ -11,6 +11,7 @@ import dev.allot.api.Output;
 import dev.allot.api.OutputQuery;
 import dev.allot.api.Reply;
 import dev.allot.api.ResultPage;
+import dev.allot.api.Sender;
 import dev.allot.api.Submission;
 import dev.allot.api.Task;
 import dev.allot.api.TaskRequest;
@@ -76,8 +77,14 @@ final class TaskRoutes {
       if (tasks.get(i).lane() == null) {
         throw ApiException.invalid("tasks[" + i + "].lane: missing");
       }
+      if (tasks.get(i).sender() != null) {
+        throw ApiException.invalid("tasks[" + i + "].sender: the pool sets it, from the token");
+      }
     }
-    return IntStream.range(0, tasks.size()).mapToObj(i -> secrets.open(tasks.get(i), i)).toList();
+    // A team's calls put their token's sender in the admin's place.
+    return IntStream.range(0, tasks.size())
+        .mapToObj(i -> secrets.open(tasks.get(i), i).sentBy(Sender.ADMIN))
+        .toList();
   }
 
   private CompletableFuture<Response> submit(Request request) {

@@ -12,6 +12,7 @@ import dev.allot.api.PoolStatus;
 import dev.allot.api.Reply;
 import dev.allot.api.Result;
 import dev.allot.api.ResultPage;
+import dev.allot.api.Sender;
 import dev.allot.api.Submission;
 import dev.allot.api.Task;
 import dev.allot.api.TaskRequest;
@@ -239,7 +240,7 @@ final class CannedPool implements PoolApi {
   @Override
   public void forTeam(String tokenHash, Reply<PoolApi> reply) {
     if (tokenHash.equals(teamHash)) {
-      reply.ok(new TeamApi(this, "b", false));
+      reply.ok(new TeamApi(this, "b", false, new Sender("bea", null)));
     } else {
       reply.fail(new ApiError(ApiError.Code.UNAUTHORIZED, "the token is wrong"));
     }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.withinPercentage;
 
 import dev.allot.api.Lanes;
 import dev.allot.api.PoolStatus;
+import dev.allot.api.Sender;
 import dev.allot.api.Task;
 import dev.allot.api.TaskRequest;
 import dev.allot.api.Usage;
@@ -193,7 +194,7 @@ class ReadingsStoriesTest {
   }
 
   private static PoolStatus statusFor(Stage stage, String team) {
-    return stage.call((api, reply) -> new TeamApi(api, team, true).status(reply));
+    return stage.call((api, reply) -> new TeamApi(api, team, true, Sender.ADMIN).status(reply));
   }
 
   private static Stream<PeerReadings> readings(Stage stage) {

@@ -1,0 +1,14 @@
+package dev.allot.api;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Who submitted a task. The peer that takes the task in sets it from the token.
+ *
+ * @param name the token's
+ * @param account the Unix account that the token's tasks run under
+ */
+public record Sender(String name, @Nullable String account) {
+  /** The admin's token and the operator's. */
+  public static final Sender ADMIN = new Sender("(admin)", null);
+}
