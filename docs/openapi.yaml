@@ -568,6 +568,12 @@ components:
         suspend: {type: boolean, default: true, description: "If false it is never suspended, and runs only within its lane's sure share."}
         near: {type: string, description: Tasks with the same text prefer the same peers.}
         followed: {type: boolean, description: "Its sender reads the output with `reader=true`. The task waits for that reader, and no byte is dropped."}
+        devices: {type: object, additionalProperties: {type: integer}, description: "How many of its peer's devices of each kind it has to itself, as in `{gpu: 1}`."}
+        grace_ms: {type: integer, default: 10000, maximum: 300000, description: "When it is stopped, the time from SIGTERM to SIGKILL."}
+        after: {type: array, items: {type: string}, description: "It starts once every task of these jobs has succeeded, and is cancelled if one does not."}
+        max_running: {type: integer, description: The most tasks of its job that run at once.}
+        job_size: {type: integer, description: "How many tasks its job has in this lane. No task starts after a job that has fewer. By default, those in this request."}
+        job_lanes: {type: integer, default: 1, description: How many lanes have a part of its job.}
         sender: {readOnly: true, description: "The pool's own note of the token. It is never shown, and is refused in a request."}
     Outcomes:
       type: object
@@ -702,6 +708,7 @@ components:
         slots: {type: integer}
         state: {enum: [up, suspect, draining]}
         labels: {type: array, items: {type: string}}
+        devices: {type: object, additionalProperties: {type: integer}, description: How many it has of each kind.}
         zone: {type: string}
     LedgerReport:
       type: object
@@ -784,7 +791,7 @@ components:
       required: [cause, message]
       properties:
         cause:
-          enum: [finished, running, suspended, shard_unreachable, paused, no_eligible_peer, capped,
+          enum: [finished, running, suspended, shard_unreachable, after_job, job_limit, paused, no_eligible_peer, capped,
                  no_allowance, over_share, behind_others, next_in_line]
         message: {type: string}
     Output:

@@ -33,7 +33,9 @@ class TaskRequest:
     """A task to submit, with a command, a script or a sleep. None means the pool's default.
 
     `script` is the text of a file to run by its #! line; `command` then holds its arguments.
-    `stdout` and `stderr` name files on the peer.
+    `stdout` and `stderr` name files on the peer. `after` names jobs that must succeed first.
+    `max_running` limits the task's job. `job_size` says how many tasks the job has in this lane,
+    so that nothing starts after a job that is still being sent.
     """
 
     lane: str
@@ -58,6 +60,12 @@ class TaskRequest:
     suspend: bool | None = None
     near: str | None = None
     followed: bool | None = None
+    devices: Mapping[str, int] | None = None
+    grace_ms: int | None = None
+    after: Sequence[str] | None = None
+    max_running: int | None = None
+    job_size: int | None = None
+    job_lanes: int | None = None
 
     @staticmethod
     def from_json(body: Json) -> "TaskRequest":
@@ -68,12 +76,12 @@ class TaskRequest:
 
     def to_json(self) -> Json:
         body = {name: value for name, value in vars(self).items() if value is not None}
-        for name in body.keys() & {"command", "needs"}:
+        for name in body.keys() & {"command", "needs", "after"}:
             if isinstance(body[name], str):
                 raise TypeError(f"{name} must be a list of strings, not one string")
             body[name] = list(body[name])
-        if self.env is not None:
-            body["env"] = dict(self.env)
+        for name in body.keys() & {"env", "devices"}:
+            body[name] = dict(body[name])
         if isinstance(self.stdin, bytes):
             body["stdin_base64"] = base64.b64encode(body.pop("stdin")).decode()
         return body

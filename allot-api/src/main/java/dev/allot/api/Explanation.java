@@ -9,6 +9,8 @@ public record Explanation(Cause cause, String message) {
     RUNNING,
     SUSPENDED,
     SHARD_UNREACHABLE,
+    AFTER_JOB,
+    JOB_LIMIT,
     PAUSED,
     NO_ELIGIBLE_PEER,
     CAPPED,

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +27,13 @@ import org.jspecify.annotations.Nullable;
  * @param followed its sender reads the output as it comes, so the task waits for that reader where
  *     its peer would otherwise drop unread bytes
  * @param sender set by the pool, which refuses it from a client and never shows it
+ * @param devices how many of its peer's devices of each kind it has to itself
+ * @param graceMs when it is stopped, the time from SIGTERM to SIGKILL
+ * @param after it starts once every task of these jobs has succeeded, and is cancelled if one does
+ *     not
+ * @param maxRunning the most tasks of its job that run at once
+ * @param jobSize how many tasks its job has in this lane; no task starts after a job that has fewer
+ * @param jobLanes how many lanes have a part of its job, if more than one
  */
 public record TaskRequest(
     String lane,
@@ -50,7 +58,15 @@ public record TaskRequest(
     @Nullable Boolean suspend,
     @Nullable String near,
     @Nullable Boolean followed,
-    @Nullable Sender sender) {
+    @Nullable Sender sender,
+    @Nullable Map<String, Integer> devices,
+    @Nullable Long graceMs,
+    @Nullable List<String> after,
+    @Nullable Integer maxRunning,
+    @Nullable Integer jobSize,
+    @Nullable Integer jobLanes) {
+
+  public static final long DEFAULT_GRACE_MS = 10_000;
 
   /** Starts a task of this lane, with every other field at its default. */
   public static Builder builder(String lane) {
@@ -87,6 +103,12 @@ public record TaskRequest(
         .memoryMb(memoryMb)
         .suspend(suspend)
         .near(near)
+        .devices(devices)
+        .graceMs(graceMs)
+        .after(after)
+        .maxRunning(maxRunning)
+        .jobSize(jobSize)
+        .jobLanes(jobLanes)
         .followed(followed)
         .sender(sender);
   }
@@ -101,6 +123,19 @@ public record TaskRequest(
 
   public int slotsOrDefault() {
     return slots == null ? 1 : slots;
+  }
+
+  /** In order of kind. */
+  public Map<String, Integer> devicesOrDefault() {
+    return devices == null ? Map.of() : new TreeMap<>(devices);
+  }
+
+  public long graceMsOrDefault() {
+    return graceMs == null ? DEFAULT_GRACE_MS : graceMs;
+  }
+
+  public List<String> afterOrDefault() {
+    return after == null ? List.of() : after;
   }
 
   public boolean hasRetries() {
@@ -144,6 +179,12 @@ public record TaskRequest(
     private @Nullable String near;
     private @Nullable Boolean followed;
     private @Nullable Sender sender;
+    private @Nullable Map<String, Integer> devices;
+    private @Nullable Long graceMs;
+    private @Nullable List<String> after;
+    private @Nullable Integer maxRunning;
+    private @Nullable Integer jobSize;
+    private @Nullable Integer jobLanes;
 
     private Builder(String lane) {
       this.lane = lane;
@@ -264,6 +305,36 @@ public record TaskRequest(
       return this;
     }
 
+    public Builder devices(@Nullable Map<String, Integer> devices) {
+      this.devices = devices;
+      return this;
+    }
+
+    public Builder graceMs(@Nullable Long graceMs) {
+      this.graceMs = graceMs;
+      return this;
+    }
+
+    public Builder after(@Nullable List<String> after) {
+      this.after = after;
+      return this;
+    }
+
+    public Builder maxRunning(@Nullable Integer maxRunning) {
+      this.maxRunning = maxRunning;
+      return this;
+    }
+
+    public Builder jobSize(@Nullable Integer jobSize) {
+      this.jobSize = jobSize;
+      return this;
+    }
+
+    public Builder jobLanes(@Nullable Integer jobLanes) {
+      this.jobLanes = jobLanes;
+      return this;
+    }
+
     public TaskRequest build() {
       return new TaskRequest(
           lane,
@@ -288,7 +359,13 @@ public record TaskRequest(
           suspend,
           near,
           followed,
-          sender);
+          sender,
+          devices,
+          graceMs,
+          after,
+          maxRunning,
+          jobSize,
+          jobLanes);
     }
   }
 }

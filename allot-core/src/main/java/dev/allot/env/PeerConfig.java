@@ -1,8 +1,15 @@
 package dev.allot.env;
 
+import com.google.common.collect.Maps;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 
-/** What an operator says about a peer. {@code join} may include {@code listen}. */
+/**
+ * What an operator says about a peer. {@code join} may include {@code listen}.
+ *
+ * @param devices the names of its devices, by kind
+ */
 public record PeerConfig(
     Address listen,
     List<Address> join,
@@ -10,10 +17,16 @@ public record PeerConfig(
     List<String> labels,
     String zone,
     String host,
-    String url) {
+    String url,
+    Map<String, List<String>> devices) {
   /** A peer whose machine goes by the name in its address. */
   public PeerConfig(
       Address listen, List<Address> join, int slots, List<String> labels, String zone) {
-    this(listen, join, slots, labels, zone, listen.host(), "");
+    this(listen, join, slots, labels, zone, listen.host(), "", Map.of());
+  }
+
+  /** How many devices it has of each kind. */
+  public Map<String, Integer> deviceCounts() {
+    return new TreeMap<>(Maps.transformValues(devices, List::size));
   }
 }

@@ -101,7 +101,8 @@ public final class StatusReader {
                         peer.labels(),
                         peer.zone(),
                         peer.host(),
-                        peer.url()))
+                        peer.url(),
+                        peer.devices()))
             .toList();
     return new Peers(view.epoch(), peers);
   }

@@ -77,7 +77,8 @@ final class Self {
         config.host(),
         config.url(),
         false,
-        0);
+        0,
+        config.deviceCounts());
   }
 
   void hold(AgreedView next) {

@@ -10,9 +10,11 @@ import dev.allot.api.ApiException;
 import dev.allot.api.TaskRequest;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** The limits on a task, and what makes two requests the same task. */
@@ -29,6 +31,16 @@ public final class TaskRules {
   private static final int MAX_LABELS = 16;
   private static final int MAX_RETRIES = 100;
   private static final long MAX_MS = Duration.ofDays(30).toMillis();
+
+  /** A task holds its slots through its grace period, beyond any time limit of its lane. */
+  private static final long MAX_GRACE_MS = Duration.ofMinutes(5).toMillis();
+
+  private static final int MAX_DEVICE_KINDS = 8;
+  private static final int MAX_DEVICES = 1_024;
+  private static final int MAX_AWAITED_JOBS = 100;
+
+  /** In capitals, it is part of a variable's name. */
+  private static final Pattern DEVICE_KIND = Pattern.compile("[a-z][a-z0-9_]{0,31}");
 
   private static final CharMatcher ASCII = CharMatcher.ascii();
 
@@ -65,7 +77,49 @@ public final class TaskRules {
         rangeProblem("sleep_ms", task.sleepMs(), 0, MAX_MS),
         rangeProblem("time_limit_ms", task.timeLimitMs(), 1, MAX_MS),
         rangeProblem("slots", task.slots(), 1, MAX_SLOTS),
+        rangeProblem("grace_ms", task.graceMs(), 0, MAX_GRACE_MS),
+        task.devices() == null ? null : devicesProblem(task.devices()),
+        afterProblem(task),
+        jobCountProblem("max_running", task.maxRunning(), task),
+        jobCountProblem("job_size", task.jobSize(), task),
+        jobCountProblem("job_lanes", task.jobLanes(), task),
         retriesProblem(task));
+  }
+
+  /** For the devices that a task takes, and for those that a peer has. */
+  public static @Nullable String devicesProblem(Map<String, Integer> devices) {
+    if (devices.size() > MAX_DEVICE_KINDS) {
+      return "devices: at most " + MAX_DEVICE_KINDS + " kinds";
+    }
+    for (Map.Entry<String, Integer> each : devices.entrySet()) {
+      if (!DEVICE_KIND.matcher(each.getKey()).matches()) {
+        return "devices: a kind is a word such as gpu, of up to 32 small letters, digits and '_'";
+      }
+      int count = requireNonNullElse(each.getValue(), 0);
+      String problem = rangeProblem("devices." + each.getKey(), count, 1, MAX_DEVICES);
+      if (problem != null) {
+        return problem;
+      }
+    }
+    return null;
+  }
+
+  private static @Nullable String afterProblem(TaskRequest task) {
+    List<String> jobs = task.afterOrDefault();
+    if (jobs.size() > MAX_AWAITED_JOBS || !jobs.stream().allMatch(TaskRules::validName)) {
+      return "after: at most %d jobs, with names of 1 to %d characters"
+          .formatted(MAX_AWAITED_JOBS, MAX_NAME_CHARS);
+    }
+    return task.job() != null && jobs.contains(task.job())
+        ? "after: a task cannot wait for its own job"
+        : null;
+  }
+
+  private static @Nullable String jobCountProblem(
+      String field, @Nullable Integer count, TaskRequest task) {
+    return count != null && task.job() == null
+        ? field + ": is for the tasks of a job, and this one names none"
+        : rangeProblem(field, count, 1, Integer.MAX_VALUE);
   }
 
   private static @Nullable String firstOf(@Nullable String... problems) {
@@ -177,7 +231,8 @@ public final class TaskRules {
 
   /**
    * Equal for requests that mean the same. Digests are stored, so a field that is added must add
-   * nothing while it has its default. Who reads the output, {@code followed}, is no part of it.
+   * nothing while it has its default. Who reads the output, {@code followed}, is no part of it. Nor
+   * is the size of its job, which may grow.
    */
   public static long digest(TaskRequest task) {
     Hasher hasher = Hashing.murmur3_128().newHasher();
@@ -202,6 +257,11 @@ public final class TaskRules {
     putIfSet(hasher, "memory_mb", task.memoryMb());
     putIfSet(hasher, "suspend", task.maySuspend() ? null : Boolean.FALSE);
     putIfSet(hasher, "near", task.near());
+    putIfSet(hasher, "devices", task.devicesOrDefault().isEmpty() ? null : task.devicesOrDefault());
+    long graceMs = task.graceMsOrDefault();
+    putIfSet(hasher, "grace_ms", graceMs == TaskRequest.DEFAULT_GRACE_MS ? null : graceMs);
+    new TreeSet<>(task.afterOrDefault()).forEach(job -> putIfSet(hasher, "after", job));
+    putIfSet(hasher, "max_running", task.maxRunning());
     return hasher.hash().asLong();
   }
 

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 import dev.allot.env.Address;
 import dev.allot.env.PeerId;
 import java.util.List;
+import java.util.Map;
 
 /**
  * One admitted incarnation.
@@ -15,6 +16,7 @@ import java.util.List;
  * @param url where it serves clients, or empty if that is not known
  * @param cordoned whether one of the {@link Charter#cordons} is of this peer
  * @param suspectSinceMs the wall time at which it became suspect, only for people to read; or 0
+ * @param devices how many it has of each kind
  */
 public record Member(
     PeerId id,
@@ -28,12 +30,14 @@ public record Member(
     String host,
     String url,
     boolean cordoned,
-    long suspectSinceMs) {
+    long suspectSinceMs,
+    Map<String, Integer> devices) {
 
   /** A member that was stored without a host name goes by its address. */
   public Member {
     host = requireNonNullElse(host, address.host());
     url = requireNonNullElse(url, "");
+    devices = requireNonNullElse(devices, Map.of());
   }
 
   public Member(
@@ -44,7 +48,7 @@ public record Member(
       List<String> labels,
       String zone,
       State state) {
-    this(id, address, disk, slots, labels, zone, state, 0, address.host(), "", false, 0);
+    this(id, address, disk, slots, labels, zone, state, 0, address.host(), "", false, 0, Map.of());
   }
 
   /** Whether it may be given new tasks. Those that it has run on either way. */
@@ -67,7 +71,8 @@ public record Member(
 
   private Member with(State newState, boolean cordon, long sinceMs) {
     return new Member(
-        id, address, disk, slots, labels, zone, newState, memoryMb, host, url, cordon, sinceMs);
+        id, address, disk, slots, labels, zone, newState, memoryMb, host, url, cordon, sinceMs,
+        devices);
   }
 
   /** A suspect and a draining peer get no new tasks and give up their shard duties. */

@@ -21,6 +21,18 @@ class TaskRulesTest {
   }
 
   @Test
+  void devicesGraceAndJobSettingsAreBounded() {
+    assertThat(TaskRules.problem(echo().devices(Map.of("gpu", 2)).graceMs(0L).build())).isNull();
+    assertThat(TaskRules.problem(echo().devices(Map.of("a=b", 1)).build())).startsWith("devices:");
+    assertThat(TaskRules.problem(echo().devices(Map.of("gpu", 0)).build()))
+        .startsWith("devices.gpu:");
+    assertThat(TaskRules.problem(echo().graceMs(300_001L).build())).startsWith("grace_ms:");
+    assertThat(TaskRules.problem(echo().maxRunning(1).build())).startsWith("max_running:");
+    assertThat(TaskRules.problem(echo().job("j").maxRunning(0).build())).startsWith("max_running:");
+    assertThat(TaskRules.problem(echo().job("j").after(List.of("j")).build())).startsWith("after:");
+  }
+
+  @Test
   void aScriptNeedsNoCommand() {
     TaskRequest.Builder script = TaskRequest.builder("a").script("#!/bin/sh\n");
 
@@ -51,10 +63,24 @@ class TaskRulesTest {
                     echo().stdinBase64("a"),
                     echo().memoryMb(1),
                     echo().suspend(false),
+                    echo().devices(Map.of("gpu", 1)),
+                    echo().devices(Map.of("gpu", 2)),
+                    echo().graceMs(0L),
+                    echo().after(List.of("a")),
+                    echo().maxRunning(1),
                     echo().near("a"))
                 .map(task -> TaskRules.digest(task.build())))
         .doesNotHaveDuplicates();
-    assertThat(TaskRules.digest(echo().suspend(true).followed(true).build()))
+    assertThat(
+            TaskRules.digest(
+                echo()
+                    .suspend(true)
+                    .followed(true)
+                    .devices(Map.of())
+                    .graceMs(TaskRequest.DEFAULT_GRACE_MS)
+                    .after(List.of())
+                    .jobSize(2)
+                    .build()))
         .isEqualTo(TaskRules.digest(echo().build()));
   }
 

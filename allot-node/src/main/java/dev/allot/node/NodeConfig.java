@@ -11,6 +11,7 @@ import dev.allot.node.exec.TaskUsers;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param data the folder that holds everything the peer keeps
  * @param advertise the address that other peers dial, if it is not {@code listen}
  * @param httpNames further names and addresses by which clients reach {@code http}
+ * @param devices the names of its devices, by kind
  * @param grace how long running tasks get to finish after SIGTERM
  * @param hide what tasks must not read, besides the key and the data folder
  * @param isolate false if the operator opts out of isolating tasks
@@ -37,6 +39,7 @@ public record NodeConfig(
     List<Address> join,
     int slots,
     List<String> labels,
+    Map<String, List<String>> devices,
     String zone,
     Duration grace,
     List<Path> hide,
@@ -73,6 +76,6 @@ public record NodeConfig(
   }
 
   PeerConfig peerConfig(String host, String url) {
-    return new PeerConfig(advertised(), join, slots, labels, zone, host, url);
+    return new PeerConfig(advertised(), join, slots, labels, zone, host, url, devices);
   }
 }

@@ -22,6 +22,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -65,6 +66,7 @@ class NodeTest {
         join,
         2,
         List.of(),
+        Map.of(),
         "",
         Duration.ofSeconds(1),
         List.of(),

@@ -99,6 +99,10 @@ public final class Templates {
         .retries(either(task.retries(), defaults.retries()))
         .atMostOnce(either(task.atMostOnce(), defaults.atMostOnce()))
         .job(either(task.job(), defaults.job()))
+        .devices(either(task.devices(), defaults.devices()))
+        .graceMs(either(task.graceMs(), defaults.graceMs()))
+        .after(either(task.after(), defaults.after()))
+        .maxRunning(either(task.maxRunning(), defaults.maxRunning()))
         .build();
   }
 

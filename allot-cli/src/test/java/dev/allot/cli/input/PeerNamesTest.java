@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.allot.api.Peers;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -19,7 +20,7 @@ class PeerNamesTest {
               peer("d4", "twin", "10.0.0.3:7500", "")));
 
   private static Peers.Peer peer(String id, String host, String address, String url) {
-    return new Peers.Peer(id, address, 1, "up", List.of(), "", host, url);
+    return new Peers.Peer(id, address, 1, "up", List.of(), "", host, url, Map.of());
   }
 
   @ParameterizedTest

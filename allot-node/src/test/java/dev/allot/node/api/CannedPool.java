@@ -53,7 +53,17 @@ final class CannedPool implements PoolApi {
   private static final Peers PEERS =
       new Peers(
           7,
-          List.of(new Peers.Peer("p", "127.0.0.1:1", 8, "up", List.of(), "", "h", "https://h:2")));
+          List.of(
+              new Peers.Peer(
+                  "p",
+                  "127.0.0.1:1",
+                  8,
+                  "up",
+                  List.of(),
+                  "",
+                  "h",
+                  "https://h:2",
+                  Map.of("gpu", 2))));
 
   final BlockingQueue<Object> asked = new LinkedBlockingQueue<>();
   final BlockingQueue<Reply<Task>> held = new LinkedBlockingQueue<>();

@@ -3,6 +3,7 @@ package dev.allot.cli.command.operate;
 import com.google.common.net.HostAndPort;
 import dev.allot.bench.fault.Tampering;
 import dev.allot.cli.command.Subcommand;
+import dev.allot.cli.input.Devices;
 import dev.allot.cli.input.HostNames;
 import dev.allot.cli.input.Sizes;
 import dev.allot.env.Address;
@@ -90,8 +91,14 @@ public final class PeerCommand extends Subcommand {
       names = "--label",
       paramLabel = "LABEL",
       split = ",",
-      description = "Something that tasks may need, such as gpu.")
+      description = "Something that tasks may need, such as ssd.")
   List<String> labels = new ArrayList<>();
+
+  @Option(
+      names = "--device",
+      paramLabel = "KIND=NAMES",
+      description = "Its devices of one kind, as in gpu=0,1. No two tasks share one.")
+  List<String> devices = new ArrayList<>();
 
   @Option(
       names = "--zone",
@@ -201,6 +208,7 @@ public final class PeerCommand extends Subcommand {
         join,
         slotCount,
         labels,
+        Devices.names(devices),
         zone,
         grace,
         hide,

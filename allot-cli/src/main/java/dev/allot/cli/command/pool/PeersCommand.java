@@ -1,5 +1,6 @@
 package dev.allot.cli.command.pool;
 
+import com.google.common.base.Joiner;
 import dev.allot.api.Peers;
 import dev.allot.api.PoolStatus;
 import dev.allot.cli.command.ReportCommand;
@@ -17,7 +18,8 @@ public final class PeersCommand extends ReportCommand<Peers> {
 
   @Override
   protected void print(Peers peers, AllotClient client) {
-    var table = new Table("ID", "ADDRESS", "STATE", ">SLOTS", "HOST", "URL", "ZONE", "LABELS");
+    var table =
+        new Table("ID", "ADDRESS", "STATE", ">SLOTS", "HOST", "URL", "ZONE", "LABELS", "DEVICES");
     for (Peers.Peer peer : peers.peers()) {
       table.add(
           peer.id(),
@@ -27,7 +29,8 @@ public final class PeersCommand extends ReportCommand<Peers> {
           peer.host(),
           peer.url(),
           peer.zone(),
-          String.join(",", peer.labels()));
+          String.join(",", peer.labels()),
+          Joiner.on(",").withKeyValueSeparator("=").join(peer.devices()));
     }
     table.print(out());
     for (PoolStatus.Trouble trouble : client.status().troubles()) {

@@ -7,8 +7,10 @@ import com.google.common.base.Utf8;
 import dev.allot.api.TaskRequest;
 import dev.allot.cli.command.CommandException;
 import dev.allot.cli.command.Host;
+import dev.allot.cli.input.Devices;
 import dev.allot.cli.input.Sizes;
 import dev.allot.cli.input.SystemText;
+import dev.allot.cli.input.TimeLimits;
 import dev.allot.cli.input.UserFiles;
 import dev.allot.task.TaskRules;
 import java.io.ByteArrayInputStream;
@@ -86,10 +88,17 @@ final class TaskOptions {
   @Nullable String stderr;
 
   @Option(
-      names = "--time-limit",
+      names = {"--time-limit", "--time"},
       paramLabel = "TIME",
-      description = "End it after this long, as in 10m.")
-  @Nullable Duration timeLimit;
+      converter = TimeLimits.class,
+      description = "End it after this long, as in 10m or 1-02:30:00. A bare number is minutes.")
+  Duration timeLimit = Duration.ZERO;
+
+  @Option(
+      names = "--grace",
+      paramLabel = "TIME",
+      description = "When it is stopped, the time from SIGTERM to SIGKILL. Default: 10s.")
+  @Nullable Duration grace;
 
   @Option(
       names = "--priority",
@@ -129,6 +138,13 @@ final class TaskOptions {
   @Nullable List<String> needs;
 
   @Option(
+      names = "--device",
+      paramLabel = "KIND=N",
+      split = ",",
+      description = "Devices of its peer that it has to itself, as in gpu=1.")
+  List<String> devices = new ArrayList<>();
+
+  @Option(
       names = "--retries",
       paramLabel = "N",
       description = "Reruns if the command fails. A lost peer uses none.")
@@ -163,7 +179,9 @@ final class TaskOptions {
         .memoryMb(memoryMb)
         .suspend(noSuspend ? false : null)
         .near(near)
-        .timeLimitMs(timeLimit == null ? null : timeLimit.toMillis())
+        .timeLimitMs(timeLimit.isZero() ? null : timeLimit.toMillis())
+        .graceMs(grace == null ? null : grace.toMillis())
+        .devices(devices.isEmpty() ? null : Devices.counts(devices))
         .priority(priority)
         .slots(slots)
         .needs(needs == null ? null : needs.stream().map(String::strip).toList())
