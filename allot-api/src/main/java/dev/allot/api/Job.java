@@ -1,5 +1,6 @@
 package dev.allot.api;
 
+import java.util.function.LongBinaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -61,7 +62,9 @@ public record Job(
     return unfinished() + succeeded + failed + cancelled + lost;
   }
 
+  /** The two as one job, which ends when the later does. */
   public Job plus(Job other) {
+    boolean ended = unfinished() + other.unfinished() == 0;
     return new Job(
         lane,
         job,
@@ -70,6 +73,26 @@ public record Job(
         succeeded + other.succeeded,
         failed + other.failed,
         cancelled + other.cancelled,
-        lost + other.lost);
+        lost + other.lost,
+        suspended + other.suspended,
+        slowed + other.slowed,
+        chargedMs + other.chargedMs,
+        either(acceptedAtMs, other.acceptedAtMs, Math::min),
+        ended ? either(finishedAtMs, other.finishedAtMs, Math::max) : null,
+        endIsUnknown() || other.endIsUnknown()
+            ? null
+            : either(expectedFinishAtMs, other.expectedFinishAtMs, Math::max));
+  }
+
+  private boolean endIsUnknown() {
+    return unfinished() > 0 && expectedFinishAtMs == null;
+  }
+
+  private static @Nullable Long either(
+      @Nullable Long one, @Nullable Long other, LongBinaryOperator ofBoth) {
+    if (one == null || other == null) {
+      return one == null ? other : one;
+    }
+    return ofBoth.applyAsLong(one, other);
   }
 }

@@ -2,6 +2,7 @@ package dev.allot.api;
 
 import static java.util.Objects.requireNonNullElse;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -69,6 +70,33 @@ public record Result(
         null,
         null,
         null);
+  }
+
+  /**
+   * Words to follow "it", such as "was slowed for 20s, to a mean speed of 35%, to make way for lane
+   * a". Null if it ran at full speed throughout.
+   */
+  public @Nullable String slowing() {
+    List<String> parts = new ArrayList<>();
+    if (slowedMs != null && slowedMs > 0) {
+      String speed =
+          meanSpeed == null ? "" : ", to a mean speed of " + (int) (100 * meanSpeed) + "%";
+      parts.add("slowed for " + Times.roughly(slowedMs) + speed);
+    }
+    if (suspendedMs != null && suspendedMs > 0) {
+      parts.add("paused for " + Times.roughly(suspendedMs));
+    }
+    if (parts.isEmpty()) {
+      return null;
+    }
+    String words = "was " + String.join(", and ", parts);
+    if (slowedFor == null || slowedFor.isEmpty()) {
+      return words;
+    }
+    return words
+        + ", to make way for "
+        + (slowedFor.size() == 1 ? "lane " : "lanes ")
+        + String.join(", ", slowedFor);
   }
 
   /**

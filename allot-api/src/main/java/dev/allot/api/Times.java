@@ -16,6 +16,7 @@ public final class Times {
   private static final String PART_SYNTAX = "(\\d{1,19}(?:\\.\\d{1,9})?)(ms|s|m|h|d)";
   private static final Pattern PART = Pattern.compile(PART_SYNTAX);
   private static final Pattern WHOLE = Pattern.compile("(?:" + PART_SYNTAX + "){1,5}");
+  private static final List<String> UNITS = List.of("d", "h", "m", "s", "ms");
   private static final Map<String, Long> UNIT_MS =
       Map.of("ms", 1L, "s", 1_000L, "m", 60_000L, "h", 3_600_000L, "d", 86_400_000L);
 
@@ -28,7 +29,7 @@ public final class Times {
   public static String format(long ms) {
     StringBuilder text = new StringBuilder();
     long left = ms;
-    for (String unit : List.of("d", "h", "m", "s", "ms")) {
+    for (String unit : UNITS) {
       long unitMs = requireNonNull(UNIT_MS.get(unit));
       if (left >= unitMs) {
         text.append(left / unitMs).append(unit);
@@ -36,6 +37,12 @@ public final class Times {
       }
     }
     return text.isEmpty() ? "0" : text.toString();
+  }
+
+  /** For people: in milliseconds under a second, in seconds under an hour, and then in minutes. */
+  public static String roughly(long ms) {
+    long unitMs = ms < 1_000 ? 1 : ms < 3_600_000 ? 1_000 : 60_000;
+    return format((Math.max(0, ms) + unitMs / 2) / unitMs * unitMs);
   }
 
   /** Rounds up to a millisecond. Null if the text is not a time. */

@@ -2,13 +2,13 @@ package dev.allot.calls;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.allot.api.Explanation;
-import dev.allot.api.Job;
 import dev.allot.api.PoolStatus;
 import dev.allot.api.Task;
 import dev.allot.dispatch.SilentShard;
 import dev.allot.env.Runner;
 import dev.allot.shard.Admitted;
 import dev.allot.shard.FeedPart;
+import dev.allot.shard.JobPart;
 import dev.allot.shard.LaneUsage;
 import dev.allot.shard.LaneWaits;
 import dev.allot.shard.ShardAudit;
@@ -48,7 +48,7 @@ public sealed interface Response {
   record Explained(@Nullable Explanation explanation) implements Response {}
 
   /** One entry for each queue, so a job may have several. */
-  record Jobs(List<Job> jobs) implements Response {}
+  record Jobs(List<JobPart> jobs) implements Response {}
 
   /** Leaves out lanes that have no unfinished task. */
   record Counted(List<Unfinished> lanes) implements Response {}

@@ -10,6 +10,7 @@ import dev.allot.calls.Request;
 import dev.allot.calls.Response;
 import dev.allot.env.Loop;
 import dev.allot.lane.Lane;
+import dev.allot.shard.JobPart;
 import dev.allot.shard.Tasks;
 import dev.allot.task.TaskRules;
 import java.util.ArrayList;
@@ -21,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 /** Counts and cancels the tasks of jobs. */
 final class JobCalls {
   private static final long CANCEL_HOLD_MS = 20_000;
-  private static final int BYTES_PER_JOB = 150;
+  private static final int BYTES_PER_JOB = 300;
 
   private final Loop loop;
   private final Caller caller;
@@ -94,10 +95,10 @@ final class JobCalls {
   }
 
   /** Adds up the shards' counts. The answer is whole, or an error. */
-  private static final class Sums {
+  private final class Sums {
     private final boolean everyJob;
     private final Reply<List<Job>> reply;
-    private final Map<String, Job> byName = new TreeMap<>();
+    private final Map<String, JobPart> byName = new TreeMap<>();
     private boolean tooMany;
 
     Sums(boolean everyJob, Reply<List<Job>> reply) {
@@ -109,7 +110,12 @@ final class JobCalls {
       tooMany |= everyJob && answer.jobs().size() > Tasks.MAX_JOBS_LISTED;
 
       if (!tooMany) {
-        answer.jobs().forEach(job -> byName.merge(job.lane() + " " + job.job(), job, Job::plus));
+        answer
+            .jobs()
+            .forEach(
+                part ->
+                    byName.merge(
+                        part.counts().lane() + " " + part.counts().job(), part, JobPart::plus));
       }
     }
 
@@ -122,7 +128,8 @@ final class JobCalls {
                 ApiError.Code.TOO_LARGE,
                 "job: there are too many jobs to list; name one, or a narrower lane"));
       } else {
-        reply.ok(List.copyOf(byName.values()));
+        long nowMs = loop.wallMs();
+        reply.ok(byName.values().stream().map(part -> part.toJob(nowMs)).toList());
       }
     }
   }

@@ -48,7 +48,20 @@ final class OutputReader {
                         ApiError.Code.NOT_FOUND,
                         "attempt: task " + text + " has had " + task.attempts() + " attempts"));
               } else {
-                fetch(task, wanted, query, reply);
+                String file =
+                    query.stream() == Output.Stream.STDOUT ? task.stdoutFile() : task.stderrFile();
+                fetch(
+                    task,
+                    wanted,
+                    query,
+                    reply.mapping(
+                        piece ->
+                            new Output(
+                                piece.attempt(),
+                                piece.offset(),
+                                piece.bytes(),
+                                piece.ended(),
+                                file)));
               }
             },
             reply::fail));
@@ -56,7 +69,7 @@ final class OutputReader {
 
   private void fetch(Task task, int attempt, OutputQuery query, Reply<Output> reply) {
     Output recorded = fromResult(task, attempt, query);
-    // A result with no exit code may be the owner's, whose tails are empty whatever was printed.
+    // In older data, a result with no exit code may be the owner's and not say that output is lost.
     if (recorded != null
         && recorded.offset() <= query.offset()
         && requireNonNull(task.result()).exitCode() != null) {
@@ -126,7 +139,10 @@ final class OutputReader {
   /** The bytes that the result has from the query's offset on; null unless they are exact. */
   private static @Nullable Output fromResult(Task task, int attempt, OutputQuery query) {
     Result result = task.result();
-    if (result == null || attempt != task.attempts() || task.state() == Task.State.LOST) {
+    if (result == null
+        || attempt != task.attempts()
+        || task.state() == Task.State.LOST
+        || Boolean.TRUE.equals(result.outputLost())) {
       return null;
     }
     return result.output(query.stream(), query.offset());

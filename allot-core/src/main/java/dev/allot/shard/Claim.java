@@ -1,5 +1,8 @@
 package dev.allot.shard;
 
+import static java.util.Objects.requireNonNullElse;
+
+import dev.allot.api.Attempt;
 import dev.allot.env.PeerId;
 import dev.allot.ledger.Purse;
 import dev.allot.task.TaskRef;
@@ -26,6 +29,8 @@ import org.jspecify.annotations.Nullable;
  * @param grantedAtMs when it was granted, or came back to wait
  * @param stopping the task has been recorded as cancelled, but may still hold its slots
  * @param slots those that it takes on its worker; 0 in data format 1, which has no allowance either
+ * @param host its worker's, which the view forgets when it removes the worker
+ * @param ends how the last few attempts ended; null if none has
  */
 public record Claim(
     TaskRef task,
@@ -38,13 +43,16 @@ public record Claim(
     long allowanceMs,
     long grantedAtMs,
     boolean stopping,
-    int slots) {
+    int slots,
+    @Nullable String host,
+    @Nullable List<Attempt> ends) {
+  private static final int MAX_ENDS_KEPT = 10;
 
   static Claim first(TaskRef task) {
-    return new Claim(task, 0, null, List.of(), 0, 0, 0, 0, 0, false, 0);
+    return new Claim(task, 0, null, List.of(), 0, 0, 0, 0, 0, false, 0, null, null);
   }
 
-  Claim granted(long newNumber, PeerId to, int width, long nowMs) {
+  Claim granted(long newNumber, PeerId to, @Nullable String toHost, int width, long nowMs) {
     List<PeerId> more = new ArrayList<>(attempts);
     more.add(to);
     return new Claim(
@@ -58,7 +66,9 @@ public record Claim(
         width * Purse.FIRST_ALLOWANCE_MS,
         nowMs,
         false,
-        width);
+        width,
+        toHost,
+        ends);
   }
 
   /** The attempt never started, so it does not count. */
@@ -96,7 +106,9 @@ public record Claim(
         allowance,
         grantedAtMs,
         stopping,
-        width);
+        width,
+        host,
+        ends);
   }
 
   Claim stopped() {
@@ -111,14 +123,24 @@ public record Claim(
         allowanceMs,
         grantedAtMs,
         true,
-        slots);
+        slots,
+        host,
+        ends);
   }
 
-  Claim waitingSince(long nowMs) {
-    return new Claim(task, 0, null, attempts, failures, peerFaults, chargedMs, 0, nowMs, false, 0);
+  /** {@code end} is null if the attempt never started. */
+  Claim waitingSince(long nowMs, @Nullable Attempt end) {
+    List<Attempt> kept = ends;
+    if (end != null) {
+      kept = new ArrayList<>(requireNonNullElse(ends, List.of()));
+      kept.add(end);
+      kept = List.copyOf(kept.subList(Math.max(0, kept.size() - MAX_ENDS_KEPT), kept.size()));
+    }
+    return new Claim(
+        task, 0, null, attempts, failures, peerFaults, chargedMs, 0, nowMs, false, 0, null, kept);
   }
 
   private Claim waiting(List<PeerId> made, int failed, int faults, long charged) {
-    return new Claim(task, 0, null, made, failed, faults, charged, 0, 0, false, 0);
+    return new Claim(task, 0, null, made, failed, faults, charged, 0, 0, false, 0, null, ends);
   }
 }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.base.Strings;
+import dev.allot.api.Attempt;
 import dev.allot.api.Result;
 import dev.allot.api.Task;
 import dev.allot.env.Loop;
@@ -85,7 +86,9 @@ final class Claims {
   void grant(TaskQueue queue, PeerId worker, int slots, Standing standing, long offer) {
     OpenTask task = backlog.take(queue);
     Claim waiting = requireNonNullElse(state.claims.get(task.ref()), Claim.first(task.ref()));
-    Claim claim = waiting.granted(state.nextClaim++, worker, slots, loop.wallMs());
+    Member member = router.view().member(worker);
+    String host = member == null ? null : member.host();
+    Claim claim = waiting.granted(state.nextClaim++, worker, host, slots, loop.wallMs());
     queue.holder.purse().deposit(claim.allowanceMs());
     state.setClaim(task.ref(), claim);
     queue.holder.meter().told(claim.number(), standing.grade());
@@ -177,8 +180,7 @@ final class Claims {
     if (claim.worker() == null) {
       state.queueOf(task.ref()).drop(task.ref());
       state.setClaim(task.ref(), null);
-      results.finish(
-          task, Task.State.CANCELLED, claim.attempts(), verdict(claim, "cancelled while waiting"));
+      results.finish(task, Task.State.CANCELLED, claim, verdict(claim, "cancelled while waiting"));
       return;
     }
     Claim stopping = claim.stopped();
@@ -186,7 +188,7 @@ final class Claims {
     results.finish(
         task,
         Task.State.CANCELLED,
-        claim.attempts(),
+        claim,
         verdict(claim, "cancelled while its peer did not answer"));
     check(stopping);
   }
@@ -253,12 +255,15 @@ final class Claims {
       noteStart(claim);
     }
     queue.holder.ended(queue, claim, outcome, loop.nowMs());
-    end(claim, chargeMs, again);
+    end(
+        claim,
+        chargeMs,
+        again == null ? null : again.waitingSince(loop.wallMs(), endOf(claim, outcome)));
     if (again != null && again.failures() > claim.failures()) {
       pause(queue, claim.task(), Retries.pauseMs(again));
     }
     if (again == null) {
-      results.finish(task, outcome.ending(), claim.attempts(), resultOf(claim, outcome, chargeMs));
+      results.finish(task, outcome.ending(), claim, resultOf(claim, outcome, chargeMs));
     }
     return true;
   }
@@ -287,8 +292,22 @@ final class Claims {
     }
   }
 
+  /** Null for a claim that was given back, which is no attempt. */
+  private @Nullable Attempt endOf(Claim claim, Outcome outcome) {
+    if (outcome.kind() == Outcome.Kind.GIVEN_BACK) {
+      return null;
+    }
+    boolean ran = outcome.kind() == Outcome.Kind.RAN;
+    return new Attempt(
+        claim.attempts().size(),
+        claim.host(),
+        ran ? outcome.startedAtMs() : claim.grantedAtMs(),
+        ran ? outcome.finishedAtMs() : loop.wallMs(),
+        ran ? Integer.valueOf(outcome.exitCode()) : null,
+        outcome.reason() == null ? null : CommandText.shortened(outcome.reason()));
+  }
+
   private Result resultOf(Claim claim, Outcome outcome, long chargeMs) {
-    Member worker = router.view().member(requireNonNull(claim.worker()));
     boolean measured = outcome.cpuMs() > 0 || outcome.peakMemoryMb() > 0;
     return new Result(
         outcome.ending() == Task.State.CANCELLED ? null : Integer.valueOf(outcome.exitCode()),
@@ -301,7 +320,7 @@ final class Claims {
         outcome.reason(),
         Strings.emptyToNull(outcome.errors()),
         outcome.suspendedMs(),
-        worker == null ? null : worker.host(),
+        claim.host(),
         measured ? Long.valueOf(outcome.cpuMs()) : null,
         measured ? Long.valueOf(outcome.peakMemoryMb()) : null,
         /* slowedMs= */ null,
@@ -314,12 +333,20 @@ final class Claims {
     state.reclaimedInTerm++;
     OpenTask task = claim.stopping() ? null : taskOf(claim);
     boolean again = task != null && !Retries.atMostOnce(task.request());
-    end(claim, 0, again ? claim.blameless() : null);
+    var lost =
+        new Attempt(
+            claim.attempts().size(),
+            claim.host(),
+            claim.grantedAtMs(),
+            loop.wallMs(),
+            null,
+            "its peer was removed");
+    end(claim, 0, again ? claim.blameless().waitingSince(loop.wallMs(), lost) : null);
     if (task != null && !again) {
       results.finish(
           task,
           Task.State.LOST,
-          claim.attempts(),
+          claim,
           verdict(claim, "its peer was removed, and it may run at most once"));
     }
   }
@@ -329,7 +356,7 @@ final class Claims {
     if (!state.queueOf(claim.task()).holder.purse().settle(claim.allowanceMs(), chargeMs)) {
       return false;
     }
-    state.setClaim(claim.task(), next == null ? null : next.waitingSince(loop.wallMs()));
+    state.setClaim(claim.task(), next);
     requests.remove(claim.task());
     unconfirmed.remove(claim.number());
     firstWaitsMs.remove(claim.number());
@@ -364,7 +391,16 @@ final class Claims {
         worker == null ? null : claim.grantedAtMs(),
         loop.wallMs(),
         claim.chargedMs(),
-        reason);
+        reason,
+        null,
+        null,
+        claim.host(),
+        null,
+        null,
+        null,
+        null,
+        null,
+        /* outputLost= */ worker == null ? null : Boolean.TRUE);
   }
 
   private Claim claimOf(TaskRef task) {

@@ -5,7 +5,9 @@ import dev.allot.env.Loop;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -14,20 +16,25 @@ final class JobCounts {
   private final ShardState state;
   private final Batch batch;
   private final JobRows jobs;
+  private final Results results;
   private final Loop loop;
   private final Deque<Count> unfinished = new ArrayDeque<>();
 
   private record Count(
-      JobRows.Cursor queues, boolean everyJob, List<Job> found, Consumer<List<Job>> reply) {}
+      JobRows.Cursor queues,
+      boolean everyJob,
+      List<JobPart> found,
+      Consumer<List<JobPart>> reply) {}
 
-  JobCounts(ShardState state, Batch batch, JobRows jobs, Loop loop) {
+  JobCounts(ShardState state, Batch batch, JobRows jobs, Results results, Loop loop) {
+    this.results = results;
     this.state = state;
     this.batch = batch;
     this.jobs = jobs;
     this.loop = loop;
   }
 
-  void count(List<Integer> lanes, @Nullable String job, Consumer<List<Job>> reply) {
+  void count(List<Integer> lanes, @Nullable String job, Consumer<List<JobPart>> reply) {
     unfinished.add(new Count(jobs.of(lanes, job), job == null, new ArrayList<>(), reply));
     if (unfinished.size() == 1) {
       scheduleStep();
@@ -40,9 +47,14 @@ final class JobCounts {
 
   private void step() {
     Count count = unfinished.removeFirst();
-    for (QueueRow row : count.queues().nextPage()) {
+    List<QueueRow> rows = count.queues().nextPage();
+    Map<Long, JobPart.Running> running = runningIn(rows);
+    for (QueueRow row : rows) {
       if (!row.key().job().isEmpty()) {
-        add(row.toJob(state.lanes.get(row.key().lane()).path()), count.found());
+        Job counts = row.toJob(state.lanes.get(row.key().lane()).path());
+        add(
+            new JobPart(counts, row.times(), running.getOrDefault(row.id(), JobPart.Running.NONE)),
+            count.found());
       }
     }
     if (count.queues().done()
@@ -56,11 +68,36 @@ final class JobCounts {
     }
   }
 
-  private static void add(Job job, List<Job> found) {
+  /** By queue. */
+  private Map<Long, JobPart.Running> runningIn(List<QueueRow> rows) {
+    Map<Long, JobPart.Running> sums = new HashMap<>();
+    rows.stream()
+        .filter(row -> row.running() > 0)
+        .forEach(row -> sums.put(row.id(), JobPart.Running.NONE));
+    if (sums.isEmpty()) {
+      return sums;
+    }
+    long nowMs = loop.wallMs();
+    for (Claim claim : state.claims.values()) {
+      if (claim.worker() != null && !claim.stopping()) {
+        sums.computeIfPresent(
+            claim.task().queue(),
+            (_, sum) ->
+                sum.plus(
+                    JobPart.Running.of(
+                        state.suspended(claim.task()),
+                        results.speedOf(claim),
+                        nowMs - claim.grantedAtMs())));
+      }
+    }
+    return sums;
+  }
+
+  private static void add(JobPart job, List<JobPart> found) {
     boolean sameAsLast =
         !found.isEmpty()
-            && found.getLast().job().equals(job.job())
-            && found.getLast().lane().equals(job.lane());
+            && found.getLast().counts().job().equals(job.counts().job())
+            && found.getLast().counts().lane().equals(job.counts().lane());
     found.add(sameAsLast ? found.removeLast().plus(job) : job);
   }
 }

@@ -1,6 +1,7 @@
 package dev.allot.shard;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import dev.allot.api.Job;
 import org.jspecify.annotations.Nullable;
@@ -28,9 +29,16 @@ public record QueueRow(
     long lastBlock,
     @Nullable Long firstBlock,
     long waitingBytes,
-    boolean cancelling) {
+    boolean cancelling,
+    QueueTimes times) {
+
+  /** Data formats 1 and 2 have no times. */
+  public QueueRow {
+    times = requireNonNullElse(times, QueueTimes.NONE);
+  }
+
   static QueueRow empty(long id, QueueKey key) {
-    return new QueueRow(id, key, 0, 0, 0, 0, 0, 0, 0, 0, null, 0, false);
+    return new QueueRow(id, key, 0, 0, 0, 0, 0, 0, 0, 0, null, 0, false, QueueTimes.NONE);
   }
 
   /** The counts of two emptied queues of one job. */
@@ -51,7 +59,8 @@ public record QueueRow(
             ? Long.valueOf(Math.min(requireNonNull(firstBlock), requireNonNull(other.firstBlock)))
             : null,
         0,
-        false);
+        false,
+        times.plus(other.times));
   }
 
   Job toJob(String lane) {

@@ -14,11 +14,33 @@ public record ResultBlock(long ageMs, List<LanePart> lanes) {
     return lanes.stream().mapToInt(part -> part.encoded().length).sum();
   }
 
-  /** One lane's results. They stay encoded, so that an owner can pass them on unread. */
+  /**
+   * One lane's results. They stay encoded, so that an owner can pass them on unread.
+   *
+   * @param states a bit for each state among them; 0 before data format 3
+   */
   @SuppressWarnings("ArrayRecordComponent") // Never compared.
-  public record LanePart(int lane, byte[] encoded) {
+  public record LanePart(int lane, byte[] encoded, int states) {
     static LanePart of(int lane, List<Task> tasks) {
-      return new LanePart(lane, Codec.PLAIN.encode(tasks.toArray(Task[]::new)));
+      int states = 0;
+      for (Task task : tasks) {
+        states |= bitOf(task.state());
+      }
+      return new LanePart(lane, Codec.PLAIN.encode(tasks.toArray(Task[]::new)), states);
+    }
+
+    boolean mayHave(Task.State state) {
+      return states == 0 || (states & bitOf(state)) != 0;
+    }
+
+    private static int bitOf(Task.State state) {
+      return switch (state) {
+        case SUCCEEDED -> 1;
+        case FAILED -> 2;
+        case CANCELLED -> 4;
+        case LOST -> 8;
+        case WAITING, RUNNING -> 0;
+      };
     }
 
     public List<Task> tasks() {

@@ -1,9 +1,12 @@
 package dev.allot.shard;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.allot.api.Result;
 import dev.allot.api.Task;
 import dev.allot.api.TaskRequest;
 import dev.allot.codec.Codec;
+import dev.allot.env.Loop;
 import dev.allot.env.PeerId;
 import dev.allot.lane.Lane;
 import dev.allot.task.TaskId;
@@ -34,6 +37,7 @@ final class Results {
   private final ShardState state;
   private final Batch batch;
   private final JobRows jobs;
+  private final Loop loop;
   private final Map<TaskRef, List<Consumer<Task>>> watchers = new HashMap<>();
   private final Map<Integer, List<Task>> open = new LinkedHashMap<>();
   private final NavigableMap<Long, ResultBlock> recent = new TreeMap<>();
@@ -44,7 +48,8 @@ final class Results {
   private long committedUpTo;
   private long bytesRecorded;
 
-  Results(ShardState state, Batch batch, JobRows jobs) {
+  Results(ShardState state, Batch batch, JobRows jobs, Loop loop) {
+    this.loop = loop;
     this.jobs = jobs;
     this.state = state;
     this.batch = batch;
@@ -52,12 +57,13 @@ final class Results {
   }
 
   /** The task as users see it. */
-  Task describe(
-      OpenTask task, Task.State taskState, List<PeerId> attempts, @Nullable Result result) {
+  Task describe(OpenTask task, Task.State taskState, Claim claim, @Nullable Result result) {
     TaskRequest request = task.request();
+    List<PeerId> attempts = claim.attempts();
     boolean resultNamesPeer =
         attempts.isEmpty() || (attempts.size() == 1 && result != null && result.peer() != null);
     boolean mayBeRerun = result != null && taskState != Task.State.SUCCEEDED;
+    boolean running = taskState == Task.State.RUNNING;
     return new Task(
         new TaskId(state.shard, task.ref()).toString(),
         request.key(),
@@ -69,24 +75,31 @@ final class Results {
         request.job(),
         resultNamesPeer ? null : attempts.stream().map(PeerId::toString).toList(),
         mayBeRerun ? request.sentBy(null) : null,
-        (taskState == Task.State.RUNNING && state.suspended(task.ref())) ? true : null,
-        /* speed= */ null,
-        null,
+        (running && state.suspended(task.ref())) ? true : null,
+        running ? Double.valueOf(speedOf(claim)) : null,
+        CommandText.of(request),
         request.sender() == null ? null : request.sender().name(),
-        null,
-        null,
-        null,
+        running ? claim.host() : null,
+        running ? Long.valueOf(claim.grantedAtMs()) : null,
+        claim.ends(),
         request.stdout(),
         request.stderr(),
         null);
   }
 
+  /** The claim must be with a worker. */
+  double speedOf(Claim claim) {
+    return state.suspended(claim.task()) ? 0 : 1;
+  }
+
   /** The caller closes the task's claim and charges it, in the same batch. */
-  void finish(OpenTask task, Task.State finalState, List<PeerId> attempts, Result result) {
+  void finish(OpenTask task, Task.State finalState, Claim claim, Result result) {
     TaskQueue queue = state.queueOf(task.ref());
-    Task finished = describe(task, finalState, attempts, result);
+    Task finished = describe(task, finalState, claim, result);
     batch.replace(Rows.task(task.ref()), task.row(), new TaskRow(null, 0, state.nextBlock));
     queue.finished(finalState, state.nextBlock);
+    long nowMs = loop.wallMs();
+    queue.times = queue.times.finished(nowMs, result.chargedMs(), workMs(claim, result, nowMs));
     state.changed(queue);
     open.computeIfAbsent(queue.key().lane(), _ -> new ArrayList<>()).add(finished);
     unreported.add(finished);
@@ -101,6 +114,15 @@ final class Results {
     if (waiting != null) {
       batch.afterCommit(() -> waiting.forEach(watcher -> watcher.accept(finished)));
     }
+  }
+
+  /** From the grant, not the start, as for a short task most of the time is on the way. */
+  private static long workMs(Claim claim, Result result, long nowMs) {
+    if (result.exitCode() == null) {
+      return 0;
+    }
+    long heldMs = Math.max(0, nowMs - claim.grantedAtMs());
+    return Math.round(requireNonNullElse(result.meanSpeed(), 1.0) * (double) heldMs);
   }
 
   /** Ends the batch's last block, and returns the results that the batch holds. */

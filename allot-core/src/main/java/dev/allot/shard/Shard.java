@@ -68,7 +68,7 @@ public final class Shard {
             journal.read());
     JobRows jobs = new JobRows(state, batch, this::flush);
     backlog = new Backlog(state, batch, jobs);
-    results = new Results(state, batch, jobs);
+    results = new Results(state, batch, jobs, loop);
     outbox = new WorkerOrders(id, batch, router, onChange, loop);
     claims = new Claims(state, backlog, results, outbox, router, onChange, loop);
     tasks = new Tasks(state, batch, backlog, jobs, claims, results, pace, loop);

@@ -46,6 +46,7 @@ public final class TaskQueue {
   int claims;
   long running;
   long usedAtMs;
+  QueueTimes times;
 
   private final QueueKey key;
   private final Batch batch;
@@ -73,6 +74,7 @@ public final class TaskQueue {
     lastBlock = row.lastBlock();
     firstBlock = row.firstBlock();
     cancelling = row.cancelling();
+    times = row.times();
   }
 
   public Holder holder() {
@@ -132,10 +134,14 @@ public final class TaskQueue {
         lastBlock,
         firstBlock,
         waitingBytes,
-        cancelling);
+        cancelling,
+        times);
   }
 
   TaskRef append(TaskRequest request, long nowMs) {
+    if (front.tail() == 0) {
+      times = QueueTimes.beginning(nowMs);
+    }
     OpenTask task = front.append(request, nowMs);
     waitingBytes += task.row().length;
     return task.ref();

@@ -2,7 +2,6 @@ package dev.allot.shard;
 
 import static java.util.Objects.requireNonNullElse;
 
-import dev.allot.api.Job;
 import dev.allot.api.Task;
 import dev.allot.codec.Codec;
 import dev.allot.env.Loop;
@@ -45,7 +44,7 @@ public final class Tasks {
     this.batch = batch;
     this.backlog = backlog;
     window = new CommitWindow(batch);
-    jobCounts = new JobCounts(state, batch, jobs, loop);
+    jobCounts = new JobCounts(state, batch, jobs, results, loop);
     cancellations = new Cancellations(state, batch, backlog, claims, results, pace, loop);
     retirement = new Retirement(state, batch, jobs, cancellations);
     this.results = results;
@@ -136,11 +135,11 @@ public final class Tasks {
   }
 
   /** Counts one job of these lanes, or each of their jobs if {@code job} is null. */
-  public void countJobs(List<Integer> lanes, @Nullable String job, Consumer<List<Job>> reply) {
+  public void countJobs(List<Integer> lanes, @Nullable String job, Consumer<List<JobPart>> reply) {
     jobCounts.count(lanes, job, reply);
   }
 
-  public void cancelJob(int lane, String job, Consumer<List<Job>> reply) {
+  public void cancelJob(int lane, String job, Consumer<List<JobPart>> reply) {
     Runnable count = () -> countJobs(List.of(lane), job, reply);
     // A sweep would give a retired lane a holder again.
     if (state.holders.containsKey(lane)) {
@@ -215,7 +214,7 @@ public final class Tasks {
     }
     Claim claim = requireNonNullElse(state.claims.get(ref), Claim.first(ref));
     Task.State taskState = claim.worker() == null ? Task.State.WAITING : Task.State.RUNNING;
-    return results.describe(open, taskState, claim.attempts(), null);
+    return results.describe(open, taskState, claim, null);
   }
 
   /** Waits for one task's result, for a limited time. */

@@ -170,7 +170,8 @@ class BacklogTest {
   void waitingTasksHaveALimitInBytes() {
     QueueKey key = QueueKey.of(lane, task("j").build());
     long limit = 20_000_000L << 10;
-    state.addQueue(new QueueRow(7, key, 0, 0, 0, 0, 0, 0, 0, 0, null, limit - 1_000, false));
+    state.addQueue(
+        new QueueRow(7, key, 0, 0, 0, 0, 0, 0, 0, 0, null, limit - 1_000, false, QueueTimes.NONE));
     accept(task("j").stdin("x".repeat(1_000)));
 
     assertThat(admit(task("j")).refusal()).contains("19531 MiB of waiting tasks");
