@@ -6,15 +6,16 @@ import time
 import uuid
 from collections.abc import Callable
 
-from allot import Client, TaskRequest
+from allot import Client, Executor, TaskRequest
 
 SINGLE_CALLS = 1_000
 MANY_TASKS = 100_000
+PYTHON_CALLS = 10_000
 
 
-def median_ms(call: Callable[[], object]) -> float:
+def median_ms(call: Callable[[], object], calls: int = SINGLE_CALLS) -> float:
     times_ms = []
-    for _ in range(SINGLE_CALLS):
+    for _ in range(calls):
         started = time.perf_counter()
         call()
         times_ms.append(1000 * (time.perf_counter() - started))
@@ -28,8 +29,22 @@ def report_rate(name: str, count_tasks: Callable[[], int]) -> None:
     print(f"{name}: {tasks / wall_s:,.0f} a second, {1e6 * cpu_s / tasks:.1f} µs of CPU each")
 
 
+def time_executor(executor: Executor) -> None:
+    def squares(chunksize: int) -> int:
+        numbers = range(PYTHON_CALLS)
+        found = list(executor.map(lambda n: n * n, numbers, chunksize=chunksize))
+        assert found == [n * n for n in numbers]
+        return len(found)
+
+    print(f"one Python call: {median_ms(lambda: executor.submit(abs, 1).result(), 100):.0f} ms")
+    report_rate("Python calls, a task each", lambda: squares(1))
+    report_rate("Python calls, 100 to a task", lambda: squares(100))
+
+
 def main(lane: str) -> None:
     pool = Client()
+    with Executor(lane, pool) as executor:
+        time_executor(executor)
     job = uuid.uuid4().hex
     # No peer has this label, so running the tasks takes nothing from the measurement.
     task = TaskRequest(lane, ["echo", "hello"], needs=["no-such-label"], job=job)

@@ -1,6 +1,8 @@
-"""A client for allot, the weighted fair-share scheduler. Start at `Client`."""
+"""A client for allot, the weighted fair-share scheduler. Start at `Client` or `Executor`."""
 
+from allot._tracker import TaskFuture
 from allot.client import Client
+from allot.executor import Executor
 from allot.model import (
     AllotError,
     Explanation,
@@ -16,6 +18,7 @@ from allot.model import (
 __all__ = [
     "AllotError",
     "Client",
+    "Executor",
     "Explanation",
     "Job",
     "Output",
@@ -23,5 +26,6 @@ __all__ = [
     "ResultPage",
     "Submission",
     "Task",
+    "TaskFuture",
     "TaskRequest",
 ]

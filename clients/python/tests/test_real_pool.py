@@ -2,45 +2,13 @@
 
 import io
 import json
-import os
-import signal
-import subprocess
-import tempfile
-import unittest
-from pathlib import Path
-from typing import ClassVar
 
 from allot import AllotError, Client, Task, TaskRequest
-
-LAUNCHER = Path(__file__).parents[3] / "allot"
-LANES = "lanes: {batch: {weight: 1}, bulk: {weight: 1}, crash: {weight: 1}}"
+from tests.local_pool import PoolTestCase
 
 
-class RealPoolTest(unittest.TestCase):
-    folder: ClassVar[Path]
-    urls: ClassVar[list[str]]
-    token: ClassVar[str]
-
-    @classmethod
-    def setUpClass(cls) -> None:
-        folder = tempfile.TemporaryDirectory(prefix="allot-python")
-        cls.addClassCleanup(folder.cleanup)
-        cls.folder = Path(folder.name)
-        lanes = cls.folder / "lanes.yaml"
-        lanes.write_text(LANES)
-        cls.addClassCleanup(cls.allot, "down")
-        exports = cls.allot("up", "--peers", "4", "--slots", "16", "--lanes", str(lanes))
-        settings = dict(line.removeprefix("export ").split("=", 1) for line in exports.splitlines())
-        cls.urls = settings["ALLOT_URL"].split(",")
-        cls.token = settings["ALLOT_TOKEN"]
-
-    @classmethod
-    def allot(cls, *arguments: str) -> str:
-        environment = os.environ | {"XDG_STATE_HOME": str(cls.folder)}
-        return subprocess.check_output([LAUNCHER, *arguments], env=environment, text=True)
-
-    def setUp(self) -> None:
-        self.client = Client(self.urls, self.token)
+class RealPoolTest(PoolTestCase):
+    lanes = "lanes: {batch: {weight: 1}, bulk: {weight: 1}, crash: {weight: 1}}"
 
     def test_runs_a_command(self) -> None:
         script = 'cat; echo "$WHO"; exit 3'
@@ -145,8 +113,7 @@ class RealPoolTest(unittest.TestCase):
         before = client.submit(TaskRequest("crash", sleep_ms=20) for _ in range(100))
         first_page = client.results("crash", wait_s=30)
 
-        self.addCleanup(self.allot, "up")
-        os.kill(int((self.folder / "allot/pool/peer-0/pid").read_text()), signal.SIGKILL)
+        self.kill_peer(0)
         after = self.client.submit(TaskRequest("crash", sleep_ms=20) for _ in range(100))
         self.assertTrue(all(outcome.stored for outcome in before + after))
 

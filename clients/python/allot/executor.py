@@ -1,0 +1,109 @@
+"""Python calls as tasks of a pool, behind the interface of `concurrent.futures`."""
+
+import concurrent.futures as futures
+import itertools
+import os
+import secrets
+import sys
+from collections.abc import Callable, Iterable, Iterator
+from dataclasses import replace
+from pathlib import Path
+from types import TracebackType
+from typing import Any, Literal, ParamSpec, TypeVar
+
+from allot._tracker import TaskFuture, Tracker
+from allot.client import Client
+from allot.model import TaskRequest
+
+_P = ParamSpec("_P")
+_T = TypeVar("_T")
+
+_SET_BY_EXECUTOR = ("command", "script", "sleep_ms", "stdin", "stdout", "key", "followed")
+_NAME_CHARS = 100
+
+
+class Executor(futures.Executor):
+    """Runs each call as one task, in a new Python process on some peer.
+
+    `tasks` is a lane, or a request with no command whose other fields every task gets. The tasks
+    form a new job, whose name is in `job` and begins with the request's. `python` must be this
+    version of Python on every peer, with cloudpickle and whatever the calls import. Caller and
+    outcomes that are too large for a task go through `shared_folder`, if there is one.
+
+    A future raises what its call raised. For anything else it raises `AllotError`, whose code is
+    "cannot_travel", "too_large", "task_failed", "output_lost" or one of the pool's.
+    """
+
+    def __init__(
+        self,
+        tasks: str | TaskRequest,
+        client: Client | None = None,
+        *,
+        python: str = sys.executable,
+        shared_folder: str | os.PathLike[str] | None = None,
+    ) -> None:
+        try:
+            from allot._caller import Caller
+        except ModuleNotFoundError as error:
+            raise ImportError("Executor needs cloudpickle: pip install cloudpickle") from error
+        template = TaskRequest(tasks) if isinstance(tasks, str) else tasks
+        if taken := [name for name in _SET_BY_EXECUTOR if getattr(template, name) is not None]:
+            raise ValueError(f"an Executor's tasks cannot be given {', '.join(taken)}")
+        folder = None if shared_folder is None else Path(shared_folder).resolve(strict=True)
+        self.job = f"{template.job or 'python'}-{secrets.token_hex(6)}"
+        client = client or Client()
+        # A wrong URL, token or lane shows here. Later the executor waits out any outage.
+        client.jobs(template.lane, self.job)
+        caller = Caller(client, replace(template, job=self.job), python, folder)
+        self._tracker = Tracker(client, template.lane, self.job, caller)
+
+    def submit(
+        self, fn: Callable[_P, _T], /, *args: _P.args, **kwargs: _P.kwargs
+    ) -> TaskFuture[_T]:
+        """Pickles the call now, and sends it in the background."""
+        return self._tracker.add(_name(fn), (fn, args, kwargs))
+
+    def map(
+        self,
+        fn: Callable[..., _T],
+        *iterables: Iterable[Any],
+        timeout: float | None = None,
+        chunksize: int = 1,
+        **options: Any,
+    ) -> Iterator[_T]:
+        """Makes one task of every `chunksize` calls. The first of them to raise ends its task."""
+        if chunksize < 1:
+            raise ValueError("chunksize must be at least 1")
+        if chunksize == 1:
+            return super().map(fn, *iterables, timeout=timeout, **options)
+
+        def call_each(chunk: list[tuple[Any, ...]]) -> list[_T]:
+            return [fn(*args) for args in chunk]
+
+        call_each.__name__ = _name(fn)
+        rows = zip(*iterables, strict=False)
+        chunks = iter(lambda: list(itertools.islice(rows, chunksize)), [])
+        lists = super().map(call_each, chunks, timeout=timeout, **options)
+        return (value for values in lists for value in values)
+
+    def shutdown(self, wait: bool = True, *, cancel_futures: bool = False) -> None:
+        """`cancel_futures` also kills the calls that have started."""
+        self._tracker.close(wait=wait, cancel=cancel_futures)
+
+    def __exit__(
+        self,
+        kind: type[BaseException] | None,
+        error: BaseException | None,
+        traceback: TracebackType | None,
+    ) -> Literal[False]:
+        """Ctrl-C reaches no peer, so it cancels here what it would interrupt in a local pool."""
+        try:
+            self.shutdown(cancel_futures=isinstance(error, KeyboardInterrupt))
+        except KeyboardInterrupt:
+            self.shutdown(cancel_futures=True)
+            raise
+        return False
+
+
+def _name(fn: object) -> str:
+    return str(getattr(fn, "__name__", type(fn).__name__))[:_NAME_CHARS]

@@ -1,0 +1,46 @@
+"""Real peer processes for a class of tests, started by the checkout's launcher."""
+
+import os
+import signal
+import subprocess
+import tempfile
+import unittest
+from pathlib import Path
+from typing import ClassVar
+
+from allot import Client
+
+LAUNCHER = Path(__file__).parents[3] / "allot"
+
+
+class PoolTestCase(unittest.TestCase):
+    lanes: ClassVar[str]
+    folder: ClassVar[Path]
+    urls: ClassVar[list[str]]
+    token: ClassVar[str]
+
+    @classmethod
+    def setUpClass(cls) -> None:
+        folder = tempfile.TemporaryDirectory(prefix="allot-python")
+        cls.addClassCleanup(folder.cleanup)
+        cls.folder = Path(folder.name)
+        lanes = cls.folder / "lanes.yaml"
+        lanes.write_text(cls.lanes)
+        cls.addClassCleanup(cls.allot, "down")
+        exports = cls.allot("up", "--peers", "4", "--slots", "16", "--lanes", str(lanes))
+        settings = dict(line.removeprefix("export ").split("=", 1) for line in exports.splitlines())
+        cls.urls = settings["ALLOT_URL"].split(",")
+        cls.token = settings["ALLOT_TOKEN"]
+
+    @classmethod
+    def allot(cls, *arguments: str) -> str:
+        environment = os.environ | {"XDG_STATE_HOME": str(cls.folder)}
+        return subprocess.check_output([LAUNCHER, *arguments], env=environment, text=True)
+
+    def setUp(self) -> None:
+        self.client = Client(self.urls, self.token)
+
+    def kill_peer(self, index: int) -> None:
+        """It is started again when the test ends."""
+        self.addCleanup(self.allot, "up")
+        os.kill(int((self.folder / f"allot/pool/peer-{index}/pid").read_text()), signal.SIGKILL)
