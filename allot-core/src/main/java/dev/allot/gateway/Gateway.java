@@ -63,7 +63,7 @@ public final class Gateway {
 
     fresh = new FreshViews(router, membership);
     submitter = new Submitter(context, router, caller, fresh);
-    conflicts = new KeyConflicts(router, caller);
+    conflicts = new KeyConflicts(caller, fresh);
     tasks = new TaskCalls(context.loop(), router, caller);
     feed = new FeedReader(context.loop(), router, caller);
     output = new OutputReader(router, caller, tasks);

@@ -8,7 +8,7 @@ import dev.allot.calls.Caller;
 import dev.allot.calls.Request;
 import dev.allot.calls.Response;
 import dev.allot.lane.Lane;
-import dev.allot.routing.Router;
+import dev.allot.lane.LaneTree;
 import dev.allot.shard.LaneKey;
 import dev.allot.task.TaskRules;
 import java.util.ArrayDeque;
@@ -29,16 +29,21 @@ final class KeyConflicts {
 
   private record Piece(int shard, List<Item> items) {}
 
-  private final Router router;
   private final Caller caller;
+  private final FreshViews fresh;
 
-  KeyConflicts(Router router, Caller caller) {
-    this.router = router;
+  KeyConflicts(Caller caller, FreshViews fresh) {
     this.caller = caller;
+    this.fresh = fresh;
   }
 
   void find(List<TaskRequest> tasks, Reply<List<Integer>> reply) {
     TaskRules.checkCount(tasks.size());
+    // An older tree may lack the lane, or the shards to which it has spread.
+    fresh.then(reply, view -> find(tasks, view.charter().lanes(), reply));
+  }
+
+  private void find(List<TaskRequest> tasks, LaneTree lanes, Reply<List<Integer>> reply) {
     Map<Integer, List<Item>> byShard = new TreeMap<>();
     for (int i = 0; i < tasks.size(); i++) {
       TaskRequest task = tasks.get(i);
@@ -46,7 +51,7 @@ final class KeyConflicts {
       if (problem != null) {
         throw ApiException.invalid("tasks[" + i + "]." + problem);
       }
-      Lane lane = router.view().charter().lanes().leaf(task.lane());
+      Lane lane = lanes.leaf(task.lane());
       if (lane != null && task.key() != null) {
         Item item = new Item(i, new LaneKey(lane.id(), task.key()), TaskRules.digest(task));
         for (int shard : lane.shardsOf(task.key())) {

@@ -21,7 +21,6 @@ import dev.allot.task.TaskId;
 import dev.allot.task.TaskRules;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -34,7 +33,6 @@ final class Submitter {
   private static final int COST_PER_STEP = 500;
 
   private static final int KEYS_PER_SEARCH = 1_000;
-  private static final int MAX_KEY_DRAWS = 64;
 
   private final Context context;
   private final Router router;
@@ -93,8 +91,8 @@ final class Submitter {
     }
 
     /** Nothing is sent until every task has passed. */
-    void check(int from, boolean admissibleSoFar) {
-      boolean admissible = admissibleSoFar;
+    void check(int from, boolean viewWillDoSoFar) {
+      boolean viewWillDo = viewWillDoSoFar;
       int next = from;
       for (int cost = 0; next < tasks.size() && cost < COST_PER_STEP; next++) {
         String problem = TaskRules.problem(tasks.get(next));
@@ -102,20 +100,22 @@ final class Submitter {
           reply.fail(new ApiError(ApiError.Code.INVALID, "tasks[" + next + "]." + problem));
           return;
         }
-        admissible &= Admissibility.problem(tasks.get(next), lanes) == null;
+        viewWillDo &=
+            Admissibility.problem(tasks.get(next), lanes) == null
+                && !MadeUpKeys.couldBe(tasks.get(next).key());
         cost += NewTask.cost(tasks.get(next));
       }
       if (next < tasks.size()) {
-        checkLater(next, admissible);
-      } else if (admissible) {
+        checkLater(next, viewWillDo);
+      } else if (viewWillDo) {
         send(0);
       } else {
         fresh.then(reply, view -> sendUnlessInvalid(view.charter().lanes()));
       }
     }
 
-    private void checkLater(int from, boolean admissibleSoFar) {
-      context.loop().afterMicros(0, () -> check(from, admissibleSoFar));
+    private void checkLater(int from, boolean viewWillDoSoFar) {
+      context.loop().afterMicros(0, () -> check(from, viewWillDoSoFar));
     }
 
     private void sendUnlessInvalid(LaneTree latest) {
@@ -141,15 +141,13 @@ final class Submitter {
     private int route(int index) {
       TaskRequest task = tasks.get(index);
       Lane lane = requireNonNull(lanes.leaf(task.lane()));
+      long origin = firstOrigin + index;
       // Every task has a key, as that is what makes this peer's own retries harmless.
-      String key = task.key() != null ? task.key() : drawKey(lane, firstOrigin + index);
-      NewTask keyed =
-          new NewTask(
-              lane.id(), firstOrigin + index, task.key() != null ? task : task.withKey(key));
-      Item item = new Item(index, keyed, NewTask.cost(task));
+      TaskRequest keyed = task.key() != null ? task : withMadeUpKey(task, lane, origin);
+      Item item = new Item(index, new NewTask(lane.id(), origin, keyed), NewTask.cost(task));
       // A key that was made just now can be on no other shard.
       if (task.key() == null || lane.formerWidths().isEmpty()) {
-        add(pieces, lane.shardOf(key), item);
+        add(pieces, lane.shardOf(item.key()), item);
       } else {
         toSearchFor.add(item);
         if (toSearchFor.size() == KEYS_PER_SEARCH) {
@@ -244,14 +242,10 @@ final class Submitter {
     int cost;
   }
 
-  /** A key of this peer's making, for a shard that can take the task if the lane has one. */
-  private String drawKey(Lane lane, long origin) {
-    String first = "auto-" + context.self() + "-" + HexFormat.of().toHexDigits(origin);
-    String key = first;
-    for (int draw = 1; draw < MAX_KEY_DRAWS && !router.inReach(lane.shardOf(key)); draw++) {
-      key = first + "-" + draw;
-    }
-    return key;
+  private TaskRequest withMadeUpKey(TaskRequest task, Lane lane, long origin) {
+    TaskRequest keyed = task.withKey(MadeUpKeys.draw(context.self(), origin, lane, router));
+    context.trace().observe(context.self(), new MadeUpKeys.KeyMadeUp(keyed));
+    return keyed;
   }
 
   private static Submission answer(int shard, Item item, Admitted admitted) {

@@ -2,6 +2,7 @@ package dev.allot.sim.check;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import dev.allot.api.TaskRequest;
 import dev.allot.env.Mutation;
 import dev.allot.sim.world.Machine;
 import dev.allot.sim.world.Observer;
@@ -49,8 +50,9 @@ public final class Copies implements Observer {
     }
   }
 
-  int count(String key) {
-    BitSet disks = disksByKey.get(key);
+  /** A task whose key a peer made up has one that this class can find as its job's name. */
+  int count(TaskRequest task) {
+    BitSet disks = disksByKey.getOrDefault(task.key(), disksByKey.get(task.job()));
     return disks == null ? 0 : disks.cardinality();
   }
 }

@@ -38,6 +38,7 @@ public final class TaskCheck {
   private final Table<TaskStory, String, TaskStory> namesakes = HashBasedTable.create();
 
   private final Set<JobName> cancelledJobs = new HashSet<>();
+  private int names;
 
   private record JobName(String lane, @Nullable String job) {}
 
@@ -56,9 +57,18 @@ public final class TaskCheck {
 
   /** Gives the task a key, and opens its story. Its lane's time limit must never change. */
   public TaskStory create(TaskRequest request, long laneLimitMs) {
-    long limitMs = requireNonNullElse(request.timeLimitMs(), laneLimitMs);
-    TaskStory story = new TaskStory(request.withKey(Copies.key(byKey.size())), limitMs);
-    byKey.put(story.key(), story);
+    return open(request.withKey(Copies.key(names++)), laneLimitMs);
+  }
+
+  /** Marks a task that is to be sent with no key. Its story opens once a peer has made one up. */
+  public TaskRequest keyless(TaskRequest.Builder request) {
+    return request.job(Copies.key(names++)).build();
+  }
+
+  public TaskStory open(TaskRequest keyed, long laneLimitMs) {
+    TaskStory story = new TaskStory(keyed, requireNonNullElse(keyed.timeLimitMs(), laneLimitMs));
+    ONE_RESULT.require(
+        byKey.put(story.key(), story) == null, "two tasks have the key of %s", story);
     return story;
   }
 
@@ -151,7 +161,7 @@ public final class TaskCheck {
 
   private TaskStory exists(TaskStory story, String id) {
     DURABILITY.require(story.mayBeStored(), "%s was refused, but stored", story);
-    int disks = copies.count(story.key());
+    int disks = copies.count(story.request());
     DURABILITY.require(disks >= COPIES, "%s is synced on only %d disks", story, disks);
     if (story.id == null) {
       story.id = id;

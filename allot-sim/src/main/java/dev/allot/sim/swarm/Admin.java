@@ -47,7 +47,8 @@ final class Admin {
       case 1 -> plan.nodes().keySet().removeIf(path -> Lane.within(path, guest));
       case 2 -> addLeaf(guest);
       case 3 -> addLeaf(guest + "/child");
-      case 4, 5 -> spread(dice.oneOf(plan.leaves()));
+      case 4, 5 ->
+          dice.someOf(plan.leaves(), dice.between(1, plan.leaves().size())).forEach(this::spread);
       default ->
           change(
               dice.oneOf(List.copyOf(plan.nodes().keySet())),

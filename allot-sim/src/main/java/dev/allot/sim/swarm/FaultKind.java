@@ -11,6 +11,8 @@ enum FaultKind {
   BAD_WEATHER,
   SLOW_NETWORK,
   GOSSIP_LAG,
+  /** Some peers hear of new views late, and of all else on time. */
+  VIEW_LAG,
   CLOCK_JUMP,
   SLOW_DISK,
   FULL_DISK,

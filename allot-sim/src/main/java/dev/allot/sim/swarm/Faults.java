@@ -70,6 +70,7 @@ final class Faults {
           set("network delay in µs", network::setExtraDelayMicros, dice.logBetween(1000, 500_000));
       case GOSSIP_LAG ->
           set("gossip lag in ms", network::setGossipLagMs, dice.logBetween(50, 5000));
+      case VIEW_LAG -> lagViews(machines(targets.around(victim)));
       case CLOCK_JUMP -> jumpClock(machine);
       case SLOW_DISK ->
           set("sync ms of " + machine, machine.disk()::setSlowMs, dice.logBetween(5, 5000));
@@ -134,6 +135,13 @@ final class Faults {
   private static Strike set(String what, LongConsumer setting, long value) {
     setting.accept(value);
     return new Strike(what + " = " + value, () -> setting.accept(0));
+  }
+
+  private Strike lagViews(List<Machine> machines) {
+    return set(
+        "view lag in ms of " + machines,
+        lagMs -> machines.forEach(machine -> network.setViewLagMs(machine, lagMs)),
+        dice.logBetween(50, 5000));
   }
 
   private Strike jumpClock(Machine machine) {

@@ -36,6 +36,7 @@ final class Teams {
   private final Dice dice;
   private final TaskMaker maker;
   private final Submitter submitter;
+  private final KeylessClient keyless;
   private final List<TaskStory> stories = new ArrayList<>();
   private List<TaskStory> probes = List.of();
   private boolean working;
@@ -56,6 +57,8 @@ final class Teams {
           throw PLACEMENT.broken("%s", excess);
         });
     this.submitter = new Submitter(pool, check, dice);
+    keyless = new KeylessClient(pool, scenario.lanes(), check, new Dice(world.forkRandom()));
+    world.watch(keyless);
   }
 
   /** While they rest, the teams only resend what they are unsure of. */
@@ -102,6 +105,9 @@ final class Teams {
     }
     if (dice.chance(0.01)) {
       look();
+    }
+    if (dice.chance(0.01)) {
+      keyless.send(dice.oneOf(scenario.lanes().leaves()), dice.oneOf(pool.hosts()));
     }
     if (dice.chance(0.03)) {
       admin.edit();

@@ -60,7 +60,8 @@ final class Endpoint implements Network {
     link.lastArrivalMicros =
         Math.max(link.lastArrivalMicros, now + fabric.oneWayMicros() + slowMicros);
     for (int copies = fabric.copies(); copies > 0; copies--) {
-      long delay = link.lastArrivalMicros - now + fabric.latenessMicros(envelope.body());
+      long delay =
+          link.lastArrivalMicros - now + fabric.latenessMicros(envelope.body(), link.far.machine);
       world.schedule(delay, new Delivery(link.far.machine, arriving));
     }
   }

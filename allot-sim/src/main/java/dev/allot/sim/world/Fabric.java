@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.allot.codec.Codec;
 import dev.allot.env.Envelope;
 import dev.allot.env.Message;
+import dev.allot.membership.MembershipMessage;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
@@ -30,6 +31,7 @@ public final class Fabric {
 
   private final SplittableRandom random;
   private final Map<Machine, SlowSender> slowSenders = new HashMap<>();
+  private final Map<Machine, Long> viewLagsMicros = new HashMap<>();
   private final List<Split> splits = new ArrayList<>();
   private Weather weather = Weather.CALM;
   private long extraDelayMicros;
@@ -100,10 +102,16 @@ public final class Fabric {
     gossipLagMicros = lagMs * 1000;
   }
 
+  /** Delays the news of later views to one machine, which goes on working by the one it has. */
+  public void setViewLagMs(Machine machine, long lagMs) {
+    viewLagsMicros.put(machine, lagMs * 1000);
+  }
+
   /** Ends every split, delay and lag, and calms the weather. */
   public void heal() {
     splits.clear();
     slowSenders.clear();
+    viewLagsMicros.clear();
     weather = Weather.CALM;
     extraDelayMicros = 0;
     gossipLagMicros = 0;
@@ -167,8 +175,11 @@ public final class Fabric {
   }
 
   /** How long after its turn on the link a message arrives. */
-  long latenessMicros(Message body) {
+  long latenessMicros(Message body, Machine to) {
     long lag = gossipLagMicros > 0 && body instanceof Message.Gossip ? gossipLagMicros : 0;
+    if (body instanceof MembershipMessage.Decided || body instanceof MembershipMessage.WholeView) {
+      lag += viewLagsMicros.getOrDefault(to, 0L);
+    }
     if (!happens(weather.late())) {
       return lag;
     }

@@ -5,6 +5,7 @@ import static dev.allot.sim.stories.Stage.peers;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Lists;
 import dev.allot.api.Job;
 import dev.allot.api.Lanes;
 import dev.allot.api.Reply;
@@ -13,8 +14,10 @@ import dev.allot.api.Submission;
 import dev.allot.api.Task;
 import dev.allot.api.TaskRequest;
 import dev.allot.sim.pool.Host;
+import dev.allot.sim.world.Machine;
 import dev.allot.task.TaskId;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -96,6 +99,50 @@ class SpreadStoriesTest {
         .filteredOn(answer -> answer.status() == Submission.Status.ACCEPTED)
         .hasSize(8 * batches);
     assertThat(answers.stream().map(Submission::id).distinct()).hasSize(8 * batches);
+  }
+
+  @Test
+  void aMadeUpKeyIsOneTaskAlsoThroughAPeerThatHasNotHeardOfTheSpread() {
+    Stage stage = new Stage(16, Map.of("a", onShards(1)), peers(9, 8));
+    Host behind = spreadUnknownToTheFormerOwner(stage);
+    List<TaskRequest> keyless = Collections.nCopies(40, Stage.inJob("a", "job"));
+    List<Submission> first = stage.call((api, reply) -> api.submit(keyless, reply));
+    List<TaskRequest> resent =
+        first.stream().map(answer -> keyless.getFirst().withKey(answer.key())).toList();
+    assertThat(requireNonNull(behind.peer()).view()).isNotEqualTo(stage.view());
+
+    List<Submission> again = stage.call(behind, (api, reply) -> api.submit(resent, reply));
+
+    assertThat(again).map(Submission::status).containsOnly(Submission.Status.DUPLICATE);
+    assertThat(again).map(Submission::id).isEqualTo(Lists.transform(first, Submission::id));
+    stage.world.runForMs(2_000);
+    assertThat(stage.runs(_ -> true)).hasSize(40);
+  }
+
+  @Test
+  void aPeerThatHasNotHeardOfTheSpreadFindsConflictsOnTheNewShards() {
+    Stage stage = new Stage(16, Map.of("a", onShards(1)), peers(9, 8));
+    Host behind = spreadUnknownToTheFormerOwner(stage);
+    List<TaskRequest> keyless = Collections.nCopies(40, Stage.inJob("a", "job"));
+    List<TaskRequest> others =
+        stage.<List<Submission>>call((api, reply) -> api.submit(keyless, reply)).stream()
+            .map(answer -> TaskRequest.sleep("a", answer.key(), 1))
+            .toList();
+    assertThat(requireNonNull(behind.peer()).view()).isNotEqualTo(stage.view());
+
+    assertThat(stage.<List<Integer>>call(behind, (api, reply) -> api.conflicts(others, reply)))
+        .hasSize(40);
+  }
+
+  /** Spreads lane "a" to 2 shards. The owner of its first one hears of that a second late. */
+  private static Host spreadUnknownToTheFormerOwner(Stage stage) {
+    int former = requireNonNull(stage.view().charter().lanes().open("a")).shards().getFirst();
+    Machine owner =
+        requireNonNull(
+            stage.world.machineAt(stage.view().shards().set(former).seats().getFirst().address()));
+    stage.world.network().setViewLagMs(owner, 1_000);
+    stage.forceLanes(Map.of("a", onShards(2)));
+    return stage.pool.host(owner.index());
   }
 
   private static void sendThroughAll(
