@@ -339,6 +339,7 @@ paths:
                 lane: {type: string, description: "Only a read-only token may have none, and then sees the whole pool."}
                 read_only: {type: boolean, description: It can neither submit nor cancel.}
                 expires_in: {type: string, description: "How long it lasts, such as `90d`; for good if left out."}
+                account: {type: string, description: "The Unix account that its tasks run under, on peers that allow it."}
       responses:
         "200":
           description: The token, with its secret, shown only this once.
@@ -848,6 +849,7 @@ components:
         token: {type: string, description: The secret; only in the reply that makes it.}
         read_only: {type: boolean}
         expires_at_ms: {type: integer}
+        account: {type: string, description: The Unix account that its tasks run under.}
     Waits:
       type: object
       required: [lanes]

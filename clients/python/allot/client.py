@@ -207,12 +207,14 @@ class Client:
         *,
         read_only: bool = False,
         expires_in_s: float | None = None,
+        account: str | None = None,
     ) -> str:
         """Returns the secret of a new token for a lane and those under it.
 
         A read-only token needs no lane, and then sees the whole pool.
+        With an account, the token's tasks run as that Unix user, on peers that allow it.
         """
-        body = {"name": name, "lane": lane, "read_only": read_only}
+        body = {"name": name, "lane": lane, "read_only": read_only, "account": account}
         if expires_in_s is not None:
             body["expires_in"] = f"{expires_in_s:.3f}s"
         return str(self._transport.call("POST", "/v1/tokens", body)["token"])

@@ -9,18 +9,29 @@ import org.jspecify.annotations.Nullable;
  * @param token the secret, shown only when it is made
  * @param readOnly true if it can neither submit nor cancel
  * @param expiresAtMs when it stops working, by the clock of the peer that is asked
+ * @param account the Unix account that its tasks run under, on peers that allow it
  */
 public record Token(
     String name,
     String lane,
     @Nullable String token,
     @Nullable Boolean readOnly,
-    @Nullable Long expiresAtMs) {
+    @Nullable Long expiresAtMs,
+    @Nullable String account) {
+  public Token(
+      String name,
+      String lane,
+      @Nullable String token,
+      @Nullable Boolean readOnly,
+      @Nullable Long expiresAtMs) {
+    this(name, lane, token, readOnly, expiresAtMs, null);
+  }
+
   public Token(String name, String lane, @Nullable String token) {
     this(name, lane, token, null, null);
   }
 
   public Token withSecret(String secret) {
-    return new Token(name, lane, secret, readOnly, expiresAtMs);
+    return new Token(name, lane, secret, readOnly, expiresAtMs, account);
   }
 }

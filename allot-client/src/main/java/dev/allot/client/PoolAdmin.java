@@ -15,7 +15,11 @@ public final class PoolAdmin {
   private record Keys(List<String> keys) {}
 
   private record NewToken(
-      String name, @Nullable String lane, boolean readOnly, @Nullable String expiresIn) {}
+      String name,
+      @Nullable String lane,
+      boolean readOnly,
+      @Nullable String expiresIn,
+      @Nullable String account) {}
 
   private final Failover failover;
 
@@ -46,9 +50,23 @@ public final class PoolAdmin {
    */
   public Token createToken(
       String name, @Nullable String lane, boolean readOnly, @Nullable Duration lifetime) {
+    return createToken(name, lane, readOnly, lifetime, null);
+  }
+
+  /** The same, for a person's token: its tasks run under the account, on peers that allow it. */
+  public Token createToken(
+      String name,
+      @Nullable String lane,
+      boolean readOnly,
+      @Nullable Duration lifetime,
+      @Nullable String account) {
     var body =
         new NewToken(
-            name, lane, readOnly, lifetime == null ? null : Times.format(lifetime.toMillis()));
+            name,
+            lane,
+            readOnly,
+            lifetime == null ? null : Times.format(lifetime.toMillis()),
+            account);
     return failover.send(Call.post("/v1/tokens", body)).as(Token.class);
   }
 

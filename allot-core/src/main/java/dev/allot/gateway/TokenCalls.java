@@ -6,12 +6,14 @@ import dev.allot.api.Reply;
 import dev.allot.api.Sender;
 import dev.allot.api.Token;
 import dev.allot.env.Loop;
+import dev.allot.lane.LaneRules;
 import dev.allot.routing.Router;
 import dev.allot.task.TaskRules;
 import dev.allot.view.Charter;
 import dev.allot.view.Revision;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Makes, lists, revokes and recognises tokens. */
 final class TokenCalls {
@@ -42,11 +44,28 @@ final class TokenCalls {
     if (wanted.lane().isEmpty() && !readOnly) {
       throw ApiException.invalid("lane: missing; only a read-only token can be for the whole pool");
     }
+    if (wanted.name().equals(Sender.ADMIN.name())) {
+      throw ApiException.invalid("name: '" + wanted.name() + "' stands for the admin token");
+    }
+    checkAccount(wanted.account(), readOnly);
     var token =
-        new Charter.TeamToken(wanted.name(), wanted.lane(), hash, readOnly, wanted.expiresAtMs());
+        new Charter.TeamToken(
+            wanted.name(), wanted.lane(), hash, readOnly, wanted.expiresAtMs(), wanted.account());
     editor.change(
         CharterEditor.Edit.of(charter -> withToken(charter, token)),
         reply.mapping(_ -> describe(token)));
+  }
+
+  private static void checkAccount(@Nullable String account, boolean readOnly) {
+    if (account == null) {
+      return;
+    }
+    if (!LaneRules.isAccountName(account) || account.equals("root")) {
+      throw ApiException.invalid("account: must be the name of a Unix account other than root");
+    }
+    if (readOnly) {
+      throw ApiException.invalid("account: a read-only token has no tasks to run under one");
+    }
   }
 
   private static Revision withToken(Charter charter, Charter.TeamToken token) {
@@ -112,7 +131,8 @@ final class TokenCalls {
           ApiError.Code.UNAUTHORIZED,
           "Authorization: the token '" + token.name() + "' has expired");
     }
-    return new TeamApi(pool, token.lane(), token.readOnly(), new Sender(token.name(), null));
+    return new TeamApi(
+        pool, token.lane(), token.readOnly(), new Sender(token.name(), token.account()));
   }
 
   private static List<Token> tokensOf(Charter charter) {
@@ -121,6 +141,11 @@ final class TokenCalls {
 
   private static Token describe(Charter.TeamToken token) {
     return new Token(
-        token.name(), token.lane(), null, token.readOnly() ? true : null, token.expiresAtMs());
+        token.name(),
+        token.lane(),
+        null,
+        token.readOnly() ? true : null,
+        token.expiresAtMs(),
+        token.account());
   }
 }

@@ -18,7 +18,7 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** The limits on a weight tree. */
-final class LaneRules {
+public final class LaneRules {
   /** Counts the removed lanes that have not died yet, as every view carries them. */
   private static final int MAX_LIVING = 60_000;
 
@@ -37,6 +37,10 @@ final class LaneRules {
   private int count;
 
   private LaneRules() {}
+
+  public static boolean isAccountName(String name) {
+    return ACCOUNT.matcher(name).matches();
+  }
 
   static void check(Lanes lanes) {
     if (lanes.lanes() == null || lanes.lanes().isEmpty()) {
@@ -162,7 +166,7 @@ final class LaneRules {
         path,
         "max_waiting must be at least 1");
     require(
-        node.account() == null || ACCOUNT.matcher(node.account()).matches(),
+        node.account() == null || isAccountName(node.account()),
         path,
         "account must be the name of a Unix account");
     require(

@@ -36,7 +36,12 @@ public record Charter(
    * A token for a subtree of lanes, or for all if the path is empty. Only its hex SHA-256 is kept.
    */
   public record TeamToken(
-      String name, String lane, String hash, boolean readOnly, @Nullable Long expiresAtMs) {}
+      String name,
+      String lane,
+      String hash,
+      boolean readOnly,
+      @Nullable Long expiresAtMs,
+      @Nullable String account) {}
 
   /** Data format 1 has no retention, and format 2 no cordons. */
   public Charter {

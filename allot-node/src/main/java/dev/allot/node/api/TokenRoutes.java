@@ -21,7 +21,11 @@ import org.jspecify.annotations.Nullable;
 /** Tokens. A secret is made here, and only its hash goes further. */
 final class TokenRoutes {
   private record NewToken(
-      String name, @Nullable String lane, @Nullable Boolean readOnly, @Nullable String expiresIn) {}
+      String name,
+      @Nullable String lane,
+      @Nullable Boolean readOnly,
+      @Nullable String expiresIn,
+      @Nullable String account) {}
 
   private record AdminToken(String token) {}
 
@@ -45,7 +49,8 @@ final class TokenRoutes {
             requireNonNullElse(body.lane(), ""),
             null,
             body.readOnly(),
-            body.expiresIn() == null ? null : endOf(body.expiresIn()));
+            body.expiresIn() == null ? null : endOf(body.expiresIn()),
+            body.account());
     String secret = Tokens.newToken();
     return request
         .pool()

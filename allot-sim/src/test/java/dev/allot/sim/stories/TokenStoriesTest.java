@@ -13,6 +13,7 @@ import dev.allot.api.Job;
 import dev.allot.api.Lanes;
 import dev.allot.api.Reply;
 import dev.allot.api.ResultPage;
+import dev.allot.api.Sender;
 import dev.allot.api.Submission;
 import dev.allot.api.Task;
 import dev.allot.api.TaskRequest;
@@ -112,6 +113,21 @@ class TokenStoriesTest {
     assertFails(() -> as("guest", PoolApi::readings), FORBIDDEN);
     assertThatThrownBy(() -> stage.addToken(new Token("all", "", null)))
         .hasMessageContaining("lane: missing");
+  }
+
+  @Test
+  void aTokenKeepsAnAccountThatTasksCanRunUnder() {
+    stage.addToken(new Token("ann", "a", null, null, null, "ann.lee"));
+
+    assertThat(stage.call(PoolApi::tokens)).map(Token::account).containsExactly("ann.lee");
+    for (String account : List.of("root", "", "a b", "@staff")) {
+      assertThatThrownBy(() -> stage.addToken(new Token("bad", "a", null, null, null, account)))
+          .hasMessageContaining("account: must be");
+    }
+    assertThatThrownBy(() -> stage.addToken(new Token("bad", "a", null, true, null, "ann")))
+        .hasMessageContaining("account: a read-only token");
+    assertThatThrownBy(() -> stage.addToken(new Token(Sender.ADMIN.name(), "a", null)))
+        .hasMessageContaining("stands for the admin token");
   }
 
   @Test

@@ -1,5 +1,7 @@
 package dev.allot.cli.command.operate;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.allot.api.Token;
 import dev.allot.cli.command.Connection;
 import dev.allot.cli.command.LocalPools;
@@ -65,12 +67,18 @@ public final class TokenCommand extends Subcommand {
         description = "It stops working after this long, such as 90d.")
     @Nullable Duration lifetime;
 
+    @Option(
+        names = "--account",
+        paramLabel = "USER",
+        description = "Its tasks run as this Unix account, on peers with --allow-account USER.")
+    @Nullable String account;
+
     @Override
     protected Token fetch(AllotClient client) {
       if (lane == null && !readOnly) {
         throw usage("give --lane, or --read-only for a token that sees the whole pool");
       }
-      return client.admin().createToken(name, lane, readOnly, lifetime);
+      return client.admin().createToken(name, lane, readOnly, lifetime, account);
     }
 
     @Override
@@ -88,14 +96,15 @@ public final class TokenCommand extends Subcommand {
 
     @Override
     protected void print(List<Token> tokens, AllotClient client) {
-      var table = new Table("NAME", "LANE", "MAY", "EXPIRES");
+      var table = new Table("NAME", "LANE", "MAY", "EXPIRES", "ACCOUNT");
       tokens.forEach(
           token ->
               table.add(
                   token.name(),
                   token.lane().isEmpty() ? "(all)" : token.lane(),
                   Boolean.TRUE.equals(token.readOnly()) ? "read" : "read and write",
-                  token.expiresAtMs() == null ? "never" : Text.time(token.expiresAtMs())));
+                  token.expiresAtMs() == null ? "never" : Text.time(token.expiresAtMs()),
+                  requireNonNullElse(token.account(), "")));
       table.print(out());
     }
   }
