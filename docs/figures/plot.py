@@ -5,13 +5,13 @@ from pathlib import Path
 
 HERE = Path(__file__).parent
 TITLES = {
-    "start-wait": "p99 start wait in ms, each run (lower is better)",
-    "throughput": "Thousands of tasks a second, each run (higher is better)",
+    "commands": "Commands a second on 16 cores, each run",
+    "throughput": "Tasks of 50 ms a second",
 }
-WIDTH_PX, LABEL_PX, LONGEST_BAR_PX, ROW_PX = 640, 190, 400, 16
+WIDTH_PX, LABEL_PX, LONGEST_BAR_PX, ROW_PX = 640, 110, 460, 16
 
 
-def draw(title: str, runs: list[tuple[str, float]]) -> str:
+def draw(title: str, runs: list[tuple[str, int]]) -> str:
     px_per_unit = LONGEST_BAR_PX / max(value for _, value in runs)
     shapes = [f'<text x="10" y="20" font-weight="bold">{title}</text>']
     y = 24
@@ -23,7 +23,7 @@ def draw(title: str, runs: list[tuple[str, float]]) -> str:
             previous = series
         bar = round(value * px_per_unit)
         shapes.append(f'<rect x="{LABEL_PX}" y="{y}" width="{bar}" height="13" fill="#3b6ea5"/>')
-        shapes.append(f'<text x="{LABEL_PX + bar + 5}" y="{y + 11}">{value}</text>')
+        shapes.append(f'<text x="{LABEL_PX + bar + 5}" y="{y + 11}">{value:,}</text>')
         y += ROW_PX
     head = (
         f'<svg xmlns="http://www.w3.org/2000/svg" width="{WIDTH_PX}" height="{y + 10}"'
@@ -36,5 +36,5 @@ def draw(title: str, runs: list[tuple[str, float]]) -> str:
 with open(HERE / "runs.csv", newline="") as file:
     rows = list(csv.DictReader(file))
 for plot, title in TITLES.items():
-    runs = [(row["series"], float(row["value"])) for row in rows if row["plot"] == plot]
+    runs = [(row["series"], int(row["value"])) for row in rows if row["plot"] == plot]
     (HERE.parent / "images" / f"{plot}.svg").write_text(draw(title, runs))
