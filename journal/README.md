@@ -18,7 +18,7 @@ Simulated, it had a share error of 1.4% on `larkspur-400.json` and 0.12% on `thi
 | CPU for a task | 0.115, 0.111, 0.107 ms | 0.117, 0.118, 0.118 ms |
 | Worst share error | 19, 10, 9.9% | 2.0, 2.3, 2.1% |
 
-`60ba4ef` is the first working commit of the scheduler that [takes slots back](taking-slots-back.md). [docs/performance.md](../docs/performance.md) has 0.3.0 beside today's code.
+`60ba4ef` is the first working commit of the scheduler that [takes slots back](taking-slots-back.md). [The measurements of 0.4.0](measurements-0.4.0.md) set it beside 0.3.0.
 
 ## Decisions
 
@@ -29,4 +29,4 @@ Simulated, it had a share error of 1.4% on `larkspur-400.json` and 0.12% on `thi
 | Membership | [quorums when a disk can be old](membership-quorums.md), [suspecting a peer](membership-detection.md), [starved or stopped](starved-or-stopped.md), [coming back at other addresses](moved-disks.md), [lanes that die](lanes-that-die.md) |
 | The process | [bounds on memory and time](bounds.md), [overload](overload.md), [a task's CPU](cpu-for-a-task.md), [links](links.md), [JVM flags](jvm-flags.md), [cold peers](cold-peers.md), [busy cores](busy-cores.md), [brief commands](brief-commands.md), [busy and sick machines](slow-machines.md), [isolating tasks](task-isolation.md), [launching commands](launching-commands.md), [monitoring](monitoring.md), [replacing the pool key](pool-key.md) |
 | The command line | [the launcher](launcher.md), [start-up time](command-start-up.md), [jobs that are safe to send again](job-keys.md), [output that is whole](whole-output.md), [leaving a paused peer](client-failover.md) |
-| Checking | [the swarm](simulation.md), [judging a run](judging-a-run.md), [the ideal scheduler](ideal-scheduler.md), [the black-box checker](black-box-checker.md), [defences taken out](teeth.md), [separate machines](real-machines.md), [packets](packets.md), [more machines](more-machines.md) |
+| Checking | [the swarm](simulation.md), [judging a run](judging-a-run.md), [the ideal scheduler](ideal-scheduler.md), [the black-box checker](black-box-checker.md), [defences taken out](teeth.md), [separate machines](real-machines.md), [packets](packets.md), [more machines](more-machines.md), [the measurements of 0.4.0](measurements-0.4.0.md), [the manual](manual.md) |

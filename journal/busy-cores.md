@@ -68,7 +68,7 @@ So from 1a1c3fe until [the new launcher](launching-commands.md), a cell whose la
 | Side by side on 2 cores each: a first burst, a second | 79, 149, 115 | 108, 127, 139 |
 | The same: the next burst | 68, 222, 205 | 71, 212, 213 |
 
-The first pair of bursts stalled on something else, with both pools' cores mostly idle. On 16 cores, in turn with 0.2.0, `112b453` still lost 14% of a first burst's rate and 7% of the next ([figures](../docs/performance.md#real-commands)).
+The first pair of bursts stalled on something else, with both pools' cores mostly idle. On 16 cores, in turn with 0.2.0, `112b453` still lost 14% of a first burst's rate and 7% of the next ([figures](measurements-0.4.0.md#real-commands)).
 Each new cell lowers its first eight tasks, which may be the difference; we did not find the rest. We pay that, as a full pool's tasks compute.
 With six loops on three cores, three cancelled loops were gone after 81, 62 and 30 ms.
 

@@ -66,7 +66,7 @@ alone, 32 slots, 16 cores, lanes drawn at random:
 ## Through the whole peer
 
 The runner alone does about 4,900 tasks a second, but four peers and their client on the same 16
-cores did 1,900 to 2,350, on a machine saturated by other work (docs/tasks.md has the runs). In a
+cores did 1,900 to 2,350, on a machine saturated by other work. In a
 profile of one peer during a burst on a new pool, the JIT compiler took 44% of the JVM's CPU, and
 creating each task's script and scratch folder 12%. Reusing those two files is the next thing to try.
 

@@ -1,7 +1,7 @@
 # Do the checks have teeth?
 
 A workload that passes proves little unless it fails without the code that it is meant to test. `Teeth` edits one source file of the peer,
-compiles it apart, and runs the whole workload file on it. [Simulation](../docs/simulation.md#taking-the-defences-out) has the command.
+compiles it apart, and runs the whole workload file on it. [Simulation](../docs/internals/simulation.md#checking-the-checks) has the command.
 
 All figures are simulated: 400 peers, 12 minutes, the file's own seed, one run each. The twelve runs took 41 minutes on four threads of a crowded machine.
 

@@ -1,7 +1,7 @@
 # The write path: CPU for a task, and the stages of a start
 
 Real processes, on 18 cores of a machine whose other 14 were busy. Each figure is from one run unless it says otherwise.
-[docs/performance.md](../docs/performance.md) has the alternating comparisons.
+[The measurements of 0.4.0](measurements-0.4.0.md) have the alternating comparisons.
 
 ## Problem
 

@@ -10,7 +10,8 @@ import java.util.function.ToLongFunction;
 import org.junit.jupiter.api.Test;
 
 /**
- * Prints the table in docs/membership.md. Its name keeps it out of the suite, as it takes minutes.
+ * Prints how long membership takes to see faults. It takes minutes, so its name keeps it out of the
+ * suite.
  */
 class MembershipFigures {
   @Test

@@ -15,7 +15,7 @@ import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 
-/** Prints the simulated figures of docs/replication.md. Its arguments are backlogs, in rows. */
+/** Prints simulated times of takeovers and commits. Its arguments are backlogs, in rows. */
 final class Experiments {
   private static final int SHARDS = 64;
   private static final long OFFER_PERIOD_MICROS = 5000;

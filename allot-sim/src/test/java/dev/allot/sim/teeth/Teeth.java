@@ -13,7 +13,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 
 /**
  * Shows that each fault workload passes, and fails once a defence is taken out. Its name keeps it
- * out of the default suite; docs/simulation.md has the command.
+ * out of the default suite; docs/internals/simulation.md has the command.
  */
 @Execution(ExecutionMode.CONCURRENT)
 class Teeth {

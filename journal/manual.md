@@ -1,0 +1,32 @@
+# A manual for newcomers
+
+**Problem.** The manual of 0.4.0 had 30,200 words and no page of concepts. Read as a Slurm operator would, it was hard to use. It had been kept short by compressing sentences, as in "always half as much again as the store may need". *Bench*, *turn*, *partition*, *deposit* and *owner* each had several meanings, and the page of figures named 34 commits.
+
+**Our wrong guess** had been that the manual was long because the product is large. Most of the length was tuning constants, test results and facts that stood on several pages. Without those, the same pages came to about 15,500 words from 24,400, in longer sentences and with three new pages.
+
+| Choice | Why |
+| --- | --- |
+| Pages by what a reader wants to do, with internals in a folder of their own | A user of `submit` had to read past tokens, lane files and Landlock. |
+| An example with numbers in place of a formula | "With 100 GiB free, tasks may write 96 GiB" answers the question that the formula left to the reader. |
+| Timeouts that no user can act on stay in the code | They change often, and had already drifted: a deposit was 5 s on one page and 10 s on another. |
+| The manual keeps only figures that users meet | The rest are in [the measurements of 0.4.0](measurements-0.4.0.md). |
+| A script checks links and anchors | Pages are named from code, the changelog and this journal, and nothing noticed when a heading changed. |
+
+## Sizing disks
+
+Three peers of 0.4.0 each held every shard. After each job they were restarted, so that the log was written out, and one peer's tables were added up. One run.
+
+| Job | Growth | Each task |
+| --- | --- | --- |
+| 300,000 waiting tasks of an array, with six arguments, a folder and a variable | 21.9 MB | 73 bytes |
+| 60,000 finished `echo` tasks | 4.6 MB | 77 bytes |
+| 10,000 finished tasks that print 4 KB of random base64 | 43.1 MB | 4.3 KB |
+
+An empty store took 89 MiB. Tasks of an array compress very well, so the manual says 200 bytes, plus whatever differs between tasks. Its factor of two for compaction and takeovers is a judgement, and was not measured.
+
+## Restoring a pool
+
+The same pool was put through two of the manual's recipes.
+
+- All three folders were copied while the peers were stopped, and put back after further work. The pool came back unaided, with all 370,014 tasks and a balanced ledger. A later job was gone, and a token that had been revoked was valid again, so the manual warns of that.
+- Two of the three folders were deleted while the peers were stopped. `allot recover --yes` brought everything back, and no shard needed a recovery of its own. The old manual said that such a shard needs the operator, which is so only if no peer returns at the lost disk's address.
