@@ -2,7 +2,7 @@
 
 **Problem.** The manual of 0.4.0 had 30,200 words and no page of concepts. Read as a Slurm operator would, it was hard to use. It had been kept short by compressing sentences, as in "always half as much again as the store may need". *Bench*, *turn*, *partition*, *deposit* and *owner* each had several meanings, and the page of figures named 34 commits.
 
-**Our wrong guess** had been that the manual was long because the product is large. Most of the length was tuning constants, test results and facts that stood on several pages. Without those, the same pages came to about 15,500 words from 24,400, in longer sentences and with three new pages.
+**Our wrong guess** had been that the manual was long because the product is large. Most of the length was tuning constants, test results and facts that stood on several pages. Without those, the same pages came to about 15,000 words from 24,400, in longer sentences and with three new pages.
 
 | Choice | Why |
 | --- | --- |

@@ -33,7 +33,7 @@ def draw(title: str, runs: list[tuple[str, int]]) -> str:
     return "\n".join([head, background, *shapes, "</svg>\n"])
 
 
-with open(HERE / "runs.csv", newline="") as file:
+with (HERE / "runs.csv").open(newline="") as file:
     rows = list(csv.DictReader(file))
 for plot, title in TITLES.items():
     runs = [(row["series"], int(row["value"])) for row in rows if row["plot"] == plot]
