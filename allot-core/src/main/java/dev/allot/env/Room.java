@@ -13,8 +13,10 @@ public enum Room {
   /** Nothing expires either, until a compaction has given back what deletions took. */
   SCARCE,
 
-  /** The store lives on its reserve, which is for cancels and the results of running tasks. */
+  /** The store lives on its reserve, which is for cancels and for running tasks to finish. */
   RESERVE,
+  /** Running tasks get no more allowance, which leaves the rest of the reserve to cancels. */
+  LAST_OF_RESERVE,
 
   /** Nothing can be written. */
   NONE;

@@ -4,6 +4,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Small named files for membership's state, so that most peers never open a {@link Store}. */
 public interface StateFile {
+  /** On a full disk a file can still grow to this size, or to twice what it last held. */
+  int ROOM_BYTES = 1 << 20;
+
   /**
    * The last durable content, or null if there is none.
    *

@@ -3,10 +3,14 @@ package dev.allot.gateway;
 import dev.allot.api.ApiError;
 import dev.allot.api.ApiException;
 import dev.allot.api.Reply;
+import dev.allot.codec.Codec;
 import dev.allot.env.Context;
+import dev.allot.env.Room;
+import dev.allot.env.StateFile;
 import dev.allot.membership.Membership;
 import dev.allot.view.Charter;
 import dev.allot.view.CharterAmendment;
+import dev.allot.view.Member;
 import dev.allot.view.Revision;
 import dev.allot.view.View;
 import java.util.LinkedHashSet;
@@ -20,10 +24,17 @@ final class CharterEditor {
   private static final long DEADLINE_MS = 8_000;
   private static final long REPEAT_MS = 500;
 
+  /** The rest of a state file's room is for the members and the shards. */
+  private static final int MOST_BYTES_ON_FULL_DISKS = StateFile.ROOM_BYTES * 3 / 4;
+
+  /** A token or a cordon, for which the files of a large view have room. */
+  private static final int SMALL_GROWTH_BYTES = 4 << 10;
+
   private final Context context;
   private final Membership membership;
   private final FreshViews fresh;
   private final Set<Change> pending = new LinkedHashSet<>();
+  private View view;
   private Charter latest;
 
   /** Works out a revision of the charter as it stands. It may throw an {@link ApiException}. */
@@ -39,6 +50,7 @@ final class CharterEditor {
     this.context = context;
     this.membership = membership;
     this.fresh = fresh;
+    this.view = view;
     latest = view.charter();
   }
 
@@ -46,17 +58,34 @@ final class CharterEditor {
   void change(Edit edit, Reply<Charter> reply) {
     fresh.then(
         reply,
-        view -> {
+        newest -> {
           Change change = new Change(edit, reply);
           pending.add(change);
           change.repeat();
-          change.draft(view.charter());
+          change.draft(newest.charter());
         });
   }
 
-  void viewChanged(View view) {
+  void viewChanged(View next) {
+    view = next;
     latest = view.charter();
     List.copyOf(pending).forEach(Change::follow);
+  }
+
+  private @Nullable Member fullDisk() {
+    return view.shards().tightDisks().stream()
+        .filter(disk -> !disk.room().atLeast(Room.SHORT))
+        .findFirst()
+        .map(disk -> view.member(disk.member()))
+        .orElse(null);
+  }
+
+  /** Voters that cannot store a decree, or the view that it makes, can agree on nothing more. */
+  private static boolean tooLargeForFullDisks(Charter charter, Revision parts) {
+    int bytes = Codec.PLAIN.encode(charter.revise(0, parts)).length;
+    return Codec.PLAIN.encode(parts).length > MOST_BYTES_ON_FULL_DISKS
+        || (bytes > MOST_BYTES_ON_FULL_DISKS
+            && bytes > Codec.PLAIN.encode(charter).length + SMALL_GROWTH_BYTES);
   }
 
   /** One change, worked out again on top of any other that gets in first. */
@@ -84,7 +113,14 @@ final class CharterEditor {
     }
 
     private void drafted(Charter charter, Revision parts) {
-      if (pending.contains(this)) {
+      Member full = fullDisk();
+      if (full != null && tooLargeForFullDisks(charter, parts)) {
+        fail(
+            new ApiError(
+                ApiError.Code.UNAVAILABLE,
+                "the disk of %s is too full for so large a change, so nothing was changed; free some space there and try again"
+                    .formatted(full.name())));
+      } else if (pending.contains(this)) {
         amendment = new CharterAmendment.Revised(charter.revision(), id, parts);
         if (latest.revision() > charter.revision()) {
           draft(latest);

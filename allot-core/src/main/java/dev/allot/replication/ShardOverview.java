@@ -63,7 +63,7 @@ record ShardOverview(View view) {
     String state =
         switch (disk.room()) {
           case AMPLE, LOW -> "is nearly full";
-          case SHORT, SCARCE, RESERVE -> "is full";
+          case SHORT, SCARCE, RESERVE, LAST_OF_RESERVE -> "is full";
           case NONE -> "is full or failing, and cannot be written";
         };
     return "disk of " + requireNonNull(view.member(disk.member())).address() + " " + state;
@@ -109,7 +109,9 @@ record ShardOverview(View view) {
         switch (disk.room()) {
           case AMPLE, LOW -> "refuse new tasks";
           case SHORT, SCARCE, RESERVE ->
-              "take and start no tasks. Cancels work, but a large job's results are recorded only as room comes";
+              "take and start no tasks. Running tasks finish and cancels work, but a large job's results are recorded only as room comes";
+          case LAST_OF_RESERVE ->
+              "take and start no tasks, and their running tasks are paused. Cancels work";
           case NONE -> "cannot serve";
         };
     return "Its %d shards %s. Free some space, add a peer, or shorten the retention."

@@ -67,8 +67,7 @@ public final class LaneBacklog implements dev.allot.scheduler.Backlog {
 
   @Override
   public void renew(Run run, Standing standing, long topUpMs) {
-    // The reserve of a full disk is for cancels.
-    if (batch.writable() && log.room().atLeast(Room.SCARCE)) {
+    if (batch.writable() && log.room().atLeast(Room.RESERVE)) {
       claims.renew(run, standing, topUpMs);
     }
   }

@@ -51,6 +51,11 @@ public record Member(
     this(id, address, disk, slots, labels, zone, state, 0, address.host(), "", false, 0, Map.of());
   }
 
+  /** For people: its host, and its address too, as a host may run several peers. */
+  public String name() {
+    return host.equals(address.host()) ? address.toString() : host + " (" + address + ")";
+  }
+
   /** Whether it may be given new tasks. Those that it has run on either way. */
   public boolean takesTasks() {
     return state == State.UP && !cordoned;

@@ -97,7 +97,18 @@ final class Backend {
     }
     if (!writable) {
       reserve.append(added);
-      setRoom(Room.RESERVE, gauge.read());
+      if (reserve.worthCompacting(added)) {
+        compactReserve();
+      }
+      setRoom(reserve.room(), gauge.read());
+    }
+  }
+
+  /** A running task writes for as long as it runs, but each write outdates an earlier one. */
+  private void compactReserve() {
+    List<Mutation> net = new Overlay(behind.taken()).netEffect();
+    if (reserve.replace(net)) {
+      behind.replaceTaken(net);
     }
   }
 
@@ -114,7 +125,7 @@ final class Backend {
     setRoom(
         writable
             ? space.room(room, database.tableBytes(), compactor.freeBytesAfter())
-            : Room.RESERVE,
+            : reserve.room(),
         space);
     if (writable) {
       reserve.grow();
@@ -162,7 +173,8 @@ final class Backend {
             case LOW -> "is nearly full";
             case SHORT -> "is full";
             case SCARCE -> "is full, and expiry waits for a compaction";
-            case RESERVE, NONE -> "is full, and the store lives on its reserve";
+            case RESERVE -> "is full, and the store lives on its reserve";
+            case LAST_OF_RESERVE, NONE -> "is full, and little of the store's reserve is left";
           };
       log.say("the disk of " + folder + " " + state + " (" + space + ")");
     }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.allot.env.DiskException;
 import dev.allot.env.Mutation;
 import dev.allot.env.Store;
+import dev.allot.node.exec.linux.Libc;
 import dev.allot.node.log.Failures;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -51,6 +52,8 @@ final class Database implements AutoCloseable {
    * one fixed name in the given folder, rather than leak a temporary copy at every SIGKILL.
    */
   static void loadLibrary(Path unpackInto) {
+    // A full disk and a missing file are known by their words.
+    Libc.wordErrorsInEnglish();
     try {
       NativeLibraryLoader.getInstance().loadLibrary(unpackInto.toString());
       RocksDB.loadLibrary();

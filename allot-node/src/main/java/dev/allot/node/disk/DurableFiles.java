@@ -34,13 +34,14 @@ final class DurableFiles {
   }
 
   /**
-   * As {@link #replace}, but it works on a full disk. Two files take turns, each with room to grow
-   * into, and neither ever gives up a block. So old bytes may follow the content.
+   * As {@link #replace}, but it works on a full disk. Two files take turns, each with room for
+   * twice the content and for {@code leastRoomBytes}, and neither ever gives up a block. So old
+   * bytes may follow the content.
    */
-  static void replaceInPlace(Path file, ByteBuffer content) throws IOException {
+  static void replaceInPlace(Path file, ByteBuffer content, int leastRoomBytes) throws IOException {
     Path draft = file.resolveSibling(file.getFileName() + ".new");
     Path former = file.resolveSibling(file.getFileName() + ".old");
-    long wantedBytes = 2L * content.remaining() + SPARE_BYTES;
+    long wantedBytes = Math.max(2L * content.remaining(), leastRoomBytes);
     try (FileChannel channel = openWithRoom(draft, wantedBytes)) {
       write(channel, content, 0);
       channel.force(false);
@@ -53,11 +54,10 @@ final class DurableFiles {
     Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
     // Before the former file can be overwritten.
     syncParent(file);
-    if (first) {
-      openWithRoom(draft, wantedBytes).close();
-    } else {
+    if (!first) {
       Files.move(former, draft, StandardCopyOption.ATOMIC_MOVE);
     }
+    openWithRoom(draft, wantedBytes).close();
   }
 
   private static FileChannel openWithRoom(Path file, long bytes) throws IOException {

@@ -3,6 +3,7 @@ package dev.allot.node.disk;
 import dev.allot.env.Mutation;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -22,6 +23,22 @@ final class Overlay {
         deletedRanges.add(mutation);
       }
     }
+  }
+
+  /** The fewest writes that do the same to any rows: the ranges, joined, and then the rows. */
+  List<Mutation> netEffect() {
+    List<Mutation> net = new ArrayList<>();
+    deletedRanges.sort(Comparator.comparing(Mutation::key, Arrays::compareUnsigned));
+    for (Mutation range : deletedRanges) {
+      Mutation last = net.isEmpty() ? null : net.getLast();
+      if (last == null || Arrays.compareUnsigned(last.until(), range.key()) < 0) {
+        net.add(range);
+      } else if (Arrays.compareUnsigned(last.until(), range.until()) < 0) {
+        net.set(net.size() - 1, new Mutation(last.key(), null, range.until()));
+      }
+    }
+    net.addAll(rows.values());
+    return net;
   }
 
   /** Takes out the first put or deletion, unless it comes after a key. Null stands for the end. */

@@ -83,7 +83,7 @@ public final class StateFiles implements StateFile, AutoCloseable {
     bytes.putInt(0, checksum(bytes.array(), write.content.length));
     Path file = folder.resolve(write.name);
     try {
-      DurableFiles.replaceInPlace(file, bytes.flip());
+      DurableFiles.replaceInPlace(file, bytes.flip(), ROOM_BYTES);
       write.callbacks.forEach(loop::execute);
     } catch (IOException e) {
       log.sayRarely("state", "cannot write " + file + ": " + Failures.reason(e));

@@ -53,6 +53,12 @@ final class WriteBehind {
     return taken.inOrder;
   }
 
+  /** The new writes must have the same effect. */
+  synchronized void replaceTaken(List<Mutation> mutations) {
+    taken = new Writes();
+    taken.inOrder.addAll(mutations);
+  }
+
   synchronized void forgetTaken() {
     taken = new Writes();
   }

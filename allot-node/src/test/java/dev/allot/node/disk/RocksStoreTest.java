@@ -142,6 +142,47 @@ class RocksStoreTest {
     assertThat(keys("", 100, 10_000)).containsExactlyElementsOf(expected.keySet());
   }
 
+  /** As a shard writes while its tasks run: over its journal, with footprints that it trims. */
+  @Test
+  void theReserveOutlastsAnyAmountOfWritesThatOutdateEachOther() throws Exception {
+    fill();
+    space = new Space(100L << 30, 0);
+    reopen();
+    var random = new SplittableRandom(3);
+    var expected = new TreeMap<String, String>();
+    for (int batch = 1_000; batch < 1_200; batch++) {
+      test.run(() -> IntStream.range(0, 20).forEach(_ -> writeOrCompare(random, expected)));
+      writeAndSync(
+          List.of(
+              Mutation.put(bytes("journal"), new byte[200_000]),
+              Mutation.put(bytes("print" + batch), new byte[200_000]),
+              Mutation.deleteRange(bytes("print" + (batch - 5)), bytes("print" + (batch - 4)))));
+      assertThat(test.call(store::room)).isEqualTo(Room.RESERVE);
+      if (batch % 13 == 0) {
+        reopen();
+      }
+    }
+    space = new Space(100L << 30, 50L << 30);
+    reopen();
+
+    assertThat(keys("print", 100, 1 << 30))
+        .containsExactly("print1195", "print1196", "print1197", "print1198", "print1199");
+    assertThat(keys("", expected.size(), 1 << 30)).containsExactlyElementsOf(expected.keySet());
+    assertThat(keys("key", 2_000, 1 << 30)).hasSize(2_000).allMatch(key -> key.startsWith("key"));
+  }
+
+  @Test
+  void aReserveOfRowsThatStayKeepsItsSecondHalfForCancels() throws Exception {
+    fill();
+    space = new Space(100L << 30, 0);
+    reopen();
+
+    for (int row = 0; row < 30; row++) {
+      writeAndSync(List.of(Mutation.put(bytes("row" + row), new byte[1_000_000])));
+      assertThat(test.call(store::room)).isEqualTo(row < 14 ? Room.RESERVE : Room.LAST_OF_RESERVE);
+    }
+  }
+
   @Test
   void aHarmedReserveIsReported() throws Exception {
     fill();

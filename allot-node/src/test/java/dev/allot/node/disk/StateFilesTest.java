@@ -49,14 +49,14 @@ class StateFilesTest {
   }
 
   @Test
-  void laterWritesNeedNoNewBlocksEvenIfTheContentDoubles() throws Exception {
+  void laterWritesNeedNoNewBlocksEvenForTheLargestLaneFile() throws Exception {
     try (StateFiles files = open()) {
       files.write("view", new byte[20_000], () -> durable.add(1));
       TestLoop.next(durable);
       Path view = folder.resolve("view");
       Path spare = folder.resolve("view.new");
       List<Object> inodes = List.of(inode(view), inode(spare));
-      assertThat(Math.min(Files.size(view), Files.size(spare))).isGreaterThan(40_000);
+      assertThat(Math.min(Files.size(view), Files.size(spare))).isGreaterThan(1 << 20);
 
       files.write("view", new byte[] {7}, () -> durable.add(2));
       TestLoop.next(durable);

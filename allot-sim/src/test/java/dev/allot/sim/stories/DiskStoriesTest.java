@@ -4,7 +4,9 @@ import static dev.allot.sim.stories.Stage.lane;
 import static dev.allot.sim.stories.Stage.peers;
 import static dev.allot.sim.stories.Stage.sleep;
 import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.toMap;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Maps;
 import dev.allot.api.ApiError;
@@ -17,6 +19,7 @@ import dev.allot.api.Submission;
 import dev.allot.api.Task;
 import dev.allot.api.TaskRequest;
 import dev.allot.env.Room;
+import dev.allot.env.StateFile;
 import dev.allot.gateway.PoolApi;
 import dev.allot.sim.world.Disk;
 import dev.allot.sim.world.Machine;
@@ -73,6 +76,39 @@ class DiskStoriesTest {
         .singleElement()
         .extracting(Job::succeeded, Job::cancelled)
         .containsExactly(12L, 28L);
+  }
+
+  @Test
+  void runningTasksOfAnyLengthFinishOnFullDisksWithoutAPause() {
+    Stage stage = stage(3);
+    List<String> ids = stage.submit(12, sleep("a", 3_600_000));
+    stage.world.runForMs(1_000);
+
+    stage.world.machines().forEach(machine -> machine.disk().setRoom(Room.RESERVE));
+    stage.world.runForMs(3_600_000);
+
+    assertThat(ids).map(id -> stage.task(id).state()).containsOnly(Task.State.SUCCEEDED);
+  }
+
+  @Test
+  void fullDisksTakeTheLargestUsualLaneFileAndRefuseOneThatTheyCouldNotStore() {
+    Stage stage = stage(3);
+    stage.world.machines().forEach(machine -> machine.disk().setRoom(Room.RESERVE));
+    stage.world.runForMs(1_000);
+
+    stage.forceLanes(manyLanes("team-of-a-usual-name-"));
+    assertThatThrownBy(() -> stage.forceLanes(manyLanes("x".repeat(59))))
+        .hasMessageContaining("too full for so large a change");
+    stage.forceLanes(Map.of("a", lane(1)));
+
+    stage.world.machines().forEach(Machine::crash);
+    assertThat(stage.world.machines())
+        .flatMap(machine -> DiskImage.of(machine).files().values())
+        .allMatch(file -> file.length < StateFile.ROOM_BYTES);
+  }
+
+  private static Map<String, Lanes.Node> manyLanes(String prefix) {
+    return IntStream.range(0, 5_000).boxed().collect(toMap(i -> prefix + i, _ -> lane(1)));
   }
 
   @Test

@@ -22,6 +22,7 @@ import java.util.Arrays;
 public final class Libc {
   static final int BUFFER_BYTES = 64 * 1024;
   private static final int ARGUMENTS = 7;
+  private static final int LC_MESSAGES = 5;
   private static final Linker LINKER = Linker.nativeLinker();
   private static final MemorySegment SYSCALL = function("syscall");
   private static final long ERRNO_OFFSET =
@@ -69,6 +70,14 @@ public final class Libc {
   /** The system's words for a negative result. */
   public static String describe(long result) {
     return text(call("strerror", -result));
+  }
+
+  /**
+   * Makes the C library word this process's errors in English, whatever its environment says. Java
+   * and RocksDB pass on only the words of an error, and not its number.
+   */
+  public static void wordErrorsInEnglish() {
+    call("setlocale", LC_MESSAGES, inBuffer(new byte[] {'C'}));
   }
 
   static long call(String function, long... arguments) {
