@@ -18,6 +18,10 @@ public interface Host {
     return file.toString().equals("-") ? stdio().in() : UserFiles.open(file);
   }
 
+  default Path home() {
+    return Path.of(variable("HOME").orElse(System.getProperty("user.home"))).toAbsolutePath();
+  }
+
   /** An empty variable counts as unset. */
   default Optional<String> variable(String name) {
     return Optional.ofNullable(environment().get(name)).filter(value -> !value.isBlank());

@@ -17,11 +17,10 @@ public final class LocalPools {
   private @Nullable LocalPool current;
 
   public LocalPools(Host host) {
-    String home = host.variable("HOME").orElse(System.getProperty("user.home"));
     stateDir =
         host.variable("XDG_STATE_HOME")
             .map(Path::of)
-            .orElse(Path.of(home, ".local", "state"))
+            .orElse(host.home().resolve(".local/state"))
             .resolve("allot");
   }
 

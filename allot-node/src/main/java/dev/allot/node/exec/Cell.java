@@ -73,7 +73,12 @@ final class Cell {
   }
 
   boolean canServe(FilePlan currentPlan) {
-    return plan.equals(currentPlan) && confinement.holds() && !first.hasEnded();
+    return plan.equals(currentPlan) && confinement.holds() && files.holds() && !first.hasEnded();
+  }
+
+  /** Comes after a task that left the cell empty. Returns false if it must not serve another. */
+  boolean vacate() {
+    return confinement.vacate(first);
   }
 
   CellFiles files() {
@@ -99,6 +104,12 @@ final class Cell {
         command,
         groups.hasUnified(),
         list -> {
+          // However the folder was lost, that is not the task's fault, and ends the cell.
+          list.call(Syscall.FACCESSAT, Linux.AT_FDCWD, list.path(files.scratchInside()))
+              .require("the cell has lost its scratch folder");
+          confinement.beforeFork(list);
+        },
+        list -> {
           groups.join(list);
           confinement.enter(list);
           user.become(list);
@@ -120,6 +131,7 @@ final class Cell {
                 ? Stream.concat(Stream.of(handle.pid()), zygote.strays().stream()).toList()
                 : zygote.strays(),
         groups::remove);
+    confinement.close();
     Folders.wipe(files.onHost());
   }
 }

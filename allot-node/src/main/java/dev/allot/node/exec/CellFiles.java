@@ -46,6 +46,11 @@ final class CellFiles {
     return inside.resolve(SCRIPT);
   }
 
+  /** False if someone has removed or changed the folder while the cell lay idle. */
+  boolean holds() {
+    return fresh == null ? Files.isDirectory(onHost) : fresh.seemsToHold();
+  }
+
   void prepare(Account account, @Nullable String script) throws IOException {
     if (fresh == null) {
       give(Folders.create(onHost.resolve(SCRATCH), "rwx------"), account);

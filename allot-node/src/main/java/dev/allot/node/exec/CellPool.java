@@ -44,17 +44,27 @@ final class CellPool implements AutoCloseable {
   }
 
   Cell take(Tenant tenant) throws IOException {
-    FilePlan plan = sandbox.currentPlan();
+    boolean forRoot = tenant.user().isRoot();
+    FilePlan plan = sandbox.currentPlan(forRoot);
     for (Cell ready = takeReady(tenant); ready != null; ready = takeReady(tenant)) {
       if (ready.canServe(plan)) {
         return ready;
       }
       discard(ready);
     }
-    return create(plan, MOST_TRIES);
+    return create(plan, forRoot, MOST_TRIES);
   }
 
-  synchronized void giveBack(Cell cell, Tenant tenant) {
+  void giveBack(Cell cell, Tenant tenant) {
+    if (cell.vacate()) {
+      keep(cell, tenant);
+    } else {
+      // At once, so that the memory which its task left is free for the next.
+      sandbox.destroy(cell);
+    }
+  }
+
+  private synchronized void keep(Cell cell, Tenant tenant) {
     idle.addFirst(new Idle(cell, tenant, System.nanoTime()));
     expire();
   }
@@ -84,26 +94,26 @@ final class CellPool implements AutoCloseable {
       makingSpares = true;
       background.execute(this::makeSpares);
     }
-    return spares.poll();
+    return tenant.user().isRoot() ? null : spares.poll();
   }
 
   /** Tries again if the plan has changed meanwhile, as when a neighbour's data was deleted. */
-  private Cell create(FilePlan plan, int triesLeft) throws IOException {
+  private Cell create(FilePlan plan, boolean forRoot, int triesLeft) throws IOException {
     try {
       return sandbox.createCell(plan);
     } catch (IOException e) {
-      FilePlan now = sandbox.currentPlan();
+      FilePlan now = sandbox.currentPlan(forRoot);
       if (triesLeft == 1 || now.equals(plan)) {
         throw e;
       }
-      return create(now, triesLeft - 1);
+      return create(now, forRoot, triesLeft - 1);
     }
   }
 
   private void makeSpares() {
     try {
       while (lacksSpares()) {
-        addSpare(sandbox.createCell(sandbox.currentPlan()));
+        addSpare(sandbox.createCell(sandbox.currentPlan(false)));
       }
     } catch (IOException _) {
       // The next task makes its own cell, and reports the fault if it lasts.

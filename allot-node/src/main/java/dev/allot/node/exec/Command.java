@@ -30,6 +30,7 @@ final class Command {
   private record Candidate(CallList.Call exists, CallList.Call exec) {}
 
   private final TaskRequest request;
+  private final TaskUser user;
   private final String account;
   private final String folder;
   private final List<String> words = new ArrayList<>();
@@ -39,6 +40,7 @@ final class Command {
 
   Command(Runner.Launch launch, TaskUser user, CellFiles files) throws CannotRun {
     request = launch.request();
+    this.user = user;
     account = user.account().name();
     String scratch = files.scratchInside().toString();
     folder = absolute(scratch, requireNonNullElse(request.cwd(), ""));
@@ -52,7 +54,11 @@ final class Command {
     environment.put("HOME", scratch);
     environment.put("TMPDIR", scratch);
     environment.put("USER", account);
+    environment.put("LOGNAME", account);
     environment.put("PWD", folder);
+    // It sorts as no locale does, on every peer, and lets programs read names that are not ASCII.
+    environment.put("LANG", "C.UTF-8");
+    environment.putAll(user.variables());
     environment.putAll(requireNonNullElse(request.env(), Map.<String, String>of()));
     environment.put("ALLOT_TASK_ID", launch.taskId());
     environment.put("ALLOT_TASK_KEY", requireNonNullElse(request.key(), ""));
@@ -164,10 +170,14 @@ final class Command {
   @Nullable CannotRun failure(CallList.Reply reply, boolean gaveUp) {
     for (Step step : steps) {
       if (reply.of(step.call()) < 0) {
-        return new CannotRun(step.purpose() + ": " + Libc.describe(reply.of(step.call())));
+        return new CannotRun(step.purpose() + ": " + describe(reply.of(step.call())));
       }
     }
     return gaveUp ? notRun(reply) : null;
+  }
+
+  private String describe(long error) {
+    return Libc.describe(error) + (error == -Linux.EACCES ? user.wayOut() : "");
   }
 
   private CannotRun notRun(CallList.Reply reply) {
@@ -177,12 +187,12 @@ final class Command {
       long exec = reply.of(candidate.exec());
       if (exec < 0) {
         return new CannotRun(
-            refusal + (exec == -Linux.ENOENT ? "its interpreter is missing" : Libc.describe(exec)));
+            refusal + (exec == -Linux.ENOENT ? "its interpreter is missing" : describe(exec)));
       }
     }
     long exists = reply.of(candidates.getFirst().exists());
     if (program.contains("/") && exists != -Linux.ENOENT && exists != -Linux.ENOTDIR) {
-      return new CannotRun(refusal + Libc.describe(exists));
+      return new CannotRun(refusal + describe(exists));
     }
     return new CannotRun(CannotRun.NOT_FOUND_CODE, "command not found: " + program);
   }

@@ -19,6 +19,16 @@ interface Confinement {
   /** Comes before each launch. */
   default void prepare(Proxy first, TaskUser user) throws IOException {}
 
+  /** Adds the calls that the cell's first process makes for each task. */
+  default void beforeFork(CallList list) {}
+
   /** Adds the calls that a task's process makes before it gives up its privileges. */
   default void enter(CallList list) {}
+
+  /** Comes after a task. False if it left something, so that the cell must be replaced. */
+  default boolean vacate(Proxy first) {
+    return true;
+  }
+
+  default void close() {}
 }

@@ -17,25 +17,32 @@ record FilePlan(List<Cover> covers, List<Path> readOnly) {
   /** A path to hide. Inode and birth reveal a replaced file, whose mount the kernel drops. */
   record Cover(Path path, boolean folder, long inode, long bornNanos) {}
 
-  static FilePlan of(List<Path> hidden) throws IOException {
-    if (TaskUser.PEER_IS_ROOT) {
-      return new FilePlan(covers(hidden), List.of());
+  /**
+   * @param forRoot for a task that runs as root, from which modes hide nothing
+   */
+  static FilePlan of(List<Path> hidden, boolean forRoot) throws IOException {
+    if (TaskUser.PEER_IS_ROOT && !forRoot) {
+      return new FilePlan(covers(hidden, false), List.of());
+    }
+    List<Path> all = new ArrayList<>(hidden);
+    all.add(HiddenPaths.REGISTRY);
+    if (forRoot) {
+      return new FilePlan(covers(all, true), List.of());
     }
     // Tasks have the peer's rights to files, so take away the ways to act outside the cell too.
-    List<Path> all = new ArrayList<>(hidden);
     all.add(Path.of("/run/user/" + TaskUser.PEER_UID));
     all.add(Path.of("/sys/fs/cgroup"));
     all.add(Path.of(System.getProperty("user.home"), ".ssh").toAbsolutePath());
-    return new FilePlan(covers(HiddenPaths.outermost(all)), Installation.WRITABLE_PATHS);
+    return new FilePlan(covers(HiddenPaths.outermost(all), false), Installation.WRITABLE_PATHS);
   }
 
-  private static List<Cover> covers(List<Path> hidden) throws IOException {
+  private static List<Cover> covers(List<Path> hidden, boolean forRoot) throws IOException {
     List<Cover> covers = new ArrayList<>();
     for (Path path : hidden) {
       // What the peer cannot reach, its tasks cannot.
       FileStatus file = FileStatus.of(path);
       if (file != null
-          && (TaskUser.mayBe(file.uid()) || (file.mode() & GROUP_AND_OTHER_BITS) != 0)) {
+          && (forRoot || TaskUser.mayBe(file.uid()) || (file.mode() & GROUP_AND_OTHER_BITS) != 0)) {
         covers.add(new Cover(path, file.isFolder(), file.inode(), file.bornNanos()));
       }
     }

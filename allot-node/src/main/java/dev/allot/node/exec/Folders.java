@@ -2,6 +2,7 @@ package dev.allot.node.exec;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.allot.node.exec.linux.Descriptor;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.DirectoryIteratorException;
@@ -42,6 +43,13 @@ final class Folders {
       throw new IOException(folder + " belongs to another account");
     }
     return Files.setPosixFilePermissions(folder, permissions);
+  }
+
+  /** Keeps systemd-tmpfiles from ageing the folder out, for as long as the result is open. */
+  static Descriptor keep(Path folder) throws IOException {
+    Descriptor lock = Descriptor.open(folder);
+    lock.lockShared();
+    return lock;
   }
 
   /** Makes a new file, so that a link that a task left in its place is never followed. */

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.hash.Hashing;
+import dev.allot.node.exec.linux.Descriptor;
 import java.io.IOException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
@@ -22,8 +23,8 @@ import org.jspecify.annotations.Nullable;
  * The secrets of all peers that this account runs on this host. Each peer lists its own as links in
  * one folder, so that its neighbours hide them too.
  */
-final class HiddenPaths {
-  /** The folder of links. A cell mounts its own folder over it, which also puts it out of reach. */
+final class HiddenPaths implements AutoCloseable {
+  /** The folder of links. */
   static final Path REGISTRY = Path.of("/var/tmp/allot-" + TaskUser.PEER_UID);
 
   private static final long RETURN_WITHIN_MS = 60_000;
@@ -33,14 +34,22 @@ final class HiddenPaths {
 
   private final List<Path> own;
   private volatile @Nullable Listing last;
+  private @Nullable Descriptor kept;
+  private boolean closed;
 
   HiddenPaths(List<Path> paths) {
     own = outermost(paths.stream().map(HiddenPaths::resolve).toList());
   }
 
   void publish() throws IOException {
+    publish(own);
+  }
+
+  private synchronized void publish(List<Path> paths) throws IOException {
     Folders.claim(REGISTRY, "rwx------");
-    for (Path path : own) {
+    release();
+    kept = closed ? null : Folders.keep(REGISTRY);
+    for (Path path : paths) {
       try {
         Files.createSymbolicLink(REGISTRY.resolve(nameOf(path)), path);
       } catch (FileAlreadyExistsException _) {
@@ -65,10 +74,14 @@ final class HiddenPaths {
     Stamp stamp = Stamp.of(REGISTRY);
     List<Path> ownMissing = own.stream().filter(path -> !Files.exists(path)).toList();
     List<Path> listed = listed();
-    if (!own.stream().allMatch(path -> listed.contains(path) || ownMissing.contains(path))) {
-      publish();
-    }
+    boolean whole =
+        own.stream().allMatch(path -> listed.contains(path) || ownMissing.contains(path));
     listed.addAll(own);
+    if (!whole) {
+      // Someone has cleaned up, and the neighbours may not have noticed yet.
+      listed.addAll(known == null ? List.of() : known.paths());
+      publish(listed);
+    }
     List<Path> paths = outermost(listed);
     last = new Listing(stamp, paths, ownMissing);
     return paths;
@@ -76,11 +89,8 @@ final class HiddenPaths {
 
   /** Links to paths that are gone are dropped. */
   private List<Path> listed() throws IOException {
-    if (Files.notExists(REGISTRY)) {
-      publish();
-    }
     List<Path> paths = new ArrayList<>();
-    for (Path link : Folders.list(REGISTRY)) {
+    for (Path link : links()) {
       try {
         Path path = Files.readSymbolicLink(link);
         if (Files.exists(path) || mayComeBack(path)) {
@@ -93,6 +103,35 @@ final class HiddenPaths {
       }
     }
     return paths;
+  }
+
+  private static List<Path> links() throws IOException {
+    try {
+      return Folders.list(REGISTRY);
+    } catch (NoSuchFileException _) {
+      return List.of();
+    }
+  }
+
+  /** Lists this peer's secrets again if they were removed, though it launches nothing. */
+  void refresh() {
+    try {
+      var _ = current();
+    } catch (IOException _) {
+      // The next launch reports it.
+    }
+  }
+
+  private synchronized void release() {
+    if (kept != null) {
+      kept.close();
+    }
+  }
+
+  @Override
+  public synchronized void close() {
+    closed = true;
+    release();
   }
 
   /** A key that is deleted and written anew must not lose its link in between. */

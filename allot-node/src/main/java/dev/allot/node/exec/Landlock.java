@@ -83,16 +83,22 @@ final class Landlock implements Confinement {
     }
   }
 
-  /** A lowered CPU limit kills a process as a signal would, and Landlock does not see it. */
-  @Override
-  public void setUp(CallList list) {
+  /**
+   * A lowered CPU limit kills a process as a signal would, and Landlock does not see it. So a task
+   * whose account others may have can set no limits by pid.
+   */
+  private static void guardLimits(CallList list) {
     long[] filter = {
       instruction(LOAD, 0, 0, 4), // the calling convention
-      instruction(IF_EQUAL, 0, 5, Architecture.HOST.auditId()),
+      instruction(IF_EQUAL, 0, 9, Architecture.HOST.auditId()),
       instruction(LOAD, 0, 0, 0), // the call's number
-      instruction(IF_AT_LEAST, 3, 0, 0x40000000), // x32 has numbers of its own
-      instruction(IF_EQUAL, 0, 3, Syscall.PRLIMIT64.number()),
+      instruction(IF_AT_LEAST, 7, 0, 0x40000000), // x32 has numbers of its own
+      instruction(IF_EQUAL, 0, 7, Syscall.PRLIMIT64.number()),
       instruction(LOAD, 0, 0, 16), // its pid, which is 0 for the caller
+      instruction(IF_EQUAL, 5, 0, 0),
+      instruction(LOAD, 0, 0, 32), // the address of the new limit, which is 0 to only read
+      instruction(IF_EQUAL, 0, 2, 0),
+      instruction(LOAD, 0, 0, 36),
       instruction(IF_EQUAL, 1, 0, 0),
       instruction(RETURN, 0, 0, REFUSE),
       instruction(RETURN, 0, 0, ALLOW),
@@ -112,6 +118,9 @@ final class Landlock implements Confinement {
       return;
     }
     CallList list = new CallList();
+    if (listed.isEmpty() && user.role() != TaskUser.Role.LANE) {
+      guardLimits(list);
+    }
     int handled = list.words(USE_FOLDER | sockets, 0, SIGNALS_AND_ABSTRACT_SOCKETS);
     list.call(Syscall.LANDLOCK_CREATE_RULESET, handled, 3 * Long.BYTES).require("Landlock");
     list.keepAs(Cell.RULES_DESCRIPTOR);

@@ -27,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ProcessRunner implements Runner, AutoCloseable {
   private static final int EXPIRY_PERIOD_SECONDS = 60;
+  private static final int LISTING_PERIOD_SECONDS = 5;
   private static final int REHEARSAL_MEMORY_MB = 64;
 
   private final ExecConfig config;
@@ -42,7 +43,7 @@ public final class ProcessRunner implements Runner, AutoCloseable {
   /** One thread for each live command, so the worker bounds it. */
   private final Executor background = Executors.newCachedThreadPool(threads("allot-task"));
 
-  /** Watches scratch space, and ends idle cells. */
+  /** Watches scratch space and the list of secrets, and ends idle cells. */
   private final ScheduledExecutorService timer =
       Executors.newSingleThreadScheduledExecutor(threads("allot-cells"));
 
@@ -88,6 +89,15 @@ public final class ProcessRunner implements Runner, AutoCloseable {
     } catch (IOException e) {
       log.say("other peers on this host cannot learn what to hide of this one: " + e);
     }
+    for (String name : config.taskUsers().unknownAllowed()) {
+      log.say(
+          "--allow-account: this host does not know "
+              + name
+              + " yet; its tasks fail here until it does");
+    }
+    var _ =
+        runner.timer.scheduleWithFixedDelay(
+            runner.hidden::refresh, 0, LISTING_PERIOD_SECONDS, TimeUnit.SECONDS);
     var _ =
         runner.timer.scheduleWithFixedDelay(
             runner::expireCells, EXPIRY_PERIOD_SECONDS, EXPIRY_PERIOD_SECONDS, TimeUnit.SECONDS);
@@ -218,6 +228,7 @@ public final class ProcessRunner implements Runner, AutoCloseable {
   public synchronized void close() {
     closed = true;
     timer.shutdownNow();
+    hidden.close();
     outputs.close();
     runs.forEach(CommandRun::kill);
     Launcher last = launcher;

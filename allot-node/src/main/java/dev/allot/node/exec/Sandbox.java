@@ -1,6 +1,8 @@
 package dev.allot.node.exec;
 
 import dev.allot.node.exec.linux.CallList;
+import dev.allot.node.exec.linux.Descriptor;
+import dev.allot.node.exec.linux.Host;
 import dev.allot.node.exec.linux.Linux;
 import dev.allot.node.exec.linux.Syscall;
 import dev.allot.node.log.Log;
@@ -14,6 +16,7 @@ import java.util.UUID;
 /** Makes cells with what this host offers. */
 final class Sandbox implements AutoCloseable {
   private static final String CELLS_PREFIX = "allot-cells-";
+  private static final int USUAL_FILES = 65_536;
 
   /** One folder for all of the account's peers, so that each hides its neighbours' cells too. */
   private static final Path LANDLOCK_CELLS = Path.of(HiddenPaths.REGISTRY + "-cells");
@@ -25,6 +28,7 @@ final class Sandbox implements AutoCloseable {
   private final HiddenPaths hidden;
   private final Log log;
   private final Path cells;
+  private final Descriptor cellsKept;
   private final Path blank;
   private final Cgroups groups;
   private final CpuPriority priority;
@@ -41,6 +45,10 @@ final class Sandbox implements AutoCloseable {
     Path folder = Folders.create(config.folder(), "rwx------").toRealPath();
     if (isolation != Isolation.NONE) {
       hidden.publish();
+    }
+    if (isolation == Isolation.NAMESPACES && Files.notExists(PidRange.CURSOR)) {
+      log.say(
+          "tasks that run together can have the same pids, as the kernel lacks " + PidRange.CURSOR);
     }
     allProcesses = Capacity.processes();
     Integer processLimit = config.limits().processes();
@@ -61,8 +69,9 @@ final class Sandbox implements AutoCloseable {
       janitor.clean(List::of);
       throw e;
     }
+    cellsKept = Folders.keep(cells);
     try {
-      zygote.run(limitsOfEveryCell());
+      zygote.run(inheritanceOfEveryCell());
     } catch (IOException e) {
       close();
       throw e;
@@ -77,9 +86,14 @@ final class Sandbox implements AutoCloseable {
     return "allot-" + HiddenPaths.nameOf(folder.resolve(inode.toString())).substring(0, 16) + "-";
   }
 
-  private CallList limitsOfEveryCell() {
+  private CallList inheritanceOfEveryCell() {
     CallList list = new CallList();
     priority.admitZygote(list);
+    Keyrings.leavePeers(list);
+    // The JVM raises its own to the hard limit, and some programs close every number up to it.
+    long files = Host.softLimit(Linux.RLIMIT_NOFILE);
+    list.call(
+        Syscall.PRLIMIT64, 0, Linux.RLIMIT_NOFILE, list.words(Math.min(files, USUAL_FILES), files));
     if (groups.pids() == null) {
       // Between two counts, this is all that keeps some processes for the peer.
       int limit = list.words(allProcesses, allProcesses);
@@ -123,15 +137,15 @@ final class Sandbox implements AutoCloseable {
     return zygote.hasEnded() || Files.notExists(cells);
   }
 
-  FilePlan currentPlan() throws IOException {
-    return isolation == Isolation.NONE ? FilePlan.NONE : FilePlan.of(hidden.current());
+  FilePlan currentPlan(boolean forRoot) throws IOException {
+    return isolation == Isolation.NONE ? FilePlan.NONE : FilePlan.of(hidden.current(), forRoot);
   }
 
   Cell createCell(FilePlan plan) throws IOException {
     String name = UUID.randomUUID().toString();
     Path onHost = cells.resolve(name);
     CellFiles files =
-        new CellFiles(onHost, isolation == Isolation.NAMESPACES ? HiddenPaths.REGISTRY : onHost);
+        new CellFiles(onHost, isolation == Isolation.NAMESPACES ? MountPoint.find() : onHost);
     Confinement confinement =
         switch (isolation) {
           case NAMESPACES -> new Namespaces(plan, files, blank);
@@ -168,6 +182,7 @@ final class Sandbox implements AutoCloseable {
     } finally {
       zygote.dismissJanitor();
       zygote.close();
+      cellsKept.close();
     }
   }
 }

@@ -46,15 +46,22 @@ final class Spawn {
   private @Nullable String peerFault;
 
   /**
+   * @param beforeFork adds the calls that the first process makes for this task
    * @param confine adds the calls that put the process in its cell, under its account
    */
-  Spawn(Command command, boolean intoCgroup, Consumer<CallList> confine) throws CannotRun {
+  Spawn(
+      Command command,
+      boolean intoCgroup,
+      Consumer<CallList> beforeFork,
+      Consumer<CallList> confine)
+      throws CannotRun {
     this.command = command;
     CallList.Label child = new CallList.Label();
     CallList.Label waiting = new CallList.Label();
     CallList.Label empty = new CallList.Label();
     list.failTo(empty);
     list.receive(STREAMS);
+    beforeFork.accept(list);
     fork(intoCgroup).require("fork").ifEqual(child);
     list.mark(waiting);
     reaped = list.call(Syscall.WAIT4, -1, status, ANY_CHILD, usage);

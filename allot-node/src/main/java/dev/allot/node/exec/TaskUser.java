@@ -7,19 +7,46 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Map;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Whom a task runs as.
  *
- * @param madeUp it is a lane's own identity, which the host has no entry for
- * @param shared every lane has it, so closing its files to other accounts keeps no teams apart
+ * @param variables lead a person's programs to their own settings and caches
  */
-record TaskUser(Account account, boolean madeUp, boolean shared) {
+record TaskUser(Account account, Role role, Map<String, String> variables) {
   static final int ROOT_UID = 0;
   static final int PEER_UID = peerUid();
   static final boolean PEER_IS_ROOT = PEER_UID == ROOT_UID;
 
   private static final int CAPABILITY_VERSION_3 = 0x20080522;
+
+  /** CAP_CHOWN, CAP_DAC_OVERRIDE and CAP_FOWNER. What root unpacks often has another owner. */
+  private static final int FILE_CAPABILITIES = 0b1011;
+
+  /** What the C library, git and tar say when they object to who is asking. */
+  private static final Pattern REFUSAL =
+      Pattern.compile("Permission denied|dubious ownership|out of [ug]id_t range");
+
+  /** Why it has that account. */
+  enum Role {
+    /** A lane's own identity, which the host has no account for. */
+    LANE,
+    /** An account that the lane file or the peer gives to some lanes. */
+    TEAM,
+    /** Every lane has it, so closing its files to other accounts keeps no teams apart. */
+    COMMON,
+    /** The account that the task's token names. */
+    PERSON,
+    /** Whoever started a local pool, at work in a folder of theirs. Only they can be root. */
+    OWNER
+  }
+
+  TaskUser(Account account, Role role) {
+    this(account, role, Map.of());
+  }
 
   private static int peerUid() {
     try {
@@ -29,13 +56,18 @@ record TaskUser(Account account, boolean madeUp, boolean shared) {
     }
   }
 
-  /** Whether some task of this peer could run under the number. */
+  /** Whether the operator may give tasks the number. */
   static boolean mayBe(int uid) {
     return PEER_IS_ROOT ? uid != ROOT_UID : uid == PEER_UID;
   }
 
-  /** Adds the calls by which a process becomes this user, and gives up every capability. */
+  boolean isRoot() {
+    return account.uid() == ROOT_UID;
+  }
+
+  /** Adds the calls by which a process becomes this user, and gives up its capabilities. */
   void become(CallList list) {
+    Keyrings.beginSession(list);
     if (PEER_IS_ROOT) {
       int[] groups = account.groups().stream().mapToInt(Integer::intValue).toArray();
       String what = "cannot become " + account.name();
@@ -43,8 +75,31 @@ record TaskUser(Account account, boolean madeUp, boolean shared) {
       list.call(Syscall.SETRESGID, account.gid(), account.gid(), account.gid()).require(what);
       list.call(Syscall.SETRESUID, account.uid(), account.uid(), account.uid()).require(what);
     }
-    list.call(Syscall.CAPSET, list.integers(CAPABILITY_VERSION_3, 0), list.words(0, 0, 0))
+    int kept = isRoot() ? FILE_CAPABILITIES : 0;
+    list.call(
+            Syscall.CAPSET,
+            list.integers(CAPABILITY_VERSION_3, 0),
+            list.integers(kept, kept, 0, 0, 0, 0))
         .require("capset");
+    boolean shared = !PEER_IS_ROOT || role == Role.COMMON || role == Role.OWNER;
+    if (!shared) {
+      Keyrings.linkUsers(list);
+    }
     list.call(Syscall.UMASK, shared ? 0022 : 0027);
+  }
+
+  /** A reason for a failed command whose last errors point at its account, or else null. */
+  @Nullable String blame(String errors) {
+    return wayOut().isEmpty() || !REFUSAL.matcher(errors).find()
+        ? null
+        : "its account, " + account.name() + ", may be the cause" + wayOut();
+  }
+
+  /** To follow a refusal. It is empty where no other account can be had, or would be right. */
+  String wayOut() {
+    if (!PEER_IS_ROOT || role == Role.PERSON || role == Role.OWNER) {
+      return "";
+    }
+    return "; to run as yourself, submit with a token from `allot token create NAME --lane LANE --account USER`, to peers that have --allow-account USER";
   }
 }

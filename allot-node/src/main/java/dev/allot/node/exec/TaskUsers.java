@@ -1,22 +1,30 @@
 package dev.allot.node.exec;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Splitter;
+import dev.allot.api.Sender;
 import dev.allot.env.Runner;
+import dev.allot.node.exec.TaskUser.Role;
 import dev.allot.node.exec.linux.Account;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
-/** Decides whom each lane's tasks run as. */
+/**
+ * Decides whom a task runs as. The first of these counts: its token's account, its lane's, the
+ * peer's {@code --task-user}, the {@link PoolOwner}, and the lane's own identity.
+ */
 public final class TaskUsers {
-  public static final TaskUsers DEFAULT = new TaskUsers(Map.of(), Map.of());
+  public static final TaskUsers DEFAULT = new TaskUsers(Map.of(), List.of(), null);
 
   /** Above what systemd, SSSD and the ranges of containers take, and below 2^31. */
   static final int FIRST_LANE_UID = 2_100_000_000;
@@ -26,30 +34,38 @@ public final class TaskUsers {
 
   private static final int LAST_LANE_UID_IN_CONTAINER = 59_999;
   private static final String ALL_LANES = "";
-  private static final TaskUser PEER =
-      new TaskUser(
-          new Account(System.getProperty("user.name"), TaskUser.PEER_UID, -1, List.of()),
-          false,
-          true);
+  private static final String GROUP_MARK = "@";
+  private static final Account PEER =
+      Account.of(System.getProperty("user.name"), TaskUser.PEER_UID);
 
-  /** By the path of a lane or group. */
-  private final Map<String, Account> bySubtree;
+  /** The names of accounts, by the path of a lane or group. */
+  private final Map<String, String> bySubtree;
 
-  /** Those that the lane file may name. */
-  private final Map<String, Account> allowed;
+  /** The accounts, and groups of accounts, that a token or the lane file may name. */
+  private final List<String> allowed;
 
-  private TaskUsers(Map<String, Account> bySubtree, Map<String, Account> allowed) {
+  private final @Nullable PoolOwner owner;
+  private final NameService names = new NameService();
+  private final Map<Integer, TaskUser> lanes = new ConcurrentHashMap<>();
+
+  private TaskUsers(
+      Map<String, String> bySubtree, List<String> allowed, @Nullable PoolOwner owner) {
     this.bySubtree = bySubtree;
     this.allowed = allowed;
+    this.owner = owner;
   }
 
   /**
-   * Looks up every account, and throws {@link IllegalArgumentException} at a mistake.
+   * Throws {@link IllegalArgumentException} at a mistake.
    *
    * @param words of the form {@code NAME} or {@code LANE=NAME}; the last for a lane counts
+   * @param ownerHome the home of whoever started a local pool
+   * @throws IOException if an account in the words is unknown. A later start may find it, as a
+   *     directory that is down can look like one without it.
    */
-  public static TaskUsers parse(List<String> words, List<String> allowedNames) {
-    Map<String, Account> bySubtree = new HashMap<>();
+  public static TaskUsers parse(List<String> words, List<String> allowed, @Nullable Path ownerHome)
+      throws IOException {
+    Map<String, String> bySubtree = new HashMap<>();
     for (String word : words) {
       int equals = word.indexOf('=');
       String lane = word.substring(0, Math.max(0, equals));
@@ -58,27 +74,56 @@ public final class TaskUsers {
           !name.isEmpty() && !lane.startsWith("/") && !lane.endsWith("/"),
           "--task-user: '%s' is not NAME or LANE=NAME",
           word);
-      bySubtree.put(lane, lookUp("--task-user", name));
+      Account account = Account.named(name);
+      if (account == null) {
+        throw new IOException("--task-user: " + noAccount(name));
+      }
+      check("--task-user", account);
+      bySubtree.put(lane, name);
     }
-    Map<String, Account> allowed = new HashMap<>();
-    allowedNames.forEach(name -> allowed.put(name, lookUp("--allow-account", name)));
-    return new TaskUsers(bySubtree, allowed);
+    var users =
+        new TaskUsers(
+            bySubtree, List.copyOf(allowed), ownerHome == null ? null : new PoolOwner(ownerHome));
+    var _ = users.unknownAllowed();
+    return users;
   }
 
-  private static Account lookUp(String option, String name) {
-    try {
-      Account account = Account.named(name);
-      checkArgument(
-          account.uid() != TaskUser.ROOT_UID,
-          "%s: tasks never run as root, which the account %s is",
-          option,
-          name);
-      checkArgument(
-          TaskUser.mayBe(account.uid()), "%s: only a root peer can run tasks as %s", option, name);
-      return account;
-    } catch (IOException e) {
-      throw new IllegalArgumentException(option + ": " + e.getMessage(), e);
+  /** What {@code --allow-account} names that the host does not know yet. */
+  List<String> unknownAllowed() {
+    List<String> unknown = new ArrayList<>();
+    for (String name : allowed) {
+      try {
+        NameService.User user = name.startsWith(GROUP_MARK) ? null : names.user(name);
+        if (user != null) {
+          check("--allow-account", user.account());
+        } else if (groupOf(name) == null) {
+          unknown.add(name);
+        }
+      } catch (IOException _) {
+        unknown.add(name);
+      }
     }
+    return unknown;
+  }
+
+  private static void check(String option, Account account) {
+    String problem = problemWith(account);
+    checkArgument(problem == null, "%s: %s", option, problem);
+  }
+
+  private static @Nullable String problemWith(Account account) {
+    if (account.uid() == TaskUser.ROOT_UID) {
+      return "tasks never run as root, which the account " + account.name() + " is";
+    }
+    return TaskUser.mayBe(account.uid()) ? null : onlyRootCan(account.name());
+  }
+
+  private static String onlyRootCan(String name) {
+    return "only a root peer can run tasks as " + name;
+  }
+
+  private static String noAccount(String name) {
+    return "this host has no account named " + name;
   }
 
   /** The lanes and groups that the operator named. */
@@ -87,36 +132,95 @@ public final class TaskUsers {
   }
 
   TaskUser of(Runner.Launch launch) throws IOException, CannotRun {
-    String wanted = launch.account();
-    if (wanted != null && !allowed.containsKey(wanted)) {
-      throw new CannotRun(
-          "its lane's account is %s, and this peer has no --allow-account %s"
-              .formatted(wanted, wanted));
+    Sender sender = launch.request().sender();
+    if (sender != null && sender.account() != null) {
+      NameService.User person = requireAllowed("token", sender.account());
+      Account account = person.account();
+      String shell = account.shell().endsWith("sh") ? account.shell() : "/bin/sh";
+      return new TaskUser(
+          account,
+          Role.PERSON,
+          person.hasHome() ? Map.of("HOME", account.home(), "SHELL", shell) : Map.of());
     }
-    if (!TaskUser.PEER_IS_ROOT) {
-      return PEER;
+    if (launch.account() != null) {
+      return new TaskUser(requireAllowed("lane", launch.account()).account(), Role.TEAM);
     }
-    Account own = wanted != null ? allowed.get(wanted) : nearest(launch.request().lane());
-    if (own != null) {
-      return new TaskUser(own, false, false);
+    String subtree = nearest(launch.request().lane());
+    if (subtree != null) {
+      Account account = find(requireNonNull(bySubtree.get(subtree))).account();
+      return new TaskUser(account, subtree.equals(ALL_LANES) ? Role.COMMON : Role.TEAM);
     }
-    Account common = bySubtree.get(ALL_LANES);
-    if (common != null) {
-      return new TaskUser(common, false, true);
+    int uid = TaskUser.PEER_IS_ROOT ? laneUid(launch.laneId()) : -1;
+    if (owner != null && owner.isNeededBy(launch.request(), uid)) {
+      return new TaskUser(PEER, Role.OWNER, owner.variables());
     }
-    int uid = laneUid(launch.laneId());
-    return new TaskUser(
-        new Account("allot-" + launch.laneId(), uid, uid, List.of(uid)), true, false);
+    return TaskUser.PEER_IS_ROOT
+        ? lanes.computeIfAbsent(uid, _ -> laneIdentity(launch.laneId(), uid))
+        : new TaskUser(PEER, Role.COMMON);
   }
 
-  private @Nullable Account nearest(String lane) {
-    if (lane.equals(ALL_LANES)) {
-      return null;
+  private NameService.User requireAllowed(String namedBy, String name)
+      throws IOException, CannotRun {
+    if (isAllowed(name)) {
+      return find(name);
     }
-    Account account = bySubtree.get(lane);
-    return account != null
-        ? account
+    throw new CannotRun(
+        "its %s's account is %s, and %s"
+            .formatted(
+                namedBy,
+                name,
+                TaskUser.PEER_IS_ROOT
+                    ? "this peer has no --allow-account " + name
+                    : onlyRootCan(name) + ", with --allow-account " + name));
+  }
+
+  private boolean isAllowed(String name) throws IOException {
+    if (!TaskUser.PEER_IS_ROOT) {
+      return name.equals(PEER.name());
+    }
+    if (allowed.contains(name)) {
+      return true;
+    }
+    for (String entry : allowed) {
+      Integer group = groupOf(entry);
+      NameService.User user = group == null ? null : names.user(name);
+      if (user != null && user.account().groups().contains(group)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private @Nullable Integer groupOf(String entry) throws IOException {
+    return entry.startsWith(GROUP_MARK) ? names.group(entry.substring(1)) : null;
+  }
+
+  /** A missing account fails the task. As the peer's fault, it would hold up every lane. */
+  private NameService.User find(String name) throws IOException, CannotRun {
+    NameService.User user = names.user(name);
+    if (user == null) {
+      throw new CannotRun(noAccount(name) + "; add it there, or mend the host's directory service");
+    }
+    String problem = problemWith(user.account());
+    if (problem != null) {
+      throw new CannotRun(problem);
+    }
+    return user;
+  }
+
+  private @Nullable String nearest(String lane) {
+    if (bySubtree.containsKey(lane)) {
+      return lane;
+    }
+    return lane.equals(ALL_LANES)
+        ? null
         : nearest(lane.substring(0, Math.max(0, lane.lastIndexOf('/'))));
+  }
+
+  private static TaskUser laneIdentity(int laneId, int uid) {
+    Account account = Account.of("allot-" + laneId, uid);
+    LaneNames.tellHost(account);
+    return new TaskUser(account, Role.LANE);
   }
 
   private static int laneUid(int laneId) throws IOException {

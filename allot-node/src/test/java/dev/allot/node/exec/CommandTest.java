@@ -134,7 +134,10 @@ class CommandTest extends RunnerCase {
             "ALLOT_TASK_KEY=key",
             "ALLOT_TASK_ID=" + task.id());
     assertThat(lines)
-        .allMatch(line -> line.matches("(ALLOT_\\w+|MINE|odd.name|PATH|HOME|TMPDIR|USER|PWD)=.*"));
+        .allMatch(
+            line ->
+                line.matches(
+                    "(ALLOT_\\w+|MINE|odd.name|PATH|HOME|TMPDIR|USER|LOGNAME|PWD|LANG)=.*"));
     assertThat(peer.sh("echo ${MINE-unset}").output()).isEqualTo("unset\n");
   }
 

@@ -1,13 +1,10 @@
 package dev.allot.node.exec;
 
 import static dev.allot.node.exec.TestRunner.await;
-import static dev.allot.node.exec.TestRunner.launch;
 import static dev.allot.node.exec.TestRunner.shell;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import dev.allot.api.TaskRequest;
 import dev.allot.env.Runner;
 import java.io.IOException;
 import java.net.StandardProtocolFamily;
@@ -17,7 +14,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.PosixFilePermissions;
-import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class IsolationTest extends RunnerCase {
@@ -173,32 +169,5 @@ class IsolationTest extends RunnerCase {
   void aLanesOwnIdentityHasAName() {
     assumeTrue(TaskUser.PEER_IS_ROOT && isolation() == Isolation.NAMESPACES);
     assertThat(peer.said("id -un; id -gn; echo $USER")).isEqualTo("allot-97\n".repeat(3));
-  }
-
-  @Test
-  void aTeamGetsTheAccountThatThePeerGivesOrAllows() throws IOException {
-    assumeTrue(TaskUser.PEER_IS_ROOT);
-    TaskUsers users = TaskUsers.parse(List.of("b=daemon", "nobody"), List.of("bin"));
-    try (TestRunner teams =
-        new TestRunner(folder.resolve("pool/teams"), means(), users, TaskLimits.DEFAULT)) {
-      TaskRequest who = shell("b/one", "id -un; umask");
-      assertThat(teams.run(who).output()).isEqualTo("daemon\n0027\n");
-      assertThat(teams.run(shell("bb", "id -un; umask")).output()).isEqualTo("nobody\n0022\n");
-      assertThat(teams.start(launch(who, "bin")).exit().join().output()).isEqualTo("bin\n0027\n");
-
-      Runner.Exit refused = teams.start(launch(who, "daemon")).exit().join();
-      assertThat(refused.code()).isEqualTo(126);
-      assertThat(refused.reason()).contains("no --allow-account daemon");
-    }
-  }
-
-  @Test
-  void aMistakenAccountIsReportedAtOnce() {
-    assertThatIllegalArgumentException()
-        .isThrownBy(() -> TaskUsers.parse(List.of("a=root"), List.of()))
-        .withMessageContaining("never run as root");
-    assertThatIllegalArgumentException()
-        .isThrownBy(() -> TaskUsers.parse(List.of(), List.of("no-such")))
-        .withMessageContaining("no account named no-such");
   }
 }

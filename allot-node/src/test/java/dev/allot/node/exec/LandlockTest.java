@@ -13,6 +13,22 @@ class LandlockTest {
   }
 
   @Nested
+  class Surroundings extends SurroundingsTest {
+    @Override
+    Isolation isolation() {
+      return Isolation.LANDLOCK;
+    }
+  }
+
+  @Nested
+  class Users extends TaskUsersTest {
+    @Override
+    Isolation isolation() {
+      return Isolation.LANDLOCK;
+    }
+  }
+
+  @Nested
   class Lifetime extends LifetimeTest {
     @Override
     Sandbox.Means means() {

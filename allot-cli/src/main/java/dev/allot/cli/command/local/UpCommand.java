@@ -100,7 +100,9 @@ public final class UpCommand extends Subcommand {
     if (!peerArguments.contains(NO_ISOLATION)) {
       warnIfCommandsWillBeRefused();
     }
-    LocalPool pool = LocalPool.create(folder, new PoolOptions(List.of(), peerArguments, true));
+    List<String> arguments = new ArrayList<>(peerArguments);
+    arguments.add("--owner-home=" + host().home());
+    LocalPool pool = LocalPool.create(folder, new PoolOptions(List.of(), arguments, true));
     try (var _ = new ExitGuard(pool::destroy)) {
       pool.found(lanes, Collections.nCopies(peers, PeerSpec.withSlots(slots)));
       return pool;

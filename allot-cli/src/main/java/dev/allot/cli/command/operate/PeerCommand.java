@@ -134,8 +134,12 @@ public final class PeerCommand extends Subcommand {
       names = "--allow-account",
       paramLabel = "NAME",
       split = ",",
-      description = "An account that the lane file may name for a team's tasks.")
+      description = "An account that a token or the lane file may name, or @GROUP for its members.")
   List<String> allowedAccounts = new ArrayList<>();
+
+  /** How `allot up` says that the admin is the person who started this peer. */
+  @Option(names = "--owner-home", hidden = true)
+  @Nullable Path ownerHome;
 
   @Option(
       names = "--task-memory",
@@ -185,7 +189,7 @@ public final class PeerCommand extends Subcommand {
     return OK;
   }
 
-  private NodeConfig config() {
+  private NodeConfig config() throws IOException {
     int slotCount = slots == null ? Runtime.getRuntime().availableProcessors() : slots;
     if (slotCount < 0) {
       throw usage("--slots must not be negative");
@@ -213,7 +217,7 @@ public final class PeerCommand extends Subcommand {
         grace,
         hide,
         !noIsolation,
-        TaskUsers.parse(taskUsers, allowedAccounts),
+        TaskUsers.parse(taskUsers, allowedAccounts, ownerHome),
         new TaskLimits(taskMemoryMb, slotScratchMb, slotProcesses),
         recordRuns);
   }

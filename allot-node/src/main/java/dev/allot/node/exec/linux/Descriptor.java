@@ -18,6 +18,12 @@ public final class Descriptor implements AutoCloseable {
   private static final int SOL_SOCKET = 1;
   private static final int SCM_RIGHTS = 1;
   private static final int F_SETFL = 4;
+  private static final int F_OFD_GETLK = 36;
+  private static final int F_OFD_SETLK = 37;
+  private static final short F_RDLCK = 0;
+  private static final short F_WRLCK = 1;
+  private static final short F_UNLCK = 2;
+  private static final int LOCK_SH_AND_NB = 5;
   private static final int F_ADD_SEALS = 1033;
   private static final int NO_CHANGE_EVER = 0xF;
   private static final int MFD_CLOEXEC_AND_SEALING = 3;
@@ -167,6 +173,35 @@ public final class Descriptor implements AutoCloseable {
   public void raise() {
     Libc.buffer().putLong(1);
     syscall(Syscall.WRITE, number, Libc.bufferAddress(), Long.BYTES);
+  }
+
+  /** Takes a shared {@code flock}, unless someone has the file locked for themselves. */
+  public void lockShared() {
+    syscall(Syscall.FLOCK, number, LOCK_SH_AND_NB);
+  }
+
+  /**
+   * Locks the bytes if no other descriptor has any of them. A folder takes only shared locks, so it
+   * asks afterwards, and two that come together may both give way.
+   */
+  public boolean lockAlone(long start, long length) {
+    if (lockBytes(F_OFD_SETLK, F_RDLCK, start, length) == F_RDLCK
+        && lockBytes(F_OFD_GETLK, F_WRLCK, start, length) == F_UNLCK) {
+      return true;
+    }
+    unlockBytes();
+    return false;
+  }
+
+  public void unlockBytes() {
+    var _ = lockBytes(F_OFD_SETLK, F_UNLCK, 0, 0);
+  }
+
+  /** Returns the type that the {@code struct flock} has afterwards, or an error. */
+  private long lockBytes(int command, short type, long start, long length) {
+    ByteBuffer lock = Libc.buffer().putLong(type).putLong(start).putLong(length).putLong(0);
+    long result = syscall(Syscall.FCNTL, number, command, Libc.bufferAddress());
+    return result < 0 ? result : lock.getShort(0);
   }
 
   public void setMode(int mode) throws IOException {

@@ -32,6 +32,7 @@ public final class Linux {
   public static final int CLONE_ARGUMENTS_BYTES = 88;
 
   public static final int RLIMIT_NPROC = 6;
+  public static final int RLIMIT_NOFILE = 7;
   public static final int RLIMIT_NICE = 13;
   public static final int RLIMIT_RTPRIO = 14;
 

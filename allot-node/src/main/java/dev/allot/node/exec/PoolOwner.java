@@ -1,0 +1,63 @@
+package dev.allot.node.exec;
+
+import dev.allot.api.Sender;
+import dev.allot.api.TaskRequest;
+import dev.allot.node.exec.linux.FileStatus;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.InvalidPathException;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * The person who started a local pool, and holds its admin token. Their tasks run as them only
+ * where they must, so that lanes are kept apart there as on any pool.
+ */
+record PoolOwner(Path home) {
+  private static final int OTHERS_ENTER = 01;
+  private static final int OTHERS_WRITE = 02;
+
+  /** Whether they sent it, to work in a folder where the lane's own identity could not write. */
+  boolean isNeededBy(TaskRequest request, int laneUid) {
+    if (!Sender.ADMIN.equals(request.sender())
+        || request.cwd() == null
+        || !request.cwd().startsWith("/")) {
+      return false;
+    }
+    try {
+      Path folder = Path.of(request.cwd()).toRealPath();
+      return !(allows(folder, laneUid, OTHERS_ENTER | OTHERS_WRITE)
+          && HiddenPaths.ancestors(folder).allMatch(up -> allows(up, laneUid, OTHERS_ENTER)));
+    } catch (IOException | InvalidPathException _) {
+      // The task fails on it in a moment, under any account.
+      return false;
+    }
+  }
+
+  private static boolean allows(Path folder, int uid, int rights) {
+    FileStatus status = Stamp.of(folder).status();
+    return status != null && (status.uid() == uid || (status.mode() & rights) == rights);
+  }
+
+  /** {@code HOME} stays the scratch folder, which scripts may fill or empty. */
+  Map<String, String> variables() {
+    Map<String, String> variables = new TreeMap<>();
+    // Under Landlock, a task could not make it.
+    var _ = home.resolve(".cache").toFile().mkdir();
+    Map.of(
+            "XDG_CACHE_HOME",
+            ".cache",
+            "XDG_CONFIG_HOME",
+            ".config",
+            "GIT_CONFIG_GLOBAL",
+            ".gitconfig")
+        .forEach(
+            (variable, name) -> {
+              if (Files.exists(home.resolve(name))) {
+                variables.put(variable, home.resolve(name).toString());
+              }
+            });
+    return variables;
+  }
+}
