@@ -65,7 +65,8 @@ final class Draft {
         table.benched(),
         List.of(),
         Charter.founding(lanes, adminTokenHash, shards, roster.slots()),
-        table.tightDisks());
+        table.tightDisks(),
+        0);
   }
 
   /** The member as the next view will have it. */
@@ -179,7 +180,8 @@ final class Draft {
         table.benched(),
         List.copyOf(ofCharter),
         null,
-        table.tightDisks());
+        table.tightDisks(),
+        wallMs);
   }
 
   private boolean sameMembers() {

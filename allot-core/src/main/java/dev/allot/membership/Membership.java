@@ -7,6 +7,9 @@ import dev.allot.env.PeerId;
 import dev.allot.view.Amendment;
 import dev.allot.view.View;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** One incarnation's part in agreeing on views. */
 public interface Membership {
@@ -45,6 +48,9 @@ public interface Membership {
    */
   boolean inTouch();
 
+  /** Null while it hears most of the voters. Otherwise no view can tell it who has failed. */
+  @Nullable Outlook outlookIfCutOff();
+
   /** Whether this peer's round trips are far longer than its neighbours', and not from its work. */
   boolean slow();
 
@@ -53,6 +59,14 @@ public interface Membership {
 
   /** The operator's word: recover from the voters' disks that can be heard now. */
   void forceRecovery(boolean confirmed, Reply<String> whatCouldBeLost);
+
+  /**
+   * What a peer knows of the others by itself.
+   *
+   * @param watched those whose silence it would notice
+   * @param silentMs those of them that it no longer hears, each with the time since it last did
+   */
+  record Outlook(Set<PeerId> watched, Map<PeerId, Long> silentMs) {}
 
   /** What membership tells the rest of the peer. */
   interface Listener {

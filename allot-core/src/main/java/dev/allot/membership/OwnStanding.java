@@ -1,10 +1,14 @@
 package dev.allot.membership;
 
+import com.google.common.collect.Maps;
+import dev.allot.env.PeerId;
 import dev.allot.membership.Petition.Plea;
 import dev.allot.membership.Petition.Resignation;
 import dev.allot.view.Member.State;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** This member's own place in the pool: whether it is in touch, and what it asks for itself. */
 final class OwnStanding {
@@ -121,6 +125,16 @@ final class OwnStanding {
   /** True if it has not heard a majority lately. */
   boolean adrift() {
     return self.nowMs() - pulse.majorityAtMs() > ADRIFT_MS;
+  }
+
+  Membership.@Nullable Outlook outlookIfCutOff() {
+    if (!adrift()) {
+      return null;
+    }
+    Map<PeerId, Long> silences = pulse.silencesMs();
+    silences.put(self.id(), 0L);
+    return new Membership.Outlook(
+        silences.keySet(), Maps.filterValues(silences, silentMs -> silentMs > ADRIFT_MS));
   }
 
   boolean inTouch() {

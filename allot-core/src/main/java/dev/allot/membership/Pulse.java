@@ -2,7 +2,9 @@ package dev.allot.membership;
 
 import dev.allot.env.PeerId;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /**
  * When each voter was last known to be alive and connected to this peer, by any path. Every beat
@@ -71,6 +73,15 @@ final class Pulse {
     long[] sorted = heardAtMs.clone();
     Arrays.sort(sorted);
     majorityAtMs = sorted[sorted.length - Seats.majority(sorted.length)];
+  }
+
+  /** For how long each voter has not been heard of. */
+  Map<PeerId, Long> silencesMs() {
+    Map<PeerId, Long> silences = new HashMap<>();
+    for (int seat = 0; seat < voters.size(); seat++) {
+      silences.put(voters.get(seat), self.nowMs() - heardAtMs[seat]);
+    }
+    return silences;
   }
 
   /** Whether the voter has long been silent, by every path, while a majority was heard. */

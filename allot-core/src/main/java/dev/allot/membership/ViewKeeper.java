@@ -16,6 +16,7 @@ import dev.allot.view.ShardTable;
 import dev.allot.view.View;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** One incarnation's membership: it keeps time for the parts, and takes the peer's requests. */
 public final class ViewKeeper implements Membership {
@@ -187,6 +188,11 @@ public final class ViewKeeper implements Membership {
   @Override
   public boolean inTouch() {
     return !self.ended() && parts.standing.inTouch();
+  }
+
+  @Override
+  public @Nullable Outlook outlookIfCutOff() {
+    return parts.standing.outlookIfCutOff();
   }
 
   @Override

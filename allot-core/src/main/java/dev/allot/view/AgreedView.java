@@ -23,7 +23,7 @@ public final class AgreedView implements View {
   public static final long MEMORY_EPOCHS = 256;
 
   /** Enough for some racks. Every member holds the list, and every newcomer is sent it. */
-  public static final int MOST_DEAD_LISTED = 256;
+  public static final int MOST_GONE_LISTED = 256;
 
   private final long pool;
   private final long id;
@@ -33,7 +33,7 @@ public final class AgreedView implements View {
   private final List<Removal> removals;
   private final ShardTable shards;
   private final Charter charter;
-  private final List<Member> dead;
+  private final List<Member> gone;
   private final Supplier<Set<PeerId>> removedIds;
 
   /** Only a cache. It lets the thousands of peers of a simulation share one object for an epoch. */
@@ -52,10 +52,10 @@ public final class AgreedView implements View {
       List<Removal> removals,
       ShardTable shards,
       Charter charter,
-      List<Member> dead) {
-    /** Data format 2 lists no dead peers. */
+      List<Member> gone) {
+    /** Data format 2 lists no peers that are gone. */
     public Image {
-      dead = requireNonNullElse(dead, List.of());
+      gone = requireNonNullElse(gone, List.of());
     }
   }
 
@@ -73,7 +73,7 @@ public final class AgreedView implements View {
     removals = image.removals();
     shards = image.shards();
     charter = image.charter();
-    dead = image.dead();
+    gone = image.gone();
     removedIds =
         Suppliers.memoize(
             () -> image.removals().stream().map(Removal::id).collect(Collectors.toSet()));
@@ -121,7 +121,7 @@ public final class AgreedView implements View {
             removalsAfter(decree),
             shardsAfter(decree),
             amended,
-            deadAfter(decree));
+            goneAfter(decree));
     return new AgreedView(image, members);
   }
 
@@ -132,18 +132,24 @@ public final class AgreedView implements View {
         .toList();
   }
 
-  /** A suspect of data format 2 has no time, and peers that applied its removal did not list it. */
-  private List<Member> deadAfter(Decree decree) {
-    Stream<Member> died =
+  /** Peers that applied a decree of data format 2 listed nobody for it. */
+  private List<Member> goneAfter(Decree decree) {
+    Stream<Member> going =
         decree.removed().stream()
-            .map(removed -> requireNonNull(roster.get(removed)))
-            .filter(member -> member.suspectSinceMs() != 0);
+            .filter(_ -> decree.wallMs() != 0)
+            .map(removed -> asGone(requireNonNull(roster.get(removed)), decree.wallMs()));
     List<Member> admitted =
         decree.members().stream().filter(member -> roster.get(member.id()) == null).toList();
-    return Stream.concat(died, dead.stream())
+    return Stream.concat(going, gone.stream())
         .filter(member -> admitted.stream().noneMatch(member::samePeerAs))
-        .limit(MOST_DEAD_LISTED)
+        .limit(MOST_GONE_LISTED)
         .toList();
+  }
+
+  private static Member asGone(Member member, long wallMs) {
+    return member.state() == Member.State.SUSPECT
+        ? member.in(Member.State.SUSPECT, member.sinceMs() == 0 ? wallMs : member.sinceMs())
+        : member.in(Member.State.DRAINING, wallMs);
   }
 
   private ShardTable shardsAfter(Decree decree) {
@@ -159,7 +165,7 @@ public final class AgreedView implements View {
 
   @JsonValue
   public Image image() {
-    return new Image(pool, id, epoch, roster.all(), voterIds(), removals, shards, charter, dead);
+    return new Image(pool, id, epoch, roster.all(), voterIds(), removals, shards, charter, gone);
   }
 
   /** The id of the pool's first view. */
@@ -231,8 +237,8 @@ public final class AgreedView implements View {
   }
 
   @Override
-  public List<Member> dead() {
-    return dead;
+  public List<Member> gone() {
+    return gone;
   }
 
   @Override

@@ -14,6 +14,8 @@ import org.jspecify.annotations.Nullable;
  * @param members those admitted, and those whose state changes
  * @param voters all the voters, or none if they stay as they are
  * @param charter the first charter, at founding only
+ * @param wallMs by its proposer's clock, only for people to read; 0 at founding and in data format
+ *     2
  */
 public record Decree(
     long id,
@@ -26,7 +28,8 @@ public record Decree(
     List<PeerId> benched,
     List<CharterAmendment> amendments,
     @Nullable Charter charter,
-    List<ShardTable.TightDisk> tightDisks) {
+    List<ShardTable.TightDisk> tightDisks,
+    long wallMs) {
 
   public Decree {
     tightDisks = requireNonNullElse(tightDisks, List.of());

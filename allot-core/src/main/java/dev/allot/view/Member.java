@@ -15,7 +15,7 @@ import java.util.Map;
  * @param host its machine's name, for people
  * @param url where it serves clients, or empty if that is not known
  * @param cordoned whether one of the {@link Charter#cordons} is of this peer
- * @param suspectSinceMs the wall time at which it became suspect, only for people to read; or 0
+ * @param sinceMs the wall time at which it got a state other than up, only for people to read
  * @param devices how many it has of each kind
  */
 public record Member(
@@ -30,7 +30,7 @@ public record Member(
     String host,
     String url,
     boolean cordoned,
-    long suspectSinceMs,
+    long sinceMs,
     Map<String, Integer> devices) {
 
   /** A member that was stored without a host name goes by its address. */
@@ -67,16 +67,16 @@ public record Member(
   }
 
   public Member in(State newState, long wallMs) {
-    return with(newState, cordoned, newState == State.SUSPECT ? wallMs : 0);
+    return with(newState, cordoned, newState == State.UP ? 0 : wallMs);
   }
 
   public Member withCordon(boolean on) {
-    return with(state, on, suspectSinceMs);
+    return with(state, on, sinceMs);
   }
 
-  private Member with(State newState, boolean cordon, long sinceMs) {
+  private Member with(State newState, boolean cordon, long atMs) {
     return new Member(
-        id, address, disk, slots, labels, zone, newState, memoryMb, host, url, cordon, sinceMs,
+        id, address, disk, slots, labels, zone, newState, memoryMb, host, url, cordon, atMs,
         devices);
   }
 

@@ -21,8 +21,11 @@ public interface View {
   /** Every member, in order of id. */
   Collection<Member> members();
 
-  /** The latest peers that were removed as suspects and have not come back, newest first. */
-  default List<Member> dead() {
+  /**
+   * The latest peers that were removed and have not come back, newest first. One that died is
+   * suspect since it fell silent, and one that asked to leave is draining since it left.
+   */
+  default List<Member> gone() {
     return List.of();
   }
 

@@ -168,6 +168,11 @@ final class Host implements Network.Listener, ShardLog.Listener, Membership {
   }
 
   @Override
+  public @Nullable Outlook outlookIfCutOff() {
+    return null;
+  }
+
+  @Override
   public List<String> waitingFor() {
     throw new UnsupportedOperationException();
   }
