@@ -13,6 +13,42 @@ security:
   - bearer: []
 paths:
   /v1/tasks:
+    get:
+      operationId: tasks
+      summary: Tasks in any state. Unfinished ones come first, oldest first, and then finished ones, newest first.
+      description: >-
+        Follow `next`, with the same filters, until it is missing. A task that finishes meanwhile
+        may be listed twice.
+      parameters:
+        - $ref: "#/components/parameters/lane"
+        - $ref: "#/components/parameters/job"
+        - name: state
+          in: query
+          description: Only these states, such as `waiting,running`.
+          schema: {type: string}
+        - name: host
+          in: query
+          description: Only tasks that run on this machine, or got their result from it.
+          schema: {type: string}
+        - name: key
+          in: query
+          description: Only the task that has this key, in each lane.
+          schema: {type: string}
+        - name: after
+          in: query
+          description: The last page's `next`.
+          schema: {type: string}
+        - name: limit
+          in: query
+          description: The most tasks in the page.
+          schema: {type: integer, minimum: 1, maximum: 1000, default: 100}
+      responses:
+        "200":
+          description: A page.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/TaskPage"}
+        default: {$ref: "#/components/responses/Failure"}
     post:
       operationId: submit
       summary: Submit tasks. Outcomes come back in the same order.
@@ -305,6 +341,33 @@ paths:
             application/json:
               schema: {$ref: "#/components/schemas/Usage"}
         default: {$ref: "#/components/responses/Failure"}
+  /v1/charges:
+    get:
+      operationId: charges
+      summary: What finished tasks were charged, for up to a year back.
+      description: >-
+        It covers whole days in UTC, and whole months where a day is more than 35 days ago. The
+        reply says which.
+      parameters:
+        - $ref: "#/components/parameters/lane"
+        - name: by
+          in: query
+          schema: {enum: [lane, job, submitter], default: lane}
+        - name: since
+          in: query
+          description: The first day, as a date such as 2027-01-31 or a time ago; 30d if left out.
+          schema: {type: string}
+        - name: until
+          in: query
+          description: The last day, given in the same way; today if left out.
+          schema: {type: string}
+      responses:
+        "200":
+          description: The sums.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Charges"}
+        default: {$ref: "#/components/responses/Failure"}
   /v1/waits:
     get:
       operationId: waits
@@ -453,6 +516,7 @@ components:
       name: id
       in: path
       required: true
+      description: A task's id, or a key that has a colon, such as `JOB:ITEM`. 409 if several of the token's lanes have that key.
       schema: {type: string}
     lane:
       name: lane

@@ -1,6 +1,7 @@
 package dev.allot.api;
 
 import java.util.List;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,6 +40,7 @@ public record Task(
     @Nullable String stdoutFile,
     @Nullable String stderrFile,
     Explanation.@Nullable Cause cause) {
+  private static final Pattern ITEM = Pattern.compile("[0-9]{1,18}");
 
   public Task(
       String id,
@@ -70,6 +72,15 @@ public record Task(
         null,
         null,
         null);
+  }
+
+  /** Its number in its job, if its key is {@code JOB:NUMBER}, as an array's keys are. */
+  public @Nullable Long item() {
+    if (job == null || key == null || !key.startsWith(job + ":")) {
+      return null;
+    }
+    String number = key.substring(job.length() + 1);
+    return ITEM.matcher(number).matches() ? Long.valueOf(number) : null;
   }
 
   public Task withRequest(TaskRequest shown) {

@@ -2,6 +2,8 @@ package dev.allot.calls;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.allot.api.Explanation;
+import dev.allot.api.Task;
 import dev.allot.dispatch.Dispatcher;
 import dev.allot.env.Loop;
 import dev.allot.env.PeerId;
@@ -19,6 +21,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Answers calls, from this peer's shards and its tasks' output. */
 public final class Desk {
@@ -140,6 +143,8 @@ public final class Desk {
               .allMatch(task -> task.lane() < known && meant(lanes.get(task.lane()), task, call));
       case Request.FindKeys find -> find.laneVersion() <= lanes.version();
       case Request.Retire retire -> retire.laneVersion() <= lanes.version();
+      case Request.ListTasks list -> list.laneVersion() <= lanes.version();
+      case Request.ReadCharges read -> read.laneVersion() <= lanes.version();
       case Request.CountJobs count -> count.lanes().stream().allMatch(lane -> lane < known);
       case Request.CancelJob cancel -> cancel.lane() < known;
       default -> true;
@@ -170,6 +175,17 @@ public final class Desk {
           tasks.read(read.task(), read.waitMs(), task -> reply.accept(new Response.Found(task)));
       case Request.Cancel cancel ->
           tasks.cancel(cancel.task(), task -> reply.accept(new Response.Found(task)));
+      case Request.ListTasks list ->
+          shard
+              .listing()
+              .step(
+                  list.query(),
+                  list.from(),
+                  list.limit(),
+                  task -> requireNonNull(dispatcher.explain(shard, task)).cause(),
+                  part -> reply.accept(new Response.Listed(part)));
+      case Request.ReadCharges read ->
+          shard.charges().read(read.query(), rows -> reply.accept(new Response.Charged(rows)));
       case Request.CountJobs count ->
           tasks.countJobs(
               count.lanes(), count.job(), jobs -> reply.accept(new Response.Jobs(jobs)));
@@ -189,9 +205,20 @@ public final class Desk {
           reply.accept(new Response.Used(usage.firstStep(), shard.usageBetween(usage.wallMs())));
       case Request.RecentWaits _ -> reply.accept(new Response.Waited(shard.dials().recentWaits()));
       case Request.Why why -> {
-        Response response = new Response.Explained(dispatcher.explain(shard, why.task()));
-        tasks.read(why.task(), 0, _ -> reply.accept(response));
+        Explanation explanation = dispatcher.explain(shard, why.task());
+        tasks.read(
+            why.task(),
+            0,
+            task -> reply.accept(new Response.Explained(withSlowing(explanation, task))));
       }
     }
+  }
+
+  /** Slowing may be what made a task fail, as under a timeout of its own. */
+  private static @Nullable Explanation withSlowing(@Nullable Explanation why, @Nullable Task task) {
+    String slowing = task == null || task.result() == null ? null : task.result().slowing();
+    return why == null || slowing == null
+        ? why
+        : new Explanation(why.cause(), why.message() + " It " + slowing + ".");
   }
 }

@@ -1,6 +1,9 @@
 package dev.allot.calls;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import dev.allot.api.TaskQuery;
+import dev.allot.shard.Bookmark;
+import dev.allot.shard.ChargeHistory;
 import dev.allot.shard.LaneKey;
 import dev.allot.shard.NewTask;
 import dev.allot.task.TaskRef;
@@ -27,6 +30,13 @@ public sealed interface Request {
 
   /** Answered with {@link Response.Explained}. */
   record Why(TaskRef task) implements Request {}
+
+  /** Answered with {@link Response.Listed}, by an owner that knows this version of the tree. */
+  record ListTasks(long laneVersion, TaskQuery query, Bookmark from, int limit)
+      implements Request {}
+
+  /** Answered with {@link Response.Charged}, by an owner that knows this version of the tree. */
+  record ReadCharges(long laneVersion, ChargeHistory.Query query) implements Request {}
 
   /** Answered with {@link Response.Jobs}. */
   record CountJobs(List<Integer> lanes, @Nullable String job) implements Request {}

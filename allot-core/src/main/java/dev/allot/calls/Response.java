@@ -1,6 +1,7 @@
 package dev.allot.calls;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import dev.allot.api.Charges;
 import dev.allot.api.Explanation;
 import dev.allot.api.PoolStatus;
 import dev.allot.api.Task;
@@ -11,6 +12,7 @@ import dev.allot.shard.FeedPart;
 import dev.allot.shard.JobPart;
 import dev.allot.shard.LaneUsage;
 import dev.allot.shard.LaneWaits;
+import dev.allot.shard.ListedPart;
 import dev.allot.shard.ShardAudit;
 import dev.allot.shard.Unfinished;
 import java.util.List;
@@ -46,6 +48,12 @@ public sealed interface Response {
 
   /** Null if the task does not exist. */
   record Explained(@Nullable Explanation explanation) implements Response {}
+
+  /** One step of a listing. */
+  record Listed(ListedPart part) implements Response {}
+
+  /** The shard's part of each row. */
+  record Charged(List<Charges.Row> rows) implements Response {}
 
   /** One entry for each queue, so a job may have several. */
   record Jobs(List<JobPart> jobs) implements Response {}

@@ -1,6 +1,7 @@
 package dev.allot.gateway;
 
 import dev.allot.api.ApiException;
+import dev.allot.api.Charges;
 import dev.allot.api.Explanation;
 import dev.allot.api.Job;
 import dev.allot.api.Lanes;
@@ -13,6 +14,8 @@ import dev.allot.api.Reply;
 import dev.allot.api.ResultPage;
 import dev.allot.api.Submission;
 import dev.allot.api.Task;
+import dev.allot.api.TaskPage;
+import dev.allot.api.TaskQuery;
 import dev.allot.api.TaskRequest;
 import dev.allot.api.Token;
 import dev.allot.api.Usage;
@@ -41,6 +44,8 @@ public final class Gateway {
   private final TaskCalls tasks;
   private final FeedReader feed;
   private final OutputReader output;
+  private final TaskLister lister;
+  private final ChargeReader charges;
   private final JobCalls jobs;
   private final Auditor auditor;
   private final UsageReader usage;
@@ -67,6 +72,8 @@ public final class Gateway {
     tasks = new TaskCalls(context.loop(), router, caller);
     feed = new FeedReader(context.loop(), router, caller);
     output = new OutputReader(router, caller, tasks);
+    lister = new TaskLister(context.loop(), router, caller, fresh);
+    charges = new ChargeReader(context.loop(), router, caller, fresh);
     jobs = new JobCalls(context.loop(), caller, fresh);
     auditor = new Auditor(context.loop(), router, caller, fresh);
     usage = new UsageReader(context.loop(), router, caller);
@@ -120,6 +127,15 @@ public final class Gateway {
       long waitMs,
       Reply<ResultPage> reply) {
     fresh.withLeaves(lane, reply, _ -> feed.read(lane, job, after, waitMs, reply));
+  }
+
+  public void tasks(TaskQuery query, @Nullable String after, int limit, Reply<TaskPage> reply) {
+    lister.list(query, after, limit, reply);
+  }
+
+  public void charges(
+      String lane, Charges.By by, long sinceMs, long untilMs, Reply<Charges> reply) {
+    charges.read(lane, by, sinceMs, untilMs, reply);
   }
 
   public void jobs(String lane, @Nullable String job, Reply<List<Job>> reply) {

@@ -36,7 +36,7 @@ final class JobCalls {
   }
 
   void count(String lane, @Nullable String job, Reply<List<Job>> reply) {
-    checkName(job);
+    TaskRules.checkName("job", job);
     fresh.withLatestLeaves(lane, reply, leaves -> count(lane, leaves, job, reply));
   }
 
@@ -63,7 +63,7 @@ final class JobCalls {
   }
 
   void cancel(String lane, String job, Reply<List<Job>> reply) {
-    checkName(job);
+    TaskRules.checkName("job", job);
     fresh.withLatestLeaves(
         lane,
         reply,
@@ -85,13 +85,6 @@ final class JobCalls {
     Sums sums = new Sums(false, reply);
     new Gather<>(caller, Response.Jobs.class, sums::add)
         .atOnce(questions, CANCEL_HOLD_MS, sums::answer);
-  }
-
-  private static void checkName(@Nullable String job) {
-    String problem = TaskRules.nameProblem("job", job);
-    if (problem != null) {
-      throw ApiException.invalid(problem);
-    }
   }
 
   /** Adds up the shards' counts. The answer is whole, or an error. */

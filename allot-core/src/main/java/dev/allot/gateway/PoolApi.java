@@ -1,5 +1,6 @@
 package dev.allot.gateway;
 
+import dev.allot.api.Charges;
 import dev.allot.api.Explanation;
 import dev.allot.api.Job;
 import dev.allot.api.Lanes;
@@ -12,6 +13,8 @@ import dev.allot.api.Reply;
 import dev.allot.api.ResultPage;
 import dev.allot.api.Submission;
 import dev.allot.api.Task;
+import dev.allot.api.TaskPage;
+import dev.allot.api.TaskQuery;
 import dev.allot.api.TaskRequest;
 import dev.allot.api.Token;
 import dev.allot.api.Usage;
@@ -55,6 +58,13 @@ public interface PoolApi {
       @Nullable String lane, @Nullable String after, long waitMs, Reply<ResultPage> reply) {
     results(lane, null, after, waitMs, reply);
   }
+
+  /** A page of tasks in any state. {@code after} is the last page's cursor, for the same query. */
+  void tasks(TaskQuery query, @Nullable String after, int limit, Reply<TaskPage> reply);
+
+  /** What tasks were charged, from the day of one moment through that of another. */
+  void charges(
+      @Nullable String lane, Charges.By by, long sinceMs, long untilMs, Reply<Charges> reply);
 
   /** Counts the tasks of one job, or of every job, in a lane and the lanes under it. */
   void jobs(@Nullable String lane, @Nullable String job, Reply<List<Job>> reply);

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.Maps;
 import dev.allot.api.ApiError;
+import dev.allot.api.Charges;
 import dev.allot.api.Explanation;
 import dev.allot.api.Job;
 import dev.allot.api.Lanes;
@@ -17,6 +18,8 @@ import dev.allot.api.ResultPage;
 import dev.allot.api.Sender;
 import dev.allot.api.Submission;
 import dev.allot.api.Task;
+import dev.allot.api.TaskPage;
+import dev.allot.api.TaskQuery;
 import dev.allot.api.TaskRequest;
 import dev.allot.api.Token;
 import dev.allot.api.Usage;
@@ -115,6 +118,21 @@ public final class TeamApi implements PoolApi {
       Reply<ResultPage> reply) {
     if (allowed(lane, "lane", reply)) {
       pool.results(requireNonNullElse(lane, subtree), job, after, waitMs, reply);
+    }
+  }
+
+  @Override
+  public void tasks(TaskQuery query, @Nullable String after, int limit, Reply<TaskPage> reply) {
+    if (allowed(query.lane(), "lane", reply)) {
+      pool.tasks(query.inLane(requireNonNullElse(query.lane(), subtree)), after, limit, reply);
+    }
+  }
+
+  @Override
+  public void charges(
+      @Nullable String lane, Charges.By by, long sinceMs, long untilMs, Reply<Charges> reply) {
+    if (allowed(lane, "lane", reply)) {
+      pool.charges(requireNonNullElse(lane, subtree), by, sinceMs, untilMs, reply);
     }
   }
 

@@ -3,6 +3,7 @@ package dev.allot.peer;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.allot.api.ApiError;
+import dev.allot.api.Charges;
 import dev.allot.api.Explanation;
 import dev.allot.api.Job;
 import dev.allot.api.Lanes;
@@ -15,6 +16,8 @@ import dev.allot.api.Reply;
 import dev.allot.api.ResultPage;
 import dev.allot.api.Submission;
 import dev.allot.api.Task;
+import dev.allot.api.TaskPage;
+import dev.allot.api.TaskQuery;
 import dev.allot.api.TaskRequest;
 import dev.allot.api.Token;
 import dev.allot.api.Usage;
@@ -117,6 +120,20 @@ final class PeerApi implements PoolApi {
     serve(
         reply,
         (gateway, once) -> gateway.results(requireNonNullElse(lane, ""), job, after, waitMs, once));
+  }
+
+  @Override
+  public void tasks(TaskQuery query, @Nullable String after, int limit, Reply<TaskPage> reply) {
+    serve(reply, (gateway, once) -> gateway.tasks(query, after, limit, once));
+  }
+
+  @Override
+  public void charges(
+      @Nullable String lane, Charges.By by, long sinceMs, long untilMs, Reply<Charges> reply) {
+    serve(
+        reply,
+        (gateway, once) ->
+            gateway.charges(requireNonNullElse(lane, ""), by, sinceMs, untilMs, once));
   }
 
   @Override

@@ -11,6 +11,7 @@ import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -76,8 +77,11 @@ final class JobRows {
     return lastBlock;
   }
 
-  /** Null if that is too long to find, or the disk may have failed, as it then reads as empty. */
-  @Nullable Span spanOf(String subtree, @Nullable String job) {
+  /**
+   * That of the queues that count. Null if it is too long to find, or the disk may have failed, as
+   * it then reads as empty.
+   */
+  @Nullable Span spanOf(String subtree, @Nullable String job, Predicate<QueueRow> counts) {
     List<Integer> lanes =
         state.lanes.leavesWithin(subtree).stream()
             .filter(lane -> lane.shards().contains(state.shard))
@@ -88,7 +92,7 @@ final class JobRows {
     Set<Integer> withResults = new HashSet<>();
     Cursor queues = of(lanes, job);
     for (QueueRow queue : queues.nextPage()) {
-      if (queue.lastBlock() > 0) {
+      if (queue.lastBlock() > 0 && counts.test(queue)) {
         fromBlock = Math.min(fromBlock, requireNonNullElse(queue.firstBlock(), FeedPart.OLDEST));
         toBlock = Math.max(toBlock, queue.lastBlock() + 1);
         withResults.add(queue.key().lane());

@@ -37,6 +37,7 @@ final class Results {
   private final ShardState state;
   private final Batch batch;
   private final JobRows jobs;
+  private final ChargeTally charges;
   private final Loop loop;
   private final Map<TaskRef, List<Consumer<Task>>> watchers = new HashMap<>();
   private final Map<Integer, List<Task>> open = new LinkedHashMap<>();
@@ -48,7 +49,8 @@ final class Results {
   private long committedUpTo;
   private long bytesRecorded;
 
-  Results(ShardState state, Batch batch, JobRows jobs, Loop loop) {
+  Results(ShardState state, Batch batch, JobRows jobs, ChargeTally charges, Loop loop) {
+    this.charges = charges;
     this.loop = loop;
     this.jobs = jobs;
     this.state = state;
@@ -138,6 +140,11 @@ final class Results {
     return sealed;
   }
 
+  /** The blocks before this one are on three disks. */
+  long committedUpTo() {
+    return committedUpTo;
+  }
+
   /** The size of the blocks made in this term. */
   long bytesRecorded() {
     return bytesRecorded;
@@ -192,7 +199,7 @@ final class Results {
     // A reader who is far behind need not go through every other job, nor one whose lane has just
     // spread here through the shard's whole past.
     boolean skips = (job != null || fromBlock == FeedPart.OLDEST) && !recent.containsKey(from);
-    JobRows.Span span = skips ? jobs.spanOf(subtree, job) : null;
+    JobRows.Span span = skips ? jobs.spanOf(subtree, job, _ -> true) : null;
     if (span == null) {
       return read(from, lane -> Lane.within(state.lanes.get(lane).path(), subtree), maxBytes);
     }
@@ -239,7 +246,8 @@ final class Results {
     open.forEach((lane, tasks) -> parts.add(ResultBlock.LanePart.of(lane, tasks)));
     ResultBlock block = new ResultBlock(state.ageMs, parts);
     recent.put(state.nextBlock, block);
-    batch.insert(Rows.results(state.nextBlock++), block);
+    batch.insert(Rows.results(state.nextBlock), block);
+    charges.recorded(state.nextBlock++, open);
     bytesRecorded += block.bytes();
     recentBytes += block.bytes();
     while (recentBytes > MAX_RECENT_BYTES) {

@@ -7,6 +7,8 @@ import java.nio.ByteBuffer;
 
 /** The keys of a shard's rows. Numbers are big-endian, so that rows sort by them. */
 final class Rows {
+  private static final byte CHARGES_MARK = 'B';
+  private static final byte CHARGES = 'C';
   private static final byte JOURNAL = 'J';
   private static final byte KEY = 'K';
   private static final byte QUEUE = 'Q';
@@ -29,6 +31,22 @@ final class Rows {
 
   static byte[] usage(long wallMs) {
     return numbered(USAGE, Math.max(0, wallMs));
+  }
+
+  static byte[] chargesMark() {
+    return new byte[] {CHARGES_MARK};
+  }
+
+  static byte[] charges(long day, long laneSerial) {
+    return ByteBuffer.allocate(1 + 2 * Long.BYTES)
+        .put(CHARGES)
+        .putLong(Math.max(0, day))
+        .putLong(laneSerial)
+        .array();
+  }
+
+  static long dayOfCharges(byte[] key) {
+    return ByteBuffer.wrap(key).getLong(1);
   }
 
   static long numberOf(byte[] key) {

@@ -40,6 +40,9 @@ public final class Shard {
   private final WorkerOrders outbox;
   private final Claims claims;
   private final Tasks tasks;
+  private final TaskListing listing;
+  private final ChargeTally tally;
+  private final ChargeHistory charges;
   private final History history;
   private final Expiry expiry;
   private final DeadLanes deadLanes;
@@ -68,10 +71,13 @@ public final class Shard {
             journal.read());
     JobRows jobs = new JobRows(state, batch, this::flush);
     backlog = new Backlog(state, batch, jobs);
-    results = new Results(state, batch, jobs, loop);
+    tally = new ChargeTally(state, batch, loop);
+    charges = new ChargeHistory(state, batch, tally, this::flush, loop);
+    results = new Results(state, batch, jobs, tally, loop);
     outbox = new WorkerOrders(id, batch, router, onChange, loop);
     claims = new Claims(state, backlog, results, outbox, router, onChange, loop);
     tasks = new Tasks(state, batch, backlog, jobs, claims, results, pace, loop);
+    listing = new TaskListing(state, batch, jobs, tasks, results, this::flush);
     history = new History(state, batch, loop.wallMs());
     expiry = new Expiry(state, batch, results, pace);
     deadLanes = new DeadLanes(state, batch, jobs, tasks, expiry);
@@ -94,6 +100,14 @@ public final class Shard {
 
   public Tasks tasks() {
     return tasks;
+  }
+
+  public TaskListing listing() {
+    return listing;
+  }
+
+  public ChargeHistory charges() {
+    return charges;
   }
 
   public Dials dials() {
@@ -214,8 +228,10 @@ public final class Shard {
     boolean roomForChores = log.room().atLeast(Room.SHORT);
     if (roomForChores) {
       long retentionMs = router.view().charter().retentionMs();
+      charges.sweep();
       history.expire(loop.wallMs(), retentionMs);
       expiry.tick(retentionMs);
+      tally.tick(retentionMs);
       deadLanes.tick();
     }
     batch.guarded(claims::payArrears);

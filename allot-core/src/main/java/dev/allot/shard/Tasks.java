@@ -205,9 +205,10 @@ public final class Tasks {
   /** What the shard knows of a task now, committed or not. */
   public @Nullable Task find(TaskRef ref) {
     byte[] row = batch.read(Rows.task(ref));
-    if (row == null) {
-      return null;
-    }
+    return row == null ? null : describe(ref, row);
+  }
+
+  Task describe(TaskRef ref, byte[] row) {
     OpenTask open = OpenTask.read(ref, row);
     if (open == null) {
       return results.find(ref, Codec.PLAIN.decode(row, TaskRow.class).resultBlock());

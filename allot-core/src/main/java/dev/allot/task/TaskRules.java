@@ -265,6 +265,14 @@ public final class TaskRules {
     return hasher.hash().asLong();
   }
 
+  /** Throws {@link ApiException} if the name is given and not valid. */
+  public static void checkName(String field, @Nullable String name) {
+    String problem = nameProblem(field, name);
+    if (problem != null) {
+      throw ApiException.invalid(problem);
+    }
+  }
+
   public static @Nullable String nameProblem(String field, @Nullable String name) {
     return name == null || validName(name)
         ? null

@@ -29,7 +29,9 @@ public final class Routes {
       Runnable drain,
       Supplier<List<String>> keyIds,
       Supplier<List<String>> poolSecrets) {
-    List<Route> routes = new ArrayList<>(new TaskRoutes(new Secrets(poolSecrets)).routes());
+    Secrets secrets = new Secrets(poolSecrets);
+    List<Route> routes = new ArrayList<>(new TaskRoutes(secrets).routes());
+    routes.addAll(new ListingRoutes(secrets).routes());
     routes.addAll(new PoolRoutes(drain).routes());
     routes.addAll(TokenRoutes.routes());
     routes.add(

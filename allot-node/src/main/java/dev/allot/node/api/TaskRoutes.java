@@ -129,11 +129,13 @@ final class TaskRoutes {
 
   private CompletableFuture<Response> task(Request request) {
     long waitMs = waitMs(request);
-    return show(request, (api, reply) -> api.task(request.path("id"), waitMs, reply));
+    return TaskNames.idIn(request)
+        .thenCompose(id -> show(request, (api, reply) -> api.task(id, waitMs, reply)));
   }
 
   private CompletableFuture<Response> cancel(Request request) {
-    return show(request, (api, reply) -> api.cancel(request.path("id"), reply));
+    return TaskNames.idIn(request)
+        .thenCompose(id -> show(request, (api, reply) -> api.cancel(id, reply)));
   }
 
   private CompletableFuture<Response> show(Request request, BiConsumer<PoolApi, Reply<Task>> call) {
@@ -141,7 +143,8 @@ final class TaskRoutes {
   }
 
   private static CompletableFuture<Response> why(Request request) {
-    return request.pool().<Explanation>json((api, reply) -> api.why(request.path("id"), reply));
+    return TaskNames.idIn(request)
+        .thenCompose(id -> request.pool().<Explanation>json((api, reply) -> api.why(id, reply)));
   }
 
   private static CompletableFuture<Response> output(Request request) {
@@ -154,9 +157,9 @@ final class TaskRoutes {
             : Output.Stream.STDOUT;
     boolean reader = isSecond(request, "reader", "false", "true");
     var query = new OutputQuery(attempt, stream, offset, waitMs(request), reader);
-    return request
-        .pool()
-        .<Output>json((api, reply) -> api.output(request.path("id"), query, reply));
+    return TaskNames.idIn(request)
+        .thenCompose(
+            id -> request.pool().<Output>json((api, reply) -> api.output(id, query, reply)));
   }
 
   /** Reads a parameter that has two values, of which the first is the default. */

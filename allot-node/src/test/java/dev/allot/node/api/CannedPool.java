@@ -1,6 +1,7 @@
 package dev.allot.node.api;
 
 import dev.allot.api.ApiError;
+import dev.allot.api.Charges;
 import dev.allot.api.Explanation;
 import dev.allot.api.Job;
 import dev.allot.api.Lanes;
@@ -15,6 +16,8 @@ import dev.allot.api.ResultPage;
 import dev.allot.api.Sender;
 import dev.allot.api.Submission;
 import dev.allot.api.Task;
+import dev.allot.api.TaskPage;
+import dev.allot.api.TaskQuery;
 import dev.allot.api.TaskRequest;
 import dev.allot.api.Token;
 import dev.allot.api.Usage;
@@ -182,6 +185,24 @@ final class CannedPool implements PoolApi {
   public void output(String id, OutputQuery query, Reply<Output> reply) {
     asked.add(query.attempt() + " " + query.offset());
     reply.ok(new Output(1, query.offset(), new byte[] {-1, 0}, true));
+  }
+
+  /** Two lanes have the key "twice:1", and none has "missing:1". */
+  @Override
+  public void tasks(TaskQuery query, String after, int limit, Reply<TaskPage> reply) {
+    asked.add(List.of(query, limit));
+    int copies = Map.of("twice:1", 2, "missing:1", 0).getOrDefault(String.valueOf(query.key()), 1);
+    reply.ok(
+        after == null
+            ? new TaskPage(List.of(), "on", null)
+            : new TaskPage(Collections.nCopies(copies, TASK), null, null));
+  }
+
+  @Override
+  public void charges(
+      String lane, Charges.By by, long sinceMs, long untilMs, Reply<Charges> reply) {
+    asked.add(List.of(by, sinceMs, untilMs));
+    reply.ok(new Charges(0, 1, List.of(new Charges.Row("a", "j", null, 1, 2, 3)), List.of()));
   }
 
   @Override

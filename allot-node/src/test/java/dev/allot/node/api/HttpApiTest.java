@@ -8,8 +8,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.allot.api.ApiError;
+import dev.allot.api.Charges;
 import dev.allot.api.Reply;
 import dev.allot.api.Task;
+import dev.allot.api.TaskQuery;
 import dev.allot.node.TestLoop;
 import dev.allot.node.http.Access;
 import dev.allot.node.http.Route;
@@ -20,6 +22,8 @@ import java.net.URI;
 import java.net.http.HttpResponse;
 import java.security.KeyStore;
 import java.util.Collections;
+import java.util.List;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import javax.net.ssl.HttpsURLConnection;
@@ -155,7 +159,40 @@ class HttpApiTest {
     assertThat(server.get("/v1/results?lane=a&lane=b").body()).contains("more than once");
     assertThat(server.get("/v1/tasks/missing").statusCode()).isEqualTo(404);
     assertThat(server.get("/v2/tasks").statusCode()).isEqualTo(404);
-    assertThat(server.get("/v1/tasks").headers().allValues("Allow")).containsExactly("POST");
+    assertThat(server.get("/v1/conflicts").headers().allValues("Allow")).containsExactly("POST");
+  }
+
+  @Test
+  void aListingsFiltersAreDecodedAndChecked() {
+    server.get("/v1/tasks?lane=a&job=j&state=waiting,%20LOST&host=h&limit=7");
+    server.get("/v1/charges?by=job&since=1970-01-02&until=1970-01-03");
+    var query = new TaskQuery("a", "j", Set.of(Task.State.WAITING, Task.State.LOST), "h", null);
+    assertThat(server.pool.asked)
+        .containsExactly(List.of(query, 7), List.of(Charges.By.JOB, 86_400_000L, 172_800_000L));
+
+    assertThat(server.get("/v1/tasks?state=stuck").body())
+        .contains("state: must be one of waiting");
+    assertThat(server.get("/v1/tasks?limit=1001").body()).contains("limit: must be");
+    assertThat(server.get("/v1/charges?since=%2B999999999-01-01").body())
+        .contains("since: must be a date");
+  }
+
+  @Test
+  void aKeyNamesATaskOnlyIfNoOtherLaneHasIt() {
+    assertThat(server.get("/v1/tasks/job:1").statusCode()).isEqualTo(200);
+    assertThat(server.pool.asked).last().isEqualTo("t1 0");
+    assertThat(server.get("/v1/tasks/missing%3A1/why").statusCode()).isEqualTo(404);
+    HttpResponse<String> twice = server.send("POST", "/v1/tasks/twice:1/cancel", ADMIN, "");
+    assertThat(twice.statusCode()).isEqualTo(409);
+    assertThat(twice.body()).contains("t1 in lane a");
+  }
+
+  @Test
+  void noClientCanSayWhoItIs() {
+    String forged =
+        "{\"tasks\": [{\"lane\": \"a\", \"sleep_ms\": 5, \"sender\": {\"name\": \"x\"}}]}";
+    assertThat(server.send("POST", "/v1/tasks", ADMIN, forged).body()).contains("tasks[0].sender");
+    assertThat(server.pool.asked).isEmpty();
   }
 
   @Test

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.primitives.Bytes;
 import dev.allot.api.ApiError;
+import dev.allot.api.Charges;
 import dev.allot.api.Lanes;
 import dev.allot.api.ResultPage;
 import dev.allot.api.Submission;
@@ -73,7 +74,7 @@ class ExpiryStoriesTest {
   }
 
   @Test
-  void expiryLeavesOnlyTheJournalInTheStore() {
+  void expiryLeavesOnlyTheJournalAndChargesInTheStore() {
     stage.submit(
         IntStream.range(0, 3_000).mapToObj(i -> Stage.inJob("a", "job" + i % 100)).toList());
     stage.world.runForMs(60_000);
@@ -81,8 +82,11 @@ class ExpiryStoriesTest {
 
     age(KEPT.plus(MARGIN));
 
-    assertThat(kindsOfRows()).containsOnly('J');
+    assertThat(kindsOfRows()).containsOnly('B', 'C', 'J');
     assertThat(stage.jobs(null)).isEmpty();
+    Charges kept =
+        stage.call((api, reply) -> api.charges(null, Charges.By.LANE, 0, Long.MAX_VALUE, reply));
+    assertThat(kept.rows()).map(Charges.Row::tasks).containsExactly(3_000L);
   }
 
   @Test

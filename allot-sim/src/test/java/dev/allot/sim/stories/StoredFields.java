@@ -23,17 +23,19 @@ import org.jspecify.annotations.Nullable;
 final class StoredFields {
   /** By file name, or by the hex that follows the shard's number in a row's key. */
   private static final Map<String, String> TYPES =
-      Map.of(
-          "membership", "membership.VoterDisk$Stored",
-          "view", "view.AgreedView",
-          "4a", "shard.ShardRecord",
-          "4b", "shard.KeyRow",
-          "51", "shard.QueueRow",
-          "52", "shard.ResultBlock",
-          "54", "shard.TaskRow",
-          "55", "shard.UsageSample",
-          "ff00", "replication.Copy$Header",
-          "ff01", "replication.Footprint");
+      Map.ofEntries(
+          Map.entry("membership", "membership.VoterDisk$Stored"),
+          Map.entry("view", "view.AgreedView"),
+          Map.entry("42", "shard.ChargeTally$Mark"),
+          Map.entry("43", "shard.LaneCharges"),
+          Map.entry("4a", "shard.ShardRecord"),
+          Map.entry("4b", "shard.KeyRow"),
+          Map.entry("51", "shard.QueueRow"),
+          Map.entry("52", "shard.ResultBlock"),
+          Map.entry("54", "shard.TaskRow"),
+          Map.entry("55", "shard.UsageSample"),
+          Map.entry("ff00", "replication.Copy$Header"),
+          Map.entry("ff01", "replication.Footprint"));
 
   private static final int SHARD_DIGITS = 4;
 

@@ -1,0 +1,32 @@
+package dev.allot.shard;
+
+import dev.allot.task.TaskRef;
+
+/**
+ * Where a listing of a shard's tasks goes on. It names stored things, so any owner can take it up.
+ * A listing follows a task's life, so one that finishes meanwhile is not missed.
+ */
+public record Bookmark(Stage stage, long at, long passed, long floor) {
+  public static final Bookmark START = new Bookmark(Stage.UNFINISHED, 0, 0, 0);
+  public static final Bookmark END = new Bookmark(Stage.END, 0, 0, 0);
+
+  public enum Stage {
+    /** At a queue and an index in it, both rising. A search for a key is at a lane. */
+    UNFINISHED,
+    /** At a block of results, falling to the floor, and past some of its tasks. */
+    FINISHED,
+    END
+  }
+
+  static Bookmark unfinished(long queue, long index) {
+    return new Bookmark(Stage.UNFINISHED, queue, index, 0);
+  }
+
+  static Bookmark after(TaskRef task) {
+    return unfinished(task.queue(), task.index() + 1);
+  }
+
+  static Bookmark finished(long block, long passed, long floor) {
+    return new Bookmark(Stage.FINISHED, block, passed, floor);
+  }
+}

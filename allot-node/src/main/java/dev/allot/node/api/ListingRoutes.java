@@ -1,0 +1,112 @@
+package dev.allot.node.api;
+
+import static java.util.Objects.requireNonNullElse;
+
+import com.google.common.base.Splitter;
+import com.google.common.collect.Lists;
+import dev.allot.api.ApiException;
+import dev.allot.api.Charges;
+import dev.allot.api.Task;
+import dev.allot.api.TaskPage;
+import dev.allot.api.TaskQuery;
+import dev.allot.api.Times;
+import dev.allot.node.http.Access;
+import dev.allot.node.http.Request;
+import dev.allot.node.http.Response;
+import dev.allot.node.http.Route;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.ZoneOffset;
+import java.time.format.DateTimeParseException;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+
+/** Listing tasks, and what they were charged. */
+final class ListingRoutes {
+  private final Secrets secrets;
+
+  ListingRoutes(Secrets secrets) {
+    this.secrets = secrets;
+  }
+
+  List<Route> routes() {
+    return List.of(
+        Route.get("/v1/tasks", Access.TEAM, this::tasks)
+            .withQuery("lane", "job", "state", "host", "key", "after", "limit"),
+        Route.get("/v1/charges", Access.TEAM, ListingRoutes::charges)
+            .withQuery("lane", "by", "since", "until"));
+  }
+
+  private CompletableFuture<Response> tasks(Request request) {
+    Set<Task.State> states = EnumSet.noneOf(Task.State.class);
+    Splitter.on(',')
+        .trimResults()
+        .omitEmptyStrings()
+        .split(requireNonNullElse(request.query("state"), ""))
+        .forEach(word -> states.add(oneOf("state", word, Task.State.values())));
+    var query =
+        new TaskQuery(
+            request.query("lane"),
+            request.query("job"),
+            states,
+            request.query("host"),
+            request.query("key"));
+    Long asked = request.number("limit", 1, TaskQuery.MAX_LIMIT);
+    int limit = asked == null ? TaskQuery.DEFAULT_LIMIT : Math.toIntExact(asked);
+    return request
+        .pool()
+        .<TaskPage>largeJson(
+            (api, reply) ->
+                api.tasks(query, request.query("after"), limit, reply.mapping(this::sealed)));
+  }
+
+  /** The work is done as the page is written, which is off the loop. */
+  private TaskPage sealed(TaskPage page) {
+    return new TaskPage(
+        Lists.transform(page.tasks(), secrets::seal), page.next(), page.unreachableShards());
+  }
+
+  private static CompletableFuture<Response> charges(Request request) {
+    Charges.By by =
+        oneOf("by", requireNonNullElse(request.query("by"), "lane"), Charges.By.values());
+    Instant now = Instant.now();
+    long sinceMs = momentMs(request, "since", "30d", now);
+    long untilMs = momentMs(request, "until", "0", now);
+    return request
+        .pool()
+        .json(
+            (api, reply) -> api.charges(request.query("lane"), by, sinceMs, untilMs, reply),
+            Charges::rows);
+  }
+
+  /** A time ago, or a date in UTC. */
+  private static long momentMs(Request request, String name, String ifMissing, Instant now) {
+    String text = requireNonNullElse(request.query(name), ifMissing);
+    Duration ago = Times.parse(text);
+    try {
+      return (ago != null
+              ? now.minus(ago)
+              : LocalDate.parse(text).atStartOfDay(ZoneOffset.UTC).toInstant())
+          .toEpochMilli();
+    } catch (DateTimeParseException | ArithmeticException _) {
+      throw ApiException.invalid(
+          name + ": must be a date such as 2027-01-31, or a time ago such as 30d, not " + text);
+    }
+  }
+
+  private static <T extends Enum<T>> T oneOf(String name, String word, T[] values) {
+    List<String> words =
+        Stream.of(values).map(value -> value.name().toLowerCase(Locale.ROOT)).toList();
+    int place = words.indexOf(word.toLowerCase(Locale.ROOT));
+    if (place < 0) {
+      throw ApiException.invalid(
+          name + ": must be one of " + String.join(", ", words) + ", not " + word);
+    }
+    return values[place];
+  }
+}
