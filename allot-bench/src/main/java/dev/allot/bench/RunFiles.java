@@ -91,6 +91,7 @@ final class RunFiles {
       case "S" -> runs.started(correction.apply(peer, micros), peer, task, attempt, detail);
       case "V" ->
           runs.speedChanged(correction.apply(peer, micros), peer, task, attempt, detail / 1e6);
+      case "C" -> runs.cpuRead(correction.apply(peer, micros), detail / 1e6);
       case "P" -> runs.suspended(correction.apply(peer, micros), peer, task, attempt);
       case "R" -> runs.resumed(correction.apply(peer, micros), peer, task, attempt);
       case "E" -> runs.ended(correction.apply(peer, micros), peer, task, attempt, detail == 1);

@@ -29,7 +29,7 @@ import java.util.zip.ZipException;
  * @param clocks the readings of each peer's clock, by incarnation
  */
 public record SavedRun(int version, History history, Map<String, List<Reading>> clocks) {
-  static final int VERSION = 2;
+  static final int VERSION = 3;
 
   private static final ObjectMapper JSON =
       Json.builder()

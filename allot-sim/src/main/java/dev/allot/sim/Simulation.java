@@ -22,7 +22,9 @@ import dev.allot.workload.judge.Judge;
 import dev.allot.workload.load.Run;
 import dev.allot.workload.report.Report;
 import dev.allot.workload.report.Violation.Promise;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.LongConsumer;
 
 /** One workload on a simulated pool. The workload's seed decides everything. */
@@ -91,7 +93,12 @@ public final class Simulation {
     }
     run.start();
     world.afterMicros(Workload.micros(workload.warmupS()), this::meterTraffic);
+    Map<Machine, Long> cpuMicros = new HashMap<>();
     for (long second = 1; !world.runUntil(run::finished, SECOND_MS); second++) {
+      for (Machine machine : world.machines()) {
+        long before = requireNonNullElse(cpuMicros.put(machine, machine.cpuMicros()), 0L);
+        runs.cpuRead(world.nowMicros(), (machine.cpuMicros() - before) / 1e6);
+      }
       progress.accept(second);
     }
     return Judge.judge(history, runs);

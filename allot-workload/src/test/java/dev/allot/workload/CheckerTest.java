@@ -141,8 +141,8 @@ class CheckerTest {
 
   @ParameterizedTest
   @CsvSource({
-    "CHARGES_FOR_A_PAUSE, a task was charged for time suspended",
-    "ONLY_PRETENDS_TO_SUSPEND, a task went on while it was suspended"
+    "CHARGES_FOR_A_PAUSE, a task was charged for more than it was given",
+    "ONLY_PRETENDS_TO_SUSPEND, a task went faster than its speed"
   })
   void namesABugInSuspension(Bug bug, String what) {
     assertThat(runWithPauses(bug).violations()).extracting(Violation::what).containsExactly(what);
@@ -162,7 +162,7 @@ class CheckerTest {
   void namesASuspensionThatTheTaskForbade() {
     assertThat(runWithPauses(Bug.NONE, false).violations())
         .extracting(Violation::what)
-        .containsExactly("a task was suspended against its wish");
+        .containsExactly("a task was slowed or suspended against its wish");
   }
 
   @Test

@@ -3,6 +3,7 @@ package dev.allot.node.log;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Splitter;
 import dev.allot.api.TaskRequest;
 import dev.allot.env.Loop;
 import dev.allot.env.PeerId;
@@ -10,7 +11,9 @@ import dev.allot.env.Trace;
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,17 +25,23 @@ import org.jspecify.annotations.Nullable;
  * P wallMicros peer taskId attempt 0 (suspended)
  * R wallMicros peer taskId attempt 0 (resumed)
  * E wallMicros peer taskId attempt killed(0|1)
+ * C wallMicros peer - 0 busy (in millionths; at most once a second)
  * </pre>
  *
  * A turn's lines reach the kernel in one write before any of its messages leave. So whatever
  * another peer has heard of is in the file, even after SIGKILL.
  */
 public final class ProcessTrace implements Trace, AutoCloseable {
+  private static final Path THREAD_TIMES = Path.of("/proc/thread-self/schedstat");
+  private static final long CPU_PERIOD_MICROS = 1_000_000;
+
   private final Loop loop;
   private final Log log;
   private final @Nullable OutputStream runs;
   private final StringBuilder lines = new StringBuilder();
   private long lineMicros;
+  private long cpuReadAtMicros;
+  private long busyNanos;
 
   public ProcessTrace(Loop loop, Log log, @Nullable Path runsFile) throws IOException {
     this.loop = loop;
@@ -84,20 +93,44 @@ public final class ProcessTrace implements Trace, AutoCloseable {
       lineMicros = loop.wallMicros();
     }
     if (lines.isEmpty()) {
-      loop.atEndOfTurn(this::writeLines);
+      loop.atEndOfTurn(() -> writeLines(peer));
     }
     lines.append(kind).append('\t').append(lineMicros).append('\t').append(peer);
     lines.append('\t').append(taskId).append('\t').append(attempt);
     lines.append('\t').append(detail).append('\n');
   }
 
-  private void writeLines() {
+  private void writeLines(PeerId peer) {
+    if (loop.nowMicros() - cpuReadAtMicros >= CPU_PERIOD_MICROS || cpuReadAtMicros == 0) {
+      readCpu(peer);
+    }
     try {
       requireNonNull(runs).write(lines.toString().getBytes(UTF_8));
     } catch (IOException e) {
       log.sayRarely("runs", "cannot record runs: " + Failures.reason(e));
     }
     lines.setLength(0);
+  }
+
+  /** The part of the time in which, by the kernel's count, this thread ran or waited for a core. */
+  private void readCpu(PeerId peer) {
+    long sinceMicros = cpuReadAtMicros;
+    cpuReadAtMicros = loop.nowMicros();
+    try {
+      List<String> nanos = Splitter.on(' ').splitToList(Files.readString(THREAD_TIMES));
+      long before = busyNanos;
+      busyNanos = Long.parseLong(nanos.get(0)) + Long.parseLong(nanos.get(1));
+      if (sinceMicros != 0) {
+        append(
+            'C',
+            peer,
+            "-",
+            0,
+            (int) (1000 * (busyNanos - before) / (cpuReadAtMicros - sinceMicros)));
+      }
+    } catch (IOException e) {
+      log.sayRarely("runs", "cannot record the CPU's load: " + Failures.reason(e));
+    }
   }
 
   @Override

@@ -139,6 +139,11 @@ public final class Machine {
     }
   }
 
+  /** How long its present process, if any, has been kept busy. */
+  public long cpuMicros() {
+    return endpoint == null ? 0 : endpoint.loop().cpuMicros();
+  }
+
   /** While it is set, no command can be launched. */
   public void setLaunchesFail(boolean fail) {
     commands.launchesFail = fail;

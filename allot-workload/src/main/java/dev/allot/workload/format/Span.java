@@ -6,6 +6,10 @@ public record Span(long fromMicros, long toMicros) {
     return toMicros - fromMicros;
   }
 
+  public double lengthS() {
+    return (double) lengthMicros() / 1e6;
+  }
+
   public boolean contains(long micros) {
     return micros >= fromMicros && micros < toMicros;
   }

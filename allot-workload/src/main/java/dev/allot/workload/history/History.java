@@ -17,8 +17,8 @@ public final class History {
   /** A fault on one machine, or with an empty address on the whole pool. */
   public record Strike(Fault.Kind kind, String address, Span span) {}
 
-  /** From this time on, the live peers had this many slots. */
-  public record Capacity(long atMicros, long slots) {}
+  /** From this time on, the machine had a live peer like those of the group, or had none. */
+  public record Liveness(long atMicros, String address, Workload.Group group, boolean live) {}
 
   /** From this time on, these were the weights. */
   public record Weights(long atMicros, Map<String, Double> lanes) {}
@@ -33,7 +33,7 @@ public final class History {
   private final Audits audits = new Audits();
   private final Findings findings = new Findings();
   private final List<Strike> strikes = new ArrayList<>();
-  private final List<Capacity> capacities = new ArrayList<>();
+  private final List<Liveness> liveness = new ArrayList<>();
   private final List<Weights> weights = new ArrayList<>();
   private final List<String> notes = new ArrayList<>();
   private final List<String> failures = new ArrayList<>();
@@ -83,8 +83,15 @@ public final class History {
     return strikes;
   }
 
-  public List<Capacity> capacities() {
-    return capacities;
+  /** Otherwise a peer may have lost touch, and frozen all its tasks. */
+  public boolean undisturbed() {
+    return clockUncertaintyMicros == null
+        && strikes.stream().allMatch(strike -> strike.kind() == Fault.Kind.REWEIGHT);
+  }
+
+  /** In order, from the peers with which the run began. */
+  public List<Liveness> liveness() {
+    return liveness;
   }
 
   /** The reweights that took effect, in order. */

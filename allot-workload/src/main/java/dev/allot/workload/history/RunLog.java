@@ -6,6 +6,7 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -16,6 +17,9 @@ import java.util.Map;
 public final class RunLog {
   /** The part of its slots by which rounding may take a peer's speeds over them. */
   public static final double ROUNDING = 1e-4;
+
+  /** A queue grows long well before its server is busy all the time. */
+  private static final double FULL_CPU = 0.8;
 
   private static final int NONE = -1;
 
@@ -55,6 +59,7 @@ public final class RunLog {
   private final BitSet suspended = new BitSet();
   private final Int2ObjectMap<List<Span>> pauses = new Int2ObjectOpenHashMap<>();
   private final List<Load> loads = new ArrayList<>();
+  private final LongList cpuFullAt = new LongArrayList();
 
   // A busy pool changes speeds far more often than it starts runs, so each run's are a chain here.
   private final IntArrayList lastSpeed = new IntArrayList();
@@ -160,6 +165,18 @@ public final class RunLog {
     load.peak = load.peak();
     load.slots += partOfItsSlots * slots(run);
     load.sinceMicros = micros;
+  }
+
+  /** In the second before, the peer's own thread ran or waited for a core this part of the time. */
+  public void cpuRead(long micros, double busy) {
+    if (busy >= FULL_CPU) {
+      cpuFullAt.add(micros);
+    }
+  }
+
+  /** The end of each second in which a peer's CPU was full. */
+  public LongList cpuFullAt() {
+    return cpuFullAt;
   }
 
   public List<Peak> peaks() {

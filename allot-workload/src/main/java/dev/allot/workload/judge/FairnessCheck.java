@@ -8,12 +8,16 @@ import dev.allot.workload.format.Workload;
 import dev.allot.workload.history.Findings;
 import dev.allot.workload.history.History;
 import dev.allot.workload.report.Figures;
-import dev.allot.workload.report.LaneShare;
 import dev.allot.workload.report.Violation.Promise;
 import java.util.List;
-import java.util.Optional;
+import java.util.Locale;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
-/** The fairness promise, which covers a full window on a healthy network. */
+/** The fairness promise, which covers any ten minutes in which the network is healthy. */
 final class FairnessCheck {
   private static final double LIMIT = 0.05;
 
@@ -23,47 +27,102 @@ final class FairnessCheck {
   /** Stale demand is what the fair order is built to bear, so lag up to this excuses nothing. */
   private static final long MOST_GOSSIP_LAG_MS = 2_000;
 
-  private FairnessCheck() {}
+  private final Layout layout;
+  private final Findings findings;
+  private final Margin margin;
 
-  /** Why this run's share errors are only figures, or nothing if they are promised. */
-  static Optional<String> exemption(History history) {
+  FairnessCheck(Layout layout, Findings findings, Margin margin) {
+    this.layout = layout;
+    this.findings = findings;
+    this.margin = margin;
+  }
+
+  /** The windows that the promise covers. One begins at each second. */
+  static List<Span> windows(History history) {
     Workload workload = history.workload();
-    Span window = workload.window();
-    if (window.lengthMicros() < Workload.micros(Workload.FULL_WINDOW_S)) {
-      return Optional.of("the window is under 10 minutes");
-    }
-    if (workload.streams().stream().anyMatch(stream -> !stream.needs().isEmpty())) {
-      return Optional.of("labels may keep a lane from its due");
-    }
+    return IntStream.rangeClosed(0, (int) Math.floor(workload.runS() - Workload.FULL_WINDOW_S))
+        .mapToObj(s -> new Span(Workload.micros(s), Workload.micros(s + Workload.FULL_WINDOW_S)))
+        .filter(window -> healthy(history, window))
+        .toList();
+  }
+
+  private static boolean healthy(History history, Span window) {
     boolean lagIsLong =
-        workload.faults().stream()
+        history.workload().faults().stream()
             .filter(fault -> fault.kind() == Fault.Kind.GOSSIP_LAG)
             .anyMatch(fault -> requireNonNull(fault.ms()) > MOST_GOSSIP_LAG_MS);
     return history.strikes().stream()
         .filter(strike -> strike.span().overlaps(window))
         .map(History.Strike::kind)
-        .filter(
-            kind ->
-                kind == Fault.Kind.SPLIT
-                    || kind == Fault.Kind.SLOW_NETWORK
-                    || (kind == Fault.Kind.GOSSIP_LAG && lagIsLong))
-        .findFirst()
-        .map(kind -> "the network was not healthy (" + kind + ")");
+        .noneMatch(
+            kind -> kind == Fault.Kind.SPLIT || (kind == Fault.Kind.GOSSIP_LAG && lagIsLong));
   }
 
-  static void check(List<LaneShare> lanes, Figures ideal, Findings findings) {
-    Double idealError = ideal.worstShareErrorAtFinish();
-    boolean strict = idealError != null && idealError <= IDEAL_AT_FINISH;
-    for (LaneShare lane : lanes.stream().filter(LaneShare::backlogged).toList()) {
-      if (Math.abs(lane.error()) > LIMIT) {
-        findings.add(Promise.FAIRNESS, "a backlogged lane is over 5% off its due", lane::toString);
+  /** Names each lane once, for its worst window. */
+  void check(Stream<List<LaneWindow>> windows) {
+    Map<Integer, LaneWindow> worst = new TreeMap<>();
+    windows
+        .flatMap(List::stream)
+        .forEach(
+            lane ->
+                worst.merge(
+                    lane.tally().meter.node,
+                    lane,
+                    (one, other) -> ofLimit(other) > ofLimit(one) ? other : one));
+    for (LaneWindow lane : worst.values()) {
+      if (margin.exceeded(ofLimit(lane), () -> describe(lane, lane.got()))) {
+        findings.add(
+            Promise.FAIRNESS,
+            lane.startsError() == null
+                ? "a lane is over 5% off its due"
+                : "a lane that the peers' CPU limits is over 3% short of its starts",
+            () -> describe(lane, lane.got()));
       }
-      if (strict && Math.abs(lane.errorAtFinish()) > LIMIT) {
+    }
+  }
+
+  /**
+   * A lane that is awake for a part of the window may be off by as many slot-seconds as if it were
+   * awake throughout, or one that woke at the very end could never pass.
+   */
+  private static double ofLimit(LaneWindow lane) {
+    double awake = lane.tally().active.over(lane.span()) / lane.span().lengthS();
+    return Math.abs(lane.unexcusedError(lane.got())) * awake / LIMIT;
+  }
+
+  /** The stricter reading, for the window on which the ideal was measured. */
+  void checkAtFinish(List<LaneWindow> lanes, Figures ideal) {
+    Double idealError = ideal.worstShareErrorAtFinish();
+    if (idealError == null || idealError > IDEAL_AT_FINISH) {
+      return;
+    }
+    double creditPerService = LaneWindow.creditPerService(lanes);
+    for (LaneWindow lane : lanes) {
+      double credited = lane.tally().meter.creditedAtFinish / creditPerService;
+      Supplier<String> what = () -> describe(lane, credited) + ", crediting tasks as they finish";
+      if (lane.tally().backlogged(lane.span())
+          && margin.exceeded(Math.abs(lane.unexcusedError(credited)) / LIMIT, what)) {
         findings.add(
             Promise.FAIRNESS,
             "a backlogged lane is over 5% off its due, crediting tasks as they finish",
-            lane::toString);
+            what);
       }
     }
+  }
+
+  private String describe(LaneWindow lane, double service) {
+    double seconds = lane.span().lengthS();
+    return String.format(
+        Locale.ROOT,
+        "from %.0f s, %s was due %.2f slots and got %.2f, which is %+.1f%% beyond the %.2f excused%s",
+        lane.span().fromMicros() / 1e6,
+        layout.tree.path(lane.tally().meter.node),
+        lane.due() / seconds,
+        service / seconds,
+        100 * lane.unexcusedError(service),
+        (service < lane.due() ? lane.excused() : lane.lent()) / seconds,
+        lane.startsError() == null
+            ? ""
+            : String.format(Locale.ROOT, "; starts %+.1f%%", 100 * lane.startsError()));
   }
 }

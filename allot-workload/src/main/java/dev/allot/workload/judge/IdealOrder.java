@@ -1,12 +1,11 @@
 package dev.allot.workload.judge;
 
 import java.util.Arrays;
-import java.util.Map;
+import java.util.BitSet;
 
 /**
- * The ideal scheduler's choice of lane. The tree decides each leaf's due, and a free slot goes to
- * the leaf that is furthest behind its due, counting a deposit for each running task, as nobody
- * knows how long that will take.
+ * The ideal scheduler's choice of lane. A free slot goes to the leaf that is furthest behind its
+ * due, counting a deposit for each running task, as nobody knows how long that will take.
  *
  * <p>Leaves compete directly. Choosing level by level would let a waking lane take only the slots
  * that its own siblings free, which is too few if their tasks are long.
@@ -14,9 +13,9 @@ import java.util.Map;
 final class IdealOrder {
   private static final double DEPOSIT_MICROS = 10e6;
 
-  private final WeightTree tree;
-  private final int[] leaves;
-  private final double totalSlots;
+  private final Layout layout;
+  private final LivePool pool;
+  private final double[] kindDemand;
   private final double[] waiting;
   private final double[] running;
 
@@ -27,61 +26,63 @@ final class IdealOrder {
   private double[] due;
   private double[] shareIfAllAreBusy;
   private long duesAt;
-  private long waitingSlots;
 
-  IdealOrder(WeightTree tree, int[] leaves, long totalSlots) {
-    this.tree = tree;
-    this.leaves = Arrays.stream(leaves).distinct().toArray();
-    this.totalSlots = (double) totalSlots;
-    waiting = new double[tree.size()];
-    running = new double[tree.size()];
-    lead = new double[tree.size()];
-    meteredAt = new long[tree.size()];
-    due = new double[tree.size()];
+  IdealOrder(Layout layout) {
+    this.layout = layout;
+    pool = layout.livePool();
+    pool.advanceTo(0);
+    kindDemand = new double[layout.kinds.size()];
+    waiting = new double[layout.tree.size()];
+    running = new double[layout.tree.size()];
+    lead = new double[layout.tree.size()];
+    meteredAt = new long[layout.tree.size()];
+    due = new double[layout.tree.size()];
     shareIfAllAreBusy = sharesIfAllAreBusy();
-  }
-
-  boolean anyWaiting() {
-    return waitingSlots > 0;
   }
 
   boolean asksForNoMoreThanItsShare(int leaf) {
     return waiting[leaf] + running[leaf] <= shareIfAllAreBusy[leaf];
   }
 
-  /** Moves slots into or out of the leaf's waiting and running tasks. */
-  void change(int leaf, long moreWaiting, long moreRunning, long now) {
+  /** Whether the rule for {@code --no-suspend} lets another task of the kind start. */
+  boolean mayStart(int kind) {
+    TaskKind profile = layout.kinds.get(kind);
+    return !profile.confined()
+        || running[profile.lane()] + layout.width(kind) <= pool.dues().confinedTo(kind);
+  }
+
+  /** Moves slots into or out of the kind's waiting and running tasks. */
+  void change(int kind, long moreWaiting, long moreRunning, long now) {
+    int leaf = layout.kinds.get(kind).lane();
     meter(leaf, now);
     waiting[leaf] += (double) moreWaiting;
     running[leaf] += (double) moreRunning;
-    waitingSlots += moreWaiting;
-  }
-
-  void reweight(Map<String, Double> weights) {
-    tree.reweight(weights);
-    shareIfAllAreBusy = sharesIfAllAreBusy();
+    kindDemand[kind] += (double) (moreWaiting + moreRunning);
   }
 
   /** Call it before anything changes at this time, so that dues follow the demand as it stood. */
   void advanceTo(long now) {
     long step = now - now % StepSeries.STEP_MICROS;
     if (step > duesAt) {
-      long first = duesAt + StepSeries.STEP_MICROS;
-      double[] demand = new double[tree.size()];
-      for (int leaf : leaves) {
-        meter(leaf, first);
-        demand[leaf] = waiting[leaf] + running[leaf];
+      for (int leaf : layout.leaves) {
+        meter(leaf, duesAt + StepSeries.STEP_MICROS);
       }
-      due = tree.dues(demand, totalSlots);
+      Dues before = pool.dues();
+      pool.advanceTo(now);
+      if (!before.equals(pool.dues())) {
+        shareIfAllAreBusy = sharesIfAllAreBusy();
+      }
+      due = pool.dues().of(kindDemand);
       duesAt = step;
     }
   }
 
-  int nextLeaf(long now) {
+  /** The root if nothing waits outside the leaves that are passed over. */
+  int nextLeaf(long now, BitSet passedOver) {
     int next = WeightTree.ROOT;
     double earliest = Double.POSITIVE_INFINITY;
-    for (int leaf : leaves) {
-      if (waiting[leaf] > 0) {
+    for (int leaf : layout.leaves) {
+      if (waiting[leaf] > 0 && !passedOver.get(leaf)) {
         double deposits = DEPOSIT_MICROS * (running[leaf] + 0.5);
         double deadline =
             (leadAt(leaf, now) + deposits) / Math.max(due[leaf], shareIfAllAreBusy[leaf]);
@@ -104,8 +105,8 @@ final class IdealOrder {
   }
 
   private double[] sharesIfAllAreBusy() {
-    double[] demand = new double[tree.size()];
-    Arrays.stream(leaves).forEach(leaf -> demand[leaf] = totalSlots);
-    return tree.dues(demand, totalSlots);
+    double[] demand = new double[kindDemand.length];
+    Arrays.fill(demand, pool.dues().slots());
+    return pool.dues().of(demand);
   }
 }

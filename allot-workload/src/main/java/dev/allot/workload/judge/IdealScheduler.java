@@ -2,10 +2,14 @@ package dev.allot.workload.judge;
 
 import dev.allot.workload.format.Arrivals;
 import dev.allot.workload.format.Workload;
+import dev.allot.workload.format.Workload.Group;
 import dev.allot.workload.history.History;
 import dev.allot.workload.report.Figures;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.LinkedHashSet;
@@ -15,9 +19,9 @@ import java.util.Set;
 import java.util.stream.IntStream;
 
 /**
- * Runs the workload's tasks on one central scheduler with no delay and no preemption. All slots are
- * one heap, whatever their peer or labels, and no peer fails. A lane that asks for no more than its
- * share takes the next free slot; otherwise {@link IdealOrder} decides.
+ * Runs the workload's tasks on one central scheduler with no delay and no preemption. The slots of
+ * each group of peers are one heap, and no peer fails. A lane that asks for no more than its share
+ * takes the next free slot that it fits; otherwise {@link IdealOrder} decides.
  */
 final class IdealScheduler {
   /** Tasks of one stream that arrived together. Their lengths are drawn as they start. */
@@ -33,49 +37,74 @@ final class IdealScheduler {
     }
   }
 
-  /** A task's end, or else a stream's next arrival. */
-  private record Event(long atMicros, int stream, boolean isEnd) {}
+  /** The end of a task on that group of peers, or else a stream's next arrival. */
+  private record Event(long atMicros, int stream, int group) {}
 
-  private final Workload workload;
+  private static final int NO_GROUP = -1;
+
+  private final Layout layout;
   private final IdealOrder order;
   private final Meter meter;
   private final List<Arrivals> arrivals;
-  private final int[] leafOf;
   private final int[] unfinished;
   private final List<Deque<Waiting>> queues = new ArrayList<>();
   private final Set<Integer> underShare = new LinkedHashSet<>();
   private final PriorityQueue<Event> events =
       new PriorityQueue<>(Comparator.comparingLong(Event::atMicros));
-  private long freeSlots;
+  private final long[] freeSlots;
+  private final double[] freePermits;
+
+  /** By kind, the groups that it fits, with those that the fewest kinds want first. */
+  private final int[][] groupsOf;
+
   private long now;
 
-  private IdealScheduler(Workload workload) {
-    this.workload = workload;
-    WeightTree tree = new WeightTree(workload);
-    meter = new Meter(workload);
-    arrivals = Arrivals.of(workload);
-    leafOf = workload.streams().stream().mapToInt(s -> tree.numberOf(s.lane())).toArray();
-    unfinished = new int[leafOf.length];
-    IntStream.range(0, tree.size()).forEach(_ -> queues.add(new ArrayDeque<>()));
-    freeSlots = workload.initialSlots();
-    order = new IdealOrder(tree, leafOf, freeSlots);
+  private IdealScheduler(Layout layout) {
+    this.layout = layout;
+    meter = new Meter(layout);
+    order = new IdealOrder(layout);
+    arrivals = Arrivals.of(layout.workload);
+    unfinished = new int[arrivals.size()];
+    IntStream.range(0, layout.tree.size()).forEach(_ -> queues.add(new ArrayDeque<>()));
+    freePermits = IntStream.range(0, layout.tree.size()).mapToDouble(layout.tree::cap).toArray();
+    List<Group> peers = layout.workload.initialPeers();
+    freeSlots =
+        layout.groups.stream()
+            .mapToLong(group -> (long) group.slots() * Collections.frequency(peers, group))
+            .toArray();
+    List<Group> leastWantedFirst =
+        layout.groups.stream()
+            .sorted(
+                Comparator.comparingLong(
+                    group -> layout.kinds.stream().filter(kind -> kind.needs().fit(group)).count()))
+            .toList();
+    groupsOf =
+        layout.kinds.stream()
+            .map(
+                kind ->
+                    leastWantedFirst.stream()
+                        .filter(kind.needs()::fit)
+                        .mapToInt(layout.groups::indexOf)
+                        .toArray())
+            .toArray(int[][]::new);
   }
 
   static Figures figures(Workload workload, List<History.Weights> reweights) {
-    IdealScheduler ideal = new IdealScheduler(workload);
-    ideal.run(new ArrayDeque<>(reweights));
-    return ideal.meter.figures(ideal.meter.shares(List.of(), reweights));
+    Layout layout = Layout.withoutFaults(workload, reweights);
+    IdealScheduler ideal = new IdealScheduler(layout);
+    ideal.run();
+    Shares shares = new Shares(ideal.meter);
+    List<LaneWindow> lanes =
+        LaneWindow.all(shares, (_, _) -> 0, CpuLimits.none(layout, shares), workload.window());
+    return ideal.meter.figures(shares, LaneWindow.figures(layout, lanes));
   }
 
-  private void run(Deque<History.Weights> reweights) {
-    IntStream.range(0, leafOf.length).forEach(this::awaitArrival);
-    long end = workload.window().toMicros();
+  private void run() {
+    IntStream.range(0, arrivals.size()).forEach(this::awaitArrival);
+    long end = layout.workload.window().toMicros();
     while (!events.isEmpty() && events.element().atMicros() < end) {
       now = events.element().atMicros();
       order.advanceTo(now);
-      while (!reweights.isEmpty() && reweights.getFirst().atMicros() <= now) {
-        order.reweight(reweights.removeFirst().lanes());
-      }
       while (!events.isEmpty() && events.element().atMicros() == now) {
         take(events.remove());
       }
@@ -91,33 +120,33 @@ final class IdealScheduler {
   private void take(Event event) {
     int stream = event.stream();
     int arrived = 0;
-    if (event.isEnd()) {
-      int slots = slotsOf(stream);
-      freeSlots += slots;
-      unfinished[stream]--;
-      order.change(leafOf[stream], 0, -slots, now);
-      meter.changeDemand(stream, now, -slots);
-    } else {
+    if (event.group() == NO_GROUP) {
       arrived = arrivals.get(stream).advance();
       awaitArrival(stream);
+    } else {
+      int slots = slotsOf(stream);
+      hold(stream, event.group(), -slots);
+      unfinished[stream]--;
+      order.change(layout.kindOf(stream), 0, -slots, now);
+      meter.changeDemand(stream, now, -slots);
     }
     enqueue(stream, arrived + arrivals.get(stream).shortfall(now, unfinished[stream]));
   }
 
   private void awaitArrival(int stream) {
-    events.add(new Event(arrivals.get(stream).nextMicros(), stream, false));
+    events.add(new Event(arrivals.get(stream).nextMicros(), stream, NO_GROUP));
   }
 
   private void enqueue(int stream, int count) {
     if (count == 0) {
       return;
     }
-    int leaf = leafOf[stream];
+    int leaf = layout.laneOf(stream);
     long slots = (long) count * slotsOf(stream);
     unfinished[stream] += count;
     queues.get(leaf).add(new Waiting(stream, now, count));
-    order.change(leaf, slots, 0, now);
-    meter.changeDemand(stream, now, slots);
+    order.change(layout.kindOf(stream), slots, 0, now);
+    meter.changeDemand(stream, now, (double) slots);
     if (order.asksForNoMoreThanItsShare(leaf)) {
       underShare.add(leaf);
     } else {
@@ -125,31 +154,68 @@ final class IdealScheduler {
     }
   }
 
+  /** Slots gather for a wide task, which small ones would otherwise starve. */
   private void fillSlots() {
-    while (freeSlots > 0 && order.anyWaiting()) {
-      int leaf = underShare.isEmpty() ? order.nextLeaf(now) : underShare.iterator().next();
-      Deque<Waiting> queue = queues.get(leaf);
-      Waiting first = queue.getFirst();
-      int slots = slotsOf(first.stream);
-      if (slots > freeSlots) {
-        return; // Slots gather for a wide task, which small ones would otherwise starve.
+    BitSet open = new BitSet();
+    IntStream.range(0, freeSlots.length).forEach(group -> open.set(group, freeSlots[group] > 0));
+    BitSet passedOver = new BitSet();
+    while (!open.isEmpty()) {
+      int leaf =
+          underShare.stream()
+              .filter(lane -> !passedOver.get(lane))
+              .findFirst()
+              .orElseGet(() -> order.nextLeaf(now, passedOver));
+      if (leaf == WeightTree.ROOT) {
+        return;
       }
-      if (--first.count == 0) {
-        queue.removeFirst();
+      int stream = queues.get(leaf).getFirst().stream;
+      int slots = slotsOf(stream);
+      int[] groups = groupsOf[layout.kindOf(stream)];
+      int group =
+          Arrays.stream(groups)
+              .filter(g -> open.get(g) && freeSlots[g] >= slots)
+              .findFirst()
+              .orElse(NO_GROUP);
+      if (!order.mayStart(layout.kindOf(stream))
+          || Arrays.stream(layout.tree.cappedOver(leaf))
+              .anyMatch(node -> freePermits[node] < slots)) {
+        passedOver.set(leaf);
+      } else if (group == NO_GROUP) {
+        passedOver.set(leaf);
+        Arrays.stream(groups).forEach(open::clear);
+      } else {
+        start(leaf, group);
+        open.set(group, freeSlots[group] > 0);
       }
-      if (queue.isEmpty()) {
-        underShare.remove(leaf);
-      }
-      long endsAt = now + 1000L * arrivals.get(first.stream).drawDurationMs();
-      freeSlots -= slots;
-      order.change(leaf, -slots, slots, now);
-      meter.started(first.stream, first.since, now);
-      meter.served(first.stream, List.of(new Leg(now, endsAt, 1, false)), endsAt, slots);
-      events.add(new Event(endsAt, first.stream, true));
+    }
+  }
+
+  private void start(int leaf, int group) {
+    Deque<Waiting> queue = queues.get(leaf);
+    Waiting first = queue.getFirst();
+    if (--first.count == 0) {
+      queue.removeFirst();
+    }
+    if (queue.isEmpty()) {
+      underShare.remove(leaf);
+    }
+    int slots = slotsOf(first.stream);
+    long endsAt = now + 1000L * arrivals.get(first.stream).drawDurationMs();
+    hold(first.stream, group, slots);
+    order.change(layout.kindOf(first.stream), -slots, slots, now);
+    meter.started(first.stream, first.since, now);
+    meter.served(first.stream, List.of(new Leg(now, endsAt, 1, false)), slots);
+    events.add(new Event(endsAt, first.stream, group));
+  }
+
+  private void hold(int stream, int group, int slots) {
+    freeSlots[group] -= slots;
+    for (int capped : layout.tree.cappedOver(layout.laneOf(stream))) {
+      freePermits[capped] -= slots;
     }
   }
 
   private int slotsOf(int stream) {
-    return workload.streams().get(stream).slotsOrDefault();
+    return layout.width(layout.kindOf(stream));
   }
 }

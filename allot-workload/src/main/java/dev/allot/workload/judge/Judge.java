@@ -9,7 +9,6 @@ import dev.allot.workload.history.Members;
 import dev.allot.workload.history.RunLog;
 import dev.allot.workload.history.TaskLog;
 import dev.allot.workload.judge.TaskRuns.Attempt;
-import dev.allot.workload.report.Figures;
 import dev.allot.workload.report.Report;
 import dev.allot.workload.report.Violation;
 import dev.allot.workload.report.Violation.Promise;
@@ -33,6 +32,7 @@ public final class Judge {
   private final Meter meter;
 
   private final Service service;
+  private final Fairness fairness;
   private final Pauses pauses;
   private final Stalls stalls = new Stalls();
   private final Sample acceptWaits = new Sample();
@@ -51,8 +51,9 @@ public final class Judge {
     findings = tasks.findings().copy();
     removals = new Removals(history);
     checks = new TaskChecks(history, removals, findings);
-    meter = new Meter(workload);
+    meter = new Meter(new Layout(workload, history.liveness(), history.weights()));
     service = new Service(history, removals, meter);
+    fairness = new Fairness(history, meter, service);
     pauses = new Pauses(history, findings);
     chargedMsByStream = new long[workload.streams().size()];
     notes = new ArrayList<>(history.notes());
@@ -64,8 +65,7 @@ public final class Judge {
   }
 
   public static Report judge(History history, RunLog runs) {
-    return new Judge(history, runs)
-        .report(IdealScheduler.figures(history.workload(), history.weights()));
+    return new Judge(history, runs).report(runs);
   }
 
   private void take(int task, List<Attempt> attempts) {
@@ -93,7 +93,7 @@ public final class Judge {
       stalls.progressed(lane, answeredAt);
       Attempt recorded = recordedAttempt(task, attempts);
       checks.check(task, attempts, recorded);
-      service.add(task, Math.min(startedAt, tasks.storedAt(task)), attempts, recorded);
+      fairness.add(task, Math.min(startedAt, tasks.storedAt(task)), attempts, recorded);
       pauses.add(attempts, attempt -> service.endOf(task, attempt));
     }
     if (tasks.isFinished(task)) {
@@ -122,12 +122,13 @@ public final class Judge {
     return null;
   }
 
-  private Report report(Figures ideal) {
-    Shares shares = meter.shares(history.capacities(), history.weights());
-    FairnessCheck.exemption(history)
-        .ifPresentOrElse(
-            why -> notes.add("fairness is measured but not judged, as " + why),
-            () -> FairnessCheck.check(shares.lanes(), ideal, findings));
+  private Report report(RunLog runs) {
+    Fairness.Verdicts shares = fairness.judge(runs, findings);
+    if (shares.windows().judgedWindows() == 0) {
+      notes.add(
+          "shares and idle slots are measured but not judged, as the run has no 10 minutes of"
+              + " healthy network");
+    }
     checkCharges();
     checkProgress();
     Report.Recovery recovery = removals.check(findings);
@@ -142,8 +143,10 @@ public final class Judge {
         workload.seed(),
         workload.initialPeers().size(),
         windowS,
-        meter.figures(shares),
-        service.withRunsLostLater(),
+        shares.figures(),
+        shares.withRunsLostLater(),
+        shares.idle(),
+        shares.windows(),
         pauses.figures(),
         resultsInWindow / windowS,
         acceptWaits.percentileMs(99),
@@ -163,8 +166,9 @@ public final class Judge {
         uncertainty == null ? null : uncertainty / 1e3,
         violations,
         notes,
-        ideal,
-        shares.lanes());
+        shares.ideal(),
+        shares.lanes(),
+        Bursts.of(history));
   }
 
   private void checkSlots(RunLog.Peak peak) {

@@ -17,14 +17,12 @@ import java.util.function.ToLongFunction;
 final class Pauses {
   private static final long LONGEST_MICROS = 60_000_000;
 
-  /** The time that the pool has to recover from a fault. */
-  private static final long RECOVERY_MICROS = 60_000_000;
-
   private final History history;
   private final Findings findings;
   private final Span window;
   private long tasks;
   private long suspendedTasks;
+  private long slowedTasks;
   private long suspensions;
   private long longestMicros;
 
@@ -51,6 +49,7 @@ final class Pauses {
       }
     }
     tasks += inWindow ? 1 : 0;
+    slowedTasks += inWindow && attempts.stream().anyMatch(Attempt::slowed) ? 1 : 0;
     suspendedTasks += suspensions > before ? 1 : 0;
   }
 
@@ -74,11 +73,15 @@ final class Pauses {
           case SPLIT, SLOW_DISK, SLOW_NETWORK -> span.toMicros();
           case LEAVE, JOIN, GOSSIP_LAG, CLOCK, REWEIGHT -> Long.MIN_VALUE;
         };
-    return span.fromMicros() < pause.toMicros() && pause.fromMicros() - RECOVERY_MICROS < endedAt;
+    return span.fromMicros() < pause.toMicros()
+        && pause.fromMicros() - Snapshots.RECOVERY_MICROS < endedAt;
   }
 
   Report.Suspension figures() {
     return new Report.Suspension(
-        tasks == 0 ? 0 : (double) suspendedTasks / tasks, suspensions, longestMicros / 1e6);
+        (double) slowedTasks / Math.max(1, tasks),
+        (double) suspendedTasks / Math.max(1, tasks),
+        suspensions,
+        longestMicros / 1e6);
   }
 }

@@ -1,33 +1,42 @@
 package dev.allot.workload.judge;
 
-import it.unimi.dsi.fastutil.longs.LongArrayList;
-import it.unimi.dsi.fastutil.longs.LongArrays;
+import it.unimi.dsi.fastutil.doubles.DoubleArrayList;
+import it.unimi.dsi.fastutil.doubles.DoubleArrays;
 import org.jspecify.annotations.Nullable;
 
-/** Durations, kept whole so that their percentiles are exact. */
+/** Durations in microseconds, or ratios, kept whole so that their percentiles are exact. */
 final class Sample {
-  private final LongArrayList micros = new LongArrayList();
+  private final DoubleArrayList values = new DoubleArrayList();
   private boolean sorted;
 
   void add(long durationMicros) {
-    micros.add(Math.max(0, durationMicros));
+    addRatio((double) Math.max(0, durationMicros));
+  }
+
+  void addRatio(double value) {
+    values.add(value);
     sorted = false;
   }
 
   int size() {
-    return micros.size();
+    return values.size();
   }
 
   /** By nearest rank; null if the sample is empty. */
-  @Nullable Double percentileMs(double percent) {
-    if (micros.isEmpty()) {
+  @Nullable Double percentile(double percent) {
+    if (values.isEmpty()) {
       return null;
     }
     if (!sorted) {
-      LongArrays.unstableSort(micros.elements(), 0, size());
+      DoubleArrays.unstableSort(values.elements(), 0, size());
       sorted = true;
     }
-    return micros.getLong((int) Math.ceil(percent * size() / 100) - 1) / 1e3;
+    return values.getDouble((int) Math.ceil(percent * size() / 100) - 1);
+  }
+
+  @Nullable Double percentileMs(double percent) {
+    Double micros = percentile(percent);
+    return micros == null ? null : micros / 1e3;
   }
 
   @Nullable Double percentileS(double percent) {

@@ -5,9 +5,10 @@ import dev.allot.workload.history.History;
 import dev.allot.workload.history.Members;
 import dev.allot.workload.history.TaskLog;
 import dev.allot.workload.judge.TaskRuns.Attempt;
-import dev.allot.workload.report.Figures;
 import dev.allot.workload.report.Report;
+import java.util.Arrays;
 import java.util.List;
+import java.util.function.ToDoubleFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Turns the evidence about each accepted task into its lane's demand and service. */
@@ -16,9 +17,11 @@ final class Service {
   private final TaskLog tasks;
   private final Removals removals;
   private final Meter meter;
+  private final Layout layout;
+  private final Span window;
 
-  /** The same, but a run also counts if its peer was lost only after the window. */
-  private final Meter lenientMeter;
+  /** By lane, the slot-seconds in the window of runs whose peer was lost only after it. */
+  private final double[] lostLater;
 
   private long runsLostLater;
 
@@ -27,7 +30,9 @@ final class Service {
     this.tasks = history.tasks();
     this.removals = removals;
     this.meter = meter;
-    this.lenientMeter = new Meter(history.workload());
+    layout = meter.layout;
+    window = history.workload().window();
+    lostLater = new double[layout.tree.size()];
   }
 
   /**
@@ -36,8 +41,17 @@ final class Service {
    * @param recorded the attempt that its result names, if that is on record
    */
   void add(int task, long sinceMicros, List<Attempt> attempts, @Nullable Attempt recorded) {
-    addRecorded(meter, task, sinceMicros, recorded);
-    addRecorded(lenientMeter, task, sinceMicros, recorded);
+    int stream = tasks.stream(task);
+    int width = layout.width(layout.kindOf(stream));
+    meter.changeDemand(stream, sinceMicros, width);
+    if (recorded == null) {
+      meter.changeDemand(stream, tasks.resultAt(task), -width);
+    } else {
+      long endedAt = endOf(task, recorded);
+      meter.changeDemand(stream, recorded.startedAt(), recorded.slots() - width);
+      meter.changeDemand(stream, endedAt, -recorded.slots());
+      meter.served(stream, recorded.legsUntil(endedAt), recorded.slots());
+    }
     for (Attempt attempt : attempts) {
       if (!attempt.equals(recorded)) {
         addIfLostLater(task, attempt);
@@ -46,44 +60,33 @@ final class Service {
   }
 
   /** Null if no fault after the window threw a run of the window away. */
-  Report.@Nullable WithRunsLostLater withRunsLostLater() {
+  Report.@Nullable WithRunsLostLater withRunsLostLater(Shares shares) {
     if (runsLostLater == 0) {
       return null;
     }
-    Figures lenient =
-        lenientMeter.figures(lenientMeter.shares(history.capacities(), history.weights()));
+    List<Shares.Tally> backlogged =
+        shares.tallies().stream().filter(lane -> lane.backlogged(window)).toList();
+    List<Shares.Tally> large =
+        backlogged.stream().filter(lane -> lane.due.over(window) >= 20 * window.lengthS()).toList();
+    ToDoubleFunction<Shares.Tally> error =
+        lane -> (lane.got.over(window) + lostLater[lane.meter.node]) / lane.due.over(window) - 1;
     return new Report.WithRunsLostLater(
         runsLostLater,
-        lenient.worstShareError(),
-        lenient.worstShareError20(),
-        lenient.utilisation());
-  }
-
-  private void addRecorded(Meter into, int task, long sinceMicros, @Nullable Attempt recorded) {
-    int stream = tasks.stream(task);
-    int slots = history.workload().streams().get(stream).slotsOrDefault();
-    long endedAt = tasks.resultAt(task);
-    if (recorded != null) {
-      endedAt = endOf(task, recorded);
-      into.served(stream, recorded.legsUntil(endedAt), endedAt, slots);
-    }
-    into.changeDemand(stream, sinceMicros, slots);
-    into.changeDemand(stream, endedAt, -slots);
-    if (!history.workload().streams().get(stream).maySuspend()) {
-      into.confineDemand(stream, sinceMicros, slots);
-      into.confineDemand(stream, endedAt, -slots);
-    }
+        Meter.worst(backlogged, error),
+        Meter.worst(large, error),
+        shares.utilisation(window) + Arrays.stream(lostLater).sum() / shares.capacity(window));
   }
 
   private void addIfLostLater(int task, Attempt discarded) {
-    Span window = history.workload().window();
     Members.Life life = history.members().life(discarded.peer());
-    boolean lostLater = life != null && life.removed() && life.lastSeenAt() >= window.toMicros();
+    boolean lostAfter = life != null && life.removed() && life.lastSeenAt() >= window.toMicros();
     long endedAt = endOf(task, discarded);
-    if (lostLater && window.overlaps(new Span(discarded.startedAt(), endedAt))) {
+    if (lostAfter && window.overlaps(new Span(discarded.startedAt(), endedAt))) {
       runsLostLater++;
-      lenientMeter.served(
-          tasks.stream(task), discarded.legsUntil(endedAt), endedAt, discarded.slots());
+      double ranMicros =
+          discarded.ranMicrosBy(Math.min(endedAt, window.toMicros()))
+              - discarded.ranMicrosBy(window.fromMicros());
+      lostLater[layout.laneOf(tasks.stream(task))] += discarded.slots() * ranMicros / 1e6;
     }
   }
 

@@ -2,147 +2,116 @@ package dev.allot.workload.judge;
 
 import dev.allot.workload.format.Span;
 import dev.allot.workload.format.Workload;
-import dev.allot.workload.history.History;
-import dev.allot.workload.report.LaneShare;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
 
-/** Walks the window step by step, and sums what each lane was due and what it got. */
+/** Walks the run step by step, and sums for each second what each lane was due and what it got. */
 final class Shares {
   /** A closed loop's refills leave short gaps, which must not excuse its lane from the check. */
   private static final double BACKLOGGED_PART_OF_WINDOW = 0.95;
 
   private static final double AT_SHARE = 0.9;
+  private static final double STEP_S = 1.0 / StepSeries.STEPS_A_SECOND;
 
-  /** One lane: the step at hand, and the sums so far, in slot-microseconds. */
-  private static final class Tally {
+  /** One lane's sums, in slot-seconds and seconds. */
+  static final class Tally {
     final Meter.Lane meter;
-    final int node;
-    final Deque<Span> wakes = new ArrayDeque<>();
-    double demandNow;
-    double confinedNow;
-    double serviceNow;
-    double due;
-    double service;
-    int backloggedSteps;
+    final Totals due;
+    final Totals got;
 
-    Tally(Meter.Lane meter, int node) {
+    /** The time for which it was due anything. */
+    final Totals active;
+
+    private final Totals backlogged;
+    private final Deque<Span> wakes = new ArrayDeque<>();
+
+    private Tally(Meter.Lane meter, int seconds) {
       this.meter = meter;
-      this.node = node;
+      due = new Totals(seconds);
+      got = new Totals(seconds);
+      active = new Totals(seconds);
+      backlogged = new Totals(seconds);
+    }
+
+    boolean backlogged(Span span) {
+      return backlogged.over(span) >= BACKLOGGED_PART_OF_WINDOW * span.lengthS();
     }
   }
 
+  private final Layout layout;
   private final Span window;
-  private final WeightTree tree;
   private final List<Tally> tallies = new ArrayList<>();
   private final Sample timesToShare = new Sample();
-  private double capacity;
-  private double service;
+  private final Totals capacity;
 
-  Shares(
-      Workload workload,
-      List<Meter.Lane> lanes,
-      List<History.Capacity> capacities,
-      List<History.Weights> reweights) {
-    window = workload.window();
-    tree = new WeightTree(workload);
-    for (Meter.Lane lane : lanes) {
-      Tally tally = new Tally(lane, tree.numberOf(lane.path));
-      tally.wakes.addAll(wakes(workload, lane.path));
+  /** Reads the meter's series, which can be done only once. */
+  Shares(Meter meter) {
+    layout = meter.layout;
+    window = layout.workload.window();
+    capacity = new Totals(layout.seconds);
+    for (Meter.Lane lane : meter.lanes()) {
+      Tally tally = new Tally(lane, layout.seconds);
+      tally.wakes.addAll(wakes(layout.workload, layout.tree.path(lane.node)));
       tallies.add(tally);
     }
-    StepSeries liveSlots = liveSlots(workload, capacities);
-    Deque<History.Weights> changes = new ArrayDeque<>(reweights);
-    double capacityNow = 0;
-    for (int step = 0; step < StepSeries.steps(window); step++) {
-      long from = window.fromMicros() + step * StepSeries.STEP_MICROS;
-      while (!changes.isEmpty() && changes.getFirst().atMicros() <= from) {
-        tree.reweight(changes.removeFirst().lanes());
-      }
-      capacityNow += liveSlots.rise(step);
-      takeStep(
-          step,
-          new Span(from, Math.min(from + StepSeries.STEP_MICROS, window.toMicros())),
-          capacityNow);
+    LivePool pool = layout.livePool();
+    for (int step = 0; step < layout.seconds * StepSeries.STEPS_A_SECOND; step++) {
+      long from = step * StepSeries.STEP_MICROS;
+      pool.advanceTo(from + StepSeries.STEP_MICROS / 2);
+      double[] demand = meter.demandByKind.stream().mapToDouble(StepSeries::next).toArray();
+      takeStep(new Span(from, from + StepSeries.STEP_MICROS), pool.dues(), demand);
     }
   }
 
-  List<LaneShare> lanes() {
-    double credited = tallies.stream().mapToDouble(tally -> tally.meter.creditedAtFinish).sum();
-    double creditPerService = service == 0 ? 0 : credited / service;
-    return tallies.stream()
-        .map(
-            tally ->
-                new LaneShare(
-                    tally.meter.path,
-                    tally.due / window.lengthMicros(),
-                    tally.service / window.lengthMicros(),
-                    error(tally.service, tally.due),
-                    error(tally.meter.creditedAtFinish, tally.due * creditPerService),
-                    tally.backloggedSteps >= BACKLOGGED_PART_OF_WINDOW * StepSeries.steps(window)))
-        .toList();
+  List<Tally> tallies() {
+    return tallies;
   }
 
-  double utilisation() {
-    return capacity == 0 ? 0 : service / capacity;
+  double capacity(Span span) {
+    return capacity.over(span);
+  }
+
+  double service(Span span) {
+    return tallies.stream().mapToDouble(tally -> tally.got.over(span)).sum();
+  }
+
+  double utilisation(Span span) {
+    return capacity(span) == 0 ? 0 : service(span) / capacity(span);
   }
 
   Sample timesToShare() {
     return timesToShare;
   }
 
-  private void takeStep(int step, Span span, double capacityNow) {
-    double[] demand = new double[tree.size()];
-    double serviceNow = 0;
+  private void takeStep(Span step, Dues dues, double[] kindDemand) {
+    int second = (int) (step.fromMicros() / 1_000_000);
+    double[] dueByLane = dues.of(kindDemand);
+    capacity.add(second, STEP_S * dues.slots());
     for (Tally tally : tallies) {
-      tally.demandNow += tally.meter.demand.rise(step);
-      tally.serviceNow += tally.meter.service.rise(step);
-      tally.confinedNow += tally.meter.confinedDemand.rise(step);
-      demand[tally.node] = tally.demandNow;
-      serviceNow += tally.serviceNow;
-    }
-    confine(demand, capacityNow);
-    double part = (double) span.lengthMicros() / StepSeries.STEP_MICROS;
-    capacity += part * capacityNow;
-    service += part * serviceNow;
-
-    double[] due = tree.dues(demand, serviceNow);
-    double halfASlot = StepSeries.STEP_MICROS / 2.0;
-    for (Tally tally : tallies) {
-      tally.due += part * due[tally.node];
-      tally.service += part * tally.serviceNow;
+      double due = dueByLane[tally.meter.node];
+      double got = tally.meter.service.next();
+      double demand = 0;
+      for (int kind : layout.kindsOf(tally.meter.node)) {
+        demand += kindDemand[kind];
+      }
+      tally.due.add(second, STEP_S * due);
+      tally.got.add(second, STEP_S * got);
+      tally.active.add(second, due > 0 ? STEP_S : 0);
       // Either test alone would let off a lane: one given too little, or one given all it asks.
-      if (tally.demandNow > Math.min(due[tally.node], tally.serviceNow) + halfASlot) {
-        tally.backloggedSteps++;
-      }
-    }
-    if (tallies.stream().anyMatch(tally -> !tally.wakes.isEmpty())) {
-      // Of the live slots, not of the service: a pool that starts little must not look quick.
-      double[] dueOfPool = tree.dues(demand, capacityNow);
-      tallies.forEach(tally -> timeWake(tally, span, dueOfPool[tally.node]));
-    }
-  }
-
-  /** Tasks that are never suspended ask for no more than their lane's sure share. */
-  private void confine(double[] demand, double capacityNow) {
-    if (tallies.stream().anyMatch(tally -> tally.confinedNow > 0)) {
-      double[] sure = tree.sureShares(capacityNow);
-      for (Tally tally : tallies) {
-        demand[tally.node] -= Math.max(0, tally.confinedNow - sure[tally.node]);
-      }
+      tally.backlogged.add(second, demand > Math.min(due, got) + 0.5 ? STEP_S : 0);
+      timeWake(tally, step, due > 0 && got >= AT_SHARE * due);
     }
   }
 
   /** A lane that falls silent again before it has its share counts its whole time awake. */
-  private void timeWake(Tally tally, Span step, double due) {
+  private void timeWake(Tally tally, Span step, boolean atShare) {
     Span awake = tally.wakes.peekFirst();
     if (awake == null || awake.fromMicros() >= step.toMicros()) {
       return;
     }
-    boolean atShare = due > 0 && tally.serviceNow >= AT_SHARE * due;
     if (atShare || step.toMicros() >= Math.min(awake.toMicros(), window.toMicros())) {
       timesToShare.add(step.toMicros() - awake.fromMicros());
       tally.wakes.removeFirst();
@@ -157,20 +126,5 @@ final class Shares {
         .filter(span -> window.contains(span.fromMicros()))
         .sorted(Comparator.comparingLong(Span::fromMicros))
         .toList();
-  }
-
-  private StepSeries liveSlots(Workload workload, List<History.Capacity> capacities) {
-    StepSeries series = new StepSeries(window);
-    long slots = workload.initialSlots();
-    series.change(0, (double) slots);
-    for (History.Capacity change : capacities) {
-      series.change(change.atMicros(), (double) (change.slots() - slots));
-      slots = change.slots();
-    }
-    return series;
-  }
-
-  private static double error(double got, double due) {
-    return due == 0 ? 0 : got / due - 1;
   }
 }

@@ -1,37 +1,37 @@
 package dev.allot.workload.judge;
 
-import dev.allot.workload.format.Span;
-
-/** A count of slots over the window, summed in short steps. Changes may come in any order. */
+/** A count of slots through a run, in short steps. Changes may come in any order. */
 final class StepSeries {
   static final long STEP_MICROS = 100_000;
+  static final int STEPS_A_SECOND = 10;
 
-  private final Span window;
-
-  /** Each step's slot-microseconds, less those of the step before. */
+  /** Each step's mean, less that of the step before. */
   private final double[] rises;
 
-  StepSeries(Span window) {
-    this.window = window;
-    this.rises = new double[steps(window) + 1];
+  private int step;
+  private double mean;
+
+  StepSeries(int seconds) {
+    rises = new double[seconds * STEPS_A_SECOND + 1];
   }
 
-  static int steps(Span window) {
-    return Math.toIntExact(Math.ceilDiv(window.lengthMicros(), STEP_MICROS));
+  void add(long fromMicros, long toMicros, double slots) {
+    change(fromMicros, slots);
+    change(toMicros, -slots);
   }
 
   void change(long atMicros, double slots) {
-    if (atMicros < window.toMicros()) {
-      long offset = Math.max(atMicros, window.fromMicros()) - window.fromMicros();
-      int step = (int) (offset / STEP_MICROS);
-      long before = offset % STEP_MICROS;
-      rises[step] += slots * (double) (STEP_MICROS - before);
-      rises[step + 1] += slots * (double) before;
+    long at = Math.max(0, atMicros);
+    if (at / STEP_MICROS < rises.length - 1) {
+      double before = (double) (at % STEP_MICROS) / STEP_MICROS;
+      rises[(int) (at / STEP_MICROS)] += slots * (1 - before);
+      rises[(int) (at / STEP_MICROS) + 1] += slots * before;
     }
   }
 
-  /** How much the mean over this step is above the mean over the last, in slot-microseconds. */
-  double rise(int step) {
-    return rises[step];
+  /** The mean over each step in turn, from the first. */
+  double next() {
+    mean += rises[step++];
+    return mean < 1e-7 ? 0 : mean;
   }
 }

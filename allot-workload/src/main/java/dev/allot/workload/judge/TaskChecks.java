@@ -32,9 +32,6 @@ final class TaskChecks {
   private final Removals removals;
   private final Findings findings;
 
-  /** Otherwise a peer may have lost touch, and frozen all its tasks. */
-  private final boolean undisturbed;
-
   private long crashed;
   private long removed;
   private long left;
@@ -46,7 +43,6 @@ final class TaskChecks {
     this.tasks = history.tasks();
     this.removals = removals;
     this.findings = findings;
-    undisturbed = history.strikes().isEmpty() && history.clockUncertaintyMicros() == null;
   }
 
   /** {@code recorded} is the attempt that the task's result names, if it is on record. */
@@ -63,10 +59,10 @@ final class TaskChecks {
         || tasks.resultAt(task) < Workload.micros(history.workload().runS())) {
       findings.add(Promise.ONE_RESULT, "a sleeping task was dropped or failed", evidence);
     }
-    if (undisturbed
-        && !streamOf(task).maySuspend()
-        && attempts.stream().anyMatch(Attempt::heldBack)) {
-      findings.add(Promise.CAPACITY, "a task was suspended against its wish", evidence);
+    if (!history.workload().maySlow(streamOf(task))
+        && attempts.stream()
+            .anyMatch(run -> history.undisturbed() ? run.heldBack() : run.slowed())) {
+      findings.add(Promise.CAPACITY, "a task was slowed or suspended against its wish", evidence);
     }
     if (recorded != null && recorded.endedAt() != TaskLog.NEVER && recorded.heldBack()) {
       checkSuspension(task, recorded, evidence);
@@ -142,7 +138,7 @@ final class TaskChecks {
   /** The ledger's sums catch a charge made twice; this catches one whose result hides it. */
   private void checkCharge(int task, Attempt recorded, Supplier<String> evidence) {
     double chargedMs = (double) tasks.chargedMs(task) / recorded.slots();
-    double ranMs = recorded.ranMicros() / 1e3;
+    double ranMs = recorded.ranMicrosBy(recorded.endedAt()) / 1e3;
     if (chargedMs > 1.5 * ranMs + CHARGE_SLACK_MS) {
       findings.add(Promise.CONSERVATION, OVERCHARGED, evidence);
     } else if (chargedMs < 0.5 * tasks.durationMs(task) - 1) {
@@ -152,14 +148,14 @@ final class TaskChecks {
 
   /** Both the meter and the task itself must keep to the speed that it was given. */
   private void checkSuspension(int task, Attempt recorded, Supplier<String> evidence) {
-    double mostMs = 1.01 * recorded.ranMicros() / 1e3 + CHARGE_SLACK_MS;
+    double mostMs = 1.01 * recorded.ranMicrosBy(recorded.endedAt()) / 1e3 + CHARGE_SLACK_MS;
     if ((double) tasks.chargedMs(task) / recorded.slots() > mostMs) {
-      findings.add(Promise.CONSERVATION, "a task was charged for time suspended", evidence);
+      findings.add(Promise.CONSERVATION, "a task was charged for more than it was given", evidence);
     }
     if (tasks.state(task) == Task.State.SUCCEEDED
         && !streamOf(task).computes()
         && tasks.durationMs(task) > mostMs) {
-      findings.add(Promise.CAPACITY, "a task went on while it was suspended", evidence);
+      findings.add(Promise.CAPACITY, "a task went faster than its speed", evidence);
     }
   }
 

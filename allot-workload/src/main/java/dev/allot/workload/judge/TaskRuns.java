@@ -52,14 +52,18 @@ final class TaskRuns {
       return legs;
     }
 
-    /** Its time at full speed, given that it has ended. */
-    double ranMicros() {
-      return legsUntil(endedAt).stream().mapToDouble(Leg::ranMicros).sum();
+    /** The time that it would have taken at full speed to do what it had done by then. */
+    double ranMicrosBy(long micros) {
+      return legsUntil(micros).stream().mapToDouble(Leg::ranMicros).sum();
+    }
+
+    boolean slowed() {
+      return speeds.stream().anyMatch(change -> change.speed() < 1);
     }
 
     /** Whether it was ever slowed or paused. */
     boolean heldBack() {
-      return !pauses.isEmpty() || speeds.stream().anyMatch(change -> change.speed() < 1);
+      return !pauses.isEmpty() || slowed();
     }
 
     @Override

@@ -20,6 +20,8 @@ final class WeightTree {
   private final int[] parent;
   private final int[][] children;
   private final double[] weight;
+  private final double[] cap;
+  private final int[][] capped;
 
   WeightTree(Workload workload) {
     paths.add("");
@@ -32,8 +34,16 @@ final class WeightTree {
       children[node] = IntStream.range(1, size()).filter(n -> parent[n] == above).toArray();
     }
     weight = new double[size()];
-    // A lane that is yet to be created has no demand, so its weight until then does not matter.
-    Arrays.fill(weight, 1);
+    cap = new double[size()];
+    Arrays.fill(cap, Double.POSITIVE_INFINITY);
+    workload.caps().forEach((path, slots) -> cap[numberOf(path)] = slots);
+    capped = new int[size()][];
+    Arrays.setAll(
+        capped,
+        node ->
+            IntStream.iterate(node, n -> n != ROOT, n -> parent[n])
+                .filter(n -> Double.isFinite(cap[n]))
+                .toArray());
     reweight(workload.lanes());
   }
 
@@ -49,10 +59,27 @@ final class WeightTree {
     return requireNonNull(numbers.get(path));
   }
 
-  /** Shares out the total by weighted max-min at every level, given the demand of each leaf. */
+  String path(int node) {
+    return paths.get(node);
+  }
+
+  double cap(int node) {
+    return cap[node];
+  }
+
+  /** The node and those above it that have a cap. */
+  int[] cappedOver(int node) {
+    return capped[node];
+  }
+
+  /**
+   * Shares out the total by weighted max-min at every level, within caps and the leaves' demand.
+   */
   double[] dues(double[] leafDemand, double total) {
     double[] demand = leafDemand.clone();
     for (int node = size() - 1; node > ROOT; node--) {
+      // A lane that a reweight has yet to create has no weight.
+      demand[node] = weight[node] == 0 ? 0 : Math.min(demand[node], cap[node]);
       demand[parent[node]] += demand[node];
     }
     double[] due = new double[size()];
@@ -71,7 +98,7 @@ final class WeightTree {
   /** What each node is due when every lane is busy. */
   double[] sureShares(double total) {
     double[] demand = new double[size()];
-    Arrays.fill(demand, total);
+    Arrays.setAll(demand, node -> children[node].length == 0 ? total : 0);
     return dues(demand, total);
   }
 

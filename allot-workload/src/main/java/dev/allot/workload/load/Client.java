@@ -33,4 +33,12 @@ record Client(Driver driver, Clock clock, Targets targets, Calls calls, History 
       Consumer<ApiError> onError) {
     calls.call(peer, Calls.USUAL_LIMIT_MS, call, onValue, onError);
   }
+
+  void recordLiveness(int peer, boolean live) {
+    history
+        .liveness()
+        .add(
+            new History.Liveness(
+                clock.now(), driver.address(peer), workload().groupOf(peer), live));
+  }
 }

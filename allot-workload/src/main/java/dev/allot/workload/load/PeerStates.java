@@ -2,14 +2,13 @@ package dev.allot.workload.load;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.allot.workload.history.History;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 
-/** Starts and stops peers in an order that makes sense, and keeps count of the live slots. */
+/** Starts and stops peers in an order that makes sense, and records which are live. */
 final class PeerStates {
   private static final long READY_POLL_MS = 250;
 
@@ -21,11 +20,8 @@ final class PeerStates {
   /** Counts each peer's stops, so that a wait for readiness ends with the process it was for. */
   private final Map<Integer, Integer> stops = new HashMap<>();
 
-  private long liveSlots;
-
   PeerStates(Client client) {
     this.client = client;
-    this.liveSlots = client.workload().initialSlots();
   }
 
   /** Does the act now, or once the peer has left if it is leaving. */
@@ -76,7 +72,7 @@ final class PeerStates {
 
   private void stopAtOnce(int peer) {
     avoid(peer);
-    addSlots(-client.workload().groupOf(peer).slots());
+    client.recordLiveness(peer, false);
     client.calls().abandon(peer);
   }
 
@@ -86,7 +82,7 @@ final class PeerStates {
   }
 
   private void revive(int peer) {
-    addSlots(client.workload().groupOf(peer).slots());
+    client.recordLiveness(peer, true);
     awaitReady(peer, stops.getOrDefault(peer, 0));
   }
 
@@ -107,10 +103,5 @@ final class PeerStates {
           }
         };
     client.calls().askIfReady(peer, onAnswer);
-  }
-
-  private void addSlots(int slots) {
-    liveSlots += slots;
-    client.history().capacities().add(new History.Capacity(client.clock().now(), liveSlots));
   }
 }

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -109,6 +110,10 @@ public final class Run {
     onLoading.forEach(Runnable::run);
     Watcher watcher =
         new Watcher(client, faults::lastActAt, shards, options.foreignPeers() != null);
+    if (options.foreignPeers() == null) {
+      IntStream.range(0, client.workload().initialPeers().size())
+          .forEach(peer -> client.recordLiveness(peer, true));
+    }
     watcher.start();
     faults.start();
     streams.start();

@@ -1,13 +1,18 @@
 package dev.allot.workload.load;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.allot.api.LedgerReport;
 import dev.allot.api.Peers;
 import dev.allot.workload.driver.PeerCalls;
+import dev.allot.workload.format.Workload.Group;
 import dev.allot.workload.history.Audits;
 import dev.allot.workload.history.History;
 import dev.allot.workload.history.Members;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 
@@ -29,6 +34,7 @@ final class Watcher {
   private long lastTroubleAt = Long.MIN_VALUE;
   private long lastAuditAskedAt = Long.MIN_VALUE;
   private int auditsOpen;
+  private Map<String, Group> liveInView = Map.of();
 
   Watcher(Client client, LongSupplier lastFaultAt, int shards, boolean slotsFromViews) {
     this.client = client;
@@ -116,8 +122,29 @@ final class Watcher {
       lastTroubleAt = now;
     }
     if (slotsFromViews) {
-      long slots = live.stream().mapToLong(Peers.Peer::slots).sum();
-      client.history().capacities().add(new History.Capacity(now, slots));
+      recordLiveness(live, liveInView.isEmpty() ? 0 : now);
     }
+  }
+
+  private void recordLiveness(List<Peers.Peer> live, long now) {
+    Map<String, Group> before = liveInView;
+    liveInView = new TreeMap<>();
+    live.forEach(
+        peer ->
+            liveInView.put(
+                peer.address(),
+                new Group(1, peer.slots(), requireNonNullElse(peer.labels(), List.of()), "")));
+    recordMissing(before, liveInView, now, false);
+    recordMissing(liveInView, before, now, true);
+  }
+
+  private void recordMissing(
+      Map<String, Group> peers, Map<String, Group> from, long now, boolean live) {
+    peers.forEach(
+        (address, group) -> {
+          if (!group.equals(from.get(address))) {
+            client.history().liveness().add(new History.Liveness(now, address, group, live));
+          }
+        });
   }
 }

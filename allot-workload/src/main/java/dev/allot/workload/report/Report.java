@@ -22,6 +22,8 @@ public record Report(
     double windowS,
     @JsonUnwrapped Figures figures,
     @Nullable WithRunsLostLater withRunsLostLater,
+    IdleSlotSeconds idleSlotSeconds,
+    @JsonUnwrapped Windows windows,
     @JsonUnwrapped Suspension suspension,
     double tasksPerS,
     @Nullable Double acceptP99Ms,
@@ -42,7 +44,28 @@ public record Report(
     List<Violation> violations,
     List<String> notes,
     Figures ideal,
-    List<LaneShare> lanes) {
+    List<LaneShare> lanes,
+    List<Burst> jobs) {
+
+  /** The slot-time of the window that idled while work waited or was slowed, by its reason. */
+  public record IdleSlotSeconds(
+      double handOver,
+      double gathering,
+      double memoryPause,
+      double debtor,
+      double noSuspend,
+      double fullCpu,
+      double sickPeer,
+      double unexplained) {}
+
+  /** How many ten-minute windows were judged, and the worst reading in any of them. */
+  public record Windows(int judgedWindows, @Nullable Closest closest) {}
+
+  /** A share error or a part that idled, over what is allowed. Above 1 it is a violation. */
+  public record Closest(double ofLimit, String what) {}
+
+  /** A burst of tasks, with the time until its last result, or null if the run ended first. */
+  public record Burst(String lane, double atS, @Nullable Double finishS) {}
 
   /** The window's figures, counting as service the runs that a fault after it threw away. */
   public record WithRunsLostLater(
@@ -52,11 +75,13 @@ public record Report(
       double utilisation) {}
 
   /**
-   * What suspension did to the tasks that ran in the window.
+   * What slowing and suspension did to the tasks that ran in the window.
    *
-   * @param suspendedTasks the fraction that were ever suspended
+   * @param slowedTasks the fraction whose speed was ever under 1
+   * @param suspendedTasks the fraction that were ever really paused
    */
-  public record Suspension(double suspendedTasks, long suspensions, double longestPauseS) {}
+  public record Suspension(
+      double slowedTasks, double suspendedTasks, long suspensions, double longestPauseS) {}
 
   /** Resident memory of the peers. */
   public record Memory(double median, double max) {}

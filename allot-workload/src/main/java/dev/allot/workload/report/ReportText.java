@@ -2,14 +2,19 @@ package dev.allot.workload.report;
 
 import com.google.errorprone.annotations.FormatMethod;
 import java.util.Comparator;
+import java.util.DoubleSummaryStatistics;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A report as a table for people. */
 public final class ReportText {
-  private static final int LANES_SHOWN = 8;
+  private static final int LANES_SHOWN = 12;
 
   private final StringBuilder text = new StringBuilder();
   private final Report report;
@@ -22,7 +27,9 @@ public final class ReportText {
     ReportText page = new ReportText(report);
     page.addFigures();
     page.addCounts();
+    page.addIdleSlots();
     page.addLanes();
+    page.addJobs();
     page.addVerdict();
     return page.text.toString();
   }
@@ -47,6 +54,7 @@ public final class ReportText {
     }
     compare("time to share, median", f -> number("%.1f s", f.timeToShareP50S()));
     compare("time to share, worst", f -> number("%.1f s", f.timeToShareS()));
+    row("tasks ever slowed", percent(report.suspension().slowedTasks()));
     row("tasks ever suspended", percent(report.suspension().suspendedTasks()));
     row("longest pause", "%.1f s", report.suspension().longestPauseS());
     row("tasks a second", "%.1f", report.tasksPerS());
@@ -79,25 +87,80 @@ public final class ReportText {
         report.recovery().removedPeers(), report.recovery().removedWithoutFault());
   }
 
+  private void addIdleSlots() {
+    Report.IdleSlotSeconds idle = report.idleSlotSeconds();
+    line(
+        "%nidle slot-seconds: hand-over %,.0f, gathering %,.0f, memory pause %,.0f, debtor %,.0f,",
+        idle.handOver(), idle.gathering(), idle.memoryPause(), idle.debtor());
+    line(
+        "  no-suspend %,.0f, full CPU %,.0f, sick peer %,.0f, unexplained %,.0f",
+        idle.noSuspend(), idle.fullCpu(), idle.sickPeer(), idle.unexplained());
+  }
+
   private void addLanes() {
-    List<LaneShare> worst =
-        report.lanes().stream()
-            .filter(LaneShare::backlogged)
-            .sorted(Comparator.comparingDouble(lane -> -Math.abs(lane.error())))
-            .limit(LANES_SHOWN)
-            .toList();
-    if (!worst.isEmpty()) {
-      line("%n%-34s %12s %12s %9s", "lanes furthest from their due", "due", "served", "error");
+    line(
+        "%n%-24s %9s %9s %8s %9s %9s %15s %21s",
+        "lanes furthest from due",
+        "due",
+        "served",
+        "excused",
+        "error",
+        "at finish",
+        "slowdown p50/99",
+        "wait p50/99, ms");
+    report.lanes().stream()
+        .sorted(
+            Comparator.comparing((LaneShare lane) -> !lane.backlogged())
+                .thenComparingDouble(lane -> -Math.abs(lane.error())))
+        .limit(LANES_SHOWN)
+        .forEach(this::addLane);
+  }
+
+  private void addLane(LaneShare lane) {
+    line(
+        "%-24s %9.2f %9.2f %8.2f %+8.2f%% %+8.2f%% %15s %21s%s",
+        lane.lane(),
+        lane.dueSlots(),
+        lane.servedSlots(),
+        lane.excusedSlots(),
+        100 * lane.error(),
+        100 * lane.errorAtFinish(),
+        number("%.2f", lane.slowdownP50()) + " / " + number("%.2f", lane.slowdownP99()),
+        number("%.1f", lane.startWaitP50Ms()) + " / " + number("%.1f", lane.startWaitP99Ms()),
+        lane.limitedByCpu() ? "  in starts" : lane.backlogged() ? "" : "  no backlog");
+  }
+
+  private void addJobs() {
+    Map<String, List<Report.Burst>> byLane =
+        report.jobs().stream()
+            .collect(Collectors.groupingBy(Report.Burst::lane, TreeMap::new, Collectors.toList()));
+    if (!byLane.isEmpty()) {
+      line("%n%-24s %9s %9s %9s %9s", "jobs", "sent", "finished", "mean, s", "longest");
     }
-    for (LaneShare lane : worst) {
+    for (List<Report.Burst> jobs : byLane.values().stream().limit(LANES_SHOWN).toList()) {
+      DoubleSummaryStatistics times =
+          jobs.stream()
+              .flatMap(job -> Stream.ofNullable(job.finishS()))
+              .mapToDouble(seconds -> seconds)
+              .summaryStatistics();
       line(
-          "%-34s %12.2f %12.2f %+8.2f%%",
-          lane.lane(), lane.dueSlots(), lane.servedSlots(), 100 * lane.error());
+          "%-24s %9d %9d %9.1f %9.1f",
+          jobs.getFirst().lane(),
+          jobs.size(),
+          times.getCount(),
+          times.getAverage(),
+          Math.max(0, times.getMax()));
     }
   }
 
   private void addVerdict() {
     text.append('\n');
+    Report.Closest closest = report.windows().closest();
+    if (closest != null) {
+      line(
+          "Of %,d ten-minute windows, the worst reading is %.2f of its limit: %s.",
+          report.windows().judgedWindows(), closest.ofLimit(), closest.what());
+    }
     report.notes().forEach(note -> line("Note: %s", note));
     if (report.violations().isEmpty()) {
       line("No violations.");

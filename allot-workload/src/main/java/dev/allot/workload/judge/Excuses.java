@@ -1,0 +1,178 @@
+package dev.allot.workload.judge;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.allot.workload.format.Span;
+import dev.allot.workload.format.Workload.Group;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntPredicate;
+
+/**
+ * The part of each lane's shortfall that no scheduler could have made up, because earlier tasks
+ * held what cannot be squeezed. A task is not earlier if it <i>passed the lane over</i>: it started
+ * while the lane was short and had work waiting, though its own lane was better off. Nor is a loan
+ * to a debtor.
+ */
+final class Excuses {
+  /** Where both lanes are short, their parts of their dues must differ by this to pass one over. */
+  private static final double CLEARLY_BETTER_OFF = 0.25;
+
+  private final Layout layout;
+  private final Debts debts;
+  private final List<Totals> byLane;
+
+  /** By snapshot and lane: a start passed the lane over if its own held this part of its due. */
+  private final List<double[]> passedOverFrom = new ArrayList<>();
+
+  /** By lane, its service less its due so far. */
+  private final double[] lead;
+
+  private final Map<Integer, List<Group>> peersOfLane = new HashMap<>();
+
+  Excuses(Layout layout, Debts debts) {
+    this.layout = layout;
+    this.debts = debts;
+    byLane = Totals.byLane(layout);
+    lead = new double[layout.tree.size()];
+    for (int lane : layout.leaves) {
+      peersOfLane.put(
+          lane,
+          layout.groups.stream()
+              .filter(group -> anyKind(lane, kind -> needs(kind).fit(group)))
+              .toList());
+    }
+  }
+
+  /** In slot-seconds. */
+  double of(int lane, Span span) {
+    return byLane.get(lane).over(span);
+  }
+
+  void take(PoolSnapshot pool) {
+    double[] thresholds = new double[lead.length];
+    Arrays.setAll(thresholds, lane -> threshold(pool, lane));
+    passedOverFrom.add(thresholds);
+    for (Occupant run : pool.started) {
+      // A lane whose tasks are never slowed borrows by its operator's choice.
+      run.lentToDebtor =
+          run.profile.needs().maySlow()
+              && isFree(run.kind)
+              && run.heldAtStart >= debts.creditLimit(pool, run.lane);
+    }
+    double[] attainable = attainable(pool);
+    double heldUp = 0;
+    for (int lane : layout.leaves) {
+      double excused = pool.shortfall(lane) - attainable[lane];
+      heldUp += Double.isFinite(thresholds[lane]) ? excused : 0;
+      excused = Math.max(excused, rounding(pool, lane));
+      excused = Math.max(excused, debts.repay(pool, lane));
+      byLane.get(lane).add(pool.second, excused);
+      lead[lane] += pool.got[lane] - pool.due[lane];
+    }
+    debts.take(pool, heldUp);
+  }
+
+  private double threshold(PoolSnapshot pool, int lane) {
+    double threshold = Double.POSITIVE_INFINITY;
+    for (int kind : layout.kindsOf(lane)) {
+      if (pool.overdue[kind] > 0 && pool.shortfall(lane) > PoolSnapshot.TRACE) {
+        double fill = (pool.got[lane] + layout.width(kind)) / pool.due[lane];
+        threshold = Math.min(threshold, Math.min(1, fill + CLEARLY_BETTER_OFF));
+      }
+    }
+    return threshold;
+  }
+
+  private boolean passedOver(int lane, Occupant run) {
+    if (run.lane == lane || run.since == 0) {
+      return false;
+    }
+    double threshold =
+        Math.max(passedOverFrom.get(run.since - 1)[lane], passedOverFrom.get(run.since)[lane]);
+    return run.lentToDebtor || run.fillAtStart >= threshold;
+  }
+
+  /** What each lane could be given of its shortfall, while it shares the supply with its rivals. */
+  private double[] attainable(PoolSnapshot pool) {
+    double allShort = Arrays.stream(layout.leaves).mapToDouble(pool::shortfall).sum();
+    double[] reach = new double[lead.length];
+    double[] supply = new double[lead.length];
+    Map<TaskKind.Needs, Boolean> plenty = new HashMap<>();
+    Map<List<Group>, Double> reachByPeers = new LinkedHashMap<>();
+    for (int lane : layout.leaves) {
+      double shortfall = pool.shortfall(lane);
+      for (int kind : layout.kindsOf(lane)) {
+        int tasks = tasksWanting(pool, kind);
+        if (shortfall <= PoolSnapshot.TRACE || (tasks == 0 && pool.held[lane] == pool.got[lane])) {
+          continue;
+        }
+        // This only saves time: on most pools, one look at the peers does for all the lanes.
+        if (tasks >= shortfall
+            && isFree(kind)
+            && plenty.computeIfAbsent(needs(kind), _ -> hasPlenty(pool, kind, allShort))) {
+          reach[lane] = shortfall;
+          supply[lane] = Double.POSITIVE_INFINITY;
+          break;
+        }
+        Headroom room = Headroom.of(pool, kind, tasks, run -> passedOver(lane, run));
+        if (room.slots() > reach[lane]) {
+          reach[lane] = Math.min(shortfall, room.slots());
+          supply[lane] = room.supply();
+        }
+      }
+      reachByPeers.merge(requireNonNull(peersOfLane.get(lane)), reach[lane], Double::sum);
+    }
+    for (int lane : layout.leaves) {
+      List<Group> peers = requireNonNull(peersOfLane.get(lane));
+      double rivals =
+          reachByPeers.entrySet().stream()
+              .filter(others -> peers.containsAll(others.getKey()))
+              .mapToDouble(Map.Entry::getValue)
+              .sum();
+      reach[lane] *= rivals > supply[lane] ? supply[lane] / rivals : 1;
+    }
+    return reach;
+  }
+
+  /** A lane that asks for no more than its due has tasks on their way in, which nobody holds up. */
+  private int tasksWanting(PoolSnapshot pool, int kind) {
+    int lane = layout.kinds.get(kind).lane();
+    return pool.demand[lane] > pool.due[lane] + PoolSnapshot.TRACE
+        ? pool.waiting[kind]
+        : pool.overdue[kind];
+  }
+
+  private boolean isFree(int kind) {
+    TaskKind profile = layout.kinds.get(kind);
+    return !profile.confined() && layout.tree.cappedOver(profile.lane()).length == 0;
+  }
+
+  private static boolean hasPlenty(PoolSnapshot pool, int kind, double slots) {
+    return Headroom.of(pool, kind, Integer.MAX_VALUE, _ -> false).slots()
+        >= slots - PoolSnapshot.TRACE;
+  }
+
+  /** Tasks that cannot be slowed come whole, so a lane that they have put ahead must round down. */
+  private double rounding(PoolSnapshot pool, int lane) {
+    double part = 0;
+    for (int kind : layout.kindsOf(lane)) {
+      if (!needs(kind).maySlow() && lead[lane] > 0) {
+        part = Math.max(part, pool.shortfall(lane) % layout.width(kind));
+      }
+    }
+    return part;
+  }
+
+  private TaskKind.Needs needs(int kind) {
+    return layout.kinds.get(kind).needs();
+  }
+
+  private boolean anyKind(int lane, IntPredicate test) {
+    return Arrays.stream(layout.kindsOf(lane)).anyMatch(test);
+  }
+}

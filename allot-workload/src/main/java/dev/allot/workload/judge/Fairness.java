@@ -1,0 +1,140 @@
+package dev.allot.workload.judge;
+
+import dev.allot.workload.format.Span;
+import dev.allot.workload.history.Findings;
+import dev.allot.workload.history.History;
+import dev.allot.workload.history.RunLog;
+import dev.allot.workload.history.TaskLog;
+import dev.allot.workload.judge.TaskRuns.Attempt;
+import dev.allot.workload.report.Figures;
+import dev.allot.workload.report.LaneShare;
+import dev.allot.workload.report.Report;
+import java.util.BitSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Everything about who got the slots: takes each accepted task, then gives figures and verdicts.
+ */
+final class Fairness {
+  /** The part of a report that comes from here. */
+  record Verdicts(
+      Figures figures,
+      Figures ideal,
+      Report.@Nullable WithRunsLostLater withRunsLostLater,
+      Report.IdleSlotSeconds idle,
+      Report.Windows windows,
+      List<LaneShare> lanes) {}
+
+  private final History history;
+  private final Layout layout;
+  private final Meter meter;
+  private final Service service;
+  private final Snapshots snapshots;
+  private final SureShares sureShares;
+  private final Permits permits;
+  private final boolean undisturbed;
+
+  Fairness(History history, Meter meter, Service service) {
+    this.history = history;
+    this.meter = meter;
+    this.service = service;
+    layout = meter.layout;
+    snapshots = new Snapshots(history, layout);
+    sureShares = new SureShares(layout);
+    permits = new Permits(history, layout);
+    undisturbed = history.undisturbed();
+  }
+
+  /** As {@link Service#add}. */
+  void add(int task, long sinceMicros, List<Attempt> attempts, @Nullable Attempt recorded) {
+    service.add(task, sinceMicros, attempts, recorded);
+    int stream = history.tasks().stream(task);
+    int slots = layout.width(layout.kindOf(stream));
+    long waitingSince = sinceMicros;
+    for (Attempt attempt : attempts) {
+      long endedAt = service.endOf(task, attempt);
+      List<Leg> legs = attempt.legsUntil(endedAt);
+      snapshots.waited(stream, waitingSince, attempt.startedAt(), waitingSince == sinceMicros);
+      snapshots.ran(task, attempt, legs);
+      permits.add(stream, attempt, endedAt);
+      for (Leg leg : legs) {
+        if (leg.paused() ? undisturbed : leg.speed() < 1) {
+          sureShares.slowed(stream, leg);
+        }
+      }
+      slots = Math.max(slots, attempt.slots());
+      waitingSince = endedAt;
+    }
+    long resultAt = history.tasks().resultAt(task);
+    if (recorded == null) {
+      snapshots.waited(stream, waitingSince, resultAt, attempts.isEmpty());
+    }
+    sureShares.asked(stream, sinceMicros, resultAt, slots);
+  }
+
+  Verdicts judge(RunLog runs, Findings findings) {
+    Shares shares = new Shares(meter);
+    CpuLimits cpu = new CpuLimits(layout, shares, fullSeconds(runs), slotSecondsOfTask());
+    Debts debts = new Debts(layout);
+    Excuses excuses = new Excuses(layout, debts);
+    IdleSlots idle = new IdleSlots(layout, debts, cpu);
+    snapshots.replay(
+        pool -> {
+          idle.take(pool);
+          excuses.take(pool);
+        });
+
+    Span window = layout.workload.window();
+    List<LaneWindow> lanes = LaneWindow.all(shares, excuses::of, cpu, window);
+    Figures ideal = IdealScheduler.figures(layout.workload, history.weights());
+    List<Span> windows = FairnessCheck.windows(history);
+    Margin margin = new Margin();
+    FairnessCheck check = new FairnessCheck(layout, findings, margin);
+    check.check(windows.stream().map(span -> LaneWindow.all(shares, excuses::of, cpu, span)));
+    if (windows.stream()
+        .anyMatch(span -> span.fromMicros() / 1_000_000 == window.fromMicros() / 1_000_000)) {
+      check.checkAtFinish(lanes, ideal);
+    }
+    idle.check(windows, findings, margin);
+    // Rationing slows such tasks, so this is judged only over a full window until it is gone.
+    if (!windows.isEmpty()) {
+      sureShares.check(findings);
+    }
+    permits.check(findings);
+
+    List<LaneShare> figures = LaneWindow.figures(layout, lanes);
+    return new Verdicts(
+        meter.figures(shares, figures),
+        ideal,
+        service.withRunsLostLater(shares),
+        idle.figures(window),
+        new Report.Windows(windows.size(), margin.closest()),
+        figures);
+  }
+
+  /** A reading covers a second, which lies across two of the run's. */
+  private BitSet fullSeconds(RunLog runs) {
+    BitSet full = new BitSet();
+    for (long micros : runs.cpuFullAt().toLongArray()) {
+      long second = Math.floorDiv(micros - history.originMicros(), 1_000_000);
+      full.set(
+          Math.clamp(second - 1, 0, layout.seconds), Math.clamp(second + 1, 0, layout.seconds));
+    }
+    return full;
+  }
+
+  /** The mean for each kind. */
+  private double[] slotSecondsOfTask() {
+    TaskLog tasks = history.tasks();
+    double[] mean = new double[layout.kinds.size()];
+    long[] count = new long[mean.length];
+    for (int task = 0; task < tasks.size(); task++) {
+      int kind = layout.kindOf(tasks.stream(task));
+      mean[kind] +=
+          (layout.width(kind) * (tasks.durationMs(task) / 1e3) - mean[kind])
+              / (double) ++count[kind];
+    }
+    return mean;
+  }
+}

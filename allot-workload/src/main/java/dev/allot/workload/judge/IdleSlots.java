@@ -1,0 +1,209 @@
+package dev.allot.workload.judge;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.allot.workload.format.Span;
+import dev.allot.workload.format.Workload.Group;
+import dev.allot.workload.history.Findings;
+import dev.allot.workload.history.History;
+import dev.allot.workload.report.Report;
+import dev.allot.workload.report.Violation.Promise;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.ToDoubleFunction;
+
+/** Finds the reason for each slot that idles while work waits or is slowed. */
+final class IdleSlots {
+  /** Of ten minutes, this covers the second or so in which news of a change in demand spreads. */
+  private static final double LIMIT = 0.01;
+
+  private enum Reason {
+    NO_WORK,
+    NO_SUSPEND,
+    DEBT,
+    CPU,
+    UNEXPLAINED,
+    GATHERING,
+    MEMORY,
+    FAULT,
+    HAND_OVER
+  }
+
+  private final Layout layout;
+  private final Debts debts;
+  private final CpuLimits cpu;
+  private final Map<Reason, Totals> byReason = new EnumMap<>(Reason.class);
+  private final Map<Group, Totals> unexplained = new LinkedHashMap<>();
+  private final Map<Group, Totals> capacity = new HashMap<>();
+
+  /** By second, a peer that idled with no reason. */
+  private final Map<Group, TreeMap<Integer, String>> examples = new HashMap<>();
+
+  IdleSlots(Layout layout, Debts debts, CpuLimits cpu) {
+    this.layout = layout;
+    this.debts = debts;
+    this.cpu = cpu;
+    Arrays.stream(Reason.values())
+        .forEach(reason -> byReason.put(reason, new Totals(layout.seconds)));
+    for (Group group : layout.groups) {
+      unexplained.put(group, new Totals(layout.seconds));
+      capacity.put(group, new Totals(layout.seconds));
+    }
+  }
+
+  void take(PoolSnapshot pool) {
+    Reason[] ofKind = new Reason[layout.kinds.size()];
+    double[] permits = new double[layout.tree.size()];
+    double[] noneReturned = new double[layout.tree.size()];
+    Arrays.setAll(permits, lane -> pool.permits(lane, noneReturned));
+    Arrays.setAll(ofKind, kind -> whyItWaits(pool, kind, permits[layout.kinds.get(kind).lane()]));
+    double[] unplaced = new double[ofKind.length];
+    Arrays.setAll(
+        unplaced,
+        kind ->
+            Math.min(
+                pool.overdue[kind],
+                Math.floor(permits[layout.kinds.get(kind).lane()] / layout.width(kind))));
+    for (Site site : pool.sites) {
+      requireNonNull(capacity.get(site.group())).add(pool.second, site.group().slots());
+      if (site.idle() > PoolSnapshot.TRACE) {
+        explain(pool, site, ofKind, unplaced);
+      }
+    }
+  }
+
+  private Reason whyItWaits(PoolSnapshot pool, int kind, double permits) {
+    int width = layout.width(kind);
+    if (pool.overdue[kind] == 0 || permits < width) {
+      return Reason.NO_WORK;
+    } else if (pool.leftOfConfinement(kind) < width) {
+      return Reason.NO_SUSPEND;
+    } else if (debts.mayNotBorrow(pool, layout.kinds.get(kind).lane(), width)) {
+      return Reason.DEBT;
+    }
+    return cpu.limit(kind, pool.second) ? Reason.CPU : Reason.UNEXPLAINED;
+  }
+
+  /** Each waiting task explains the slots of one peer, and is then taken off {@code unplaced}. */
+  private void explain(PoolSnapshot pool, Site site, Reason[] ofKind, double[] unplaced) {
+    double idle = site.idle();
+    double handedOver = Math.min(idle, site.aboutToStart());
+    add(pool, site, Reason.HAND_OVER, handedOver);
+    idle -= handedOver;
+    if (idle <= PoolSnapshot.TRACE) {
+      return;
+    }
+    if (site.sick() || site.pausedForMemory() || gathers(pool, site, ofKind, unplaced)) {
+      add(
+          pool,
+          site,
+          site.sick() ? Reason.FAULT : site.pausedForMemory() ? Reason.MEMORY : Reason.GATHERING,
+          idle);
+      return;
+    }
+    double slowedBy =
+        Math.min(idle, site.runs().stream().mapToDouble(run -> run.slots - run.given()).sum());
+    add(pool, site, Reason.UNEXPLAINED, slowedBy);
+    idle -= slowedBy;
+    for (Reason reason : List.of(Reason.UNEXPLAINED, Reason.CPU, Reason.DEBT, Reason.NO_SUSPEND)) {
+      for (int kind = 0; kind < ofKind.length && idle > PoolSnapshot.TRACE; kind++) {
+        TaskKind.Needs needs = layout.kinds.get(kind).needs();
+        if (ofKind[kind] == reason && needs.fit(site.group())) {
+          int width = needs.widthOn(site.group());
+          double tasks = Math.min(unplaced[kind], Math.floor(idle / width + PoolSnapshot.TRACE));
+          unplaced[kind] -= tasks;
+          idle -= tasks * width;
+          add(pool, site, reason, tasks * width);
+        }
+      }
+    }
+  }
+
+  /** Whether a task that is too wide for the idle slots waits, and its lane is not over its due. */
+  private boolean gathers(PoolSnapshot pool, Site site, Reason[] ofKind, double[] unplaced) {
+    for (int kind = 0; kind < ofKind.length; kind++) {
+      TaskKind profile = layout.kinds.get(kind);
+      if (ofKind[kind] == Reason.UNEXPLAINED
+          && unplaced[kind] >= 1
+          && profile.needs().fit(site.group())
+          && profile.needs().widthOn(site.group()) > Math.max(1, site.idle() + PoolSnapshot.TRACE)
+          && pool.excess(profile.lane()) < layout.width(kind)) {
+        unplaced[kind]--;
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private void add(PoolSnapshot pool, Site site, Reason reason, double slots) {
+    requireNonNull(byReason.get(reason)).add(pool.second, slots);
+    if (reason == Reason.UNEXPLAINED && slots > PoolSnapshot.TRACE) {
+      requireNonNull(unexplained.get(site.group())).add(pool.second, slots);
+      examples
+          .computeIfAbsent(site.group(), _ -> new TreeMap<>())
+          .putIfAbsent(pool.second, site.address());
+    }
+  }
+
+  /** Judges each sort of peer apart, so that many plain peers cannot hide a few scarce ones. */
+  void check(List<Span> windows, Findings findings, Margin margin) {
+    for (Group group : unexplained.keySet()) {
+      Optional<Span> worst =
+          windows.stream().max(Comparator.comparingDouble(window -> part(group, window)));
+      if (worst.isPresent()
+          && margin.exceeded(
+              part(group, worst.get()) / LIMIT, () -> describe(group, worst.get()))) {
+        findings.add(
+            Promise.FAIRNESS,
+            "slots idled while work fitted them",
+            () -> describe(group, worst.get()));
+      }
+    }
+  }
+
+  private double part(Group group, Span window) {
+    return requireNonNull(unexplained.get(group)).over(window)
+        / Math.max(1, requireNonNull(capacity.get(group)).over(window));
+  }
+
+  private String describe(Group group, Span window) {
+    Map.Entry<Integer, String> first =
+        examples
+            .getOrDefault(group, new TreeMap<>())
+            .ceilingEntry((int) (window.fromMicros() / 1_000_000));
+    return String.format(
+        Locale.ROOT,
+        "from %.0f s, the peers of %d slots%s idled %.2f%% of the time with no reason%s",
+        window.fromMicros() / 1e6,
+        group.slots(),
+        group.labels().isEmpty() ? "" : " with " + group.labels(),
+        100 * part(group, window),
+        first == null
+            ? ""
+            : ", first "
+                + first.getValue()
+                + " at "
+                + History.seconds(Snapshots.momentOf(first.getKey())));
+  }
+
+  Report.IdleSlotSeconds figures(Span window) {
+    ToDoubleFunction<Reason> sum = reason -> requireNonNull(byReason.get(reason)).over(window);
+    return new Report.IdleSlotSeconds(
+        sum.applyAsDouble(Reason.HAND_OVER),
+        sum.applyAsDouble(Reason.GATHERING),
+        sum.applyAsDouble(Reason.MEMORY),
+        sum.applyAsDouble(Reason.DEBT),
+        sum.applyAsDouble(Reason.NO_SUSPEND),
+        sum.applyAsDouble(Reason.CPU),
+        sum.applyAsDouble(Reason.FAULT),
+        sum.applyAsDouble(Reason.UNEXPLAINED));
+  }
+}

@@ -1,0 +1,88 @@
+package dev.allot.workload.judge;
+
+import dev.allot.workload.format.Workload;
+import dev.allot.workload.format.Workload.Group;
+import dev.allot.workload.history.History;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** What never changes in a run, by number: its kinds of task, its leaves and its sorts of peer. */
+final class Layout {
+  final Workload workload;
+  final List<TaskKind> kinds;
+  final List<Group> groups;
+
+  /** The nodes that have a stream, in order of path. */
+  final int[] leaves;
+
+  /** With the first weights. */
+  final WeightTree tree;
+
+  /** The seconds for which the load lasts, rounded up. */
+  final int seconds;
+
+  private final List<History.Liveness> liveness;
+  private final List<History.Weights> reweights;
+  private final int[] kindOfStream;
+  private final int[] width;
+  private final int[][] kindsOfLane;
+
+  Layout(Workload workload, List<History.Liveness> liveness, List<History.Weights> reweights) {
+    this.workload = workload;
+    this.liveness = liveness;
+    this.reweights = reweights;
+    tree = new WeightTree(workload);
+    seconds = (int) Math.ceil(workload.runS());
+    List<TaskKind> ofStream =
+        workload.streams().stream()
+            .map(stream -> TaskKind.of(workload, stream, tree.numberOf(stream.lane())))
+            .toList();
+    kinds = ofStream.stream().distinct().toList();
+    kindOfStream = ofStream.stream().mapToInt(kinds::indexOf).toArray();
+    groups = liveness.stream().map(History.Liveness::group).distinct().toList();
+    leaves = kinds.stream().mapToInt(TaskKind::lane).distinct().sorted().toArray();
+    width = kinds.stream().mapToInt(kind -> leastWidth(kind.needs())).toArray();
+    kindsOfLane = new int[tree.size()][];
+    Arrays.setAll(
+        kindsOfLane,
+        lane ->
+            IntStream.range(0, kinds.size()).filter(k -> kinds.get(k).lane() == lane).toArray());
+  }
+
+  /** The workload's pool, on which no peer fails. */
+  static Layout withoutFaults(Workload workload, List<History.Weights> reweights) {
+    List<History.Liveness> liveness = new ArrayList<>();
+    for (Group group : workload.initialPeers()) {
+      liveness.add(new History.Liveness(0, Integer.toString(liveness.size()), group, true));
+    }
+    return new Layout(workload, liveness, reweights);
+  }
+
+  private int leastWidth(TaskKind.Needs needs) {
+    return groups.stream().filter(needs::fit).mapToInt(needs::widthOn).min().orElse(needs.slots());
+  }
+
+  int kindOf(int stream) {
+    return kindOfStream[stream];
+  }
+
+  int laneOf(int stream) {
+    return kinds.get(kindOf(stream)).lane();
+  }
+
+  int[] kindsOf(int lane) {
+    return kindsOfLane[lane];
+  }
+
+  /** The slots that a task of the kind asks for while it waits. */
+  int width(int kind) {
+    return width[kind];
+  }
+
+  /** The pool as it was before the run, to be moved through its changes. */
+  LivePool livePool() {
+    return new LivePool(this, liveness, reweights);
+  }
+}

@@ -1,0 +1,111 @@
+package dev.allot.workload.judge;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+
+/** The pool at one moment. Its arrays hold slots, by node of the tree unless they say otherwise. */
+final class PoolSnapshot {
+  /** Less than this is rounding. */
+  static final double TRACE = 1e-3;
+
+  final Layout layout;
+  final Dues dues;
+  final int second;
+  final Collection<Site> sites;
+  final double[] due;
+  final double[] demand;
+
+  /** The sum of slots times speed. */
+  final double[] got;
+
+  /** The slots of its runs, whatever their speed. A capped group has those of its lanes. */
+  final double[] held;
+
+  /** By kind, the number of tasks that wait, and that have waited longer than a hand-over. */
+  final int[] waiting;
+
+  final int[] overdue;
+
+  /** The runs that the snapshot before did not find. */
+  final List<Occupant> started = new ArrayList<>();
+
+  private final double[] heldConfined;
+
+  /** The runs must be in the order of their starts. */
+  PoolSnapshot(
+      Layout layout,
+      Dues dues,
+      int second,
+      Map<String, Site> sites,
+      List<Occupant> runs,
+      int[] waiting,
+      int[] overdue) {
+    this.layout = layout;
+    this.dues = dues;
+    this.second = second;
+    this.sites = sites.values();
+    this.waiting = waiting;
+    this.overdue = overdue;
+    int nodes = layout.tree.size();
+    demand = new double[nodes];
+    got = new double[nodes];
+    held = new double[nodes];
+    heldConfined = new double[nodes];
+    double[] kindDemand = new double[waiting.length];
+    Arrays.setAll(kindDemand, kind -> (double) waiting[kind] * layout.width(kind));
+    runs.forEach(run -> kindDemand[run.kind] += run.slots);
+    for (int kind = 0; kind < kindDemand.length; kind++) {
+      demand[layout.kinds.get(kind).lane()] += kindDemand[kind];
+    }
+    due = dues.of(kindDemand);
+    for (Occupant run : runs) {
+      Site site = sites.get(run.address);
+      if (site != null) {
+        place(run, site);
+      }
+    }
+  }
+
+  private void place(Occupant run, Site site) {
+    if (run.since == second) {
+      started.add(run);
+      run.heldAtStart = held[run.lane];
+      run.fillAtStart = held[run.lane] / Math.max(TRACE, due[run.lane]);
+    }
+    site.runs().add(run);
+    got[run.lane] += run.given();
+    held[run.lane] += run.slots;
+    heldConfined[run.lane] += run.profile.confined() ? run.slots : 0;
+    for (int capped : layout.tree.cappedOver(run.lane)) {
+      held[capped] += capped == run.lane ? 0 : run.slots;
+    }
+  }
+
+  double shortfall(int lane) {
+    return Math.max(0, due[lane] - got[lane]);
+  }
+
+  double excess(int lane) {
+    return Math.max(0, got[lane] - due[lane]);
+  }
+
+  /** The slots that tasks of the kind may still take under the rule for {@code --no-suspend}. */
+  double leftOfConfinement(int kind) {
+    TaskKind profile = layout.kinds.get(kind);
+    return profile.confined()
+        ? dues.confinedTo(kind) - heldConfined[profile.lane()]
+        : Double.POSITIVE_INFINITY;
+  }
+
+  /** The permits that the lane could take, if each capped node got so many back. */
+  double permits(int lane, double[] returned) {
+    double permits = Double.POSITIVE_INFINITY;
+    for (int capped : layout.tree.cappedOver(lane)) {
+      permits = Math.min(permits, layout.tree.cap(capped) - held[capped] + returned[capped]);
+    }
+    return permits;
+  }
+}
