@@ -3,7 +3,9 @@
 import json
 import re
 import secrets
-from collections.abc import Iterable, Iterator
+from collections import Counter
+from collections.abc import Collection, Iterable, Iterator
+from dataclasses import replace
 from typing import NamedTuple
 
 from allot._peer import Request
@@ -19,7 +21,7 @@ _MAX_BYTES = 1 << 20
 def submit(transport: Transport, tasks: Iterable[TaskRequest]) -> list[Submission]:
     outcomes: list[Submission] = []
     pool_serves = True
-    for bodies in _split(tasks):
+    for bodies in _split(_with_job_sizes(tasks)):
         batch = _Batch(len(outcomes), bodies)
         pool_serves = pool_serves and batch.send(transport)
         outcomes += batch.outcomes
@@ -35,6 +37,19 @@ def conflicts(transport: Transport, tasks: Iterable[TaskRequest]) -> list[int]:
         places += (first_index + place for place in reply["conflicts"])
         first_index += len(bodies)
     return places
+
+
+def _with_job_sizes(tasks: Iterable[TaskRequest]) -> Iterable[TaskRequest]:
+    """A job may take several requests, and nothing is to start after it before the last.
+
+    A generator is not counted, as its tasks might not fit in memory together.
+    """
+    counted = tasks if isinstance(tasks, Collection) else ()
+    members = {(t.lane, t.job, t.key or place) for place, t in enumerate(counted) if t.job}
+    sizes = Counter((lane, job) for lane, job, _ in members)
+    for task in tasks:
+        size = sizes[task.lane, task.job or ""]
+        yield replace(task, job_size=size) if size > 1 and task.job_size is None else task
 
 
 class _Body(NamedTuple):

@@ -30,7 +30,7 @@ from allot.model import (
 
 _LONG_POLL_S = 5.0
 _POLL_INTERVAL_S = 0.2
-_CANCEL_JOB_HOLD_S = 20.0
+_CANCEL_HOLD_S = 20.0
 
 
 class Client:
@@ -115,9 +115,14 @@ class Client:
         return task
 
     def cancel(self, task_id: str) -> Task:
-        """Returns the task with the result that stands, which is its own if it had one."""
+        """Returns the task with the result that stands, which is its own if it had one.
+
+        A running task may take its grace period to end.
+        """
         path = _task_path(task_id) + "/cancel"
-        return Task.from_json(self._transport.call("POST", path, {}, harmless_if_late=True))
+        reply = self._transport.call("POST", path, {}, _CANCEL_HOLD_S, harmless_if_late=True)
+        task = Task.from_json(reply)
+        return task if task.result is not None else self.wait(task_id)
 
     def why(self, task_id: str) -> Explanation:
         return Explanation(**known_fields(Explanation, self._get(_task_path(task_id) + "/why")))
@@ -195,7 +200,7 @@ class Client:
 
     def cancel_job(self, lane: str, job: str) -> list[Job]:
         body = {"lane": lane, "job": job}
-        return _jobs(self._transport.call("POST", "/v1/jobs/cancel", body, _CANCEL_JOB_HOLD_S))
+        return _jobs(self._transport.call("POST", "/v1/jobs/cancel", body, _CANCEL_HOLD_S))
 
     def usage(self, since_s: float = 3600, steps: int = 1) -> Json:
         return self._get("/v1/usage", since=f"{round(since_s * 1000)}ms", steps=steps)

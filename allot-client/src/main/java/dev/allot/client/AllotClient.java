@@ -39,7 +39,7 @@ public final class AllotClient {
 
   private static final Duration LONG_POLL = Duration.ofSeconds(5);
 
-  private static final Duration CANCEL_JOB_HOLD = Duration.ofSeconds(20);
+  private static final Duration CANCEL_HOLD = Duration.ofSeconds(20);
 
   private record Jobs(List<Job> jobs) {}
 
@@ -138,9 +138,14 @@ public final class AllotClient {
     return new Follower(this, id, out, err).follow();
   }
 
-  /** Returns the task with the result that stands, which is not the cancellation if it had one. */
+  /**
+   * Returns the task with the result that stands, which is not the cancellation if it had one. A
+   * running task may take its grace period to end.
+   */
   public Task cancel(String id) {
-    return failover.send(Call.idempotentPost(taskPath(id) + "/cancel", Map.of())).as(Task.class);
+    Call call = Call.idempotentPost(taskPath(id) + "/cancel", Map.of()).taking(CANCEL_HOLD);
+    Task task = failover.send(call).as(Task.class);
+    return task.result() != null ? task : await(id);
   }
 
   public Explanation why(String id) {
@@ -211,11 +216,10 @@ public final class AllotClient {
 
   /**
    * Cancels what is unfinished of a job in one lane. Returns its counts, or none if it has no
-   * tasks.
+   * tasks. Tasks with a long grace period may still be running.
    */
   public List<Job> cancelJob(String lane, String job) {
-    Call call =
-        Call.post("/v1/jobs/cancel", Map.of("lane", lane, "job", job)).taking(CANCEL_JOB_HOLD);
+    Call call = Call.post("/v1/jobs/cancel", Map.of("lane", lane, "job", job)).taking(CANCEL_HOLD);
     return failover.send(call).as(Jobs.class).jobs();
   }
 

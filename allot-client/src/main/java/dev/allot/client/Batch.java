@@ -1,5 +1,8 @@
 package dev.allot.client;
 
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElseGet;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.allot.api.ApiError;
 import dev.allot.api.ApiException;
@@ -9,7 +12,12 @@ import dev.allot.api.TaskRequest;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -50,7 +58,8 @@ final class Batch {
   }
 
   /** Gives every task a key, and cuts the list into requests. */
-  static List<Batch> split(List<TaskRequest> tasks) {
+  static List<Batch> split(List<TaskRequest> given) {
+    List<TaskRequest> tasks = withJobSizes(given);
     var batches = new ArrayList<Batch>();
     var open = new ArrayList<TaskRequest>();
     int openBytes = 0;
@@ -71,6 +80,26 @@ final class Batch {
       batches.add(new Batch(tasks, firstIndex, open));
     }
     return batches;
+  }
+
+  /** A job may take several requests, and nothing is to start after it before the last. */
+  private static List<TaskRequest> withJobSizes(List<TaskRequest> tasks) {
+    Map<List<String>, Set<Object>> members = new HashMap<>();
+    for (TaskRequest task : tasks) {
+      if (task.job() != null) {
+        members
+            .computeIfAbsent(Arrays.asList(task.lane(), task.job()), _ -> new HashSet<>())
+            .add(requireNonNullElseGet(task.key(), Object::new));
+      }
+    }
+    return tasks.stream()
+        .map(
+            task -> {
+              Set<Object> job = members.get(Arrays.asList(task.lane(), task.job()));
+              boolean asItIs = job == null || job.size() == 1 || task.jobSize() != null;
+              return asItIs ? task : task.toBuilder().jobSize(requireNonNull(job).size()).build();
+            })
+        .toList();
   }
 
   static void prepareJson() {

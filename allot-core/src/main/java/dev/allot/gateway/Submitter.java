@@ -15,6 +15,8 @@ import dev.allot.lane.Lane;
 import dev.allot.lane.LaneTree;
 import dev.allot.routing.Router;
 import dev.allot.shard.Admitted;
+import dev.allot.shard.After;
+import dev.allot.shard.JobNotes;
 import dev.allot.shard.LaneKey;
 import dev.allot.shard.NewTask;
 import dev.allot.task.TaskId;
@@ -144,7 +146,11 @@ final class Submitter {
       long origin = firstOrigin + index;
       // Every task has a key, as that is what makes this peer's own retries harmless.
       TaskRequest keyed = task.key() != null ? task : withMadeUpKey(task, lane, origin);
-      Item item = new Item(index, new NewTask(lane.id(), origin, keyed), NewTask.cost(task));
+      Item item =
+          new Item(
+              index,
+              new NewTask(lane.id(), origin, keyed, JobNotes.NONE, After.NOTHING),
+              NewTask.cost(task));
       // A key that was made just now can be on no other shard.
       if (task.key() == null || lane.formerWidths().isEmpty()) {
         add(pieces, lane.shardOf(item.key()), item);

@@ -46,7 +46,7 @@ final class Backlog {
     if (lane.open() && lane.shardOf(request.key()) != state.shard) {
       return Admitted.MOVED;
     }
-    QueueKey key = QueueKey.of(task.lane(), request);
+    QueueKey key = QueueKey.of(task);
     TaskQueue queue = state.queuesByKey.get(key);
     String refusal = refusal(key, queue);
     if (refusal != null) {
@@ -57,6 +57,8 @@ final class Backlog {
     }
     TaskRef ref = queue.append(request, nowMs);
     batch.insert(keyRow, new KeyRow(ref, digest, task.origin()));
+    queue.notes = queue.notes.merge(task.notes());
+    queue.gate = queue.gate.awaiting(task.after().tasks());
     state.changed(queue);
     state.acceptedInTerm++;
     return new Admitted(Submission.Status.ACCEPTED, ref, null);
@@ -152,7 +154,7 @@ final class Backlog {
     int open = queues.all().size();
     boolean full = open >= MAX_QUEUES_PER_LANE || !state.queueSpace.admits(queues.heapBytes());
     if (queue == null && full && !shelveOne(queues, 0)) {
-      return open + " unfinished combinations of job, priority, size and needs";
+      return open + " unfinished combinations of job, priority, size, needs and after";
     }
     return null;
   }

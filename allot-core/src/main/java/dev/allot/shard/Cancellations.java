@@ -1,6 +1,9 @@
 package dev.allot.shard;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.allot.api.Task;
+import dev.allot.api.TaskRequest;
 import dev.allot.env.Loop;
 import dev.allot.env.Room;
 import dev.allot.task.TaskRef;
@@ -15,12 +18,22 @@ import java.util.function.Consumer;
 
 /**
  * Cancels tasks, one at a time or by job. Only its worker knows whether a claimed task has started
- * and what it has used, so that worker is asked to stop it, and the result is recorded when it
- * answers.
+ * and what it has used, so that worker is asked to stop it, and the result is recorded when the
+ * task has ended, which may take its grace period.
  */
 public final class Cancellations {
-  /** After this long, a task is cancelled without its worker's word, and so at no charge. */
+  /** If its worker is silent this long, a task is cancelled without its word, and at no charge. */
   public static final long WORKER_PATIENCE_MS = 2_000;
+
+  /** A caller waits this long for running tasks to end, which covers the default grace period. */
+  public static final long ANSWER_UNSTOPPED_MS = TaskRequest.DEFAULT_GRACE_MS + 5_000;
+
+  static final String WHILE_WAITING = "cancelled while waiting";
+
+  private static final long ASK_AGAIN_MS = 500;
+
+  /** A process that outlasts SIGKILL by this long is stuck in the kernel. */
+  private static final long KILL_PATIENCE_MS = 30_000;
 
   // Cancelling jobs yields after this much, so that large ones delay no other lane.
   private static final int CANCELS_PER_BATCH = 200;
@@ -67,31 +80,59 @@ public final class Cancellations {
     this.loop = loop;
   }
 
-  /** Answers with the task, which must be unfinished, once a result of any kind is committed. */
   void cancel(TaskRef task, Consumer<? super Task> reply) {
-    cancel(backlog.load(task), reply);
+    results.watch(task, reply::accept);
+    cancel(backlog.load(task));
   }
 
-  private void cancel(OpenTask open, Consumer<? super Task> reply) {
+  /** The task must be unfinished. Once the batch is committed, it gets no further attempt. */
+  void cancel(OpenTask open) {
     TaskRef task = open.ref();
-    results.watch(task, reply::accept);
     Claim claim = state.claims.get(task);
     if (claim == null || claim.worker() == null) {
       TaskQueue queue = state.queueOf(task);
       if (claim == null) {
         queue.leave(open);
       }
-      claims.cancel(open);
+      claims.cancel(open, WHILE_WAITING);
       backlog.skipCancelled(queue);
-    } else {
+    } else if (!claim.stopAsked()) {
       claims.askToStop(claim);
-      loop.afterMs(WORKER_PATIENCE_MS, () -> batch.guarded(() -> claims.cancelIfUnanswered(task)));
+      awaitStop(open);
+    }
+  }
+
+  private void awaitStop(OpenTask task) {
+    long leftMs = task.request().graceMsOrDefault() + KILL_PATIENCE_MS;
+    TaskRef ref = task.ref();
+    batch.afterCommit(() -> askAgainSoon(ref, 0, leftMs));
+  }
+
+  /** It counts questions and not time, so that a pause of this peer is not the worker's silence. */
+  private void askAgainSoon(TaskRef task, long silentMs, long leftMs) {
+    loop.afterMs(
+        ASK_AGAIN_MS, () -> batch.guarded(() -> askAgain(task, silentMs, leftMs - ASK_AGAIN_MS)));
+  }
+
+  private void askAgain(TaskRef task, long silentBeforeMs, long leftMs) {
+    Claim claim = state.claims.get(task);
+    if (claim == null) {
+      return;
+    }
+    long silentMs = claims.askAgain(claim) ? 0 : silentBeforeMs + ASK_AGAIN_MS;
+    if (silentMs >= WORKER_PATIENCE_MS) {
+      claims.cancel(backlog.load(task), "cancelled while its peer did not answer");
+    } else if (leftMs <= 0) {
+      claims.cancel(backlog.load(task), "cancelled, but its peer could not end its processes");
+    } else {
+      askAgainSoon(task, silentMs, leftMs);
     }
   }
 
   /**
    * Runs {@code then} once every task of the job has a committed result. If that would take long,
-   * it runs once the running tasks have theirs, and the rest are marked never to start.
+   * it runs once the running tasks have theirs, or have a long grace period still to go, and the
+   * rest are marked never to start.
    */
   void cancelJob(int lane, String job, Runnable then) {
     Sweep sweep = sweepOf(lane, job);
@@ -102,8 +143,21 @@ public final class Cancellations {
     }
   }
 
+  /** Cancels the tasks of a queue that is marked as {@link QueueRow#cancelling}. */
+  void cancelQueue(TaskQueue queue) {
+    sweepOf(queue.key().lane(), queue.key().job()).hold(queue);
+    if (!sweeping) {
+      sweepOn();
+    }
+  }
+
   /** Takes up the cancels that earlier owners have answered and not finished. */
   void resume() {
+    for (Claim claim : state.claims.values()) {
+      if (claim.stopAsked() && !claim.stopping()) {
+        awaitStop(backlog.load(claim.task()));
+      }
+    }
     for (TaskQueue queue : state.queues.values()) {
       if (queue.cancelling) {
         sweepOf(queue.key().lane(), queue.key().job()).hold(queue);
@@ -153,8 +207,13 @@ public final class Cancellations {
 
     void committed() {
       if (--awaited == 0) {
-        askers.forEach(Runnable::run);
+        give();
       }
+    }
+
+    void give() {
+      askers.forEach(Runnable::run);
+      askers.clear();
     }
   }
 
@@ -198,7 +257,7 @@ public final class Cancellations {
           break;
         } else {
           OpenTask task = backlog.take(held.getFirst());
-          claims.cancel(task);
+          claims.cancel(task, requireNonNullElse(held.getFirst().gate.failure(), WHILE_WAITING));
           bytes += task.row().length;
         }
       }
@@ -227,7 +286,15 @@ public final class Cancellations {
     }
 
     private void answerOnceCommitted() {
-      batch.afterCommit(answer::committed);
+      Answer due = answer;
+      batch.afterCommit(
+          () -> {
+            due.committed();
+            if (!due.askers.isEmpty()) {
+              long leftMs = Math.max(0, beganAtMs + ANSWER_UNSTOPPED_MS - loop.nowMs());
+              loop.afterMs(leftMs, () -> batch.guarded(due::give));
+            }
+          });
       answer = new Answer();
     }
 
@@ -239,7 +306,8 @@ public final class Cancellations {
       OpenTask open = backlog.load(task);
       Answer awaiting = answer;
       awaiting.awaited++;
-      cancel(open, _ -> awaiting.committed());
+      results.watch(task, _ -> awaiting.committed());
+      cancel(open);
       return open.row().length;
     }
   }

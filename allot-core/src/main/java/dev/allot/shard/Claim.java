@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * <pre>
  * waiting --grant--> with a worker --result--> closed
  *    ^                  |  |
- *    '---given back, ---'  '--cancel--> stopping --worker answers or is removed--> closed
+ *    '---given back, ---'  '--cancel, unanswered--> stopping --worker answers or is removed--> closed
  *        failed, or its worker removed
  * </pre>
  *
@@ -31,6 +31,7 @@ import org.jspecify.annotations.Nullable;
  * @param slots those that it takes on its worker; 0 in data format 1, which has no allowance either
  * @param host its worker's, which the view forgets when it removes the worker
  * @param ends how the last few attempts ended; null if none has
+ * @param stopAsked the task is cancelled, and its worker is to end it within its grace period
  */
 public record Claim(
     TaskRef task,
@@ -45,11 +46,12 @@ public record Claim(
     boolean stopping,
     int slots,
     @Nullable String host,
-    @Nullable List<Attempt> ends) {
+    @Nullable List<Attempt> ends,
+    boolean stopAsked) {
   private static final int MAX_ENDS_KEPT = 10;
 
   static Claim first(TaskRef task) {
-    return new Claim(task, 0, null, List.of(), 0, 0, 0, 0, 0, false, 0, null, null);
+    return new Claim(task, 0, null, List.of(), 0, 0, 0, 0, 0, false, 0, null, null, false);
   }
 
   Claim granted(long newNumber, PeerId to, @Nullable String toHost, int width, long nowMs) {
@@ -68,7 +70,8 @@ public record Claim(
         false,
         width,
         toHost,
-        ends);
+        ends,
+        false);
   }
 
   /** The attempt never started, so it does not count. */
@@ -108,10 +111,19 @@ public record Claim(
         stopping,
         width,
         host,
-        ends);
+        ends,
+        stopAsked);
+  }
+
+  Claim askedToStop() {
+    return withStop(false);
   }
 
   Claim stopped() {
+    return withStop(true);
+  }
+
+  private Claim withStop(boolean recorded) {
     return new Claim(
         task,
         number,
@@ -122,10 +134,11 @@ public record Claim(
         chargedMs,
         allowanceMs,
         grantedAtMs,
-        true,
+        recorded,
         slots,
         host,
-        ends);
+        ends,
+        true);
   }
 
   /** {@code end} is null if the attempt never started. */
@@ -137,10 +150,24 @@ public record Claim(
       kept = List.copyOf(kept.subList(Math.max(0, kept.size() - MAX_ENDS_KEPT), kept.size()));
     }
     return new Claim(
-        task, 0, null, attempts, failures, peerFaults, chargedMs, 0, nowMs, false, 0, null, kept);
+        task,
+        0,
+        null,
+        attempts,
+        failures,
+        peerFaults,
+        chargedMs,
+        0,
+        nowMs,
+        false,
+        0,
+        null,
+        kept,
+        false);
   }
 
   private Claim waiting(List<PeerId> made, int failed, int faults, long charged) {
-    return new Claim(task, 0, null, made, failed, faults, charged, 0, 0, false, 0, null, ends);
+    return new Claim(
+        task, 0, null, made, failed, faults, charged, 0, 0, false, 0, null, ends, false);
   }
 }

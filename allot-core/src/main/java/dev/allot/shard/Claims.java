@@ -22,11 +22,9 @@ import dev.allot.task.WorkerMessage;
 import dev.allot.view.Member;
 import dev.allot.view.View;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Every move in the life of a {@link Claim}, each with its movement in the ledger. */
@@ -57,11 +55,6 @@ final class Claims {
   private final Map<Long, Long> firstWaitsMs = new HashMap<>();
 
   private final Map<TaskRef, Outcome> unpaid = new LinkedHashMap<>();
-
-  /**
-   * Never stored: a cancel is not answered before its result, so its caller asks the next owner.
-   */
-  private final Set<TaskRef> stopsAsked = new HashSet<>();
 
   private record Unconfirmed(TaskRef task, long sinceMs) {}
 
@@ -141,7 +134,7 @@ final class Claims {
         Meter meter = state.queueOf(news.task()).holder.meter();
         meter.progress(news);
         noteStart(claim);
-        if (!mustStop(claim)) {
+        if (!claim.stopping()) {
           unconfirmed.remove(news.claim());
         }
       }
@@ -164,32 +157,30 @@ final class Claims {
 
   /** The worker's answer, or its removal, then ends the task as cancelled. */
   void askToStop(Claim claim) {
-    stopsAsked.add(claim.task());
-    check(claim);
+    state.setClaim(claim.task(), claim.askedToStop());
+    check(claimOf(claim.task()));
   }
 
-  void cancelIfUnanswered(TaskRef task) {
-    if (stopsAsked.remove(task)) {
-      cancel(taskOf(claimOf(task)));
-    }
+  /** Repeats a committed order to stop, and answers whether the worker has answered the last. */
+  boolean askAgain(Claim claim) {
+    boolean answered = unconfirmed.remove(claim.number()) == null;
+    unconfirmed.put(claim.number(), new Unconfirmed(claim.task(), loop.nowMs()));
+    outbox.repeat(requireNonNull(claim.worker()), checkOf(claim));
+    return answered;
   }
 
   /** Records the task as cancelled. An attempt that its worker has not reported costs nothing. */
-  void cancel(OpenTask task) {
+  void cancel(OpenTask task, String reason) {
     Claim claim = requireNonNullElse(state.claims.get(task.ref()), Claim.first(task.ref()));
     if (claim.worker() == null) {
       state.queueOf(task.ref()).drop(task.ref());
       state.setClaim(task.ref(), null);
-      results.finish(task, Task.State.CANCELLED, claim, verdict(claim, "cancelled while waiting"));
+      results.finish(task, Task.State.CANCELLED, claim, verdict(claim, reason));
       return;
     }
     Claim stopping = claim.stopped();
     state.setClaim(task.ref(), stopping);
-    results.finish(
-        task,
-        Task.State.CANCELLED,
-        claim,
-        verdict(claim, "cancelled while its peer did not answer"));
+    results.finish(task, Task.State.CANCELLED, claim, verdict(claim, reason));
     check(stopping);
   }
 
@@ -361,8 +352,8 @@ final class Claims {
     unconfirmed.remove(claim.number());
     firstWaitsMs.remove(claim.number());
     unpaid.remove(claim.task());
-    if (!stopsAsked.isEmpty() && stopsAsked.remove(claim.task()) && next != null) {
-      cancel(backlog.load(claim.task()));
+    if (claim.stopAsked() && next != null) {
+      cancel(backlog.load(claim.task()), Cancellations.WHILE_WAITING);
     }
     return true;
   }
@@ -370,14 +361,12 @@ final class Claims {
   private void check(Claim claim) {
     unconfirmed.remove(claim.number());
     unconfirmed.put(claim.number(), new Unconfirmed(claim.task(), loop.nowMs()));
-    outbox
-        .to(requireNonNull(claim.worker()))
-        .checks()
-        .add(new WorkerMessage.Check(claim.task(), claim.number(), mustStop(claim)));
+    outbox.to(requireNonNull(claim.worker())).checks().add(checkOf(claim));
   }
 
-  private boolean mustStop(Claim claim) {
-    return claim.stopping() || stopsAsked.contains(claim.task());
+  private static WorkerMessage.Check checkOf(Claim claim) {
+    return new WorkerMessage.Check(
+        claim.task(), claim.number(), claim.stopping() || claim.stopAsked());
   }
 
   /** A result that the owner itself supplies. */

@@ -162,8 +162,12 @@ final class Expiry {
     List<Store.Row> rows =
         batch.scan(sweepFrom, Rows.afterQueuesOf(Integer.MAX_VALUE), STEP_ROWS, STEP_BYTES);
     for (Store.Row row : rows) {
-      if (Codec.PLAIN.decode(row.value(), QueueRow.class).lastBlock() < state.firstBlock) {
+      QueueRow counts = Codec.PLAIN.decode(row.value(), QueueRow.class);
+      if (counts.expired(state)) {
         batch.delete(row);
+      } else if (counts.lastBlock() < state.firstBlock) {
+        // These are kept for tasks that wait, so another sweep is due even if no more expires.
+        sweptToBlock = 0;
       }
     }
     if (rows.size() > 1) {

@@ -54,7 +54,7 @@ public final class LaneQueues {
       return waitingTasks * shape.slots();
     }
 
-    /** Leaves out the queues that are held back. */
+    /** Leaves out those that are held back, or wait for other jobs or for their own job's limit. */
     public long startableTasks() {
       return startableTasks;
     }
@@ -69,7 +69,7 @@ public final class LaneQueues {
   static final class Entry {
     private long waitingTasks;
     private long waitingBytes;
-    private boolean startable;
+    private long startableTasks;
     private boolean idle;
     private long turn;
 
@@ -134,7 +134,7 @@ public final class LaneQueues {
   /** Call it whenever a queue has changed. */
   void update(TaskQueue queue) {
     Entry entry = queue.entry;
-    if (entry.waitingTasks != queue.waiting() || entry.startable != queue.startable()) {
+    if (entry.waitingTasks != queue.waiting() || entry.startableTasks != queue.startableTasks()) {
       updateShape(queue, entry);
     }
     waitingBytes += queue.waitingBytes() - entry.waitingBytes;
@@ -149,7 +149,7 @@ public final class LaneQueues {
 
   /** Sends a queue that has had its turn behind the others of its priority. */
   void served(TaskQueue queue) {
-    if (queue.entry.startable) {
+    if (queue.entry.startableTasks > 0) {
       NavigableSet<TaskQueue> startable = requireNonNull(of(queue.key().shape())).startable;
       startable.remove(queue);
       queue.entry.turn = nextTurn++;
@@ -163,16 +163,16 @@ public final class LaneQueues {
     waitingTasks += more;
     waitingSlots += more * group.shape.slots();
     group.waitingTasks += more;
-    group.startableTasks +=
-        (queue.startable() ? queue.waiting() : 0) - (entry.startable ? entry.waitingTasks : 0);
-    if (queue.startable() && !entry.startable) {
+    long startable = queue.startableTasks();
+    group.startableTasks += startable - entry.startableTasks;
+    if (startable > 0 && entry.startableTasks == 0) {
       entry.turn = nextTurn++;
       group.startable.add(queue);
-    } else if (!queue.startable() && entry.startable) {
+    } else if (startable == 0 && entry.startableTasks > 0) {
       group.startable.remove(queue);
     }
     entry.waitingTasks = queue.waiting();
-    entry.startable = queue.startable();
+    entry.startableTasks = startable;
     if (group.waitingTasks == 0) {
       byShape.remove(group.shape);
     }

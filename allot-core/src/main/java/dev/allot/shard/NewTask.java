@@ -8,8 +8,9 @@ import java.util.List;
  * A valid task, with a key, on its way to its shard.
  *
  * @param origin is the same in every retry of one submission
+ * @param notes what its sender says of its job
  */
-public record NewTask(int lane, long origin, TaskRequest request) {
+public record NewTask(int lane, long origin, TaskRequest request, JobNotes notes, After after) {
   private static final int CHARS_PER_UNIT = 1_024;
 
   /** The work of storing a task, in units of a small one's. */

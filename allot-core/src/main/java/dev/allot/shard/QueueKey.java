@@ -4,16 +4,26 @@ import static java.util.Objects.requireNonNullElse;
 
 import dev.allot.api.TaskRequest;
 import dev.allot.task.Shape;
+import java.util.List;
 
 /**
  * What the tasks of one queue have in common. Tasks that need different peers are in different
  * queues, so those that cannot start block none that can.
  *
  * @param job empty for tasks of no job
+ * @param after the jobs that its tasks wait for
+ * @param maxRunning their job's limit, or 0 if they have none
  */
-public record QueueKey(int lane, String job, int priority, Shape shape) {
+public record QueueKey(
+    int lane, String job, int priority, Shape shape, List<JobRef> after, int maxRunning) {
   private static final int BYTES_PER_QUEUE = 800;
+  private static final int BYTES_PER_AWAITED_JOB = 100;
   private static final int BYTES_PER_LABEL = 50;
+
+  /** Data formats 1 and 2 have no waits. */
+  public QueueKey {
+    after = requireNonNullElse(after, List.of());
+  }
 
   /** About what an open queue with this key takes in memory. */
   int heapBytes() {
@@ -21,14 +31,20 @@ public record QueueKey(int lane, String job, int priority, Shape shape) {
     for (String label : shape.labels()) {
       bytes += BYTES_PER_LABEL + 2 * label.length();
     }
+    for (JobRef awaited : after) {
+      bytes += BYTES_PER_AWAITED_JOB + 2 * awaited.job().length();
+    }
     return bytes;
   }
 
-  static QueueKey of(int lane, TaskRequest request) {
+  static QueueKey of(NewTask task) {
+    TaskRequest request = task.request();
     return new QueueKey(
-        lane,
+        task.lane(),
         requireNonNullElse(request.job(), ""),
         requireNonNullElse(request.priority(), 0),
-        Shape.of(request));
+        Shape.of(request),
+        task.after().jobs(),
+        requireNonNullElse(request.maxRunning(), 0));
   }
 }

@@ -30,15 +30,35 @@ public record QueueRow(
     @Nullable Long firstBlock,
     long waitingBytes,
     boolean cancelling,
-    QueueTimes times) {
+    QueueTimes times,
+    JobNotes notes,
+    Gate gate) {
 
-  /** Data formats 1 and 2 have no times. */
+  /** Data formats 1 and 2 have no times, notes or gate. */
   public QueueRow {
     times = requireNonNullElse(times, QueueTimes.NONE);
+    notes = requireNonNullElse(notes, JobNotes.NONE);
+    gate = requireNonNullElse(gate, Gate.UNDECIDED);
   }
 
   static QueueRow empty(long id, QueueKey key) {
-    return new QueueRow(id, key, 0, 0, 0, 0, 0, 0, 0, 0, null, 0, false, QueueTimes.NONE);
+    return new QueueRow(
+        id,
+        key,
+        0,
+        0,
+        0,
+        0,
+        0,
+        0,
+        0,
+        0,
+        null,
+        0,
+        false,
+        QueueTimes.NONE,
+        JobNotes.NONE,
+        Gate.UNDECIDED);
   }
 
   /** The counts of two emptied queues of one job. */
@@ -60,7 +80,34 @@ public record QueueRow(
             : null,
         0,
         false,
-        times.plus(other.times));
+        times.plus(other.times),
+        notes.merge(other.notes),
+        Gate.UNDECIDED);
+  }
+
+  QueueRow noting(JobNotes more) {
+    return new QueueRow(
+        id,
+        key,
+        head,
+        tail,
+        running,
+        succeeded,
+        failed,
+        cancelled,
+        lost,
+        lastBlock,
+        firstBlock,
+        waitingBytes,
+        cancelling,
+        times,
+        notes.merge(more),
+        gate);
+  }
+
+  /** Whether its counts may go, as its results have and nothing waits for its job. */
+  boolean expired(ShardState state) {
+    return lastBlock < state.firstBlock && notes.keptUntilAgeMs() <= state.ageMs;
   }
 
   Job toJob(String lane) {

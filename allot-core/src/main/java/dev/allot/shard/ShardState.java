@@ -36,6 +36,7 @@ final class ShardState {
   final TaskCache cache;
   final SharedSpace queueSpace = new SharedSpace(MAX_BYTES_OF_QUEUES);
   final Books books;
+  final JobLimits limits;
   final Map<Integer, Holder> holders = new LinkedHashMap<>();
   final Map<Long, TaskQueue> queues = new LinkedHashMap<>();
   final Map<QueueKey, TaskQueue> queuesByKey = new HashMap<>();
@@ -71,6 +72,7 @@ final class ShardState {
     this.cache = cache;
     this.lanes = lanes;
     books = new Books(shard);
+    limits = new JobLimits(shard, term, cache.batch, loop);
     restore(journal);
     nextClaim = Math.max(nextClaim, term << CLAIM_BITS_IN_TERM);
   }
@@ -126,7 +128,10 @@ final class ShardState {
   TaskQueue addQueue(QueueRow row) {
     TaskQueue queue = new TaskQueue(row, holder(row.key().lane()), cache);
     queues.put(queue.id, queue);
-    queuesByKey.put(row.key(), queue);
+    if (!row.gate().decided()) {
+      queuesByKey.put(row.key(), queue);
+    }
+    limits.add(queue, lanes.get(row.key().lane()));
     queue.holder.waiting().add(queue);
     queueSpace.add(row.key().heapBytes());
     cache.countQueues(1);
@@ -136,7 +141,8 @@ final class ShardState {
 
   void removeQueue(TaskQueue queue) {
     queues.remove(queue.id);
-    queuesByKey.remove(queue.key());
+    queuesByKey.remove(queue.key(), queue);
+    limits.remove(queue);
     queue.holder.waiting().remove(queue);
     queueSpace.add(-queue.key().heapBytes());
     cache.countQueues(-1);
@@ -162,13 +168,29 @@ final class ShardState {
   void changed(TaskQueue queue) {
     queue.usedAtMs = ageMs;
     changedQueues.add(queue);
-    queue.holder.waiting().update(queue);
+    reindex(queue);
+  }
+
+  private void reindex(TaskQueue queue) {
+    if (queue.limit == null) {
+      queue.holder.waiting().update(queue);
+    } else {
+      limits.changed(queue.limit);
+    }
+  }
+
+  /** Ends a queue's wait for other jobs: its tasks may start, unless there is a failure. */
+  void decide(TaskQueue queue, @Nullable String failure) {
+    queue.gate = new Gate(queue.gate.tasksAwaited(), true, failure);
+    queue.cancelling |= failure != null;
+    queuesByKey.remove(queue.key(), queue);
+    changed(queue);
   }
 
   /** Keeps a queue's tasks from starting, or with -1 takes that back. A new term holds none. */
   void hold(TaskQueue queue, int sign) {
     queue.holds += sign;
-    queue.holder.waiting().update(queue);
+    reindex(queue);
   }
 
   void changed(Holder holder) {
@@ -242,6 +264,9 @@ final class ShardState {
     queue.claims += sign;
     if (claim.worker() != null) {
       queue.running += claim.stopping() ? 0 : sign;
+      if (queue.limit != null) {
+        queue.limit.inUse += sign;
+      }
     } else if (sign > 0) {
       queue.returned.add(claim.task());
     } else {

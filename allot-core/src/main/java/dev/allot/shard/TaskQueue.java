@@ -43,6 +43,14 @@ public final class TaskQueue {
   /** See {@link QueueRow#cancelling}. */
   boolean cancelling;
 
+  JobNotes notes;
+
+  /** Change it through {@link ShardState#decide}, but for the tasks awaited. */
+  Gate gate;
+
+  /** Null unless its tasks have a {@code max_running}. */
+  @Nullable JobLimit limit;
+
   int claims;
   long running;
   long usedAtMs;
@@ -75,6 +83,8 @@ public final class TaskQueue {
     firstBlock = row.firstBlock();
     cancelling = row.cancelling();
     times = row.times();
+    notes = row.notes();
+    gate = row.gate();
   }
 
   public Holder holder() {
@@ -90,7 +100,23 @@ public final class TaskQueue {
   }
 
   public boolean startable() {
-    return holds == 0 && waiting() > pausing.size() && pausing.size() < MAX_PAUSING;
+    return startableTasks() > 0;
+  }
+
+  /** How many of its tasks could start now, given slots. */
+  long startableTasks() {
+    return limit == null ? ready() : Math.min(ready(), limit.spare());
+  }
+
+  /** How many could, but for their job's limit. */
+  long ready() {
+    boolean mayStart = key.after().isEmpty() || gate.open();
+    boolean anyDue = waiting() > pausing.size() && pausing.size() < MAX_PAUSING;
+    return holds == 0 && mayStart && anyDue ? waiting() - pausing.size() : 0;
+  }
+
+  boolean awaitsJobs() {
+    return !key.after().isEmpty() && !gate.decided();
   }
 
   /** Whether it goes before another startable queue of its lane. */
@@ -135,7 +161,9 @@ public final class TaskQueue {
         firstBlock,
         waitingBytes,
         cancelling,
-        times);
+        times,
+        notes,
+        gate);
   }
 
   TaskRef append(TaskRequest request, long nowMs) {

@@ -68,6 +68,12 @@ final class WorkerOrders {
         .add(new WorkerMessage.Renewal(claim, 0, standing));
   }
 
+  /** Sends an order again, which has waited for its commit already. */
+  void repeat(PeerId worker, WorkerMessage.Check check) {
+    router.send(
+        worker, new WorkerMessage.Orders(shard, List.of(), List.of(), List.of(check), List.of()));
+  }
+
   private void sendRegrades() {
     regrades.forEach(
         (worker, renewals) ->

@@ -168,10 +168,26 @@ class BacklogTest {
 
   @Test
   void waitingTasksHaveALimitInBytes() {
-    QueueKey key = QueueKey.of(lane, task("j").build());
+    QueueKey key = QueueKey.of(newTask(task("j")));
     long limit = 20_000_000L << 10;
     state.addQueue(
-        new QueueRow(7, key, 0, 0, 0, 0, 0, 0, 0, 0, null, limit - 1_000, false, QueueTimes.NONE));
+        new QueueRow(
+            7,
+            key,
+            0,
+            0,
+            0,
+            0,
+            0,
+            0,
+            0,
+            0,
+            null,
+            limit - 1_000,
+            false,
+            QueueTimes.NONE,
+            JobNotes.NONE,
+            Gate.UNDECIDED));
     accept(task("j").stdin("x".repeat(1_000)));
 
     assertThat(admit(task("j")).refusal()).contains("19531 MiB of waiting tasks");
@@ -199,7 +215,11 @@ class BacklogTest {
   }
 
   private Admitted admit(TaskRequest.Builder task) {
-    return backlog.admit(new NewTask(lane, keys, task.build()), 0);
+    return backlog.admit(newTask(task), 0);
+  }
+
+  private NewTask newTask(TaskRequest.Builder task) {
+    return new NewTask(lane, keys, task.build(), JobNotes.NONE, After.NOTHING);
   }
 
   private TaskRef accept(TaskRequest.Builder task) {

@@ -5,17 +5,28 @@ import dev.allot.api.TaskRequest;
 import dev.allot.cli.output.Text;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
-/** One task for each index of ranges such as {@code 0-999} or {@code 1,5,10-90:10}. */
+/** One task for each index of ranges such as {@code 0-999} or {@code 1,5,10-90:10%4}. */
 public final class ArraySource implements JobSource {
   private static final long MAX_TASKS = 100_000_000;
+  private static final Pattern LIMITED = Pattern.compile("(?s)(.*)%\\s*(\\d{1,9})\\s*(]?)");
 
   private final List<IndexRange> ranges;
   private final TaskRequest template;
 
   public ArraySource(String indexes, TaskRequest template) {
-    this.template = template;
-    ranges = IndexRange.parseAll(indexes);
+    Matcher limited = LIMITED.matcher(indexes);
+    if (!limited.matches()) {
+      this.template = template;
+      ranges = IndexRange.parseAll(indexes);
+    } else if (template.maxRunning() == null) {
+      this.template = template.toBuilder().maxRunning(Integer.valueOf(limited.group(2))).build();
+      ranges = IndexRange.parseAll(limited.group(1) + limited.group(3));
+    } else {
+      throw ApiException.invalid("--array: give either %N or --max-running");
+    }
     if (ranges.stream().mapToLong(IndexRange::size).sum() > MAX_TASKS) {
       throw ApiException.invalid("--array: a job takes at most " + Text.count(MAX_TASKS, "task"));
     }

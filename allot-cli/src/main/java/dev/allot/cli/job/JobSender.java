@@ -1,5 +1,7 @@
 package dev.allot.cli.job;
 
+import static java.util.Objects.requireNonNullElse;
+
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
@@ -18,8 +20,8 @@ import java.io.PrintWriter;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
-import java.util.TreeSet;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.regex.Matcher;
@@ -31,13 +33,15 @@ public final class JobSender {
   private static final int BATCH_TASKS = 5_000;
   private static final long BATCH_BYTES = 4 << 20;
   private static final int NAME_DIGITS = 12;
+  private static final String UNNAMED = "(this job)";
   private static final Pattern TASK_INDEX = Pattern.compile("^tasks\\[(\\d+)][.:] ?");
   private static final ObjectMapper JSON = Json.builder().build();
 
   private final AllotClient client;
   private final JobSource source;
   private final Hasher fingerprint = Hashing.sha256().newHasher();
-  private final Set<String> lanes = new TreeSet<>();
+  private final Map<String, Integer> sizeByLane = new TreeMap<>();
+  private boolean limited;
   private final List<JobSource.Item> batch = new ArrayList<>();
   private long total;
   private long withOwnKeys;
@@ -61,9 +65,18 @@ public final class JobSender {
   }
 
   private SentJob send(@Nullable String name, PrintWriter err) throws IOException {
-    source.forEach(this::survey);
+    JobSizes sizes = new JobSizes();
+    source.forEach(
+        item -> {
+          survey(item, name);
+          sizes.add(item.task());
+        });
+    sizeByLane.putAll(sizes.byLane());
     if (total == 0) {
       throw ApiException.invalid("the job has no tasks");
+    }
+    if (limited && sizeByLane.size() > 1) {
+      throw ApiException.invalid("max_running: a job that has a limit must be in one lane");
     }
     String job = name != null ? name : newName();
     if (total > 1 && (withOwnKeys > 0 || (name != null && isKnown(name)))) {
@@ -77,7 +90,7 @@ public final class JobSender {
             progress.show(stored.get());
           });
     }
-    return new SentJob(job, lanes, stored.get(), known);
+    return new SentJob(job, sizeByLane.keySet(), stored.get(), known);
   }
 
   private String newName() {
@@ -90,7 +103,7 @@ public final class JobSender {
   /** A large job that is new need not be read by the pool twice. */
   private boolean isKnown(String job) {
     return total <= BATCH_TASKS
-        || lanes.stream().anyMatch(lane -> !client.jobs(lane, job).isEmpty());
+        || sizeByLane.keySet().stream().anyMatch(lane -> !client.jobs(lane, job).isEmpty());
   }
 
   private void inBatches(Runnable onBatch) throws IOException {
@@ -108,7 +121,19 @@ public final class JobSender {
   }
 
   private List<TaskRequest> batchIn(String job) {
-    return batch.stream().map(item -> Templates.inJob(item.task(), job, item.number())).toList();
+    return batch.stream().map(item -> inJob(item, job)).toList();
+  }
+
+  /** Each task says how large the job is, so that nothing starts after a part of it. */
+  private TaskRequest inJob(JobSource.Item item, String job) {
+    int spanned = sizeByLane.size();
+    return Templates.inJob(item.task(), job, item.number()).toBuilder()
+        .jobSize(
+            Math.max(
+                sizeByLane.getOrDefault(item.task().lane(), 1),
+                requireNonNullElse(item.task().jobSize(), 0)))
+        .jobLanes(spanned > 1 ? spanned : null)
+        .build();
   }
 
   /**
@@ -133,8 +158,9 @@ public final class JobSender {
     }
   }
 
-  private void survey(JobSource.Item item) {
-    String problem = TaskRules.problem(item.task());
+  private void survey(JobSource.Item item, @Nullable String name) {
+    String problem =
+        TaskRules.problem(item.task().toBuilder().job(requireNonNullElse(name, UNNAMED)).build());
     if (problem != null) {
       throw ApiException.invalid(item.origin().get() + ": " + problem);
     }
@@ -146,7 +172,7 @@ public final class JobSender {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    lanes.add(item.task().lane());
+    limited |= item.task().maxRunning() != null;
     total++;
   }
 

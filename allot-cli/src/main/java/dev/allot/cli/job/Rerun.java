@@ -4,12 +4,14 @@ import static java.util.Objects.requireNonNull;
 
 import dev.allot.api.Task;
 import dev.allot.api.TaskRequest;
+import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The tasks of a job that ended in certain states, as a job of their own. */
 public final class Rerun implements JobSource {
@@ -18,8 +20,15 @@ public final class Rerun implements JobSource {
   private final Supplier<Stream<Task>> finished;
   private final Set<Task.State> states;
   private final String name;
+  private final @Nullable List<String> after;
 
-  public Rerun(Supplier<Stream<Task>> finished, Set<Task.State> states, String name) {
+  /** {@code after} replaces the jobs that the tasks waited for, unless it is null. */
+  public Rerun(
+      Supplier<Stream<Task>> finished,
+      Set<Task.State> states,
+      String name,
+      @Nullable List<String> after) {
+    this.after = after;
     this.finished = finished;
     this.states = states;
     this.name = name;
@@ -40,8 +49,17 @@ public final class Rerun implements JobSource {
         .filter(task -> states.contains(task.state()))
         .forEach(
             task -> {
-              TaskRequest again = requireNonNull(task.request()).withKey(name + ":" + task.id());
+              TaskRequest again =
+                  requireNonNull(task.request()).toBuilder()
+                      .key(name + ":" + task.id())
+                      .after(afterFor(task))
+                      .build();
               action.accept(new Item(0, () -> "task " + task.id(), again));
             });
+  }
+
+  /** A task that has started is past its wait, for jobs that may have expired since. */
+  private @Nullable List<String> afterFor(Task task) {
+    return after != null || task.attempts() > 0 ? after : requireNonNull(task.request()).after();
   }
 }

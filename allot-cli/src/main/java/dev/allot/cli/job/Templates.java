@@ -102,6 +102,7 @@ public final class Templates {
         .devices(either(task.devices(), defaults.devices()))
         .graceMs(either(task.graceMs(), defaults.graceMs()))
         .after(either(task.after(), defaults.after()))
+        .jobSize(task.jobSize())
         .maxRunning(either(task.maxRunning(), defaults.maxRunning()))
         .build();
   }

@@ -5,17 +5,23 @@ import dev.allot.cli.command.ReportCommand;
 import dev.allot.cli.output.TaskText;
 import dev.allot.client.AllotClient;
 import java.util.List;
+import java.util.stream.Gatherers;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 
 @Command(name = "cancel", description = "Cancel tasks. A task that has finished keeps its result.")
 public final class CancelCommand extends ReportCommand<List<Task>> {
+  private static final int AT_ONCE = 64;
+
   @Parameters(paramLabel = "ID", arity = "1..*", description = "The tasks.")
   List<String> ids;
 
   @Override
   protected List<Task> fetch(AllotClient client) {
-    return ids.stream().map(client::cancel).toList();
+    // One after another, each task would get SIGTERM only when the last had ended.
+    try (var _ = new GraceNotice(err())) {
+      return ids.stream().gather(Gatherers.mapConcurrent(AT_ONCE, client::cancel)).toList();
+    }
   }
 
   @Override

@@ -97,10 +97,18 @@ public final class JobCommand extends Subcommand {
 
     @Override
     protected List<Job> fetch(AllotClient client) {
-      List<Job> parts =
-          job.partsToChange(client).stream()
-              .flatMap(part -> client.cancelJob(part.lane(), part.job()).stream())
-              .toList();
+      List<Job> parts;
+      try (var _ = new GraceNotice(err())) {
+        parts =
+            job.partsToChange(client).stream()
+                .flatMap(part -> client.cancelJob(part.lane(), part.job()).stream())
+                .toList();
+      }
+      if (parts.stream().anyMatch(part -> part.running() > 0)) {
+        err()
+            .println(
+                "allot: the cancel stands, and the tasks that still run end within their grace period");
+      }
       if (parts.stream().anyMatch(part -> part.waiting() > 0)) {
         err()
             .println(

@@ -27,7 +27,7 @@ final class JobOptions {
       names = "--array",
       paramLabel = "RANGES",
       description =
-          "A task for each index, as in 0-999. The index replaces {}, and is in ALLOT_ITEM.")
+          "A task for each index, as in 0-999, or 0-999%%20 for 20 at a time. The index replaces {}, and is in ALLOT_ITEM.")
   @Nullable String array;
 
   @Option(

@@ -40,6 +40,12 @@ final class JobRerunCommand extends Subcommand {
       description = "The new job. Default: the old name, with .rerun-1.")
   @Nullable String newName;
 
+  @Option(
+      names = "--after",
+      paramLabel = "JOB",
+      description = "Wait for this job, in place of those that the tasks waited for.")
+  @Nullable List<String> after;
+
   @Option(names = "--wait", description = "Wait for the new job to end.")
   boolean wait;
 
@@ -63,7 +69,7 @@ final class JobRerunCommand extends Subcommand {
     String name = requireNonNullElse(newName, Rerun.nameAfter(job.name));
     // Naming the lane spares the pool a reading of every other lane's results.
     String lane = parts.size() == 1 ? parts.getFirst().lane() : job.lane;
-    var source = new Rerun(() -> client.finished(lane, job.name), states, name);
+    var source = new Rerun(() -> client.finished(lane, job.name), states, name, after);
     SentJob sent = JobSender.send(client, source, name, err());
     return sent.report(client, wait, out(), err()) ? OK : FAILED;
   }

@@ -49,6 +49,19 @@ final class TaskOptions {
   @Nullable String job;
 
   @Option(
+      names = "--after",
+      paramLabel = "JOB",
+      description =
+          "Start once every task of this job has succeeded. If one does not, end as cancelled.")
+  @Nullable List<String> after;
+
+  @Option(
+      names = "--max-running",
+      paramLabel = "N",
+      description = "Run at most N of the job's tasks at once, as %%N does for --array.")
+  @Nullable Integer maxRunning;
+
+  @Option(
       names = "--script",
       paramLabel = "FILE",
       description = "Send this file and run it by its #! line. COMMAND is then its arguments.")
@@ -188,6 +201,8 @@ final class TaskOptions {
         .retries(retries)
         .atMostOnce(atMostOnce)
         .job(job)
+        .after(after)
+        .maxRunning(maxRunning)
         .build();
   }
 

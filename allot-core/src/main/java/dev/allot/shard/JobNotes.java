@@ -1,0 +1,19 @@
+package dev.allot.shard;
+
+/**
+ * What a shard keeps of a job beside its counts, for the tasks that come after it.
+ *
+ * @param size the most tasks that a sender has said it has in this lane
+ * @param lanes the most lanes that a sender has said it spans
+ * @param keptUntilAgeMs its counts outlast its results until the shard is this old
+ */
+public record JobNotes(long size, int lanes, long keptUntilAgeMs) {
+  public static final JobNotes NONE = new JobNotes(0, 0, 0);
+
+  JobNotes merge(JobNotes other) {
+    return new JobNotes(
+        Math.max(size, other.size),
+        Math.max(lanes, other.lanes),
+        Math.max(keptUntilAgeMs, other.keptUntilAgeMs));
+  }
+}
