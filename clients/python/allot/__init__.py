@@ -5,6 +5,7 @@ from allot.client import Client
 from allot.executor import Executor
 from allot.model import (
     AllotError,
+    Attempt,
     Explanation,
     Job,
     Output,
@@ -17,6 +18,7 @@ from allot.model import (
 
 __all__ = [
     "AllotError",
+    "Attempt",
     "Client",
     "Executor",
     "Explanation",

@@ -71,6 +71,8 @@ class Caller:
         result = task.result
         assert result is not None
         where = f"task {task.id}" + (f" on {result.host}" if result.host else "")
+        if result.slowing:
+            where += f" (which {result.slowing})"
         if result.exit_code not in (0, 1) or "\n" not in result.output:
             raise _failure(task, where)
         printed = self._client.output(task.id) if is_cut(result.output) else result.output.encode()

@@ -7,8 +7,9 @@ import time
 from collections.abc import Iterable, Iterator, Sequence
 from contextlib import ExitStack, suppress
 from dataclasses import replace
+from datetime import date
 from pathlib import Path
-from typing import IO
+from typing import IO, Literal
 from urllib.parse import quote, urlencode
 
 from allot import _batch, _follow
@@ -20,6 +21,7 @@ from allot.model import (
     Json,
     Output,
     ResultPage,
+    State,
     Stream,
     Submission,
     Task,
@@ -29,6 +31,7 @@ from allot.model import (
 )
 
 _LONG_POLL_S = 5.0
+_TASKS_PER_PAGE = 1000
 _POLL_INTERVAL_S = 0.2
 _CANCEL_HOLD_S = 20.0
 
@@ -38,7 +41,8 @@ class Client:
 
     Each call moves on to another peer and tries again while the pool cannot serve it, for up to
     `patience_s`. After that, and at once for a mistake in the call, it raises `AllotError`.
-    Arguments that are left out come from ALLOT_URL, ALLOT_TOKEN and ALLOT_CA.
+    Arguments that are left out come from ALLOT_URL, ALLOT_TOKEN and ALLOT_CA. Where a call takes a
+    task's id, a key that has a colon will do, such as "JOB:ITEM".
     """
 
     def __init__(
@@ -181,10 +185,31 @@ class Client:
         while (page := self.results(lane, after, job=job)).tasks or page.more:
             yield from page.tasks
             after = page.next
-        if page.unreachable_shards:
-            cause = f"part of the task store (shards {page.unreachable_shards}) is out of reach"
-            advice = "try again, and if it lasts, see `allot status`"
-            raise AllotError("unavailable", f"{cause}; {advice}")
+        _check_whole(page.unreachable_shards)
+
+    def tasks(
+        self,
+        lane: str | None = None,
+        *,
+        job: str | None = None,
+        state: State | Iterable[State] = (),
+        host: str | None = None,
+        key: str | None = None,
+    ) -> Iterator[Task]:
+        """The unfinished tasks that match, oldest first, and then the finished, newest first.
+
+        One that finishes meanwhile may come twice. A shard that is out of reach raises at the end.
+        """
+        states = state if isinstance(state, str) else ",".join(state)
+        filters = {"lane": lane, "job": job, "state": states, "host": host, "key": key}
+        after, unreachable = None, []
+        while True:
+            page = self._get("/v1/tasks", 0, after=after, limit=_TASKS_PER_PAGE, **filters)
+            yield from map(Task.from_json, page["tasks"])
+            unreachable += page.get("unreachable_shards", [])
+            if (after := page.get("next")) is None:
+                break
+        _check_whole(unreachable)
 
     def jobs(self, lane: str | None = None, job: str | None = None) -> list[Job]:
         """The counts of one job or of all, in each lane under `lane`."""
@@ -204,6 +229,23 @@ class Client:
 
     def usage(self, since_s: float = 3600, steps: int = 1) -> Json:
         return self._get("/v1/usage", since=f"{round(since_s * 1000)}ms", steps=steps)
+
+    def charges(
+        self,
+        lane: str | None = None,
+        *,
+        by: Literal["lane", "job", "submitter"] = "lane",
+        since: date | str = "30d",
+        until: date | str | None = None,
+    ) -> Json:
+        """What finished tasks were charged, over whole days in UTC, for up to a year back.
+
+        The first and the last day are each a date, or a time ago such as "90d".
+        """
+        first, last = (
+            f"{day:%Y-%m-%d}" if isinstance(day, date) else day for day in (since, until)
+        )
+        return self._get("/v1/charges", lane=lane, by=by, since=first, until=last)
 
     def create_token(
         self,
@@ -288,9 +330,8 @@ class Client:
         body = self._get(
             path, attempt=attempt, stream=stream, offset=offset, reader="true" if reader else None
         )
-        return Output(
-            body["attempt"], body["offset"], base64.b64decode(body["bytes"]), body["ended"]
-        )
+        data = base64.b64decode(body["bytes"])
+        return Output(body["attempt"], body["offset"], data, body["ended"], body.get("file"))
 
     def _get(self, path: str, wait_s: float = 0, **parameters: str | int | None) -> Json:
         if wait_s > 0:
@@ -298,6 +339,13 @@ class Client:
         query = urlencode({name: value for name, value in parameters.items() if value is not None})
         target = f"{path}?{query}" if query else path
         return self._transport.call("GET", target, hold_s=wait_s, harmless_if_late=True)
+
+
+def _check_whole(unreachable_shards: Sequence[int]) -> None:
+    if unreachable_shards:
+        cause = f"part of the task store (shards {unreachable_shards}) is out of reach"
+        advice = "try again, and if it lasts, see `allot status`"
+        raise AllotError("unavailable", f"{cause}; {advice}")
 
 
 def _jobs(body: Json) -> list[Job]:

@@ -128,13 +128,47 @@ class Result:
     host: str | None = None
     cpu_ms: int | None = None
     peak_memory_mb: int | None = None
+    slowed_ms: int | None = None
+    slowed_for: Sequence[str] = ()
+    mean_speed: float | None = None
+    output_lost: bool = False
+
+    @property
+    def slowing(self) -> str | None:
+        """Words to follow "it", which say how it was slowed. None if it never was."""
+        parts = []
+        if self.slowed_ms:
+            speed = self.mean_speed
+            mean = "" if speed is None else f", to a mean speed of {int(100 * speed)}%"
+            parts.append(f"slowed for {self.slowed_ms / 1000:.1f}s{mean}")
+        if self.suspended_ms:
+            parts.append(f"paused for {self.suspended_ms / 1000:.1f}s")
+        if not parts:
+            return None
+        lanes = ("lane " if len(self.slowed_for) == 1 else "lanes ") + ", ".join(self.slowed_for)
+        whom = f", to make way for {lanes}" if self.slowed_for else ""
+        return "was " + ", and ".join(parts) + whom
+
+
+@dataclass(frozen=True)
+class Attempt:
+    """How an attempt ended that did not become its task's result."""
+
+    attempt: int
+    started_at_ms: int
+    ended_at_ms: int
+    host: str | None = None
+    exit_code: int | None = None
+    reason: str | None = None
 
 
 @dataclass(frozen=True)
 class Task:
     """A task at one moment. It has a result exactly when its state is final.
 
-    `request` is kept for a task that did not succeed, so that it can be sent again.
+    `request` is kept for a task that did not succeed, so that it can be sent again. `speed`,
+    `host` and `started_at_ms` are those of a running task. `cause` says why a task waits, and is
+    given only by `Client.tasks`.
     """
 
     id: str
@@ -148,6 +182,15 @@ class Task:
     peers: list[str] | None = None
     request: TaskRequest | None = None
     suspended: bool = False
+    speed: float | None = None
+    command: str | None = None
+    submitter: str | None = None
+    host: str | None = None
+    started_at_ms: int | None = None
+    earlier_attempts: Sequence[Attempt] = ()
+    stdout_file: str | None = None
+    stderr_file: str | None = None
+    cause: str | None = None
 
     @staticmethod
     def from_json(body: Json) -> "Task":
@@ -156,6 +199,8 @@ class Task:
             known["result"] = Result(**known_fields(Result, known["result"]))
         if known.get("request") is not None:
             known["request"] = TaskRequest.from_json(known["request"])
+        if ends := known.get("earlier_attempts"):
+            known["earlier_attempts"] = [Attempt(**known_fields(Attempt, end)) for end in ends]
         return Task(**known)
 
 
@@ -174,7 +219,11 @@ class ResultPage:
 
 @dataclass(frozen=True)
 class Job:
-    """How many of a job's tasks in one lane are in each state."""
+    """How many of a job's tasks in one lane are in each state.
+
+    `suspended` and `slowed` are among the `running`. `expected_finish_at_ms` is when it will end at
+    its present pace, or None if that cannot be told.
+    """
 
     lane: str
     job: str
@@ -184,6 +233,12 @@ class Job:
     failed: int
     cancelled: int
     lost: int
+    suspended: int = 0
+    slowed: int = 0
+    charged_ms: int = 0
+    accepted_at_ms: int | None = None
+    finished_at_ms: int | None = None
+    expected_finish_at_ms: int | None = None
 
     @property
     def unfinished(self) -> int:
@@ -200,12 +255,16 @@ class Explanation:
 
 @dataclass(frozen=True)
 class Output:
-    """A piece of what one attempt printed. `offset` is later than asked for if output was cut."""
+    """A piece of what one attempt printed. `offset` is later than asked for if output was cut.
+
+    `file` is the file on the peer that took the stream, if the task named one.
+    """
 
     attempt: int
     offset: int
     data: bytes
     ended: bool
+    file: str | None = None
 
 
 def is_cut(tail: str) -> bool:

@@ -42,6 +42,8 @@ class RealPoolTest(PoolTestCase):
         outcomes = self.client.submit(tasks)
         self.assertEqual([outcome.key for outcome in outcomes], [str(i) for i in range(10_500)])
         self.assertTrue(all(outcome.stored for outcome in outcomes))
+        listed = [(task.id, task.cause) for task in self.client.tasks("bulk", state=["waiting"])]
+        self.assertCountEqual(listed, [(outcome.id, "no_eligible_peer") for outcome in outcomes])
 
     def test_a_job_is_counted_and_its_failures_keep_their_requests(self) -> None:
         self.client.submit(TaskRequest("batch", [word], job="mixed") for word in ("true", "false"))
@@ -49,6 +51,19 @@ class RealPoolTest(PoolTestCase):
         self.assertEqual((counts.succeeded, counts.failed), (1, 1))
         requests = [task.request for task in self.client.finished(job="mixed") if task.request]
         self.assertEqual([request.command for request in requests], [["false"]])
+
+    def test_a_job_is_listed_and_charged(self) -> None:
+        self.client.submit(
+            TaskRequest("batch", [word], job="seen", key=f"seen:{item}", retries=1)
+            for item, word in enumerate(("true", "false"))
+        )
+        [counts] = self.client.wait_for_job("batch", "seen")
+        [failed] = self.client.tasks(job="seen", state="failed")
+        self.assertEqual((failed.command, failed.submitter), ("false", "(admin)"))
+        self.assertEqual([end.exit_code for end in failed.earlier_attempts], [1])
+        self.assertEqual(self.client.task("seen:1").id, failed.id)
+        [row] = (row for row in self.client.charges(by="job")["rows"] if row["job"] == "seen")
+        self.assertEqual((row["tasks"], row["charged_ms"]), (2, counts.charged_ms))
 
     def test_a_job_that_no_peer_fits_says_so_and_is_cancelled(self) -> None:
         [sent] = self.client.submit([TaskRequest("batch", sleep_ms=1, needs=["gpu"], job="stuck")])

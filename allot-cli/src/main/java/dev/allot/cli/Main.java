@@ -33,6 +33,7 @@ import dev.allot.cli.command.pool.UsageCommand;
 import dev.allot.cli.command.task.CancelCommand;
 import dev.allot.cli.command.task.JobCommand;
 import dev.allot.cli.command.task.LogsCommand;
+import dev.allot.cli.command.task.QueueCommand;
 import dev.allot.cli.command.task.ResultsCommand;
 import dev.allot.cli.command.task.SubmitCommand;
 import dev.allot.cli.command.task.TaskCommand;
@@ -68,6 +69,7 @@ public final class Main implements Host, Runnable {
           LogsCommand.class,
           WhyCommand.class,
           CancelCommand.class,
+          QueueCommand.class,
           JobCommand.class,
           ResultsCommand.class,
           StatusCommand.class,

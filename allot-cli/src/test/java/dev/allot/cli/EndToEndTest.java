@@ -100,6 +100,53 @@ class EndToEndTest {
   }
 
   @Test
+  void aJobsItemsAreListedNamedAndPrintedInOrder() {
+    String script = "echo out $ALLOT_ITEM; [ $ALLOT_ITEM != 3 ] || seq 5000; [ $ALLOT_ITEM != 7 ]";
+    shell.run("submit --lane batch --job items --array 0-11 --wait -- sh -c", script);
+
+    assertThat(shell.ok("job tasks items").lines().skip(1).map(line -> line.split(" +")[1]))
+        .isEqualTo(IntStream.range(0, 12).mapToObj(item -> "items:" + item).toList());
+    assertThat(shell.ok("job tasks items --state failed"))
+        .hasLineCount(2)
+        .contains("items:7", "exit code 1");
+    assertThat(shell.ok("task items:7")).contains("sh -c 'echo out", "(admin)");
+    assertThat(shell.ok("logs items:11")).isEqualTo("out 11");
+    assertThat(shell.fails("why items:12")).contains("no task 'items:12'");
+    Shell.Outcome logs = shell.run("job logs items");
+    assertThat(logs.out().lines().filter(line -> line.startsWith("out")))
+        .isEqualTo(IntStream.range(0, 12).mapToObj(item -> "out " + item).toList());
+    assertThat(logs.out()).contains("out 3\n1\n2\n", "5000\nout 4\n");
+    assertThat(logs.err()).contains("1 task did not succeed");
+    assertThat(logs.exitCode()).isEqualTo(1);
+    assertThat(shell.ok("usage --by job --csv"))
+        .containsPattern("batch,\"items\",[-\\d]+,[-\\d]+,12,");
+  }
+
+  @Test
+  void theQueueSaysWhyATaskWaits() {
+    shell.ok("submit --lane batch --job unfit --array 1-2 --needs nothing -- true");
+    shell.ok("cancel unfit:1");
+
+    assertThat(shell.ok("queue --job unfit"))
+        .hasLineCount(2)
+        .contains("unfit:2", "waiting: no eligible peer");
+    assertThat(shell.fails("queue --job unfti")).contains("no job 'unfti'");
+    shell.ok("job cancel unfit");
+  }
+
+  @Test
+  void outputThatIsNotThereSaysWhy() {
+    String silent = shell.ok("submit --lane batch -- true");
+    String filed = shell.ok("submit --lane batch --stdout /dev/null -- echo hello");
+
+    assertThat(shell.ok("task --wait", silent)).contains("nothing printed");
+    assertThat(shell.ok("task --wait", filed))
+        .contains("/dev/null")
+        .doesNotContain("nothing printed");
+    assertThat(shell.run("logs", filed).err()).contains("stdout: it is sent to the file /dev/null");
+  }
+
+  @Test
   void aJobWithNoNameRunsEachTime() {
     String first = shell.ok("submit --lane batch --array 1-2 --wait -- true");
     Shell.Outcome second = shell.run("submit --lane batch --array 1-2 --wait -- true");

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.allot.api.ApiError;
 import dev.allot.api.ApiException;
+import dev.allot.api.Charges;
 import dev.allot.api.Explanation;
 import dev.allot.api.Job;
 import dev.allot.api.Lanes;
@@ -16,6 +17,8 @@ import dev.allot.api.PoolStatus;
 import dev.allot.api.ResultPage;
 import dev.allot.api.Submission;
 import dev.allot.api.Task;
+import dev.allot.api.TaskPage;
+import dev.allot.api.TaskQuery;
 import dev.allot.api.TaskRequest;
 import dev.allot.api.Usage;
 import java.io.IOException;
@@ -25,7 +28,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import java.util.stream.StreamSupport;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +39,8 @@ import org.jspecify.annotations.Nullable;
  * <p>Each call moves on to another peer and tries again while the pool cannot serve it, for as long
  * as {@link ClientConfig#patience}. After that, and at once for a mistake in the call, it throws
  * {@link ApiException}.
+ *
+ * <p>Where a call takes a task's id, a key that has a colon will do, such as {@code JOB:ITEM}.
  */
 public final class AllotClient {
 
@@ -161,7 +168,7 @@ public final class AllotClient {
     Call call =
         Call.get(taskPath(id) + "/output")
             .with("attempt", query.attempt())
-            .with("stream", query.stream().name().toLowerCase(Locale.ROOT))
+            .with("stream", word(query.stream()))
             .with("offset", query.offset())
             .with("reader", query.reader())
             .holding(Duration.ofMillis(query.waitMs()));
@@ -204,6 +211,53 @@ public final class AllotClient {
             page -> !hasCaughtUp(page),
             page -> results(lane, job, page.next(), Duration.ZERO))
         .flatMap(page -> page.tasks().stream());
+  }
+
+  /**
+   * One page of the tasks that match, in any state.
+   *
+   * @param after the last page's {@code next}; null for the first page
+   */
+  public TaskPage tasks(TaskQuery query, @Nullable String after, int limit) {
+    String states = query.states().stream().map(AllotClient::word).collect(Collectors.joining(","));
+    Call call =
+        Call.get("/v1/tasks")
+            .with("lane", query.lane())
+            .with("job", query.job())
+            .with("state", states)
+            .with("host", query.host())
+            .with("key", query.key())
+            .with("after", after)
+            .with("limit", limit);
+    return failover.send(call).as(TaskPage.class);
+  }
+
+  /**
+   * The tasks that match, read a page at a time: the unfinished ones, oldest first, and then the
+   * finished ones, newest first. One that finishes meanwhile may come twice. If a shard is out of
+   * reach, the stream throws in place of ending.
+   */
+  public Stream<Task> tasks(TaskQuery query) {
+    return StreamSupport.stream(
+        new TaskPages(after -> tasks(query, after, TaskQuery.MAX_LIMIT)), false);
+  }
+
+  /**
+   * What finished tasks were charged, over whole days in UTC, for up to a year back.
+   *
+   * @param since the first day, as a date such as 2027-01-31 or a time ago such as 90d; null for
+   *     30d
+   * @param until the last day, given in the same way; null for today
+   */
+  public Charges charges(
+      @Nullable String lane, Charges.By by, @Nullable String since, @Nullable String until) {
+    Call call =
+        Call.get("/v1/charges")
+            .with("lane", lane)
+            .with("by", word(by))
+            .with("since", since)
+            .with("until", until);
+    return failover.send(call).as(Charges.class);
   }
 
   /** The counts of one job or of all, in each lane under {@code lane}. */
@@ -265,6 +319,10 @@ public final class AllotClient {
       throw new ApiException(ApiError.Code.UNAVAILABLE, Outage.ofShards(page.unreachableShards()));
     }
     return page.endsListing();
+  }
+
+  private static String word(Enum<?> constant) {
+    return constant.name().toLowerCase(Locale.ROOT);
   }
 
   private static String taskPath(String id) {

@@ -1,11 +1,16 @@
 package dev.allot.cli.output;
 
+import static java.util.Objects.requireNonNullElse;
+
+import com.google.common.collect.Streams;
 import dev.allot.api.Job;
 import dev.allot.api.Task;
+import dev.allot.api.Times;
 import java.io.PrintWriter;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Jobs for people. */
 public final class JobText {
@@ -14,20 +19,56 @@ public final class JobText {
   public static void print(List<Job> jobs, PrintWriter out) {
     var table =
         new Table(
-            "JOB", "LANE", ">WAITING", ">RUNNING", ">SUCCEEDED", ">FAILED", ">CANCELLED", ">LOST");
+            "JOB",
+            "LANE",
+            ">WAITING",
+            ">RUNNING",
+            ">SUCCEEDED",
+            ">FAILED",
+            ">CANCELLED",
+            ">LOST",
+            ">SLOWED",
+            ">SUSPENDED",
+            ">TIME LEFT");
     for (Job job : jobs) {
       Stream<String> counts =
-          Stream.of(Task.State.values()).map(state -> Text.count(job.count(state)));
-      table.add(Stream.concat(Stream.of(job.job(), job.lane()), counts).toArray());
+          Stream.of(Task.State.values()).map(state -> Text.count(count(job, state)));
+      Stream<String> rest =
+          Stream.of(
+              Text.count(job.slowed()),
+              Text.count(job.suspended()),
+              requireNonNullElse(timeLeft(job), "-"));
+      table.add(Streams.concat(Stream.of(job.job(), job.lane()), counts, rest).toArray());
     }
     table.print(out);
   }
 
   /** The counts that are not zero. */
   public static String summary(Job job) {
-    return Stream.of(Task.State.values())
-        .filter(state -> job.count(state) > 0)
-        .map(state -> Text.count(job.count(state)) + " " + Text.word(state))
-        .collect(Collectors.joining(", "));
+    List<String> parts = new ArrayList<>();
+    for (Task.State state : Task.State.values()) {
+      boolean running = state == Task.State.RUNNING;
+      if (count(job, state) > 0) {
+        String slowed =
+            running && job.slowed() > 0 ? " (" + Text.count(job.slowed()) + " slowed)" : "";
+        parts.add(Text.count(count(job, state)) + " " + Text.word(state) + slowed);
+      }
+      if (running && job.suspended() > 0) {
+        parts.add(Text.count(job.suspended()) + " suspended");
+      }
+    }
+    return String.join(", ", parts);
+  }
+
+  /** Null if it has ended, or that cannot be told. */
+  public static @Nullable String timeLeft(Job job) {
+    return job.expectedFinishAtMs() == null
+        ? null
+        : Times.roughly(Math.max(1_000, job.expectedFinishAtMs() - System.currentTimeMillis()));
+  }
+
+  /** A suspended task gets nowhere, so people do not count it as running. */
+  private static long count(Job job, Task.State state) {
+    return job.count(state) - (state == Task.State.RUNNING ? job.suspended() : 0);
   }
 }

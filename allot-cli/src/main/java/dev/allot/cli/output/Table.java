@@ -5,15 +5,16 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Aligned columns. A heading that starts with {@code >} aligns its column to the right. */
 public final class Table {
   private final List<Boolean> rightAligned;
+  private final int[] widths;
   private final List<List<String>> rows = new ArrayList<>();
 
   public Table(String... headings) {
+    widths = new int[headings.length];
     rightAligned = Arrays.stream(headings).map(heading -> heading.startsWith(">")).toList();
     if (!String.join("", headings).isEmpty()) {
       rows.add(Arrays.stream(headings).map(heading -> heading.replace(">", "")).toList());
@@ -36,8 +37,9 @@ public final class Table {
     }
   }
 
+  /** Prints the rows that were added since the last time. No column grows narrower. */
   public void print(PrintWriter out) {
-    int[] widths = IntStream.range(0, rightAligned.size()).map(this::widthOf).toArray();
+    Arrays.setAll(widths, column -> Math.max(widths[column], widthOf(column)));
     for (List<String> row : rows) {
       var line = new StringBuilder();
       for (int column = 0; column < widths.length; column++) {
@@ -47,6 +49,7 @@ public final class Table {
       }
       out.println(line.toString().stripTrailing());
     }
+    rows.clear();
   }
 
   private int widthOf(int column) {

@@ -2,9 +2,12 @@ package dev.allot.cli.output;
 
 import static java.util.Objects.requireNonNullElse;
 
+import dev.allot.api.Attempt;
 import dev.allot.api.Result;
 import dev.allot.api.Task;
+import dev.allot.api.Times;
 import java.io.PrintWriter;
+import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -19,19 +22,30 @@ public final class TaskText {
     table.add("lane", task.lane());
     table.addUnlessNull("key", task.key());
     table.addUnlessNull("job", task.job());
+    table.addUnlessNull("command", task.command());
+    table.addUnlessNull("submitter", task.submitter());
     table.add("state", outcome(task));
     table.add("attempts", task.attempts());
+    for (Attempt earlier : requireNonNullElse(task.earlierAttempts(), List.<Attempt>of())) {
+      table.add("attempt " + earlier.attempt(), endOf(earlier));
+    }
     table.addUnlessNull(
         "ran on",
         task.peers() == null || task.peers().isEmpty() ? null : String.join(", ", task.peers()));
+    table.addUnlessNull("host", host(task));
     table.add("accepted", Text.time(task.acceptedAtMs()));
     Result result = task.result();
+    Long startedAtMs = result == null ? task.startedAtMs() : result.startedAtMs();
+    table.addUnlessNull("started", startedAtMs == null ? null : Text.time(startedAtMs));
     if (result != null) {
-      table.addUnlessNull(
-          "started", result.startedAtMs() == null ? null : Text.time(result.startedAtMs()));
       table.add("finished", Text.time(result.finishedAtMs()));
       table.addUnlessNull("peer", result.peer());
-      table.addUnlessNull("host", result.host());
+      table.addUnlessNull("slowed", seconds(result.slowedMs()));
+      table.addUnlessNull(
+          "mean speed", result.meanSpeed() == null ? null : Text.percent(result.meanSpeed()));
+      table.addUnlessNull(
+          "made way for",
+          result.slowedFor() == null ? null : String.join(", ", result.slowedFor()));
       table.addUnlessNull("suspended", seconds(result.suspendedMs()));
       table.addUnlessNull("cpu", seconds(result.cpuMs()));
       table.addUnlessNull(
@@ -39,6 +53,9 @@ public final class TaskText {
           result.peakMemoryMb() == null ? null : Text.count(result.peakMemoryMb()) + " MiB");
       table.add("charged", Text.seconds(result.chargedMs()) + " slot-seconds");
     }
+    table.addUnlessNull("stdout file", task.stdoutFile());
+    table.addUnlessNull("stderr file", task.stderrFile());
+    table.addUnlessNull("output", absentOutput(task));
     table.print(out);
     if (result != null && !result.output().isEmpty()) {
       out.println();
@@ -63,23 +80,67 @@ public final class TaskText {
         .collect(Collectors.joining("\t"));
   }
 
-  /** The state, with the exit code and reason where they add something. */
+  /** Its {@link #state} and, as that may be why it failed, how it was slowed. */
   public static String outcome(Task task) {
+    String slowing = slowingOfFailure(task);
+    return state(task) + (slowing == null ? "" : "; it " + slowing);
+  }
+
+  public static @Nullable String slowingOfFailure(Task task) {
+    return task.state() == Task.State.FAILED && task.result() != null
+        ? task.result().slowing()
+        : null;
+  }
+
+  /** The state, with the speed, the cause, or the exit code and reason where they add something. */
+  static String state(Task task) {
     String state = Text.word(task.state());
     Result result = task.result();
-    if (result != null && result.reason() != null && result.reason().startsWith(state)) {
-      return result.reason();
+    if (result != null) {
+      return result.reason() != null && result.reason().startsWith(state)
+          ? result.reason()
+          : ending(state, result.exitCode(), result.reason());
     }
-    var words = new StringBuilder(state);
     if (Boolean.TRUE.equals(task.suspended())) {
-      words.append(", suspended");
+      return state + ", suspended";
     }
-    if (result != null && result.exitCode() != null && result.exitCode() != 0) {
-      words.append(", exit code ").append(result.exitCode());
+    if (task.speed() != null && task.speed() < 1) {
+      return state + ", slowed to " + (int) (100 * task.speed()) + "%";
     }
-    if (result != null && result.reason() != null) {
-      words.append(": ").append(result.reason());
+    return task.cause() == null ? state : state + ": " + Text.word(task.cause()).replace('_', ' ');
+  }
+
+  static @Nullable String host(Task task) {
+    return task.result() == null ? task.host() : task.result().host();
+  }
+
+  private static String endOf(Attempt attempt) {
+    String where = attempt.host() == null ? "" : " on " + attempt.host();
+    String ran = Times.roughly(attempt.endedAtMs() - attempt.startedAtMs());
+    return ending(
+        "ended " + Text.time(attempt.endedAtMs()) + where + " after " + ran,
+        attempt.exitCode(),
+        attempt.reason());
+  }
+
+  private static String ending(String words, @Nullable Integer exitCode, @Nullable String reason) {
+    return words
+        + (exitCode == null || exitCode == 0 ? "" : ", exit code " + exitCode)
+        + (reason == null ? "" : ": " + reason);
+  }
+
+  /** Why there is no output to show; null if there is some, or the task has yet to run. */
+  private static @Nullable String absentOutput(Task task) {
+    Result result = task.result();
+    if (result == null || result.peer() == null) {
+      return null;
     }
-    return words.toString();
+    if (Boolean.TRUE.equals(result.outputLost()) || task.state() == Task.State.LOST) {
+      return "lost with its peer";
+    }
+    boolean silent = result.output().isEmpty() && result.stderr() == null;
+    return silent && task.stdoutFile() == null && task.stderrFile() == null
+        ? "nothing printed"
+        : null;
   }
 }

@@ -18,9 +18,11 @@ import picocli.CommandLine.Parameters;
 
 @Command(
     name = "job",
-    description = "List, wait for, watch, cancel and rerun jobs.",
+    description = "List, read, wait for, watch, cancel and rerun jobs.",
     subcommands = {
       JobCommand.Listing.class,
+      JobTasksCommand.class,
+      JobLogsCommand.class,
       JobCommand.Wait.class,
       JobCommand.Watch.class,
       JobCommand.Cancel.class,
@@ -29,10 +31,12 @@ import picocli.CommandLine.Parameters;
 public final class JobCommand extends Subcommand {
   @Override
   public Integer call() {
-    throw usage("say what to do: list, wait, watch, cancel or rerun");
+    throw usage("say what to do: list, tasks, logs, wait, watch, cancel or rerun");
   }
 
-  @Command(name = "list", description = "Count each job's tasks by state.")
+  @Command(
+      name = "list",
+      description = "Count each job's tasks by state, and say how long it will likely take.")
   static final class Listing extends ReportCommand<List<Job>> {
     @Parameters(paramLabel = "NAME", arity = "0..1", description = "Only this job.")
     @Nullable String name;
@@ -85,7 +89,13 @@ public final class JobCommand extends Subcommand {
       String summary = JobText.summary(counts);
       if (!summary.equals(shown)) {
         shown = summary;
-        out().println(Text.time(System.currentTimeMillis()) + "  " + summary);
+        String left = JobText.timeLeft(counts);
+        out()
+            .println(
+                Text.time(System.currentTimeMillis())
+                    + "  "
+                    + summary
+                    + (left == null ? "" : "; about " + left + " left"));
         out().flush();
       }
     }

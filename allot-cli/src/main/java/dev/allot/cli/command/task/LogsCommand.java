@@ -4,6 +4,7 @@ import dev.allot.api.Task;
 import dev.allot.cli.command.CommandException;
 import dev.allot.cli.command.Connection;
 import dev.allot.cli.command.Subcommand;
+import dev.allot.cli.output.StatusLine;
 import dev.allot.cli.output.Text;
 import dev.allot.client.AllotClient;
 import java.io.IOException;
@@ -18,7 +19,7 @@ import picocli.CommandLine.Parameters;
     description =
         "Print a task's output, and its errors to standard error. Fails if part is missing.")
 public final class LogsCommand extends Subcommand {
-  @Parameters(paramLabel = "ID", description = "The task.")
+  @Parameters(paramLabel = "ID", description = "The task: its id, or JOB:ITEM.")
   String id;
 
   @Option(
@@ -37,20 +38,24 @@ public final class LogsCommand extends Subcommand {
   @Override
   public Integer call() throws IOException {
     AllotClient client = connection.open(host());
-    var copier = new OutputCopier(client, host().stdio(), err());
+    var copier = new OutputCopier(client, host().stdio(), err(), "");
     Task task = client.task(id);
     if (attempt != null) {
       if (attempt < 1 || attempt > task.attempts()) {
         throw new CommandException(
             "task " + id + " has had " + Text.count(task.attempts(), "attempt"));
       }
-      copier.copy(id, attempt, follow);
+      copier.copy(task.id(), attempt, follow);
     } else if (follow) {
       followAttempts(client, copier, task);
     } else if (task.attempts() > 0) {
-      copier.copy(id, task.attempts(), false);
+      copier.copy(task.id(), task.attempts(), false);
     } else {
       err().println("The task has not started; it is " + Text.word(task.state()) + ".");
+    }
+    // In a script, standard error is the task's own.
+    if (copier.wasSilent() && StatusLine.ON_TERMINAL) {
+      err().println("The task has printed nothing.");
     }
     return copier.wasWhole() ? OK : FAILED;
   }
@@ -61,12 +66,12 @@ public final class LogsCommand extends Subcommand {
     int next = firstShown;
     for (Task task = first;
         next <= task.attempts() || task.result() == null;
-        task = client.task(id, OutputCopier.POLL_INTERVAL)) {
+        task = client.task(first.id(), OutputCopier.POLL_INTERVAL)) {
       for (; next <= task.attempts(); next++) {
         if (next > firstShown) {
           err().println("[allot: attempt " + next + "]");
         }
-        copier.copy(id, next, true);
+        copier.copy(first.id(), next, true);
       }
     }
   }

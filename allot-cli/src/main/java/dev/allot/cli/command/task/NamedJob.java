@@ -29,6 +29,12 @@ final class NamedJob {
     return JobWatcher.find(client, lane, name);
   }
 
+  /** The narrowest lane to ask for its tasks. Throws if there is no such job. */
+  @Nullable String laneToRead(AllotClient client) {
+    List<Job> parts = parts(client);
+    return parts.size() == 1 ? parts.getFirst().lane() : lane;
+  }
+
   /** Two teams may use one name, so a change reaches across lanes only when told to. */
   List<Job> partsToChange(AllotClient client) {
     List<Job> parts = parts(client);

@@ -21,9 +21,13 @@ final class OutputCopier {
   private final AllotClient client;
   private final Stdio stdio;
   private final PrintWriter err;
+  private final String prefix;
   private boolean whole = true;
+  private boolean silent;
 
-  OutputCopier(AllotClient client, Stdio stdio, PrintWriter err) {
+  /** {@code prefix} goes before each notice. */
+  OutputCopier(AllotClient client, Stdio stdio, PrintWriter err, String prefix) {
+    this.prefix = prefix;
     this.client = client;
     this.stdio = stdio;
     this.err = err;
@@ -41,6 +45,7 @@ final class OutputCopier {
         copy.catchUp();
       }
       if (!follow || copies.stream().allMatch(copy -> copy.ended)) {
+        silent = whole && copies.stream().allMatch(copy -> copy.offset == 0 && !copy.inFile);
         return;
       }
       LockSupport.parkNanos(POLL_INTERVAL.toNanos());
@@ -52,6 +57,11 @@ final class OutputCopier {
     return whole;
   }
 
+  /** Whether the attempt that was copied last is known to have printed nothing by then. */
+  boolean wasSilent() {
+    return silent;
+  }
+
   private final class Copy {
     final String id;
     final int attempt;
@@ -59,6 +69,7 @@ final class OutputCopier {
     final OutputStream out;
     long offset;
     boolean ended;
+    boolean inFile;
 
     Copy(String id, int attempt, Output.Stream stream, OutputStream out) {
       this.id = id;
@@ -82,6 +93,10 @@ final class OutputCopier {
     /** Returns whether it had any bytes. */
     private boolean copyPiece() throws IOException {
       Output piece = client.output(id, OutputQuery.of(attempt, stream, offset));
+      if (piece.file() != null && !inFile) {
+        inFile = true;
+        say("it is sent to the file " + piece.file());
+      }
       if (piece.offset() > offset) {
         missing(Text.count(piece.offset() - offset, "byte") + " cut");
       }
@@ -94,7 +109,17 @@ final class OutputCopier {
 
     private void missing(String cause) {
       whole = false;
-      err.println((offset > 0 ? "\n" : "") + "allot: " + Text.word(stream) + ": " + cause);
+      say(cause);
+    }
+
+    private void say(String notice) {
+      err.println(
+          (offset > 0 ? "\n" : "")
+              + "allot: "
+              + prefix
+              + Text.word(stream)
+              + ": "
+              + Text.printable(notice));
     }
   }
 }

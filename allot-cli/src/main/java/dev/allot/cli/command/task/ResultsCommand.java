@@ -58,7 +58,7 @@ public final class ResultsCommand extends Subcommand {
   @Override
   public Integer call() throws IOException {
     if (states.contains(Task.State.WAITING) || states.contains(Task.State.RUNNING)) {
-      throw usage("only finished tasks have results; `allot job list` counts the others");
+      throw usage("only finished tasks have results; `allot queue` lists the others");
     }
     AllotClient client = connection.open(host());
     String cursor = after;

@@ -10,7 +10,7 @@ import picocli.CommandLine.Parameters;
 
 @Command(name = "task", description = "Show a task, with its result if it has one.")
 public final class TaskCommand extends ReportCommand<Task> {
-  @Parameters(paramLabel = "ID", description = "What `allot submit` printed.")
+  @Parameters(paramLabel = "ID", description = "The task: its id, or JOB:ITEM.")
   String id;
 
   @Option(names = "--wait", description = "Wait until it has a result. Fails unless it succeeded.")
@@ -18,7 +18,8 @@ public final class TaskCommand extends ReportCommand<Task> {
 
   @Override
   protected Task fetch(AllotClient client) {
-    return wait ? client.await(id) : client.task(id);
+    Task task = client.task(id);
+    return wait && task.result() == null ? client.await(task.id()) : task;
   }
 
   @Override

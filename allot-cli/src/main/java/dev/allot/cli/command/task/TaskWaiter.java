@@ -50,7 +50,7 @@ final class TaskWaiter {
     }
     Result result = requireNonNull(finished.result());
     boolean hasFailingCode = result.exitCode() != null && result.exitCode() != 0;
-    if (!hasFailingCode || result.reason() != null) {
+    if (!hasFailingCode || result.reason() != null || TaskText.slowingOfFailure(finished) != null) {
       err.println("allot: task " + id + " " + Text.printable(TaskText.outcome(finished)));
     }
     return hasFailingCode ? requireNonNull(result.exitCode()) : NO_EXIT_CODE;

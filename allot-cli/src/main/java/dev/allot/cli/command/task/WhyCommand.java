@@ -9,7 +9,7 @@ import picocli.CommandLine.Parameters;
 
 @Command(name = "why", description = "Say in a sentence why a task waits.")
 public final class WhyCommand extends ReportCommand<Explanation> {
-  @Parameters(paramLabel = "ID", description = "The task.")
+  @Parameters(paramLabel = "ID", description = "The task: its id, or JOB:ITEM.")
   String id;
 
   @Override

@@ -1,0 +1,128 @@
+package dev.allot.cli.command.task;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.allot.api.Job;
+import dev.allot.api.Output;
+import dev.allot.api.Result;
+import dev.allot.api.Task;
+import dev.allot.api.TaskQuery;
+import dev.allot.cli.command.Connection;
+import dev.allot.cli.command.Subcommand;
+import dev.allot.cli.job.ItemOrder;
+import dev.allot.cli.job.JobWatcher;
+import dev.allot.cli.output.Text;
+import dev.allot.client.AllotClient;
+import java.io.BufferedOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "logs",
+    aliases = "output",
+    description =
+        "Print the output of a job's tasks, in their order. Fails unless all of it is there, and every task succeeded.")
+final class JobLogsCommand extends Subcommand {
+  /** Past this, output is not kept from the listing, and is read again in its turn. */
+  private static final long MAX_BYTES_KEPT = 128 << 20;
+
+  @Mixin final NamedJob job = new NamedJob();
+
+  @Option(
+      names = {"-f", "--follow"},
+      description = "Wait for each task in its turn.")
+  boolean follow;
+
+  @Option(names = "--headers", description = "Put a line with its name before each task's output.")
+  boolean headers;
+
+  @Mixin final Connection connection = new Connection();
+
+  private long bytesKept;
+  private long unfinished;
+  private long unsuccessful;
+  private boolean whole = true;
+
+  /** The streams are null unless the listing had them whole, of a task that succeeded. */
+  @SuppressWarnings("ArrayRecordComponent") // Never compared.
+  private record Listed(
+      String id, boolean finished, byte @Nullable [] out, byte @Nullable [] err) {}
+
+  @Override
+  public Integer call() throws IOException {
+    AllotClient client = connection.open(host());
+    List<Job> parts = job.partsToChange(client);
+    String lane = parts.size() == 1 ? parts.getFirst().lane() : job.lane;
+    Map<ItemOrder, Listed> tasks = new TreeMap<>();
+    client
+        .tasks(TaskQuery.ALL.inLane(lane).ofJob(job.name))
+        .forEach(task -> tasks.put(ItemOrder.of(task), keep(task)));
+    OutputStream out = new BufferedOutputStream(host().stdio().out());
+    for (Map.Entry<ItemOrder, Listed> entry : tasks.entrySet()) {
+      print(client, Text.printable(entry.getKey().key()), entry.getValue(), out);
+    }
+    out.flush();
+    complain(JobWatcher.sum(parts).total() - tasks.size(), "had expired");
+    complain(unfinished, "had not finished; --follow waits for them");
+    complain(unsuccessful, "did not succeed; `allot job tasks` shows why");
+    return whole ? OK : FAILED;
+  }
+
+  private Listed keep(Task task) {
+    Result result = task.result();
+    boolean plain =
+        task.state() == Task.State.SUCCEEDED
+            && task.stdoutFile() == null
+            && task.stderrFile() == null;
+    if (result != null && plain && bytesKept < MAX_BYTES_KEPT) {
+      Output out = result.output(Output.Stream.STDOUT, 0);
+      Output err = result.output(Output.Stream.STDERR, 0);
+      if (out != null && err != null && out.offset() + err.offset() == 0) {
+        bytesKept += out.end() + err.end();
+        return new Listed(task.id(), true, out.bytes(), err.bytes());
+      }
+    }
+    return new Listed(task.id(), result != null, null, null);
+  }
+
+  private void print(AllotClient client, String name, Listed listed, OutputStream out)
+      throws IOException {
+    if (!listed.finished() && !follow) {
+      unfinished++;
+      return;
+    }
+    if (headers) {
+      out.write(("==> " + name + " <==\n").getBytes(UTF_8));
+    }
+    if (listed.out() != null && listed.err() != null) {
+      out.write(listed.out());
+      if (listed.err().length > 0) {
+        out.flush();
+        host().stdio().err().write(listed.err());
+      }
+      return;
+    }
+    out.flush();
+    Task task = client.await(listed.id());
+    unsuccessful += task.state() == Task.State.SUCCEEDED ? 0 : 1;
+    if (task.attempts() > 0) {
+      var copier = new OutputCopier(client, host().stdio(), err(), name + ": ");
+      copier.copy(task.id(), task.attempts(), false);
+      whole &= copier.wasWhole();
+    }
+  }
+
+  private void complain(long tasks, String what) {
+    if (tasks > 0) {
+      whole = false;
+      err().println("allot: " + Text.count(tasks, "task") + " " + what);
+    }
+  }
+}

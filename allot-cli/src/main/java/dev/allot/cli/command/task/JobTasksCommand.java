@@ -1,0 +1,38 @@
+package dev.allot.cli.command.task;
+
+import com.google.common.collect.Iterators;
+import dev.allot.api.Task;
+import dev.allot.api.TaskQuery;
+import dev.allot.cli.job.ItemOrder;
+import dev.allot.client.AllotClient;
+import java.util.Comparator;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+
+@Command(name = "tasks", description = "List a job's tasks, in any state.")
+final class JobTasksCommand extends ListingCommand {
+  /**
+   * A longer listing is printed in the pool's order, as sorting it would hold up its first line.
+   */
+  private static final int MAX_SORTED = 20_000;
+
+  @Mixin final NamedJob job = new NamedJob();
+
+  @Override
+  Iterator<Task> tasks(AllotClient client, TaskQuery options) {
+    String lane = job.laneToRead(client);
+    Iterator<Task> tasks = client.tasks(options.inLane(lane).ofJob(job.name)).iterator();
+    // One that finishes meanwhile comes twice, and the later is the newer.
+    Map<String, Task> first = new LinkedHashMap<>();
+    while (first.size() < MAX_SORTED && tasks.hasNext()) {
+      Task task = tasks.next();
+      first.put(task.id(), task);
+    }
+    return tasks.hasNext()
+        ? Iterators.concat(first.values().iterator(), tasks)
+        : first.values().stream().sorted(Comparator.comparing(ItemOrder::of)).iterator();
+  }
+}

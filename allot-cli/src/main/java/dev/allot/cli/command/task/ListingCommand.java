@@ -1,0 +1,71 @@
+package dev.allot.cli.command.task;
+
+import com.google.common.collect.Iterators;
+import dev.allot.api.Task;
+import dev.allot.api.TaskQuery;
+import dev.allot.cli.command.Connection;
+import dev.allot.cli.command.Subcommand;
+import dev.allot.cli.output.TaskTable;
+import dev.allot.client.AllotClient;
+import java.io.IOException;
+import java.util.EnumSet;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** A command that prints tasks as they come, so that a listing of any length starts at once. */
+abstract class ListingCommand extends Subcommand {
+  private static final int TASKS_PER_PART = 1_000;
+
+  @Option(
+      names = "--state",
+      paramLabel = "STATE",
+      split = ",",
+      description = "Only these, such as running or failed,lost.")
+  Set<Task.State> states = EnumSet.noneOf(Task.State.class);
+
+  @Option(
+      names = "--host",
+      paramLabel = "HOST",
+      description = "Only tasks that run, or ran, on this machine.")
+  @Nullable String hostName;
+
+  @Option(names = "--limit", paramLabel = "N", description = "Stop after this many. Default: all.")
+  int limit = Integer.MAX_VALUE;
+
+  @Option(names = "--json", description = "Print each task as one line of JSON.")
+  boolean json;
+
+  @Mixin final Connection connection = new Connection();
+
+  /** {@code query} has the filters of these options. */
+  abstract Iterator<Task> tasks(AllotClient client, TaskQuery query);
+
+  @Override
+  public final Integer call() throws IOException {
+    if (limit < 1) {
+      throw usage("--limit must be 1 or more");
+    }
+    TaskQuery query = TaskQuery.ALL.inStates(states).onHost(hostName);
+    Iterator<Task> tasks = Iterators.limit(tasks(connection.open(host()), query), limit);
+    var table = new TaskTable();
+    Iterator<List<Task>> parts = Iterators.partition(tasks, TASKS_PER_PART);
+    do {
+      List<Task> part = Iterators.getNext(parts, List.of());
+      if (json) {
+        for (Task task : part) {
+          printJson(task);
+        }
+      } else {
+        table.print(part, out());
+      }
+      if (out().checkError()) {
+        return FAILED;
+      }
+    } while (parts.hasNext());
+    return OK;
+  }
+}
