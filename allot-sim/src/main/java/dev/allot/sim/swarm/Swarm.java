@@ -8,6 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongConsumer;
 import java.util.function.ObjLongConsumer;
 import java.util.stream.Stream;
 
@@ -30,14 +31,20 @@ public final class Swarm {
   /** Runs a range of seeds, and tells of each verdict in turn, with the count so far. */
   public static Summary run(
       long first, long last, int threads, ObjLongConsumer<Verdict> onVerdict) {
-    AtomicLong nextSeed = new AtomicLong(first);
     Scoreboard scoreboard = new Scoreboard(onVerdict);
+    forEachSeed(first, last, threads, seed -> scoreboard.add(Trial.run(seed)));
+    return scoreboard.summary();
+  }
+
+  /** Returns once the trial has been run for every seed of the range. */
+  public static void forEachSeed(long first, long last, int threads, LongConsumer trial) {
+    AtomicLong nextSeed = new AtomicLong(first);
     Runnable work =
         () -> {
           for (long seed = nextSeed.getAndIncrement();
               seed <= last;
               seed = nextSeed.getAndIncrement()) {
-            scoreboard.add(Trial.run(seed));
+            trial.accept(seed);
           }
         };
     try (ExecutorService executor = Executors.newFixedThreadPool(threads)) {
@@ -46,7 +53,6 @@ public final class Swarm {
           .toList()
           .forEach(CompletableFuture::join);
     }
-    return scoreboard.summary();
   }
 
   private static final class Scoreboard {

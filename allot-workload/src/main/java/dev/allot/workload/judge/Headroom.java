@@ -75,7 +75,10 @@ final class Headroom {
     if (site.sick() || (slowedBy == 0 && !mayStart) || site.pausedForMemory()) {
       return;
     }
-    double slots = site.idle();
+    boolean keptForWider =
+        pool.gathering.contains(site.address())
+            && needs.widthOn(site.group()) <= Math.max(1, site.idle());
+    double slots = keptForWider ? 0 : site.idle();
     idle += slots;
     for (Occupant run : site.runs()) {
       boolean isUndone = undone.test(run);

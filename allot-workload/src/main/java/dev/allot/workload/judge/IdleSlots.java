@@ -72,9 +72,17 @@ final class IdleSlots {
             Math.min(
                 pool.overdue[kind],
                 Math.floor(permits[layout.kinds.get(kind).lane()] / layout.width(kind))));
+    double[] mayGather = new double[ofKind.length];
+    Arrays.setAll(
+        mayGather,
+        kind ->
+            ofKind[kind] == Reason.UNEXPLAINED
+                ? Math.min(unplaced[kind], peersWanted(pool, kind))
+                : 0);
     for (Site site : pool.sites) {
       requireNonNull(capacity.get(site.group())).add(pool.second, site.group().slots());
       if (site.idle() > PoolSnapshot.TRACE) {
+        markIfGathering(pool, site, mayGather);
         explain(pool, site, ofKind, unplaced);
       }
     }
@@ -101,7 +109,7 @@ final class IdleSlots {
     if (idle <= PoolSnapshot.TRACE) {
       return;
     }
-    if (site.sick() || site.pausedForMemory() || gathers(pool, site, ofKind, unplaced)) {
+    if (site.sick() || site.pausedForMemory() || pool.gathering.contains(site.address())) {
       add(
           pool,
           site,
@@ -127,20 +135,24 @@ final class IdleSlots {
     }
   }
 
-  /** Whether a task that is too wide for the idle slots waits, and its lane is not over its due. */
-  private boolean gathers(PoolSnapshot pool, Site site, Reason[] ofKind, double[] unplaced) {
-    for (int kind = 0; kind < ofKind.length; kind++) {
-      TaskKind profile = layout.kinds.get(kind);
-      if (ofKind[kind] == Reason.UNEXPLAINED
-          && unplaced[kind] >= 1
-          && profile.needs().fit(site.group())
-          && profile.needs().widthOn(site.group()) > Math.max(1, site.idle() + PoolSnapshot.TRACE)
-          && pool.excess(profile.lane()) < layout.width(kind)) {
-        unplaced[kind]--;
-        return true;
+  /** One for each task that its lane is short of, and one ahead of time. */
+  private double peersWanted(PoolSnapshot pool, int kind) {
+    int lane = layout.kinds.get(kind).lane();
+    return 1 + Math.ceil((pool.due[lane] - pool.got[lane]) / layout.width(kind));
+  }
+
+  /** Marks the peer if a task waits that is too wide for its idle slots. */
+  private void markIfGathering(PoolSnapshot pool, Site site, double[] mayGather) {
+    for (int kind = 0; kind < mayGather.length; kind++) {
+      TaskKind.Needs needs = layout.kinds.get(kind).needs();
+      if (mayGather[kind] >= 1
+          && needs.fit(site.group())
+          && needs.widthOn(site.group()) > Math.max(1, site.idle() + PoolSnapshot.TRACE)) {
+        mayGather[kind]--;
+        pool.gathering.add(site.address());
+        return;
       }
     }
-    return false;
   }
 
   private void add(PoolSnapshot pool, Site site, Reason reason, double slots) {

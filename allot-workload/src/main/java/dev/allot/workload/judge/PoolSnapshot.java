@@ -3,8 +3,10 @@ package dev.allot.workload.judge;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /** The pool at one moment. Its arrays hold slots, by node of the tree unless they say otherwise. */
 final class PoolSnapshot {
@@ -31,6 +33,9 @@ final class PoolSnapshot {
 
   /** The runs that the snapshot before did not find. */
   final List<Occupant> started = new ArrayList<>();
+
+  /** The addresses of the peers whose idle slots gather for a wide task. */
+  final Set<String> gathering = new HashSet<>();
 
   private final double[] heldConfined;
 

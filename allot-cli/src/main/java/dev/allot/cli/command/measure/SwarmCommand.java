@@ -2,17 +2,27 @@ package dev.allot.cli.command.measure;
 
 import dev.allot.cli.command.Subcommand;
 import dev.allot.cli.output.Progress;
+import dev.allot.cli.output.Text;
+import dev.allot.sim.swarm.RandomWorkload;
+import dev.allot.sim.swarm.ShareTrial;
 import dev.allot.sim.swarm.Swarm;
 import dev.allot.sim.swarm.Trial;
 import dev.allot.sim.swarm.Verdict;
+import dev.allot.workload.report.Report;
+import dev.allot.workload.report.ReportText;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
-@Command(name = "swarm", description = "Check the promises on simulated pools under random faults.")
+@Command(
+    name = "swarm",
+    description = "Check the promises on simulated pools under random faults or workloads.")
 public final class SwarmCommand extends Subcommand {
+  private static final int WORST_SHOWN = 3;
   private static final Pattern SEEDS = Pattern.compile("(\\d{1,18})(?:\\.\\.(\\d{1,18}))?");
 
   @Option(
@@ -30,6 +40,17 @@ public final class SwarmCommand extends Subcommand {
   @Option(names = "--messages", description = "As --trace, with every message and fact.")
   boolean messages;
 
+  @Option(
+      names = "--shares",
+      description =
+          "Draw workloads in place of faults, and judge shares. One seed gives its report.")
+  boolean shares;
+
+  @Option(
+      names = "--workload",
+      description = "Print the workload file that --shares draws for one seed.")
+  boolean workload;
+
   @Override
   public Integer call() {
     Matcher range = SEEDS.matcher(seeds);
@@ -44,6 +65,9 @@ public final class SwarmCommand extends Subcommand {
     if (threads < 1) {
       throw usage("--threads must be at least 1");
     }
+    if (shares || workload) {
+      return judgeShares(first, last);
+    }
     if (!trace && !messages) {
       return runRange(first, last);
     }
@@ -51,6 +75,50 @@ public final class SwarmCommand extends Subcommand {
       throw usage("--trace and --messages need a single seed");
     }
     return replay(first);
+  }
+
+  private int judgeShares(long first, long last) {
+    if (trace || messages) {
+      throw usage("--trace and --messages do not go with --shares or --workload");
+    }
+    if (first != last) {
+      if (workload) {
+        throw usage("--workload needs a single seed");
+      }
+      return judgeRange(first, last);
+    }
+    if (workload) {
+      out().println(RandomWorkload.json(first));
+      return OK;
+    }
+    Report report = ShareTrial.report(first);
+    out().print(ReportText.render(report));
+    return report.violations().isEmpty() ? OK : FAILED;
+  }
+
+  /** Prints every failure, or the few that came closest. */
+  private int judgeRange(long first, long last) {
+    List<ShareTrial> trials = new ArrayList<>();
+    try (Progress progress = new Progress(err(), "seeds run", last - first + 1)) {
+      Swarm.forEachSeed(
+          first,
+          last,
+          threads,
+          seed -> {
+            ShareTrial trial = ShareTrial.run(seed);
+            synchronized (trials) {
+              trials.add(trial);
+              progress.show(trials.size());
+            }
+          });
+    }
+    long failed = trials.stream().filter(trial -> !trial.passed()).count();
+    trials.stream()
+        .sorted(ShareTrial.WORST_FIRST)
+        .limit(Math.max(failed, WORST_SHOWN))
+        .forEach(out()::println);
+    out().println(Text.count(trials.size()) + " seeds, " + Text.count(failed) + " failed");
+    return failed == 0 ? OK : FAILED;
   }
 
   private int replay(long seed) {
