@@ -15,6 +15,7 @@ import dev.allot.shard.FeedPart;
 import dev.allot.shard.NewTask;
 import dev.allot.shard.Shard;
 import dev.allot.shard.Tasks;
+import dev.allot.task.TaskRef;
 import dev.allot.view.View;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -142,6 +143,7 @@ public final class Desk {
           submit.tasks().stream()
               .allMatch(task -> task.lane() < known && meant(lanes.get(task.lane()), task, call));
       case Request.FindKeys find -> find.laneVersion() <= lanes.version();
+      case Request.AwaitJobs await -> await.laneVersion() <= lanes.version();
       case Request.Retire retire -> retire.laneVersion() <= lanes.version();
       case Request.ListTasks list -> list.laneVersion() <= lanes.version();
       case Request.ReadCharges read -> read.laneVersion() <= lanes.version();
@@ -157,6 +159,14 @@ public final class Desk {
         ? lane.path().equals(task.request().lane())
             && lane.shardsOf(requireNonNull(task.request().key())).contains(call.shard())
         : router.view().epoch() >= call.epoch();
+  }
+
+  /** Null if there is no such task. */
+  private @Nullable Explanation explain(Shard shard, TaskRef task) {
+    Explanation scheduled = dispatcher.explain(shard, task);
+    return scheduled == null || scheduled.cause() == Explanation.Cause.FINISHED
+        ? scheduled
+        : shard.tasks().explainUnfinished(task, scheduled);
   }
 
   private void serve(Shard shard, PeerId from, CallMessage.Call call, Consumer<Response> reply) {
@@ -182,7 +192,7 @@ public final class Desk {
                   list.query(),
                   list.from(),
                   list.limit(),
-                  task -> requireNonNull(dispatcher.explain(shard, task)).cause(),
+                  task -> requireNonNull(explain(shard, task)).cause(),
                   part -> reply.accept(new Response.Listed(part)));
       case Request.ReadCharges read ->
           shard.charges().read(read.query(), rows -> reply.accept(new Response.Charged(rows)));
@@ -192,6 +202,21 @@ public final class Desk {
       case Request.CancelJob cancel ->
           tasks.cancelJob(
               cancel.lane(), cancel.job(), jobs -> reply.accept(new Response.Jobs(jobs)));
+      case Request.AwaitJobs await ->
+          shard
+              .awaited()
+              .ask(
+                  await.jobs(),
+                  await.holdMs(),
+                  jobs -> reply.accept(new Response.JobsProgress(jobs)));
+      case Request.ReportPermits permits ->
+          shard
+              .issuer()
+              .receive(permits.report(), more -> reply.accept(new Response.Permits(more)));
+      case Request.RemindOfPermits reminder -> {
+        shard.limits().reportTo(reminder.issuer());
+        reply.accept(new Response.Reminded());
+      }
       case Request.CountUnfinished count ->
           tasks.countUnfinished(count.lanes(), lanes -> reply.accept(new Response.Counted(lanes)));
       case Request.Retire retire ->
@@ -205,7 +230,7 @@ public final class Desk {
           reply.accept(new Response.Used(usage.firstStep(), shard.usageBetween(usage.wallMs())));
       case Request.RecentWaits _ -> reply.accept(new Response.Waited(shard.dials().recentWaits()));
       case Request.Why why -> {
-        Explanation explanation = dispatcher.explain(shard, why.task());
+        Explanation explanation = explain(shard, why.task());
         tasks.read(
             why.task(),
             0,

@@ -4,8 +4,10 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.allot.api.TaskQuery;
 import dev.allot.shard.Bookmark;
 import dev.allot.shard.ChargeHistory;
+import dev.allot.shard.JobRef;
 import dev.allot.shard.LaneKey;
 import dev.allot.shard.NewTask;
+import dev.allot.shard.PermitReport;
 import dev.allot.task.TaskRef;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -43,6 +45,17 @@ public sealed interface Request {
 
   /** Answered with {@link Response.Jobs}. */
   record CancelJob(int lane, String job) implements Request {}
+
+  /**
+   * Answered with {@link Response.JobsProgress}, by an owner that knows this version of the tree.
+   */
+  record AwaitJobs(long laneVersion, List<JobRef> jobs, long holdMs) implements Request {}
+
+  /** Answered with {@link Response.Permits}. */
+  record ReportPermits(PermitReport report) implements Request {}
+
+  /** Asks for a {@link ReportPermits} to this shard. Answered with {@link Response.Reminded}. */
+  record RemindOfPermits(int issuer) implements Request {}
 
   /** Answered with {@link Response.Counted}. */
   record CountUnfinished(List<Integer> lanes) implements Request {}

@@ -10,6 +10,7 @@ import dev.allot.env.Runner;
 import dev.allot.shard.Admitted;
 import dev.allot.shard.FeedPart;
 import dev.allot.shard.JobPart;
+import dev.allot.shard.JobProgress;
 import dev.allot.shard.LaneUsage;
 import dev.allot.shard.LaneWaits;
 import dev.allot.shard.ListedPart;
@@ -57,6 +58,14 @@ public sealed interface Response {
 
   /** One entry for each queue, so a job may have several. */
   record Jobs(List<JobPart> jobs) implements Response {}
+
+  /** In the order of the jobs asked about. */
+  record JobsProgress(List<JobProgress> jobs) implements Response {}
+
+  /** For each part of the report, the permits that are added to those that it keeps. */
+  record Permits(List<Integer> more) implements Response {}
+
+  record Reminded() implements Response {}
 
   /** Leaves out lanes that have no unfinished task. */
   record Counted(List<Unfinished> lanes) implements Response {}

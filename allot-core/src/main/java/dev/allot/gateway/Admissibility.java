@@ -62,7 +62,7 @@ final class Admissibility {
   }
 
   /** Answers false only if the lanes surely hold none of these tasks, and never will. */
-  private static void mayHoldAny(
+  static void mayHoldAny(
       Caller caller, LaneTree lanes, List<TaskRequest> tasks, Consumer<Boolean> answer) {
     Map<Integer, List<LaneKey>> keysByShard = new TreeMap<>();
     for (TaskRequest task : tasks) {

@@ -47,6 +47,7 @@ public final class Gateway {
   private final TaskLister lister;
   private final ChargeReader charges;
   private final JobCalls jobs;
+  private final JobErrands errands;
   private final Auditor auditor;
   private final UsageReader usage;
   private final WaitsReader waits;
@@ -67,7 +68,6 @@ public final class Gateway {
     this.router = router;
 
     fresh = new FreshViews(router, membership);
-    submitter = new Submitter(context, router, caller, fresh);
     conflicts = new KeyConflicts(caller, fresh);
     tasks = new TaskCalls(context.loop(), router, caller);
     feed = new FeedReader(context.loop(), router, caller);
@@ -75,6 +75,11 @@ public final class Gateway {
     lister = new TaskLister(context.loop(), router, caller, fresh);
     charges = new ChargeReader(context.loop(), router, caller, fresh);
     jobs = new JobCalls(context.loop(), caller, fresh);
+    ProgressReader progress = new ProgressReader(caller, fresh);
+    submitter =
+        new Submitter(
+            context, router, caller, fresh, new JobPlanner(router, caller, progress, jobs));
+    errands = new JobErrands(router, caller, progress);
     auditor = new Auditor(context.loop(), router, caller, fresh);
     usage = new UsageReader(context.loop(), router, caller);
     waits = new WaitsReader(context.loop(), router, caller);
@@ -84,6 +89,11 @@ public final class Gateway {
     spreader = new LaneSpreader(context, router, ownShards, editor);
     lanes = new LaneCalls(caller, fresh, editor);
     tokens = new TokenCalls(context.loop(), router, fresh, editor);
+  }
+
+  /** Call it in the turn in which this peer opens a shard. */
+  public void opened(Shard shard) {
+    errands.serve(shard);
   }
 
   public void viewChanged(View view) {

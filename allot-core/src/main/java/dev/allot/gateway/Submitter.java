@@ -15,8 +15,6 @@ import dev.allot.lane.Lane;
 import dev.allot.lane.LaneTree;
 import dev.allot.routing.Router;
 import dev.allot.shard.Admitted;
-import dev.allot.shard.After;
-import dev.allot.shard.JobNotes;
 import dev.allot.shard.LaneKey;
 import dev.allot.shard.NewTask;
 import dev.allot.task.TaskId;
@@ -26,6 +24,8 @@ import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.stream.IntStream;
 
 /** Checks submitted tasks, sends each to its shard, and says truthfully what became of it. */
 final class Submitter {
@@ -41,8 +41,10 @@ final class Submitter {
   private final Caller caller;
   private final FreshViews fresh;
   private final SendWindows windows;
+  private final JobPlanner planner;
 
-  Submitter(Context context, Router router, Caller caller, FreshViews fresh) {
+  Submitter(Context context, Router router, Caller caller, FreshViews fresh, JobPlanner planner) {
+    this.planner = planner;
     this.context = context;
     this.router = router;
     this.caller = caller;
@@ -76,6 +78,12 @@ final class Submitter {
     private final long firstOrigin = context.random().nextLong();
     private LaneTree lanes = router.view().charter().lanes();
     private int unanswered;
+    private JobPlan plan = JobPlan.NONE;
+
+    /** The tasks of the plan's later stages. */
+    private int unsent;
+
+    private int nextStage;
 
     Sending(List<TaskRequest> tasks, Reply<List<Submission>> reply) {
       this.tasks = tasks;
@@ -110,7 +118,7 @@ final class Submitter {
       if (next < tasks.size()) {
         checkLater(next, viewWillDo);
       } else if (viewWillDo) {
-        send(0);
+        plan();
       } else {
         fresh.then(reply, view -> sendUnlessInvalid(view.charter().lanes()));
       }
@@ -122,21 +130,78 @@ final class Submitter {
 
     private void sendUnlessInvalid(LaneTree latest) {
       lanes = latest;
-      Admissibility.check(caller, lanes, tasks, reply, () -> send(0));
+      Admissibility.check(caller, lanes, tasks, reply, this::plan);
+    }
+
+    private void plan() {
+      planner.plan(
+          tasks,
+          lanes,
+          Reply.of(
+              made -> {
+                plan = made;
+                unsent = tasks.size();
+                sendStage();
+              },
+              error -> {
+                if (error.code() == ApiError.Code.INVALID) {
+                  reply.fail(error);
+                } else {
+                  refuse(IntStream.range(0, tasks.size()).boxed().toList(), error);
+                }
+              }));
+    }
+
+    /**
+     * What follows a task that is not known to be stored is refused, or it might start too soon.
+     */
+    private void sendStage() {
+      List<List<Integer>> left = plan.stages().subList(nextStage, plan.stages().size());
+      ApiError error =
+          nextStage == 0
+              ? null
+              : plan.stages().get(nextStage - 1).stream()
+                  .map(place -> answers[place].error())
+                  .filter(Objects::nonNull)
+                  .findFirst()
+                  .orElse(null);
+      nextStage++;
+      if (error == null) {
+        unsent -= left.getFirst().size();
+        send(left.getFirst(), 0);
+      } else {
+        unsent = 0;
+        refuse(
+            left.stream().flatMap(List::stream).toList(),
+            new ApiError(
+                ApiError.Code.UNAVAILABLE,
+                "it waits for a job, and an earlier task of its request was not accepted: "
+                    + error.message()));
+      }
+    }
+
+    private void refuse(List<Integer> places, ApiError error) {
+      places.forEach(
+          place ->
+              answers[place] =
+                  new Submission(null, tasks.get(place).key(), Submission.Status.REFUSED, error));
+      answered(places.size(), false);
     }
 
     /** A piece does not wait for the one before, or each would take a commit of its own. */
-    private void send(int from) {
+    private void send(List<Integer> stage, int from) {
       int next = from;
-      for (int cost = 0; next < tasks.size() && cost < COST_PER_STEP; next++) {
-        cost += route(next);
+      for (int cost = 0; next < stage.size() && cost < COST_PER_STEP; next++) {
+        cost += route(stage.get(next));
       }
-      if (next < tasks.size()) {
+      if (next < stage.size()) {
         int rest = next;
-        context.loop().afterMicros(0, () -> send(rest));
+        context.loop().afterMicros(0, () -> send(stage, rest));
       } else {
         pieces.forEach(this::call);
         search(lanes, toSearchFor);
+        pieces.clear();
+        toSearchFor.clear();
       }
     }
 
@@ -146,11 +211,7 @@ final class Submitter {
       long origin = firstOrigin + index;
       // Every task has a key, as that is what makes this peer's own retries harmless.
       TaskRequest keyed = task.key() != null ? task : withMadeUpKey(task, lane, origin);
-      Item item =
-          new Item(
-              index,
-              new NewTask(lane.id(), origin, keyed, JobNotes.NONE, After.NOTHING),
-              NewTask.cost(task));
+      Item item = new Item(index, plan.taskFor(index, lane, origin, keyed), NewTask.cost(task));
       // A key that was made just now can be on no other shard.
       if (task.key() == null || lane.formerWidths().isEmpty()) {
         add(pieces, lane.shardOf(item.key()), item);
@@ -238,6 +299,8 @@ final class Submitter {
       unanswered -= count;
       if (unanswered == 0) {
         reply.ok(Arrays.asList(answers));
+      } else if (unanswered == unsent && count > 0) {
+        context.loop().afterMicros(0, this::sendStage);
       }
     }
   }

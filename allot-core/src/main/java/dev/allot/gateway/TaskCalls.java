@@ -14,6 +14,7 @@ import dev.allot.routing.Router;
 import dev.allot.shard.Cancellations;
 import dev.allot.task.TaskId;
 import java.util.List;
+import java.util.function.Consumer;
 
 /** The calls about one task. */
 final class TaskCalls {
@@ -67,9 +68,23 @@ final class TaskCalls {
             }));
   }
 
+  /** Answers with the result, unless a long grace period keeps the task running. */
   void cancel(String text, Reply<Task> reply) {
     TaskId id = parse(text);
-    find(id, new Request.Cancel(id.ref()), Cancellations.WORKER_PATIENCE_MS, reply);
+    long untilMs = loop.nowMs() + Cancellations.ANSWER_UNSTOPPED_MS;
+    Consumer<Task> awaitEnd =
+        task -> {
+          if (task.result() != null) {
+            reply.ok(task);
+          } else {
+            look(id, 0, untilMs, () -> {}, reply);
+          }
+        };
+    find(
+        id,
+        new Request.Cancel(id.ref()),
+        Cancellations.WORKER_PATIENCE_MS,
+        Reply.of(awaitEnd, reply::fail));
   }
 
   void laneOf(Task task, Reply<String> reply) {

@@ -1,5 +1,7 @@
 package dev.allot.peer;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.allot.calls.CallMessage;
 import dev.allot.calls.Caller;
 import dev.allot.calls.Desk;
@@ -12,6 +14,7 @@ import dev.allot.env.Runner;
 import dev.allot.gateway.Gateway;
 import dev.allot.gateway.PeerReadings;
 import dev.allot.membership.Membership;
+import dev.allot.replication.ShardLog;
 import dev.allot.routing.Router;
 import dev.allot.routing.RoutingMessage;
 import dev.allot.shard.ShardReadings;
@@ -45,6 +48,11 @@ final class Duties {
     desk = new Desk(context.loop(), router, dispatcher, runner);
     caller = new Caller(context.loop(), router, membership::inTouch);
     gateway = new Gateway(context, router, caller, membership, dispatcher::shard);
+  }
+
+  void open(int shard, ShardLog log) {
+    dispatcher.open(shard, log);
+    gateway.opened(requireNonNull(dispatcher.shard(shard)));
   }
 
   void viewChanged(View view) {

@@ -100,7 +100,7 @@ final class Incarnation implements Membership.Listener, ShardLog.Listener {
 
   @Override
   public void opened(int shard, ShardLog log) {
-    requireNonNull(duties).dispatcher.open(shard, log);
+    requireNonNull(duties).open(shard, log);
   }
 
   @Override

@@ -133,7 +133,17 @@ final class Backlog {
       return "job " + key.job() + " is still being cancelled; wait, or use another name";
     }
     String limit = limitReached(lane, key, queue);
-    return limit == null ? null : "lane " + lane.path() + " is at its limit of " + limit;
+    return limit == null || mustMakeRoom(key)
+        ? null
+        : "lane " + lane.path() + " is at its limit of " + limit;
+  }
+
+  /** A lane that is full of tasks that wait for a job must still take the rest of that job. */
+  private boolean mustMakeRoom(QueueKey key) {
+    LaneQueues queues = state.holder(key.lane()).waiting();
+    return key.after().isEmpty()
+        && queues.waitingTasks() > 0
+        && queues.waitingTasks() == queues.awaitingJobs();
   }
 
   private @Nullable String limitReached(Lane lane, QueueKey key, @Nullable TaskQueue queue) {

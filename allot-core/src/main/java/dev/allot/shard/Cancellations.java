@@ -2,7 +2,6 @@ package dev.allot.shard;
 
 import static java.util.Objects.requireNonNullElse;
 
-import dev.allot.api.Task;
 import dev.allot.api.TaskRequest;
 import dev.allot.env.Loop;
 import dev.allot.env.Room;
@@ -14,7 +13,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.SequencedSet;
-import java.util.function.Consumer;
 
 /**
  * Cancels tasks, one at a time or by job. Only its worker knows whether a claimed task has started
@@ -78,11 +76,6 @@ public final class Cancellations {
     this.claims = claims;
     this.results = results;
     this.loop = loop;
-  }
-
-  void cancel(TaskRef task, Consumer<? super Task> reply) {
-    results.watch(task, reply::accept);
-    cancel(backlog.load(task));
   }
 
   /** The task must be unfinished. Once the batch is committed, it gets no further attempt. */

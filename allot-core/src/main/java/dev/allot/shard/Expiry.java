@@ -31,6 +31,7 @@ final class Expiry {
   private final ShardState state;
   private final Batch batch;
   private final Results results;
+  private final JobRows jobs;
   private final Pace pace;
   private long keepMs;
   private long creditBytes;
@@ -49,7 +50,8 @@ final class Expiry {
   private long sweepBeganAgeMs = -1;
   private long nextSweepAgeMs;
 
-  Expiry(ShardState state, Batch batch, Results results, Pace pace) {
+  Expiry(ShardState state, Batch batch, Results results, JobRows jobs, Pace pace) {
+    this.jobs = jobs;
     this.pace = pace;
     this.state = state;
     this.batch = batch;
@@ -59,6 +61,7 @@ final class Expiry {
   /** Call it with an empty batch, as it scans. */
   void tick(long retentionMs) {
     keepMs = retentionMs;
+    jobs.retentionMs = retentionMs;
     long earned = CREDIT_PER_BYTE * (results.bytesRecorded() - creditedBytes);
     creditedBytes = results.bytesRecorded();
     // Credit that was saved up while nothing was due would be spent in a burst.
@@ -153,21 +156,22 @@ final class Expiry {
   /** A page of the jobs' counts, which are in order of name and so must all be looked at. */
   private void sweepQueues() {
     if (sweepBeganAgeMs < 0) {
-      if (state.firstBlock <= sweptToBlock || state.ageMs < nextSweepAgeMs) {
+      boolean anyMayGo = state.firstBlock > sweptToBlock || jobs.anyOutlastResults;
+      if (!anyMayGo || state.ageMs < nextSweepAgeMs) {
         return;
       }
       sweepBeganAgeMs = state.ageMs;
       sweptToBlock = state.firstBlock;
+      jobs.anyOutlastResults = false;
     }
     List<Store.Row> rows =
         batch.scan(sweepFrom, Rows.afterQueuesOf(Integer.MAX_VALUE), STEP_ROWS, STEP_BYTES);
     for (Store.Row row : rows) {
       QueueRow counts = Codec.PLAIN.decode(row.value(), QueueRow.class);
-      if (counts.expired(state)) {
+      if (jobs.expired(counts)) {
         batch.delete(row);
-      } else if (counts.lastBlock() < state.firstBlock) {
-        // These are kept for tasks that wait, so another sweep is due even if no more expires.
-        sweptToBlock = 0;
+      } else {
+        jobs.anyOutlastResults |= counts.lastBlock() < state.firstBlock;
       }
     }
     if (rows.size() > 1) {

@@ -5,15 +5,15 @@ package dev.allot.shard;
  *
  * @param size the most tasks that a sender has said it has in this lane
  * @param lanes the most lanes that a sender has said it spans
- * @param keptUntilAgeMs its counts outlast its results until the shard is this old
+ * @param awaitedAtAgeMs the shard's age when a task last waited for it, or 0 if none has
  */
-public record JobNotes(long size, int lanes, long keptUntilAgeMs) {
+public record JobNotes(long size, int lanes, long awaitedAtAgeMs) {
   public static final JobNotes NONE = new JobNotes(0, 0, 0);
 
   JobNotes merge(JobNotes other) {
     return new JobNotes(
         Math.max(size, other.size),
         Math.max(lanes, other.lanes),
-        Math.max(keptUntilAgeMs, other.keptUntilAgeMs));
+        Math.max(awaitedAtAgeMs, other.awaitedAtAgeMs));
   }
 }

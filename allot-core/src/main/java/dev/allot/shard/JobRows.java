@@ -24,9 +24,18 @@ final class JobRows {
   /** Looking at a lane costs about as much as reading this many rows. */
   private static final int ROWS_PER_LANE = 8;
 
+  private static final long LEAST_KEEP_AWAITED_MS = 600_000;
+  private static final long NOTE_EVERY_MS = 120_000;
+
   private final ShardState state;
   private final Batch batch;
   private final Runnable flush;
+
+  /** The pool's, as of the last tick. */
+  long retentionMs = Long.MAX_VALUE;
+
+  /** Whether the shelf may have counts that were kept past their results, and are yet to go. */
+  boolean anyOutlastResults;
 
   /** Where a job's results are: from one block up to another, in some lanes. */
   record Span(long fromBlock, long toBlock, Set<Integer> lanes) {}
@@ -43,10 +52,45 @@ final class JobRows {
     byte[] key = shelfOf(queue.key().lane(), queue.key().job());
     QueueRow earlier = batch.get(key, QueueRow.class);
     // Under a short retention its results may be gone already, and the sweep with them.
-    if (queue.row().lastBlock() >= state.firstBlock) {
+    if (!expired(queue.row())) {
       batch.put(key, earlier == null ? queue.row() : earlier.plus(queue.row()));
+      anyOutlastResults |= queue.row().lastBlock() < state.firstBlock;
     }
     state.removeQueue(queue);
+  }
+
+  /** Notes that a task waits for the job, which keeps its counts. It writes only now and then. */
+  void noteAwaited(int lane, String job) {
+    JobNotes now = new JobNotes(0, 0, state.ageMs + 1);
+    for (TaskQueue queue : openQueuesOf(lane, job)) {
+      if (!awaitedWithin(NOTE_EVERY_MS, queue.notes)) {
+        queue.notes = queue.notes.merge(now);
+        state.changed(queue);
+      }
+    }
+    QueueRow shelved = batch.get(shelfOf(lane, job), QueueRow.class);
+    if (shelved != null && !awaitedWithin(NOTE_EVERY_MS, shelved.notes())) {
+      batch.put(shelfOf(lane, job), shelved.noting(now));
+    }
+  }
+
+  /** Whether counts may go: their results have, and no task has waited for their job for long. */
+  boolean expired(QueueRow counts) {
+    return counts.lastBlock() < state.firstBlock
+        && !awaitedWithin(Math.max(LEAST_KEEP_AWAITED_MS, retentionMs), counts.notes());
+  }
+
+  private boolean awaitedWithin(long ms, JobNotes notes) {
+    return notes.awaitedAtAgeMs() > 0 && state.ageMs - notes.awaitedAtAgeMs() < ms;
+  }
+
+  /** Those of one job, or of all if it is null. */
+  Collection<TaskQueue> openQueuesOf(int lane, @Nullable String job) {
+    Holder holder = state.holders.get(lane);
+    if (holder == null) {
+      return List.of();
+    }
+    return job == null ? holder.waiting().all() : holder.waiting().ofJob(job);
   }
 
   /** The queues of one job, or of all if it is null, in lanes that are given in rising order. */
@@ -148,21 +192,13 @@ final class JobRows {
       resumeAt = rows.size() > ROWS_PER_PAGE ? rows.getLast().key() : null;
       laneIndex += resumeAt == null ? 1 : 0;
       rows.stream().limit(ROWS_PER_PAGE).map(JobRows::decode).forEach(page::add);
-      for (TaskQueue queue : openQueuesOf(lane)) {
+      for (TaskQueue queue : openQueuesOf(lane, job)) {
         byte[] shelf = shelfOf(lane, queue.key().job());
         if (Arrays.compareUnsigned(from, shelf) <= 0
             && (resumeAt == null || Arrays.compareUnsigned(shelf, resumeAt) < 0)) {
           page.add(queue.row());
         }
       }
-    }
-
-    private Collection<TaskQueue> openQueuesOf(int lane) {
-      Holder holder = state.holders.get(lane);
-      if (holder == null) {
-        return List.of();
-      }
-      return job == null ? holder.waiting().all() : holder.waiting().ofJob(job);
     }
   }
 

@@ -28,6 +28,7 @@ public final class LaneQueues {
   private long waitingTasks;
   private long waitingSlots;
   private long waitingBytes;
+  private long awaitingJobs;
   private long heapBytes;
   private long nextTurn;
 
@@ -70,6 +71,7 @@ public final class LaneQueues {
     private long waitingTasks;
     private long waitingBytes;
     private long startableTasks;
+    private long awaitingJobs;
     private boolean idle;
     private long turn;
 
@@ -102,6 +104,11 @@ public final class LaneQueues {
 
   Set<TaskQueue> ofJob(String job) {
     return byJob.get(job);
+  }
+
+  /** How many of its waiting tasks wait for other jobs. */
+  long awaitingJobs() {
+    return awaitingJobs;
   }
 
   /** The stored size of the tasks that were never claimed. */
@@ -137,6 +144,9 @@ public final class LaneQueues {
     if (entry.waitingTasks != queue.waiting() || entry.startableTasks != queue.startableTasks()) {
       updateShape(queue, entry);
     }
+    long awaiting = queue.awaitsJobs() ? queue.waiting() : 0;
+    awaitingJobs += awaiting - entry.awaitingJobs;
+    entry.awaitingJobs = awaiting;
     waitingBytes += queue.waitingBytes() - entry.waitingBytes;
     entry.waitingBytes = queue.waitingBytes();
     if (queue.idle()) {

@@ -105,11 +105,6 @@ public record QueueRow(
         gate);
   }
 
-  /** Whether its counts may go, as its results have and nothing waits for its job. */
-  boolean expired(ShardState state) {
-    return lastBlock < state.firstBlock && notes.keptUntilAgeMs() <= state.ageMs;
-  }
-
   Job toJob(String lane) {
     long waiting = tail - running - succeeded - failed - cancelled - lost;
     return new Job(lane, key.job(), waiting, running, succeeded, failed, cancelled, lost);

@@ -11,6 +11,7 @@ final class Rows {
   private static final byte CHARGES = 'C';
   private static final byte JOURNAL = 'J';
   private static final byte KEY = 'K';
+  private static final byte PERMITS = 'P';
   private static final byte QUEUE = 'Q';
   private static final byte RESULTS = 'R';
   private static final byte TASK = 'T';
@@ -23,6 +24,10 @@ final class Rows {
 
   static byte[] journal(long place) {
     return numbered(JOURNAL, place);
+  }
+
+  static byte[] permits(int shard) {
+    return numbered(PERMITS, shard);
   }
 
   static byte[] results(long block) {

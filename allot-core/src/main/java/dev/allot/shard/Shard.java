@@ -47,6 +47,8 @@ public final class Shard {
   private final Expiry expiry;
   private final DeadLanes deadLanes;
   private final Dials dials;
+  private final AwaitedJobs awaited;
+  private final PermitIssuer issuer;
   private long tickedAtMs;
   private long sampledAtAgeMs;
   private long savedAtAgeMs;
@@ -79,9 +81,11 @@ public final class Shard {
     tasks = new Tasks(state, batch, backlog, jobs, claims, results, pace, loop);
     listing = new TaskListing(state, batch, jobs, tasks, results, this::flush);
     history = new History(state, batch, loop.wallMs());
-    expiry = new Expiry(state, batch, results, pace);
+    expiry = new Expiry(state, batch, results, jobs, pace);
     deadLanes = new DeadLanes(state, batch, jobs, tasks, expiry);
     dials = new Dials(state, this::writable, loop);
+    awaited = new AwaitedJobs(state, batch, jobs, loop);
+    issuer = new PermitIssuer(batch, loop);
     tickedAtMs = loop.nowMs();
     sampledAtAgeMs = state.ageMs;
     savedAtAgeMs = state.ageMs;
@@ -112,6 +116,23 @@ public final class Shard {
 
   public Dials dials() {
     return dials;
+  }
+
+  public AwaitedJobs awaited() {
+    return awaited;
+  }
+
+  public JobLimits limits() {
+    return state.limits;
+  }
+
+  public PermitIssuer issuer() {
+    return issuer;
+  }
+
+  /** It closes with the shard. */
+  public Scope scope() {
+    return loop;
   }
 
   public Books books() {
@@ -242,6 +263,9 @@ public final class Shard {
       sampledAtAgeMs = state.ageMs;
       history.sampleUsage(loop.wallMs());
     }
+    awaited.tick();
+    state.limits.tick();
+    issuer.tick();
     backlog.shelveIdleQueues();
     if (ageUnsaved()) {
       batch.use();

@@ -2,6 +2,7 @@ package dev.allot.shard;
 
 import static java.util.Objects.requireNonNullElse;
 
+import dev.allot.api.Explanation;
 import dev.allot.api.Task;
 import dev.allot.codec.Codec;
 import dev.allot.env.Loop;
@@ -27,6 +28,7 @@ public final class Tasks {
   private final JobCounts jobCounts;
   private final Cancellations cancellations;
   private final Retirement retirement;
+  private final Gates gates;
   private final Results results;
   private final Loop loop;
   private long committedUnderLaneVersion = -1;
@@ -46,9 +48,14 @@ public final class Tasks {
     window = new CommitWindow(batch);
     jobCounts = new JobCounts(state, batch, jobs, results, loop);
     cancellations = new Cancellations(state, batch, backlog, claims, results, pace, loop);
+    gates = new Gates(state, batch, cancellations);
     retirement = new Retirement(state, batch, jobs, cancellations);
     this.results = results;
     this.loop = loop;
+  }
+
+  public Gates gates() {
+    return gates;
   }
 
   public CommitWindow window() {
@@ -71,13 +78,23 @@ public final class Tasks {
           long beganMicros = loop.nowMicros();
           long wallMs = loop.wallMs();
           boolean light = window.begin(cost);
-          List<Admitted> answers = tasks.stream().map(task -> backlog.admit(task, wallMs)).toList();
+          List<Admitted> answers = tasks.stream().map(task -> admit(task, wallMs)).toList();
           batch.afterCommit(
               () -> {
                 window.end(cost, light, (loop.nowMicros() - beganMicros) / 1e3);
                 reply.accept(answers);
               });
         });
+  }
+
+  private Admitted admit(NewTask task, long wallMs) {
+    Admitted admitted = backlog.admit(task, wallMs);
+    TaskQueue queue =
+        task.after().jobs().isEmpty() ? null : state.queuesByKey.get(QueueKey.of(task));
+    if (queue != null) {
+      gates.arrived(queue);
+    }
+    return admitted;
   }
 
   /** Answers when the task has a result or the wait is over; with null if there is no such task. */
@@ -90,10 +107,14 @@ public final class Tasks {
     new Watcher(ref, waitMs, reply).watch();
   }
 
+  /**
+   * Answers once the task has a result, or else once it is sure to get one and has had a moment.
+   */
   public void cancel(TaskRef ref, Consumer<@Nullable Task> reply) {
     Task task = find(ref);
     if (task != null && task.result() == null) {
-      cancellations.cancel(ref, reply);
+      new Watcher(ref, Cancellations.WORKER_PATIENCE_MS, reply).watch();
+      cancellations.cancel(backlog.load(ref));
     } else {
       batch.afterCommit(() -> reply.accept(task));
     }
@@ -185,6 +206,39 @@ public final class Tasks {
   /** The queue of a task that waits. */
   public TaskQueue queueOf(TaskRef task) {
     return state.queueOf(task);
+  }
+
+  /**
+   * Gives the scheduler's reason, unless a cancel or the task's job has the last word. What must be
+   * mended for it ever to start comes before its job's limit.
+   */
+  public Explanation explainUnfinished(TaskRef task, Explanation scheduled) {
+    Claim claim = state.claims.get(task);
+    if (claim != null && claim.worker() != null) {
+      return !claim.stopAsked()
+          ? scheduled
+          : new Explanation(
+              Explanation.Cause.RUNNING,
+              "It has been cancelled, and ends within its grace period.");
+    }
+    TaskQueue queue = state.queueOf(task);
+    if (queue.awaitsJobs()) {
+      return new Explanation(Explanation.Cause.AFTER_JOB, gates.explain(queue));
+    }
+    if (queue.gate.failure() != null) {
+      return new Explanation(
+          Explanation.Cause.AFTER_JOB, "It is being cancelled: " + queue.gate.failure() + ".");
+    }
+    if (queue.limit == null
+        || queue.limit.spare() > 0
+        || scheduled.cause() == Explanation.Cause.PAUSED
+        || scheduled.cause() == Explanation.Cause.NO_ELIGIBLE_PEER) {
+      return scheduled;
+    }
+    return new Explanation(
+        Explanation.Cause.JOB_LIMIT,
+        "Job %s runs at most %d tasks at once, and others of its tasks have those places."
+            .formatted(queue.key().job(), queue.key().maxRunning()));
   }
 
   /** About how many of its lane's tasks on this shard start before a task that waits. */

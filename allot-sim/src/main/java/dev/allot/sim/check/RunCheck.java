@@ -158,7 +158,7 @@ public final class RunCheck implements Observer {
     }
   }
 
-  private boolean gone(PeerId peer) {
+  boolean gone(PeerId peer) {
     return crashed.contains(peer) || views.removed(peer);
   }
 

@@ -229,7 +229,9 @@ public final class TaskCheck {
       ONE_RESULT.require(outcomeWhenAsked == null, "%s lost its result", story);
     } else if (story.outcome == null) {
       story.outcome = task;
-      ResultCheck.check(story, task.state(), result, cancelWasAsked(story));
+      // Whether a job before it has failed is for the JobCheck to say, once all have ended.
+      boolean waits = !story.request().afterOrDefault().isEmpty();
+      ResultCheck.check(story, task.state(), result, waits || cancelWasAsked(story));
     } else {
       ONE_RESULT.require(story.outcome.equals(task), "%s, and then %s", story.outcome, task);
     }
@@ -244,7 +246,7 @@ public final class TaskCheck {
     seen(task, null);
   }
 
-  private boolean cancelWasAsked(TaskStory story) {
+  boolean cancelWasAsked(TaskStory story) {
     JobName job = new JobName(story.request().lane(), story.request().job());
     return story.cancelAsked
         || cancelledJobs.contains(job)

@@ -11,6 +11,7 @@ import dev.allot.api.TaskRequest;
 import dev.allot.api.Usage;
 import dev.allot.gateway.PoolApi;
 import dev.allot.sim.check.AuditCheck;
+import dev.allot.sim.check.JobCheck;
 import dev.allot.sim.check.Promise;
 import dev.allot.sim.check.RunCheck;
 import dev.allot.sim.check.TaskCheck;
@@ -25,6 +26,7 @@ import java.util.function.Consumer;
 
 /** Clients that submit, resend, read, cancel and audit, each time through any peer. */
 final class Teams {
+  private static final double PIPELINE_GAP_MS = 2000;
   private static final double BURST_GAP_MS = 1500;
 
   private final SimulatedPool pool;
@@ -36,12 +38,19 @@ final class Teams {
   private final Dice dice;
   private final TaskMaker maker;
   private final Submitter submitter;
+  private final Pipelines pipelines;
   private final KeylessClient keyless;
   private final List<TaskStory> stories = new ArrayList<>();
   private List<TaskStory> probes = List.of();
   private boolean working;
 
-  Teams(SimulatedPool pool, Scenario scenario, TaskCheck check, RunCheck runs, Admin admin) {
+  Teams(
+      SimulatedPool pool,
+      Scenario scenario,
+      TaskCheck check,
+      RunCheck runs,
+      JobCheck jobs,
+      Admin admin) {
     this.pool = pool;
     this.world = pool.world();
     this.scenario = scenario;
@@ -57,6 +66,7 @@ final class Teams {
           throw PLACEMENT.broken("%s", excess);
         });
     this.submitter = new Submitter(pool, check, dice);
+    pipelines = new Pipelines(world, scenario.lanes(), check, jobs, submitter);
     keyless = new KeylessClient(pool, scenario.lanes(), check, new Dice(world.forkRandom()));
     world.watch(keyless);
   }
@@ -78,8 +88,9 @@ final class Teams {
     submitter.send(probes, true);
   }
 
-  boolean probesAccepted() {
-    return probes.stream().allMatch(probe -> probe.id() != null);
+  /** Whether the pool has all the tasks that the teams insist on. */
+  boolean allAccepted() {
+    return pipelines.allAccepted() && probes.stream().allMatch(probe -> probe.id() != null);
   }
 
   /** Acts now, and from then on at random times. */
@@ -99,6 +110,13 @@ final class Teams {
     }
     if (!stories.isEmpty()) {
       followUp(stories.get(stories.size() - dice.logBetween(1, stories.size())));
+    }
+    if (dice.chance(scenario.batchGapMs() / PIPELINE_GAP_MS)) {
+      pipelines.start();
+      TaskStory step = pipelines.drawAccepted();
+      if (step != null) {
+        followUp(step);
+      }
     }
     if (dice.chance(0.05)) {
       call(PoolApi::ledger, AuditCheck::check, Teams::expectUnavailable);

@@ -8,6 +8,7 @@ import dev.allot.sim.check.AuditCheck;
 import dev.allot.sim.check.CommitCheck;
 import dev.allot.sim.check.Copies;
 import dev.allot.sim.check.FloodCheck;
+import dev.allot.sim.check.JobCheck;
 import dev.allot.sim.check.RunCheck;
 import dev.allot.sim.check.TaskCheck;
 import dev.allot.sim.check.UndoCheck;
@@ -50,6 +51,7 @@ public final class Trial {
   private final CommitCheck commits;
   private final TaskCheck tasks;
   private final RunCheck runs;
+  private final JobCheck jobs;
   private final Losses losses = new Losses();
   private final Nemesis nemesis;
   private final Operator operator;
@@ -82,17 +84,19 @@ public final class Trial {
     commits = new CommitCheck(views);
     tasks = new TaskCheck(copies, views, commits);
     runs = new RunCheck(pool, tasks, views, scenario.lanes().caps());
+    jobs = new JobCheck(tasks, runs);
     Dice faultDice = new Dice(world.forkRandom());
     Faults faults = new Faults(pool, new Targets(pool, views, faultDice), losses, faultDice);
     nemesis = new Nemesis(pool, scenario, faults, runs, log);
     operator = new Operator(pool, views, log);
-    teams = new Teams(pool, scenario, tasks, runs, new Admin(pool, views, scenario));
+    teams = new Teams(pool, scenario, tasks, runs, jobs, new Admin(pool, views, scenario));
     List.of(
             fingerprint,
             copies,
             views,
             commits,
             runs,
+            jobs,
             new UndoCheck(),
             new FloodCheck(world),
             nemesis)
@@ -166,13 +170,14 @@ public final class Trial {
           "%s are only stored or only ended, and there is no result for %s; %s",
           commits.unmatched(tasks.outcomes()), tasks.unfinished(), operator.complaints());
     }
+    jobs.checkAtRest();
     // A cancelled task keeps its deposit until its worker says that it has stopped.
     AuditCheck.checkAtRest(audit(AuditCheck::workersHoldNothing), tasks.outcomes());
   }
 
   /** The last part also covers the tasks that their senders have given up, as their lanes went. */
   private boolean everyTaskHasEnded() {
-    return teams.probesAccepted()
+    return teams.allAccepted()
         && tasks.unfinished().isEmpty()
         && commits.unmatched(tasks.outcomes()).isEmpty();
   }

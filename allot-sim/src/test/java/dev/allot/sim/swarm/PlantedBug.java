@@ -69,6 +69,13 @@ enum PlantedBug {
       Promise.CONSERVATION),
   SKIP_THE_MEMORY_CHECK(
       "scheduler/RunQueue", " && reservedMb + moreMb <= memoryMb", "", Promise.PLACEMENT),
+  START_AFTER_A_PART_OF_A_JOB(
+      "shard/JobProgress", " && tasks >= notes.size()", "", Promise.JOB_ORDER),
+  FORGET_PERMITS_AT_A_TAKEOVER(
+      "shard/PermitIssuer",
+      "record(Codec.PLAIN.decode(row.value(), PermitReport.class));",
+      "",
+      Promise.JOB_LIMIT),
   DECIDE_ON_HALF_THE_VOTES(
       "membership/Seats",
       "survivors >= majority(voters.size())",

@@ -1,0 +1,51 @@
+package dev.allot.gateway;
+
+import dev.allot.calls.Caller;
+import dev.allot.calls.Request;
+import dev.allot.calls.Response;
+import dev.allot.env.Scope;
+import dev.allot.routing.Router;
+import dev.allot.shard.Shard;
+
+/** Makes the calls to other shards that a shard needs for its jobs, for as long as it is open. */
+final class JobErrands {
+  private final Router router;
+  private final Caller caller;
+  private final ProgressReader progress;
+
+  JobErrands(Router router, Caller caller, ProgressReader progress) {
+    this.router = router;
+    this.caller = caller;
+    this.progress = progress;
+  }
+
+  void serve(Shard shard) {
+    Scope term = shard.scope();
+    shard
+        .tasks()
+        .gates()
+        .watchWith(waiters -> new AfterWatch(shard, waiters, progress, router, term).start());
+    shard
+        .limits()
+        .reportBy(
+            (home, report, onAnswer) ->
+                caller.call(
+                    home,
+                    new Request.ReportPermits(report),
+                    0,
+                    Response.Permits.class,
+                    permits -> term.guard(() -> onAnswer.accept(permits.more())).run(),
+                    _ -> term.guard(() -> onAnswer.accept(null)).run()));
+    shard
+        .issuer()
+        .remindWith(
+            other ->
+                caller.call(
+                    other,
+                    new Request.RemindOfPermits(shard.id()),
+                    0,
+                    Response.Reminded.class,
+                    _ -> {},
+                    _ -> term.afterMicros(0, () -> shard.issuer().passOver(other))));
+  }
+}

@@ -1,0 +1,78 @@
+package dev.allot.sim.check;
+
+import static dev.allot.sim.check.Promise.JOB_LIMIT;
+import static dev.allot.sim.check.Promise.JOB_ORDER;
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.LinkedListMultimap;
+import com.google.common.collect.ListMultimap;
+import dev.allot.api.Task;
+import dev.allot.api.TaskRequest;
+import dev.allot.env.PeerId;
+import dev.allot.sim.world.Machine;
+import dev.allot.sim.world.Observer;
+import java.util.List;
+
+/** Holds jobs to their order and their limits. It must watch the world after the runs' check. */
+public final class JobCheck implements Observer {
+  private final TaskCheck tasks;
+  private final RunCheck runs;
+  private final ListMultimap<String, TaskStory> byJob = LinkedListMultimap.create();
+
+  public JobCheck(TaskCheck tasks, RunCheck runs) {
+    this.tasks = tasks;
+    this.runs = runs;
+  }
+
+  /** Takes all the tasks of a job before any is sent. No other job has its name. */
+  public void planned(List<TaskStory> job) {
+    job.forEach(story -> byJob.put(requireNonNull(story.request().job()), story));
+  }
+
+  @Override
+  public void runStarted(
+      Machine machine, PeerId peer, String taskId, int attempt, TaskRequest request) {
+    for (TaskStory earlier : awaitedBy(request)) {
+      JOB_ORDER.require(
+          earlier.runs.stream().anyMatch(run -> run.endMicros >= 0),
+          "%s starts before %s has ended",
+          taskId,
+          earlier);
+    }
+    if (request.maxRunning() != null) {
+      // What a removed peer still runs is beyond the pool's reach, and does not count.
+      List<TaskStory.Run> open =
+          byJob.get(request.job()).stream()
+              .flatMap(story -> story.runs.stream())
+              .filter(run -> run.endMicros < 0 && !runs.gone(run.peer))
+              .toList();
+      JOB_LIMIT.require(
+          open.size() <= request.maxRunning(),
+          "job %s has a limit of %d, and runs %s",
+          request.job(),
+          request.maxRunning(),
+          open);
+    }
+  }
+
+  /** Once all have their results: a task ran if, and only if, all before it succeeded. */
+  public void checkAtRest() {
+    for (TaskStory story : byJob.values()) {
+      boolean due =
+          awaitedBy(story.request()).stream().allMatch(each -> ended(each, Task.State.SUCCEEDED));
+      JOB_ORDER.require(due || story.runs.isEmpty(), "%s ran after a job that failed", story);
+      JOB_ORDER.require(
+          !due || !ended(story, Task.State.CANCELLED) || tasks.cancelWasAsked(story),
+          "%s was cancelled, though all before it succeeded",
+          story);
+    }
+  }
+
+  private static boolean ended(TaskStory story, Task.State state) {
+    return requireNonNull(story.outcome).state() == state;
+  }
+
+  private List<TaskStory> awaitedBy(TaskRequest request) {
+    return request.afterOrDefault().stream().flatMap(job -> byJob.get(job).stream()).toList();
+  }
+}

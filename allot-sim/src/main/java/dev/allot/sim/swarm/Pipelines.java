@@ -1,0 +1,118 @@
+package dev.allot.sim.swarm;
+
+import com.google.common.collect.Lists;
+import dev.allot.api.TaskRequest;
+import dev.allot.sim.check.JobCheck;
+import dev.allot.sim.check.TaskCheck;
+import dev.allot.sim.check.TaskStory;
+import dev.allot.sim.world.World;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends chains of jobs, some of them with limits. A job goes in slow pieces, and the next one is
+ * sent as soon as the pool knows of it, or in the same request as its last piece.
+ */
+final class Pipelines {
+  private static final int MOST_UNFINISHED = 30;
+  private static final int LONGEST_GAP_MS = 3_000;
+  private static final int LOOK_EVERY_MS = 50;
+
+  private final World world;
+  private final LanePlan lanes;
+  private final TaskCheck tasks;
+  private final JobCheck jobs;
+  private final Submitter submitter;
+  private final Dice dice;
+  private final List<TaskStory> stories = new ArrayList<>();
+  private int names;
+
+  Pipelines(World world, LanePlan lanes, TaskCheck tasks, JobCheck jobs, Submitter submitter) {
+    this.world = world;
+    this.lanes = lanes;
+    this.tasks = tasks;
+    this.jobs = jobs;
+    this.submitter = submitter;
+    dice = new Dice(world.forkRandom());
+  }
+
+  /** Starts a chain, unless too much of the earlier ones is left. */
+  void start() {
+    if (stories.stream().filter(story -> story.outcome() == null).count() > MOST_UNFINISHED) {
+      return;
+    }
+    List<List<TaskStory>> chain = new ArrayList<>();
+    List<String> before = new ArrayList<>();
+    String lane = dice.oneOf(lanes.leaves());
+    for (int left = dice.between(1, 3); left > 0; left--) {
+      String name = "step" + names++;
+      chain.add(drawJob(dice.chance(0.7) ? lane : dice.oneOf(lanes.leaves()), name, before));
+      before = dice.chance(0.5) ? new ArrayList<>() : new ArrayList<>(before);
+      before.add(name);
+    }
+    send(chain, List.of());
+  }
+
+  boolean allAccepted() {
+    return stories.stream().allMatch(story -> story.id() != null);
+  }
+
+  /** A recent task that the pool has, or null. */
+  @Nullable TaskStory drawAccepted() {
+    TaskStory story =
+        stories.isEmpty() ? null : stories.get(stories.size() - dice.logBetween(1, stories.size()));
+    return story == null || story.id() == null ? null : story;
+  }
+
+  private List<TaskStory> drawJob(String lane, String name, List<String> after) {
+    int size = dice.logBetween(1, 16);
+    Integer limit = dice.chance(0.6) ? dice.logBetween(1, 4) : null;
+    List<TaskStory> job = new ArrayList<>();
+    while (job.size() < size) {
+      boolean fails = dice.chance(0.02);
+      TaskRequest task =
+          TaskRequest.builder(lane)
+              .job(name)
+              .jobSize(size)
+              .after(List.copyOf(after))
+              .maxRunning(limit)
+              .command(fails ? List.of("false") : null)
+              .sleepMs(fails ? null : Long.valueOf(dice.logBetween(5, 1_500)))
+              .retries(dice.chance(0.2) ? 1 : null)
+              .priority(dice.chance(0.1) ? 1 : null)
+              .build();
+      job.add(tasks.create(task, lanes.timeLimitMs(lane)));
+    }
+    jobs.planned(job);
+    stories.addAll(job);
+    return job;
+  }
+
+  /** {@code lastPiece} is of the job before, and goes with the first piece of this one. */
+  private void send(List<List<TaskStory>> chain, List<TaskStory> lastPiece) {
+    List<TaskStory> job = chain.getFirst();
+    List<List<TaskStory>> rest = chain.subList(1, chain.size());
+    List<List<TaskStory>> pieces =
+        new ArrayList<>(Lists.partition(job, Math.ceilDiv(job.size(), dice.between(1, 3))));
+    boolean joins = !rest.isEmpty() && pieces.size() > 1 && dice.chance(0.5);
+    List<TaskStory> joined = joins ? pieces.removeLast() : List.of();
+    List<TaskStory> first = new ArrayList<>(pieces.removeFirst());
+    first.addAll(lastPiece);
+    submitter.send(first, true);
+    for (List<TaskStory> piece : pieces) {
+      world.afterMs(dice.between(0, LONGEST_GAP_MS), () -> submitter.send(piece, true));
+    }
+    if (!rest.isEmpty()) {
+      onceKnown(job, () -> send(rest, joined));
+    }
+  }
+
+  private void onceKnown(List<TaskStory> job, Runnable action) {
+    if (job.stream().anyMatch(story -> story.id() != null)) {
+      action.run();
+    } else {
+      world.afterMs(LOOK_EVERY_MS, () -> onceKnown(job, action));
+    }
+  }
+}

@@ -1,0 +1,249 @@
+package dev.allot.sim.stories;
+
+import static dev.allot.sim.stories.Stage.assertFails;
+import static dev.allot.sim.stories.Stage.lane;
+import static dev.allot.sim.stories.Stage.peers;
+import static dev.allot.sim.stories.Stage.resultOf;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.allot.api.ApiError;
+import dev.allot.api.Explanation;
+import dev.allot.api.Job;
+import dev.allot.api.Lanes;
+import dev.allot.api.Reply;
+import dev.allot.api.Submission;
+import dev.allot.api.Task;
+import dev.allot.api.TaskRequest;
+import dev.allot.api.Token;
+import dev.allot.gateway.PoolApi;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+
+/** Tasks that start after other jobs. */
+class AfterStoriesTest {
+  private static final Map<String, Lanes.Node> LANES = Map.of("a", lane(1), "b", lane(1));
+
+  private final Stage stage = new Stage(8, LANES, peers(5, 4));
+
+  @Test
+  void aLinkStartsSoonAfterTheLastCompileThoughEveryPeerRestarts() {
+    stage.submit(100, task("a", "compile", 20_000).build());
+    String link = submit(link("a", "compile"));
+    assertThat(stage.why(link)).isEqualTo(Explanation.Cause.AFTER_JOB);
+    stage.world.runForMs(10_000);
+    stage.pool.hosts().forEach(host -> host.machine().crash());
+    stage.pool.hosts().forEach(stage.pool::start);
+    stage.world.runForMs(200_000);
+
+    assertThat(stage.task(link).state()).isEqualTo(Task.State.SUCCEEDED);
+    assertThat(startOf("link") - endOf("compile")).isBetween(0L, 500L);
+  }
+
+  @Test
+  void aJobThatIsStillBeingSentIsNotComplete() {
+    stage.submit(10, task("a", "compile", 10).jobSize(11).build());
+    stage.world.runForMs(60_000);
+    String link = submit(link("a", "compile"));
+    stage.world.runForMs(60_000);
+    assertThat(why(link)).contains("10 of the 11 tasks of job compile");
+
+    stage.submit(1, task("a", "compile", 5_000).build());
+    stage.world.runForMs(10_000);
+    assertThat(startOf("link")).isGreaterThanOrEqualTo(endOf("compile"));
+  }
+
+  @Test
+  void aFailureCancelsAllThatFollowsAtOnceAndSaysWhy() {
+    stage.submit(3, task("a", "compile", 600_000).build());
+    String victim = submit(task("a", "compile", 600_000));
+    List<String> links = stage.submit(1_000, link("a", "compile").build());
+    String test = submit(task("b", "test", 10).after(List.of("link")));
+    stage.<Task>call((api, reply) -> api.cancel(victim, reply));
+    stage.world.runForMs(3_000);
+
+    assertThat(stage.jobs("link")).map(Job::cancelled).containsExactly(1_000L);
+    assertThat(resultOf(stage.task(links.getLast())).reason()).contains("job compile in lane a");
+    assertThat(resultOf(stage.task(test)).reason()).contains("job link in lane a");
+    String late = submit(link("a", "compile"));
+    stage.world.runForMs(1_000);
+    assertThat(stage.task(late).state()).isEqualTo(Task.State.CANCELLED);
+    assertThat(stage.runs(_ -> true)).hasSize(4);
+  }
+
+  @Test
+  void eachLinkWaitsForWhatWasSentBeforeItOrWithIt() {
+    stage.submit(1, task("a", "compile", 1_000).build());
+    stage.submit(20, link("a", "compile").build());
+    stage.world.runForMs(3_000);
+    assertThat(stage.jobs("link")).map(Job::succeeded).containsExactly(20L);
+
+    List<TaskRequest> again =
+        new ArrayList<>(Collections.nCopies(20, link("a", "compile").build()));
+    again.add(task("a", "compile", 10_000).build());
+    stage.submit(again);
+    stage.world.runForMs(9_000);
+    assertThat(stage.jobs("link")).map(Job::waiting).containsExactly(20L);
+    stage.world.runForMs(2_000);
+    assertThat(stage.jobs("link")).map(Job::succeeded).containsExactly(40L);
+  }
+
+  @Test
+  void tasksSentOneByOneAfterACompleteJobShareAQueue() {
+    stage.submit(1, task("a", "compile", 10).build());
+    stage.world.runForMs(1_000);
+    TaskRequest stuck = link("a", "compile").needs(List.of("gpu")).build();
+    for (int i = 0; i < 4_500; i++) {
+      stage.submit(1, stuck);
+    }
+    assertThat(stage.jobs("link")).map(Job::waiting).containsExactly(4_500L);
+  }
+
+  @Test
+  void aNameMeansTheOwnLanesJobAndElseOneThatTheTokenCanSee() {
+    stage.submit(1, task("b", "compile", 600_000).build());
+    stage.addToken(new Token("team-a", "a", null));
+    List<TaskRequest> link = List.of(link("a", "compile").build());
+    assertThatThrownBy(
+            () ->
+                stage.<List<Submission>>call(
+                    (api, reply) ->
+                        api.forTeam(
+                            "team-a", Reply.of(team -> team.submit(link, reply), reply::fail))))
+        .hasMessageContaining("there is no job 'compile'");
+    String acrossLanes = stage.submit(link).getFirst();
+
+    stage.submit(1, task("a", "compile", 10).build());
+    String inOwnLane = stage.submit(link).getFirst();
+    stage.world.runForMs(2_000);
+    assertThat(stage.task(inOwnLane).state()).isEqualTo(Task.State.SUCCEEDED);
+    assertThat(why(acrossLanes)).contains("job compile in lane b");
+  }
+
+  @Test
+  void aLaneThatIsFullOfLinksStillTakesTheLastCompile() {
+    stage.forceLanes(Map.of("narrow", new Lanes.Node(1.0, null, null, 1, null, 3L)));
+    stage.submit(1, task("narrow", "compile", 10).jobSize(2).build());
+    stage.world.runForMs(1_000);
+    stage.submit(3, link("narrow", "compile").build());
+    stage.submit(1, task("narrow", "compile", 10).build());
+    stage.world.runForMs(3_000);
+
+    assertThat(stage.jobs("link")).map(Job::succeeded).containsExactly(3L);
+  }
+
+  @Test
+  void aJobThatSpansLanesIsWaitedForInAll() {
+    stage.submit(1, task("a", "compile", 10).jobLanes(2).build());
+    stage.world.runForMs(1_000);
+    List<TaskRequest> link = List.of(link("a", "compile").build());
+    assertThat(send(link)).map(Submission::status).containsExactly(Submission.Status.REFUSED);
+
+    stage.submit(1, task("b", "compile", 5_000).jobLanes(2).build());
+    stage.submit(link);
+    stage.world.runForMs(10_000);
+    assertThat(startOf("link")).isGreaterThanOrEqualTo(endOf("compile"));
+  }
+
+  @Test
+  void aCycleIsRefusedAndStoresNothing() {
+    TaskRequest first = task("a", "x", 10).after(List.of("y")).build();
+    assertFails(
+        () -> send(List.of(first, task("a", "y", 10).after(List.of("x")).build())),
+        ApiError.Code.INVALID);
+    assertThat(stage.jobs(null)).isEmpty();
+
+    submit(task("a", "x", 600_000));
+    submit(task("b", "middle", 10).after(List.of("x")));
+    submit(task("a", "y", 10).after(List.of("middle")));
+    assertThatThrownBy(() -> send(List.of(first))).hasMessageContaining("cycle");
+  }
+
+  @Test
+  void aJobThatOutlastsTheRetentionStillCounts() {
+    keepResultsFor("10s");
+    stage.submit(40, task("a", "compile", 10).jobSize(41).build());
+    stage.submit(1, task("a", "compile", 1_500_000).build());
+    stage.submit(1, link("a", "compile").sleepMs(600_000L).build());
+    stage.world.runForMs(1_502_000);
+
+    assertThat(startOf("link") - endOf("compile")).isBetween(0L, 500L);
+    stage.world.runForMs(1_200_000);
+    assertThat(stage.jobs(null)).isEmpty();
+  }
+
+  @Test
+  void aResendGetsItsIdAfterTheJobHasExpired() {
+    keepResultsFor("10s");
+    stage.submit(1, task("a", "compile", 10).build());
+    List<TaskRequest> link = List.of(link("a", "compile").key("k").sleepMs(3_600_000L).build());
+    String id = stage.submit(link).getFirst();
+    stage.world.runForMs(1_200_000);
+
+    assertThat(stage.jobs("compile")).isEmpty();
+    assertThat(send(link)).map(Submission::id).containsExactly(id);
+    assertFails(() -> submit(link("a", "compile")), ApiError.Code.INVALID);
+  }
+
+  @Test
+  void tasksThatWaitForAJobTakeNoShare() {
+    stage.submit(1, task("a", "compile", 600_000).build());
+    stage.submit(1_000, link("a", "compile").build());
+    stage.submit(1_000, Stage.sleep("b", 1_000));
+    stage.world.runForMs(30_000);
+
+    assertThat(stage.slotsUsed(20_000, "b")).isGreaterThan(18.5);
+    assertThat(stage.call(PoolApi::status).lanes())
+        .filteredOn(lane -> lane.lane().equals("a"))
+        .singleElement()
+        .satisfies(lane -> assertThat(lane.waiting()).isEqualTo(1_000))
+        .satisfies(lane -> assertThat(lane.due()).isLessThan(1.5));
+  }
+
+  private void keepResultsFor(String time) {
+    stage.<Lanes>call(
+        (api, reply) -> api.setLanes(new Lanes(new TreeMap<>(LANES), time, null), true, reply));
+  }
+
+  private static TaskRequest.Builder task(String lane, String job, long sleepMs) {
+    return TaskRequest.builder(lane).job(job).sleepMs(sleepMs);
+  }
+
+  private static TaskRequest.Builder link(String lane, String after) {
+    return task(lane, "link", 10).after(List.of(after));
+  }
+
+  private String submit(TaskRequest.Builder task) {
+    return stage.submit(1, task.build()).getFirst();
+  }
+
+  private List<Submission> send(List<TaskRequest> tasks) {
+    return stage.call((api, reply) -> api.submit(tasks, reply));
+  }
+
+  private String why(String id) {
+    return stage.<Explanation>call((api, reply) -> api.why(id, reply)).message();
+  }
+
+  private long startOf(String job) {
+    return runsOf(job).stream().mapToLong(Stage.Run::fromMs).min().orElseThrow();
+  }
+
+  /** A run that a crash cut short has no end. */
+  private long endOf(String job) {
+    assertThat(stage.jobs(job)).allMatch(counts -> counts.unfinished() == 0);
+    return runsOf(job).stream()
+        .mapToLong(Stage.Run::toMs)
+        .filter(ms -> ms < Long.MAX_VALUE)
+        .max()
+        .orElseThrow();
+  }
+
+  private List<Stage.Run> runsOf(String job) {
+    return stage.runs(run -> job.equals(run.request().job()));
+  }
+}
