@@ -173,9 +173,9 @@ class Stage:
     def read(self, ids: list[str]) -> list[Json]:
         return [self.ask("GET", f"/v1/tasks/{id}").reply for id in ids]
 
-    def team(self, name: str, lane: str) -> Client:
+    def team(self, name: str, lane: str, **settings: Json) -> Client:
         """A client with a new token."""
-        made = self.ask("POST", "/v1/tokens", {"name": name, "lane": lane})
+        made = self.ask("POST", "/v1/tokens", {"name": name, "lane": lane, **settings})
         if made.status != 200:
             raise StuckError(f"a healthy pool made no token: {made.reply}")
         return replace(self.pool.client, token=made.reply["token"], actor=name)

@@ -7,8 +7,11 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The person who started a local pool, and holds its admin token. Their tasks run as them only
@@ -18,25 +21,35 @@ record PoolOwner(Path home) {
   private static final int OTHERS_ENTER = 01;
   private static final int OTHERS_WRITE = 02;
 
-  /** Whether they sent it, to work in a folder where the lane's own identity could not write. */
+  /**
+   * Whether they sent it, and the lane's identity could not write its folder or run its program.
+   */
   boolean isNeededBy(TaskRequest request, int laneUid) {
-    if (!Sender.ADMIN.equals(request.sender())
-        || request.cwd() == null
-        || !request.cwd().startsWith("/")) {
+    List<String> words = request.script() == null ? request.command() : null;
+    return Sender.ADMIN.equals(request.sender())
+        && (isClosed(request.cwd(), laneUid, OTHERS_ENTER | OTHERS_WRITE)
+            || (words != null && isClosed(words.getFirst(), laneUid, OTHERS_ENTER)));
+  }
+
+  private static boolean isClosed(@Nullable String name, int uid, int rights) {
+    if (name == null || !name.startsWith("/")) {
       return false;
     }
     try {
-      Path folder = Path.of(request.cwd()).toRealPath();
-      return !(allows(folder, laneUid, OTHERS_ENTER | OTHERS_WRITE)
-          && HiddenPaths.ancestors(folder).allMatch(up -> allows(up, laneUid, OTHERS_ENTER)));
+      Path named = Path.of(name);
+      Path real = named.toRealPath();
+      return !allows(real, uid, rights)
+          || !Stream.of(named, real)
+              .flatMap(HiddenPaths::ancestors)
+              .allMatch(above -> allows(above, uid, OTHERS_ENTER));
     } catch (IOException | InvalidPathException _) {
       // The task fails on it in a moment, under any account.
       return false;
     }
   }
 
-  private static boolean allows(Path folder, int uid, int rights) {
-    FileStatus status = Stamp.of(folder).status();
+  private static boolean allows(Path path, int uid, int rights) {
+    FileStatus status = Stamp.of(path).status();
     return status != null && (status.uid() == uid || (status.mode() & rights) == rights);
   }
 

@@ -15,8 +15,9 @@ import org.jspecify.annotations.Nullable;
  * Whom a task runs as.
  *
  * @param variables lead a person's programs to their own settings and caches
+ * @param wayOut follows a refusal; empty where no other account can be had, or would be right
  */
-record TaskUser(Account account, Role role, Map<String, String> variables) {
+record TaskUser(Account account, Role role, Map<String, String> variables, String wayOut) {
   static final int ROOT_UID = 0;
   static final int PEER_UID = peerUid();
   static final boolean PEER_IS_ROOT = PEER_UID == ROOT_UID;
@@ -42,10 +43,6 @@ record TaskUser(Account account, Role role, Map<String, String> variables) {
     PERSON,
     /** Whoever started a local pool, at work in a folder of theirs. Only they can be root. */
     OWNER
-  }
-
-  TaskUser(Account account, Role role) {
-    this(account, role, Map.of());
   }
 
   private static int peerUid() {
@@ -90,16 +87,8 @@ record TaskUser(Account account, Role role, Map<String, String> variables) {
 
   /** A reason for a failed command whose last errors point at its account, or else null. */
   @Nullable String blame(String errors) {
-    return wayOut().isEmpty() || !REFUSAL.matcher(errors).find()
+    return wayOut.isEmpty() || !REFUSAL.matcher(errors).find()
         ? null
-        : "its account, " + account.name() + ", may be the cause" + wayOut();
-  }
-
-  /** To follow a refusal. It is empty where no other account can be had, or would be right. */
-  String wayOut() {
-    if (!PEER_IS_ROOT || role == Role.PERSON || role == Role.OWNER) {
-      return "";
-    }
-    return "; to run as yourself, submit with a token from `allot token create NAME --lane LANE --account USER`, to peers that have --allow-account USER";
+        : "its account, " + account.name() + ", may be the cause" + wayOut;
   }
 }

@@ -140,23 +140,33 @@ public final class TaskUsers {
       return new TaskUser(
           account,
           Role.PERSON,
-          person.hasHome() ? Map.of("HOME", account.home(), "SHELL", shell) : Map.of());
+          person.hasHome() ? Map.of("HOME", account.home(), "SHELL", shell) : Map.of(),
+          "");
     }
     if (launch.account() != null) {
-      return new TaskUser(requireAllowed("lane", launch.account()).account(), Role.TEAM);
+      return given(requireAllowed("lane", launch.account()).account(), Role.TEAM);
     }
     String subtree = nearest(launch.request().lane());
     if (subtree != null) {
       Account account = find(requireNonNull(bySubtree.get(subtree))).account();
-      return new TaskUser(account, subtree.equals(ALL_LANES) ? Role.COMMON : Role.TEAM);
+      return given(account, subtree.equals(ALL_LANES) ? Role.COMMON : Role.TEAM);
     }
     int uid = TaskUser.PEER_IS_ROOT ? laneUid(launch.laneId()) : -1;
     if (owner != null && owner.isNeededBy(launch.request(), uid)) {
-      return new TaskUser(PEER, Role.OWNER, owner.variables());
+      return new TaskUser(PEER, Role.OWNER, owner.variables(), "");
     }
     return TaskUser.PEER_IS_ROOT
         ? lanes.computeIfAbsent(uid, _ -> laneIdentity(launch.laneId(), uid))
-        : new TaskUser(PEER, Role.COMMON);
+        : given(PEER, Role.COMMON);
+  }
+
+  /** An account that is not the sender's own. */
+  private TaskUser given(Account account, Role role) {
+    String orFolder = owner != null && role == Role.LANE ? "give --cwd a folder of yours, or " : "";
+    String wayOut =
+        "; to run as yourself, %ssubmit with a token from `allot token create NAME --lane LANE --account USER`, to peers that have --allow-account USER"
+            .formatted(orFolder);
+    return new TaskUser(account, role, Map.of(), TaskUser.PEER_IS_ROOT ? wayOut : "");
   }
 
   private NameService.User requireAllowed(String namedBy, String name)
@@ -217,10 +227,10 @@ public final class TaskUsers {
         : nearest(lane.substring(0, Math.max(0, lane.lastIndexOf('/'))));
   }
 
-  private static TaskUser laneIdentity(int laneId, int uid) {
+  private TaskUser laneIdentity(int laneId, int uid) {
     Account account = Account.of("allot-" + laneId, uid);
     LaneNames.tellHost(account);
-    return new TaskUser(account, Role.LANE);
+    return given(account, Role.LANE);
   }
 
   private static int laneUid(int laneId) throws IOException {

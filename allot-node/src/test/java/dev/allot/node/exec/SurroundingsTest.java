@@ -6,6 +6,7 @@ import static dev.allot.node.exec.TestRunner.shell;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import dev.allot.node.exec.linux.Syscall;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -17,6 +18,9 @@ import org.junit.jupiter.api.Test;
 
 /** What a task shares with its host and with other tasks, and what it must not. */
 class SurroundingsTest extends RunnerCase {
+  private static final String SESSION = "-3";
+  private static final String USER = "-4";
+
   @Test
   void tasksOfTwoPeersReadTheirOwnFilesByTheirPidsAndTheirChildrens()
       throws IOException, InterruptedException {
@@ -62,25 +66,37 @@ class SurroundingsTest extends RunnerCase {
     }
   }
 
-  @Test
-  void keysReachNeitherAnotherLaneNorTheNextTask() throws IOException, InterruptedException {
-    assumeTrue(TestRunner.onHost("keyctl session - keyctl id @s").matches("(?s).*\\d+"));
-    TestRunner.Started holder =
-        peer.start(shell("a", "keyctl print $(keyctl add user password SECRET @s); sleep 300"));
-    await(() -> peer.printed(holder).equals("SECRET\n"));
-    String pry = "keyctl print %user:password; keyctl show @s";
-
-    assertThat(peer.run(shell("b", pry)).output()).contains("_ses").doesNotContain("password");
-    holder.run().kill();
-    holder.exit().join();
-    assertThat(peer.sh(pry).output()).contains("_ses").doesNotContain("password", "SECRET");
+  /** A command that adds a key to a keyring if it is given a text, and prints what it finds. */
+  private static String key(String keyring, String name, String text) {
+    String perl =
+        """
+        my ($ring, $name, $text, $type, $found) = (shift() + 0, shift, shift, "user", "\\0" x 6);
+        syscall(%2$d, $type, $name, $text, 6, $ring) if $text;
+        my $key = syscall(%1$d, 10, $ring, $type, $name, 0);
+        print syscall(%1$d, 11, $key, $found, 6) == 6 && $key > 0 ? $found : "none";
+        syscall(%1$d, 15, $key, 60) if $text;
+        """
+            .formatted(Syscall.KEYCTL.number(), Syscall.KEYCTL.number() - 2);
+    return "perl -e '%s' -- %s %s %s".formatted(perl, keyring, name, text);
   }
 
   @Test
-  void aLaneCanReadTheKeysOfItsOwnIdentity() throws IOException {
-    assumeTrue(TaskUser.PEER_IS_ROOT && !TestRunner.onHost("command -v keyctl").isEmpty());
-    String script = "key=$(keyctl add user own SECRET @u); keyctl print $key; keyctl revoke $key";
-    assertEnded(peer.sh(script), 0, "SECRET\n");
+  void keysReachNeitherAnotherLaneNorTheNextTask() throws IOException, InterruptedException {
+    String name = UUID.randomUUID().toString();
+    assumeTrue(TestRunner.onHost(key(SESSION, name + "-host", "PUBLIC")).equals("PUBLIC"));
+    String add = key(SESSION, name, "SECRET");
+    String pry = key(SESSION, name, "");
+    TestRunner.Started holder = peer.start(shell("a", add + "; " + pry + "; sleep 300"));
+    await(() -> peer.printed(holder).equals("SECRETSECRET"));
+
+    assertEnded(peer.run(shell("b", pry)), 0, "none");
+    assertEnded(peer.sh(add), 0, "SECRET");
+    assertEnded(peer.sh(pry), 0, "none");
+    if (TaskUser.PEER_IS_ROOT) {
+      assertEnded(peer.sh(key(USER, name, "SECRET")), 0, "SECRET");
+      assertEnded(peer.sh(key(USER, name, "")), 0, "SECRET");
+      assertEnded(peer.run(shell("b", key(USER, name, ""))), 0, "none");
+    }
   }
 
   @Test

@@ -93,10 +93,13 @@ class TaskUsersTest extends RunnerCase {
     Path open = Folders.create(folder.resolve("open"), "rwxrwxrwx");
     try (TestRunner local = peerWith(List.of(), List.of())) {
       assertEnded(local.run(in(closed, Sender.ADMIN, "echo $USER")), 0, "root\n");
+      Path program = Files.copy(Path.of("/usr/bin/whoami"), closed.resolve("whoami"));
+      TaskRequest own = TaskRequest.command("a", "key", List.of(program.toString()));
+      assertEnded(local.run(own.sentBy(Sender.ADMIN)), 0, "root\n");
       assertEnded(local.run(in(open, Sender.ADMIN, "echo $USER")), 0, "allot-97\n");
       assertEnded(local.run(shell("a", "echo $USER").sentBy(Sender.ADMIN)), 0, "allot-97\n");
       assertRefused(
-          local.run(in(closed, new Sender("team", null), "true")), "allot-97 cannot enter");
+          local.run(in(closed, new Sender("team", null), "true")), "give --cwd a folder of yours");
     }
     assertRefused(peer.run(in(closed, Sender.ADMIN, "true")), "--lane LANE --account USER");
   }

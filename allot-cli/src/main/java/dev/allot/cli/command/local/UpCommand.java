@@ -75,6 +75,7 @@ public final class UpCommand extends Subcommand {
     String lane = LaneShares.leaves(client.lanes()).getFirst();
     err().println(Text.count(pool.peers().size(), "peer") + " are up, in " + folder + ". Try:");
     err().println("  allot submit --lane " + lane + " --wait -- echo hello");
+    err().println("With its admin token, tasks can use your files as you can.");
     err().println("`allot down` removes the pool. Programs other than allot need:");
     out()
         .println(
