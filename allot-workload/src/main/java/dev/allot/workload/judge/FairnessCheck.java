@@ -1,6 +1,7 @@
 package dev.allot.workload.judge;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import dev.allot.workload.format.Fault;
 import dev.allot.workload.format.Span;
@@ -73,7 +74,7 @@ final class FairnessCheck {
       if (margin.exceeded(ofLimit(lane), () -> describe(lane, lane.got()))) {
         findings.add(
             Promise.FAIRNESS,
-            lane.startsError() == null
+            requireNonNullElse(lane.startsError(), 0.0) >= -CpuLimits.LIMIT
                 ? "a lane is over 5% off its due"
                 : "a lane that the peers' CPU limits is over 3% short of its starts",
             () -> describe(lane, lane.got()));
