@@ -13,6 +13,11 @@ public interface Runner {
   /** The memory that this peer has for all tasks together. */
   long memoryMb();
 
+  /** The part of that which is taken for now, by files that ended tasks left in memory. */
+  default long lostMemoryMb() {
+    return 0;
+  }
+
   /** Whether {@link Run#setSpeed} has any effect on this peer. It never changes. */
   boolean canSlow();
 
@@ -103,13 +108,15 @@ public interface Runner {
 
     /**
      * Makes it wait, unharmed, when it would hold more. A ceiling at or over its limit is none. One
-     * below what it holds already takes nothing away.
+     * below what it holds already takes nothing away. It may pass the ceiling by some tens of MiB,
+     * for which the runner keeps a margin, and then goes on only under one above {@link #memoryMb}.
      */
     void setMemoryCeilingMb(long ceilingMb);
 
     /**
      * Brings the figures below up to date, and calls back on the loop, unless the exit comes first.
-     * Without it they are up to 100 ms old, or 1 s with no cgroups, plus any stop of the peer.
+     * Without it they are up to 100 ms old, or 1 s for a task of many threads, plus any stop of the
+     * peer.
      */
     void measure(Runnable onMeasured);
 

@@ -10,9 +10,10 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 
-/** How much of the host's memory and processes is for tasks. The rest keeps the peer alive. */
+/** How much of the host's memory, CPU and processes is for tasks. The rest keeps the peer alive. */
 final class Capacity {
   private static final long LEAST_SLOT_MB = 64;
+  private static final long LEAST_MARGIN_MB = 128;
   private static final long PEER_MB_OUTSIDE_HEAP = 512;
   private static final long MOST_SLOT_PROCESSES = 4096;
   private static final long LEAST_SLOT_PROCESSES = 512;
@@ -30,6 +31,15 @@ final class Capacity {
   static long memoryMb(long totalMb, long heapMb, int slots) {
     long peerMb = Math.min(heapMb + PEER_MB_OUTSIDE_HEAP, totalMb / 2);
     return Math.max(LEAST_SLOT_MB * Math.max(1, slots), totalMb - Math.max(totalMb / 10, peerMb));
+  }
+
+  /** Tasks pass their ceilings a little before they are paused, and nobody must die of that. */
+  static long marginMb(long memoryMb) {
+    return Math.max(LEAST_MARGIN_MB, memoryMb / 32);
+  }
+
+  static double coresPerSlot(int slots) {
+    return Math.min(1, (double) Runtime.getRuntime().availableProcessors() / slots);
   }
 
   /** For all tasks together: three quarters of the tightest limit that the peer is under. */

@@ -5,6 +5,7 @@ import dev.allot.node.exec.linux.Descriptor;
 import dev.allot.node.exec.linux.Linux;
 import dev.allot.node.exec.linux.Syscall;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.List;
@@ -15,8 +16,8 @@ import org.jspecify.annotations.Nullable;
  * killed with them. The files that are read after every task are kept open.
  */
 final class CellGroups {
-  /** What a task can leave in {@code /dev/shm} before it counts too much against the next. */
-  private static final long MOST_LEFT_BYTES = 1 << 20;
+  /** A smaller change of weight is not worth a write. */
+  private static final double LEAST_WEIGHT_CHANGE = 0.05;
 
   private final Cgroups groups;
   private final List<Cgroup> distinct;
@@ -24,6 +25,11 @@ final class CellGroups {
   private @Nullable Descriptor memoryEvents;
   private @Nullable Descriptor memoryStatistics;
   private @Nullable Descriptor processEvents;
+  private @Nullable Descriptor ownShortages;
+  private @Nullable Descriptor widerShortages;
+  private @Nullable Cgroup spared;
+  private double weight;
+  private long brakeBytes = Long.MAX_VALUE;
   private long memoryLimitBytes = Long.MAX_VALUE;
   private long processLimit;
 
@@ -50,10 +56,25 @@ final class CellGroups {
       memoryStatistics = open(memory, "memory.stat");
       if (memory.unified()) {
         memory.write("memory.oom.group", "1");
+      } else {
+        ownShortages = countShortages(memory);
+        widerShortages = countShortages(memory.parent());
       }
     }
     Cgroup pids = groups.pids();
     processEvents = pids == null ? null : open(pids, "pids.events");
+  }
+
+  /** Counts the times that the group or one above it is out of memory, if the kernel can. */
+  private @Nullable Descriptor countShortages(Cgroup group) throws IOException {
+    Descriptor count = Descriptor.event();
+    opened.add(count);
+    try (Descriptor control = Descriptor.open(group.folder().resolve("memory.oom_control"))) {
+      group.write("cgroup.event_control", count.number() + " " + control.number());
+      return count;
+    } catch (IOException _) {
+      return null;
+    }
   }
 
   private Descriptor open(Cgroup group, String file) throws IOException {
@@ -84,6 +105,7 @@ final class CellGroups {
   }
 
   void limit(long memoryBytes, long processes) throws IOException {
+    brakeAt(Long.MAX_VALUE);
     if (memoryBytes != memoryLimitBytes) {
       groups.limitMemory(memoryBytes, memoryLimitBytes);
       memoryLimitBytes = memoryBytes;
@@ -91,6 +113,27 @@ final class CellGroups {
     if (processes != processLimit) {
       groups.limitProcesses(processes);
       processLimit = processes;
+    }
+  }
+
+  /** In version 2, the kernel slows growth beyond this, even while the peer is stopped. */
+  void brakeAt(long bytes) throws IOException {
+    Cgroup memory = groups.memory();
+    if (memory != null && memory.unified() && bytes != brakeBytes) {
+      memory.write("memory.high", Long.toString(bytes));
+      brakeBytes = bytes;
+    }
+  }
+
+  boolean hasWeight() {
+    return groups.cpu() != null;
+  }
+
+  void setWeight(double shares) throws IOException {
+    Cgroup cpu = groups.cpu();
+    if (cpu != null && Math.abs(shares - weight) > LEAST_WEIGHT_CHANGE * weight) {
+      cpu.setWeight(shares);
+      weight = shares;
     }
   }
 
@@ -106,7 +149,7 @@ final class CellGroups {
   boolean setFrozen(boolean frozen) throws IOException {
     Cgroup freezer = groups.freezer();
     if (freezer != null) {
-      freezer.setFrozen(frozen);
+      freezer.write("cgroup.freeze", frozen ? "1" : "0");
     }
     return freezer != null;
   }
@@ -115,12 +158,36 @@ final class CellGroups {
     return read(memoryEvents).sum("oom_kill") > 0;
   }
 
+  /** Whether that was at its own limit, and not for a shortage all around. It answers once. */
+  boolean ranOutAtOwnLimit() throws IOException {
+    if (ownShortages != null && widerShortages != null) {
+      return takeCount(ownShortages) > takeCount(widerShortages);
+    }
+    Cgroup memory = groups.memory();
+    return memory == null || !memory.unified() || read(memoryEvents).sum("oom") > 0;
+  }
+
+  private static long takeCount(Descriptor event) throws IOException {
+    ByteBuffer count = event.read();
+    return count != null && count.hasRemaining() ? count.getLong() : 0;
+  }
+
   boolean ranOutOfProcesses() throws IOException {
     return read(processEvents).sum("max") > 0;
   }
 
   boolean holdsSharedMemory() throws IOException {
-    return read(memoryStatistics).sum("shmem") > MOST_LEFT_BYTES;
+    return read(memoryStatistics).sum("shmem") >= Leftovers.LEAST_BYTES;
+  }
+
+  /** If the memory group holds shared memory, {@link #remove} leaves it to the caller. */
+  @Nullable Cgroup spareIfSharing() {
+    try {
+      spared = holdsSharedMemory() ? groups.memory() : null;
+    } catch (IOException _) {
+      // The group is gone.
+    }
+    return spared;
   }
 
   /** All that the kernel cannot take back without swap. */
@@ -131,9 +198,8 @@ final class CellGroups {
       return statistics.sum(
           "anon", "shmem", "kernel_stack", "pagetables", "sock", "slab_unreclaimable");
     }
-    String kernel = "memory.kmem.usage_in_bytes";
-    return statistics.sum("rss", "shmem")
-        + (memory.has(kernel) ? Long.parseLong(memory.read(kernel).strip()) : 0);
+    // Version 1 cannot tell the kernel's own memory from its caches, which can be far larger.
+    return statistics.sum("rss", "shmem");
   }
 
   private static Counters read(@Nullable Descriptor file) throws IOException {
@@ -143,7 +209,7 @@ final class CellGroups {
   /** Returns false while a group still has processes. */
   boolean remove() {
     opened.forEach(Descriptor::close);
-    distinct.forEach(group -> Janitor.removeGroup(group.folder()));
-    return distinct.stream().noneMatch(group -> Files.exists(group.folder()));
+    return Janitor.removeGroups(
+        distinct.stream().filter(group -> !group.equals(spared)).map(Cgroup::folder).toList());
   }
 }

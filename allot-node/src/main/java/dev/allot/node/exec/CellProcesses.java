@@ -46,6 +46,13 @@ record CellProcesses(ProcessHandle first, CellGroups groups) {
     return false;
   }
 
+  /** Without a freezer, a SIGCONT may have woken some. */
+  void keepFrozen() {
+    if (!groups.hasUnified()) {
+      var _ = signal(Linux.SIGSTOP);
+    }
+  }
+
   void thaw() throws IOException {
     if (!groups.setFrozen(false)) {
       // Children first, so that no shell sees one stopped.

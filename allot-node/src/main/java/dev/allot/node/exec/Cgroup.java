@@ -1,5 +1,7 @@
 package dev.allot.node.exec;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.base.Splitter;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -9,6 +11,9 @@ import java.util.List;
 
 /** A control group: of one controller in version 1, or of all in the unified version 2. */
 record Cgroup(Path folder, boolean unified) {
+  /** In place of a controller, names version 2 even where version 1 is mounted beside it. */
+  static final String UNIFIED = "unified";
+
   private static final Path MOUNTS = Path.of("/sys/fs/cgroup");
 
   static Cgroup ofPeer(String controller) throws IOException {
@@ -27,18 +32,30 @@ record Cgroup(Path folder, boolean unified) {
         unifiedPath = fields.get(2);
       }
     }
-    return new Cgroup(Path.of(mounts + unifiedPath), true);
+    boolean beside =
+        Files.notExists(mounts.resolve("cgroup.procs")) && Files.exists(mounts.resolve(UNIFIED));
+    return new Cgroup(Path.of((beside ? mounts.resolve(UNIFIED) : mounts) + unifiedPath), true);
+  }
+
+  Cgroup parent() {
+    return new Cgroup(requireNonNull(folder.getParent()), unified);
+  }
+
+  /** Only names it. */
+  Cgroup child(String name) {
+    return new Cgroup(folder.resolve(name), unified);
   }
 
   Cgroup createChild(String name) throws IOException {
     return new Cgroup(Files.createDirectories(folder.resolve(name)), unified);
   }
 
-  void setFrozen(boolean frozen) throws IOException {
+  /** In the shares of version 1, where a plain thread has 1,024. */
+  void setWeight(double shares) throws IOException {
     if (unified) {
-      write("cgroup.freeze", frozen ? "1" : "0");
+      write("cpu.weight", Integer.toString(Math.clamp(Math.round(shares / 10.24), 1, 10_000)));
     } else {
-      write("freezer.state", frozen ? "FROZEN" : "THAWED");
+      write("cpu.shares", Integer.toString(Math.clamp(Math.round(shares), 2, 1 << 18)));
     }
   }
 

@@ -6,6 +6,7 @@ import com.google.common.base.Splitter;
 import dev.allot.node.exec.linux.Host;
 import dev.allot.node.log.Log;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -14,41 +15,51 @@ import java.util.UUID;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** A group for each controller that the peer can use. In version 2, they are one and the same. */
-record Cgroups(@Nullable Cgroup memory, @Nullable Cgroup pids, @Nullable Cgroup freezer) {
-  static final Cgroups NONE = new Cgroups(null, null, null);
+/**
+ * A group for each controller that the peer can use. In version 2, they are one and the same.
+ *
+ * @param freezer always of version 2, as what version 1 has frozen cannot be killed
+ */
+record Cgroups(
+    @Nullable Cgroup memory,
+    @Nullable Cgroup pids,
+    @Nullable Cgroup cpu,
+    @Nullable Cgroup freezer) {
+  static final Cgroups NONE = new Cgroups(null, null, null, null);
   private static final String PEER_LEAF = "allot-peer";
   private static final String SUBTREE = "cgroup.subtree_control";
 
-  /** Makes children of the peer's own groups, to hold the cells' groups. */
-  static Cgroups createRoots(String prefix, Log log) {
-    String name = prefix + UUID.randomUUID();
+  /** An eighth of a plain thread's. With less, Linux no longer spreads the tasks over the cores. */
+  private static final int SLOT_SHARES = 128;
+
+  /** That of four plain threads, about as many as a peer keeps busy. */
+  private static final int PEER_SHARES = 4096;
+
+  /** The peer's own groups, as far as it can make children in them. */
+  static Cgroups ofPeer(CpuPriority priority, Log log) {
     return new Cgroups(
-        createRoot("memory", name, "tasks get no memory limit", log),
-        createRoot("pids", name, "tasks' processes are counted only now and then", log),
-        createRoot("freezer", name, "tasks are suspended with SIGSTOP", log));
+        usable("memory", priority, "tasks get no memory limit", log),
+        usable("pids", priority, "tasks' processes are counted only now and then", log),
+        usable("cpu", priority, "tasks cannot be slowed, and share the CPU by their threads", log),
+        usable(Cgroup.UNIFIED, priority, "tasks are paused with SIGSTOP", log));
   }
 
-  private static @Nullable Cgroup createRoot(String controller, String name, String loss, Log log) {
+  private static @Nullable Cgroup usable(
+      String controller, CpuPriority priority, String loss, Log log) {
     try {
-      Cgroup own = own(controller);
-      boolean delegating = own.unified() && !controller.equals("freezer");
-      if (delegating) {
+      Cgroup own = own(controller.equals("cpu") ? priority.group() : Cgroup.ofPeer(controller));
+      if (own.unified() && !controller.equals(Cgroup.UNIFIED)) {
         delegate(own, controller);
       }
-      Cgroup root = own.createChild(name);
-      if (delegating) {
-        root.write(SUBTREE, "+" + controller);
-      }
-      return root;
+      Files.delete(own.createChild("allot-trial-" + UUID.randomUUID()).folder());
+      return own;
     } catch (IOException e) {
       log.say(loss + ", as the peer cannot make a " + controller + " cgroup: " + e);
       return null;
     }
   }
 
-  private static Cgroup own(String controller) throws IOException {
-    Cgroup current = Cgroup.ofPeer(controller);
+  private static Cgroup own(Cgroup current) throws IOException {
     if (!current.has("cgroup.procs")) {
       throw new IOException(current.folder() + " is no cgroup");
     }
@@ -56,7 +67,34 @@ record Cgroups(@Nullable Cgroup memory, @Nullable Cgroup pids, @Nullable Cgroup 
       throw new IOException("version 2 needs the clone3 of Linux 5.7");
     }
     boolean movedDown = current.unified() && current.folder().endsWith(PEER_LEAF);
-    return movedDown ? new Cgroup(requireNonNull(current.folder().getParent()), true) : current;
+    return movedDown ? current.parent() : current;
+  }
+
+  /** Makes these groups, to hold the cells' groups. */
+  void createAsRoots(int slots) throws IOException {
+    for (Path folder : folders()) {
+      Files.createDirectory(folder);
+    }
+    enable(memory, "memory");
+    enable(pids, "pids");
+    enable(cpu, "cpu");
+    if (memory != null && !memory.unified()) {
+      // Cells inherit it. Where the host does not count swap, nothing else keeps them from it.
+      memory.write("memory.swappiness", "0");
+    }
+    if (cpu != null) {
+      cpu.setWeight(SLOT_SHARES * slots);
+      Cgroup peer = cpu.parent().child(PEER_LEAF);
+      if (peer.has("cpu.weight")) {
+        peer.setWeight(PEER_SHARES);
+      }
+    }
+  }
+
+  private static void enable(@Nullable Cgroup group, String controller) throws IOException {
+    if (group != null && group.unified()) {
+      group.write(SUBTREE, "+" + controller);
+    }
   }
 
   /** Version 2 limits the children only of a group with no processes, so the peer moves down. */
@@ -98,15 +136,16 @@ record Cgroups(@Nullable Cgroup memory, @Nullable Cgroup pids, @Nullable Cgroup 
 
   /** Only names the children. */
   Cgroups child(String name) {
-    return new Cgroups(child(memory, name), child(pids, name), child(freezer, name));
+    return new Cgroups(
+        child(memory, name), child(pids, name), child(cpu, name), child(freezer, name));
   }
 
   private static @Nullable Cgroup child(@Nullable Cgroup parent, String name) {
-    return parent == null ? null : new Cgroup(parent.folder().resolve(name), parent.unified());
+    return parent == null ? null : parent.child(name);
   }
 
   List<Cgroup> distinct() {
-    return Stream.of(memory, pids, freezer).filter(Objects::nonNull).distinct().toList();
+    return Stream.of(memory, pids, cpu, freezer).filter(Objects::nonNull).distinct().toList();
   }
 
   List<Path> folders() {

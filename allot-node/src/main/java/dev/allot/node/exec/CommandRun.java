@@ -3,21 +3,25 @@ package dev.allot.node.exec;
 import dev.allot.env.Runner;
 import java.io.IOException;
 import java.io.InterruptedIOException;
+import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /** One attempt at a command: it finds a cell, runs there, and says truly how that ended. */
 final class CommandRun implements Runner.Run {
   private final Runner.Launch launch;
   private final RunOutput output;
-  private final Wishes wishes = new Wishes();
-  private volatile long memoryBytes;
-  private long peakMemoryBytes;
-  private @Nullable Supervision supervision;
+  private final Executor loop;
+  private final Wishes wishes;
+  private final RunTimes times = new RunTimes();
+  private volatile @Nullable Supervision supervision;
+  private long leftoverBytes;
   private boolean refusedByCell;
 
-  CommandRun(Runner.Launch launch, RunOutput output) {
+  CommandRun(Runner.Launch launch, RunOutput output, Executor loop) {
     this.launch = launch;
     this.output = output;
+    this.loop = loop;
+    wishes = new Wishes(launch.speed());
   }
 
   @Override
@@ -41,45 +45,56 @@ final class CommandRun implements Runner.Run {
   }
 
   @Override
-  public void setSpeed(double speed) {}
+  public void setSpeed(double speed) {
+    wishes.setSpeed(speed);
+  }
 
   @Override
-  public void setMemoryCeilingMb(long ceilingMb) {}
+  public void setMemoryCeilingMb(long ceilingMb) {
+    wishes.setCeiling(ceilingMb < launch.memoryMb() ? ceilingMb << 20 : LimitWatch.NO_CEILING);
+  }
 
   @Override
   public void measure(Runnable onMeasured) {
-    onMeasured.run();
-  }
-
-  @Override
-  public boolean atCeiling() {
-    return false;
-  }
-
-  @Override
-  public long keptFromCpuMs() {
-    return 0;
-  }
-
-  @Override
-  public long heldUpMicros() {
-    return 0;
+    wishes.measure(() -> loop.execute(onMeasured));
   }
 
   @Override
   public long memoryMb() {
-    return megabytes(memoryBytes);
+    Supervision seen = supervision;
+    return seen == null ? 0 : megabytes(seen.limits().heldBytes());
+  }
+
+  @Override
+  public boolean atCeiling() {
+    Supervision seen = supervision;
+    return seen != null && seen.limits().atCeiling();
+  }
+
+  @Override
+  public long keptFromCpuMs() {
+    Supervision seen = supervision;
+    return seen == null ? 0 : seen.cpu().keptFromCpuMs();
+  }
+
+  @Override
+  public long heldUpMicros() {
+    return times.heldUpMicros();
   }
 
   /** False if the command surely never began. */
   boolean mayHaveRun() {
-    return supervision != null && supervision.started() && !refusedByCell;
+    Supervision seen = supervision;
+    return seen != null && seen.started() && !refusedByCell;
   }
 
   /** Blocks until no process of the run is left. Throws if the peer, not the task, is at fault. */
   Runner.Exit execute(Launcher launcher) throws IOException {
     try {
-      if (!wishes.awaitStart()) {
+      long waitingSince = System.nanoTime();
+      boolean wanted = wishes.awaitStart();
+      times.postpone(System.nanoTime() - waitingSince);
+      if (!wanted) {
         return new Runner.Exit(Spawn.KILLED, "", "", null, 0, 0, null, true, true, 0, 0, 0);
       }
       var tenant =
@@ -90,8 +105,6 @@ final class CommandRun implements Runner.Run {
       return new Runner.Exit(e.code(), "", "", e.getMessage(), 0, 0, null, true, false, 0, 0, 0);
     } catch (InterruptedException _) {
       throw new InterruptedIOException();
-    } finally {
-      memoryBytes = 0;
     }
   }
 
@@ -99,16 +112,20 @@ final class CommandRun implements Runner.Run {
       throws IOException, CannotRun {
     Cell cell = launcher.cells().take(tenant);
     ScratchWatch.User scratch = new Scratch(cell);
+    Leftovers leftovers = launcher.sandbox().leftovers();
+    leftoverBytes = leftovers.bear(launch.laneId(), launch.memoryMb() << 20);
     boolean reusable = false;
     try {
       launcher.scratch().add(scratch);
       long processLimit = launcher.sandbox().processLimit(scratch.slots());
       Command command = new Command(launch, tenant.user(), cell.files());
-      cell.groups().limit(launch.memoryMb() << 20, processLimit);
+      cell.groups().limit((launch.memoryMb() << 20) - leftoverBytes, processLimit);
       cell.files().prepare(tenant.user().account(), launch.request().script());
       Spawn spawn = cell.prepare(command, tenant.user(), launcher.sandbox().priority());
-      supervision = new Supervision(cell, spawn, wishes, processLimit, this::noteMemory);
-      supervision.run(launch.request().stdinBytes(), output);
+      CpuShare share = new CpuShare(scratch.slots(), launcher.sandbox().coresPerSlot());
+      Supervision begun = new Supervision(cell, spawn, wishes, times, share, processLimit);
+      supervision = begun;
+      begun.run(launch.request().stdinBytes(), output);
       if (spawn.peerFault() != null) {
         refusedByCell = true;
         throw new IOException(spawn.peerFault());
@@ -116,28 +133,42 @@ final class CommandRun implements Runner.Run {
       boolean diskFull = spawn.code() != 0 && launcher.scratch().isFull();
       String breach = breach(cell.groups(), processLimit);
       reusable = spawn.cellEmpty() && breach == null && clear(cell);
-      return exit(spawn, breach, diskFull);
+      return exit(spawn, tenant.user(), breach, diskFull, begun.limits().peakBytes());
     } finally {
       launcher.scratch().remove(scratch);
+      leftovers.release(launch.laneId(), leftoverBytes);
       if (reusable) {
         launcher.cells().giveBack(cell, tenant);
       } else {
+        Cgroup sharing = cell.groups().spareIfSharing();
         launcher.sandbox().destroy(cell);
+        if (sharing != null) {
+          leftovers.adopt(launch.laneId(), sharing);
+        }
       }
     }
-  }
-
-  private void noteMemory(long bytes) {
-    memoryBytes = bytes;
-    peakMemoryBytes = Math.max(peakMemoryBytes, bytes);
   }
 
   /** The limit that the run went over, whatever its main process made of that. */
   private @Nullable String breach(CellGroups groups, long processLimit) throws IOException {
     if (groups.ranOutOfMemory()) {
-      return "killed for lack of memory; its limit is " + launch.memoryMb() + " MiB";
+      return outOfMemory(groups.ranOutAtOwnLimit());
     }
     return groups.ranOutOfProcesses() ? overProcesses(processLimit) : wishes.breach();
+  }
+
+  private String outOfMemory(boolean atOwnLimit) {
+    String limit = launch.memoryMb() + " MiB";
+    if (!atOwnLimit) {
+      return "killed because its peer ran out of memory, though it was within its limit of "
+          + limit;
+    }
+    return "killed for lack of memory; its limit is "
+        + limit
+        + (leftoverBytes == 0
+            ? ""
+            : ", and files that its lane's earlier tasks left in this peer's memory, as in a tmpfs, take %d of those"
+                .formatted(megabytes(leftoverBytes)));
   }
 
   static String overProcesses(long limit) {
@@ -154,7 +185,8 @@ final class CommandRun implements Runner.Run {
     }
   }
 
-  private Runner.Exit exit(Spawn spawn, @Nullable String breach, boolean diskFull) {
+  private Runner.Exit exit(
+      Spawn spawn, TaskUser user, @Nullable String breach, boolean diskFull, long peakBytes) {
     CannotRun refusal = spawn.refusal();
     int code = spawn.code();
     String reason = null;
@@ -169,6 +201,8 @@ final class CommandRun implements Runner.Run {
     } else if (!wishes.killWanted() && diskFull) {
       // Nothing tells whether it would have failed anyway, so it must not run again unasked.
       reason = "its peer's disk was full, which may be the cause";
+    } else if (!wishes.killWanted() && code != 0) {
+      reason = user.blame(output.stderr().tail());
     }
     return new Runner.Exit(
         code,
@@ -176,13 +210,30 @@ final class CommandRun implements Runner.Run {
         output.stderr().tail(),
         reason,
         spawn.cpuMs(),
-        megabytes(Math.max(peakMemoryBytes, spawn.largestProcessBytes())),
+        megabytes(Math.max(peakBytes, spawn.largestProcessBytes())),
         null,
         true,
-        wishes.killWanted(),
+        breach == null && wishes.killWanted() && code == Spawn.KILLED,
         0,
         0,
         0);
+  }
+
+  /** Adds the times, as they are at this moment. */
+  Runner.Exit timed(Runner.Exit exit) {
+    return new Runner.Exit(
+        exit.code(),
+        exit.output(),
+        exit.errors(),
+        exit.reason(),
+        exit.cpuMs(),
+        exit.peakMemoryMb(),
+        exit.peerFault(),
+        exit.mayHaveRun(),
+        exit.killed(),
+        keptFromCpuMs(),
+        heldUpMicros(),
+        times.endedAgoMicros());
   }
 
   private static long megabytes(long bytes) {

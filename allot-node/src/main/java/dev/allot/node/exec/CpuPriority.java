@@ -12,7 +12,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Gives the peer the CPU before its tasks, by running them at the lowest nice level.
+ * Gives the peer the CPU before its tasks, by running them at the lowest nice level. Where tasks
+ * have CPU cgroups, the low weight of their parent does that.
  *
  * <p>Nice ranks only the processes of one scheduling group, so the peer and its tasks must share
  * one; other programs then compete with the group as a whole. A CPU cgroup is such a group. Outside
@@ -46,10 +47,10 @@ final class CpuPriority {
     this.log = log;
   }
 
-  static CpuPriority find(Log log) throws IOException {
-    boolean autogroups =
-        Files.exists(AUTOGROUP_SWITCH) && Files.readAllLines(AUTOGROUP_SWITCH).contains("1");
+  static CpuPriority find(Log log) {
+    boolean autogroups = Files.exists(AUTOGROUP_SWITCH);
     try {
+      autogroups = autogroups && Files.readAllLines(AUTOGROUP_SWITCH).contains("1");
       return of(Cgroup.ofPeer("cpu"), autogroups, log);
     } catch (IOException e) {
       return withoutGroup(e, autogroups, log);
@@ -92,6 +93,11 @@ final class CpuPriority {
       throw new IOException(shared.folder() + " is another account's");
     }
     return shared;
+  }
+
+  /** The CPU cgroup that the peer is in, or joins at its first command. */
+  Cgroup group() throws IOException {
+    return toJoin != null ? toJoin : Cgroup.ofPeer("cpu");
   }
 
   /** Across autogroups, nice only lengthens waits. */

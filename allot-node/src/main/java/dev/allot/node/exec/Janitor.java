@@ -19,7 +19,9 @@ import java.util.stream.Stream;
  * After one that was killed, it is a program of its own.
  */
 record Janitor(Path cells, List<Path> groups) {
-  private static final long PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(10);
+  /** A killed process runs no more of its own code, so nothing but tidiness rests on this. */
+  private static final long PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(2);
+
   private static final long PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
 
   public static void main(String[] arguments) throws IOException {
@@ -89,7 +91,7 @@ record Janitor(Path cells, List<Path> groups) {
     return pids.stream().map(Long::valueOf).filter(pid -> pid > 0);
   }
 
-  private static boolean removeGroups(List<Path> groups) {
+  static boolean removeGroups(List<Path> groups) {
     groups.forEach(Janitor::removeGroup);
     return groups.stream().noneMatch(Files::exists);
   }
@@ -97,10 +99,6 @@ record Janitor(Path cells, List<Path> groups) {
   static void removeGroup(Path folder) {
     try {
       Folders.list(folder).stream().filter(Files::isDirectory).forEach(Janitor::removeGroup);
-      // In version 1, a frozen process does not die until it is thawed.
-      if (Files.exists(folder.resolve("freezer.state"))) {
-        new Cgroup(folder, false).setFrozen(false);
-      }
       Files.delete(folder);
     } catch (IOException _) {
       // It is gone, or still has processes.

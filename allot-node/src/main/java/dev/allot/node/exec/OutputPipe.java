@@ -10,6 +10,9 @@ final class OutputPipe implements AutoCloseable {
   /** A pipe holds no more, so further bytes come from a process outside the task. */
   private static final int MOST_HELD_BYTES = 1 << 20;
 
+  /** A pipe that holds this much may block its writer, as its pages can be half empty. */
+  static final int FULL_BYTES = 32 * 1024;
+
   private static final int OTHERS_MAY_WRITE = 0602;
 
   private final Descriptor.Pair ends = Descriptor.pipe();

@@ -26,24 +26,26 @@ import org.jspecify.annotations.Nullable;
  * loop.
  */
 public final class ProcessRunner implements Runner, AutoCloseable {
-  private static final int EXPIRY_PERIOD_SECONDS = 60;
-  private static final int LISTING_PERIOD_SECONDS = 5;
+  private static final int REVIEW_PERIOD_SECONDS = 5;
   private static final int REHEARSAL_MEMORY_MB = 64;
 
   private final ExecConfig config;
-  private final MeansSource means;
+  private final IsolationSource isolation;
+  private final CpuPriority priority;
+  private final Cgroups cgroups;
   private final Executor loop;
   private final Log log;
   private final HiddenPaths hidden;
   private final OutputStore outputs;
   private final long memoryMb;
+  private final long spareMb;
   private final Set<CommandRun> runs = ConcurrentHashMap.newKeySet();
   private final AtomicBoolean everUsed = new AtomicBoolean();
 
   /** One thread for each live command, so the worker bounds it. */
   private final Executor background = Executors.newCachedThreadPool(threads("allot-task"));
 
-  /** Watches scratch space and the list of secrets, and ends idle cells. */
+  /** Watches scratch space, leftovers and the list of secrets, and ends idle cells. */
   private final ScheduledExecutorService timer =
       Executors.newSingleThreadScheduledExecutor(threads("allot-cells"));
 
@@ -51,19 +53,28 @@ public final class ProcessRunner implements Runner, AutoCloseable {
   private boolean closed;
 
   /** Asked at the first command, and again for as long as it fails. */
-  interface MeansSource {
-    Sandbox.Means find() throws IOException;
+  interface IsolationSource {
+    Isolation find() throws IOException;
   }
 
   private ProcessRunner(
-      ExecConfig config, MeansSource means, Executor loop, Log log, HiddenPaths hidden) {
-    this.means = means;
+      ExecConfig config,
+      IsolationSource isolation,
+      boolean useCgroups,
+      Executor loop,
+      Log log,
+      HiddenPaths hidden) {
+    this.isolation = isolation;
+    priority = CpuPriority.find(log);
+    cgroups = useCgroups ? Cgroups.ofPeer(priority, log) : Cgroups.NONE;
     this.log = log;
     this.config = config;
     this.loop = loop;
     this.hidden = hidden;
     Integer givenMb = config.limits().memoryMb();
-    memoryMb = givenMb != null ? givenMb : Capacity.memoryMb(config.slots());
+    long hostMb = Capacity.memoryMb(config.slots());
+    memoryMb = givenMb != null ? givenMb : hostMb;
+    spareMb = Math.max(0, hostMb - memoryMb) + Capacity.marginMb(hostMb);
     outputs =
         new OutputStore(
             config.folder().resolve("output"),
@@ -74,15 +85,16 @@ public final class ProcessRunner implements Runner, AutoCloseable {
 
   /** Never fails for want of isolation: such a peer still runs synthetic tasks. */
   public static ProcessRunner open(ExecConfig config, Executor loop, Log log) {
-    MeansSource best =
-        () -> new Sandbox.Means(config.isolate() ? Isolation.best() : Isolation.NONE, true);
-    return open(config, best, loop, log);
+    IsolationSource best = () -> config.isolate() ? Isolation.best() : Isolation.NONE;
+    return open(config, best, config.slots() > 0, loop, log);
   }
 
-  static ProcessRunner open(ExecConfig config, MeansSource means, Executor loop, Log log) {
+  static ProcessRunner open(
+      ExecConfig config, IsolationSource isolation, boolean useCgroups, Executor loop, Log log) {
     List<Path> secrets = new ArrayList<>(config.hidden());
     secrets.add(config.folder());
-    ProcessRunner runner = new ProcessRunner(config, means, loop, log, new HiddenPaths(secrets));
+    ProcessRunner runner =
+        new ProcessRunner(config, isolation, useCgroups, loop, log, new HiddenPaths(secrets));
     try {
       Folders.create(config.folder(), "rwx------");
       runner.hidden.publish();
@@ -97,10 +109,10 @@ public final class ProcessRunner implements Runner, AutoCloseable {
     }
     var _ =
         runner.timer.scheduleWithFixedDelay(
-            runner.hidden::refresh, 0, LISTING_PERIOD_SECONDS, TimeUnit.SECONDS);
+            runner.hidden::refresh, 0, REVIEW_PERIOD_SECONDS, TimeUnit.SECONDS);
     var _ =
         runner.timer.scheduleWithFixedDelay(
-            runner::expireCells, EXPIRY_PERIOD_SECONDS, EXPIRY_PERIOD_SECONDS, TimeUnit.SECONDS);
+            runner::review, REVIEW_PERIOD_SECONDS, REVIEW_PERIOD_SECONDS, TimeUnit.SECONDS);
     return runner;
   }
 
@@ -115,37 +127,35 @@ public final class ProcessRunner implements Runner, AutoCloseable {
   @Override
   public Run start(Launch launch, Consumer<Exit> onExit) {
     if (!everUsed.getAndSet(true)) {
-      background.execute(this::joinTasks);
+      // Left until now, so that a peer which runs no command stays where it was started.
+      background.execute(priority::admitPeer);
     }
-    return launch(launch, exit -> answer(() -> onExit.accept(exit)));
-  }
-
-  /** Left until the first command, so that a peer which runs none stays where it was started. */
-  private void joinTasks() {
-    try {
-      launcher().sandbox().priority().admitPeer();
-    } catch (IOException _) {
-      everUsed.set(false);
-    }
+    return launch(launch, onExit);
   }
 
   private CommandRun launch(Launch launch, Consumer<Exit> onExit) {
     RunOutput output = outputs.begin(launch);
-    CommandRun run = new CommandRun(launch, output);
+    CommandRun run = new CommandRun(launch, output, this::answer);
     runs.add(run);
     background.execute(
         () -> {
           Exit exit = execute(run, true);
           outputs.end(output, exit.code() == 0);
           runs.remove(run);
-          onExit.accept(exit);
+          answer(() -> onExit.accept(run.timed(exit)));
         });
     return run;
   }
 
   @Override
   public boolean canSlow() {
-    return false;
+    return cgroups.cpu() != null;
+  }
+
+  @Override
+  public long lostMemoryMb() {
+    Launcher ready = launcher;
+    return ready == null ? 0 : Math.max(0, ready.sandbox().leftovers().totalMb() - spareMb);
   }
 
   @Override
@@ -186,7 +196,8 @@ public final class ProcessRunner implements Runner, AutoCloseable {
     }
     Launcher ready = launcher;
     if (ready == null) {
-      Sandbox sandbox = new Sandbox(config, memoryMb, means.find(), hidden, log);
+      var means = new Sandbox.Means(isolation.find(), priority, cgroups);
+      Sandbox sandbox = new Sandbox(config, memoryMb, means, hidden, log);
       ready =
           new Launcher(
               config.taskUsers(),
@@ -208,10 +219,11 @@ public final class ProcessRunner implements Runner, AutoCloseable {
     return !used.equals(launcher);
   }
 
-  private void expireCells() {
+  private void review() {
     Launcher ready = launcher;
     if (ready != null) {
       ready.cells().expire();
+      ready.sandbox().leftovers().review();
     }
   }
 

@@ -2,6 +2,7 @@ package dev.allot.node.exec;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import com.google.common.base.Splitter;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -13,6 +14,22 @@ import java.util.StringTokenizer;
 
 /** Reads {@code /proc}, where any process may end at any moment. */
 final class ProcessTree {
+  private static final int MS_PER_TICK = 10;
+
+  /** Places in a {@code stat} file, counted from the state. */
+  private static final int FIRST_TIME = 11;
+
+  private static final int LAST_TIME = 14;
+  private static final int THREADS = 17;
+
+  /**
+   * What some processes ask of the CPU.
+   *
+   * @param cpuMs includes the children that they have waited for
+   * @param runnable the threads that have or want a CPU
+   */
+  record Load(long cpuMs, int runnable) {}
+
   private ProcessTree() {}
 
   /** Parents come before their children. */
@@ -49,6 +66,40 @@ final class ProcessTree {
 
   static Counters status(long pid) {
     return new Counters(read(Path.of("/proc/" + pid, "status")));
+  }
+
+  static Load load(List<Long> pids) {
+    long ticks = 0;
+    int runnable = 0;
+    for (long pid : pids) {
+      List<String> process = stat(Path.of("/proc/" + pid));
+      if (process.size() <= THREADS) {
+        continue;
+      }
+      for (int field = FIRST_TIME; field <= LAST_TIME; field++) {
+        ticks += Long.parseLong(process.get(field));
+      }
+      if (process.get(THREADS).equals("1")) {
+        runnable += runnable(process);
+      } else {
+        for (Path thread : entries(pid, "task")) {
+          runnable += runnable(stat(thread));
+        }
+      }
+    }
+    return new Load(ticks * MS_PER_TICK, runnable);
+  }
+
+  private static int runnable(List<String> stat) {
+    return stat.getFirst().equals("R") ? 1 : 0;
+  }
+
+  /** The fields after the name. */
+  private static List<String> stat(Path entry) {
+    String text = read(entry.resolve("stat"));
+    return Splitter.on(' ')
+        .limit(THREADS + 2)
+        .splitToList(text.substring(text.lastIndexOf(')') + 1).strip());
   }
 
   /** A process's name may hold any bytes. */

@@ -22,7 +22,7 @@ final class Sandbox implements AutoCloseable {
   private static final Path LANDLOCK_CELLS = Path.of(HiddenPaths.REGISTRY + "-cells");
 
   /** What a host offers. */
-  record Means(Isolation isolation, boolean cgroups) {}
+  record Means(Isolation isolation, CpuPriority priority, Cgroups parents) {}
 
   private final Isolation isolation;
   private final HiddenPaths hidden;
@@ -32,6 +32,8 @@ final class Sandbox implements AutoCloseable {
   private final Path blank;
   private final Cgroups groups;
   private final CpuPriority priority;
+  private final Leftovers leftovers;
+  private final double coresPerSlot;
   private final Janitor janitor;
   private final Zygote zygote;
   private final long allProcesses;
@@ -54,15 +56,18 @@ final class Sandbox implements AutoCloseable {
     Integer processLimit = config.limits().processes();
     slotProcesses =
         processLimit != null ? processLimit : Capacity.slotProcesses(allProcesses, config.slots());
-    priority = CpuPriority.find(log);
+    priority = means.priority();
+    coresPerSlot = Capacity.coresPerSlot(config.slots());
     blank = Folders.replace(folder.resolve("blank"), "", "---------");
     cells = Folders.create(createCellsFolder(folder, isolation), CellFiles.MODE);
     String groupPrefix = groupPrefix(folder);
-    groups = means.cgroups() ? Cgroups.createRoots(groupPrefix, log) : Cgroups.NONE;
+    groups = means.parents().child(groupPrefix + UUID.randomUUID());
+    leftovers = new Leftovers(groups, (memoryMb + Capacity.marginMb(memoryMb)) << 20);
     janitor = new Janitor(cells, groups.folders());
     try {
       Janitor.removeAbandoned(groups.siblings(groupPrefix));
-      groups.limitMemory(memoryMb << 20, Long.MAX_VALUE);
+      groups.createAsRoots(config.slots());
+      leftovers.review();
       groups.limitProcesses(allProcesses);
       zygote = Zygote.start(janitor.command());
     } catch (IOException e) {
@@ -126,6 +131,14 @@ final class Sandbox implements AutoCloseable {
 
   CpuPriority priority() {
     return priority;
+  }
+
+  Leftovers leftovers() {
+    return leftovers;
+  }
+
+  double coresPerSlot() {
+    return coresPerSlot;
   }
 
   long processLimit(int slots) {

@@ -26,6 +26,7 @@ final class Spawn {
 
   private static final int USAGE_BYTES = 144;
   private static final int SIGNAL_INFO_BYTES = 128;
+  private static final int CLOCK_MONOTONIC = 1;
   private static final int STOPPED = 0x7f;
 
   private final CallList list = new CallList();
@@ -33,6 +34,8 @@ final class Spawn {
   private final int mainPid = list.output(Long.BYTES);
   private final int status = list.output(Long.BYTES);
   private final int usage = list.output(USAGE_BYTES);
+  private final int forkedAt = list.output(2 * Long.BYTES);
+  private final int reapedAt = list.output(2 * Long.BYTES);
   private final CallList.Call reaped;
   private final CallList.Call anyLeft;
   private final CallList.Call gaveUp;
@@ -40,6 +43,7 @@ final class Spawn {
   private int code = KILLED;
   private boolean mainEnded;
   private boolean cellEmpty;
+  private long lifeNanos;
   private long cpuMicros;
   private long largestProcessKb;
   private @Nullable CannotRun refusal;
@@ -62,9 +66,11 @@ final class Spawn {
     list.failTo(empty);
     list.receive(STREAMS);
     beforeFork.accept(list);
+    list.call(Syscall.CLOCK_GETTIME, CLOCK_MONOTONIC, forkedAt);
     fork(intoCgroup).require("fork").ifEqual(child);
     list.mark(waiting);
     reaped = list.call(Syscall.WAIT4, -1, status, ANY_CHILD, usage);
+    list.call(Syscall.CLOCK_GETTIME, CLOCK_MONOTONIC, reapedAt);
     int unused = list.words(new long[SIGNAL_INFO_BYTES / Long.BYTES]);
     anyLeft = list.call(Syscall.WAITID, 0, 0, unused, PEEK | ANY_CHILD).ifLess(empty);
     list.reply().then(waiting);
@@ -150,6 +156,7 @@ final class Spawn {
     largestProcessKb = Math.max(largestProcessKb, reply.at(usage + 4 * Long.BYTES));
     if (!mainEnded && reply.of(reaped) == reply.at(mainPid)) {
       mainEnded = true;
+      lifeNanos = nanos(reply, reapedAt) - nanos(reply, forkedAt);
       code = signal != 0 ? 128 + signal : (int) (reply.at(status) >> 8) & 0xff;
       refusal = command.failure(reply, reply.of(gaveUp) > 0);
     }
@@ -158,6 +165,15 @@ final class Spawn {
 
   private static long micros(CallList.Reply reply, int time) {
     return reply.at(time) * 1_000_000 + reply.at(time + Long.BYTES);
+  }
+
+  private static long nanos(CallList.Reply reply, int time) {
+    return reply.at(time) * 1_000_000_000 + reply.at(time + Long.BYTES);
+  }
+
+  /** Of the main process, however late the peer learns of its end. */
+  long lifeNanos() {
+    return lifeNanos;
   }
 
   boolean mainEnded() {

@@ -4,8 +4,9 @@ import dev.allot.node.exec.linux.Descriptor;
 import dev.allot.node.exec.linux.Linux;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
-import java.util.function.LongConsumer;
 
 /** Stays with a task's processes from their start until none is left, on one thread. */
 final class Supervision {
@@ -15,34 +16,43 @@ final class Supervision {
   /** After this, the whole cell is killed: sure, but the task's CPU time is lost. */
   private static final long KILL_PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(2);
 
-  private static final long SAMPLE_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
-  private static final int REST_PER_SAMPLE = 20;
   private static final Path NO_INPUT = Path.of("/dev/null");
 
   private final Cell cell;
   private final Spawn spawn;
   private final Wishes wishes;
-  private final long processLimit;
-  private final LongConsumer onMemoryBytes;
+  private final RunTimes times;
+  private final CpuWatch cpu;
+  private final LimitWatch limits;
+  private final List<Runnable> askers = new ArrayList<>();
   private boolean started;
   private boolean frozen;
   private boolean whollyFrozen;
   private boolean killing;
   private long giveUpAtNanos;
-  private long dueAtNanos;
+  private long killAtNanos;
 
   Supervision(
-      Cell cell, Spawn spawn, Wishes wishes, long processLimit, LongConsumer onMemoryBytes) {
+      Cell cell, Spawn spawn, Wishes wishes, RunTimes times, CpuShare share, long processLimit) {
     this.cell = cell;
     this.spawn = spawn;
     this.wishes = wishes;
-    this.processLimit = processLimit;
-    this.onMemoryBytes = onMemoryBytes;
+    this.times = times;
+    cpu = new CpuWatch(cell, spawn, share);
+    limits = new LimitWatch(cell, wishes, processLimit);
   }
 
   /** False if the command surely never began. */
   boolean started() {
     return started;
+  }
+
+  CpuWatch cpu() {
+    return cpu;
+  }
+
+  LimitWatch limits() {
+    return limits;
   }
 
   /** Returns when the cell is empty, or must be destroyed to be sure of it. */
@@ -52,14 +62,19 @@ final class Supervision {
         Descriptor stdin =
             input.length == 0 ? Descriptor.open(NO_INPUT) : Descriptor.sealed("stdin", input);
         Descriptor alarm = Descriptor.event()) {
+      cpu.begin(wishes.speed());
       spawn.start(cell.first(), stdin, stdout.tasksEnd(), stderr.tasksEnd());
       started = true;
-      dueAtNanos = System.nanoTime() + SAMPLE_PERIOD_NANOS;
+      times.begin();
       wishes.setAlarm(alarm);
       try {
         follow(stdout, stderr, alarm);
       } finally {
         wishes.setAlarm(null);
+        limits.end();
+      }
+      if (spawn.mainEnded()) {
+        cpu.end(times.end(spawn.lifeNanos()), wishes.speed());
       }
       if (frozen) {
         // It ended as it was frozen, and the next task must not be.
@@ -73,21 +88,29 @@ final class Supervision {
 
   private void follow(OutputPipe stdout, OutputPipe stderr, Descriptor alarm) throws IOException {
     while (!spawn.cellEmpty() && !(killing && System.nanoTime() - giveUpAtNanos > 0)) {
-      long waitNanos = spawn.mainEnded() || wishes.killWanted() ? kill() : steer();
+      boolean ending = spawn.mainEnded() || wishes.killWanted();
+      long waitNanos = ending ? kill() : steer();
+      boolean answering = !ending && !askers.isEmpty();
       int ready =
           Descriptor.poll(
-              waitNanos, cell.first().connection(), stdout.toWatch(), stderr.toWatch(), alarm);
+              answering ? 0 : waitNanos,
+              cell.first().connection(),
+              stdout.toWatch(),
+              stderr.toWatch(),
+              alarm);
       if ((ready & 1) != 0 && !spawn.receive(cell.first())) {
         return;
       }
-      if ((ready & 2) != 0) {
-        stdout.copy();
-      }
-      if ((ready & 4) != 0) {
-        stderr.copy();
-      }
+      int copied =
+          Math.max((ready & 2) != 0 ? stdout.copy() : 0, (ready & 4) != 0 ? stderr.copy() : 0);
+      times.look(waitNanos, copied >= OutputPipe.FULL_BYTES && !frozen && !spawn.mainEnded());
       if ((ready & 8) != 0) {
         var _ = alarm.read();
+      }
+      // A reply that is still unread may tell of the end.
+      if (answering && (ready & 1) == 0) {
+        askers.forEach(Runnable::run);
+        askers.clear();
       }
     }
   }
@@ -98,12 +121,13 @@ final class Supervision {
     if (!killing) {
       killing = true;
       giveUpAtNanos = now + KILL_PATIENCE_NANOS;
-      dueAtNanos = now;
+      killAtNanos = now;
+      cpu.hurryEnd();
     }
-    if (now - dueAtNanos >= 0) {
+    if (now - killAtNanos >= 0) {
       cell.processes().kill();
       frozen = false;
-      dueAtNanos = System.nanoTime() + KILL_PERIOD_NANOS;
+      killAtNanos = System.nanoTime() + KILL_PERIOD_NANOS;
     }
     return KILL_PERIOD_NANOS;
   }
@@ -117,41 +141,22 @@ final class Supervision {
       }
       wishes.setTerminate(false);
     }
-    boolean freezeWanted = wishes.freezeWanted();
+    boolean asked = askers.addAll(wishes.takeAskers());
+    long waitNanos = Math.min(cpu.follow(wishes.speed(), asked), limits.follow(asked));
+    boolean freezeWanted = wishes.freezeWanted() || limits.atCeiling();
     if (freezeWanted && !whollyFrozen) {
       frozen = true;
       whollyFrozen = processes.freeze();
-      if (!whollyFrozen) {
-        return RETRY_NANOS;
-      }
       // What it holds from here on decides how many more tasks the peer can take.
-      dueAtNanos = System.nanoTime();
-    } else if (!freezeWanted && frozen) {
+      return whollyFrozen ? Math.min(waitNanos, limits.follow(true)) : RETRY_NANOS;
+    }
+    if (freezeWanted) {
+      processes.keepFrozen();
+    } else if (frozen) {
       processes.thaw();
       frozen = false;
       whollyFrozen = false;
     }
-    if (System.nanoTime() - dueAtNanos >= 0) {
-      sample();
-    }
-    return Math.max(0, dueAtNanos - System.nanoTime());
-  }
-
-  private void sample() throws IOException {
-    long start = System.nanoTime();
-    CellProcesses.Sample sample = cell.processes().sample();
-    onMemoryBytes.accept(sample.memoryBytes());
-    if (sample.threads() > processLimit) {
-      wishes.fail(CommandRun.overProcesses(processLimit));
-    } else if (cell.groups().ranOutOfMemory() || cell.groups().ranOutOfProcesses()) {
-      // The rest of the task must not go on as if nothing had happened.
-      wishes.kill();
-    }
-    long end = System.nanoTime();
-    dueAtNanos =
-        end
-            + Math.max(
-                SAMPLE_PERIOD_NANOS,
-                Math.min(REST_PER_SAMPLE * (end - start), 10 * SAMPLE_PERIOD_NANOS));
+    return waitNanos;
   }
 }

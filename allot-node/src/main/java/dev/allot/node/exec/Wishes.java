@@ -1,6 +1,8 @@
 package dev.allot.node.exec;
 
 import dev.allot.node.exec.linux.Descriptor;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -8,11 +10,18 @@ import org.jspecify.annotations.Nullable;
  * processes to that state, so none of them waits for a system call that can be slow.
  */
 final class Wishes {
+  private final List<Runnable> askers = new ArrayList<>();
+  private double speed;
+  private long ceilingBytes = LimitWatch.NO_CEILING;
   private boolean kill;
   private boolean terminate;
   private boolean freeze;
   private @Nullable String breach;
   private @Nullable Descriptor alarm;
+
+  Wishes(double speed) {
+    this.speed = speed;
+  }
 
   synchronized void kill() {
     kill = true;
@@ -37,6 +46,26 @@ final class Wishes {
     wake();
   }
 
+  /** Only the loss of full speed is urgent, as another task is about to need the CPU. */
+  synchronized void setSpeed(double wanted) {
+    if (speed == 1 && wanted < 1) {
+      wake();
+    }
+    speed = wanted;
+  }
+
+  synchronized void setCeiling(long bytes) {
+    if (bytes != ceilingBytes) {
+      ceilingBytes = bytes;
+      wake();
+    }
+  }
+
+  synchronized void measure(Runnable asker) {
+    askers.add(asker);
+    wake();
+  }
+
   synchronized void wake() {
     notifyAll();
     if (alarm != null) {
@@ -55,6 +84,20 @@ final class Wishes {
       wait();
     }
     return !kill;
+  }
+
+  synchronized List<Runnable> takeAskers() {
+    List<Runnable> taken = List.copyOf(askers);
+    askers.clear();
+    return taken;
+  }
+
+  synchronized double speed() {
+    return speed;
+  }
+
+  synchronized long ceilingBytes() {
+    return ceilingBytes;
   }
 
   synchronized boolean killWanted() {

@@ -240,7 +240,9 @@ class CommandTest extends RunnerCase {
     assertThat(peer.read(task, 0).ended()).isFalse();
 
     task.run().kill();
-    assertEnded(task.exit().join(), 137, "started");
+    assertThat(task.exit().join())
+        .extracting("code", "killed", "output", "errors", "reason")
+        .containsExactly(137, true, "started", "", null);
     assertThat(peer.read(task, 0)).as("the result has it all").isNull();
   }
 

@@ -31,8 +31,8 @@ class LandlockTest {
   @Nested
   class Lifetime extends LifetimeTest {
     @Override
-    Sandbox.Means means() {
-      return new Sandbox.Means(Isolation.LANDLOCK, false);
+    TestRunner.Means means() {
+      return new TestRunner.Means(Isolation.LANDLOCK, false);
     }
 
     @Override
@@ -44,8 +44,8 @@ class LandlockTest {
   @Nested
   class Commands extends CommandTest {
     @Override
-    Sandbox.Means means() {
-      return new Sandbox.Means(Isolation.LANDLOCK, false);
+    TestRunner.Means means() {
+      return new TestRunner.Means(Isolation.LANDLOCK, false);
     }
 
     @Override
@@ -57,8 +57,21 @@ class LandlockTest {
   @Nested
   class Limits extends LimitsTest {
     @Override
-    Sandbox.Means means() {
-      return new Sandbox.Means(Isolation.LANDLOCK, false);
+    TestRunner.Means means() {
+      return new TestRunner.Means(Isolation.LANDLOCK, false);
+    }
+
+    @Override
+    Isolation isolation() {
+      return Isolation.LANDLOCK;
+    }
+  }
+
+  @Nested
+  class Ceilings extends CeilingTest {
+    @Override
+    TestRunner.Means means() {
+      return new TestRunner.Means(Isolation.LANDLOCK, false);
     }
 
     @Override

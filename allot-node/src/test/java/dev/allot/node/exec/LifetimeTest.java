@@ -1,11 +1,12 @@
 package dev.allot.node.exec;
 
 import static dev.allot.node.exec.TestRunner.assertEnded;
+import static dev.allot.node.exec.TestRunner.assertKilled;
 import static dev.allot.node.exec.TestRunner.await;
 import static dev.allot.node.exec.TestRunner.shell;
 import static dev.allot.node.exec.TestRunner.sleepers;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeFalse;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -41,7 +42,7 @@ class LifetimeTest extends RunnerCase {
       TestRunner.Started task = peer.start(shell("a", "sleep $1", seconds));
       TimeUnit.MICROSECONDS.sleep(micros);
       task.run().kill();
-      assertEnded(task.exit().join(), 137, "");
+      assertKilled(task.exit().join());
     }
   }
 
@@ -59,7 +60,7 @@ class LifetimeTest extends RunnerCase {
     task.run().freeze();
     await(() -> stoppedSleepers() == 3);
     task.run().kill();
-    assertEnded(task.exit().join(), 137, "");
+    assertKilled(task.exit().join());
     assertEnded(peer.sh("printf next"), 0, "next");
   }
 
@@ -76,7 +77,7 @@ class LifetimeTest extends RunnerCase {
       task.run().thaw();
       await(() -> sleepers(seconds).size() == 1 && stoppedSleepers() == 0);
       task.run().kill();
-      assertEnded(task.exit().join(), 137, "");
+      assertKilled(task.exit().join());
     }
   }
 
@@ -94,7 +95,7 @@ class LifetimeTest extends RunnerCase {
 
   @Test
   void aSignalCannotUndoTheFreezer() throws IOException, InterruptedException {
-    assumeCgroup("freezer");
+    assumeCgroup(Cgroup.UNIFIED);
     TestRunner.Started task = peer.start(shell("a", "sleep $1", seconds));
     await(() -> sleepers(seconds).size() == 1);
     task.run().freeze();
@@ -117,6 +118,23 @@ class LifetimeTest extends RunnerCase {
     assertEnded(unborn.exit().join(), 143, "");
   }
 
+  @Test
+  void terminateReachesEveryProcessButNotWhatATrapStarts() throws InterruptedException {
+    String script =
+        """
+        setsid sleep $1 & (sleep $1 &)
+        trap 'sleep 0.2 && printf saved' TERM
+        sleep $1 & wait
+        exec sleep 300
+        """;
+    TestRunner.Started task = peer.start(shell("a", script, seconds));
+    await(() -> sleepers(seconds).size() == 3);
+    task.run().terminate();
+
+    await(() -> sleepers(seconds).isEmpty() && peer.printed(task).equals("saved"));
+    assertThat(task.exit()).isNotDone();
+  }
+
   private long stoppedSleepers() {
     return sleepers(seconds).stream().filter(LifetimeTest::isStopped).count();
   }
@@ -126,10 +144,11 @@ class LifetimeTest extends RunnerCase {
       Path entry = Path.of("/proc/" + process.pid());
       Cgroup group =
           Cgroup.of(
-              "freezer", Files.readAllLines(entry.resolve("cgroup")), Path.of("/sys/fs/cgroup"));
-      String state = group.unified() ? "cgroup.events" : "freezer.state";
+              Cgroup.UNIFIED,
+              Files.readAllLines(entry.resolve("cgroup")),
+              Path.of("/sys/fs/cgroup"));
       return Files.readString(entry.resolve("status")).contains("State:\tT")
-          || (group.has(state) && group.read(state).matches("(?s)FROZEN.*|.*frozen 1.*"));
+          || (group.has("cgroup.events") && group.read("cgroup.events").contains("frozen 1"));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -171,37 +190,32 @@ class LifetimeTest extends RunnerCase {
   }
 
   @Test
-  void theNextStartRemovesWhatAKilledJanitorLeft() throws Exception {
-    assumeCgroup("freezer");
-    assumeFalse(Cgroup.ofPeer("freezer").unified(), "in version 2, the frozen can die");
+  void nothingFrozenOutlivesAPeerThatIsKilledWithItsLaunchers() throws Exception {
+    assumeTrue(isolation() == Isolation.NAMESPACES, "only a namespace ends with its first process");
+    assumeCgroup("pids");
     Path data = folder.resolve("doomed");
     Process doomed = startDoomed(data);
+    Path group;
     try {
       await(() -> sleepers(seconds).size() == 3 && stoppedSleepers() == 3);
+      Path memberships = Path.of("/proc/" + sleepers(seconds).getFirst().pid(), "cgroup");
+      group =
+          Cgroup.of("pids", Files.readAllLines(memberships), Path.of("/sys/fs/cgroup")).folder();
       doomed.children().forEach(ProcessHandle::destroyForcibly);
     } finally {
       doomed.destroyForcibly().waitFor();
     }
-    assertThat(sleepers(seconds)).as("the frozen cannot die").hasSize(3);
+    await(() -> sleepers(seconds).isEmpty());
+    assertThat(group).exists();
 
     try (TestRunner next = new TestRunner(data, means())) {
       assertEnded(next.sh("true"), 0, "");
-      assertThat(sleepers(seconds)).isEmpty();
+      assertThat(group).as("after the next start").doesNotExist();
     }
   }
 
   private Process startDoomed(Path data) throws IOException {
-    return new ProcessBuilder(
-            ProcessHandle.current().info().command().orElseThrow(),
-            "--enable-native-access=ALL-UNNAMED",
-            "-cp",
-            System.getProperty("java.class.path"),
-            DoomedPeer.class.getName(),
-            data.toString(),
-            seconds,
-            isolation().name(),
-            Boolean.toString(means().cgroups()))
-        .start();
+    return TestRunner.startJava(DoomedPeer.class, data, seconds, isolation(), means().cgroups());
   }
 
   static final class DoomedPeer {
@@ -209,7 +223,7 @@ class LifetimeTest extends RunnerCase {
 
     public static void main(String[] arguments) throws IOException, InterruptedException {
       var means =
-          new Sandbox.Means(Isolation.valueOf(arguments[2]), Boolean.parseBoolean(arguments[3]));
+          new TestRunner.Means(Isolation.valueOf(arguments[2]), Boolean.parseBoolean(arguments[3]));
       TestRunner.Started task =
           new TestRunner(Path.of(arguments[0]), means)
               .start(shell("a", STUBBORN + "wait", arguments[1]));

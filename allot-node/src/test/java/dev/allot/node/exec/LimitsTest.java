@@ -8,6 +8,7 @@ import static dev.allot.node.exec.TestRunner.sleepers;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import dev.allot.api.TaskRequest;
 import dev.allot.env.Runner;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -18,7 +19,11 @@ class LimitsTest extends RunnerCase {
   private final String seconds = TestRunner.uniqueSeconds();
 
   private Runner.Exit within(int memoryMb, String script, Object... arguments) {
-    return peer.run(shell("a", script, arguments).toBuilder().memoryMb(memoryMb).build());
+    return peer.run(limited("a", memoryMb, script, arguments));
+  }
+
+  private static TaskRequest limited(String lane, int memoryMb, String script, Object... words) {
+    return shell(lane, script, words).toBuilder().memoryMb(memoryMb).build();
   }
 
   private static String taking(int megabytes) {
@@ -45,15 +50,51 @@ class LimitsTest extends RunnerCase {
   }
 
   @Test
-  void sharedMemoryThatATaskLeavesDoesNotCountAgainstTheNext() throws IOException {
+  void filesLeftInMemoryCountAgainstTheirLaneAndNoOther() throws IOException {
     assumeCgroup("memory");
-    Path left = Path.of("/dev/shm/allot-test-" + seconds);
-    try {
-      assertEnded(within(64, "head -c 45M /dev/zero >$1", left), 0, "");
-      assertEnded(within(64, taking(40)), 0, "");
+    Path memory = Folders.create(folder.resolve("memory"), "rwxr-xr-x");
+    assumeTrue(onHost("mount -t tmpfs left $1", memory).isEmpty(), "it cannot mount");
+    try (TestRunner small = open(folder, new TaskLimits(200, null, null))) {
+      assertEnded(small.run(limited("a", 200, "head -c 180M /dev/zero >$1/a", memory)), 0, "");
+      assertEnded(small.run(limited("b", 200, taking(180))), 0, "");
+      assertThat(small.run(limited("a", 200, taking(40))).reason())
+          .matches(
+              "killed for lack of memory; its limit is 200 MiB, and files that its lane's earlier"
+                  + " tasks left in this peer's memory, as in a tmpfs, take 1[78]. of those");
+
+      assertEnded(small.run(limited("a", 64, "rm $1/a", memory)), 0, "");
+      assertEnded(small.run(limited("a", 200, taking(180))), 0, "");
     } finally {
-      Files.deleteIfExists(left);
+      onHost("umount --lazy $1", memory);
     }
+  }
+
+  @Test
+  void aTaskThatDiesWithinItsLimitIsToldThatThePeerRanOut() throws IOException {
+    assumeCgroup("memory");
+    try (TestRunner small = open(folder, new TaskLimits(32, null, null))) {
+      assertThat(small.run(limited("a", 1000, taking(300))).reason())
+          .isEqualTo(
+              "killed because its peer ran out of memory, though it was within its limit of 1000 MiB");
+    }
+  }
+
+  @Test
+  void cachedNamesAreNotHeldMemory() {
+    String lookUps = "perl -e '-e for 1 .. 200000'; sleep 0.3";
+    assertThat(peer.sh(lookUps).peakMemoryMb()).isLessThan(20);
+  }
+
+  @Test
+  void aTaskIsKeptFromSwap() throws IOException, InterruptedException {
+    assumeCgroup("memory");
+    peer.start(shell("a", "sleep $1", seconds));
+    await(() -> sleepers(seconds).size() == 1);
+    Path memberships = Path.of("/proc/" + sleepers(seconds).getFirst().pid(), "cgroup");
+    Cgroup group = Cgroup.of("memory", Files.readAllLines(memberships), Path.of("/sys/fs/cgroup"));
+
+    assertThat(group.read(group.unified() ? "memory.swap.max" : "memory.swappiness"))
+        .isEqualTo("0\n");
   }
 
   @Test

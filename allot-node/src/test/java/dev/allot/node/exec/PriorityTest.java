@@ -48,17 +48,26 @@ class PriorityTest extends RunnerCase {
   }
 
   @Test
-  void aTaskInASessionOfItsOwnSharesThePeersGroup() throws InterruptedException {
+  void aTaskInASessionOfItsOwnWeighsLessThanAThreadOfThePeer() throws Exception {
     String seconds = TestRunner.uniqueSeconds();
     peer.start(shell("a", "setsid sleep $1 & wait", seconds));
     await(() -> !sleepers(seconds).isEmpty());
-    String tasksGroup = cpuGroup(sleepers(seconds).getFirst());
+    Path tasksGroup = cpuGroup(sleepers(seconds).getFirst());
+    if (!peer.runner.canSlow()) {
+      await(() -> cpuGroup(ProcessHandle.current()).equals(tasksGroup));
+      return;
+    }
+    Path allTasks = tasksGroup.getParent();
+    boolean unified = Cgroup.ofPeer("cpu").unified();
 
-    await(() -> cpuGroup(ProcessHandle.current()).equals(tasksGroup));
+    await(() -> cpuGroup(ProcessHandle.current()).startsWith(allTasks.getParent()));
+    assertThat(allTasks.resolve(unified ? "cpu.weight" : "cpu.shares"))
+        .as("four slots together")
+        .hasContent(unified ? "50" : "512");
   }
 
   /** In version 2, that is the nearest group with a weight. */
-  private static String cpuGroup(ProcessHandle process) {
+  private static Path cpuGroup(ProcessHandle process) {
     try {
       List<String> memberships = Files.readAllLines(Path.of("/proc/" + process.pid() + "/cgroup"));
       Cgroup group = Cgroup.of("cpu", memberships, Path.of("/sys/fs/cgroup"));
@@ -66,7 +75,7 @@ class PriorityTest extends RunnerCase {
       while (group.unified() && folder != null && !Files.exists(folder.resolve("cpu.weight"))) {
         folder = folder.getParent();
       }
-      return String.valueOf(folder);
+      return folder == null ? Path.of("/") : folder;
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -24,8 +24,12 @@ abstract class RunnerCase {
     return Isolation.NAMESPACES;
   }
 
-  Sandbox.Means means() {
-    return new Sandbox.Means(isolation(), true);
+  TestRunner.Means means() {
+    return new TestRunner.Means(isolation(), true);
+  }
+
+  int slots() {
+    return TestRunner.SLOTS;
   }
 
   /** Skips the test unless tasks can be given the controller here. */
@@ -36,6 +40,7 @@ abstract class RunnerCase {
             && Files.isWritable(own.folder())
             && own.has("cgroup.procs")
             && (!own.unified()
+                || controller.equals(Cgroup.UNIFIED)
                 || own.folder().endsWith("allot-peer")
                 || !own.has("cgroup.type")
                 || own.read("cgroup.procs").lines().count() == 1),
@@ -47,7 +52,9 @@ abstract class RunnerCase {
     assumeTrue(hostHas(isolation()), "this host lacks " + isolation());
     assertThat(isolation().problem()).isNull();
     Folders.create(folder, "rwxr-xr-x");
-    peer = new TestRunner(folder.resolve("pool/peer"), means());
+    peer =
+        new TestRunner(
+            folder.resolve("pool/peer"), means(), TaskUsers.DEFAULT, TaskLimits.DEFAULT, slots());
     Folders.create(folder.resolve("pool"), "rwxr-xr-x");
   }
 

@@ -22,22 +22,37 @@ import java.util.function.BooleanSupplier;
 
 /** A runner with a key file and a data folder to hide, called in a blocking style. */
 final class TestRunner implements AutoCloseable {
-  record Started(String id, Runner.Run run, CompletableFuture<Runner.Exit> exit) {}
+  record Started(String id, Runner.Run run, CompletableFuture<Runner.Exit> exit) {
+    void measure() {
+      CompletableFuture<Void> measured = new CompletableFuture<>();
+      run.measure(() -> measured.complete(null));
+      CompletableFuture.anyOf(measured, exit).join();
+    }
+  }
+
+  /** What the runner may use of the host. */
+  record Means(Isolation isolation, boolean cgroups) {}
+
+  static final int SLOTS = 4;
 
   final Path key;
   final Path data;
-  private final ProcessRunner runner;
+  final ProcessRunner runner;
 
   TestRunner(Path folder, Isolation isolation) throws IOException {
-    this(folder, new Sandbox.Means(isolation, true));
+    this(folder, new Means(isolation, true));
   }
 
-  TestRunner(Path folder, Sandbox.Means means) throws IOException {
+  TestRunner(Path folder, Means means) throws IOException {
     this(folder, means, TaskUsers.DEFAULT, TaskLimits.DEFAULT);
   }
 
+  TestRunner(Path folder, Means means, TaskUsers users, TaskLimits limits) throws IOException {
+    this(folder, means, users, limits, SLOTS);
+  }
+
   /** The secrets are open to all by their modes, so that only the runner protects them. */
-  TestRunner(Path folder, Sandbox.Means means, TaskUsers users, TaskLimits limits)
+  TestRunner(Path folder, Means means, TaskUsers users, TaskLimits limits, int slots)
       throws IOException {
     Folders.create(folder, "rwxr-xr-x");
     key = Folders.replace(folder.resolve("pool key"), "SECRET", "rw-r--r--");
@@ -45,8 +60,10 @@ final class TestRunner implements AutoCloseable {
     Folders.replace(data.resolve("store"), "SECRET", "rw-r--r--");
     boolean isolate = means.isolation() != Isolation.NONE;
     ExecConfig config =
-        new ExecConfig(data.resolve("tasks"), List.of(key, data), 4, isolate, users, limits);
-    runner = ProcessRunner.open(config, () -> means, Runnable::run, new Log(System.err::println));
+        new ExecConfig(data.resolve("tasks"), List.of(key, data), slots, isolate, users, limits);
+    runner =
+        ProcessRunner.open(
+            config, means::isolation, means.cgroups(), Runnable::run, new Log(System.err::println));
   }
 
   static TaskRequest shell(String lane, String script, Object... arguments) {
@@ -68,14 +85,22 @@ final class TestRunner implements AutoCloseable {
 
   /** The lane's id comes from its name. */
   static Runner.Launch launch(TaskRequest request, String account) {
+    return launch(request, account, 1);
+  }
+
+  private static Runner.Launch launch(TaskRequest request, String account, double speed) {
     int laneId = Math.floorMod(request.lane().hashCode(), 1000);
     long memoryMb = request.memoryMb() == null ? 1024 : request.memoryMb();
     return new Runner.Launch(
-        UUID.randomUUID().toString(), 2, request, laneId, account, memoryMb, 1);
+        UUID.randomUUID().toString(), 2, request, laneId, account, memoryMb, speed);
   }
 
   Started start(TaskRequest request) {
     return start(launch(request, null));
+  }
+
+  Started start(TaskRequest request, double speed) {
+    return start(launch(request, null, speed));
   }
 
   Started start(Runner.Launch launch) {
@@ -87,8 +112,24 @@ final class TestRunner implements AutoCloseable {
   static void assertEnded(Runner.Exit exit, int code, String output) {
     assertThat(exit)
         .usingRecursiveComparison()
-        .ignoringFields("cpuMs", "peakMemoryMb")
+        .ignoringFields("cpuMs", "peakMemoryMb", "keptFromCpuMs", "heldUpMicros", "endedAgoMicros")
         .isEqualTo(Runner.Exit.of(code, output));
+  }
+
+  /** Asserts an end by {@link Runner.Run#kill}, with no other cause. */
+  static void assertKilled(Runner.Exit exit) {
+    assertThat(exit)
+        .extracting("code", "killed", "output", "errors", "reason", "peerFault")
+        .containsExactly(137, true, "", "", null, null);
+  }
+
+  static Process startJava(Class<?> main, Object... arguments) throws IOException {
+    List<String> command = new ArrayList<>();
+    command.add(ProcessHandle.current().info().command().orElseThrow());
+    command.add("--enable-native-access=ALL-UNNAMED");
+    command.addAll(List.of("-cp", System.getProperty("java.class.path"), main.getName()));
+    Arrays.stream(arguments).map(Object::toString).forEach(command::add);
+    return new ProcessBuilder(command).start();
   }
 
   /** What a script prints outside any cell. */

@@ -104,7 +104,7 @@ public final class Descriptor implements AutoCloseable {
     return ready;
   }
 
-  int number() {
+  public int number() {
     return number;
   }
 

@@ -38,7 +38,8 @@ public final class Host {
   }
 
   /** Names an impossible cgroup. An older kernel does not even know the call or the field. */
-  public static boolean clonesIntoCgroups() {
+  public static boolean clonesIntoCgroups() throws IOException {
+    Architecture.requireSupported();
     ByteBuffer arguments = Libc.buffer().put(new byte[Linux.CLONE_ARGUMENTS_BYTES]);
     arguments.putLong(0, Linux.CLONE_INTO_CGROUP);
     arguments.putLong(Linux.CLONE_ARGUMENTS_BYTES - Long.BYTES, Long.MAX_VALUE);

@@ -4,6 +4,7 @@ package dev.allot.node.exec.linux;
 public enum Syscall {
   CAPSET(126, 91),
   CHDIR(80, 49),
+  CLOCK_GETTIME(228, 113),
   CLONE(56, 220),
   CLONE3(435, 435),
   CLOSE(3, 57),

@@ -1,0 +1,104 @@
+package dev.allot.node.exec;
+
+import static dev.allot.node.exec.TestRunner.assertEnded;
+import static dev.allot.node.exec.TestRunner.await;
+import static dev.allot.node.exec.TestRunner.shell;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.allot.env.Runner;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** The tasks share one core, and are compared only with each other, so other load does no harm. */
+class SpeedTest extends RunnerCase {
+  private static final String ON_ONE_CORE =
+      "taskset -pc $(awk '/Cpus_allowed_list/ { print $2 + 0 }' /proc/self/status) $$ >/dev/null; ";
+
+  /** Ends after half a second on a CPU. */
+  private static final String WORK = "perl -e '1 while (times)[0] + (times)[1] < 0.5'";
+
+  private static final String SPIN = "while :; do :; done";
+
+  @Override
+  int slots() {
+    return 1;
+  }
+
+  @BeforeEach
+  void requireWeights() throws IOException {
+    assumeCgroup("cpu");
+    assertThat(peer.runner.canSlow()).isTrue();
+  }
+
+  private TestRunner.Started start(String script, double speed) {
+    return peer.start(shell("a", ON_ONE_CORE + script), speed);
+  }
+
+  private static Runner.Exit stop(TestRunner.Started task) {
+    task.run().kill();
+    return task.exit().join();
+  }
+
+  @Test
+  void aTaskAtFullSpeedComesBeforeOneThatIsSlowedLater() {
+    TestRunner.Started borrower = start("for i in 1 2 3 4; do " + SPIN + " & done; wait", 1);
+    borrower.run().setSpeed(0.2);
+    Runner.Exit lender = start(WORK, 1).exit().join();
+    Runner.Exit slowed = stop(borrower);
+
+    assertThat(slowed.cpuMs()).isLessThan(lender.cpuMs() / 5);
+    assertThat(slowed.keptFromCpuMs()).isGreaterThan(lender.cpuMs() / 2);
+    assertThat(lender.keptFromCpuMs()).isZero();
+  }
+
+  @Test
+  void slowedTasksShareBySpeedAndNotByProcesses() {
+    TestRunner.Started many = start("for i in $(seq 16); do " + SPIN + " & done; wait", 0.25);
+    Runner.Exit single = start(WORK, 0.75).exit().join();
+
+    assertThat(stop(many).cpuMs()).isBetween(single.cpuMs() / 6, single.cpuMs() * 2 / 3);
+  }
+
+  @Test
+  void aTaskOfManyProcessesAtFullSpeedDoesNotStarveASlowedOne() {
+    TestRunner.Started many = start("for i in $(seq 16); do " + SPIN + " & done; wait", 1);
+    Runner.Exit slowed = start(WORK, 0.9).exit().join();
+
+    assertThat(stop(many).cpuMs()).isLessThan(slowed.cpuMs() * 3);
+  }
+
+  @Test
+  void theWaitOfBriefProcessesCountsToo() {
+    TestRunner.Started borrower = start("while :; do /bin/true; done", 0.1);
+    Runner.Exit lender = start(WORK, 1).exit().join();
+
+    assertThat(stop(borrower).keptFromCpuMs()).isGreaterThan(lender.cpuMs() / 2);
+  }
+
+  @Test
+  void aSlowedSleeperLosesNoTimeAndIsNotInterrupted() throws InterruptedException {
+    String script =
+        "exec perl -e '$| = 1; $SIG{CONT} = sub {}; print 0; print scalar select(undef, undef, undef, 1)'";
+    TestRunner.Started task = start(script, 1);
+    await(() -> !peer.printed(task).isEmpty());
+    for (double speed : List.of(0.1, 1.0, 0.01)) {
+      task.run().setSpeed(speed);
+      TimeUnit.MILLISECONDS.sleep(150);
+    }
+    Runner.Exit exit = task.exit().join();
+
+    assertEnded(exit, 0, "00");
+    assertThat(exit.keptFromCpuMs()).isLessThan(500);
+  }
+
+  @Test
+  void aPeerWithoutCgroupsSaysThatItCannotSlow() throws IOException {
+    try (var bare =
+        new TestRunner(folder.resolve("bare"), new TestRunner.Means(isolation(), false))) {
+      assertThat(bare.runner.canSlow()).isFalse();
+    }
+  }
+}
