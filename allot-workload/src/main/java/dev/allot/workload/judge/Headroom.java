@@ -97,24 +97,18 @@ final class Headroom {
     return run.profile.needs().maySlow() && pool.excess(run.lane) > 0;
   }
 
-  /**
-   * Lenders count for their memory limits, and borrowers for what they hold, with room for one of
-   * them to grow to its limit.
-   */
+  /** Lenders count for their memory limits, and borrowers for what they hold. */
   private double startable(Site site, TaskKind.Needs needs, double slots) {
     Group peer = site.group();
     double freeMb = (double) peer.memoryMbOrDefault();
-    double reserveMb = 0;
     for (Occupant run : site.runs()) {
       if (!undone.test(run)) {
-        double limitMb = run.profile.needs().limitMbOn(peer);
-        double countedMb = borrows(run) || run.speed() < 1 ? run.usedMb() : limitMb;
-        freeMb -= countedMb;
-        reserveMb = Math.max(reserveMb, limitMb - countedMb);
+        freeMb -=
+            borrows(run) || run.speed() < 1 ? run.usedMb() : run.profile.needs().limitMbOn(peer);
       }
     }
     int width = needs.widthOn(peer);
-    double tasks = Math.floor(Math.max(0, freeMb - reserveMb) / needs.limitMbOn(peer));
+    double tasks = Math.floor(Math.max(0, freeMb) / needs.limitMbOn(peer));
     // A narrow task that may be slowed can use a part of a slot.
     boolean inParts = width == 1 && needs.maySlow();
     return Math.min(
