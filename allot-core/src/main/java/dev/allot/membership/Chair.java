@@ -222,6 +222,34 @@ final class Chair implements Election.Question {
     if (election != null) {
       originals.asked();
     }
+    try {
+      return draft(fromVoters);
+    } catch (RuntimeException defect) {
+      // Whoever asked would ask the next voter, and stop that one too.
+      List<Petition> harmful = weighed.stream().filter(this::breaksADraft).toList();
+      if (harmful.isEmpty()) {
+        throw defect;
+      }
+      self.bug("a change of the view was dropped after an internal error", defect);
+      harmful.forEach(requests::remove);
+      return draft(fromVoters);
+    }
+  }
+
+  private boolean breaksADraft(Petition request) {
+    Draft alone = new Draft(self.view(), self.wallMs());
+    if (request instanceof Amend(Amendment amendment)) {
+      alone.amend(amendment);
+    }
+    try {
+      alone.finish(0);
+      return false;
+    } catch (RuntimeException _) {
+      return true;
+    }
+  }
+
+  private @Nullable Decree draft(List<Application> fromVoters) {
     Draft draft = new Draft(self.view(), self.wallMs());
     judge.suspect(draft);
     weighed = requests.values();

@@ -169,19 +169,23 @@ final class Draft {
       return null;
     }
     List<PeerId> voters = sameMembers() ? base.voterIds() : Seats.draw(roster.all(), sitting);
-    return new Decree(
-        id,
-        base.id(),
-        epoch,
-        List.copyOf(changed.values()),
-        List.copyOf(removed),
-        voters.equals(base.voterIds()) ? List.of() : voters,
-        shardChanges(table, shard -> !table.set(shard).equals(before.set(shard))),
-        table.benched(),
-        List.copyOf(ofCharter),
-        null,
-        table.tightDisks(),
-        wallMs);
+    Decree decree =
+        new Decree(
+            id,
+            base.id(),
+            epoch,
+            List.copyOf(changed.values()),
+            List.copyOf(removed),
+            voters.equals(base.voterIds()) ? List.of() : voters,
+            shardChanges(table, shard -> !table.set(shard).equals(before.set(shard))),
+            table.benched(),
+            List.copyOf(ofCharter),
+            null,
+            table.tightDisks(),
+            wallMs);
+    // Once it was chosen, a decree that makes no view would stop every peer at every start.
+    base.next(decree);
+    return decree;
   }
 
   private boolean sameMembers() {

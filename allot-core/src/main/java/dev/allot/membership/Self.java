@@ -194,6 +194,10 @@ final class Self {
     context.trace().log(event);
   }
 
+  void bug(String event, RuntimeException failure) {
+    context.trace().bug(event, failure);
+  }
+
   void observe(Record fact) {
     context.trace().observe(id(), fact);
   }

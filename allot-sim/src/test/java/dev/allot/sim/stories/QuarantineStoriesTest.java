@@ -9,12 +9,20 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.allot.api.ResultPage;
 import dev.allot.api.Task;
 import dev.allot.api.TaskRequest;
+import dev.allot.env.Envelope;
 import dev.allot.env.PeerId;
 import dev.allot.gateway.PoolApi;
 import dev.allot.lane.Lane;
+import dev.allot.lane.LaneTree;
+import dev.allot.membership.MembershipMessage;
+import dev.allot.membership.Petition;
+import dev.allot.peer.Peer;
 import dev.allot.shard.ShardFacts;
+import dev.allot.sim.pool.Host;
 import dev.allot.sim.world.Machine;
 import dev.allot.sim.world.Observer;
+import dev.allot.view.CharterAmendment;
+import dev.allot.view.Revision;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -104,6 +112,39 @@ class QuarantineStoriesTest {
 
     assertThatThrownBy(() -> stage.world.runForMs(30_000))
         .hasStackTraceContaining("a planted error");
+  }
+
+  @Test
+  void aChangeThatMakesNoViewIsDroppedAndStopsNoVoter() {
+    List<RuntimeException> errors = expectErrors();
+    var noRoot = Revision.ofLanes(new LaneTree.Change(List.of(), List.of(0, 1)));
+    var harmful =
+        new Petition.Amend(
+            new CharterAmendment.Revised(stage.view().charter().revision(), 1, noRoot));
+    for (Host host : stage.pool.hosts()) {
+      Peer peer = requireNonNull(host.peer());
+      var petitions =
+          new MembershipMessage.Petitions(
+              stage.view().epoch(), host.machine().address(), 0, List.of(harmful));
+      host.machine().run(() -> peer.receive(new Envelope(peer.id(), peer.id(), petitions)));
+    }
+
+    stage.forceLanes(Map.of("a", lane(2)));
+
+    assertThat(errors).isNotEmpty();
+    assertOtherShardsServe();
+  }
+
+  private List<RuntimeException> expectErrors() {
+    List<RuntimeException> errors = new ArrayList<>();
+    stage.world.watch(
+        new Observer() {
+          @Override
+          public boolean expects(RuntimeException defect) {
+            return errors.add(defect);
+          }
+        });
+    return errors;
   }
 
   private List<TaskRequest> tasks(int shard, String prefix) {
