@@ -1,6 +1,7 @@
 package dev.allot.replication;
 
 import dev.allot.env.PeerId;
+import dev.allot.env.Room;
 import dev.allot.view.Member;
 import dev.allot.view.ReplicaSet;
 import dev.allot.view.Seat;
@@ -26,6 +27,10 @@ final class Placement {
 
   private final Map<PeerId, Node> nodes = new HashMap<>();
   private final List<Node> fit = new ArrayList<>();
+
+  /** Those that stay, and have room. One that is slow keeps a copy better than one that leaves. */
+  private final List<Node> heirs = new ArrayList<>();
+
   private final List<Node> reachable = new ArrayList<>();
   private final int shardCount;
   private final int machineCount;
@@ -58,7 +63,11 @@ final class Placement {
     }
   }
 
-  Placement(Collection<Member> members, Set<PeerId> benched, List<SetDraft> drafts) {
+  Placement(
+      Collection<Member> members,
+      Set<PeerId> benched,
+      Map<PeerId, Room> rooms,
+      List<SetDraft> drafts) {
     Map<String, Machine> machines = new HashMap<>();
     Map<String, Integer> zones = new HashMap<>();
     for (Member member : members) {
@@ -74,12 +83,19 @@ final class Placement {
       if (isFit) {
         fit.add(node);
       }
+      if (mayInherit(member, rooms.getOrDefault(member.id(), Room.AMPLE))) {
+        heirs.add(node);
+      }
     }
     drafts.forEach(draft -> count(draft, 1));
     shardCount = drafts.size();
     machineCount = machines.size();
     zoneCount = zones.size();
     leastMachineLoad = fit.stream().mapToInt(node -> node.machine.load).min().orElse(0);
+  }
+
+  static boolean mayInherit(Member member, Room room) {
+    return member.state() != Member.State.DRAINING && room.atLeast(Room.LOW);
   }
 
   boolean allFit(SetDraft draft) {
@@ -154,11 +170,11 @@ final class Placement {
 
   /** A draining or benched replica still works, so it stays while the set needs its history. */
   private void dropOneUnfit(SetDraft draft, List<Node> kept) {
-    if (kept.containsAll(fit)) {
-      return;
-    }
     for (Node node : kept.reversed()) {
-      boolean mustGo = node.member.state() == Member.State.UP || draft.base().whole();
+      boolean mustGo =
+          node.member.state() == Member.State.UP
+              ? !kept.containsAll(fit)
+              : draft.base().whole() && !(kept.containsAll(fit) && kept.containsAll(heirs));
       if (!node.fit && mustGo) {
         kept.remove(node);
         return;
@@ -168,7 +184,7 @@ final class Placement {
 
   private List<Node> fill(SetDraft draft, List<Node> chosen) {
     List<Node> returned = fit.stream().filter(node -> heldWhole(draft, node)).toList();
-    for (List<Node> candidates : List.of(returned, fit, reachable)) {
+    for (List<Node> candidates : List.of(returned, fit, heirs, reachable)) {
       while (chosen.size() < ReplicaSet.COPIES) {
         Node best = best(candidates, draft.shard(), chosen);
         if (best == null) {

@@ -21,20 +21,20 @@ import org.jspecify.annotations.Nullable;
 /** What a view says about the shards as a whole, and about one peer's place among them. */
 record ShardOverview(View view) {
   /**
-   * A peer that has nobody to hand over to may go once the other replicas are whole. Its disk keeps
-   * its data.
+   * A peer may go with a copy only if the set is whole and nobody is left to hand it to. Its disk
+   * then keeps its data. A suspect may yet be restored, so it is waited for.
    */
   boolean handedOver(PeerId peer) {
     Member self = requireNonNull(view.member(peer));
-    List<ReplicaSet> holding = sets().filter(set -> set.lists(self)).toList();
-    long successors =
+    List<Member> heirs =
         view.members().stream()
-            .filter(member -> member.state() == Member.State.UP && !member.id().equals(peer))
-            .filter(member -> !view.shards().benched().contains(member.id()))
+            .filter(member -> !member.id().equals(peer))
+            .filter(member -> Placement.mayInherit(member, view.shards().room(member.id())))
             .limit(ReplicaSet.COPIES)
-            .count();
-    return holding.isEmpty()
-        || (successors < ReplicaSet.COPIES && holding.stream().allMatch(ReplicaSet::whole));
+            .toList();
+    return sets()
+        .filter(set -> set.lists(self))
+        .allMatch(set -> set.whole() && heirs.stream().allMatch(heir -> set.seated(heir.id())));
   }
 
   /** Whether every shard is whole without the peer's disk. */

@@ -30,10 +30,14 @@ public final class ShardPlanner {
   private final Placement placement;
 
   private ShardPlanner(
-      List<SetDraft> drafts, Collection<Member> members, Set<PeerId> benched, long epoch) {
+      List<SetDraft> drafts,
+      Collection<Member> members,
+      Set<PeerId> benched,
+      Map<PeerId, Room> rooms,
+      long epoch) {
     this.epoch = epoch;
     this.drafts = drafts;
-    this.placement = new Placement(members, benched, drafts);
+    this.placement = new Placement(members, benched, rooms, drafts);
   }
 
   public static ShardTable founding(int shards, Collection<Member> members, long epoch) {
@@ -41,7 +45,7 @@ public final class ShardPlanner {
     ReplicaSet vacant = ReplicaSet.founding(epoch, List.of());
     List<SetDraft> drafts =
         IntStream.range(0, shards).mapToObj(s -> new SetDraft(s, vacant)).toList();
-    Placement placement = new Placement(members, Set.of(), drafts);
+    Placement placement = new Placement(members, Set.of(), Map.of(), drafts);
     drafts.forEach(placement::found);
     boolean moved = true;
     while (moved) {
@@ -82,7 +86,7 @@ public final class ShardPlanner {
             .filter(disk -> disk.getValue() != Room.AMPLE && !gone.test(disk.getKey()))
             .map(disk -> new ShardTable.TightDisk(disk.getKey(), disk.getValue()))
             .toList();
-    List<ReplicaSet> sets = new ShardPlanner(drafts, members, benched, newEpoch).plan();
+    List<ReplicaSet> sets = new ShardPlanner(drafts, members, benched, rooms, newEpoch).plan();
     ShardTable next = new ShardTable(sets, List.copyOf(benched), tightDisks);
     return next.equals(previous) ? previous : next;
   }

@@ -7,7 +7,9 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.allot.api.Lanes;
+import dev.allot.api.Task;
 import dev.allot.sim.pool.Host;
+import dev.allot.view.ReplicaSet;
 import dev.allot.workload.format.Workload;
 import java.util.List;
 import java.util.Map;
@@ -44,6 +46,36 @@ class SlowPeerStoriesTest {
     stage.world.network().setSlowSender(sick.machine(), 0, 0);
     stage.world.runForMs(10_000);
     assertThat(stage.plainWorkers()).isEmpty();
+  }
+
+  @Test
+  void peersThatDrainHandTheirCopiesToItRatherThanTakeThemAway() {
+    Stage stage = new Stage(4, LANES, peers(6, 4));
+    List<String> ids = stage.submit(500, sleep("batch", 10, 0, 1, "gpu"));
+    List<Host> staying = List.copyOf(stage.pool.hosts().subList(0, 3));
+    List<Host> leaving = List.copyOf(stage.pool.hosts().subList(3, 6));
+    stage.world.network().setSlowSender(staying.getLast().machine(), 30, 0.1);
+    assertThat(stage.world.runUntil(() -> !stage.view().shards().benched().isEmpty(), 20_000))
+        .isTrue();
+
+    leaving.forEach(host -> host.leave(() -> host.machine().disk().wipe()));
+
+    assertThat(stage.world.runUntil(() -> leaving.stream().anyMatch(h -> h.peer() == null), 60_000))
+        .isTrue();
+    while (leaving.stream().anyMatch(host -> host.peer() != null)) {
+      assertEveryCopyIsWithAMember(stage);
+      stage.world.runForMs(10);
+    }
+    assertEveryCopyIsWithAMember(stage);
+    assertThat(stage.view().shards().sets()).allMatch(ReplicaSet::whole);
+    assertThat(stage.task(ids.getLast()).state()).isEqualTo(Task.State.WAITING);
+  }
+
+  private static void assertEveryCopyIsWithAMember(Stage stage) {
+    assertThat(stage.world.nowMs()).isLessThan(120_000);
+    assertThat(stage.view().shards().sets())
+        .flatMap(ReplicaSet::everySeat)
+        .allMatch(seat -> stage.view().member(seat.id()) != null);
   }
 
   @Test
