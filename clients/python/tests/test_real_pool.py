@@ -45,6 +45,17 @@ class RealPoolTest(PoolTestCase):
         listed = [(task.id, task.cause) for task in self.client.tasks("bulk", state=["waiting"])]
         self.assertCountEqual(listed, [(outcome.id, "no_eligible_peer") for outcome in outcomes])
 
+    def test_a_link_waits_for_a_limited_job_until_all_of_it_is_sent(self) -> None:
+        step = TaskRequest("batch", sleep_ms=50, job="steps", max_running=1, job_size=4)
+        self.client.submit([step] * 3)
+        self.client.wait_for_job("batch", "steps")
+        [link] = self.client.submit([TaskRequest("batch", sleep_ms=1, after=["steps"])])
+        assert link.id is not None
+        self.assertEqual(self.client.task(link.id, wait_s=1).state, "waiting")
+        self.assertEqual(self.client.why(link.id).cause, "after_job")
+        self.client.submit([step])
+        self.assertEqual(self.client.wait(link.id).state, "succeeded")
+
     def test_a_job_is_counted_and_its_failures_keep_their_requests(self) -> None:
         self.client.submit(TaskRequest("batch", [word], job="mixed") for word in ("true", "false"))
         [counts] = self.client.wait_for_job("batch", "mixed")

@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.allot.api.Json;
 import dev.allot.api.LedgerReport;
 import dev.allot.api.Peers;
+import dev.allot.api.Result;
 import dev.allot.api.Task;
 import dev.allot.bench.pool.LocalPeer;
 import dev.allot.bench.pool.LocalPool;
@@ -86,6 +87,45 @@ class EndToEndTest {
   }
 
   @Test
+  void aLimitedJobRunsThatManyAtOnceAndALinkFollowsIt() throws IOException {
+    shell.ok("submit --lane batch --job compile --array 1,3,5-15:2%2 --time 10:00 --sleep 400ms");
+    String link = shell.ok("submit --lane web --after compile -- true");
+    assertThat(shell.ok("why", link)).contains("job compile in lane batch");
+
+    Result linked = JSON.readValue(shell.ok("task --wait --json", link), Task.class).result();
+    List<Result> compiled =
+        JSON
+            .readerFor(Task.class)
+            .<Task>readValues(shell.ok("results --job compile --json"))
+            .readAll()
+            .stream()
+            .map(Task::result)
+            .toList();
+    assertThat(compiled).hasSize(8).allMatch(each -> each.finishedAtMs() <= linked.startedAtMs());
+    assertThat(compiled.stream().mapToLong(each -> runningAt(each.startedAtMs(), compiled)).max())
+        .hasValue(2);
+  }
+
+  private static long runningAt(long ms, List<Result> results) {
+    return results.stream()
+        .filter(each -> each.startedAtMs() <= ms && ms < each.finishedAtMs())
+        .count();
+  }
+
+  @Test
+  void whatFollowsAFailedJobIsCancelledAndCanFollowItsRerun() {
+    assertThat(shell.fails("submit --lane batch --after nothing -- true"))
+        .contains("there is no job 'nothing'");
+    shell.ok("submit --lane batch --job fetch -- false");
+    Shell.Outcome parse = shell.run("submit --lane batch --job parse --after fetch --wait -- true");
+    assertThat(parse.exitCode()).isEqualTo(125);
+    assertThat(parse.err()).contains("cancelled", "after job fetch");
+
+    shell.ok("submit --lane batch --job fetch2 -- true");
+    shell.ok("job rerun parse --state cancelled --after fetch2 --wait");
+  }
+
+  @Test
   void aJobThatIsSentAgainRunsOnlyWhatWasMissing() throws IOException {
     shell.ok("submit --lane jobs --job squares --array 0-4 -- expr {} * {} + 1");
     shell.ok("submit --lane jobs --job squares --array 0-9 --wait -- expr {} * {} + 1");
@@ -104,7 +144,7 @@ class EndToEndTest {
     String script = "echo out $ALLOT_ITEM; [ $ALLOT_ITEM != 3 ] || seq 5000; [ $ALLOT_ITEM != 7 ]";
     shell.run("submit --lane batch --job items --array 0-11 --wait -- sh -c", script);
 
-    assertThat(shell.ok("job tasks items").lines().skip(1).map(line -> line.split(" +")[1]))
+    assertThat(shell.ok("job tasks items").lines().skip(1).map(line -> line.split(" +", -1)[1]))
         .isEqualTo(IntStream.range(0, 12).mapToObj(item -> "items:" + item).toList());
     assertThat(shell.ok("job tasks items --state failed"))
         .hasLineCount(2)

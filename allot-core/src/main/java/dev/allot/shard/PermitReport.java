@@ -10,6 +10,8 @@ import java.util.List;
  */
 public record PermitReport(int shard, long term, long number, List<Part> parts) {
   /**
+   * The permits of one job.
+   *
    * @param limit the most that its waiting tasks allow in the whole pool
    * @param keeps the most that it uses unless the answer gives it more
    * @param wants in all, with those that it keeps

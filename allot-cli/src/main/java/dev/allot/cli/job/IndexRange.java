@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.base.Strings;
 import dev.allot.api.ApiException;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.regex.Matcher;
@@ -38,19 +39,35 @@ record IndexRange(long first, long last, long step, int width) {
       throw invalid("it names no index");
     }
     int width = ranges.stream().mapToInt(IndexRange::width).max().orElseThrow();
-    for (int i = 0; i < ranges.size(); i++) {
-      IndexRange range = ranges.get(i);
+    List<IndexRange> open = new ArrayList<>();
+    for (IndexRange range : ranges) {
       // This also catches 1-10,000, which would otherwise be eleven tasks.
       if (range.item(range.first).length() < width) {
         throw invalid(
             "'%s' mixes indexes with and without leading zeros; a comma parts indexes, not thousands"
                 .formatted(text));
       }
-      if (i > 0 && range.first <= ranges.get(i - 1).last) {
-        throw invalid("the ranges overlap at " + range.first);
-      }
+      open.removeIf(earlier -> earlier.last < range.first);
+      open.forEach(range::checkApartFrom);
+      open.add(range);
     }
     return ranges;
+  }
+
+  /** Ranges with steps may interleave, as {@code 1-9:2,2-10:4} does. */
+  private void checkApartFrom(IndexRange other) {
+    if (step < other.step) {
+      other.checkApartFrom(this);
+      return;
+    }
+    long index = first + step * Math.max(0, Math.ceilDiv(other.first - first, step));
+    // After this many steps, the remainders by the other's step repeat.
+    for (long left = other.step; left > 0 && index <= Math.min(last, other.last); left--) {
+      if ((index - other.first) % other.step == 0) {
+        throw invalid("the ranges overlap at " + index);
+      }
+      index += step;
+    }
   }
 
   long size() {

@@ -39,7 +39,11 @@ class JobSourcesTest {
         "1 -5",
         "1:10",
         "8,009",
-        "1,,2"
+        "1,,2",
+        "1-9:2,4,3-6:3",
+        "0-999999999999:2,1-999999999999:2",
+        "1-5%",
+        "1-5%2%3"
       })
   void aBadArrayIsRefused(String ranges) {
     assertThatThrownBy(() -> new ArraySource(ranges, command("run")))
@@ -55,6 +59,9 @@ class JobSourcesTest {
           8-010         | 008 009 010
           09-10,12      | 09 10 12
           0-2           | 0 1 2
+          1-5:2,2-6:4   | 1 3 5 2 6
+          1,3,5-9:2%4   | 1 3 5 7 9
+          [1-2%4]       | 1 2
           {1..5..2}     | 1 3 5
           [1-2, 7]      | 1 2 7
           1 - 3         | 1 2 3

@@ -42,7 +42,7 @@ public final class JobCheck implements Observer {
     if (request.maxRunning() != null) {
       // What a removed peer still runs is beyond the pool's reach, and does not count.
       List<TaskStory.Run> open =
-          byJob.get(request.job()).stream()
+          byJob.get(requireNonNull(request.job())).stream()
               .flatMap(story -> story.runs.stream())
               .filter(run -> run.endMicros < 0 && !runs.gone(run.peer))
               .toList();
