@@ -27,6 +27,8 @@ def _add_user(name: str, *options: str) -> None:
 def host_housekeeping(stage: Stage) -> None:
     """`/var/tmp` is emptied and an account is added, and no task notices."""
     _own_accounts(stage)
+    # The harder case: only the cell's own copy of the list can give a lane its name.
+    Path("/etc/nsswitch.conf").write_text("passwd: files\ngroup: files\nhosts: files\n")
     stage.found()
     go = stage.folder / "go"
     work = f"echo kept >file; until [ -e {go} ]; do sleep 0.1; done; cat $TMPDIR/file; id -un"

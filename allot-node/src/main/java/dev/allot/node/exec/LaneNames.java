@@ -15,12 +15,12 @@ import java.util.UUID;
  * Gives a lane's own identity its name, as many programs refuse to run under a bare number.
  *
  * <p>The host learns it from a record for {@code nss-systemd}. Not every host or program reads
- * those, so a cell with mounts also gets copies of the lists of accounts, with one more line. A
- * copy alone is not enough, as the kernel unmounts it when {@code useradd} replaces the list.
+ * those, so a cell with mounts also gets copies of the lists of accounts, with one more line.
  */
 final class LaneNames {
-  static final Path PASSWD = Path.of("/etc/passwd");
-  static final Path GROUP = Path.of("/etc/group");
+  private static final Path PASSWD = Path.of("/etc/passwd");
+  private static final Path GROUP = Path.of("/etc/group");
+  static final List<Path> LISTS = List.of(PASSWD, GROUP);
 
   private static final Path RECORDS = Path.of("/run/userdb");
   private static final Path NSCD = Path.of("/var/run/nscd");
@@ -62,15 +62,24 @@ final class LaneNames {
 
   /** Adds the calls that mount the copies. Returns the lists as they were when copied. */
   static List<Stamp> tellCell(CallList list, Account lane, CellFiles files) throws IOException {
-    List<Stamp> copied = List.of(Stamp.of(PASSWD), Stamp.of(GROUP));
-    String entry = lane.name() + ":x:" + lane.uid() + ":";
-    mountCopy(list, PASSWD, entry + lane.gid() + "::" + files.scratchInside() + ":/bin/sh", files);
-    mountCopy(list, GROUP, entry, files);
+    List<Stamp> copied = stamps();
+    mountCopies(list, lane, files);
     // The C library would ask it first, and it knows only the host's lists.
     if (Files.isDirectory(NSCD)) {
       Mounts.cover(list, NSCD);
     }
     return copied;
+  }
+
+  static List<Stamp> stamps() {
+    return LISTS.stream().map(Stamp::of).toList();
+  }
+
+  /** Each copy has a name of its own, so it can be mounted in this cell only, and over another. */
+  static void mountCopies(CallList list, Account lane, CellFiles files) throws IOException {
+    String entry = lane.name() + ":x:" + lane.uid() + ":";
+    mountCopy(list, PASSWD, entry + lane.gid() + "::" + files.scratchInside() + ":/bin/sh", files);
+    mountCopy(list, GROUP, entry, files);
   }
 
   private static void mountCopy(CallList list, Path accounts, String line, CellFiles files)
@@ -80,8 +89,9 @@ final class LaneNames {
     }
     byte[] old = Files.readAllBytes(accounts);
     String gap = old.length == 0 || old[old.length - 1] == '\n' ? "" : "\n";
-    Path copy = Folders.replace(files.onHost().resolve(accounts.getFileName()), "", "rw-r--r--");
+    String name = accounts.getFileName() + "-" + UUID.randomUUID();
+    Path copy = Folders.replace(files.onHost().resolve(name), "", "rw-r--r--");
     Files.writeString(Files.write(copy, old), gap + line + "\n", StandardOpenOption.APPEND);
-    Mounts.bind(list, files.inside().resolve(accounts.getFileName()), accounts);
+    Mounts.bind(list, files.inside().resolve(name), accounts);
   }
 }

@@ -68,7 +68,7 @@ final class NameService {
       if (old != null && old.isFresh()) {
         return old.value();
       }
-      List<Stamp> lists = List.of(Stamp.of(LaneNames.PASSWD), Stamp.of(LaneNames.GROUP));
+      List<Stamp> lists = LaneNames.stamps();
       T value;
       try {
         value = source.ask(name);

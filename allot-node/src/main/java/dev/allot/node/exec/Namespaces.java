@@ -33,6 +33,7 @@ final class Namespaces implements Confinement {
   private final FilePlan plan;
   private final CellFiles files;
   private final Path blank;
+  private final NameKeeper names;
   private final SharedMemory sharedMemory = new SharedMemory();
 
   /** The host's files that the cell's mounts lie on, and would be lost with. */
@@ -46,10 +47,11 @@ final class Namespaces implements Confinement {
   /**
    * @param blank an unreadable file, to put over hidden files
    */
-  Namespaces(FilePlan plan, CellFiles files, Path blank) {
+  Namespaces(FilePlan plan, CellFiles files, Path blank, NameKeeper names) {
     this.plan = plan;
     this.files = files;
     this.blank = blank;
+    this.names = names;
     beneath.add(Stamp.of(files.inside()));
   }
 
@@ -117,6 +119,9 @@ final class Namespaces implements Confinement {
 
   @Override
   public void prepare(Proxy first, TaskUser user) throws IOException {
+    if (user.role() == TaskUser.Role.LANE) {
+      names.add(files, first.pid(), user.account());
+    }
     if (pids == null) {
       pids = new PidRange(prepareForFirstTask(first, user));
     }
@@ -155,12 +160,14 @@ final class Namespaces implements Confinement {
 
   @Override
   public boolean vacate(Proxy first) {
+    names.remove(files);
     requireNonNull(pids).release();
     return sharedMemory.isClean(first.pid());
   }
 
   @Override
   public void close() {
+    names.remove(files);
     if (pids != null) {
       pids.close();
     }

@@ -36,6 +36,7 @@ final class Sandbox implements AutoCloseable {
   private final double coresPerSlot;
   private final Janitor janitor;
   private final Zygote zygote;
+  private final NameKeeper names;
   private final long allProcesses;
   private final long slotProcesses;
 
@@ -75,6 +76,10 @@ final class Sandbox implements AutoCloseable {
       throw e;
     }
     cellsKept = Folders.keep(cells);
+    names = new NameKeeper(zygote, log);
+    if (isolation == Isolation.NAMESPACES && TaskUser.PEER_IS_ROOT) {
+      names.start();
+    }
     try {
       zygote.run(inheritanceOfEveryCell());
     } catch (IOException e) {
@@ -161,7 +166,7 @@ final class Sandbox implements AutoCloseable {
         new CellFiles(onHost, isolation == Isolation.NAMESPACES ? MountPoint.find() : onHost);
     Confinement confinement =
         switch (isolation) {
-          case NAMESPACES -> new Namespaces(plan, files, blank);
+          case NAMESPACES -> new Namespaces(plan, files, blank, names);
           case LANDLOCK ->
               new Landlock(plan, List.of(HiddenPaths.REGISTRY, LANDLOCK_CELLS), onHost);
           case NONE -> Confinement.NONE;
@@ -187,7 +192,8 @@ final class Sandbox implements AutoCloseable {
   /** Kills and removes every cell. Call it once. */
   @Override
   public void close() {
-    try {
+    try (names;
+        cellsKept) {
       zygote.stopForking();
       janitor.clean(zygote::offspring);
     } catch (IOException e) {
@@ -195,7 +201,6 @@ final class Sandbox implements AutoCloseable {
     } finally {
       zygote.dismissJanitor();
       zygote.close();
-      cellsKept.close();
     }
   }
 }
