@@ -23,6 +23,7 @@ final class Excuses {
   private static final double CLEARLY_BETTER_OFF = 0.25;
 
   private final Layout layout;
+  private final Snapshots snapshots;
   private final Debts debts;
   private final List<Totals> byLane;
 
@@ -34,7 +35,8 @@ final class Excuses {
 
   private final Map<Integer, List<Group>> peersOfLane = new HashMap<>();
 
-  Excuses(Layout layout, Debts debts) {
+  Excuses(Layout layout, Snapshots snapshots, Debts debts) {
+    this.snapshots = snapshots;
     this.layout = layout;
     this.debts = debts;
     byLane = Totals.byLane(layout);
@@ -88,13 +90,15 @@ final class Excuses {
     return threshold;
   }
 
-  private boolean passedOver(int lane, Occupant run) {
+  private boolean passedOver(int kind, Occupant run) {
+    int lane = layout.kinds.get(kind).lane();
     if (run.lane == lane || run.since == 0) {
       return false;
     }
     double threshold =
         Math.max(passedOverFrom.get(run.since - 1)[lane], passedOverFrom.get(run.since)[lane]);
-    return run.lentToDebtor || run.fillAtStart >= threshold;
+    return run.lentToDebtor
+        || (run.fillAtStart >= threshold && snapshots.overdueAt(kind, run.startedAt()));
   }
 
   /** What each lane could be given of its shortfall, while it shares the supply with its rivals. */
@@ -119,7 +123,7 @@ final class Excuses {
           supply[lane] = Double.POSITIVE_INFINITY;
           break;
         }
-        Headroom room = Headroom.of(pool, kind, tasks, run -> passedOver(lane, run));
+        Headroom room = Headroom.of(pool, kind, tasks, run -> passedOver(kind, run));
         if (room.slots() > reach[lane]) {
           reach[lane] = Math.min(shortfall, room.slots());
           supply[lane] = room.supply();

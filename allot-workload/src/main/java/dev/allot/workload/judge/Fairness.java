@@ -77,7 +77,7 @@ final class Fairness {
     Shares shares = new Shares(meter);
     CpuLimits cpu = new CpuLimits(layout, shares, fullSeconds(runs), slotSecondsOfTask());
     Debts debts = new Debts(layout);
-    Excuses excuses = new Excuses(layout, debts);
+    Excuses excuses = new Excuses(layout, snapshots, debts);
     IdleSlots idle = new IdleSlots(layout, debts, cpu);
     snapshots.replay(
         pool -> {

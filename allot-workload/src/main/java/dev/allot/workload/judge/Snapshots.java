@@ -9,6 +9,7 @@ import dev.allot.workload.history.Members;
 import dev.allot.workload.history.TaskLog;
 import dev.allot.workload.judge.TaskRuns.Attempt;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -43,6 +44,9 @@ final class Snapshots {
 
   private final int[][] moreOverdue;
 
+  /** By kind, the steps throughout which one task was overdue. */
+  private final List<BitSet> overdueSteps;
+
   Snapshots(History history, Layout layout) {
     this.history = history;
     this.layout = layout;
@@ -50,6 +54,7 @@ final class Snapshots {
       arrivals.add(new ArrayList<>());
       slotsAboutToStart.add(HashMultiset.create());
     }
+    overdueSteps = layout.kinds.stream().map(_ -> new BitSet()).toList();
     moreWaiting = new int[layout.seconds + 1][layout.kinds.size()];
     moreOverdue = new int[layout.seconds + 1][layout.kinds.size()];
   }
@@ -69,7 +74,18 @@ final class Snapshots {
     count(moreWaiting, layout.kindOf(stream), fromMicros, toMicros);
     if (firstTime) {
       count(moreOverdue, layout.kindOf(stream), fromMicros + HAND_OVER_MICROS, toMicros);
+      int first = stepOf(fromMicros + HAND_OVER_MICROS) + 1;
+      overdueSteps.get(layout.kindOf(stream)).set(first, Math.max(first, stepOf(toMicros)));
     }
+  }
+
+  /** Whether a task of the kind was overdue at that very moment, which a snapshot cannot tell. */
+  boolean overdueAt(int kind, long micros) {
+    return overdueSteps.get(kind).get(stepOf(micros));
+  }
+
+  private int stepOf(long micros) {
+    return StepSeries.stepOf(micros, layout.seconds);
   }
 
   private void count(int[][] changes, int kind, long fromMicros, long toMicros) {

@@ -15,6 +15,11 @@ final class StepSeries {
     rises = new double[seconds * STEPS_A_SECOND + 1];
   }
 
+  /** A time after the end of the run is in the step that follows its last. */
+  static int stepOf(long micros, int seconds) {
+    return Math.clamp(micros / STEP_MICROS, 0, seconds * STEPS_A_SECOND);
+  }
+
   void add(long fromMicros, long toMicros, double slots) {
     change(fromMicros, slots);
     change(toMicros, -slots);

@@ -42,8 +42,7 @@ final class SureShares {
   }
 
   private int stepOf(long micros) {
-    return Math.clamp(
-        micros / StepSeries.STEP_MICROS, 0, layout.seconds * StepSeries.STEPS_A_SECOND);
+    return StepSeries.stepOf(micros, layout.seconds);
   }
 
   void check(Findings findings) {

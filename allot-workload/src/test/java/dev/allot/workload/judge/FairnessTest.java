@@ -97,6 +97,16 @@ class FairnessTest {
     assertThat(scene.broken()).containsExactly(OFF);
   }
 
+  @Test
+  void aDeviceMayBeLentInTheMomentThatNothingWaits() {
+    Scene scene = new Scene("", GPU, GPU).backlog(0, 0, END).run(0, "00001111222", 0, END);
+    for (int at = 0; at < END; at += 30) {
+      scene.run(0, "2", at, at + 30).backlog(1, at + 0.001, at + 29.999);
+    }
+
+    assertThat(scene.broken()).isEmpty();
+  }
+
   @ParameterizedTest
   @CsvSource({"false, 0", "true, 1"})
   void aDebtorMayLeaveAPauseIdleAndMustNotFillIt(boolean fills, int violations) {
