@@ -145,7 +145,7 @@ public final class Desk {
       case Request.FindKeys find -> find.laneVersion() <= lanes.version();
       case Request.AwaitJobs await -> await.laneVersion() <= lanes.version();
       case Request.Retire retire -> retire.laneVersion() <= lanes.version();
-      case Request.ListTasks list -> list.laneVersion() <= lanes.version();
+      case Request.ListTasks list -> list.epoch() <= router.view().epoch();
       case Request.ReadCharges read -> read.laneVersion() <= lanes.version();
       case Request.CountJobs count -> count.lanes().stream().allMatch(lane -> lane < known);
       case Request.CancelJob cancel -> cancel.lane() < known;

@@ -33,9 +33,10 @@ public sealed interface Request {
   /** Answered with {@link Response.Explained}. */
   record Why(TaskRef task) implements Request {}
 
-  /** Answered with {@link Response.Listed}, by an owner that knows this version of the tree. */
-  record ListTasks(long laneVersion, TaskQuery query, Bookmark from, int limit)
-      implements Request {}
+  /**
+   * Answered with {@link Response.Listed}, by one that is the owner in this view or a later one.
+   */
+  record ListTasks(long epoch, TaskQuery query, Bookmark from, int limit) implements Request {}
 
   /** Answered with {@link Response.Charged}, by an owner that knows this version of the tree. */
   record ReadCharges(long laneVersion, ChargeHistory.Query query) implements Request {}

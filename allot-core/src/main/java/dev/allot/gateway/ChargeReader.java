@@ -62,7 +62,7 @@ final class ChargeReader {
     ChargeSums sums = new ChargeSums();
     var request = new Request.ReadCharges(router.view().charter().lanes().version(), query);
     new Gather<>(caller, Response.Charged.class, answer -> answer.rows().forEach(sums::add))
-        .inTurn(
+        .staggered(
             loop,
             Gather.everyShard(router.view(), request),
             unreachable -> {

@@ -24,6 +24,8 @@ final class Gather<R extends Response> {
   /** A shard that takes longer than this no longer holds up the next question. */
   private static final long TURN_MS = 10;
 
+  private static final long STAGGER_MS = 1;
+
   private final Caller caller;
   private final Class<R> type;
   private final Consumer<R> onAnswer;
@@ -65,16 +67,24 @@ final class Gather<R extends Response> {
    * through in one turn, while tasks wait to start.
    */
   void inTurn(Loop loop, List<Question> questions, Consumer<List<Integer>> onEnd) {
-    askNext(loop, questions.iterator(), countdown(questions, onEnd));
+    askNext(loop, questions.iterator(), TURN_MS, countdown(questions, onEnd));
   }
 
-  private void askNext(Loop loop, Iterator<Question> questions, Countdown open) {
+  /**
+   * As {@link #inTurn}, for one question to each shard, of which most of the time is a wait for the
+   * disks. Those waits overlap.
+   */
+  void staggered(Loop loop, List<Question> questions, Consumer<List<Integer>> onEnd) {
+    askNext(loop, questions.iterator(), STAGGER_MS, countdown(questions, onEnd));
+  }
+
+  private void askNext(Loop loop, Iterator<Question> questions, long turnMs, Countdown open) {
     if (!questions.hasNext()) {
       return;
     }
     // Whichever comes first counts: the answer, or the end of the turn.
-    Countdown turn = new Countdown(1, () -> askNext(loop, questions, open));
-    Loop.Timer late = loop.afterMs(TURN_MS, turn::done);
+    Countdown turn = new Countdown(1, () -> askNext(loop, questions, turnMs, open));
+    Loop.Timer late = loop.afterMs(turnMs, turn::done);
     ask(
         questions.next(),
         0,

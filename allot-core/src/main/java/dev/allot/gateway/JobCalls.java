@@ -53,7 +53,7 @@ final class JobCalls {
         jobs * BYTES_PER_JOB,
         release ->
             new Gather<>(caller, Response.Jobs.class, sums::add)
-                .inTurn(
+                .staggered(
                     loop,
                     questions,
                     unreachable -> {

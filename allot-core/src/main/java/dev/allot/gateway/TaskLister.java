@@ -120,7 +120,7 @@ final class TaskLister {
     private final TaskQuery query;
     private final int limit;
     private final Consumer<TaskPage> onPage;
-    private final long laneVersion = router.view().charter().lanes().version();
+    private final long epoch = router.view().epoch();
     private final long deadlineMs = loop.nowMs() + SEARCH_MS;
     private final Map<Integer, Source> sources = new TreeMap<>();
     private final List<Task> tasks = new ArrayList<>();
@@ -165,8 +165,7 @@ final class TaskLister {
         if (source.needsAsking()) {
           // A shard that has had its even part is likely to have much more.
           int part = Math.max(LEAST_PER_QUESTION + room / sources.size(), 2 * source.taken);
-          Request request =
-              new Request.ListTasks(laneVersion, query, source.place, Math.min(room, part));
+          Request request = new Request.ListTasks(epoch, query, source.place, Math.min(room, part));
           questions.add(new Gather.Question(source.shard, request));
         }
       }
@@ -174,7 +173,7 @@ final class TaskLister {
               caller,
               Response.Listed.class,
               answer -> requireNonNull(sources.get(answer.part().shard())).add(answer.part()))
-          .inTurn(
+          .staggered(
               loop,
               questions,
               silent -> {

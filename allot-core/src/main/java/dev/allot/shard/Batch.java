@@ -195,6 +195,11 @@ final class Batch {
     return used;
   }
 
+  /** Whether all that was ever put in it is on three disks. */
+  boolean allCommitted() {
+    return !used && uncommitted == 0;
+  }
+
   /** Whether it should be appended in this turn. */
   boolean due() {
     return used && (uncommitted < MAX_UNCOMMITTED || bytes >= MAX_GATHERED_BYTES);

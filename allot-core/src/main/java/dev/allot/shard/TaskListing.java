@@ -63,7 +63,10 @@ public final class TaskListing {
     this.flush = flush;
   }
 
-  /** {@code causeOf} says why a task waits. */
+  /**
+   * It does not confirm that this is still the owner, so the caller must know that it was when the
+   * page was asked for. {@code causeOf} says why a task waits.
+   */
   public void step(
       TaskQuery query,
       Bookmark from,
@@ -72,14 +75,18 @@ public final class TaskListing {
       Consumer<ListedPart> reply) {
     Step step = new Step(query, limit, causeOf);
     if (from.stage() == Bookmark.Stage.FINISHED) {
-      // Committed blocks never change, so even an owner that has been replaced answers rightly.
       Bookmark next = step.finished(from, results.committedUpTo());
       reply.accept(new ListedPart(state.shard, step.found, next));
       return;
     }
     flush.run();
     Bookmark next = query.key() != null ? step.byKey(from) : step.all(from);
-    batch.afterCommit(() -> reply.accept(new ListedPart(state.shard, step.found, next)));
+    ListedPart part = new ListedPart(state.shard, step.found, next);
+    if (batch.allCommitted()) {
+      reply.accept(part);
+    } else {
+      batch.afterCommit(() -> reply.accept(part));
+    }
   }
 
   private final class Step {

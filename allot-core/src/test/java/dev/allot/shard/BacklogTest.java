@@ -8,27 +8,16 @@ import dev.allot.api.Submission;
 import dev.allot.api.Task;
 import dev.allot.api.TaskRequest;
 import dev.allot.env.ManualLoop;
-import dev.allot.env.Room;
-import dev.allot.env.Store;
 import dev.allot.lane.LaneTree;
-import dev.allot.replication.Change;
-import dev.allot.replication.ShardLog;
 import dev.allot.task.Shape;
 import dev.allot.task.TaskId;
 import dev.allot.task.TaskRef;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
-import java.util.Deque;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.SplittableRandom;
-import java.util.TreeMap;
-import java.util.function.Consumer;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 class BacklogTest {
@@ -241,80 +230,5 @@ class BacklogTest {
     batch.replace(Rows.task(task.ref()), task.row(), new TaskRow(null, 0, 1));
     state.queueOf(task.ref()).finished(ending, 1);
     state.changed(state.queueOf(task.ref()));
-  }
-
-  /** Counts the rows that are read, as a measure of a step's time. */
-  private static final class MemoryLog implements ShardLog {
-    private final NavigableMap<byte[], byte[]> rows = new TreeMap<>(Arrays::compareUnsigned);
-    private final Deque<Runnable> uncommitted = new ArrayDeque<>();
-    int rowsRead;
-
-    void commit() {
-      while (!uncommitted.isEmpty()) {
-        uncommitted.remove().run();
-      }
-    }
-
-    @Override
-    public long term() {
-      return 1;
-    }
-
-    @Override
-    public byte @Nullable [] get(byte[] key) {
-      rowsRead++;
-      return rows.get(key);
-    }
-
-    @Override
-    public List<Store.Row> scan(byte[] from, byte[] to, int maxRows, int maxBytes) {
-      List<Store.Row> found = new ArrayList<>();
-      long bytes = 0;
-      for (Map.Entry<byte[], byte[]> row : rows.subMap(from, to).entrySet()) {
-        if (found.size() >= maxRows || bytes >= maxBytes) {
-          break;
-        }
-        found.add(new Store.Row(row.getKey(), row.getValue()));
-        bytes += row.getValue().length;
-      }
-      rowsRead += found.size();
-      return found;
-    }
-
-    @Override
-    public void append(List<Change> changes, Runnable onCommitted) {
-      changes.forEach(change -> rows.compute(change.key(), (_, _) -> change.after()));
-      uncommitted.add(onCommitted);
-    }
-
-    @Override
-    public void fetch(List<byte[]> keys, Consumer<List<Store.Row>> onFound) {
-      throw new UnsupportedOperationException();
-    }
-
-    @Override
-    public boolean live() {
-      return true;
-    }
-
-    @Override
-    public Room room() {
-      return Room.AMPLE;
-    }
-
-    @Override
-    public @Nullable String fullDisk() {
-      return null;
-    }
-
-    @Override
-    public void quarantine(RuntimeException error) {
-      throw error;
-    }
-
-    @Override
-    public boolean writable() {
-      return true;
-    }
   }
 }

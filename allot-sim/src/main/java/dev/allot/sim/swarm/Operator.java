@@ -2,6 +2,7 @@ package dev.allot.sim.swarm;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.allot.api.Charges;
 import dev.allot.api.LedgerReport;
 import dev.allot.api.PoolStatus;
 import dev.allot.api.Reply;
@@ -104,6 +105,14 @@ final class Operator {
 
   Optional<LedgerReport> audit() {
     return ask(pool.hosts().getLast(), PoolApi::ledger);
+  }
+
+  /** Empty unless every shard answers. */
+  Optional<Charges> charges() {
+    return this.<Charges>ask(
+            pool.hosts().getLast(),
+            (api, reply) -> api.charges(null, Charges.By.JOB, 0, Long.MAX_VALUE, reply))
+        .filter(charges -> charges.unreachableShards().isEmpty());
   }
 
   private <T> Optional<T> ask(Host host, BiConsumer<PoolApi, Reply<T>> call) {

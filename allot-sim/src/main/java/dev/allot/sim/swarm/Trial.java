@@ -9,6 +9,7 @@ import dev.allot.sim.check.CommitCheck;
 import dev.allot.sim.check.Copies;
 import dev.allot.sim.check.FloodCheck;
 import dev.allot.sim.check.JobCheck;
+import dev.allot.sim.check.ListingCheck;
 import dev.allot.sim.check.RunCheck;
 import dev.allot.sim.check.TaskCheck;
 import dev.allot.sim.check.UndoCheck;
@@ -127,6 +128,7 @@ public final class Trial {
     PROGRESS.require(pool.await(operator::poolIsWhole, RECOVERY_MS), "a new pool is not whole");
     new FeedReader(pool, null, tasks::fed).read();
     new FeedReader(pool, TaskCheck.FOLLOWED_JOB, tasks::fedByJob).read();
+    new ListingReader(pool, tasks).begin();
     teams.act();
     for (int storm = 0; storm < scenario.storms(); storm++) {
       losses.recovered(pool.hosts().size());
@@ -173,6 +175,7 @@ public final class Trial {
     jobs.checkAtRest();
     // A cancelled task keeps its deposit until its worker says that it has stopped.
     AuditCheck.checkAtRest(audit(AuditCheck::workersHoldNothing), tasks.outcomes());
+    operator.charges().ifPresent(charges -> ListingCheck.checkCharges(charges, tasks.outcomes()));
   }
 
   /** The last part also covers the tasks that their senders have given up, as their lanes went. */
