@@ -844,6 +844,14 @@ components:
         waiting: {type: integer, description: Tasks not started.}
         due: {type: number, description: Slots that the tree gives it under the present demand.}
         suspended: {type: integer, description: The slots that its suspended tasks would take.}
+        slowed: {type: integer, description: The slots that its running tasks have given up to other lanes. Left out if none.}
+        slowed_since_ms: {type: integer, description: When its tasks began to be slowed.}
+        slowed_for: {type: array, items: {type: string}, description: A few of the lanes for which they are.}
+        held_by:
+          enum: [memory, device, slots, cap, starts]
+          description: >-
+            What keeps it under its due. With `slots`, they are with tasks that cannot be slowed.
+            With `starts`, the peers have no CPU to start its tasks any faster.
     PoolStatus.Shard:
       type: object
       required: [shard, replicas, serving]
@@ -857,7 +865,7 @@ components:
       properties:
         cause:
           enum: [finished, running, suspended, shard_unreachable, after_job, job_limit, paused, no_eligible_peer, capped,
-                 no_allowance, over_share, behind_others, next_in_line]
+                 no_allowance, no_room, over_share, behind_others, next_in_line]
         message: {type: string}
     Output:
       type: object

@@ -15,6 +15,7 @@ public record Explanation(Cause cause, String message) {
     NO_ELIGIBLE_PEER,
     CAPPED,
     NO_ALLOWANCE,
+    NO_ROOM,
     OVER_SHARE,
     BEHIND_OTHERS,
     NEXT_IN_LINE

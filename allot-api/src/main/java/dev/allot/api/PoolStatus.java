@@ -83,13 +83,32 @@ public record PoolStatus(
    * @param waiting tasks not started
    * @param due slots that the weight tree gives it under the present demand
    * @param suspended the slots that its suspended tasks would take
+   * @param slowed the slots that its running tasks have given up to other lanes; null if none
+   * @param slowedSinceMs when its tasks began to be slowed
+   * @param slowedFor a few of the lanes for which they are
+   * @param heldBy what keeps it under its due: {@code memory}, {@code device}, {@code cap}, {@code
+   *     slots} with tasks that cannot be slowed, or {@code starts} if the peers are short of CPU
    */
   public record Lane(
       String lane,
       @Nullable Long running,
       @Nullable Long waiting,
       @Nullable Double due,
-      @Nullable Long suspended) {
+      @Nullable Long suspended,
+      @Nullable Long slowed,
+      @Nullable Long slowedSinceMs,
+      @Nullable List<String> slowedFor,
+      @Nullable String heldBy) {
+
+    /** A lane that is neither slowed nor held. */
+    public Lane(
+        String lane,
+        @Nullable Long running,
+        @Nullable Long waiting,
+        @Nullable Double due,
+        @Nullable Long suspended) {
+      this(lane, running, waiting, due, suspended, null, null, null, null);
+    }
 
     public static Lane unknown(String lane) {
       return new Lane(lane, null, null, null, null);
@@ -101,6 +120,7 @@ public record PoolStatus(
       long waiting = 0;
       double due = 0;
       long suspended = 0;
+      long slowed = 0;
       for (Lane leaf : leaves) {
         if (leaf.running == null
             || leaf.waiting == null
@@ -112,8 +132,10 @@ public record PoolStatus(
         waiting += leaf.waiting;
         due += leaf.due;
         suspended += leaf.suspended;
+        slowed += leaf.slowed == null ? 0 : leaf.slowed;
       }
-      return new Lane(group, running, waiting, due, suspended);
+      return new Lane(
+          group, running, waiting, due, suspended, slowed == 0 ? null : slowed, null, null, null);
     }
 
     public boolean surelyIdle() {

@@ -9,6 +9,7 @@ import dev.allot.env.PeerId;
 import dev.allot.lane.Lane;
 import dev.allot.routing.Router;
 import dev.allot.scheduler.PoolLoad;
+import dev.allot.task.Obstacle;
 import dev.allot.view.Member;
 import dev.allot.view.View;
 import java.util.ArrayList;
@@ -16,6 +17,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -80,9 +82,19 @@ public final class LoadReader {
       Lane leaf = leaves.get(i);
       int id = leaf.id();
       if (leaf.open() || load.running(id) + load.suspended(id) + load.waitingTasks(id) > 0) {
+        boolean slowed = load.slowed(id) > 0;
+        Obstacle obstacle = load.obstacle(id);
         lanes.add(
             new PoolStatus.Lane(
-                leaf.path(), running[i], load.waitingTasks(id), load.due(id), load.suspended(id)));
+                leaf.path(),
+                running[i],
+                load.waitingTasks(id),
+                load.due(id),
+                load.suspended(id),
+                slowed ? load.slowed(id) : null,
+                slowed ? load.slowedSinceMs(id) : null,
+                slowed ? load.lenders(id).stream().map(Lane::path).toList() : null,
+                obstacle == null ? null : obstacle.name().toLowerCase(Locale.ROOT)));
       }
     }
     return lanes;

@@ -1,7 +1,12 @@
 package dev.allot.dispatch;
 
+import static com.google.common.base.Preconditions.checkArgument;
+import static com.google.common.base.Preconditions.checkElementIndex;
+
+import dev.allot.env.Context;
 import dev.allot.env.Loop;
 import dev.allot.env.PeerId;
+import dev.allot.env.Trace;
 import dev.allot.routing.Router;
 import dev.allot.scheduler.PartitionLoad;
 import dev.allot.scheduler.Vacancy;
@@ -19,6 +24,7 @@ final class Board {
   private static final long FRESH_MS = 4_000;
 
   private final Loop loop;
+  private final Trace trace;
   private final Router router;
   private final Map<PeerId, Notice> notices = new LinkedHashMap<>();
   private final @Nullable Posted[] shards;
@@ -35,20 +41,18 @@ final class Board {
   static final class Posted {
     final ShardLoad load;
     final long heardAtMs;
-    final long[] permitsUnmet;
     long freeMs;
 
     Posted(ShardLoad load, long heardAtMs) {
       this.load = load;
       this.heardAtMs = heardAtMs;
-      permitsUnmet = new long[load.permitWants().size()];
-      Arrays.setAll(permitsUnmet, i -> load.permitWants().get(i).count());
       freeMs = load.freeMs();
     }
   }
 
-  Board(Loop loop, Router router) {
-    this.loop = loop;
+  Board(Context context, Router router) {
+    loop = context.loop();
+    trace = context.trace();
     this.router = router;
     shards = new Posted[router.view().shards().count()];
   }
@@ -57,6 +61,9 @@ final class Board {
     Notice previous = notices.get(owner);
     if (!router.answers(owner)
         || (previous != null && previous.report.sequence() >= report.sequence())) {
+      return;
+    }
+    if (!sound(owner, report)) {
       return;
     }
     long heardAtMs = loop.nowMs() - ageMs;
@@ -68,8 +75,24 @@ final class Board {
     }
   }
 
-  void postEcho(DispatchMessage.LoadReport report, long ageMs) {
-    if (report.sequence() > echoSequence) {
+  /** The shards of an owner that reports nonsense count as out of reach, and the others go on. */
+  private boolean sound(PeerId owner, DispatchMessage.LoadReport report) {
+    try {
+      for (ShardLoad load : report.shards()) {
+        checkElementIndex(load.shard(), shards.length);
+        for (PartitionLoad partition : load.lanes()) {
+          checkArgument(partition.sound(), partition);
+        }
+      }
+      return true;
+    } catch (RuntimeException e) {
+      trace.bug("the load report of " + owner + " is left out", e);
+      return false;
+    }
+  }
+
+  void postEcho(PeerId self, DispatchMessage.LoadReport report, long ageMs) {
+    if (report.sequence() > echoSequence && sound(self, report)) {
       echoSequence = report.sequence();
       echoes.clear();
       report

@@ -39,7 +39,7 @@ public final class Dispatcher {
   private final Scheduler scheduler;
   private final Transfers transfers;
   private final Treasury treasury;
-  private final CapPermits permits;
+  private final Permits permits;
   private final Gossip gossip;
   private final Homed homed;
   private final OfferMail mail;
@@ -53,17 +53,12 @@ public final class Dispatcher {
     this.context = context;
     this.router = router;
     View view = router.view();
-    board = new Board(context.loop(), router);
+    board = new Board(context, router);
     scheduler =
-        new Scheduler(
-            context.loop(),
-            context.random(),
-            view.charter().lanes(),
-            view.members(),
-            this::guarded);
+        new Scheduler(context.loop(), context.random(), view.charter().lanes(), this::guarded);
     transfers = new Transfers(router, this::shard);
     treasury = new Treasury(context.loop(), router, board, transfers, propose);
-    permits = new CapPermits(board, transfers, view.charter().lanes());
+    permits = new Permits(board, transfers, scheduler, view.charter().lanes());
     gossip = new Gossip(context, router, board);
     homed = new Homed(context.loop());
     mail = new OfferMail(router);
@@ -188,8 +183,14 @@ public final class Dispatcher {
     }
   }
 
+  /** All owners digest the same gossip. If that fails they go on by what they heard before. */
   private void hear() {
-    scheduler.hear(board.partitionsAsHeard(), board.vacancies());
+    try {
+      scheduler.hear(board.partitionsAsHeard(), board.vacancies());
+      permits.hear();
+    } catch (RuntimeException e) {
+      context.trace().bug("the latest load reports are left out", e);
+    }
     scheduleRound();
   }
 

@@ -1,41 +1,41 @@
 package dev.allot.dispatch;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import com.google.errorprone.annotations.FormatMethod;
 import dev.allot.api.Explanation;
 import dev.allot.api.Explanation.Cause;
 import dev.allot.api.Task;
 import dev.allot.lane.Lane;
+import dev.allot.scheduler.Deadlines;
 import dev.allot.scheduler.Partition;
 import dev.allot.scheduler.PoolLoad;
 import dev.allot.scheduler.Ring;
 import dev.allot.scheduler.Scheduler;
 import dev.allot.shard.Holder;
 import dev.allot.shard.TaskQueue;
+import dev.allot.task.Obstacle;
 import dev.allot.task.Shape;
-import dev.allot.task.Standing;
 import dev.allot.task.TaskRef;
 import dev.allot.view.View;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
+import org.jspecify.annotations.Nullable;
 
 /** Says why a task is in its state. */
 final class Explainer {
   private static final int LANES_NAMED = 3;
 
-  private static final String STUCK =
-      ", with tasks that hold too much memory to be suspended, and will repay that";
-
   private final OwnedShard owned;
   private final Scheduler scheduler;
   private final PoolLoad load;
-  private final CapPermits permits;
+  private final Permits permits;
   private final View view;
 
-  Explainer(OwnedShard owned, Scheduler scheduler, CapPermits permits, View view) {
+  Explainer(OwnedShard owned, Scheduler scheduler, Permits permits, View view) {
     this.owned = owned;
     this.scheduler = scheduler;
     this.permits = permits;
@@ -53,42 +53,69 @@ final class Explainer {
     if (task.state() == Task.State.WAITING) {
       return explainWait(queue, lane, owned.shard.tasks().tasksAhead(ref) * lane.shards().size());
     }
-    String peer = requireNonNull(task.peers()).getLast();
+    String peer = requireNonNullElse(task.host(), requireNonNull(task.peers()).getLast());
     if (Boolean.TRUE.equals(task.suspended())) {
       return say(
           Cause.SUSPENDED,
-          "It is suspended on peer %s, as another task needed its slot, and will go on. Lane %s %s.",
+          "It is suspended on %s, where it waits for memory or for word from the pool. It will go on"
+              + " by itself.",
+          peer);
+    }
+    Double speed = task.speed();
+    if (speed != null && speed < 1) {
+      List<String> lenders = load.lenders(lane.id()).stream().map(Lane::path).toList();
+      return say(
+          Cause.RUNNING,
+          "It is running on %s, on attempt %d, slowed to %.0f%% of its slots%s. Lane %s %s.",
           peer,
+          task.attempts(),
+          100 * speed,
+          lenders.isEmpty() ? "" : " for " + String.join(", ", lenders),
           lane.path(),
           use(lane));
     }
-    return say(Cause.RUNNING, "It is with peer %s, on attempt %d.", peer, task.attempts());
+    return say(Cause.RUNNING, "It is running on %s, on attempt %d.", peer, task.attempts());
   }
 
   private Explanation explainWait(TaskQueue queue, Lane lane, long ahead) {
     Holder holder = queue.holder();
-    Partition partition = requireNonNull(owned.partitions.get(holder));
     Shape shape = queue.key().shape();
     if (view.charter().lanes().lineage(lane.id()).stream().anyMatch(Lane::paused)) {
       return say(Cause.PAUSED, "Lane %s is paused.", lane.path());
     }
     Ring.Fit fit = scheduler.ring().fit(shape);
     if (fit.peers() == 0) {
-      return say(
-          Cause.NO_ELIGIBLE_PEER,
-          "None of the %d peers has %s.",
-          view.members().size(),
-          describe(shape));
+      return view.members().stream().anyMatch(peer -> peer.slots() > 0 && shape.fits(peer))
+          ? say(
+              Cause.NO_ELIGIBLE_PEER,
+              "Every peer that has %s is cordoned, draining or not answering.",
+              describe(shape))
+          : say(
+              Cause.NO_ELIGIBLE_PEER,
+              "None of the %d peers has %s.",
+              view.members().size(),
+              describe(shape));
     }
-    Lane cap = permits.blockingCap(owned, lane.id(), fit.width());
-    if (cap != null) {
+    Limit limit = permits.blocking(owned, lane.id(), shape, fit.width());
+    if (limit != null && limit.currency().pinned()) {
+      return say(
+          Cause.OVER_SHARE,
+          "It may not be slowed, and such tasks may fill only the sure share of lane %s, which is"
+              + " %s. It starts when one of them ends.%s",
+          lane.path(),
+          count(scheduler.sureShares().pinnedSlots(lane.id()), "slot"),
+          behind(ahead));
+    }
+    if (limit != null) {
       return say(
           Cause.CAPPED,
-          "Lane %s is capped at %d slots; this task needs %d, behind about %d tasks.",
-          cap.path(),
-          cap.cap(),
+          "Lane %s is capped at %s, and this task needs %d. Lane %s %s.%s",
+          limit.lane().path(),
+          count(limit.lane().cap(), "slot"),
           fit.width(),
-          ahead);
+          lane.path(),
+          use(lane),
+          behind(ahead));
     }
     if (!owned.shard.backlogOf(holder).canFund(fit.width())) {
       return say(
@@ -96,47 +123,68 @@ final class Explainer {
           "Shard %d has spent its allowance, and waits for the pool to mint more.",
           owned.shard.id());
     }
-    if (shape.pinned() && partition.pinnedRoom() < fit.width()) {
-      return say(
-          Cause.OVER_SHARE,
-          "It may not be suspended, and lane %s already runs all such tasks that it may: %.1f slots, its share when every lane is busy.",
-          lane.path(),
-          scheduler.sureShare(lane.id()));
-    }
-    return explainPlaceInLine(partition.standing().grade(), lane, ahead, fit.peers());
+    Explanation obstacle = explainObstacle(lane, shape, ahead);
+    return obstacle != null
+        ? obstacle
+        : explainPlaceInLine(requireNonNull(owned.partitions.get(holder)), lane, ahead, fit);
   }
 
-  private Explanation explainPlaceInLine(Standing.Grade grade, Lane lane, long ahead, int peers) {
-    if (grade == Standing.Grade.STOPPED) {
-      return say(
-          Cause.OVER_SHARE,
-          "The peers cannot keep up, and lane %s is ahead of one that they hold up. About %d of its tasks are ahead of this one.",
-          lane.path(),
-          ahead);
+  private @Nullable Explanation explainObstacle(Lane lane, Shape shape, long ahead) {
+    Obstacle obstacle = load.obstacle(lane.id());
+    if (obstacle == null || obstacle == Obstacle.CAP) {
+      return null;
     }
-    if (!grade.pays() && load.running(lane.id()) > load.due(lane.id())) {
+    String what =
+        switch (obstacle) {
+          case MEMORY -> "running tasks hold the memory that it needs";
+          case STARTS -> "the peers have no CPU to start its tasks any faster";
+          default ->
+              shape.holdsDevices()
+                  ? "running tasks hold the devices that it needs"
+                  : "the slots are with tasks that cannot be slowed";
+        };
+    return say(
+        Cause.NO_ROOM,
+        "Lane %s %s, but %s.%s%s",
+        lane.path(),
+        use(lane),
+        what,
+        behind(ahead),
+        borrowers());
+  }
+
+  private Explanation explainPlaceInLine(Partition partition, Lane lane, long ahead, Ring.Fit fit) {
+    if (load.barred(lane.id())) {
       return say(
           Cause.OVER_SHARE,
-          "Lane %s is over its share: it %s. About %d of its tasks are ahead of this one.",
+          "Lane %s may not borrow for now. It has kept other lanes waiting with tasks that could not"
+              + " be slowed or made to fit, and repays that by leaving them room.%s",
+          lane.path(),
+          behind(ahead));
+    }
+    if (!Deadlines.pays(partition.deadlineMs()) && excess(lane) > 0) {
+      return say(
+          Cause.OVER_SHARE,
+          "Lane %s is over its share: it %s.%s",
           lane.path(),
           use(lane),
-          ahead);
+          behind(ahead));
     }
-    String others = grade.takesBack() ? borrowers() : "";
+    String others = Deadlines.calls(partition.deadlineMs()) ? borrowers() : "";
     if (ahead > 0) {
       return say(
           Cause.BEHIND_OTHERS,
-          "It is behind about %d tasks of lane %s, which %s.%s",
-          ahead,
+          "It is behind about %s of lane %s, which %s.%s",
+          count(ahead, "task"),
           lane.path(),
           use(lane),
           others);
     }
     return say(
         Cause.NEXT_IN_LINE,
-        "It is next in lane %s, and waits for a slot on one of the %d peers that fit it.%s",
+        "It is next in lane %s, and waits for room on the %s that it fits.%s",
         lane.path(),
-        peers,
+        count(fit.peers(), "peer"),
         others);
   }
 
@@ -147,9 +195,7 @@ final class Explainer {
             .filter(lane -> excess(lane) >= 1)
             .sorted(Comparator.comparingDouble(this::excess).reversed())
             .limit(LANES_NAMED)
-            .map(
-                lane ->
-                    "lane " + lane.path() + " " + use(lane) + (load.stuck(lane.id()) ? STUCK : ""))
+            .map(lane -> "lane " + lane.path() + " " + use(lane))
             .toList();
     return over.isEmpty() ? "" : " Over their shares: " + String.join("; ", over) + ".";
   }
@@ -161,21 +207,32 @@ final class Explainer {
   private String use(Lane lane) {
     return String.format(
         Locale.ROOT,
-        "uses %.0f slots and is due %.1f",
-        load.running(lane.id()),
+        "uses %s and is due %.1f",
+        count(Math.round(load.running(lane.id())), "slot"),
         load.due(lane.id()));
+  }
+
+  private static String behind(long ahead) {
+    return ahead == 0 ? "" : " It is behind about " + count(ahead, "task") + ".";
   }
 
   private static String describe(Shape shape) {
     List<String> needs = new ArrayList<>();
-    needs.add(shape.slots() == 1 ? "a slot" : shape.slots() + " slots");
-    if (shape.memoryMb() > 0) {
-      needs.add(shape.memoryMb() + " MiB for tasks");
+    needs.add(count(shape.slots(), "slot"));
+    int memoryMb = shape.memoryMb();
+    if (memoryMb > 0) {
+      needs.add(
+          (memoryMb % 1024 == 0 ? memoryMb / 1024 + " GiB" : memoryMb + " MiB") + " for tasks");
     }
     if (!shape.labels().isEmpty()) {
       needs.add("the labels " + shape.labels());
     }
+    shape.devices().forEach((kind, number) -> needs.add(count(number, kind + " device")));
     return String.join(" and ", needs);
+  }
+
+  private static String count(long number, String thing) {
+    return number + " " + thing + (number == 1 ? "" : "s");
   }
 
   @FormatMethod

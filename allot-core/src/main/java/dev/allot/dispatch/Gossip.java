@@ -59,7 +59,7 @@ final class Gossip {
     answered = true;
     for (DispatchMessage.Reports.Heard heard : relayed.reports()) {
       if (heard.owner().equals(context.self())) {
-        board.postEcho(heard.report(), heard.ageMs());
+        board.postEcho(context.self(), heard.report(), heard.ageMs());
       } else {
         board.post(heard.owner(), heard.report(), heard.ageMs());
       }

@@ -26,8 +26,9 @@ final class OfferMail implements Scheduler.Outbox {
   }
 
   @Override
-  public void decline(Offer offer, int slots, boolean poolFull) {
-    router.send(offer.worker(), new WorkerMessage.Declined(offer.serial(), slots, poolFull));
+  public void decline(Offer offer, boolean poolFull) {
+    router.send(
+        offer.worker(), new WorkerMessage.Declined(offer.serial(), offer.slots(), poolFull));
   }
 
   void send() {

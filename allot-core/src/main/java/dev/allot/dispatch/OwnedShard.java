@@ -23,11 +23,11 @@ final class OwnedShard {
   final Map<Holder, Partition> partitions = new LinkedHashMap<>();
 
   private final Scheduler scheduler;
-  private final CapPermits permits;
+  private final Permits permits;
   private long holdersVersion = -1;
   private double sureSlots;
 
-  OwnedShard(Shard shard, Scheduler scheduler, CapPermits permits) {
+  OwnedShard(Shard shard, Scheduler scheduler, Permits permits) {
     this.shard = shard;
     this.scheduler = scheduler;
     this.permits = permits;
@@ -53,7 +53,7 @@ final class OwnedShard {
                   holder.purse(),
                   holder.meter(),
                   shard.backlogOf(holder),
-                  () -> permits.headroom(this, requireNonNull(partitions.get(holder)))));
+                  shape -> permits.headroom(this, requireNonNull(partitions.get(holder)), shape)));
     }
   }
 
@@ -62,7 +62,7 @@ final class OwnedShard {
     sureSlots = 0;
     for (Lane lane : tree.all()) {
       if (lane.shards().contains(shard.id())) {
-        sureSlots += scheduler.sureShare(lane.id()) / lane.shards().size();
+        sureSlots += scheduler.sureShares().of(lane.id()) / lane.shards().size();
       }
     }
   }
@@ -70,7 +70,8 @@ final class OwnedShard {
   long neededSlots() {
     long slots = 0;
     for (Map.Entry<Holder, Partition> entry : partitions.entrySet()) {
-      slots += Math.round(entry.getKey().meter().servingSlots()) + entry.getValue().wantedSlots();
+      slots +=
+          Math.round(entry.getKey().meter().heldSlots()) + entry.getValue().wantedSlots(_ -> true);
     }
     return Math.max(slots, (long) Math.ceil(sureSlots));
   }

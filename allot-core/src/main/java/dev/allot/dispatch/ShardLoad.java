@@ -2,7 +2,6 @@ package dev.allot.dispatch;
 
 import dev.allot.ledger.Currency;
 import dev.allot.scheduler.PartitionLoad;
-import dev.allot.task.Standing;
 import java.util.List;
 
 /**
@@ -27,6 +26,6 @@ public record ShardLoad(
     long lanesVersion,
     long spentMs) {
 
-  /** Permits that the shard lacks under one cap. */
-  public record PermitWant(Currency currency, Standing standing, long count) {}
+  /** Permits that the shard lacks under one limit. */
+  public record PermitWant(Currency currency, float deadlineMs, long count) {}
 }

@@ -9,6 +9,7 @@ import dev.allot.dispatch.DispatchMessage;
 import dev.allot.dispatch.Dispatcher;
 import dev.allot.env.Context;
 import dev.allot.env.Message;
+import dev.allot.env.PeerConfig;
 import dev.allot.env.PeerId;
 import dev.allot.env.Runner;
 import dev.allot.gateway.Gateway;
@@ -39,11 +40,11 @@ final class Duties {
   private final Desk desk;
   private final Caller caller;
 
-  Duties(Context context, Runner runner, Membership membership, View view, int slots) {
+  Duties(Context context, Runner runner, Membership membership, View view, PeerConfig config) {
     this.membership = membership;
     self = context.self();
     router = new Router(context, view, this::receive);
-    worker = new Worker(context, runner, router, membership::inTouch, slots);
+    worker = new Worker(context, runner, router, membership::inTouch, config);
     dispatcher = new Dispatcher(context, router, membership::propose);
     desk = new Desk(context.loop(), router, dispatcher, runner);
     caller = new Caller(context.loop(), router, membership::inTouch);

@@ -76,7 +76,7 @@ final class Incarnation implements Membership.Listener, ShardLog.Listener {
   @Override
   public void viewChanged(View view) {
     if (duties == null) {
-      duties = new Duties(context, runner, membership, view, config.slots());
+      duties = new Duties(context, runner, membership, view, config);
     }
     // Shards that this view takes away are closed before anything acts on it.
     duties.router.viewChanged(view);
@@ -91,7 +91,7 @@ final class Incarnation implements Membership.Listener, ShardLog.Listener {
     }
     scope.close();
     if (duties != null) {
-      duties.worker.abandonTasks();
+      duties.worker.abandonTasks(0);
       duties = null;
     }
     onEnd.run();

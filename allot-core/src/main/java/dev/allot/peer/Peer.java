@@ -80,12 +80,13 @@ public final class Peer implements Network.Listener {
   }
 
   /**
-   * Kills the running tasks of a peer that is leaving. They run again elsewhere once it has left.
+   * Ends the running tasks of a peer that is leaving, within this time. They run again elsewhere
+   * once it has left.
    */
-  public void stopTasks() {
+  public void stopTasks(long withinMs) {
     Duties duties = present.duties();
     if (duties != null) {
-      duties.worker.abandonTasks();
+      duties.worker.abandonTasks(withinMs);
     }
   }
 

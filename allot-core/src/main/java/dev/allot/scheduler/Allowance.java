@@ -2,7 +2,7 @@ package dev.allot.scheduler;
 
 import dev.allot.ledger.Purse;
 import dev.allot.task.Standing;
-import dev.allot.task.Standing.Grade;
+import java.util.List;
 
 /**
  * A partition's income and what it buys. There is no account but the ledger's:
@@ -10,62 +10,62 @@ import dev.allot.task.Standing.Grade;
  * <pre>
  * funds  = the lane's balance here + what its workers still hold
  * lag    = funds - float,  where the float is a deposit for each slot of its rate
- * target = funds / deposit,  the slots that it can pay for
+ * target = rate + lag / deposit,  the slots that it can pay for
  * </pre>
+ *
+ * A lane's partitions pool their lags, each by what it has heard of the others.
  */
 final class Allowance {
-  /** Tasks are suspended only for a lane that is off its target by this part, a slot and a task. */
-  private static final double PATIENCE = 0.3;
+  /** Lag is bounded at this much of the lane's share. More would spoil a later ten minutes. */
+  private static final double LAG_BOUND_MS = 6_000;
 
-  /** Lag is bounded at this many times that margin. More would spoil a later ten minutes. */
-  private static final double LAG_BOUND = 4;
+  /** A small lane may have up to this much more, as whole tasks are large beside its share. */
+  private static final double WHOLE_TASKS_MS = 40_000;
 
-  private static final double REPAY_WITHIN_MS = 600_000;
-  private static final double SIBLINGS_LEVEL_MS = 5_000;
+  /** Lag beyond the bound, and differences between partitions, fade in about this time. */
+  private static final double EXCESS_FADES_MS = 3_000;
+
   private static final double IDLE_LAG_FADES_MS = 30_000;
 
   /** A lane's tasks fall on its shards by chance; this many standard deviations are not excess. */
   private static final double SPREAD = 3;
 
   /** Each sibling in turn is the first to round up, for this long. */
-  private static final long ROUNDING_TURN_MS = 30_000;
+  private static final long ROUNDING_PERIOD_MS = 30_000;
 
   /** A lag this small is not worth gossiping about. */
   private static final long NO_LAG_MS = 1_000;
-
-  /** A smaller lane has a smaller deposit, or one slot's worth of lag would be much of its due. */
-  private static final double SMALL_LANE_SLOTS = 4;
-
-  private static final double LEAST_DEPOSIT = 0.02;
 
   private final Purse purse;
   private final Meter meter;
 
   // From gossip.
-  private double share;
-  private double levellingMs;
+  private double part;
+  private double laneShare;
   private double entitlement;
-  private double depositMs = Purse.DEPOSIT_MS;
   private double sure;
+  private double boundMs;
+  private double echoLagMs;
+  private double siblingsLagMs;
+  private double siblingsHeld;
   private long siblingsDemand;
   private boolean backlogged;
-  private boolean laneRests;
+  private boolean anyOverDue;
   private int siblings = 1;
+  private double rounding = 0.5;
+  private boolean roundsUpFirst = true;
 
   // From the partition's own demand.
+  private long demand;
   private double rate;
-  private double sureSlots;
-  private double taskWidth = 1;
   private double target;
+  private double laneLagMs;
   private boolean content = true;
 
-  private double rounding;
   private long delegatedAtMs;
   private long servedMs;
+  private double earnedMs;
   private double fractionMs;
-
-  /** Debt for slots that could not be taken back is not forgiven at the bound. */
-  private double deepestMs;
 
   Allowance(Purse purse, Meter meter, long nowMs) {
     this.purse = purse;
@@ -74,170 +74,183 @@ final class Allowance {
     servedMs = purse.spentMs() + meter.usedMs();
   }
 
+  /** Whether a lane's credit is near its bound, so that more of a share would be lost on it. */
+  static boolean starved(double laneLagMs, double due) {
+    return laneLagMs > boundMs(due) * (1 - Deadlines.PATIENCE);
+  }
+
+  static double boundMs(double due) {
+    return LAG_BOUND_MS * due + Math.min(WHOLE_TASKS_MS, 2 * LAG_BOUND_MS * due) + NO_LAG_MS;
+  }
+
   /** A lane's share, and its lag, are split among its partitions by their demand. */
   void follow(
-      PoolLoad load, int shard, int lane, int partitions, double sureShare, boolean rationed) {
+      PoolLoad load, int shard, int lane, List<Integer> shards, double sureShare, long wallMs) {
     PartitionLoad echo = load.of(shard, lane);
-    PoolLoad.Total total = load.total(lane);
-    long demand = echo == null ? 0 : echo.demand();
-    double part = demand == 0 ? 0 : (double) demand / total.demand;
-    share = part * load.share(lane);
-    levellingMs = echo == null || total.demand == 0 ? 0 : part * total.lagMs - echo.lagMs();
-    entitlement = Math.max(rationed ? 0 : sureShare, load.entitlement(lane));
-    depositMs = Purse.DEPOSIT_MS * Math.clamp(entitlement / SMALL_LANE_SLOTS, LEAST_DEPOSIT, 1);
+    LaneLoad total = load.of(lane);
+    long heard = echo == null ? 0 : echo.demand();
+    part = heard == 0 ? 0 : (double) heard / total.demand;
+    laneShare = load.share(lane);
+    backlogged = load.backlogged(lane) && heard > 0;
+    entitlement = load.backlogged(lane) ? laneShare : Math.max(sureShare, load.entitlement(lane));
+    anyOverDue = load.anyOverDue();
     sure = sureShare;
-    siblingsDemand = total.demand - demand;
-    backlogged = load.backlogged(lane) && demand > 0;
-    laneRests = total.serving == 0 && total.suspended == 0;
-    siblings = partitions;
+    boundMs = boundMs(Math.max(load.due(lane), backlogged ? 0 : entitlement));
+    echoLagMs = echo == null || total.demand == 0 ? Double.NaN : (double) echo.lagMs();
+    siblingsLagMs = (double) (total.lagMs - (echo == null ? 0 : echo.lagMs()));
+    siblingsHeld = Math.max(0, total.held - (echo == null ? 0 : echo.held()));
+    siblingsDemand = total.demand - heard;
+    siblings = Math.max(1, shards.size());
+    if (heard > 0) {
+      round(load, shard, lane, shards, wallMs);
+    }
   }
 
   /**
-   * Whole slots cannot be split, so each sibling rounds at a different fraction. By Hermite's
-   * identity the sum is then the lane's own target, rounded.
+   * Whole slots cannot be split, so each sibling that has work rounds at a different fraction. By
+   * Hermite's identity the sum is then the lane's own target, rounded.
    */
-  void round(int index, long wallMs) {
-    rounding = (Math.floorMod(index + wallMs / ROUNDING_TURN_MS, siblings) + 0.5) / siblings;
+  private void round(PoolLoad load, int shard, int lane, List<Integer> shards, long wallMs) {
+    int index = 0;
+    int busy = 0;
+    for (int sibling : shards) {
+      PartitionLoad heard = load.of(sibling, lane);
+      index = sibling == shard ? busy : index;
+      busy += sibling == shard || (heard != null && heard.waitingTasks() > 0) ? 1 : 0;
+    }
+    busy = Math.max(1, busy);
+    int place = Math.floorMod(index + wallMs / ROUNDING_PERIOD_MS, busy);
+    rounding = (place + 0.5) / busy;
+    roundsUpFirst = place == busy - 1;
   }
 
   /** Sets the float for this demand, of tasks that are about this wide, and reads the target. */
-  void meet(long demand, double width, long nowMs, boolean shrink) {
-    taskWidth = width;
+  void meet(long slots, double width, long nowMs, boolean shrink) {
+    demand = slots;
     double usual = spread(entitlement, width);
     content = demand <= usual && demand + siblingsDemand <= Math.ceil(entitlement);
-    boolean modest = content && demand + siblingsDemand <= Math.ceil(sure);
-    sureSlots = modest ? spread(sure, width) : sure / siblings + rounding;
-    if (content) {
+    if (backlogged) {
+      rate = part * laneShare;
+    } else if (content) {
       rate = Math.max(sure / siblings, Math.min(usual, 2.0 * demand));
     } else {
-      rate = backlogged ? share : Math.min((double) demand, entitlement / siblings);
+      rate = Math.min((double) demand, entitlement / siblings);
     }
     // Lanes that wake together each take the pool for their own, and must not empty the root.
     long mostMs = (purse.rootMs() + purse.floatMs()) / 2;
-    long floatMs = Math.min((long) (rate * depositMs), mostMs);
+    long floatMs = Math.min((long) (rate * Purse.DEPOSIT_MS), mostMs);
     if (shrink || floatMs > purse.floatMs()) {
       purse.holdFloat(floatMs);
     }
-    target = (fundsMs() + share * (nowMs - delegatedAtMs)) / depositMs + rounding;
-    // A lane that is due only part of a slot would take minutes to earn a whole deposit.
-    if (rests() && lagMs() >= 0) {
-      target = Math.max(1 + (double) lagMs() / depositMs, target);
-    }
+    double ownLagMs = lagMs() + (satisfied() ? 0 : part * laneShare * (nowMs - delegatedAtMs));
+    laneLagMs = siblingsLagMs + ownLagMs;
+    double pooledMs = backlogged ? part * laneLagMs : ownLagMs;
+    target = (purse.floatMs() + pooledMs) / Purse.DEPOSIT_MS + rounding;
   }
 
-  /** Delegates what the partition has been due since the last call, and answers how much. */
-  double delegate(long nowMs) {
+  /** Delegates what the partition has earned since the last call. */
+  void delegate(long nowMs) {
     long elapsedMs = nowMs - delegatedAtMs;
     delegatedAtMs = nowMs;
     long lagMs = lagMs();
     long serviceMs = purse.spentMs() + meter.usedMs();
-    // A lane that gets all that it asks for is due just that, which gossip only samples.
-    double dueMs = satisfied() ? (double) (serviceMs - servedMs) : share * elapsedMs;
+    // A lane that gets all that it asks for earns just that, which gossip only samples.
+    earnedMs = satisfied() ? (double) (serviceMs - servedMs) : part * laneShare * elapsedMs;
     servedMs = serviceMs;
-    double nextMs =
-        lagMs + fractionMs + dueMs + levellingMs * Math.min(1, elapsedMs / SIBLINGS_LEVEL_MS);
+    double nextMs = lagMs + fractionMs + earnedMs;
+    if (!Double.isNaN(echoLagMs)) {
+      double keptMs = part * Math.clamp(siblingsLagMs + echoLagMs, -boundMs, boundMs);
+      nextMs += (keptMs - echoLagMs) * Math.min(1, elapsedMs / EXCESS_FADES_MS);
+    }
     if (satisfied()) {
       // Idleness pays a debt off no faster than the share that it gives up.
       double fadeMs = nextMs * Math.min(1, elapsedMs / IDLE_LAG_FADES_MS);
       nextMs -= Math.max(fadeMs, -entitlement / siblings * elapsedMs);
     }
-    deepestMs =
-        meter.stuck()
-            ? Math.max(-REPAY_WITHIN_MS * share, Math.min(nextMs, deepestMs))
-            : Math.min(0, Math.max(nextMs, deepestMs));
-    nextMs = Math.clamp(nextMs, Math.min(deepestMs, -boundMs()), boundMs());
     fractionMs = nextMs - Math.rint(nextMs);
     purse.delegate((long) Math.rint(nextMs) - lagMs);
-    return dueMs;
   }
 
   /** Whether there is nothing to delegate, to level or to tell. */
   boolean settled() {
-    return share == 0 && Math.abs(lagMs()) < NO_LAG_MS;
+    return part == 0 && Math.abs(lagMs()) < NO_LAG_MS;
   }
 
   void rest(long nowMs) {
     delegatedAtMs = nowMs;
   }
 
-  long boundedLagMs() {
-    return Math.max(lagMs(), Math.round(-boundMs()));
-  }
-
   long lagMs() {
-    return fundsMs() - purse.floatMs();
-  }
-
-  /** Whether its credit has reached the bound, so that more of a share would be lost on it. */
-  boolean starved() {
-    return lagMs() > boundMs() - margin(rate) * Purse.DEPOSIT_MS / 2;
+    return purse.balanceMs() + meter.unspentMs() - purse.floatMs();
   }
 
   /**
-   * The standing of the claim whose first slot is the partition's {@code position}th.
-   *
-   * @param pressing whether, if it can pay, it should take a slot back
+   * What it was due over the last delegation, for usage reports. A lane that waits for nothing is
+   * due what it got.
    */
-  Standing standing(double position, boolean pressing, boolean rationed) {
-    Grade grade;
-    if (position > target + margin(rate)) {
-      grade = rationed ? Grade.STOPPED : Grade.CALLED;
-    } else if (position > target) {
-      grade = Grade.BORROWED;
-    } else if (content && position <= sureSlots) {
-      grade = Grade.SURE;
-    } else {
-      grade = pressing ? Grade.OWED : Grade.PAID;
-    }
-    return new Standing(grade, (float) ((position - target) * depositMs / (rate + 1e-6)));
+  double dueMs(double laneDue, long elapsedMs, boolean waits) {
+    return satisfied() && !waits ? earnedMs : part * laneDue * elapsedMs;
   }
 
-  /** Whether it is under its share, or has woken since the last gossip, and so should not wait. */
-  boolean prompt() {
-    return content || !backlogged;
-  }
-
-  /** Whether a partition that ran only up to here would be too far behind to wait. */
-  boolean overdue(double position) {
-    return position <= target - margin(rate);
-  }
-
-  /** Whether its whole lane runs nothing. */
-  boolean rests() {
-    return laneRests && meter.activeSlots() == 0;
-  }
-
-  boolean withinSureShare(double position) {
-    return position <= Math.max(1, sureSlots);
-  }
-
+  /** The slots that it can pay for. */
   double target() {
     return target;
   }
 
-  double sureShare() {
-    return sure;
+  /** That of its next task. */
+  float deadlineMs() {
+    double held = meter.heldSlots();
+    double deadlineMs = (held + 1 - target) * Purse.DEPOSIT_MS / (rate + Shares.ROUNDING);
+    boolean prompt = content || !backlogged;
+    // A lane that is due part of a slot would never earn a whole deposit.
+    boolean rests = held == 0 && (siblingsHeld == 0 || laneLagMs > boundMs);
+    if (rests && (backlogged ? laneLagMs >= 0 && roundsUpFirst : lagMs() >= 0)) {
+      deadlineMs = Math.min(deadlineMs, -Deadlines.MARGIN_MS);
+    } else if (!prompt && !(laneOverdue(held) && gainsByCalling())) {
+      deadlineMs = Math.max(deadlineMs, 1 - Deadlines.MARGIN_MS);
+    }
+    return (float) (deadlineMs <= 0 && prompt ? deadlineMs - Deadlines.HEAD_START_MS : deadlineMs);
   }
 
-  private boolean satisfied() {
-    return content && !backlogged;
+  /** The part of its tasks' slots that its lane pays for, were it to start this many more. */
+  float weight(double more) {
+    double held = siblingsHeld + meter.heldSlots() + more;
+    double weight = (1 + Deadlines.PATIENCE) * laneTarget() / Math.max(Shares.ROUNDING, held);
+    return (float) Math.clamp(weight, Standing.LEAST_WEIGHT, Standing.MOST_WEIGHT);
   }
 
-  private long fundsMs() {
-    return purse.balanceMs() + meter.unspentMs();
-  }
-
-  private double boundMs() {
-    return LAG_BOUND * margin(Math.max(rate, entitlement / siblings)) * Purse.DEPOSIT_MS;
-  }
-
-  private double margin(double slots) {
-    return PATIENCE * slots + 1 + taskWidth;
+  /** Until gossip tells what its siblings run, it takes them to have as much work as it has. */
+  double mostOfSureShare(double width) {
+    if (backlogged) {
+      return sure;
+    }
+    return demand <= spread(sure, width) ? sure : sure / siblings + rounding;
   }
 
   /** The most that one partition is likely to have of a lane's slots. */
   private double spread(double laneSlots, double width) {
     double mean = laneSlots / siblings;
     return Math.min(Math.ceil(laneSlots), mean + SPREAD * Math.sqrt(mean * width) + width);
+  }
+
+  /**
+   * When its claims queue inside the peers, more of them help only if they take slots from a
+   * borrower. They are then held to its target, so that such lanes share the queues by weight.
+   */
+  private boolean gainsByCalling() {
+    return !meter.congested() || (anyOverDue && meter.claimedSlots() + 1 <= target);
+  }
+
+  /** One partition may be behind while its lane is not. */
+  private boolean laneOverdue(double held) {
+    return siblingsHeld + held + 0.5 <= laneTarget() - Deadlines.PATIENCE * laneShare;
+  }
+
+  private double laneTarget() {
+    return entitlement + laneLagMs / Purse.DEPOSIT_MS;
+  }
+
+  private boolean satisfied() {
+    return content && !backlogged;
   }
 }

@@ -1,9 +1,12 @@
 package dev.allot.scheduler;
 
 import dev.allot.env.PeerId;
+import dev.allot.task.Obstacle;
 import dev.allot.task.Shape;
 import dev.allot.task.Standing;
+import dev.allot.task.Urgency;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** One lane's tasks on one shard: all that the scheduler knows of them, and what it may order. */
 public interface Backlog {
@@ -23,8 +26,11 @@ public interface Backlog {
     boolean shuns(PeerId worker, int fittingPeers);
 
     /** Claims the first task, and opens its run in the meter. */
-    void grant(PeerId worker, int slots, Standing standing, long offer);
+    void grant(PeerId worker, int slots, Standing standing, Urgency urgency, long offer);
   }
+
+  /** That a worker gave a claim back, and why if it had no room. */
+  record Refusal(PeerId worker, @Nullable Obstacle obstacle) {}
 
   /** Those that could start, in the order in which the lane wants them to. */
   List<Line> lines();
@@ -40,6 +46,6 @@ public interface Backlog {
   /** Keeps count of what the lane was due here, for usage reports. */
   void accrueDue(double ms);
 
-  /** Hands over the workers that have given claims back since the last call. */
-  List<PeerId> takeRefusals();
+  /** Hands over the claims that workers have given back since the last call. */
+  List<Refusal> takeRefusals();
 }

@@ -1,48 +1,58 @@
 package dev.allot.scheduler;
 
+import com.google.common.collect.Multiset;
 import dev.allot.env.Loop;
-import dev.allot.env.PeerId;
 import dev.allot.lane.Lane;
 import dev.allot.lane.LaneTree;
 import dev.allot.ledger.Purse;
+import dev.allot.task.Obstacle;
 import dev.allot.task.Offer;
 import dev.allot.task.Shape;
 import dev.allot.task.Standing;
-import dev.allot.task.Standing.Grade;
+import dev.allot.task.Urgency;
 import dev.allot.view.Member;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.function.LongSupplier;
+import java.util.Map;
+import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** One lane on one shard, which is the unit that competes for slots. */
 public final class Partition {
-  /** The pool does not wait for tasks shorter than this, or a team could stop it with them. */
-  private static final double SHORTEST_HELD_UP_MS = 25;
+  /** A lane at the edge of its sure share would otherwise have all its workers told each tick. */
+  private static final long SURE_AGAIN_AFTER_MS = 2_000;
 
-  /** A long task that is started in haste, and then called, stays suspended for long. */
+  /** A long task that is started in haste on an idle pool, and then slowed, cannot move. */
   private static final long DEFER_MS = 10;
 
-  /** Of the highest demand that was seen under congestion, in each tick. */
-  private static final double DEMAND_KEPT = 0.98;
+  /** Gossip tells of this many of its shapes. */
+  private static final int SHAPES_TOLD = 4;
 
   final Meter meter;
+  final Refusals refusals = new Refusals();
+
   private final int shard;
   private final int lane;
   private final Backlog backlog;
-  private final LongSupplier permits;
+  private final ToLongFunction<Shape> permits;
   private final Allowance allowance;
-  private final PinnedQuota quota = new PinnedQuota();
+  private final Arrears arrears = new Arrears();
+  private final Renewals renewals;
   private final Scheduler pool;
   private final Loop loop;
-  private final Refusals refusals = new Refusals();
-  private final Renewals renewals;
+
   private List<Integer> shards = List.of();
   private boolean paused;
+  private boolean capped;
+  private boolean maySlow;
   private @Nullable PoolLoad followed;
+  private double siblingsSureUse;
+  private long sureAgainAtMs = Long.MIN_VALUE;
   private long demand;
-  private double recentDemand;
   private List<Backlog.Line> lines = List.of();
-  private Standing next = new Standing(Grade.STOPPED, 0);
+  private float deadlineMs = Float.MAX_VALUE;
   private long tickedAtMs;
   private long wokeAtMs;
 
@@ -52,7 +62,7 @@ public final class Partition {
       Purse purse,
       Meter meter,
       Backlog backlog,
-      LongSupplier permits,
+      ToLongFunction<Shape> permits,
       Scheduler pool,
       Loop loop) {
     this.shard = shard;
@@ -63,7 +73,7 @@ public final class Partition {
     this.pool = pool;
     this.loop = loop;
     allowance = new Allowance(purse, meter, loop.nowMs());
-    renewals = new Renewals(meter, allowance, backlog);
+    renewals = new Renewals(meter, backlog);
     tickedAtMs = loop.nowMs();
   }
 
@@ -76,33 +86,44 @@ public final class Partition {
   }
 
   /** That of its next task, as of the last round. */
-  public Standing standing() {
-    return next;
+  public float deadlineMs() {
+    return deadlineMs;
   }
 
-  /** The slots that its waiting tasks could use, and that it can pay for; at least one task's. */
-  public long wantedSlots() {
-    if (lines.isEmpty()) {
-      return 0;
+  /** The slots that such waiting tasks could use, and that it can pay for; at least one task's. */
+  public long wantedSlots(Predicate<Shape> which) {
+    long waiting = 0;
+    for (Backlog.Line line : lines) {
+      waiting += which.test(line.shape()) ? line.tasks() * width(line) : 0;
     }
-    double paidFor = (allowance.target() - position()) / meter.efficiency() + 1;
-    long waiting = lines.stream().mapToLong(line -> line.tasks() * width(line)).sum();
-    return Math.max(widestSlots(), Math.min(waiting, (long) paidFor));
+    double paidFor = (allowance.target() - meter.heldSlots() - 1) / meter.efficiency() + 1;
+    return waiting == 0 ? 0 : Math.max(widestSlots(which), Math.min(waiting, (long) paidFor));
   }
 
-  /** The slots of its widest waiting task that some peer fits. */
-  public int widestSlots() {
-    return lines.stream().mapToInt(this::width).max().orElse(0);
+  /** The slots of the widest such waiting task that some peer fits. */
+  public int widestSlots(Predicate<Shape> which) {
+    int widest = 0;
+    for (Backlog.Line line : lines) {
+      widest = Math.max(widest, which.test(line.shape()) ? width(line) : 0);
+    }
+    return widest;
   }
 
-  /** The slots in which it may still start tasks that are never suspended. */
-  public long pinnedRoom() {
-    return Math.max(0, quota.slots() - meter.pinnedSlots());
+  /** Whether it shows, by the tasks that it runs, that it can start one. */
+  public boolean runs() {
+    return !meter.activeSlots().isEmpty();
   }
 
-  /** Whether it can pay for another task, and shows by those it runs that it can start one. */
-  public boolean paysAndRuns() {
-    return next.grade().pays() && meter.activeSlots() > 0;
+  /** What keeps its next task from starting, though it is due. */
+  public @Nullable Obstacle obstacle() {
+    if (lines.isEmpty() || !Deadlines.pays(deadlineMs)) {
+      return null;
+    }
+    Backlog.Line first = lines.getFirst();
+    if (!first.shape().pinned() && permits.applyAsLong(first.shape()) < width(first)) {
+      return Obstacle.CAP;
+    }
+    return meter.congested() ? Obstacle.STARTS : refusals.obstacle();
   }
 
   int siblings() {
@@ -117,43 +138,42 @@ public final class Partition {
     return lines;
   }
 
-  /** Brings the demand and the standing up to date, before a round. */
+  /** Brings the demand and the deadline up to date, before a round. */
   void refresh(boolean shrink) {
     follow(pool.load());
-    for (PeerId worker : backlog.takeRefusals()) {
-      refusals.refused(worker, loop.nowMs());
-    }
+    backlog.takeRefusals().forEach(refusal -> refusals.refused(refusal, loop.nowMs()));
     readLines();
     wokeAtMs = demand == 0 ? loop.nowMs() : wokeAtMs;
-    demand = meter.activeSlots();
+    demand = meter.activeSlots().size();
     for (Backlog.Line line : lines) {
-      demand += Math.min(line.tasks() * width(line), usableSlots(line));
+      demand += demandOf(line);
     }
-    allowance.meet(demand, Math.max(1, widestSlots()), loop.nowMs(), shrink);
-    rank();
+    allowance.meet(demand, Math.max(1, widestSlots(_ -> true)), loop.nowMs(), shrink);
+    deadlineMs = allowance.deadlineMs();
   }
 
   /**
-   * The first line whose task could take this many of a peer's slots, or make room there: a wide
-   * task does that rather than let narrower ones of its lane pass it for ever.
+   * The first line whose task the offer has room for. A wide task that can pay needs no more than a
+   * foothold, or narrower ones of its lane would pass it for ever.
    */
-  Backlog.@Nullable Line lineFor(Member peer, int offered) {
+  Backlog.@Nullable Line lineFor(Member peer, Offer offer, Predicate<Shape> which) {
     for (Backlog.Line line : lines) {
-      if (line.shape().fits(peer)) {
+      if (offer.holds(line.shape(), peer) && which.test(line.shape())) {
         int slots = line.shape().slotsOn(peer);
-        // An offer vouches only for plain tasks. Another kind may be given back again and again.
-        boolean vouched =
-            slots <= offered && line.shape().memoryMb() == 0 && !line.shape().pinned();
         boolean room =
-            vouched
-                || (!refusals.by(peer.id())
-                    && (slots <= offered || (next.grade().pays() && lines.size() > 1)));
+            vouches(offer, line.shape(), slots)
+                || (Deadlines.pays(deadlineMs) && !refusals.by(peer.id()));
         if (room && mayStart(line, slots) && !line.shuns(peer.id(), fit(line).peers())) {
           return line;
         }
       }
     }
     return null;
+  }
+
+  /** Half its slots are enough for a task that can be slowed. */
+  private boolean vouches(Offer offer, Shape shape, int slots) {
+    return slots <= offer.slots() * (maySlow && shape.slowable() ? 2 : 1);
   }
 
   /** Whether a task may be sent to a peer that has not asked for it. */
@@ -171,132 +191,144 @@ public final class Partition {
   }
 
   /**
-   * Until gossip says that the pool is full, lanes that wake together would each take their share
-   * of an empty one from the others.
+   * Until gossip says that slots are short, lanes that wake together would each take their share of
+   * an empty pool from the others.
    */
-  boolean mayTakeBack(int slots) {
-    return (next.grade().takesBack() || (slots > 1 && next.grade().pays()))
-        && (pool.load().full() || allowance.withinSureShare(position()));
+  boolean mayCall(Backlog.Line line) {
+    int slots = width(line);
+    return (Deadlines.calls(deadlineMs) || (slots > 1 && Deadlines.pays(deadlineMs)))
+        && (pool.load().full() || pool.load().backlogged(lane) || !runs() || sure(line, slots));
   }
 
   /** For how much longer it leaves free slots to the sure shares of lanes that woke with it. */
-  long defersMs() {
-    return allowance.withinSureShare(position()) ? 0 : wokeAtMs + DEFER_MS - loop.nowMs();
+  long defersMs(Backlog.Line line) {
+    long leftMs = wokeAtMs + DEFER_MS - loop.nowMs();
+    return leftMs > 0 && runs() && !sure(line, width(line)) ? leftMs : 0;
   }
 
-  /** Answers the slots that the task takes. */
-  int grant(Backlog.Line line, Member peer, long offer, boolean takeBack) {
+  /** Answers an offer with a task. */
+  void grant(Backlog.Line line, Member peer, Offer offer) {
+    boolean vouched = vouches(offer, line.shape(), line.shape().slotsOn(peer));
+    grant(line, peer, offer.serial(), !vouched);
+  }
+
+  void grant(Backlog.Line line, Member peer, long offer, boolean calls) {
     int slots = line.shape().slotsOn(peer);
-    Standing standing = next;
-    if (!takeBack && standing.grade() == Grade.OWED) {
-      standing = new Standing(Grade.PAID, standing.deadlineMs());
+    boolean pays = Deadlines.pays(deadlineMs);
+    Urgency urgency = pays ? Urgency.PAYS : Urgency.BORROWS;
+    if (calls) {
+      urgency = refusals.insisting() && offer == Offer.NONE ? Urgency.INSISTS : Urgency.CALLS;
     }
-    line.grant(peer.id(), slots, standing, offer);
+    // A task that was paid for starts at full speed, so a short one of a small lane is not slowed.
+    float weight = Math.max(pays ? 1 : 0, allowance.weight(slots * meter.efficiency()));
+    line.grant(
+        peer.id(), slots, new Standing(weight, !maySlow || sure(line, slots)), urgency, offer);
     if (offer == Offer.NONE) {
       refusals.pushed();
     }
     readLines();
-    rank();
-    return slots;
+    deadlineMs = allowance.deadlineMs();
   }
 
   /** Delegates, renews the runs, and gives what there is to gossip. */
   @Nullable PartitionLoad tick(boolean topUps) {
     long nowMs = loop.nowMs();
-    meter.tick(nowMs - tickedAtMs);
+    long elapsedMs = nowMs - tickedAtMs;
     tickedAtMs = nowMs;
-    follow(pool.load());
-    if (recentDemand < 1
-        && demand == 0
-        && !hasWaiting()
-        && meter.claimedSlots() == 0
-        && allowance.settled()) {
+    meter.tick(elapsedMs);
+    PoolLoad load = pool.load();
+    follow(load);
+    arrears.tick(load, lane, elapsedMs);
+    if (demand == 0 && !hasWaiting() && meter.claimedSlots() == 0 && allowance.settled()) {
       allowance.rest(nowMs);
       return null;
     }
-    backlog.accrueDue(allowance.delegate(nowMs));
+    allowance.delegate(nowMs);
+    backlog.accrueDue(allowance.dueMs(load.due(lane), elapsedMs, obstacle() != null));
+    backlog.takeRefusals().forEach(refusal -> refusals.refused(refusal, nowMs));
     refusals.tick(nowMs);
     refresh(true);
-    // Under congestion many tasks are on their way in, or their results out, and are not seen here.
-    // They are no more than have just ended, or a lane that is done would hold up all the others.
-    long unseen = (meter.congested() || pool.rationed()) ? meter.justEndedSlots() : 0;
-    recentDemand =
-        Math.clamp(recentDemand * DEMAND_KEPT, (double) demand, (double) (demand + unseen));
-    renewals.renew(demand, pool.rationed(), topUps, nowMs);
-    return report();
-  }
-
-  private PartitionLoad report() {
-    boolean heldUp = heldUp();
-    boolean starved = allowance.starved() && !heldUp && !pool.load().anyStuck();
+    double sureUse = sureUse();
+    if (siblingsSureUse + sureUse > pool.sureShares().of(lane)) {
+      sureAgainAtMs = nowMs + SURE_AGAIN_AFTER_MS;
+    }
+    renewals.renew(
+        new Standing(allowance.weight(0), !maySlow || nowMs >= sureAgainAtMs), topUps, nowMs);
     return new PartitionLoad(
         lane,
         (float) meter.meanServingSlots(),
+        (float) meter.heldSlots(),
+        (float) sureUse,
+        (float) meter.slowedSlots(),
+        meter.lender(),
         meter.suspendedSlots(),
-        pinned(),
-        starved
-            ? Math.min(demand, (long) Math.ceil(meter.servingSlots()) + 1)
-            : (long) recentDemand,
+        demand,
+        specialDemand(),
         backlog.waitingTasks(),
-        allowance.boundedLagMs(),
-        starved,
-        heldUp,
-        meter.stuck(),
-        want());
+        allowance.lagMs(),
+        holdsFast(),
+        arrears.owed(pool.sureShares().of(lane)),
+        obstacle(),
+        wants());
   }
 
-  private PartitionLoad.@Nullable Pinned pinned() {
-    long waiting = 0;
-    int width = 0;
-    for (Backlog.Line line : lines.reversed()) {
-      if (line.shape().pinned()) {
-        width = width(line);
-        waiting += line.tasks() * width;
-      }
+  /** Whether its lane stays within its sure share with this task. */
+  private boolean sure(Backlog.Line line, int slots) {
+    double sure = pool.sureShares().of(lane);
+    double more = slots * fit(line).scarcity();
+    double use = sureUse() + more;
+    return loop.nowMs() >= sureAgainAtMs
+        && siblingsSureUse + use <= sure
+        && use <= allowance.mostOfSureShare(more);
+  }
+
+  private double sureUse() {
+    double use = 0;
+    for (Multiset.Entry<Shape> entry : meter.activeSlots().entrySet()) {
+      use += entry.getCount() * pool.ring().fit(entry.getElement()).scarcity();
     }
-    return waiting + meter.pinnedSlots() == 0
-        ? null
-        : new PartitionLoad.Pinned(meter.pinnedSlots(), waiting, width);
+    return use * meter.efficiency();
   }
 
-  /** Whether the peers' CPU keeps it from its part of the service, and no cap or scarce peer. */
-  private boolean heldUp() {
-    return (pool.rationed() ? meter.congested() : meter.longCongested())
-        && meter.meanRunMs() >= SHORTEST_HELD_UP_MS
-        && next.grade().pays()
-        && recentDemand * siblings() > allowance.sureShare() * pool.load().busyPart()
-        && permits.getAsLong() > meter.claimedSlots()
-        && lines.stream().noneMatch(this::scarce);
+  private boolean holdsFast() {
+    return runs()
+        && (capped
+            || !maySlow
+            || meter.inTheWay()
+            || meter.activeSlots().elementSet().stream().anyMatch(Shape::holdsDevices));
   }
 
-  private boolean scarce(Backlog.Line line) {
-    return fit(line).peers() < pool.ring().size();
+  private List<PartitionLoad.Demand> specialDemand() {
+    Map<Shape, Long> byShape = new LinkedHashMap<>();
+    meter.activeSlots().forEachEntry((shape, slots) -> byShape.put(shape, (long) slots));
+    lines.forEach(line -> byShape.merge(line.shape(), demandOf(line), Long::sum));
+    return byShape.entrySet().stream()
+        .filter(entry -> entry.getKey().pinned() || pool.ring().fit(entry.getKey()).scarce())
+        .sorted(Map.Entry.<Shape, Long>comparingByValue().reversed())
+        .limit(SHAPES_TOLD)
+        .map(entry -> new PartitionLoad.Demand(entry.getKey(), entry.getValue()))
+        .toList();
   }
 
-  /** The most that a line could add to the demand. Siblings share the peers that are scarce. */
-  private long usableSlots(Backlog.Line line) {
-    if (line.shape().pinned()) {
-      return pinnedRoom();
-    }
-    long slots = fit(line).slots();
-    return scarce(line)
-        ? Math.max(width(line), Math.ceilDiv(slots, siblings()) - meter.activeSlots())
-        : slots;
-  }
-
-  private PartitionLoad.@Nullable Want want() {
+  private List<PartitionLoad.Want> wants() {
+    List<PartitionLoad.Want> wants = new ArrayList<>(1);
     for (Backlog.Line line : lines) {
-      if (next.grade() != Grade.STOPPED && mayStart(line, width(line))) {
-        long slots = next.grade().pays() ? wantedSlots() : line.tasks() * width(line);
-        // Payers keep their own slots, so one that has none might never be offered any.
-        boolean passedOver = next.grade() == Grade.PAID && allowance.rests();
-        return new PartitionLoad.Want(
-            passedOver ? Grade.OWED : next.grade(),
-            Math.clamp(Math.min(slots, permits.getAsLong()), 1, Integer.MAX_VALUE),
-            line.shape().equals(Shape.PLAIN) ? null : line.shape());
+      if (wants.size() < SHAPES_TOLD && mayStart(line, width(line))) {
+        Shape shape = line.shape();
+        long slots =
+            Deadlines.pays(deadlineMs) ? wantedSlots(shape::equals) : line.tasks() * width(line);
+        wants.add(
+            new PartitionLoad.Want(
+                deadlineMs,
+                Math.clamp(Math.min(slots, permits.applyAsLong(shape)), 1, Integer.MAX_VALUE),
+                shape.equals(Shape.PLAIN) ? null : shape));
       }
     }
-    return null;
+    return wants;
+  }
+
+  private long demandOf(Backlog.Line line) {
+    return Math.min(line.tasks() * width(line), fit(line).slots());
   }
 
   private void follow(PoolLoad load) {
@@ -307,11 +339,13 @@ public final class Partition {
     if (followed == null || followed.tree().version() != tree.version()) {
       shards = tree.get(lane).shards();
       paused = tree.lineage(lane).stream().anyMatch(Lane::paused);
+      capped = tree.lineage(lane).stream().anyMatch(node -> node.cap() != Lane.NO_CAP);
+      maySlow = tree.maySlow(lane);
     }
     followed = load;
-    allowance.follow(load, shard, lane, siblings(), pool.sureShare(lane), pool.rationed());
-    allowance.round(shards.indexOf(shard), loop.wallMs());
-    quota.follow(load, lane, shards, shard, pool.sureShare(lane), loop.nowMs());
+    PartitionLoad echo = load.of(shard, lane);
+    siblingsSureUse = Math.max(0, load.of(lane).sureUse - (echo == null ? 0 : echo.sureUse()));
+    allowance.follow(load, shard, lane, shards, pool.sureShares().of(lane), loop.wallMs());
   }
 
   private void readLines() {
@@ -321,24 +355,9 @@ public final class Partition {
     }
   }
 
-  /** A lane that the peers' CPU holds up would gain nothing by taking slots back. */
-  private void rank() {
-    double position = position();
-    boolean pressing = allowance.prompt() || (allowance.overdue(position) && !meter.congested());
-    next = allowance.standing(position, pressing, pool.rationed());
-    if (pool.rationed() && !next.grade().pays() && allowance.lagMs() < 0) {
-      next = new Standing(Grade.STOPPED, next.deadlineMs());
-    }
-  }
-
-  /** Its suspended tasks count, so that they go before new ones. */
-  private double position() {
-    return meter.servingSlots() + meter.suspendedSlots() + 1;
-  }
-
   private boolean mayStart(Backlog.Line line, int slots) {
-    return slots <= permits.getAsLong()
-        && (!line.shape().pinned() || slots <= pinnedRoom())
+    return slots <= permits.applyAsLong(line.shape())
+        && (Deadlines.pays(deadlineMs) || !pool.load().barred(lane))
         && !meter.windowFull()
         && backlog.canFund(slots);
   }

@@ -1,40 +1,63 @@
 package dev.allot.scheduler;
 
+import dev.allot.task.Obstacle;
 import dev.allot.task.Shape;
-import dev.allot.task.Standing;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * What an owner gossips about one partition. Counts are of slots, unless named otherwise.
  *
- * @param pinned null if it has no such task
+ * @param serving those that its tasks were given, as a mean over the last tick
+ * @param held those that its tasks would take at full speed
+ * @param sureUse the same, counted as {@link Ring.Fit#scarcity} says
+ * @param slowed those that its running tasks have given up to others
+ * @param lender the lane for which one of them was last slowed, or a negative number
  * @param demand those that it could use, the claimed ones included
+ * @param special the parts of that demand that not every slot can meet
  * @param lagMs how far its balance is above its float
- * @param starved it has long been unable to use its share, so its credit is nobody's debt
- * @param heldUp it can pay, but the peers cannot start its tasks any faster
- * @param stuck it holds called slots that cannot be freed, as its tasks use too much memory
- * @param want null if it would take no offer
+ * @param holdsFast it has tasks that a lender cannot squeeze
+ * @param debtor it has yet to repay loans that could not be called
+ * @param obstacle null unless its next task is due, and cannot start
+ * @param wants the offers that it would take
  */
 public record PartitionLoad(
     int lane,
     float serving,
+    float held,
+    float sureUse,
+    float slowed,
+    int lender,
     long suspended,
-    @Nullable Pinned pinned,
     long demand,
+    List<Demand> special,
     long waitingTasks,
     long lagMs,
-    boolean starved,
-    boolean heldUp,
-    boolean stuck,
-    @Nullable Want want) {
+    boolean holdsFast,
+    boolean debtor,
+    @Nullable Obstacle obstacle,
+    List<Want> wants) {
 
-  /** Its tasks that are never suspended, and the width of the first that waits. */
-  public record Pinned(long claimed, long waiting, int width) {}
+  /** Every owner reckons with every report, so one with nonsense in it could stop them all. */
+  public boolean sound() {
+    boolean sound = lane > 0 && Math.min(Math.min(serving, held), Math.min(sureUse, demand)) >= 0;
+    for (Demand part : special) {
+      sound &= part.slots >= 0 && part.shape.slots() > 0;
+    }
+    for (Want want : wants) {
+      sound &= want.slots > 0 && !Float.isNaN(want.deadlineMs);
+    }
+    return sound && Float.isFinite(serving + held + sureUse + slowed);
+  }
+
+  /** The slots that it could use with tasks of one shape. */
+  public record Demand(Shape shape, long slots) {}
 
   /**
-   * The slots that it would take at this grade.
+   * The slots that it would take for tasks of one shape.
    *
-   * @param shape of its first task; null if that is plain
+   * @param deadlineMs that of its next task; see {@link Deadlines}
+   * @param shape null if it is plain
    */
-  public record Want(Standing.Grade grade, int slots, @Nullable Shape shape) {}
+  public record Want(float deadlineMs, int slots, @Nullable Shape shape) {}
 }

@@ -20,11 +20,13 @@ final class Placement {
   private static final int MAX_PASSED_OVER = 32;
 
   private final Ring ring;
+  private final Scarcity.Division dues;
   private final int[] free;
   private final BitSet vacant = new BitSet();
 
-  Placement(Ring ring, List<Vacancy> vacancies) {
+  Placement(Ring ring, List<Vacancy> vacancies, Scarcity.Division dues) {
     this.ring = ring;
+    this.dues = dues;
     free = new int[ring.size()];
     vacancies.forEach(vacancy -> set(vacancy.worker(), vacancy.slots()));
   }
@@ -68,14 +70,32 @@ final class Placement {
     return found;
   }
 
-  /** A peer at which to take a slot back. */
+  /** A peer at which to start beside other tasks. */
   @Nullable Member peerFor(Partition partition, Backlog.Line line) {
-    Predicate<Member> hasRoom = roomFor(partition, line);
-    int first = ring.after(line.point());
+    Shape shape = line.shape();
+    // Room is gathered for a wide task at one peer. A narrow one looks somewhere else each time.
+    boolean wide = ring.fit(shape).width() > 1 || !shape.devices().isEmpty();
+    int first = ring.after(line.point() + (wide ? 0 : partition.refusals.blockedTicks()));
+    Member peer = walk(first, partition, line, roomFor(partition, line));
+    Predicate<Member> couldHold =
+        each -> partition.meter.slotsAt(each.id()) + shape.slotsOn(each) <= each.slots();
+    peer = peer != null ? peer : walk(first, partition, line, couldHold);
+    if (peer == null && partition.refusals.beginInsisting()) {
+      peer = walk(first, partition, line, couldHold);
+    }
+    return peer;
+  }
+
+  private @Nullable Member walk(
+      int first, Partition partition, Backlog.Line line, Predicate<Member> hasRoom) {
+    BitSet fitting = ring.fit(line.shape()).places();
     for (int step = 0; step < ring.size(); step++) {
-      Member peer = ring.at((first + step) % ring.size());
-      if (line.shape().fits(peer) && hasRoom.test(peer) && partition.tries(line, peer)) {
-        return peer;
+      int place = (first + step) % ring.size();
+      if (fitting.get(place)
+          && hasRoom.test(ring.at(place))
+          && (partition.refusals.insisting() || !dues.excludes(line.shape(), place))
+          && partition.tries(line, ring.at(place))) {
+        return ring.at(place);
       }
     }
     return null;

@@ -2,8 +2,11 @@ package dev.allot.scheduler;
 
 import dev.allot.lane.Lane;
 import dev.allot.lane.LaneTree;
+import dev.allot.task.Obstacle;
+import dev.allot.task.Shape;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -12,197 +15,238 @@ import org.jspecify.annotations.Nullable;
 /**
  * The whole pool's load as gossip last told it, and the shares that follow. An owner's own reports
  * count as they came back from a relay, so that every owner divides the same sum, however late.
+ *
+ * <p>A lane's <em>due</em> is its share of the live slots. Its <em>share</em>, at which it earns
+ * allowance, is that of the service that is really given, among the lanes that can use more.
  */
 public final class PoolLoad {
   /** Lag that all lanes have in common is taken out in this time. */
   private static final double DRIFT_FADES_MS = 20_000;
 
-  private static final double LEADER_CREDIT_MS = 500;
+  /** A lane is over or under its due if it is off by this part. */
+  private static final double OFF = 0.1;
 
   private static final double STEADIED = 0.7;
-  private static final Total NONE = new Total();
 
   private final LaneTree tree;
   private final Map<Integer, List<PartitionLoad>> shards;
-  private final Total[] totals;
-  private final Shares shares;
+  private final LaneLoad[] lanes;
+  private final Scarcity.Division dues;
+  private final Shares given;
+  private final double[] shares;
   private final double[] entitlements;
+  private final BitSet stuck = new BitSet();
+  private final BitSet barred = new BitSet();
   private final boolean full;
-  private final BitSet heldUp = new BitSet();
-  private final boolean anyStuck;
-  private final double busyPart;
-  private final double dueScale;
+  private final boolean anyOverDue;
   private double steadyPart;
 
-  /** One lane, over its partitions. */
-  static final class Total {
-    double serving;
-    double steadyServing;
-    long suspended;
-    boolean anyPinned;
-    boolean stuck;
-    long demand;
-    long waitingTasks;
-    long lagMs;
-
-    private void add(PartitionLoad load) {
-      serving += load.serving();
-      steadyServing = serving;
-      suspended += load.suspended();
-      anyPinned |= load.pinned() != null;
-      stuck |= load.stuck();
-      demand += load.demand();
-      waitingTasks += load.waitingTasks();
-      lagMs += load.lagMs();
-    }
-  }
-
-  /**
-   * @param vacant slots that are known to be free
-   * @param rationed the peers' CPU is the limit, so a free slot is no capacity
-   */
+  /** {@code vacant} counts the slots that are known to be free. */
   PoolLoad(
       LaneTree tree,
       Map<Integer, List<PartitionLoad>> shards,
-      long slots,
+      Ring ring,
+      SureShares sure,
       long vacant,
-      boolean rationed) {
+      RecentDemand recent,
+      long nowMs) {
     this.tree = tree;
     this.shards = shards;
-    totals = new Total[tree.size()];
-    Arrays.fill(totals, NONE);
+    lanes = sum(shards, tree.size());
+    double[] demand = new double[lanes.length];
+    Map<Integer, Map<Shape, Long>> special = new LinkedHashMap<>();
+    for (int lane = 0; lane < lanes.length; lane++) {
+      demand[lane] = lanes[lane].demandWithin(sure.pinnedSlots(lane), ring);
+      if (!lanes[lane].special.isEmpty()) {
+        special.put(lane, lanes[lane].special);
+      }
+    }
+    Scarcity scarcity = new Scarcity(ring, special);
+    double slots = (double) ring.slots();
+    dues = scarcity.divide(tree, demand, slots);
+    double[] allowed = allowed(scarcity, demand, slots, recent, nowMs);
+
+    boolean anyBlocked = false;
+    for (int lane = 0; lane < lanes.length; lane++) {
+      anyBlocked |= blocked(lane);
+      if (blocked(lane) || due(lane) < demand[lane] * (1 - OFF)) {
+        recent.note(lane, demand[lane], nowMs);
+      }
+    }
+    // A lane that is far behind or far ahead for reasons of its own must not move the others.
+    BitSet apart = new BitSet();
+    double[] asked = demand.clone();
     double serving = 0;
-    double lagMs = 0;
+    double commonLagMs = 0;
+    for (int lane = 0; lane < lanes.length; lane++) {
+      LaneLoad load = lanes[lane];
+      boolean starved = load.demand > 0 && Allowance.starved((double) load.lagMs, due(lane));
+      stuck.set(lane, anyBlocked && load.holdsFast && overDue(lane));
+      apart.set(lane, starved || stuck.get(lane));
+      asked[lane] = starved ? Math.min(asked[lane], Math.ceil(load.serving) + 1) : asked[lane];
+      asked[lane] = barred.get(lane) ? Math.min(asked[lane], allowed[lane]) : asked[lane];
+      serving += load.serving;
+      commonLagMs += apart.get(lane) || dues.binds(lane) ? 0 : (double) load.lagMs;
+    }
+    // Virtual time advances with service, so that lanes earn in all what they are given in all.
+    double capacity = Math.min(slots, serving + vacant);
+    double earned = Math.clamp(capacity - commonLagMs / DRIFT_FADES_MS, capacity / 2, 2 * capacity);
+    given = scarcity.divide(tree, asked, Math.max(1, earned)).shares;
+    full = given.usable(Lane.ROOT) >= capacity;
+    anyOverDue = IntStream.range(0, lanes.length).anyMatch(this::overDue);
+    shares = new double[lanes.length];
+    Arrays.setAll(shares, lane -> apart.get(lane) ? allowed[lane] : given.share(lane));
+    entitlements = new double[lanes.length];
+    Arrays.fill(entitlements, Double.NaN);
+  }
+
+  private static LaneLoad[] sum(Map<Integer, List<PartitionLoad>> shards, int laneCount) {
+    LaneLoad[] lanes = new LaneLoad[laneCount];
+    Arrays.fill(lanes, LaneLoad.NONE);
     for (List<PartitionLoad> loads : shards.values()) {
       for (PartitionLoad load : loads) {
-        if (load.lane() < totals.length) {
-          if (totals[load.lane()] == NONE) {
-            totals[load.lane()] = new Total();
+        if (load.lane() < laneCount) {
+          if (lanes[load.lane()] == LaneLoad.NONE) {
+            lanes[load.lane()] = new LaneLoad();
           }
-          totals[load.lane()].add(load);
-          serving += load.serving();
-          lagMs += load.starved() ? 0 : (double) load.lagMs();
-          if (load.heldUp()) {
-            heldUp.set(load.lane());
-          }
+          lanes[load.lane()].add(load);
         }
       }
     }
-    anyStuck = Arrays.stream(totals).anyMatch(total -> total.stuck);
-    // Virtual time advances with service, so lanes are given in all what they get in all.
-    double capacity = Math.min((double) slots, serving + (rationed ? 0 : vacant));
-    double[] demand = new double[totals.length];
-    Arrays.setAll(demand, lane -> (double) totals[lane].demand);
-    double commonLagMs = rationed ? capacity * slackMs(demand, capacity) : lagMs;
-    double given = Math.clamp(capacity - commonLagMs / DRIFT_FADES_MS, capacity / 2, 2 * capacity);
-    shares = new Shares(tree, demand, Math.max(1, given));
-    full = shares.usable(Lane.ROOT) >= capacity;
-    entitlements = new double[totals.length];
-    Arrays.fill(entitlements, Double.NaN);
-    busyPart = serving / Math.max(1, (double) slots);
-    double due = shares.share(Lane.ROOT);
-    dueScale = due > 0 ? Math.min(shares.usable(Lane.ROOT), capacity) / due : 0;
+    return lanes;
   }
 
-  /**
-   * While loans are rationed, virtual time follows the lane that is furthest behind. It runs fast,
-   * by the negative amount that this gives, until that lane has credit to take all that it can.
-   */
-  private double slackMs(double[] demand, double capacity) {
-    Shares exact = new Shares(tree, demand, Math.max(1, capacity));
-    double mostMs = Double.NEGATIVE_INFINITY;
-    for (int lane = 0; lane < totals.length; lane++) {
-      if (totals[lane].demand > 0 && exact.shortOfDemand(lane)) {
-        mostMs = Math.max(mostMs, totals[lane].lagMs / Math.max(1, exact.share(lane)));
+  /** Each lane's due, but a debtor's as if the lanes that have lately waited were all back. */
+  private double[] allowed(
+      Scarcity scarcity, double[] demand, double slots, RecentDemand recent, long nowMs) {
+    double[] allowed = new double[lanes.length];
+    Arrays.setAll(allowed, this::due);
+    if (Arrays.stream(lanes).anyMatch(load -> load.debtor)) {
+      double[] back = new double[lanes.length];
+      Arrays.setAll(back, lane -> Math.max(demand[lane], recent.of(lane, nowMs)));
+      Shares contested = scarcity.divide(tree, back, slots).shares;
+      for (int lane = 0; lane < lanes.length; lane++) {
+        if (lanes[lane].debtor && contested.share(lane) < due(lane) * (1 - OFF)) {
+          allowed[lane] = contested.share(lane);
+          barred.set(lane);
+        }
       }
     }
-    return Math.clamp(4 * (mostMs - LEADER_CREDIT_MS), -DRIFT_FADES_MS, 0);
+    return allowed;
   }
 
-  /** The slots in which the lane's tasks run. */
+  private boolean overDue(int lane) {
+    return lanes[lane].serving > due(lane) * (1 + OFF) + 1;
+  }
+
+  private boolean blocked(int lane) {
+    Obstacle obstacle = lanes[lane].obstacle;
+    return obstacle != null
+        && obstacle != Obstacle.STARTS
+        && lanes[lane].serving < due(lane) * (1 - OFF);
+  }
+
+  /** The slots that the lane's tasks are given. */
   public double running(int lane) {
-    // A suspension is reported later than the start that caused it.
-    return total(lane).steadyServing / Math.max(1, steadyPart);
+    // That a task was slowed is reported later than the start that caused it.
+    return of(lane).steadyServing / Math.max(1, steadyPart);
   }
 
   /**
    * Each owner counts over a tick of its own, so while slots change hands between them, one sum is
    * off either way. Users read a mean over a few.
    */
-  void steadyWith(PoolLoad previous, long slots) {
+  void steadyWith(PoolLoad previous, long slots, long wallMs) {
     double sum = 0;
-    for (int lane = 0; lane < totals.length; lane++) {
-      Total total = totals[lane];
-      if (total.waitingTasks > 0) {
-        total.steadyServing += STEADIED * (previous.total(lane).steadyServing - total.serving);
+    for (int lane = 0; lane < lanes.length; lane++) {
+      LaneLoad load = lanes[lane];
+      if (load.waitingTasks > 0) {
+        load.steadyServing += STEADIED * (previous.of(lane).steadyServing - load.serving);
       }
-      sum += total.steadyServing;
+      if (slowed(lane) > 0) {
+        load.slowedSinceMs = previous.slowed(lane) > 0 ? previous.slowedSinceMs(lane) : wallMs;
+      }
+      sum += load.steadyServing;
     }
     steadyPart = sum / Math.max(1, (double) slots);
   }
 
+  /** The slots that its running tasks have given up to others. */
+  public long slowed(int lane) {
+    return Math.round(of(lane).slowed);
+  }
+
+  public long slowedSinceMs(int lane) {
+    return of(lane).slowedSinceMs;
+  }
+
+  /** Some of the lanes for which its tasks are slowed. */
+  public List<Lane> lenders(int lane) {
+    return of(lane).lenders.stream().filter(tree::has).map(tree::get).toList();
+  }
+
   public long suspended(int lane) {
-    return total(lane).suspended;
+    return of(lane).suspended;
   }
 
   public long waitingTasks(int lane) {
-    return total(lane).waitingTasks;
+    return of(lane).waitingTasks;
   }
 
-  /** Its share of the slots, as users should read it. */
+  /** Its weighted max-min part of the live slots, among the peers that it fits, within its caps. */
   public double due(int lane) {
-    return share(lane) * dueScale;
+    return lane < lanes.length ? dues.shares.share(lane) : 0;
   }
 
-  /** Whether it holds slots that are called, and cannot be freed for lack of memory. */
+  /** What keeps the lane under its due, if that is known. */
+  public @Nullable Obstacle obstacle(int lane) {
+    return running(lane) < due(lane) * (1 - OFF) ? of(lane).obstacle : null;
+  }
+
+  /** Whether it is over its due with tasks that cannot be squeezed, while another lane waits. */
   public boolean stuck(int lane) {
-    return total(lane).stuck;
+    return stuck.get(lane);
   }
 
-  boolean anyStuck() {
-    return anyStuck;
+  /** Whether it may not borrow now, as it has yet to repay. */
+  public boolean barred(int lane) {
+    return barred.get(lane);
   }
 
   public boolean idle() {
-    return shares.usable(Lane.ROOT) == 0;
+    return dues.shares.usable(Lane.ROOT) == 0;
   }
 
   /** The rate at which allowance is delegated to the lane. */
   double share(int lane) {
-    return lane < totals.length ? shares.share(lane) : 0;
+    return lane < lanes.length ? shares[lane] : 0;
   }
 
   /** The share that it would have if it asked for everything. */
   double entitlement(int lane) {
-    if (lane >= totals.length) {
-      return 0;
+    if (lane >= lanes.length || backlogged(lane)) {
+      return share(lane);
     }
     if (Double.isNaN(entitlements[lane])) {
-      entitlements[lane] = shares.entitlement(lane);
+      entitlements[lane] = given.entitlement(lane);
     }
     return entitlements[lane];
   }
 
   boolean backlogged(int lane) {
-    return lane < totals.length && shares.shortOfDemand(lane);
+    return share(lane) < of(lane).demand - Shares.ROUNDING;
   }
 
-  double busyPart() {
-    return busyPart;
+  boolean anyOverDue() {
+    return anyOverDue;
   }
 
   boolean full() {
     return full;
   }
 
-  /** Whether at least two lanes ask for slots. */
-  boolean contested() {
-    return Arrays.stream(totals).filter(total -> total.demand > 0).count() > 1;
-  }
-
-  /** The lanes that the peers' CPU holds up. */
-  IntStream heldUp() {
-    return heldUp.stream();
+  Scarcity.Division dues() {
+    return dues;
   }
 
   LaneTree tree() {
@@ -214,8 +258,8 @@ public final class PoolLoad {
   }
 
   /** A lane that is newer than this load has none. */
-  Total total(int lane) {
-    return lane < totals.length ? totals[lane] : NONE;
+  LaneLoad of(int lane) {
+    return lane < lanes.length ? lanes[lane] : LaneLoad.NONE;
   }
 
   @Nullable PartitionLoad of(int shard, int lane) {

@@ -1,8 +1,10 @@
 package dev.allot.scheduler;
 
 import dev.allot.env.PeerId;
+import dev.allot.task.Obstacle;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Keeps a partition from sending claims, unasked, to peers that only give them back. */
 final class Refusals {
@@ -18,27 +20,67 @@ final class Refusals {
   private long pushLimit = Integer.MAX_VALUE;
   private long pushes;
   private long refusals;
+  private @Nullable Obstacle obstacle;
+  private long obstacleAtMs;
+  private boolean insisting;
+  private int blockedTicks;
 
   void pushed() {
     pushes++;
   }
 
-  void refused(PeerId worker, long nowMs) {
+  void refused(Backlog.Refusal refusal, long nowMs) {
     refusals++;
-    refusedAtMs.put(worker, nowMs);
+    refusedAtMs.put(refusal.worker(), nowMs);
+    if (refusal.obstacle() != null) {
+      obstacle = refusal.obstacle();
+      obstacleAtMs = nowMs;
+    }
   }
 
   boolean by(PeerId worker) {
     return refusedAtMs.containsKey(worker);
   }
 
+  boolean any() {
+    return !refusedAtMs.isEmpty();
+  }
+
   boolean mayPush() {
     return pushes < pushLimit;
   }
 
+  /** Whether no peer had room lately. */
+  boolean insisting() {
+    return insisting;
+  }
+
+  /** Call it when every peer has refused. Answers whether they should be asked again. */
+  boolean beginInsisting() {
+    boolean begins = !insisting && any();
+    if (begins) {
+      insisting = true;
+      refusedAtMs.clear();
+    }
+    return begins;
+  }
+
+  /** For how many ticks on end every claim has come back. */
+  int blockedTicks() {
+    return blockedTicks;
+  }
+
+  /** What workers have lately given as their reason. */
+  @Nullable Obstacle obstacle() {
+    return obstacle;
+  }
+
   void tick(long nowMs) {
     refusedAtMs.values().removeIf(atMs -> nowMs - atMs >= REFUSAL_MS);
+    obstacle = nowMs - obstacleAtMs > GROWTH * REFUSAL_MS ? null : obstacle;
     boolean mostCameBack = 2 * refusals > pushes && refusals >= Math.min(pushLimit, GROWTH / 2);
+    insisting = mostCameBack && refusals >= pushes && obstacle != null;
+    blockedTicks = insisting ? blockedTicks + 1 : 0;
     pushLimit =
         mostCameBack
             ? Math.clamp(pushes - refusals, 1, GROWTH)

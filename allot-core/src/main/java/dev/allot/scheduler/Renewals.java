@@ -2,7 +2,6 @@ package dev.allot.scheduler;
 
 import dev.allot.ledger.Purse;
 import dev.allot.task.Standing;
-import dev.allot.task.Standing.Grade;
 
 /** Keeps a partition's workers in allowance, and tells them how each run stands. */
 final class Renewals {
@@ -14,52 +13,51 @@ final class Renewals {
   /** A run that may end before it could hear of a new standing is not told. */
   private static final long REGRADE_AFTER_MS = 200;
 
+  /** A weight that has changed by less than this part is not worth a message. */
+  private static final double NOTICEABLE = 0.1;
+
   private final Meter meter;
-  private final Allowance allowance;
   private final Backlog backlog;
 
-  Renewals(Meter meter, Allowance allowance, Backlog backlog) {
+  Renewals(Meter meter, Backlog backlog) {
     this.meter = meter;
-    this.allowance = allowance;
     this.backlog = backlog;
   }
 
-  /** The oldest runs are paid for first, so a lane finishes tasks rather than begins more. */
-  void renew(long demand, boolean rationed, boolean topUps, long nowMs) {
-    // A lane that seems to be under its share may not have heard of one that has just woken.
-    boolean behind = !allowance.prompt() && demand > meter.servingSlots() + 1;
-    double wouldRun = meter.servingSlots() + 1;
-    double position = 1;
+  /** All of a lane's tasks stand alike, so that none is slowed more than it must be. */
+  void renew(Standing standing, boolean topUps, long nowMs) {
     for (Run run : meter.runs()) {
-      if (run.state == Run.State.SILENT) {
+      // One that has no allowance has not started, and gets none until its worker asks.
+      if (run.state == Run.State.SILENT || (run.allowanceMs == 0 && !run.missedTopUp)) {
         continue;
       }
-      boolean suspended = run.state == Run.State.SUSPENDED;
-      boolean pressing = behind && allowance.overdue(wouldRun);
-      wouldRun += (suspended && pressing) ? run.slots : 0;
-      Standing standing = allowance.standing(position, pressing, rationed);
-      position += run.slots * (suspended ? 1 : meter.efficiency());
-      long leftMs = run.allowanceMs - run.usedMs(nowMs);
+      long usedMs = Math.round(run.usedMs(nowMs));
+      long leftMs = run.allowanceMs - usedMs;
       boolean low = topUps && leftMs < run.slots * TOP_UP_BELOW_MS;
-      if (low || run.stale || (matters(run, standing.grade()) && oldEnough(run, nowMs))) {
-        run.stale = false;
-        run.told = standing.grade();
-        backlog.renew(run, standing, low ? aheadMs(run, nowMs) - leftMs : 0);
+      if (low || run.missedTopUp || (matters(run, standing) && oldEnough(run, nowMs))) {
+        run.told = standing;
+        backlog.renew(run, standing, low ? aheadMs(run, usedMs) - leftMs : 0);
         run.missedTopUp = false;
       }
     }
   }
 
   /** A run that has been long will probably go on, and larger top-ups take fewer messages. */
-  private static long aheadMs(Run run, long nowMs) {
-    return Math.clamp(
-        run.usedMs(nowMs), run.slots * Purse.FIRST_ALLOWANCE_MS, run.slots * MAX_AHEAD_MS);
+  private static long aheadMs(Run run, long usedMs) {
+    return Math.clamp(usedMs, run.slots * Purse.FIRST_ALLOWANCE_MS, run.slots * MAX_AHEAD_MS);
   }
 
-  /** A run that goes on and can pay gains little from a better grade, which can wait. */
-  private static boolean matters(Run run, Grade grade) {
-    return run.told.before(grade)
-        || (grade.before(run.told) && (run.state == Run.State.SUSPENDED || !run.told.pays()));
+  /** Weights over 1 differ in nothing until a run is slowed. */
+  private static boolean matters(Run run, Standing now) {
+    Standing told = run.told;
+    if (!run.shape.slowable()) {
+      return false;
+    }
+    if (told == null || told.firm() != now.firm()) {
+      return true;
+    }
+    return Math.abs(now.weight() - told.weight()) > NOTICEABLE * told.weight()
+        && (Math.min(now.weight(), told.weight()) < 1 || !run.atFullSpeed());
   }
 
   private boolean oldEnough(Run run, long nowMs) {

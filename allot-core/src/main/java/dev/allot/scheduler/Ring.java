@@ -6,6 +6,7 @@ import dev.allot.task.Shape;
 import dev.allot.view.Member;
 import dev.allot.view.ShardTable;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -24,6 +25,7 @@ public final class Ring {
 
   private final long[] points;
   private final Member[] peers;
+  private final long slots;
   private final Set<PeerId> slow;
   private final Map<PeerId, Integer> places = new HashMap<>();
   private final Map<Shape, Fit> fits = new HashMap<>();
@@ -33,15 +35,25 @@ public final class Ring {
    *
    * @param slots all of theirs
    * @param width the fewest slots that it takes on any of them
+   * @param scarce it does not fit them all, or needs devices
+   * @param scarcity how many times over each of its slots counts toward its lane's sure share, so
+   *     that all lanes' sure tasks of this kind would fit these peers
    */
-  public record Fit(int peers, long slots, int width) {}
+  public record Fit(
+      BitSet places, int peers, long slots, int width, boolean scarce, double scarcity) {
+    boolean within(BitSet others) {
+      BitSet outside = (BitSet) places.clone();
+      outside.andNot(others);
+      return outside.isEmpty();
+    }
+  }
 
   private record Placed(long point, Member peer) {}
 
   Ring(Collection<Member> members, Collection<PeerId> benched) {
     List<Placed> sorted =
         members.stream()
-            .filter(member -> member.state() == Member.State.UP && member.slots() > 0)
+            .filter(member -> member.takesTasks() && member.slots() > 0)
             .map(member -> new Placed(pointOf(member.address().toString()), member))
             .sorted(Comparator.comparingLong(Placed::point))
             .toList();
@@ -50,11 +62,16 @@ public final class Ring {
     for (int place = 0; place < peers.length; place++) {
       places.put(peers[place].id(), place);
     }
+    slots = Arrays.stream(peers).mapToLong(Member::slots).sum();
     slow = benched.size() <= ShardTable.mostBenched(peers.length) ? Set.copyOf(benched) : Set.of();
   }
 
   public static long pointOf(String text) {
     return Hashing.murmur3_128().hashUnencodedChars(text).asLong();
+  }
+
+  long slots() {
+    return slots;
   }
 
   int size() {
@@ -103,10 +120,23 @@ public final class Ring {
   }
 
   private Fit measure(Shape shape) {
-    List<Member> fitting = Arrays.stream(peers).filter(shape::fits).toList();
+    BitSet fitting = new BitSet();
+    long fittingSlots = 0;
+    int width = Integer.MAX_VALUE;
+    for (int place = 0; place < peers.length; place++) {
+      if (shape.fits(peers[place])) {
+        fitting.set(place);
+        fittingSlots += peers[place].slots();
+        width = Math.min(width, shape.slotsOn(peers[place]));
+      }
+    }
+    int count = fitting.cardinality();
     return new Fit(
-        fitting.size(),
-        fitting.stream().mapToLong(Member::slots).sum(),
-        fitting.stream().mapToInt(shape::slotsOn).min().orElse(shape.slots()));
+        fitting,
+        count,
+        fittingSlots,
+        count == 0 ? shape.slots() : width,
+        count < peers.length || !shape.devices().isEmpty(),
+        count == 0 ? 1 : (double) slots / fittingSlots);
   }
 }

@@ -1,8 +1,10 @@
 package dev.allot.scheduler;
 
 import dev.allot.env.PeerId;
+import dev.allot.task.Shape;
 import dev.allot.task.Standing;
 import dev.allot.task.TaskRef;
+import org.jspecify.annotations.Nullable;
 
 /** What an owner believes of a claim that is with a worker. Only the allowance is stored. */
 public final class Run {
@@ -10,42 +12,37 @@ public final class Run {
   final long claim;
   final PeerId worker;
   final int slots;
-  final boolean pinned;
+  final Shape shape;
   final long openedAtMs;
+
   long allowanceMs;
   State state = State.RUNNING;
+  double speed = 1;
+  boolean inTheWay;
 
   /** What it had used at {@link #sinceMs}. */
-  long usedMs;
+  double usedMs;
 
   long sinceMs;
 
-  /** The grade that its worker was last told. */
-  Standing.Grade told = Standing.Grade.PAID;
-
-  /** Its worker may have missed a renewal. */
-  boolean stale;
+  /** What its worker was last told; null if that is not known. */
+  @Nullable Standing told;
 
   boolean missedTopUp;
 
-  /** Its use is no longer reckoned from its grant. */
-  boolean corrected;
-
   enum State {
     RUNNING,
-    /** It runs, though it is called, because suspending it would free too little memory. */
-    STUCK,
     SUSPENDED,
     /** It will probably end in no result: its worker is suspect, or it was cancelled. */
     SILENT
   }
 
-  public Run(TaskRef task, long claim, PeerId worker, int slots, boolean pinned, long nowMs) {
+  public Run(TaskRef task, long claim, PeerId worker, int slots, Shape shape, long nowMs) {
     this.task = task;
     this.claim = claim;
     this.worker = worker;
     this.slots = slots;
-    this.pinned = pinned;
+    this.shape = shape;
     openedAtMs = nowMs;
     sinceMs = nowMs;
   }
@@ -62,16 +59,21 @@ public final class Run {
     return worker;
   }
 
-  /** Whether its worker has stopped it for want of allowance that it was sent. */
+  /** Whether its worker waits for allowance, which may have been sent already. */
   public boolean missedTopUp() {
     return missedTopUp;
   }
 
-  boolean running() {
-    return state == State.RUNNING || state == State.STUCK;
+  /** The slots that it is given. */
+  double givenSlots() {
+    return state == State.RUNNING ? slots * speed : 0;
   }
 
-  long usedMs(long nowMs) {
-    return usedMs + (running() ? (nowMs - sinceMs) * slots : 0);
+  boolean atFullSpeed() {
+    return state == State.RUNNING && speed == 1;
+  }
+
+  double usedMs(long nowMs) {
+    return usedMs + (nowMs - sinceMs) * givenSlots();
   }
 }

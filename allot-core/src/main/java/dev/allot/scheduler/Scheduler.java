@@ -6,23 +6,20 @@ import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import dev.allot.env.Loop;
 import dev.allot.env.PeerId;
-import dev.allot.lane.Lane;
 import dev.allot.lane.LaneTree;
 import dev.allot.ledger.Purse;
 import dev.allot.task.Offer;
 import dev.allot.task.Shape;
-import dev.allot.task.Standing.Grade;
 import dev.allot.view.Member;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.Comparator;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -34,9 +31,6 @@ public final class Scheduler {
   /** An offer that has been passed on this often stops looking for a lane that can pay. */
   private static final int MAX_HOPS = 4;
 
-  /** Loans stay rationed for this long after a lane was last held up, unless it is done. */
-  private static final long RATIONED_FOR_MS = 10_000;
-
   private final Loop loop;
   private final RandomGenerator random;
   private final Guard guard;
@@ -44,17 +38,16 @@ public final class Scheduler {
   private final Multiset<PeerId> slotsByWorker = HashMultiset.create();
   private final BitSet ownShards = new BitSet();
   private final List<Partition> waiting = new ArrayList<>();
-  private final Map<Integer, Long> heldUpUntilMs = new LinkedHashMap<>();
-  private Collection<Member> members;
-  private List<PeerId> benched = List.of();
+  private final RecentDemand recent = new RecentDemand();
+
+  private Ring ring;
+  private SureShares sureShares;
+  private long allSlots;
   private List<Vacancy> vacancies = List.of();
   private PoolLoad load;
   private long againInMs;
-  private long rationedUntilMs = Long.MIN_VALUE;
 
   // Made when first needed.
-  private @Nullable Ring ring;
-  private @Nullable Shares sureShares;
   private @Nullable Placement placement;
   private @Nullable Takers takers;
 
@@ -62,7 +55,7 @@ public final class Scheduler {
   public interface Outbox {
     void pass(int shard, Offer offer);
 
-    void decline(Offer offer, int slots, boolean poolFull);
+    void decline(Offer offer, boolean poolFull);
   }
 
   /** Keeps an error in one shard's partitions from stopping the others. */
@@ -71,18 +64,26 @@ public final class Scheduler {
     <T> @Nullable T run(int shard, Supplier<@Nullable T> work);
   }
 
-  public Scheduler(
-      Loop loop, RandomGenerator random, LaneTree tree, Collection<Member> members, Guard guard) {
+  private record Bid(Partition partition, Backlog.Line line) {}
+
+  /** It knows no peer until it is told of a view. */
+  public Scheduler(Loop loop, RandomGenerator random, LaneTree tree, Guard guard) {
     this.guard = guard;
     this.loop = loop;
     this.random = random;
-    this.members = members;
-    load = new PoolLoad(tree, Map.of(), 0, 0, false);
+    ring = new Ring(List.of(), List.of());
+    sureShares = new SureShares(tree, 0);
+    load = new PoolLoad(tree, Map.of(), ring, sureShares, 0, recent, loop.nowMs());
   }
 
-  /** {@code permits} gives the slots that the lane's caps let it start here. */
+  /** {@code permits} gives the slots that the lane's limits let it start here, for such tasks. */
   public Partition add(
-      int shard, int lane, Purse purse, Meter meter, Backlog backlog, LongSupplier permits) {
+      int shard,
+      int lane,
+      Purse purse,
+      Meter meter,
+      Backlog backlog,
+      ToLongFunction<Shape> permits) {
     Partition partition = new Partition(shard, lane, purse, meter, backlog, permits, this, loop);
     meter.countIn(slotsByWorker);
     partitions.add(partition);
@@ -97,11 +98,10 @@ public final class Scheduler {
     partitions.forEach(partition -> ownShards.set(partition.shard()));
   }
 
-  public void viewChanged(LaneTree tree, Collection<Member> newMembers, List<PeerId> newBenched) {
-    benched = newBenched;
-    members = newMembers;
-    ring = null;
-    sureShares = null;
+  public void viewChanged(LaneTree tree, Collection<Member> members, List<PeerId> benched) {
+    ring = new Ring(members, benched);
+    sureShares = new SureShares(tree, ring.slots());
+    allSlots = members.stream().mapToLong(Member::slots).sum();
     hear(tree, load.shards(), vacancies);
   }
 
@@ -112,6 +112,14 @@ public final class Scheduler {
 
   public PoolLoad load() {
     return load;
+  }
+
+  public Ring ring() {
+    return ring;
+  }
+
+  public SureShares sureShares() {
+    return sureShares;
   }
 
   /** Gives what the partition has to gossip, if anything. Top-ups cost a write, so come in bulk. */
@@ -140,113 +148,102 @@ public final class Scheduler {
     return againInMs;
   }
 
-  public Ring ring() {
-    if (ring == null) {
-      ring = new Ring(members, benched);
-    }
-    return ring;
-  }
-
-  /** A lane's share when every lane is busy. No gossip is needed to know it. */
-  public double sureShare(int lane) {
-    LaneTree tree = load.tree();
-    if (sureShares == null) {
-      double[] demand = new double[tree.size()];
-      for (Lane each : tree.all()) {
-        demand[each.id()] = each.leaf() && each.open() ? Integer.MAX_VALUE : 0;
-      }
-      sureShares = new Shares(tree, demand, (double) slots());
-    }
-    return lane < tree.size() ? sureShares.share(lane) : 0;
-  }
-
-  /**
-   * Whether the peers' CPU holds back a lane that can pay. Idle slots are then no spare capacity,
-   * and a lane that used them would leave that one behind.
-   */
-  public boolean rationed() {
-    return loop.nowMs() < rationedUntilMs;
-  }
-
   private void hear(LaneTree tree, Map<Integer, List<PartitionLoad>> shards, List<Vacancy> free) {
-    vacancies = free;
     long vacant = free.stream().filter(each -> !each.unwanted()).mapToLong(Vacancy::slots).sum();
-    PoolLoad previous = load;
-    load = new PoolLoad(tree, shards, slots(), vacant, rationed());
-    load.steadyWith(previous, slots());
-    load.heldUp().forEach(lane -> heldUpUntilMs.put(lane, loop.nowMs() + RATIONED_FOR_MS));
-    // A lane that is alone leaves nobody behind, and one that is done cannot be left behind.
-    boolean contested = load.contested();
-    heldUpUntilMs.keySet().removeIf(lane -> !contested || load.total(lane).demand == 0);
-    rationedUntilMs = heldUpUntilMs.values().stream().reduce(Long.MIN_VALUE, Math::max);
+    PoolLoad next = new PoolLoad(tree, shards, ring, sureShares, vacant, recent, loop.nowMs());
+    next.steadyWith(load, allSlots, loop.wallMs());
+    load = next;
+    vacancies = free;
     placement = null;
     takers = null;
   }
 
-  private long slots() {
-    return ring().fit(Shape.PLAIN).slots();
-  }
-
-  /** Gives each slot to the best grade, here or elsewhere. Among equals it stays here. */
-  private void place(Offer offer, Outbox outbox) {
-    int place = ring().placeOf(offer.worker());
-    if (place < 0 || (rationed() && needless(ring().at(place)))) {
-      outbox.decline(offer, offer.slots(), false);
+  /** Gives each slot to the earliest deadline, first among tasks that have few peers to go to. */
+  private void place(Offer whole, Outbox outbox) {
+    int place = ring.placeOf(whole.worker());
+    if (place < 0) {
+      outbox.decline(whole, false);
       return;
     }
-    Member peer = ring().at(place);
-    Grade tooPoor = offer.free() ? Grade.STOPPED : Grade.BORROWED;
-    int left = offer.slots();
-    while (left > 0) {
-      int offered = left;
-      Partition best = null;
-      Backlog.Line bestLine = null;
-      for (Partition each : waiting) {
-        if (each.standing().grade().before(tooPoor)
-            && each.lane() != offer.borrower()
-            && (best == null || each.standing().compareTo(best.standing()) < 0)) {
-          Backlog.Line line = guard.run(each.shard(), () -> each.lineFor(peer, offered));
-          best = line == null ? best : each;
-          bestLine = line == null ? bestLine : line;
-        }
-      }
-      Grade bar = best == null ? tooPoor : best.standing().grade();
-      // Payers that an offer has missed this often are old news. A borrower will then do, but a
-      // task that was called as it started would only be suspended.
-      Grade from = offer.hops() < MAX_HOPS ? Grade.SURE : Grade.BORROWED;
-      Takers.Taker taker =
-          offer.hops() < 2 * MAX_HOPS ? takers().draw(from, bar, peer, offer, random) : null;
-      if (taker != null) {
-        int slots = Math.min(left, taker.unmet);
-        taker.unmet -= slots;
-        left -= slots;
-        outbox.pass(taker.shard, offer.passedOn(slots));
-      } else if (best != null && bestLine != null) {
-        left -= grant(best, bestLine, peer, offer);
-      } else {
-        outbox.decline(offer, left, load.full() && !rationed());
-        if (offer.free()) {
-          placement().declined(peer.id(), left);
-        }
-        return;
+    Member peer = ring.at(place);
+    Offer offer = whole;
+    if (load.dues().contested(place)) {
+      offer = place(offer, peer, shape -> load.dues().prefers(shape, place), outbox);
+    }
+    offer = place(offer, peer, _ -> true, outbox);
+    if (offer.slots() > 0) {
+      outbox.decline(offer, load.full());
+      if (offer.free()) {
+        placement().declined(peer.id(), offer.slots());
       }
     }
   }
 
-  /** Tasks at a slow peer look like a pool short of CPU, and would keep loans rationed for good. */
-  private boolean needless(Member peer) {
-    return peer.labels().isEmpty() && ring().passesOver(peer, Shape.PLAIN);
+  /** Answers what is left of the offer. */
+  private Offer place(Offer whole, Member peer, Predicate<Shape> which, Outbox outbox) {
+    Offer offer = whole;
+    while (offer.slots() > 0) {
+      Offer left = offer;
+      Bid bid = earliestBid(peer, left, which);
+      Takers.Taker taker = earlierTaker(bid, peer, left, which);
+      if (taker != null) {
+        int slots = Math.min(left.slots(), taker.unmet);
+        taker.unmet -= slots;
+        outbox.pass(taker.shard, left.passedOn(slots));
+        offer = left.withSlots(left.slots() - slots);
+      } else if (bid != null) {
+        offer =
+            requireNonNullElse(
+                guard.run(
+                    bid.partition.shard(),
+                    () -> {
+                      bid.partition.grant(bid.line, peer, left);
+                      return left.less(bid.line.shape(), peer);
+                    }),
+                left);
+      } else {
+        break;
+      }
+    }
+    return offer;
   }
 
-  private int grant(Partition partition, Backlog.Line line, Member peer, Offer offer) {
-    return requireNonNullElse(
-        guard.run(partition.shard(), () -> partition.grant(line, peer, offer.serial(), false)), 0);
+  private @Nullable Bid earliestBid(Member peer, Offer offer, Predicate<Shape> which) {
+    Bid best = null;
+    for (Partition each : waiting) {
+      if ((offer.free() || Deadlines.pays(each.deadlineMs()))
+          && (best == null || each.deadlineMs() < best.partition.deadlineMs())) {
+        Backlog.Line line = guard.run(each.shard(), () -> each.lineFor(peer, offer, which));
+        best = line == null ? best : new Bid(each, line);
+      }
+    }
+    return best;
   }
 
-  /** Sends tasks to peers that have not asked: to free slots, or to take borrowed ones back. */
+  /** Payers that an offer has missed this often are old news, and any taker will then do. */
+  private Takers.@Nullable Taker earlierTaker(
+      @Nullable Bid bid, Member peer, Offer offer, Predicate<Shape> which) {
+    if (offer.hops() >= (bid == null ? 2 : 1) * MAX_HOPS) {
+      return null;
+    }
+    float afterMs = offer.hops() < MAX_HOPS ? Float.NEGATIVE_INFINITY : 0;
+    float upToMs = bid == null ? Float.MAX_VALUE : Deadlines.toBeat(bid.partition.deadlineMs());
+    Takers.Taker best = null;
+    for (Shape shape : takers().shapes()) {
+      if (offer.holds(shape, peer) && which.test(shape)) {
+        boolean borrowable = offer.free() && shape.slotsOn(peer) <= 2 * offer.slots();
+        Takers.Taker taker =
+            takers().draw(shape, afterMs, borrowable ? upToMs : Math.min(0, upToMs), random);
+        best = taker != null && (best == null || taker.deadlineMs < best.deadlineMs) ? taker : best;
+      }
+    }
+    return best;
+  }
+
+  /** Sends tasks to peers that have not asked: to free slots, or to start beside borrowers. */
   private void push(Predicate<Backlog.Line> which) {
     if (waiting.size() > 1 && !load.full()) {
-      waiting.sort(Comparator.comparing(Partition::standing));
+      waiting.sort(Comparator.comparingDouble(Partition::deadlineMs));
     }
     for (Partition partition : waiting) {
       boolean pushed = true;
@@ -260,24 +257,26 @@ public final class Scheduler {
 
   private boolean pushOne(Partition partition, Predicate<Backlog.Line> which) {
     for (Backlog.Line line : partition.lines()) {
-      boolean takeBack = partition.mayTakeBack(ring().fit(line.shape()).width());
+      boolean mayCall = partition.mayCall(line);
       // On a full pool every lane would pounce on each vacancy, so offers fill those.
       boolean vacancyWillDo =
-          takeBack || (!load.full() && partition.standing().grade().before(Grade.CALLED));
+          mayCall || (!load.full() && partition.deadlineMs() < Deadlines.MARGIN_MS);
       if (!vacancyWillDo || !partition.mayPush(line) || !which.test(line)) {
         continue;
       }
-      if (!takeBack && partition.defersMs() > 0) {
-        againInMs = Math.max(againInMs, partition.defersMs());
+      if (!mayCall && partition.defersMs(line) > 0) {
+        againInMs = Math.max(againInMs, partition.defersMs(line));
         continue;
       }
-      boolean nearFirst = takeBack && load.full() && line.near();
+      boolean nearFirst = mayCall && load.full() && line.near();
       Member peer = nearFirst ? null : placement().vacancyFor(partition, line);
-      if (peer == null && takeBack) {
+      // A task cannot move, so it slows nobody while there may be free slots elsewhere.
+      boolean calls = mayCall && (peer == null || load.full());
+      if (peer == null && mayCall) {
         peer = placement().peerFor(partition, line);
       }
       if (peer != null) {
-        partition.grant(line, peer, Offer.NONE, takeBack);
+        partition.grant(line, peer, Offer.NONE, calls);
         return true;
       }
     }
@@ -286,7 +285,7 @@ public final class Scheduler {
 
   private Placement placement() {
     if (placement == null) {
-      placement = new Placement(ring(), vacancies);
+      placement = new Placement(ring, vacancies, load.dues());
     }
     return placement;
   }

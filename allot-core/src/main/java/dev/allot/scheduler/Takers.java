@@ -1,64 +1,46 @@
 package dev.allot.scheduler;
 
-import dev.allot.task.Offer;
+import static java.util.Objects.requireNonNullElse;
+
 import dev.allot.task.Shape;
-import dev.allot.task.Standing.Grade;
-import dev.allot.view.Member;
 import java.util.ArrayList;
-import java.util.EnumMap;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.IntPredicate;
+import java.util.function.ToDoubleFunction;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The partitions at other owners that want slots. An offer goes to one that is drawn by lot, as
- * owners that all chose the best by the same old news would all choose the same.
+ * The partitions at other owners that want slots. An offer goes to the earlier of two that are
+ * drawn by lot, as owners that all chose the earliest by the same old news would all choose one.
  */
 final class Takers {
   private static final int DRAWS = 4;
 
-  private final Map<Grade, Lottery> byGrade = new EnumMap<>(Grade.class);
+  /** Lots are drawn among the first of these stretches of deadlines that has a taker left. */
+  private static final float[] STRETCHES = {
+    -Deadlines.HEAD_START_MS, -Deadlines.MARGIN_MS, 0, Float.POSITIVE_INFINITY
+  };
+
+  private final Map<Shape, List<Taker>> byShape = new LinkedHashMap<>();
 
   /** Its count goes down as this owner passes it slots. */
   static final class Taker {
     final int shard;
-    final int lane;
-    final PartitionLoad.Want want;
+    final float deadlineMs;
     int unmet;
+
+    /** The tickets of all up to this one. */
     private double upTo;
 
-    Taker(int shard, int lane, PartitionLoad.Want want) {
-      this.lane = lane;
+    Taker(int shard, PartitionLoad.Want want) {
       this.shard = shard;
-      this.want = want;
+      deadlineMs = want.deadlineMs();
       unmet = want.slots();
-    }
-  }
-
-  private static final class Lottery {
-    final List<Taker> takers = new ArrayList<>();
-    double tickets;
-
-    void add(Taker taker, double weight) {
-      tickets += weight;
-      taker.upTo = tickets;
-      takers.add(taker);
-    }
-
-    Taker draw(RandomGenerator random) {
-      double ticket = random.nextDouble() * tickets;
-      int low = 0;
-      for (int high = takers.size() - 1; low < high; ) {
-        int middle = (low + high) >>> 1;
-        if (takers.get(middle).upTo <= ticket) {
-          low = middle + 1;
-        } else {
-          high = middle;
-        }
-      }
-      return takers.get(low);
     }
   }
 
@@ -67,38 +49,71 @@ final class Takers {
         .forEach(
             (shard, partitions) -> {
               if (elsewhere.test(shard)) {
-                partitions.forEach(partition -> add(load, shard, partition));
+                partitions.forEach(each -> each.wants().forEach(want -> add(shard, want)));
               }
             });
+    for (List<Taker> takers : byShape.values()) {
+      takers.sort(Comparator.comparingDouble(taker -> taker.deadlineMs));
+      double tickets = 0;
+      for (Taker taker : takers) {
+        tickets += Deadlines.pays(taker.deadlineMs) ? taker.unmet : 1;
+        taker.upTo = tickets;
+      }
+    }
   }
 
-  /**
-   * One of the best grade from {@code from} to just before {@code bar}, and that could use this
-   * peer.
-   */
-  @Nullable Taker draw(Grade from, Grade bar, Member peer, Offer offer, RandomGenerator random) {
-    for (Map.Entry<Grade, Lottery> entry : byGrade.entrySet()) {
-      boolean wanted = !entry.getKey().before(from) && entry.getKey().before(bar);
-      for (int draw = 0; draw < DRAWS && wanted; draw++) {
-        Taker taker = entry.getValue().draw(random);
-        Shape shape = taker.want.shape();
-        if (taker.unmet > 0
-            && taker.lane != offer.borrower()
-            && (shape == null || (shape.fits(peer) && shape.slotsOn(peer) <= offer.slots()))) {
-          return taker;
-        }
+  Set<Shape> shapes() {
+    return byShape.keySet();
+  }
+
+  /** One that wants this shape, with a deadline after the one given and up to the other. */
+  @Nullable Taker draw(Shape shape, float afterMs, float upToMs, RandomGenerator random) {
+    List<Taker> takers = byShape.getOrDefault(shape, List.of());
+    int from = count(takers, taker -> taker.deadlineMs, afterMs);
+    for (float endMs : STRETCHES) {
+      int to = count(takers, taker -> taker.deadlineMs, Math.min(endMs, upToMs));
+      Taker drawn = to > from ? draw(takers, from, to, random) : null;
+      if (drawn != null) {
+        return drawn;
       }
+      from = Math.max(from, to);
     }
     return null;
   }
 
-  private void add(PoolLoad load, int shard, PartitionLoad partition) {
-    PartitionLoad.Want want = partition.want();
-    if (want != null) {
-      double weight = want.grade().pays() ? want.slots() : load.share(partition.lane());
-      byGrade
-          .computeIfAbsent(want.grade(), _ -> new Lottery())
-          .add(new Taker(shard, partition.lane(), want), weight);
+  private static @Nullable Taker draw(
+      List<Taker> takers, int from, int to, RandomGenerator random) {
+    double low = from == 0 ? 0 : takers.get(from - 1).upTo;
+    double tickets = takers.get(to - 1).upTo - low;
+    Taker first = null;
+    for (int draw = 0; draw < DRAWS; draw++) {
+      double ticket = low + random.nextDouble() * tickets;
+      Taker taker = takers.get(Math.min(to - 1, count(takers, each -> each.upTo, ticket)));
+      if (taker.unmet > 0 && first != null) {
+        return taker.deadlineMs < first.deadlineMs ? taker : first;
+      }
+      first = taker.unmet > 0 ? taker : first;
     }
+    return first;
+  }
+
+  /** How many have a key up to the bound. Keys must rise along the list. */
+  private static int count(List<Taker> takers, ToDoubleFunction<Taker> key, double bound) {
+    int low = 0;
+    for (int high = takers.size(); low < high; ) {
+      int middle = (low + high) >>> 1;
+      if (key.applyAsDouble(takers.get(middle)) <= bound) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low;
+  }
+
+  private void add(int shard, PartitionLoad.Want want) {
+    byShape
+        .computeIfAbsent(requireNonNullElse(want.shape(), Shape.PLAIN), _ -> new ArrayList<>())
+        .add(new Taker(shard, want));
   }
 }

@@ -1,6 +1,6 @@
 /**
- * The control law: what each lane is due, which task starts on which peer, and which of a peer's
- * tasks run. It knows no shard, log or link. {@code docs/scheduling.md} explains it.
+ * The control law: what each lane is due, which task starts on which peer, and how it stands there.
+ * It knows no shard, log or link. {@code docs/scheduling.md} explains it.
  */
 @NullMarked
 package dev.allot.scheduler;

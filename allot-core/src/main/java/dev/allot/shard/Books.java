@@ -14,7 +14,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 
-/** A shard's ledgers: one of slot-time, and one of permits for each cap. */
+/** A shard's ledgers: one of slot-time, and one of permits for each limit. */
 public final class Books {
   private final int shard;
   private final Map<Currency, Ledger> ledgers = new LinkedHashMap<>();
@@ -43,7 +43,7 @@ public final class Books {
         .removeIf(
             currency ->
                 currency.cappedLane() < tree.size()
-                    && currency.capVersion() < tree.get(currency.cappedLane()).capVersion());
+                    && currency.outdatedBy(tree.get(currency.cappedLane())));
     int shardCount = charter.mint().mintedMs().size();
     for (int id = shard; id < tree.size(); id += shardCount) {
       Lane lane = tree.get(id);
@@ -51,6 +51,22 @@ public final class Books {
         ledger(Currency.permitsOf(lane))
             .merge(new Counter(Account.MINT, Account.root(shard), lane.cap()));
       }
+    }
+  }
+
+  /**
+   * The lane's first shards each have an even part of its pinned permits from the start. Most lanes
+   * never use them, so they are entered only when needed, which may be done any number of times.
+   */
+  public void mintPinnedPermits(Lane lane) {
+    int first =
+        lane.formerWidths().isEmpty() ? lane.shards().size() : lane.formerWidths().getFirst();
+    int index = lane.shards().indexOf(shard);
+    if (index >= 0 && index < first) {
+      ledger(Currency.pinnedPermitsOf(lane))
+          .merge(
+              new Counter(
+                  Account.MINT, Account.root(shard), (Currency.PINNED_PARTS + index) / first));
     }
   }
 

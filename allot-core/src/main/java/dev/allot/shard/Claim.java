@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNullElse;
 
 import dev.allot.api.Attempt;
 import dev.allot.env.PeerId;
-import dev.allot.ledger.Purse;
 import dev.allot.task.TaskRef;
 import java.util.ArrayList;
 import java.util.List;
@@ -54,7 +53,8 @@ public record Claim(
     return new Claim(task, 0, null, List.of(), 0, 0, 0, 0, 0, false, 0, null, null, false);
   }
 
-  Claim granted(long newNumber, PeerId to, @Nullable String toHost, int width, long nowMs) {
+  Claim granted(
+      long newNumber, PeerId to, @Nullable String toHost, int width, long allowance, long nowMs) {
     List<PeerId> more = new ArrayList<>(attempts);
     more.add(to);
     return new Claim(
@@ -65,7 +65,7 @@ public record Claim(
         failures,
         peerFaults,
         chargedMs,
-        width * Purse.FIRST_ALLOWANCE_MS,
+        allowance,
         nowMs,
         false,
         width,

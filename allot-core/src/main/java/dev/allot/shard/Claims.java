@@ -18,6 +18,7 @@ import dev.allot.task.Outcome;
 import dev.allot.task.OwnerMessage;
 import dev.allot.task.Standing;
 import dev.allot.task.TaskRef;
+import dev.allot.task.Urgency;
 import dev.allot.task.WorkerMessage;
 import dev.allot.view.Member;
 import dev.allot.view.View;
@@ -76,15 +77,18 @@ final class Claims {
   }
 
   /** Gives a queue's next task to a worker, with a deposit that the shard must have. */
-  void grant(TaskQueue queue, PeerId worker, int slots, Standing standing, long offer) {
+  void grant(
+      TaskQueue queue, PeerId worker, int slots, Standing standing, Urgency urgency, long offer) {
     OpenTask task = backlog.take(queue);
     Claim waiting = requireNonNullElse(state.claims.get(task.ref()), Claim.first(task.ref()));
     Member member = router.view().member(worker);
     String host = member == null ? null : member.host();
-    Claim claim = waiting.granted(state.nextClaim++, worker, host, slots, loop.wallMs());
+    long allowanceMs = Retries.atMostOnce(task.request()) ? 0 : slots * Purse.FIRST_ALLOWANCE_MS;
+    Claim claim =
+        waiting.granted(state.nextClaim++, worker, host, slots, allowanceMs, loop.wallMs());
     queue.holder.purse().deposit(claim.allowanceMs());
     state.setClaim(task.ref(), claim);
-    queue.holder.meter().told(claim.number(), standing.grade());
+    queue.holder.meter().told(claim.number(), standing);
     if (claim.attempts().size() == 1) {
       firstWaitsMs.put(claim.number(), claim.grantedAtMs() - task.acceptedAtMs());
     }
@@ -103,6 +107,7 @@ final class Claims {
             slots,
             claim.allowanceMs(),
             standing,
+            urgency,
             offer,
             queue.failing != null && queue.failing.tries(worker, loop.nowMs())));
   }
@@ -132,8 +137,13 @@ final class Claims {
       Claim claim = state.claims.get(news.task());
       if (claim != null && claim.number() == news.claim()) {
         Meter meter = state.queueOf(news.task()).holder.meter();
-        meter.progress(news);
-        noteStart(claim);
+        Run run = meter.progress(news);
+        Standing standing = meter.standing(news.claim());
+        if (claim.allowanceMs() > 0) {
+          noteStart(claim);
+        } else if (news.spent() && standing != null && !claim.stopping()) {
+          renew(run, standing, claim.slots() * Purse.FIRST_ALLOWANCE_MS);
+        }
         if (!claim.stopping()) {
           unconfirmed.remove(news.claim());
         }
@@ -299,6 +309,7 @@ final class Claims {
   }
 
   private Result resultOf(Claim claim, Outcome outcome, long chargeMs) {
+    Outcome.Slowing slowing = outcome.slowing();
     boolean measured = outcome.cpuMs() > 0 || outcome.peakMemoryMb() > 0;
     return new Result(
         outcome.ending() == Task.State.CANCELLED ? null : Integer.valueOf(outcome.exitCode()),
@@ -314,15 +325,26 @@ final class Claims {
         claim.host(),
         measured ? Long.valueOf(outcome.cpuMs()) : null,
         measured ? Long.valueOf(outcome.peakMemoryMb()) : null,
-        /* slowedMs= */ null,
-        /* slowedFor= */ null,
-        /* meanSpeed= */ null,
+        slowing == null ? 0 : slowing.forMs(),
+        slowing == null ? null : pathsOf(slowing.lanes()),
+        slowing == null
+            ? null
+            : (double) outcome.meteredMs() / Math.max(1, outcome.meteredMs() + slowing.lostMs()),
         null);
+  }
+
+  private List<String> pathsOf(List<Integer> lanes) {
+    return lanes.stream().filter(state.lanes::has).map(id -> state.lanes.get(id).path()).toList();
   }
 
   private void reclaim(Claim claim) {
     state.reclaimedInTerm++;
     OpenTask task = claim.stopping() ? null : taskOf(claim);
+    if (task != null && claim.allowanceMs() == 0) {
+      // With no allowance it cannot have started.
+      end(claim, 0, claim.givenBack().waitingSince(loop.wallMs(), null));
+      return;
+    }
     boolean again = task != null && !Retries.atMostOnce(task.request());
     var lost =
         new Attempt(

@@ -7,10 +7,12 @@ import dev.allot.env.Loop;
 import dev.allot.env.PeerId;
 import dev.allot.lane.LaneTree;
 import dev.allot.ledger.Purse;
+import dev.allot.scheduler.Backlog.Refusal;
 import dev.allot.scheduler.Meter;
 import dev.allot.scheduler.Run;
 import dev.allot.task.Assignment;
 import dev.allot.task.Outcome;
+import dev.allot.task.Shape;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -33,7 +35,7 @@ public final class Holder {
   final StartWaits waits = new StartWaits();
 
   /** Workers that gave claims back, until the scheduler has heard. */
-  final List<PeerId> refusals = new ArrayList<>();
+  final List<Refusal> refusals = new ArrayList<>();
 
   double dueMs;
 
@@ -92,7 +94,7 @@ public final class Holder {
   }
 
   /** Keeps the meter in step with a change of a claim. */
-  void follow(@Nullable Claim before, @Nullable Claim after, boolean pinned, Loop loop) {
+  void follow(@Nullable Claim before, @Nullable Claim after, Shape shape, Loop loop) {
     boolean same = before != null && after != null && before.number() == after.number();
     if (before != null && before.worker() != null && !same) {
       meter.close(before.number());
@@ -104,8 +106,7 @@ public final class Holder {
       meter.toppedUp(after.number(), after.allowanceMs());
     } else {
       meter.open(
-          new Run(
-              after.task(), after.number(), after.worker(), after.slots(), pinned, loop.nowMs()),
+          new Run(after.task(), after.number(), after.worker(), after.slots(), shape, loop.nowMs()),
           after.allowanceMs(),
           loop.wallMs() - after.grantedAtMs());
     }
@@ -118,13 +119,13 @@ public final class Holder {
   void ended(TaskQueue queue, Claim claim, Outcome outcome, long nowMs) {
     PeerId worker = requireNonNull(claim.worker());
     if (outcome.kind() == Outcome.Kind.GIVEN_BACK) {
-      refusals.add(worker);
+      refusals.add(new Refusal(worker, outcome.obstacle()));
       if (Outcome.FAILS_HERE.equals(outcome.reason())) {
         queue.failingPeers().warned(worker, nowMs);
       }
       return;
     }
-    meter.ended(claim.number(), outcome.meteredMs());
+    meter.ended(outcome);
     if (outcome.kind() == Outcome.Kind.RAN && outcome.ending() == Task.State.FAILED) {
       queue.failingPeers().failed(worker, nowMs);
     } else if (outcome.ending() == Task.State.SUCCEEDED && queue.failing != null) {
@@ -142,6 +143,10 @@ public final class Holder {
 
   private Assignment.Team teamIn(LaneTree lanes) {
     return new Assignment.Team(
-        lane, lanes.get(lane).serial(), lanes.accountOf(lane), lanes.timeLimitMsOf(lane));
+        lane,
+        lanes.get(lane).serial(),
+        lanes.accountOf(lane),
+        lanes.timeLimitMsOf(lane),
+        lanes.maySlow(lane));
   }
 }

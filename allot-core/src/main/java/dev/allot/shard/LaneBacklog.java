@@ -12,6 +12,7 @@ import dev.allot.scheduler.Ring;
 import dev.allot.scheduler.Run;
 import dev.allot.task.Shape;
 import dev.allot.task.Standing;
+import dev.allot.task.Urgency;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -79,10 +80,10 @@ public final class LaneBacklog implements dev.allot.scheduler.Backlog {
   }
 
   @Override
-  public List<PeerId> takeRefusals() {
-    List<PeerId> workers = List.copyOf(holder.refusals);
+  public List<Refusal> takeRefusals() {
+    List<Refusal> refusals = List.copyOf(holder.refusals);
     holder.refusals.clear();
-    return workers;
+    return refusals;
   }
 
   private final class Head implements Line {
@@ -134,8 +135,8 @@ public final class LaneBacklog implements dev.allot.scheduler.Backlog {
     }
 
     @Override
-    public void grant(PeerId worker, int slots, Standing standing, long offer) {
-      batch.guarded(() -> claims.grant(queue, worker, slots, standing, offer));
+    public void grant(PeerId worker, int slots, Standing standing, Urgency urgency, long offer) {
+      batch.guarded(() -> claims.grant(queue, worker, slots, standing, urgency, offer));
       state.changed(holder);
     }
 

@@ -91,7 +91,7 @@ final class Results {
 
   /** The claim must be with a worker. */
   double speedOf(Claim claim) {
-    return state.suspended(claim.task()) ? 0 : 1;
+    return Math.round(1000 * state.speed(claim.task())) / 1000.0;
   }
 
   /** The caller closes the task's claim and charges it, in the same batch. */

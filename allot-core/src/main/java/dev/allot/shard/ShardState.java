@@ -121,6 +121,10 @@ final class ShardState {
   }
 
   /** The task must be with a worker. */
+  double speed(TaskRef task) {
+    return queueOf(task).holder.meter().speed(requireNonNull(claims.get(task)).number());
+  }
+
   boolean suspended(TaskRef task) {
     return queueOf(task).holder.meter().suspended(requireNonNull(claims.get(task)).number());
   }
@@ -160,7 +164,7 @@ final class ShardState {
     if (next != null) {
       count(queue, next, 1);
     }
-    queue.holder.follow(previous, next, queue.key().shape().pinned(), loop);
+    queue.holder.follow(previous, next, queue.key().shape(), loop);
     changedClaims.add(task);
     changed(queue);
   }

@@ -8,7 +8,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param claim grows with each claim of the shard
  * @param slots those that it takes on this worker
- * @param allowanceMs the escrow that comes with it
+ * @param allowanceMs the escrow that comes with it. A task that runs at most once has none until
+ *     its worker has a slot for it, so that a crash loses only those that may have started.
  * @param offer the serial of the offer that it answers, or {@link Offer#NONE}
  * @param warned the owner knows that this job has been failing on this worker
  */
@@ -21,6 +22,7 @@ public record Assignment(
     int slots,
     long allowanceMs,
     Standing standing,
+    Urgency urgency,
     long offer,
     boolean warned) {
 
@@ -29,5 +31,10 @@ public record Assignment(
    *
    * @param serial never names a second lane
    */
-  public record Team(int lane, long serial, @Nullable String account, @Nullable Long timeLimitMs) {}
+  public record Team(
+      int lane,
+      long serial,
+      @Nullable String account,
+      @Nullable Long timeLimitMs,
+      boolean maySlow) {}
 }

@@ -1,29 +1,67 @@
 package dev.allot.task;
 
 import dev.allot.env.PeerId;
-import dev.allot.lane.Lane;
+import dev.allot.view.Member;
+import java.util.Map;
+import java.util.TreeMap;
 
 /**
  * A worker's invitation to send it tasks. An owner uses it, passes it on or declines it at once. It
  * binds nobody: one that is lost lapses, and the worker alone decides what runs.
  *
  * @param serial from 1
- * @param borrower the lane of a task that would run in these slots, and gives way only to another
- *     lane that can pay; or {@link #NOBODY}
+ * @param free false if borrowers run in these slots, which only a lane that can pay may then take
+ * @param memoryMb the most that the limits of the tasks that are sent may add up to
+ * @param firmSlots the slots that the worker has for tasks that cannot be slowed
+ * @param devices those that no task holds
  * @param hops how often owners have passed it on
  */
-public record Offer(PeerId worker, long serial, int slots, int borrower, int hops) {
+public record Offer(
+    PeerId worker,
+    long serial,
+    int slots,
+    boolean free,
+    long memoryMb,
+    int firmSlots,
+    Map<String, Integer> devices,
+    int hops) {
   /** The serial in a claim that answers no offer. */
   public static final long NONE = 0;
 
-  /** The root of the tree has no tasks. */
-  public static final int NOBODY = Lane.ROOT;
-
-  public boolean free() {
-    return borrower == NOBODY;
+  /** Whether it has all that the task needs and that cannot be squeezed. */
+  public boolean holds(Shape shape, Member peer) {
+    return shape.fits(peer)
+        && shape.limitMb(peer.memoryMb(), peer.slots()) <= memoryMb
+        && (shape.slowable() || shape.slotsOn(peer) <= firmSlots)
+        && shape.findsDevicesIn(devices);
   }
 
-  public Offer passedOn(int someSlots) {
-    return new Offer(worker, serial, someSlots, borrower, hops + 1);
+  /** What is left of it once such a task has been sent. */
+  public Offer less(Shape shape, Member peer) {
+    int taken = shape.slotsOn(peer);
+    Map<String, Integer> left = devices;
+    if (!shape.devices().isEmpty()) {
+      left = new TreeMap<>(devices);
+      for (Map.Entry<String, Integer> need : shape.devices().entrySet()) {
+        left.merge(need.getKey(), -need.getValue(), Integer::sum);
+      }
+    }
+    return new Offer(
+        worker,
+        serial,
+        slots - taken,
+        free,
+        memoryMb - shape.limitMb(peer.memoryMb(), peer.slots()),
+        firmSlots - (shape.slowable() ? 0 : taken),
+        left,
+        hops);
+  }
+
+  public Offer withSlots(int count) {
+    return new Offer(worker, serial, count, free, memoryMb, firmSlots, devices, hops);
+  }
+
+  public Offer passedOn(int count) {
+    return new Offer(worker, serial, count, free, memoryMb, firmSlots, devices, hops + 1);
   }
 }

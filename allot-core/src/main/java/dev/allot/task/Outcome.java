@@ -1,12 +1,15 @@
 package dev.allot.task;
 
 import dev.allot.api.Task;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * How a claim ended at its worker.
  *
  * @param meteredMs the slot-time used, which is provisional until the shard records it as a charge
+ * @param slowing null if it never was slowed
+ * @param obstacle why its worker had no room, if it was given back for that
  */
 public record Outcome(
     TaskRef task,
@@ -21,13 +24,26 @@ public record Outcome(
     String errors,
     long suspendedMs,
     long cpuMs,
-    long peakMemoryMb) {
+    long peakMemoryMb,
+    @Nullable Slowing slowing,
+    @Nullable Obstacle obstacle) {
 
   /** The reason of a run that its worker killed because the owner asked. */
   public static final String CANCELLED = "cancelled while running";
 
   /** The reason of a claim that is given back because its job keeps failing on this worker. */
   public static final String FAILS_HERE = "its job fails here";
+
+  private static final int CANNOT_RUN = 126;
+
+  /**
+   * How a run was slowed.
+   *
+   * @param forMs the time for which its speed was under 1
+   * @param lostMs the slot-time that it went without by that
+   * @param lanes a few of those that started tasks beside it
+   */
+  public record Slowing(long forMs, long lostMs, List<Integer> lanes) {}
 
   /** Only {@code RAN} is a result. */
   public enum Kind {
@@ -50,7 +66,14 @@ public record Outcome(
     return kind == Kind.RAN && exitCode == 0 ? Task.State.SUCCEEDED : Task.State.FAILED;
   }
 
-  public static Outcome givenBack(TaskRef task, long claim, @Nullable String reason) {
-    return new Outcome(task, claim, Kind.GIVEN_BACK, 0, "", reason, 0, 0, 0, "", 0, 0, 0);
+  public static Outcome peerFault(TaskRef task, long claim, String reason) {
+    return new Outcome(
+        task, claim, Kind.PEER_FAULT, CANNOT_RUN, "", reason, 0, 0, 0, "", 0, 0, 0, null, null);
+  }
+
+  public static Outcome givenBack(
+      TaskRef task, long claim, @Nullable String reason, @Nullable Obstacle obstacle) {
+    return new Outcome(
+        task, claim, Kind.GIVEN_BACK, 0, "", reason, 0, 0, 0, "", 0, 0, 0, null, obstacle);
   }
 }

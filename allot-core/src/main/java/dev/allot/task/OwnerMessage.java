@@ -9,7 +9,7 @@ public sealed interface OwnerMessage extends Message {
   /**
    * A worker's news for one shard.
    *
-   * @param progress of claims that were checked, suspended or resumed
+   * @param progress of claims that were checked, or that the owner would reckon wrongly
    * @param offer the slots that the outcomes freed, which so come first to the same owner
    */
   record Report(int shard, List<Outcome> outcomes, List<Progress> progress, @Nullable Offer offer)
@@ -18,11 +18,22 @@ public sealed interface OwnerMessage extends Message {
   /**
    * A claim that the worker has, and the slot-time that it has used.
    *
+   * @param speed the part of its slots that it is given; 0 while it is paused
    * @param spent it has no allowance left
-   * @param stuck it is called, but suspending it would free too little memory
+   * @param inTheWay a lender has lately been turned away for what it holds
+   * @param lender the lane for which it was last slowed, or a negative number
+   * @param startedAtMs by its worker's wall clock; 0 if it has not started
    */
   record Progress(
-      TaskRef task, long claim, long usedMs, boolean suspended, boolean spent, boolean stuck) {}
+      TaskRef task,
+      long claim,
+      long usedMs,
+      float speed,
+      boolean suspended,
+      boolean spent,
+      boolean inTheWay,
+      int lender,
+      long startedAtMs) {}
 
   /**
    * A worker's word to its home.

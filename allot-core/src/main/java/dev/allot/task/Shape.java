@@ -5,36 +5,63 @@ import static java.util.Objects.requireNonNullElse;
 import dev.allot.api.TaskRequest;
 import dev.allot.view.Member;
 import java.util.List;
+import java.util.Map;
 
 /**
  * What a task needs of a peer.
  *
  * @param memoryMb its limit, or 0 for its slots' part
- * @param pinned it is never suspended
+ * @param pinned it is never slowed or paused
+ * @param devices how many it needs of each kind
  */
-public record Shape(int slots, List<String> labels, int memoryMb, boolean pinned) {
-  public static final Shape PLAIN = new Shape(1, List.of(), 0, false);
+public record Shape(
+    int slots, List<String> labels, int memoryMb, boolean pinned, Map<String, Integer> devices) {
+  public static final Shape PLAIN = new Shape(1, List.of(), 0, false, Map.of());
 
-  /** Running tasks may use this much of a peer's memory. The rest holds suspended ones. */
-  private static final double RUNNING_PART = 0.75;
+  /** A task that needs this label has one device for each of its slots. */
+  private static final String DEVICE_LABEL = "gpu";
+
+  /** Default limits add up to this much of a peer's memory. The rest is room for borrowers. */
+  private static final double DEFAULT_PART = 0.75;
+
+  public Shape {
+    devices = requireNonNullElse(devices, Map.of());
+  }
 
   public static Shape of(TaskRequest task) {
     return new Shape(
         task.slotsOrDefault(),
         requireNonNullElse(task.needs(), List.of()),
         requireNonNullElse(task.memoryMb(), 0),
-        !task.maySuspend());
+        !task.maySuspend(),
+        task.devicesOrDefault());
   }
 
   /** The memory that comes with each of a peer's slots. */
   public static long memoryOfSlotMb(long peerMemoryMb, int peerSlots) {
-    return (long) (RUNNING_PART * peerMemoryMb / Math.max(1, peerSlots));
+    return (long) (DEFAULT_PART * peerMemoryMb / Math.max(1, peerSlots));
+  }
+
+  public boolean holdsDevices() {
+    return !devices.isEmpty() || labels.contains(DEVICE_LABEL);
+  }
+
+  /** Slowing a task that holds a device would only keep the device from others for longer. */
+  public boolean slowable() {
+    return !pinned && !holdsDevices();
   }
 
   public boolean fits(Member peer) {
     return peer.slots() >= slots
         && peer.memoryMb() >= memoryMb
-        && (labels.isEmpty() || peer.labels().containsAll(labels));
+        && (labels.isEmpty() || peer.labels().containsAll(labels))
+        && findsDevicesIn(peer.devices());
+  }
+
+  public boolean findsDevicesIn(Map<String, Integer> counts) {
+    return devices.isEmpty()
+        || devices.entrySet().stream()
+            .allMatch(need -> need.getValue() <= counts.getOrDefault(need.getKey(), 0));
   }
 
   /**
@@ -46,5 +73,9 @@ public record Shape(int slots, List<String> labels, int memoryMb, boolean pinned
     }
     long eachMb = Math.max(1, peer.memoryMb() / peer.slots());
     return Math.clamp(Math.ceilDiv(memoryMb, eachMb), slots, peer.slots());
+  }
+
+  public long limitMb(long peerMemoryMb, int peerSlots) {
+    return memoryMb > 0 ? memoryMb : slots * memoryOfSlotMb(peerMemoryMb, peerSlots);
   }
 }

@@ -1,43 +1,24 @@
 package dev.allot.task;
 
 /**
- * A claim's place in the fair order, which is EEVDF's: the earliest virtual deadline comes first.
- * Those that can pay are those whose deadlines have been reached.
+ * What a task is given when its peer has more tasks than slots.
  *
- * @param deadlineMs when, at its lane's rate, the lane will have earned this claim's deposit;
- *     negative if it already has
+ * @param weight the part of its slots that its lane pays for. Under 1 it is a borrower. Over 1 its
+ *     lane is owed more than it runs.
+ * @param firm it runs at full speed, as its lane is within its sure share or is never slowed
  */
-public record Standing(Grade grade, float deadlineMs) implements Comparable<Standing> {
-  /** From best to worst. The first three can pay, and the rest run on a loan. */
-  public enum Grade {
-    /** Its lane asks for no more than its sure share. It takes a slot from any other. */
-    SURE,
-    /** Its lane should not wait for tasks to end. It takes a slot from any worse grade. */
-    OWED,
-    /** It takes a slot that comes free. */
-    PAID,
-    /** It takes a slot that no paying lane wants, and keeps it. */
-    BORROWED,
-    /** Its lane is well over its share, so its slot is on offer to those that can pay. */
-    CALLED,
-    /** As called, but it leaves even an idle slot, as the peers' CPU is the limit. */
-    STOPPED;
+public record Standing(float weight, boolean firm) {
+  public static final float LEAST_WEIGHT = 0.001f;
+  public static final float MOST_WEIGHT = 4;
 
-    public boolean before(Grade other) {
-      return compareTo(other) < 0;
-    }
+  /** A borrower keeps this much of its slots, if its lane pays for that much. */
+  public static final float FLOOR = 0.1f;
 
-    public boolean takesBack() {
-      return before(PAID);
-    }
-
-    public boolean pays() {
-      return before(BORROWED);
-    }
+  public double paidPart() {
+    return firm ? 1 : Math.min(1, weight);
   }
 
-  @Override
-  public int compareTo(Standing other) {
-    return Float.compare(deadlineMs, other.deadlineMs);
+  public double floor() {
+    return Math.min(FLOOR, weight);
   }
 }

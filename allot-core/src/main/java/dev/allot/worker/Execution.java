@@ -1,79 +1,77 @@
 package dev.allot.worker;
 
-import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
 
-import dev.allot.api.TaskRequest;
 import dev.allot.env.Context;
-import dev.allot.env.Loop;
 import dev.allot.env.Runner;
-import dev.allot.scheduler.RunQueue;
 import dev.allot.task.Assignment;
 import dev.allot.task.Outcome;
 import dev.allot.task.OwnerMessage;
+import dev.allot.task.Shape;
 import dev.allot.task.Standing;
-import dev.allot.task.TaskId;
+import dev.allot.task.Urgency;
 import dev.allot.task.WorkerMessage;
+import java.util.Map;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One claim at its worker, from its arrival to its outcome. It spends the claim's allowance as it
- * runs, by the monotonic clock. Time spent suspended costs nothing, and counts toward no limit.
+ * One claim at its worker, from its arrival to its outcome: its allowance, its standing, and what
+ * its owner has been told. Once it has started, it has a {@link TaskRun}.
  */
-final class Execution implements RunQueue.Task {
-  private static final int KILLED_EXIT_CODE = 137;
-  private static final int TIME_LIMIT_EXIT_CODE = 124;
+final class Execution implements Tenant {
+  /** The owner reckons a run's use by its last known speed, and is told when it is this far off. */
+  private static final long MISRECKONED_MS = 250;
+
+  /** A task that has only just started holds nothing yet. */
+  private static final long SETTLED_AFTER_MS = 250;
 
   final int shard;
   final Assignment assignment;
   final long arrivedAtMs;
 
-  /** Its owner has yet to hear that it was suspended or resumed. */
-  boolean unreported;
+  /** It has asked for its first allowance, and so may be lost in a crash. */
+  boolean asked;
 
   private final Context context;
   private final Runner runner;
+  private final Shape shape;
   private final long limitMb;
   private final BiConsumer<Execution, Outcome> onEnd;
-  private Phase phase = Phase.HELD;
+
   private Standing standing;
   private long allowanceMs;
-  private String taskId = "";
-  private long startedAtMs;
-  private long changedAtMicros;
-  private long ranMicros;
-  private long suspendedMicros;
-  private boolean wasSuspended;
-  private boolean stuck;
-  private Loop.@Nullable Timer timer;
-  private Runner.@Nullable Run process;
-  private @Nullable String killedBecause;
-  private int killedExitCode;
+  private double speed = 1;
+  private int lender = RunQueue.NO_LENDER;
+  private long ceilingMb;
+  private long atCeilingSinceMs = -1;
+  private boolean paused;
+  private boolean inTheWay;
+  private @Nullable TaskRun run;
 
-  /** HELD to RUNNING, then between RUNNING and SUSPENDED, then ENDED. */
-  private enum Phase {
-    HELD,
-    RUNNING,
-    SUSPENDED,
-    ENDED
-  }
+  private OwnerMessage.@Nullable Progress told;
+  private long toldAtMs;
+  private boolean mayHaveMissedNews;
 
   Execution(
       Context context,
       Runner runner,
       int shard,
       Assignment assignment,
-      long limitMb,
+      int peerSlots,
       BiConsumer<Execution, Outcome> onEnd) {
     this.context = context;
     this.runner = runner;
     this.shard = shard;
     this.assignment = assignment;
-    this.limitMb = limitMb;
     this.onEnd = onEnd;
+    shape = Shape.of(assignment.request());
+    limitMb = shape.limitMb(runner.memoryMb(), peerSlots);
+    ceilingMb = limitMb;
     standing = assignment.standing();
     allowanceMs = assignment.allowanceMs();
     arrivedAtMs = context.loop().nowMs();
+    toldAtMs = arrivedAtMs;
   }
 
   @Override
@@ -92,193 +90,162 @@ final class Execution implements RunQueue.Task {
   }
 
   @Override
-  public long usedMb() {
-    return process == null ? runner.memoryOfSleepMb(assignment.request()) : process.memoryMb();
+  public Map<String, Integer> devices() {
+    return shape.devices();
   }
 
   @Override
-  public boolean suspendable() {
-    return assignment.request().maySuspend();
+  public boolean slowable() {
+    return shape.slowable()
+        && assignment.team().maySlow()
+        && (assignment.request().sleepMs() != null || runner.canSlow());
   }
 
   @Override
-  public boolean wasSuspended() {
-    return wasSuspended;
+  public boolean pausable() {
+    return !shape.pinned() && assignment.team().maySlow();
   }
 
-  /** It stops while it still has enough to run until the worker next looks. */
-  @Override
-  public boolean funded() {
-    return allowanceMs - usedMs() > slots() * Worker.REVIEW_MS;
-  }
-
+  /** A task that has been told to end needs the CPU to save its work. */
   @Override
   public Standing standing() {
-    return standing;
+    return ending() ? new Standing(Standing.MOST_WEIGHT, standing.firm()) : standing;
+  }
+
+  @Override
+  public Urgency urgency() {
+    return assignment.urgency();
+  }
+
+  @Override
+  public boolean paused() {
+    return paused;
+  }
+
+  @Override
+  public double speed() {
+    return speed;
+  }
+
+  @Override
+  public long heldMb() {
+    return run == null ? 0 : run.heldMb();
+  }
+
+  @Override
+  public boolean settled() {
+    return run != null && context.loop().nowMs() - arrivedAtMs >= SETTLED_AFTER_MS;
+  }
+
+  @Override
+  public long atCeilingForMs() {
+    return atCeilingSinceMs < 0 ? -1 : context.loop().nowMs() - atCeilingSinceMs;
+  }
+
+  @Override
+  public void setSpeed(double next, int by) {
+    speed = next;
+    lender = by == RunQueue.NO_LENDER || by == lane() ? lender : by;
+    if (run != null) {
+      run.setSpeed(next, lender);
+    }
+  }
+
+  @Override
+  public void setCeilingMb(long next) {
+    if (next != ceilingMb && run != null) {
+      run.setCeilingMb(next);
+    }
+    if (next > heldMb() && next > ceilingMb) {
+      atCeilingSinceMs = -1;
+    }
+    ceilingMb = next;
+  }
+
+  /** Finds out whether it has grown to its ceiling. */
+  void checkCeiling() {
+    boolean waits = run != null && ceilingMb < limitMb && run.atCeiling(ceilingMb);
+    if (waits != atCeilingSinceMs >= 0) {
+      atCeilingSinceMs = waits ? context.loop().nowMs() : -1;
+    }
   }
 
   boolean started() {
-    return phase != Phase.HELD;
+    return run != null;
+  }
+
+  boolean ending() {
+    return run != null && run.ending();
+  }
+
+  boolean atMostOnce() {
+    return assignment.allowanceMs() == 0;
+  }
+
+  /** It stops while it still has enough to run until the worker next looks. */
+  boolean funded() {
+    return allowanceMs - usedMs() > slots() * Worker.REVIEW_MS;
   }
 
   void renew(WorkerMessage.Renewal renewal) {
     standing = renewal.standing();
-    // A top-up may rest on the belief that it runs, if a report was lost.
-    unreported |= wasSuspended && renewal.allowanceMs() > allowanceMs;
+    mayHaveMissedNews |= told != null && started() && renewal.allowanceMs() > allowanceMs;
     allowanceMs = Math.max(allowanceMs, renewal.allowanceMs());
   }
 
-  void noteRoom(boolean outOfMemory) {
-    boolean now =
-        outOfMemory && phase == Phase.RUNNING && standing.grade() == Standing.Grade.CALLED;
-    unreported |= now != stuck;
-    stuck = now;
+  void setInTheWay(boolean now) {
+    inTheWay = now;
+  }
+
+  void start(Map<String, String> environment) {
+    run = new TaskRun(context, runner, shard, assignment, outcome -> onEnd.accept(this, outcome));
+    run.start(environment, limitMb, speed, lender);
+    if (ceilingMb < limitMb) {
+      run.setCeilingMb(ceilingMb);
+    }
+  }
+
+  /** Only the books: its {@link TaskRun} is paused at once, but goes on once it has a speed. */
+  void setPaused(boolean now) {
+    paused = now;
+  }
+
+  TaskRun run() {
+    return requireNonNull(run);
+  }
+
+  /** Whether its owner should hear of it. */
+  boolean hasNews() {
+    if (run == null) {
+      return asked;
+    }
+    long sinceMs = (context.loop().nowMs() - toldAtMs) * slots();
+    double reckonedMs = told == null ? sinceMs : told.usedMs() + told.speed() * (double) sinceMs;
+    return mayHaveMissedNews
+        || !funded()
+        || Math.abs(usedMs() - reckonedMs) > MISRECKONED_MS * slots()
+        || paused != (told != null && told.suspended())
+        || inTheWay != (told != null && told.inTheWay());
   }
 
   OwnerMessage.Progress progress() {
-    unreported = false;
-    return new OwnerMessage.Progress(
-        assignment.task(),
-        assignment.claim(),
-        usedMs(),
-        phase == Phase.SUSPENDED,
-        !funded(),
-        stuck);
-  }
-
-  @Override
-  public void run() {
-    if (phase == Phase.HELD) {
-      start();
-    } else {
-      checkState(phase == Phase.SUSPENDED, "only a suspended run resumes");
-      context.trace().runResumed(context.self(), taskId, assignment.attempt());
-      unreported = true;
-      enter(Phase.RUNNING);
-      if (process != null) {
-        process.thaw();
-      }
-    }
-  }
-
-  @Override
-  public void suspend() {
-    checkState(phase == Phase.RUNNING, "only a running run is suspended");
-    if (process != null) {
-      process.freeze();
-    }
-    enter(Phase.SUSPENDED);
-    wasSuspended = true;
-    unreported = true;
-    context.trace().runSuspended(context.self(), taskId, assignment.attempt());
-  }
-
-  void kill(String reason) {
-    kill(reason, KILLED_EXIT_CODE);
-  }
-
-  private void kill(String reason, int exitCode) {
-    if (phase == Phase.ENDED || killedBecause != null) {
-      return;
-    }
-    killedBecause = reason;
-    killedExitCode = exitCode;
-    if (process == null) {
-      end(Runner.Exit.of(exitCode, ""));
-    } else {
-      process.kill();
-    }
-  }
-
-  private void start() {
-    TaskRequest asked = assignment.request();
-    TaskRequest request =
-        slots() == asked.slotsOrDefault() ? asked : asked.toBuilder().slots(slots()).build();
-    taskId = new TaskId(shard, assignment.task()).toString();
-    startedAtMs = context.loop().wallMs();
-    context.trace().runStarted(context.self(), taskId, assignment.attempt(), request);
-    enter(Phase.RUNNING);
-    if (request.sleepMs() == null) {
-      Assignment.Team team = assignment.team();
-      process =
-          runner.start(
-              new Runner.Launch(
-                  taskId,
-                  assignment.attempt(),
-                  request,
-                  (int) team.serial(),
-                  team.account(),
-                  limitMb,
-                  1),
-              this::end);
-    }
-  }
-
-  private void enter(Phase next) {
-    long nowMicros = context.loop().nowMicros();
-    ranMicros += phase == Phase.RUNNING ? nowMicros - changedAtMicros : 0;
-    suspendedMicros += phase == Phase.SUSPENDED ? nowMicros - changedAtMicros : 0;
-    changedAtMicros = nowMicros;
-    phase = next;
-    if (timer != null) {
-      timer.cancel();
-    }
-    timer = next == Phase.RUNNING ? timeTheEnd() : null;
-  }
-
-  private Loop.@Nullable Timer timeTheEnd() {
-    Long sleepMs = assignment.request().sleepMs();
-    Long limitMs = timeLimitMs();
-    if (sleepMs != null && (limitMs == null || sleepMs <= limitMs)) {
-      return afterRunning(sleepMs, () -> end(Runner.Exit.of(0, "slept " + sleepMs + " ms\n")));
-    }
-    return limitMs == null
-        ? null
-        : afterRunning(
-            limitMs, () -> kill("over its time limit of " + limitMs + " ms", TIME_LIMIT_EXIT_CODE));
-  }
-
-  private @Nullable Long timeLimitMs() {
-    Long own = assignment.request().timeLimitMs();
-    Long lanes = assignment.team().timeLimitMs();
-    return own == null || (lanes != null && lanes < own) ? lanes : own;
-  }
-
-  private Loop.Timer afterRunning(long totalMs, Runnable action) {
-    return context.loop().afterMicros(Math.max(0, totalMs * 1000 - ranMicros), action);
+    mayHaveMissedNews = false;
+    toldAtMs = context.loop().nowMs();
+    told =
+        new OwnerMessage.Progress(
+            assignment.task(),
+            assignment.claim(),
+            usedMs(),
+            paused ? 0 : (float) speed,
+            paused,
+            (started() || asked) && !funded(),
+            inTheWay,
+            lender,
+            run == null ? 0 : run.startedAtMs);
+    return told;
   }
 
   private long usedMs() {
-    long sinceMicros = phase == Phase.RUNNING ? context.loop().nowMicros() - changedAtMicros : 0;
-    return Math.round((ranMicros + sinceMicros) * slots() / 1000.0);
-  }
-
-  private static Outcome.Kind kindOf(Runner.Exit exit) {
-    if (exit.peerFault() == null) {
-      return Outcome.Kind.RAN;
-    }
-    return exit.mayHaveRun() ? Outcome.Kind.PEER_FAULT : Outcome.Kind.NOT_LAUNCHED;
-  }
-
-  private void end(Runner.Exit exit) {
-    enter(Phase.ENDED);
-    boolean killed = killedBecause != null;
-    context.trace().runEnded(context.self(), taskId, assignment.attempt(), killed);
-    onEnd.accept(
-        this,
-        new Outcome(
-            assignment.task(),
-            assignment.claim(),
-            kindOf(exit),
-            killed ? killedExitCode : exit.code(),
-            exit.output(),
-            killed ? killedBecause : exit.peerFault() != null ? exit.peerFault() : exit.reason(),
-            startedAtMs,
-            context.loop().wallMs(),
-            usedMs(),
-            exit.errors(),
-            suspendedMicros / 1000,
-            exit.cpuMs(),
-            exit.peakMemoryMb()));
+    return run == null ? 0 : run.usedMs();
   }
 }

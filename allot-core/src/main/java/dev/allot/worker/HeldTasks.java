@@ -1,12 +1,12 @@
 package dev.allot.worker;
 
 import dev.allot.env.Loop;
-import dev.allot.task.Standing;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 
 /** Claims that were asked for ahead of a free slot, and wait for one. */
@@ -18,18 +18,17 @@ final class HeldTasks {
   private static final long HEAD_START_MS = 20;
 
   private final Loop loop;
-  private final ShardLinks links;
+  private final Consumer<Execution> giveBack;
   private final NavigableSet<Execution> line =
       new TreeSet<>(
           Comparator.comparingLong(HeldTasks::dueAtMs)
-              .thenComparing(each -> each.assignment.standing())
               .thenComparingInt(each -> each.shard)
               .thenComparingLong(each -> each.assignment.claim()));
   private int slots;
 
-  HeldTasks(Loop loop, ShardLinks links) {
+  HeldTasks(Loop loop, Consumer<Execution> giveBack) {
     this.loop = loop;
-    this.links = links;
+    this.giveBack = giveBack;
   }
 
   int slots() {
@@ -59,13 +58,16 @@ final class HeldTasks {
     for (Execution execution : gone) {
       line.remove(execution);
       slots -= execution.slots();
-      links.giveBack(
-          links.to(execution.shard), execution.assignment.task(), execution.assignment.claim());
+      giveBack.accept(execution);
     }
   }
 
   private static long dueAtMs(Execution execution) {
-    Standing.Grade grade = execution.assignment.standing().grade();
-    return execution.arrivedAtMs - (grade.takesBack() ? HOLD_MS : grade.pays() ? HEAD_START_MS : 0);
+    return execution.arrivedAtMs
+        - switch (execution.urgency()) {
+          case BORROWS -> 0;
+          case PAYS -> HEAD_START_MS;
+          case CALLS, INSISTS -> HOLD_MS;
+        };
   }
 }

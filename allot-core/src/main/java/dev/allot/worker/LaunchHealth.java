@@ -13,21 +13,34 @@ final class LaunchHealth {
   private static final long MAX_SET_ASIDE_MS = 60_000;
 
   private final Context context;
+  private final boolean canSlow;
+  private boolean ranCommands;
   private @Nullable String reason;
   private long setAsideForMs;
   private long setAsideUntilMs = Long.MIN_VALUE;
 
-  LaunchHealth(Context context) {
+  LaunchHealth(Context context, boolean canSlow) {
     this.context = context;
+    this.canSlow = canSlow;
   }
 
   boolean setAside() {
     return context.loop().nowMs() < setAsideUntilMs;
   }
 
-  /** Null once a command has launched. */
+  /** Null if there is nothing that an operator should know. */
   @Nullable String trouble() {
-    return setAsideForMs > 0 ? "cannot start commands: " + reason : null;
+    if (setAsideForMs > 0) {
+      return "cannot start commands: " + reason;
+    }
+    return canSlow || !ranCommands
+        ? null
+        : "cannot slow commands, as it has no CPU cgroup, so a team that wants its share back there"
+            + " waits for tasks to end. Run it as root, or under systemd with Delegate=yes";
+  }
+
+  void launched(TaskRequest request) {
+    ranCommands |= request.sleepMs() == null;
   }
 
   /** Launches that fail together count once. */

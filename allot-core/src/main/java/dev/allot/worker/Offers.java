@@ -1,109 +1,191 @@
 package dev.allot.worker;
 
-import dev.allot.env.Loop;
-import dev.allot.env.PeerId;
+import dev.allot.env.Context;
+import dev.allot.env.Runner;
+import dev.allot.routing.Router;
 import dev.allot.task.Offer;
-import java.util.LinkedHashMap;
+import dev.allot.task.OwnerMessage;
+import dev.allot.task.Shape;
+import dev.allot.task.WorkerMessage;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
-/** The slots that this worker has offered and not yet heard about, and how many to offer ahead. */
+/**
+ * Offers a worker's slots: those that are free to anyone, and those that borrowers do not pay for
+ * to lanes that can. Slots that a task has freed go to its owner, and the rest to the worker's
+ * home.
+ */
 final class Offers {
-  /** An offer that is lost costs its slots this long. */
-  private static final long LAPSE_MICROS = 2_000_000;
+  /** A freed slot waits this long for the answer to an offer, before it is put to other use. */
+  private static final long SETTLE_MS = 15;
 
-  private static final double RATE_WINDOW_MICROS = 250_000;
-  private static final double ROUND_TRIP_SMOOTHING = 1.0 / 16;
+  /** While nothing changes, slots are offered again this often. */
+  private static final long REMIND_MS = 1_000;
 
-  /** Beyond this a round trip is queueing, which more tasks ahead would only add to. */
-  private static final long MAX_ROUND_TRIP_MICROS = 60_000;
+  private final Context context;
+  private final Router router;
+  private final RunQueue queue;
+  private final HeldTasks held;
+  private final LaunchHealth health;
+  private final BooleanSupplier takesWork;
+  private final long memoryOfSlotMb;
+  private final OpenOffers open;
 
-  /** Tasks in hand also bridge a stall this long, such as an owner's pause or a slow sync. */
-  private static final double STALL_MICROS = 20_000;
+  private long retryMs = SETTLE_MS;
+  private boolean unwanted;
+  private int toldVacant;
+  private long toldHomeAtMs;
+  private boolean settling;
 
-  private static final double AT_ONCE_MICROS = 500;
-
-  private final PeerId self;
-  private final Loop loop;
-  private final LinkedHashMap<Long, Open> open = new LinkedHashMap<>();
-  private int slots;
-  private long lastSerial = Offer.NONE;
-  private double roundTripMicros;
-  private double recentEnds;
-  private long lastEndMicros;
-
-  private static final class Open {
-    final long sinceMicros;
-    int slots;
-
-    Open(long sinceMicros, int slots) {
-      this.sinceMicros = sinceMicros;
-      this.slots = slots;
-    }
-  }
-
-  Offers(PeerId self, Loop loop) {
-    this.self = self;
-    this.loop = loop;
-  }
-
-  int slots() {
-    return slots;
-  }
-
-  Offer make(int count, int borrower) {
-    open.put(++lastSerial, new Open(loop.nowMicros(), count));
-    slots += count;
-    return new Offer(self, lastSerial, count, borrower, 0);
-  }
-
-  void taken(long serial, int count) {
-    Open offer = open.get(serial);
-    if (offer != null) {
-      long ageMicros = Math.min(loop.nowMicros() - offer.sinceMicros, MAX_ROUND_TRIP_MICROS);
-      roundTripMicros += (ageMicros - roundTripMicros) * ROUND_TRIP_SMOOTHING;
-      close(serial, count);
-    }
-  }
-
-  void close(long serial, int count) {
-    Open offer = open.get(serial);
-    if (offer != null) {
-      slots -= Math.min(count, offer.slots);
-      offer.slots -= count;
-      if (offer.slots <= 0) {
-        open.remove(serial);
-      }
-    }
-  }
-
-  void lapse() {
-    long oldest = loop.nowMicros() - LAPSE_MICROS;
-    while (!open.isEmpty() && open.firstEntry().getValue().sinceMicros < oldest) {
-      slots -= open.pollFirstEntry().getValue().slots;
-    }
-  }
-
-  void forgetAll() {
-    open.clear();
-    slots = 0;
-  }
-
-  /** Whether tasks end so often that waiting for the next is as quick as suspending one. */
-  boolean slotFreesAtOnce() {
-    return recentEnds * AT_ONCE_MICROS > RATE_WINDOW_MICROS
-        && loop.nowMicros() - lastEndMicros < STALL_MICROS;
-  }
-
-  void runEnded() {
-    long now = loop.nowMicros();
-    recentEnds = recentEnds * StrictMath.exp((lastEndMicros - now) / RATE_WINDOW_MICROS) + 1;
-    lastEndMicros = now;
+  Offers(
+      Context context,
+      Router router,
+      RunQueue queue,
+      HeldTasks held,
+      LaunchHealth health,
+      BooleanSupplier takesWork,
+      Runner runner,
+      int slots) {
+    this.context = context;
+    this.router = router;
+    this.queue = queue;
+    this.held = held;
+    this.health = health;
+    this.takesWork = takesWork;
+    memoryOfSlotMb = Shape.memoryOfSlotMb(runner.memoryMb(), slots);
+    open = new OpenOffers(context.loop());
   }
 
   /**
-   * The slots to offer before they are free. By Little's law, slots stay busy if as many tasks are
-   * on their way as end during one round trip. With long tasks that is none.
+   * A freed slot goes with the result to that task's owner, so a lane that can pay keeps it with no
+   * further message. Slots offered ahead are spread over the owners as the ends are.
    */
+  @Nullable Offer withReport(int shard, int freed) {
+    boolean free = queue.freeSlots() > 0 || !queue.crowded();
+    int now = (free ? vacant() : unpaid()) - open.slots();
+    int count =
+        mayOffer() && router.answers(router.ownerOf(shard))
+            ? Math.min(now + open.ahead(), 3 * freed)
+            : 0;
+    if (count <= 0) {
+      queue.rebalance();
+    }
+    if (count < now || queue.crowded()) {
+      settleSoon();
+    }
+    return count > 0 ? make(count, free, open.ahead()) : null;
+  }
+
+  void taken(long serial, int slots) {
+    open.taken(serial, slots);
+  }
+
+  void slotsTaken() {
+    if (toldVacant > 0) {
+      settleSoon();
+    }
+  }
+
+  void receive(WorkerMessage.Declined declined) {
+    open.close(declined.serial(), declined.slots());
+    unwanted = declined.poolFull();
+    if (unoffered() != toldVacant) {
+      settleSoon();
+    } else if (unwanted && toldVacant > 0 && retryMs < REMIND_MS / 4) {
+      retryMs *= 2;
+      settleAfter(retryMs);
+    }
+  }
+
+  void runEnded() {
+    open.runEnded();
+    retryMs = SETTLE_MS;
+  }
+
   int ahead() {
-    return (int) (recentEnds * (1.5 * roundTripMicros + STALL_MICROS) / RATE_WINDOW_MICROS);
+    return open.ahead();
+  }
+
+  boolean slotFreesAtOnce() {
+    return open.slotFreesAtOnce();
+  }
+
+  void forgetAll() {
+    open.forgetAll();
+  }
+
+  void review() {
+    open.lapse();
+    tellHome(context.loop().nowMs() - toldHomeAtMs >= REMIND_MS);
+  }
+
+  void settleSoon() {
+    settleAfter(SETTLE_MS);
+  }
+
+  private void settleAfter(long delayMs) {
+    if (!settling) {
+      settling = true;
+      context
+          .loop()
+          .afterMs(
+              delayMs,
+              () -> {
+                settling = false;
+                queue.rebalance();
+                tellHome(true);
+              });
+    }
+  }
+
+  /** Offers what is not on offer yet, and corrects the home's count of free slots. */
+  private void tellHome(boolean again) {
+    int vacant = unoffered();
+    List<Offer> spare = new ArrayList<>(2);
+    if (vacant > 0 && (again || vacant != toldVacant)) {
+      spare.add(make(vacant, true, 0));
+    }
+    int called = again && mayOffer() ? unpaid() - open.slots() : 0;
+    if (called > 0) {
+      spare.add(make(called, false, 0));
+    }
+    String trouble = health.trouble();
+    if (!spare.isEmpty() || vacant != toldVacant || (again && trouble != null)) {
+      toldVacant = vacant;
+      toldHomeAtMs = context.loop().nowMs();
+      router.send(
+          router.homeOf(context.self()), new OwnerMessage.Spare(vacant, unwanted, spare, trouble));
+    }
+  }
+
+  private Offer make(int count, boolean free, int ahead) {
+    return new Offer(
+        context.self(),
+        open.open(count),
+        count,
+        free,
+        queue.memoryForPayerMb(count * memoryOfSlotMb) + ahead * memoryOfSlotMb,
+        queue.firmRoom() + ahead,
+        queue.freeDevices(),
+        0);
+  }
+
+  private int unoffered() {
+    return mayOffer() ? Math.max(0, vacant() - open.slots()) : 0;
+  }
+
+  /** Negative while tasks are held. */
+  private int vacant() {
+    return queue.freeSlots() - held.slots();
+  }
+
+  private int unpaid() {
+    return (int) Math.round(queue.unpaidSlots()) - held.slots();
+  }
+
+  private boolean mayOffer() {
+    return takesWork.getAsBoolean() && !queue.waitsForMemory();
   }
 }

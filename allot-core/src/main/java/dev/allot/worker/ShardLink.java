@@ -14,7 +14,10 @@ import org.jspecify.annotations.Nullable;
  * yet recorded.
  */
 final class ShardLink {
+  /** It doubles while outcomes stay overdue, or a slow disk would get ever more to write. */
   private static final long RESEND_MS = 1_000;
+
+  private static final long MAX_RESEND_MS = 8_000;
   private static final int MAX_OUTCOMES_RESENT = 1_024;
 
   final int shard;
@@ -23,6 +26,8 @@ final class ShardLink {
   private final Map<Long, Unrecorded> unrecorded = new LinkedHashMap<>();
   private long highestClaim;
   private long term;
+  private long resendAfterMs = RESEND_MS;
+  private long resentAtMs = Long.MIN_VALUE / 2;
   private List<Outcome> outcomes = new ArrayList<>();
   private List<OwnerMessage.Progress> progress = new ArrayList<>();
 
@@ -72,10 +77,28 @@ final class ShardLink {
   void resend(long presentTerm, long nowMs) {
     boolean moved = presentTerm != term;
     term = presentTerm;
-    unrecorded.values().stream()
-        .takeWhile(entry -> moved || nowMs - entry.sinceMs() >= RESEND_MS)
-        .limit(MAX_OUTCOMES_RESENT)
-        .forEach(entry -> outcomes.add(entry.outcome()));
+    if (moved || !anyOlderThan(nowMs - RESEND_MS)) {
+      resendAfterMs = RESEND_MS;
+    }
+    long overdueMs = nowMs - resendAfterMs;
+    if (!moved && resentAtMs > overdueMs) {
+      return;
+    }
+    List<Outcome> again =
+        unrecorded.values().stream()
+            .takeWhile(entry -> moved || entry.sinceMs() <= overdueMs)
+            .limit(MAX_OUTCOMES_RESENT)
+            .map(Unrecorded::outcome)
+            .toList();
+    if (!again.isEmpty()) {
+      outcomes.addAll(again);
+      resentAtMs = nowMs;
+      resendAfterMs = moved ? RESEND_MS : Math.min(MAX_RESEND_MS, 2 * resendAfterMs);
+    }
+  }
+
+  private boolean anyOlderThan(long ms) {
+    return !unrecorded.isEmpty() && unrecorded.values().iterator().next().sinceMs() <= ms;
   }
 
   OwnerMessage.@Nullable Report takeReport(@Nullable Offer offer) {

@@ -2,6 +2,7 @@ package dev.allot.worker;
 
 import dev.allot.env.Loop;
 import dev.allot.routing.Router;
+import dev.allot.task.Obstacle;
 import dev.allot.task.Offer;
 import dev.allot.task.Outcome;
 import dev.allot.task.OwnerMessage;
@@ -71,8 +72,8 @@ final class ShardLinks {
     }
   }
 
-  void giveBack(ShardLink link, TaskRef task, long claim) {
-    finish(link, Outcome.givenBack(task, claim, null));
+  void giveBack(ShardLink link, TaskRef task, long claim, @Nullable Obstacle obstacle) {
+    finish(link, Outcome.givenBack(task, claim, null, obstacle));
   }
 
   void report(ShardLink link, OwnerMessage.Progress progress) {

@@ -1,78 +1,79 @@
 package dev.allot.worker;
 
-import static java.util.Objects.requireNonNullElse;
-
 import dev.allot.env.Context;
+import dev.allot.env.PeerConfig;
 import dev.allot.env.Runner;
 import dev.allot.routing.Router;
-import dev.allot.scheduler.RunQueue;
 import dev.allot.task.Assignment;
+import dev.allot.task.Obstacle;
 import dev.allot.task.Offer;
 import dev.allot.task.Outcome;
-import dev.allot.task.OwnerMessage;
-import dev.allot.task.Shape;
+import dev.allot.task.Urgency;
 import dev.allot.task.WorkerMessage;
-import java.util.ArrayList;
+import dev.allot.view.Member;
 import java.util.List;
-import java.util.Map;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The authority on one peer's slots. It offers them, runs committed claims on their allowance, and
- * repeats each outcome until the shard has recorded it.
+ * The authority on one peer's slots. It runs committed claims on their allowance, and repeats each
+ * outcome until the shard has recorded it.
  */
 public final class Worker {
-  /** Its chores are at most this far apart. */
+  /** Its chores are at most this far apart, and half as far while tasks contend. */
   static final long REVIEW_MS = 500;
 
-  /** A free slot waits this long for the answer to an offer, before it is put to other use. */
-  private static final long SETTLE_MS = 15;
-
-  /** While nothing changes, free slots are offered again this often. */
-  private static final long REMIND_MS = 1_000;
+  /** A lender that was turned away is remembered for this long. */
+  private static final long REFUSAL_MS = 5_000;
 
   private final Context context;
   private final Runner runner;
   private final Router router;
   private final BooleanSupplier inTouch;
-  private final long memoryOfSlotMb;
-  private final RunQueue<Execution> queue;
-  private final Offers offers;
+  private final int slots;
+  private final Devices devices;
+  private final RunQueue queue;
   private final ShardLinks links;
   private final HeldTasks held;
+  private final Offers offers;
+  private final Reservations reservations;
   private final LaunchHealth health;
   private final FailingJobs failures = new FailingJobs();
-  private long retryMs = SETTLE_MS;
-  private boolean unwanted;
-  private int toldVacant;
-  private long toldHomeAtMs;
-  private boolean settling;
+
+  private long lenderRefusedUntilMs = Long.MIN_VALUE;
   private boolean frozen;
+  private boolean cordoned;
   private boolean draining;
   private boolean abandoned;
 
-  public Worker(Context context, Runner runner, Router router, BooleanSupplier inTouch, int slots) {
+  public Worker(
+      Context context, Runner runner, Router router, BooleanSupplier inTouch, PeerConfig config) {
     this.context = context;
     this.runner = runner;
     this.router = router;
     this.inTouch = inTouch;
-    memoryOfSlotMb = Shape.memoryOfSlotMb(runner.memoryMb(), slots);
-    queue = new RunQueue<>(context.loop(), slots, runner.memoryMb());
-    offers = new Offers(context.self(), context.loop());
+    slots = config.slots();
+    devices = new Devices(config.devices());
+    queue =
+        new RunQueue(
+            context.loop(), slots, () -> runner.memoryMb() - runner.lostMemoryMb(), devices);
     links = new ShardLinks(context.loop(), router, this::offerWithReport);
-    held = new HeldTasks(context.loop(), links);
-    health = new LaunchHealth(context);
+    held = new HeldTasks(context.loop(), this::giveBack);
+    reservations = new Reservations(context.loop(), links, slots, this::giveBack);
+    health = new LaunchHealth(context, runner.canSlow());
+    offers = new Offers(context, router, queue, held, health, this::takesWork, runner, slots);
     reviewLater();
   }
 
   public void viewChanged() {
+    Member self = router.view().member(context.self());
+    cordoned = self != null && self.cordoned();
     if (links.sawNewTerm()) {
       // The old owner may have swallowed offers, or spent them on claims that could not commit.
       offers.forgetAll();
     }
     review();
-    settleSoon();
+    offers.settleSoon();
   }
 
   public void receive(WorkerMessage.Orders orders) {
@@ -80,66 +81,52 @@ public final class Worker {
     orders.recorded().forEach(link::recorded);
     orders.assignments().forEach(assignment -> take(link, assignment));
     orders.checks().forEach(check -> answer(link, check));
-    boolean regraded = false;
-    for (WorkerMessage.Renewal renewal : orders.renewals()) {
-      Execution execution = link.executions.get(renewal.claim());
-      if (execution != null) {
-        regraded |= !execution.funded() || !renewal.standing().grade().pays();
-        execution.renew(renewal);
-        queue.regraded(execution);
-      }
-    }
     if (!orders.renewals().isEmpty()) {
-      fillSlots(false);
+      renew(link, orders.renewals());
     }
-    if (regraded) {
-      settleSoon();
-    }
+    reservations.askForAllowance();
   }
 
   public void receive(WorkerMessage.Declined declined) {
-    offers.close(declined.serial(), declined.slots());
-    unwanted = declined.poolFull();
-    fillSlots(true);
-    if (vacant() != toldVacant) {
-      settleSoon();
-    } else if (unwanted && vacant() > 0 && retryMs < REMIND_MS / 4) {
-      retryMs *= 2;
-      settleAfter(retryMs);
-    }
+    offers.receive(declined);
+    queue.rebalance();
   }
 
   /** Takes no more tasks. */
   public void drain() {
     draining = true;
     held.giveBack(_ -> true);
+    reservations.giveBack(_ -> true);
   }
 
   /** Whether every task has ended and its outcome is recorded. */
   public boolean idle() {
-    return abandoned || links.idle();
+    return abandoned ? links.executions().isEmpty() : links.idle();
   }
 
-  /** Kills every task and reports none, so that they run again once this peer is removed. */
-  public void abandonTasks() {
+  /**
+   * Ends every task within this time and reports none, so that they run again once this peer is
+   * removed.
+   */
+  public void abandonTasks(long withinMs) {
     drain();
     abandoned = true;
-    links.executions().forEach(execution -> execution.kill("its peer stopped"));
+    links.executions().forEach(execution -> stop(execution, "its peer stopped", withinMs));
   }
 
   private void reviewLater() {
-    boolean contended = queue.anySuspended() || held.slots() > 0;
+    boolean contended = queue.crowded() || held.slots() > 0;
     context
         .loop()
         .afterMs(
-            contended ? RunQueue.TURN_MS : REVIEW_MS,
+            contended ? REVIEW_MS / 2 : REVIEW_MS,
             () -> {
               review();
               reviewLater();
             });
   }
 
-  /** Catches up with the view and the clock. */
+  /** Catches up with the view, the clock and the tasks' memory. */
   private void review() {
     boolean lostTouch = !inTouch.getAsBoolean();
     if (lostTouch != frozen) {
@@ -152,22 +139,76 @@ public final class Worker {
                   : "back in touch: tasks go on");
     }
     held.giveBackOverdue();
-    offers.lapse();
-    if (frozen) {
-      queue.suspendAll();
-    } else if (!abandoned) {
-      queue.review();
-    }
-    fillSlots(offers.slots() == 0);
-    boolean outOfMemory = queue.outOfMemory();
-    for (Execution execution : links.executions()) {
-      execution.noteRoom(outOfMemory);
-      if (execution.unreported || !execution.funded()) {
+    reservations.giveBackOverdue();
+    List<Execution> all = links.executions();
+    all.forEach(Execution::checkCeiling);
+    queue.setCeilings();
+    pauseOrResume(all);
+    startHeld();
+    boolean refusedLately = context.loop().nowMs() < lenderRefusedUntilMs;
+    for (Execution execution : all) {
+      execution.setInTheWay(refusedLately && hardToCall(execution));
+      if (execution.hasNews()) {
         links.report(links.to(execution.shard), execution.progress());
       }
     }
     links.resend();
-    tellHome(context.loop().nowMs() - toldHomeAtMs >= REMIND_MS);
+    offers.review();
+  }
+
+  /** Whether it is a borrower that holds more than the room that default limits leave for it. */
+  private boolean hardToCall(Execution execution) {
+    return execution.standing().weight() < 1
+        && (!execution.slowable()
+            || execution.heldMb() > execution.slots() * runner.memoryMb() / slots / 4);
+  }
+
+  private void renew(ShardLink link, List<WorkerMessage.Renewal> renewals) {
+    boolean borrows = false;
+    for (WorkerMessage.Renewal renewal : renewals) {
+      Execution execution = link.executions.get(renewal.claim());
+      if (execution != null) {
+        borrows |= !execution.borrows() && renewal.standing().paidPart() < 1;
+        execution.renew(renewal);
+        queue.regraded(execution);
+        if (execution.paused()) {
+          pauseOrResume(List.of(execution));
+        } else if (execution.funded() && !frozen && reservations.remove(execution)) {
+          start(execution);
+        }
+      }
+    }
+    queue.rebalance();
+    if (borrows) {
+      offers.settleSoon();
+    }
+  }
+
+  /** A task goes on only once the others have made room for it. */
+  private void pauseOrResume(List<Execution> executions) {
+    for (Execution execution : executions) {
+      if (execution.started() && mustWait(execution) != execution.paused()) {
+        execution.setPaused(!execution.paused());
+        queue.pauseChanged(execution, execution.paused());
+      }
+      if (execution.paused()) {
+        execution.run().setPaused(true, mustFreeze(execution));
+      }
+    }
+    queue.rebalance();
+    for (Execution execution : executions) {
+      if (execution.started() && !execution.paused()) {
+        execution.run().setPaused(false, false);
+      }
+    }
+  }
+
+  private boolean mustWait(Execution execution) {
+    return mustFreeze(execution) || execution.atCeilingForMs() >= 0;
+  }
+
+  private boolean mustFreeze(Execution execution) {
+    return frozen || (execution.pausable() && !execution.ending() && !execution.funded());
   }
 
   private void take(ShardLink link, Assignment assignment) {
@@ -176,148 +217,136 @@ public final class Worker {
     }
     offers.taken(assignment.offer(), assignment.slots());
     if (!link.advanceTo(assignment.claim()) || !takesWork()) {
-      links.giveBack(link, assignment.task(), assignment.claim());
+      links.giveBack(link, assignment.task(), assignment.claim(), null);
       return;
     }
     if (failures.shouldWarn(assignment)) {
       links.finish(
-          link, Outcome.givenBack(assignment.task(), assignment.claim(), Outcome.FAILS_HERE));
-      settleSoon();
+          link, Outcome.givenBack(assignment.task(), assignment.claim(), Outcome.FAILS_HERE, null));
+      offers.settleSoon();
       return;
     }
-    long limitMb =
-        requireNonNullElse(assignment.request().memoryMb(), assignment.slots() * memoryOfSlotMb)
-            .longValue();
-    Execution execution =
-        new Execution(context, runner, link.shard, assignment, limitMb, this::ended);
-    link.executions.put(assignment.claim(), execution);
-    if (assignment.slots() == 1 && queue.freeSlots() == 0 && offers.slotFreesAtOnce()) {
-      held.add(execution);
-    } else if (queue.start(execution)) {
-      if (toldVacant > 0) {
-        settleSoon();
+    guarded(link, assignment, () -> place(link, assignment));
+  }
+
+  /** A task that stopped its worker would go on to the next, until it had stopped them all. */
+  private void guarded(ShardLink link, Assignment assignment, Runnable work) {
+    try {
+      work.run();
+    } catch (RuntimeException e) {
+      context.trace().bug("a task could not be started", e);
+      Execution execution = link.executions.get(assignment.claim());
+      if (execution != null) {
+        queue.remove(execution);
       }
-    } else if (assignment.offer() != Offer.NONE && assignment.slots() == 1) {
+      links.finish(link, Outcome.peerFault(assignment.task(), assignment.claim(), e.toString()));
+    }
+  }
+
+  private void place(ShardLink link, Assignment assignment) {
+    Execution execution =
+        new Execution(context, runner, link.shard, assignment, slots, this::ended);
+    link.executions.put(assignment.claim(), execution);
+    boolean narrow = assignment.slots() == 1;
+    if (narrow && queue.freeSlots() <= 0 && offers.slotFreesAtOnce()) {
+      held.add(execution);
+      return;
+    }
+    Obstacle obstacle = admit(execution);
+    if (obstacle == null) {
+      offers.slotsTaken();
+    } else if (narrow && assignment.offer() != Offer.NONE && offers.ahead() > 0) {
       held.add(execution);
     } else {
-      links.giveBack(link, assignment.task(), assignment.claim());
-      settleSoon();
+      if (assignment.urgency().atLeast(Urgency.CALLS)) {
+        lenderRefusedUntilMs = context.loop().nowMs() + REFUSAL_MS;
+      }
+      links.giveBack(link, assignment.task(), assignment.claim(), obstacle);
+      offers.settleSoon();
     }
+  }
+
+  private @Nullable Obstacle admit(Execution execution) {
+    Obstacle obstacle = queue.admit(execution);
+    health.launched(execution.assignment.request());
+    if (obstacle == null && execution.funded()) {
+      start(execution);
+    } else if (obstacle == null) {
+      reservations.add(execution);
+    }
+    return obstacle;
+  }
+
+  private void start(Execution execution) {
+    guarded(
+        links.to(execution.shard),
+        execution.assignment,
+        () -> execution.start(devices.environmentOf(execution)));
   }
 
   private void answer(ShardLink link, WorkerMessage.Check check) {
     Execution execution = link.executions.get(check.claim());
     if (!link.knows(check.claim())) {
       link.advanceTo(check.claim());
-      links.giveBack(link, check.task(), check.claim());
-    } else if (execution == null) {
-      return;
-    } else if (!check.stop()) {
-      links.report(link, execution.progress());
-    } else if (execution.started()) {
-      execution.kill(Outcome.CANCELLED);
-    } else {
+      links.giveBack(link, check.task(), check.claim(), null);
+    } else if (execution != null && check.stop() && !execution.started()) {
       held.giveBack(execution::equals);
+      reservations.giveBack(execution::equals);
+    } else if (execution != null) {
+      links.report(link, execution.progress());
+      if (check.stop()) {
+        stop(execution, Outcome.CANCELLED, Long.MAX_VALUE);
+      }
     }
+  }
+
+  private void stop(Execution execution, String reason, long withinMs) {
+    execution.run().stop(reason, withinMs);
+    if (links.to(execution.shard).executions.containsKey(execution.assignment.claim())) {
+      pauseOrResume(List.of(execution));
+    }
+  }
+
+  private void giveBack(Execution execution) {
+    queue.remove(execution);
+    Assignment assignment = execution.assignment;
+    links.giveBack(links.to(execution.shard), assignment.task(), assignment.claim(), null);
   }
 
   private void ended(Execution execution, Outcome outcome) {
     queue.remove(execution);
+    ShardLink link = links.to(execution.shard);
     if (abandoned) {
+      link.executions.remove(outcome.claim());
       return;
     }
-    ShardLink link = links.to(execution.shard);
-    links.finishRun(link, outcome, held.slots());
+    // A task that runs at most once holds up the next such task until its outcome is recorded.
+    links.finishRun(link, outcome, execution.atMostOnce() ? 0 : held.slots());
     link.freed += execution.slots();
     health.note(execution.assignment.request(), outcome);
     failures.note(execution.assignment, outcome);
     offers.runEnded();
-    retryMs = SETTLE_MS;
-    fillSlots(false);
+    if (queue.waitsForMemory()) {
+      queue.setCeilings();
+      pauseOrResume(links.executions());
+    }
+    startHeld();
   }
 
-  /** Tasks that are here already go first, but a borrower waits to see if a payer comes. */
-  private void fillSlots(boolean borrowers) {
-    if (frozen || abandoned) {
-      return;
-    }
-    queue.resume(false);
+  private void startHeld() {
     if (held.slots() > 0 && takesWork()) {
-      held.startWhile(queue::start);
-    }
-    if (borrowers) {
-      queue.resume(true);
+      held.startWhile(execution -> admit(execution) == null);
+      reservations.askForAllowance();
     }
   }
 
-  /**
-   * A freed slot goes with the result to that task's owner, so a lane that can pay keeps it with no
-   * further message. Slots offered ahead are spread over the owners as the ends are.
-   */
   private @Nullable Offer offerWithReport(ShardLink link) {
     int freed = link.freed;
     link.freed = 0;
-    if (freed == 0 || !takesWork()) {
-      return null;
-    }
-    int unasked = vacant() + offers.ahead() - offers.slots();
-    int count = router.answers(router.ownerOf(link.shard)) ? Math.min(unasked, 3 * freed) : 0;
-    int borrower = queue.waitingBorrower();
-    if (borrower != Offer.NOBODY || count < Math.min(unasked, vacant())) {
-      settleSoon();
-    }
-    return count > 0 ? offers.make(count, borrower) : null;
-  }
-
-  private void settleSoon() {
-    settleAfter(SETTLE_MS);
-  }
-
-  private void settleAfter(long delayMs) {
-    if (!settling) {
-      settling = true;
-      context
-          .loop()
-          .afterMs(
-              delayMs,
-              () -> {
-                settling = false;
-                tellHome(true);
-                fillSlots(true);
-              });
-    }
-  }
-
-  /** Offers the slots that are free or called, and corrects the home's count of free ones. */
-  private void tellHome(boolean again) {
-    int vacant = takesWork() ? Math.max(0, vacant() - offers.slots()) : 0;
-    List<Offer> spare = new ArrayList<>(2);
-    if (vacant > 0 && (again || vacant != toldVacant)) {
-      spare.add(offers.make(vacant, queue.waitingBorrower()));
-    }
-    // Offers and held tasks beyond the free slots will take the called ones.
-    int spokenFor = Math.max(0, offers.slots() - vacant());
-    for (Map.Entry<Integer, Integer> called : queue.callableSlots().entrySet()) {
-      if (takesWork() && called.getValue() > spokenFor) {
-        spare.add(offers.make(called.getValue() - spokenFor, called.getKey()));
-      }
-      spokenFor = Math.max(0, spokenFor - called.getValue());
-    }
-    String trouble = health.trouble();
-    if (!spare.isEmpty() || vacant != toldVacant || (again && trouble != null)) {
-      toldVacant = vacant;
-      toldHomeAtMs = context.loop().nowMs();
-      router.send(
-          router.homeOf(context.self()), new OwnerMessage.Spare(vacant, unwanted, spare, trouble));
-    }
-  }
-
-  /** Negative while tasks are held. */
-  private int vacant() {
-    return queue.freeSlots() - held.slots();
+    return freed == 0 ? null : offers.withReport(link.shard, freed);
   }
 
   private boolean takesWork() {
-    return !draining && !frozen && !health.setAside() && inTouch.getAsBoolean();
+    return !draining && !frozen && !health.setAside() && inTouch.getAsBoolean() && !cordoned;
   }
 }

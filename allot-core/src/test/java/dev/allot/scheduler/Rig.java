@@ -15,6 +15,7 @@ import dev.allot.task.Offer;
 import dev.allot.task.Shape;
 import dev.allot.task.Standing;
 import dev.allot.task.TaskRef;
+import dev.allot.task.Urgency;
 import dev.allot.view.Member;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -43,11 +44,13 @@ final class Rig implements Scheduler.Outbox {
 
   private static final class PlantedError extends RuntimeException {}
 
-  record Grant(Team team, long claim, PeerId worker, Standing standing, long atMs) {}
+  record Grant(
+      Team team, long claim, PeerId worker, Standing standing, Urgency urgency, long atMs) {}
 
   Rig(Map<String, Lanes.Node> lanes, List<Member> members) {
     tree = LaneTree.of(new Lanes(lanes), 1);
-    scheduler = new Scheduler(loop, new SplittableRandom(1), tree, members, this::guarded);
+    scheduler = new Scheduler(loop, new SplittableRandom(1), tree, this::guarded);
+    scheduler.viewChanged(tree, members, List.of());
     ledger.merge(new Counter(Account.MINT, Account.root(0), Long.MAX_VALUE / 4));
   }
 
@@ -85,8 +88,8 @@ final class Rig implements Scheduler.Outbox {
   }
 
   @Override
-  public void decline(Offer offer, int slots, boolean poolFull) {
-    declined += slots;
+  public void decline(Offer offer, boolean poolFull) {
+    declined += offer.slots();
   }
 
   private void called() {
@@ -108,7 +111,7 @@ final class Rig implements Scheduler.Outbox {
       lane = requireNonNull(tree.open(path)).id();
       purse = new Purse(ledger, 0, lane);
       purse.follow(tree.lineage(lane));
-      partition = scheduler.add(0, lane, purse, meter, this, () -> Long.MAX_VALUE);
+      partition = scheduler.add(0, lane, purse, meter, this, _ -> Long.MAX_VALUE);
     }
 
     void add(int count, String prefix) {
@@ -148,7 +151,7 @@ final class Rig implements Scheduler.Outbox {
     public void accrueDue(double ms) {}
 
     @Override
-    public List<PeerId> takeRefusals() {
+    public List<Refusal> takeRefusals() {
       return List.of();
     }
 
@@ -180,15 +183,15 @@ final class Rig implements Scheduler.Outbox {
     }
 
     @Override
-    public void grant(PeerId worker, int slots, Standing standing, long offer) {
+    public void grant(PeerId worker, int slots, Standing standing, Urgency urgency, long offer) {
       called();
       tasks.removeFirst();
       purse.deposit(Purse.DEPOSIT_MS);
       meter.open(
-          new Run(new TaskRef(lane, claims), ++claims, worker, 1, false, loop.nowMs()),
+          new Run(new TaskRef(lane, claims), ++claims, worker, 1, Shape.PLAIN, loop.nowMs()),
           Purse.DEPOSIT_MS,
           0);
-      grants.add(new Grant(this, claims, worker, standing, loop.nowMs()));
+      grants.add(new Grant(this, claims, worker, standing, urgency, loop.nowMs()));
     }
   }
 }

@@ -8,7 +8,7 @@ import dev.allot.env.PeerId;
 import dev.allot.ledger.Account;
 import dev.allot.ledger.Purse;
 import dev.allot.task.Offer;
-import dev.allot.task.Standing.Grade;
+import dev.allot.task.Urgency;
 import dev.allot.view.Member;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -25,31 +25,6 @@ import org.junit.jupiter.api.Test;
 class SchedulerTest {
   private static final long STEP_MS = 50;
   private static final int SLOTS = 60;
-
-  @Test
-  void aSlowPeersOfferIsDeclinedOnlyWhileLoansAreRationed() {
-    for (boolean heldUp : List.of(false, true)) {
-      List<Member> peers = Rig.peers(5, SLOTS);
-      Rig rig = new Rig(Map.of("a", Lanes.Node.of(1), "b", Lanes.Node.of(1)), peers);
-      Member slow = peers.getFirst();
-      rig.scheduler.viewChanged(rig.tree, peers, List.of(slow.id()));
-      List<Rig.Team> teams = List.of(rig.new Team("a"), rig.new Team("b"));
-      teams.forEach(team -> team.add(3, "task"));
-      List<PartitionLoad> loads =
-          teams.stream()
-              .map(
-                  team ->
-                      new PartitionLoad(team.lane, 0, 0, null, 3, 3, 0, false, heldUp, false, null))
-              .toList();
-      rig.scheduler.hear(Map.of(0, loads), List.of());
-
-      rig.round(new Offer(slow.id(), 1, 2, Offer.NOBODY, 0));
-
-      assertThat(rig.grants)
-          .filteredOn(grant -> grant.worker().equals(slow.id()))
-          .hasSize(heldUp ? 0 : 2);
-    }
-  }
 
   @Test
   void anErrorAtAnyStepOfARoundStopsOnlyItsShardAndLosesNoOfferedSlot() {
@@ -108,7 +83,7 @@ class SchedulerTest {
       double earlyMs = rig.loop.nowMs() + Purse.DEPOSIT_MS - deadline;
       assertThat(deadline).isLessThan(Collections.min(deadlines.values()) + 50);
       if (Math.abs(earlyMs) > 50) {
-        assertThat(grant.standing().grade().pays()).isEqualTo(earlyMs > 0);
+        assertThat(grant.urgency().atLeast(Urgency.PAYS)).isEqualTo(earlyMs > 0);
         checked++;
       }
     }
@@ -144,7 +119,7 @@ class SchedulerTest {
 
     rig.round();
 
-    assertThat(rig.grants).hasSize(240).allMatch(grant -> grant.standing().grade() == Grade.SURE);
+    assertThat(rig.grants).hasSize(240).allMatch(grant -> grant.standing().firm());
     assertThat(load(rig).values()).allMatch(tasks -> tasks <= 8);
   }
 
@@ -214,19 +189,11 @@ class SchedulerTest {
     rates.forEach(
         (team, rate) -> {
           team.add(2_000, "k");
+          float slots = rate.floatValue();
           loads.add(
               new PartitionLoad(
-                  team.lane,
-                  rate.floatValue(),
-                  0,
-                  null,
-                  SLOTS,
-                  2_000,
-                  0,
-                  false,
-                  false,
-                  false,
-                  null));
+                  team.lane, slots, slots, slots, 0, -1, 0, SLOTS, List.of(), 2_000, 0, false,
+                  false, null, List.of()));
         });
     rig.scheduler.hear(Map.of(0, loads), List.of());
   }
@@ -242,6 +209,6 @@ class SchedulerTest {
   }
 
   private static Offer offer(int slots) {
-    return new Offer(new PeerId(1), 1, slots, Offer.NOBODY, 0);
+    return new Offer(new PeerId(1), 1, slots, true, Long.MAX_VALUE, slots, Map.of(), 0);
   }
 }

@@ -1,7 +1,6 @@
 package dev.allot.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.withinPercentage;
 
 import dev.allot.env.Address;
 import dev.allot.env.Envelope;
@@ -33,7 +32,7 @@ class BusyOwnersTest {
   private static final long CPU_MICROS_A_START = 8_000;
 
   @Test
-  void everyLaneKeepsToItsShare() {
+  void theOthersAreNotHeldToItsPace() {
     Simulation simulation = new Simulation(WorkloadFile.parse(WORKLOAD));
     simulation.world().watch(new CostlyStarts());
 
@@ -41,12 +40,12 @@ class BusyOwnersTest {
 
     Map<String, Double> served =
         report.lanes().stream().collect(Collectors.toMap(LaneShare::lane, LaneShare::servedSlots));
-    double onePart = served.get("heavy") / 6;
     assertThat(report.violations()).isEmpty();
     assertThat(served.get("heavy")).isGreaterThan(40);
-    assertThat(served.get("light")).isCloseTo(onePart, withinPercentage(5));
-    assertThat(served.get("lighter")).isCloseTo(onePart, withinPercentage(5));
-    assertThat(served.get("long")).isCloseTo(onePart, withinPercentage(5));
+    // At its pace they would get 8 each. Some of their short tasks wait at the busy peers.
+    assertThat(served.get("light")).isGreaterThan(12);
+    assertThat(served.get("lighter")).isGreaterThan(12);
+    assertThat(served.get("long")).isGreaterThan(20);
   }
 
   @Test
@@ -63,7 +62,7 @@ class BusyOwnersTest {
 
     Report report = simulation.run(_ -> {});
 
-    // They had 8 slots each before, and want 24.
+    // They want 24 slots each.
     assertThat(report.lanes())
         .filteredOn(lane -> lane.lane().startsWith("light"))
         .hasSize(2)

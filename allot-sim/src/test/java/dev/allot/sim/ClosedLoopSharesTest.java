@@ -1,7 +1,6 @@
 package dev.allot.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.withinPercentage;
 
 import dev.allot.workload.format.WorkloadFile;
 import dev.allot.workload.report.LaneShare;
@@ -47,12 +46,13 @@ class ClosedLoopSharesTest {
 
   /** The simulator's CPU is free, so a delay that sets in under load stands for peers' queues. */
   @Test
-  void aLaneThatIsAheadIsHeldBackWhileThePeersAreCongested() {
+  void noLaneIsHeldBackForOneThatWouldGainNothing() {
     Simulation simulation = new Simulation(WorkloadFile.parse(SHORT_TASKS));
     Report report = simulation.run(second -> delayFrom(simulation, second, 10));
 
     assertThat(report.violations()).isEmpty();
-    assertThat(served(report, "deep")).isCloseTo(served(report, "thin"), withinPercentage(5));
+    assertThat(served(report, "deep")).isGreaterThan(80);
+    assertThat(served(report, "thin")).isGreaterThan(19);
   }
 
   @Test

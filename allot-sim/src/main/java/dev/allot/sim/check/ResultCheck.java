@@ -46,8 +46,9 @@ final class ResultCheck {
     long ranMs = run.ranMicros() / 1000;
     Long sleepMs = story.request().sleepMs();
     if (Objects.equals(result.exitCode(), TIME_LIMIT_EXIT_CODE)) {
+      long countedMs = run.limitedMicros() / 1000;
       SUSPENSION.require(
-          ranMs >= story.timeLimitMs, "%s met its time limit after running %d ms", story, ranMs);
+          countedMs >= story.timeLimitMs, "%s met its time limit after %d ms", story, countedMs);
     } else if (sleepMs != null && Objects.equals(result.exitCode(), 0)) {
       SUSPENSION.require(ranMs >= sleepMs, "%s slept %d ms, but ran %d", story, sleepMs, ranMs);
       PLACEMENT.require(sleepMs <= story.timeLimitMs, "%s ran past its time limit", story);

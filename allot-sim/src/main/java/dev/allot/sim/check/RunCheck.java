@@ -100,7 +100,7 @@ public final class RunCheck implements Observer {
         suspended.put(run, new Suspended(run.story, machine));
       }
       vacate(run);
-      run.progress.setPaused(pool.world().nowMicros(), true);
+      run.setSuspended(pool.world().nowMicros(), true);
     }
   }
 
@@ -108,7 +108,7 @@ public final class RunCheck implements Observer {
   public void runResumed(Machine machine, PeerId peer, String taskId, int attempt) {
     TaskStory.Run run = open(taskId, attempt);
     SUSPENSION.require(run.suspended(), "%s resumes %s, which is not suspended", machine, taskId);
-    run.progress.setPaused(pool.world().nowMicros(), false);
+    run.setSuspended(pool.world().nowMicros(), false);
     suspended.remove(run);
     occupy(machine, run);
     checkCaps(run);

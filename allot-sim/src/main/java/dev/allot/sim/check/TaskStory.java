@@ -92,6 +92,10 @@ public final class TaskStory {
     final boolean maySuspend;
     final long startMicros;
     final Odometer progress;
+
+    /** The same at full speed throughout, as a command that waits for a clock makes it. */
+    final Odometer unslowed;
+
     long endMicros = -1;
 
     Run(TaskStory story, PeerId peer, int attempt, TaskRequest request, long startMicros) {
@@ -103,6 +107,19 @@ public final class TaskStory {
       this.maySuspend = request.maySuspend();
       this.startMicros = startMicros;
       this.progress = new Odometer(startMicros);
+      this.unslowed = new Odometer(startMicros);
+    }
+
+    void setSuspended(long nowMicros, boolean suspended) {
+      progress.setPaused(nowMicros, suspended);
+      unslowed.setPaused(nowMicros, suspended);
+    }
+
+    /** What its time limit counts: all but the time suspended, or kept from a CPU. */
+    long limitedMicros() {
+      List<String> command = story.request().command();
+      boolean waits = command != null && !command.getFirst().equals("compute");
+      return waits ? Math.round(unslowed.ranMicrosAt(endMicros)) : ranMicros();
     }
 
     boolean suspended() {

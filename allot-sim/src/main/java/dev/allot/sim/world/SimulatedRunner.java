@@ -12,9 +12,9 @@ import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Pretends to run commands. {@code sleep SECONDS} takes that long, {@code compute SECONDS} also
- * prints the microsecond at which it began, {@code false} exits with 1, and anything else succeeds
- * at once. No output is kept.
+ * Pretends to run commands. {@code sleep SECONDS} takes that long. {@code compute SECONDS} takes
+ * longer if it is slowed, and prints the microsecond at which it began, {@code false} exits with 1,
+ * and anything else succeeds at once. No output is kept.
  */
 final class SimulatedRunner implements Runner {
   private static final long SPAWN_MICROS = 3000;
@@ -32,7 +32,7 @@ final class SimulatedRunner implements Runner {
   @Override
   public Run start(Launch launch, Consumer<Exit> onExit) {
     Command run = command(launch, onExit);
-    run.thaw();
+    run.setSpeed(launch.speed());
     return run;
   }
 
@@ -59,7 +59,7 @@ final class SimulatedRunner implements Runner {
 
   @Override
   public boolean canSlow() {
-    return false;
+    return true;
   }
 
   @Override
@@ -80,24 +80,27 @@ final class SimulatedRunner implements Runner {
   private final class Command implements Run {
     private final Consumer<Exit> onExit;
     private final LongSupplier useMb;
-    private final long durationMicros;
-    private final boolean printsItsStart;
-    private long beganAtMicros;
+    private final boolean computes;
+    private final long beganAtMicros = loop.nowMicros() + SPAWN_MICROS;
     private int code;
-    private long remainingMicros;
-    private long thawedAtMicros;
+    private double remainingMicros;
+    private double keptFromCpuMicros;
+    private long sinceMicros = loop.nowMicros();
+    private long ceilingMb = Long.MAX_VALUE;
+    private double speed = 1;
+    private boolean frozen;
+    private boolean killed;
+    private boolean ended;
     private Loop.@Nullable Timer exit;
-    private boolean ending;
 
     Command(
         long durationMicros,
         int code,
         LongSupplier useMb,
-        boolean printsItsStart,
+        boolean computes,
         Consumer<Exit> onExit) {
-      this.durationMicros = durationMicros;
-      this.printsItsStart = printsItsStart;
-      this.remainingMicros = SPAWN_MICROS + durationMicros;
+      this.computes = computes;
+      this.remainingMicros = (double) (SPAWN_MICROS + durationMicros);
       this.useMb = useMb;
       this.code = code;
       this.onExit = onExit;
@@ -105,26 +108,23 @@ final class SimulatedRunner implements Runner {
 
     @Override
     public void kill() {
-      if (!ending) {
-        freeze();
-        code = KILLED_EXIT_CODE;
-        remainingMicros = SPAWN_MICROS;
-        thaw();
-        ending = true;
-      }
+      signal(KILLED_EXIT_CODE);
     }
 
     @Override
     public void terminate() {
-      if (!ending) {
-        boolean running = exit != null;
-        freeze();
-        code = TERMINATED_EXIT_CODE;
-        remainingMicros = SPAWN_MICROS;
-        if (running) {
-          thaw();
-        }
-      }
+      signal(TERMINATED_EXIT_CODE);
+    }
+
+    private void signal(int exitCode) {
+      change(
+          () -> {
+            if (remainingMicros > 0 && !killed) {
+              code = exitCode;
+              killed = exitCode == KILLED_EXIT_CODE;
+              remainingMicros = SPAWN_MICROS;
+            }
+          });
     }
 
     @Override
@@ -133,24 +133,28 @@ final class SimulatedRunner implements Runner {
     }
 
     @Override
-    public void setSpeed(double speed) {}
+    public void setSpeed(double next) {
+      change(() -> speed = next);
+    }
 
     @Override
-    public void setMemoryCeilingMb(long ceilingMb) {}
+    public void setMemoryCeilingMb(long next) {
+      ceilingMb = next;
+    }
 
     @Override
     public void measure(Runnable onMeasured) {
-      loop.afterMicros(0, onMeasured);
+      loop.afterMicros(0, () -> change(onMeasured));
     }
 
     @Override
     public boolean atCeiling() {
-      return false;
+      return memoryMb() > ceilingMb;
     }
 
     @Override
     public long keptFromCpuMs() {
-      return 0;
+      return (long) keptFromCpuMicros / 1000;
     }
 
     @Override
@@ -160,41 +164,57 @@ final class SimulatedRunner implements Runner {
 
     @Override
     public void freeze() {
-      if (exit != null && !ending) {
-        exit.cancel();
-        exit = null;
-        remainingMicros -= loop.nowMicros() - thawedAtMicros;
-      }
+      change(() -> frozen = true);
     }
 
     @Override
     public void thaw() {
-      if (exit == null) {
-        thawedAtMicros = loop.nowMicros();
-        if (remainingMicros > durationMicros) {
-          beganAtMicros = thawedAtMicros + remainingMicros - durationMicros;
-        }
-        exit = loop.afterMicros(remainingMicros, this::end);
+      change(() -> frozen = false);
+    }
+
+    /** A command that only sleeps ends on time, however it is slowed. */
+    private double pace() {
+      return killed ? 1 : frozen ? 0 : computes ? speed : 1;
+    }
+
+    /** A process goes on while its peer is stopped, so what remains may be negative. */
+    private void change(Runnable change) {
+      if (ended) {
+        return;
       }
+      long passedMicros = loop.nowMicros() - sinceMicros;
+      sinceMicros = loop.nowMicros();
+      double ranMicros = Math.clamp(remainingMicros / Math.max(pace(), 1e-9), 0, passedMicros);
+      keptFromCpuMicros += frozen ? 0 : ranMicros * (1 - pace());
+      remainingMicros -= ranMicros * pace() + (passedMicros - ranMicros);
+      change.run();
+      if (exit != null) {
+        exit.cancel();
+      }
+      boolean due = remainingMicros < 1;
+      exit =
+          ended || (!due && pace() == 0)
+              ? null
+              : loop.afterMicros(
+                  due ? 0 : (long) Math.ceil(remainingMicros / pace()), () -> change(this::end));
     }
 
     private void end() {
-      ending = true;
-      String output = printsItsStart && code == 0 ? beganAtMicros + "\n" : "";
+      ended = true;
       onExit.accept(
           new Exit(
               code,
-              output,
+              computes && code == 0 ? beganAtMicros + "\n" : "",
               "",
               null,
               0,
               memoryMb(),
               null,
               true,
-              code == KILLED_EXIT_CODE,
+              killed,
+              keptFromCpuMs(),
               0,
-              0,
-              0));
+              (long) Math.max(0, -remainingMicros)));
     }
   }
 }

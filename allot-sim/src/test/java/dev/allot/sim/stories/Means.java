@@ -8,7 +8,6 @@ import static org.assertj.core.api.Assertions.withinPercentage;
 
 import dev.allot.api.Lanes;
 import dev.allot.api.LedgerReport;
-import dev.allot.api.TaskRequest;
 import dev.allot.gateway.PoolApi;
 import dev.allot.ledger.Mint;
 import dev.allot.ledger.Purse;
@@ -56,39 +55,48 @@ public enum Means {
     }
   },
 
-  LOCAL_SHARE {
+  /** Devices cannot be taken back, so only the order in which they are handed on shares them. */
+  DEADLINE_ORDER {
     @Override
     void play() {
-      Stage stage =
-          new Stage(1, Map.of("long", lane(1), "quick", lane(1)), peers(8, 2), peers(1, 2, "far"));
-      Host worker = stage.pool.host(8);
-      assertThat(stage.plainWorkers()).contains(worker);
-      stage.submit(2, sleep("long", 600_000, 0, 1, "far"));
-      stage.submit(100, sleep("long", 600_000));
-      stage.world.runForMs(2_000);
-      stage.submit(1, sleep("quick", 1_000, 0, 1, "far"));
-      stage.submit(1, sleep("quick", 2_000, 0, 1, "far"));
-      stage.world.runForMs(500);
-      List<TaskRequest> longOnes =
-          stage.runs(run -> run.machine().equals(worker.machine())).subList(0, 2).stream()
-              .map(Stage.Run::request)
-              .toList();
-      cutFromOwners(stage, worker);
+      Stage stage = new Stage(1, Map.of("a", lane(7), "b", lane(1)), peers(4, 8, "gpu"));
+      stage.submit(4_000, sleep("a", 1_100, 0, 1, "gpu"));
+      stage.submit(4_000, sleep("b", 3_700, 0, 1, "gpu"));
+      stage.world.runForMs(100_000);
 
-      stage.world.runForMs(1_000);
-      assertThat(stage.running()).contains(longOnes.getFirst()).doesNotContain(longOnes.getLast());
-      stage.world.runForMs(5_000);
-      assertThat(stage.running()).containsAll(longOnes);
-      stage.world.runForMs(6_000);
-      assertThat(worker.ready()).isTrue();
-      assertThat(stage.running()).doesNotContainAnyElementsOf(longOnes);
-
-      stage.world.network().heal();
-      stage.world.runForMs(4_000);
-      assertThat(stage.running()).containsAll(longOnes);
+      assertThat(stage.slotsUsed(80_000, "b")).isCloseTo(4, withinPercentage(5));
     }
   },
 
+  /** With no word from an owner, a worker divides its slots and spends what it holds. */
+  LOCAL_SHARE {
+    @Override
+    void play() {
+      Map<String, Lanes.Node> lanes = Map.of("heavy", lane(3), "light", lane(1));
+      Stage stage = new Stage(1, lanes, peers(8, 2), peers(1, 2, "far"));
+      Host worker = stage.pool.host(8);
+      assertThat(stage.plainWorkers()).contains(worker);
+      stage.submit(2, sleep("light", 600_000, 0, 1, "far"));
+      stage.world.runForMs(2_000);
+      stage.submit(2, sleep("heavy", 600_000, 0, 1, "far"));
+      stage.world.runForMs(15_000);
+
+      cutFromOwners(stage, worker);
+      stage.world.runForMs(4_000);
+      assertThat(stage.slotsUsed(4_000, "heavy")).isCloseTo(1.5, withinPercentage(10));
+      assertThat(stage.slotsUsed(4_000, "heavy") + stage.slotsUsed(4_000, "light"))
+          .isCloseTo(2, withinPercentage(1));
+      stage.world.runForMs(40_000);
+      assertThat(worker.ready()).isTrue();
+      assertThat(stage.running()).isEmpty();
+
+      stage.world.network().heal();
+      stage.world.runForMs(4_000);
+      assertThat(stage.running()).hasSize(4);
+    }
+  },
+
+  /** A worker holds short tasks ahead, and starts them with no word from an owner. */
   TASKS_IN_HAND {
     @Override
     void play() {

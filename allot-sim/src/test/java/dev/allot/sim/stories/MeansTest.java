@@ -34,12 +34,12 @@ class MeansTest {
     ORDER_IGNORES_THE_BALANCE(
         Means.DELEGATED_ALLOWANCE,
         "scheduler/Allowance",
-        "return purse.balanceMs() + meter.unspentMs();",
-        "return purse.floatMs();"),
+        "return purse.balanceMs() + meter.unspentMs() - purse.floatMs();",
+        "return 0;"),
     DELEGATION_IGNORES_WEIGHTS(
         Means.DELEGATED_ALLOWANCE,
         "scheduler/Allowance",
-        ": share * elapsedMs;",
+        ": part * laneShare * elapsedMs;",
         ": 2 * elapsedMs;"),
     DEMAND_IS_MINTED_FOR(
         Means.FIXED_BUDGET,
@@ -49,8 +49,18 @@ class MeansTest {
             + ".mapToLong(lane -> lane.waitingTasks()).sum() >="),
     THE_WORKER_SPENDS_NOTHING(
         Means.LOCAL_SHARE, "worker/Execution", "allowanceMs - usedMs() >", "allowanceMs >"),
-    THE_WORKER_IGNORES_DEADLINES(
-        Means.LOCAL_SHARE, "scheduler/RunQueue", "ready.sort(FAIR_ORDER);", ""),
+    THE_WORKER_IGNORES_WEIGHTS(
+        Means.LOCAL_SHARE, "worker/Speeds", "multiple * weights[i]", "multiple"),
+    OFFERS_IGNORE_DEADLINES(
+        Means.DEADLINE_ORDER,
+        "scheduler/Scheduler",
+        "each.deadlineMs() < best.partition.deadlineMs()",
+        "random.nextBoolean()"),
+    NOTHING_IS_ASKED_FOR_AHEAD(
+        Means.TASKS_IN_HAND,
+        "worker/OpenOffers",
+        "return (int) (recentEnds",
+        "return (int) (0 * recentEnds"),
     A_CONSTANT_FOR_THE_HASH(
         Means.HASH_RING, "scheduler/Ring", "hashLong(key + probe)", "hashLong(probe)");
 

@@ -92,7 +92,7 @@ class ReadingsStoriesTest {
   }
 
   @Test
-  void suspendedSlotsAreCountedByLane() {
+  void slowedSlotsAreCountedByLane() {
     Stage two = new Stage(SHARDS, TWO_LANES, Stage.peers(5, 2));
     two.submit(10, Stage.sleep("early", 600_000));
     two.world.runForMs(10_000);
@@ -100,24 +100,20 @@ class ReadingsStoriesTest {
     two.world.runForMs(10_000);
 
     PoolStatus status = two.call(PoolApi::status);
-    long suspended =
-        10 - two.running().stream().filter(task -> task.lane().equals("early")).count();
-    assertThat(suspended).isGreaterThanOrEqualTo(4);
+    PoolStatus.Lane early = status.lanes().getFirst();
+    long slowed = Math.round(10 - two.slotsUsed(2_000, "early"));
+    assertThat(slowed).isEqualTo(5);
     assertThat(status.slotsInUse()).isEqualTo(10);
-    assertThat(status.lanes().getFirst().suspended()).isEqualTo(suspended);
-    assertThat(
-            readings(two)
-                .flatMap(peer -> peer.shards().stream())
-                .flatMap(shard -> shard.lanes().stream())
-                .mapToLong(ShardReadings.LanePart::suspendedSlots)
-                .sum())
-        .isEqualTo(status.slotsSuspended());
+    assertThat(status.slotsSuspended()).isZero();
+    assertThat(early.slowed()).isEqualTo(slowed);
+    assertThat(early.slowedFor()).containsExactly("late");
+    assertThat(early.slowedSinceMs()).isNotNull();
   }
 
   @Test
   void aLaneThatKeepsAnotherWaitingIsNamedOnceAndOnlyToWhoWaits() {
     Stage two = new Stage(SHARDS, TWO_LANES, Stage.peers(5, 2));
-    two.pool.hosts().forEach(host -> host.machine().commands().setUseMb(_ -> Long.MAX_VALUE));
+    two.pool.hosts().forEach(host -> host.machine().commands().setUseMb(_ -> 3_072));
     two.submit(10, Stage.sleep("early", 600_000));
     two.world.runForMs(10_000);
     assertThat(two.call(PoolApi::status).borrowers()).isEmpty();
@@ -128,6 +124,7 @@ class ReadingsStoriesTest {
     assertThat(statusFor(two, "late").borrowers())
         .singleElement()
         .matches(borrower -> borrower.lane().equals("early") && Math.round(borrower.slots()) == 5);
+    assertThat(statusFor(two, "late").lanes().getFirst().heldBy()).isEqualTo("memory");
     assertThat(statusFor(two, "early").borrowers()).isEmpty();
     assertThat(readings(two).flatMap(peer -> peer.hearsay().lanes().stream()))
         .hasSize(2)

@@ -48,13 +48,14 @@ final class Stage implements Observer {
   private final Map<String, Run> runs = new LinkedHashMap<>();
   private final List<Stretch> stretches = new ArrayList<>();
   private final Map<String, Integer> runningStretch = new HashMap<>();
+  private final Map<String, Double> speeds = new HashMap<>();
   private int keys;
 
   /** One start of a task. It ends at {@link Long#MAX_VALUE} while it runs. */
   record Run(Machine machine, String id, TaskRequest request, long fromMs, long toMs) {}
 
-  /** A time in which a run was not suspended. */
-  private record Stretch(TaskRequest request, long fromMicros, long toMicros) {}
+  /** A time in which a run was not suspended, and kept one speed. */
+  private record Stretch(TaskRequest request, long fromMicros, long toMicros, double speed) {}
 
   Stage(int shards, Map<String, Lanes.Node> lanes, Workload.Group... groups) {
     world = new World(1);
@@ -171,7 +172,7 @@ final class Stage implements Observer {
         .toList();
   }
 
-  /** The mean slots that some tasks used over the last stretch of time, while not suspended. */
+  /** The mean slots that some tasks were given over the last stretch of time. */
   double slotsUsed(long lastMs, Predicate<TaskRequest> which) {
     long to = world.nowMicros();
     long from = to - lastMs * 1000;
@@ -179,7 +180,7 @@ final class Stage implements Observer {
     for (Stretch each : stretches) {
       long inside = Math.min(to, each.toMicros()) - Math.max(from, each.fromMicros());
       if (inside > 0 && which.test(each.request())) {
-        slotMicros += (double) inside * each.request().slotsOrDefault();
+        slotMicros += (double) inside * each.request().slotsOrDefault() * each.speed();
       }
     }
     return slotMicros / (lastMs * 1000);
@@ -216,7 +217,17 @@ final class Stage implements Observer {
   public void runResumed(Machine machine, PeerId peer, String taskId, int attempt) {
     TaskRequest request = requireNonNull(runs.get(taskId + "#" + attempt)).request();
     runningStretch.put(taskId + "#" + attempt, stretches.size());
-    stretches.add(new Stretch(request, world.nowMicros(), Long.MAX_VALUE));
+    double speed = speeds.getOrDefault(taskId + "#" + attempt, 1.0);
+    stretches.add(new Stretch(request, world.nowMicros(), Long.MAX_VALUE, speed));
+  }
+
+  @Override
+  public void runSpeed(Machine machine, PeerId peer, String taskId, int attempt, double speed) {
+    speeds.put(taskId + "#" + attempt, speed);
+    if (runningStretch.containsKey(taskId + "#" + attempt)) {
+      runSuspended(machine, peer, taskId, attempt);
+      runResumed(machine, peer, taskId, attempt);
+    }
   }
 
   @Override
@@ -224,7 +235,8 @@ final class Stage implements Observer {
     Integer index = runningStretch.remove(taskId + "#" + attempt);
     if (index != null) {
       Stretch open = stretches.get(index);
-      stretches.set(index, new Stretch(open.request(), open.fromMicros(), world.nowMicros()));
+      stretches.set(
+          index, new Stretch(open.request(), open.fromMicros(), world.nowMicros(), open.speed()));
     }
   }
 

@@ -52,23 +52,19 @@ enum PlantedBug {
       "fresh.then(reply, view -> sendUnlessInvalid(view.charter().lanes()));",
       "sendUnlessInvalid(lanes);",
       Promise.PROGRESS),
-  SUSPEND_AGAINST_ITS_WISH(
-      "worker/Execution",
-      "return assignment.request().maySuspend();",
-      "return true;",
-      Promise.SUSPENSION),
+  SLOW_AGAINST_ITS_WISH(
+      "task/Shape", "return !pinned && !holdsDevices();", "return true;", Promise.SUSPENSION),
   LET_THE_TIME_LIMIT_RUN_ON(
-      "worker/Execution",
-      "limitMs, () -> kill(",
-      "limitMs - suspendedMicros / 1000, () -> kill(",
+      "worker/TaskRun",
+      "(timeLimitMs + keptFromCpuMs) * 1000 + heldUpMicros - reading.activeMicros();",
+      "timeLimitMs * 1000 - reading.activeMicros() - reading.pausedMicros();",
       Promise.SUSPENSION),
-  CHARGE_THE_TIME_SUSPENDED(
-      "worker/Execution",
-      "            usedMs(),\n",
-      "usedMs() + suspendedMicros / 1000 * slots(),",
+  CHARGE_THE_TIME_SLOWED(
+      "worker/TaskRun",
+      "slotMs(chargedMicros),",
+      "slotMs(last.activeMicros()),",
       Promise.CONSERVATION),
-  SKIP_THE_MEMORY_CHECK(
-      "scheduler/RunQueue", " && reservedMb + moreMb <= memoryMb", "", Promise.PLACEMENT),
+  SKIP_THE_MEMORY_CHECK("worker/RunQueue", "return Obstacle.MEMORY;", "", Promise.PLACEMENT),
   START_AFTER_A_PART_OF_A_JOB(
       "shard/JobProgress", " && tasks >= notes.size()", "", Promise.JOB_ORDER),
   FORGET_PERMITS_AT_A_TAKEOVER(

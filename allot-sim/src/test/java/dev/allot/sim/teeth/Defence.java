@@ -10,8 +10,8 @@ enum Defence {
       Ordeal.SHARES,
       new Patch(
           "scheduler/Allowance",
-          "return purse.balanceMs() + meter.unspentMs();",
-          "return purse.floatMs();")),
+          "return purse.balanceMs() + meter.unspentMs() - purse.floatMs();",
+          "return 0;")),
   RECLAIM(
       Ordeal.STRANDED_BUDGET,
       Ordeal.STRANDED,

@@ -22,7 +22,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Taking borrowed slots back, as the two teams see it. */
-class SuspensionStoriesTest {
+class BorrowingStoriesTest {
   private static final Map<String, Lanes.Node> LANES = Map.of("batch", lane(1), "web", lane(3));
 
   @Test
@@ -34,30 +34,32 @@ class SuspensionStoriesTest {
     stage.submit(300, sleep("web", 3_000));
     stage.world.runForMs(20_000);
     assertThat(stage.slotsUsed(20_000, "web")).isCloseTo(30, withinPercentage(5));
-    assertThat(batch).map(stage::why).contains(Explanation.Cause.SUSPENDED);
+    assertThat(batch).map(stage::task).allMatch(task -> task.speed() >= 0.1 && task.speed() < 0.7);
+    assertThat(stage.<Explanation>call((api, reply) -> api.why(batch.getFirst(), reply)).message())
+        .containsPattern("slowed to \\d+% of its slots for web");
 
     stage.world.runForMs(130_000);
     assertThat(stage.runs(_ -> true)).hasSize(340);
     assertThat(batch).map(id -> resultOf(stage.task(id)).chargedMs()).containsOnly(100_000L);
+    assertThat(batch)
+        .map(id -> resultOf(stage.task(id)))
+        .allMatch(result -> result.suspendedMs() == 0 && result.slowedMs() > 20_000)
+        .allMatch(result -> result.slowedFor().equals(List.of("web")));
   }
 
   @Test
-  void aSuspendedTaskThatIsCancelledPaysOnlyForWhatItRan() {
+  void aSlowedTaskThatIsCancelledPaysOnlyForWhatItWasGiven() {
     Stage stage = new Stage(1, LANES, peers(3, 4));
     List<String> batch = stage.submit(12, sleep("batch", 600_000));
     stage.world.runForMs(5_000);
     stage.submit(9, sleep("web", 600_000));
     stage.world.runForMs(10_000);
-    String id =
-        batch.stream()
-            .filter(each -> Boolean.TRUE.equals(stage.task(each).suspended()))
-            .findFirst()
-            .orElseThrow();
-
+    String id = batch.getFirst();
     Result result = resultOf(stage.call((api, reply) -> api.cancel(id, reply)));
 
-    assertThat(result.chargedMs()).isBetween(4_900L, 5_100L);
-    assertThat(result.suspendedMs()).isBetween(9_900L, 10_100L);
+    assertThat(result.chargedMs()).isBetween(7_400L, 7_600L);
+    assertThat(result.slowedMs()).isBetween(9_900L, 10_100L);
+    assertThat(result.meanSpeed()).isCloseTo(0.5, withinPercentage(2));
   }
 
   @Test

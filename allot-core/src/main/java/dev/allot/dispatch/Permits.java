@@ -1,0 +1,246 @@
+package dev.allot.dispatch;
+
+import dev.allot.lane.Lane;
+import dev.allot.lane.LaneTree;
+import dev.allot.ledger.Currency;
+import dev.allot.scheduler.Deadlines;
+import dev.allot.scheduler.Partition;
+import dev.allot.scheduler.Scheduler;
+import dev.allot.shard.Holder;
+import dev.allot.task.Shape;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Holds lanes to their {@link Limit}s. Permits are minted once and moved between shards through the
+ * ledger, and a shard claims no more than it has permits for. A slowed task keeps all of its own.
+ * As permits come free they go to the earliest deadline that wants them.
+ */
+final class Permits {
+  /** After a limit is lowered, permits first cover the tasks that already run. */
+  private static final float OVERDRAWN = -Float.MAX_VALUE;
+
+  private final Board board;
+  private final Transfers transfers;
+  private final Scheduler scheduler;
+  private final Set<Currency> settled = new HashSet<>();
+  private final Map<Integer, List<Limit>> capsByLane = new HashMap<>();
+
+  /** What shards lack, the earliest first. */
+  private final Map<Currency, List<Lack>> lacks = new LinkedHashMap<>();
+
+  private LaneTree tree;
+  private boolean anyCap;
+
+  /** Its count goes down as this owner sends it permits. */
+  private static final class Lack {
+    final int shard;
+    final float deadlineMs;
+    long count;
+
+    Lack(int shard, ShardLoad.PermitWant want) {
+      this.shard = shard;
+      deadlineMs = want.deadlineMs();
+      count = want.count();
+    }
+  }
+
+  Permits(Board board, Transfers transfers, Scheduler scheduler, LaneTree tree) {
+    this.board = board;
+    this.transfers = transfers;
+    this.scheduler = scheduler;
+    this.tree = tree;
+    follow(tree);
+  }
+
+  void follow(LaneTree next) {
+    tree = next;
+    capsByLane.clear();
+    anyCap = tree.all().stream().anyMatch(lane -> lane.cap() != Lane.NO_CAP);
+    settled.removeIf(currency -> limitOf(currency) == null);
+  }
+
+  /** Reads what the shards lack from the latest gossip. */
+  void hear() {
+    lacks.clear();
+    for (Board.Posted posted : board.shards()) {
+      for (ShardLoad.PermitWant want : posted.load.permitWants()) {
+        lacks
+            .computeIfAbsent(want.currency(), _ -> new ArrayList<>())
+            .add(new Lack(posted.load.shard(), want));
+      }
+    }
+    lacks.values().forEach(all -> all.sort(Comparator.comparingDouble(lack -> lack.deadlineMs)));
+  }
+
+  /** The limit that keeps such a task from starting here now. */
+  @Nullable Limit blocking(OwnedShard owned, int lane, Shape shape, int slots) {
+    return limitsOn(lane, shape.pinned()).stream()
+        .filter(limit -> limit.slotsFor(usable(owned, limit)) < slots)
+        .findFirst()
+        .orElse(null);
+  }
+
+  /** The most slots that a partition may start now. It leaves permits to earlier deadlines. */
+  long headroom(OwnedShard owned, Partition partition, Shape shape) {
+    long slots = Long.MAX_VALUE;
+    for (Limit limit : limitsOn(partition.lane(), shape.pinned())) {
+      boolean leaves = firstBefore(owned, limit, partition) != null;
+      slots = Math.min(slots, leaves ? 0 : limit.slotsFor(usable(owned, limit)));
+    }
+    return slots;
+  }
+
+  List<ShardLoad.PermitWant> wants(OwnedShard owned) {
+    Set<Limit> limits = new LinkedHashSet<>();
+    owned.partitions.forEach(
+        (holder, partition) ->
+            limits.addAll(
+                limitsOn(
+                    holder.lane(),
+                    holder.meter().pinnedSlots() + partition.widestSlots(Shape::pinned) > 0)));
+    List<ShardLoad.PermitWant> wants = new ArrayList<>();
+    for (Limit limit : limits) {
+      long unused = unused(owned, limit);
+      Partition first = firstInLine(owned, limit);
+      long needed = first == null ? 0 : limit.price(first.wantedSlots(limit::covers));
+      if (unused < 0) {
+        wants.add(new ShardLoad.PermitWant(limit.currency(), OVERDRAWN, -unused));
+      } else if (first != null && needed > unused) {
+        wants.add(new ShardLoad.PermitWant(limit.currency(), first.deadlineMs(), needed - unused));
+      }
+    }
+    return wants;
+  }
+
+  /** Passes unused permits to shards whose tasks stand ahead of this one's. */
+  void passOn(OwnedShard owned) {
+    for (Currency currency : lacks.keySet()) {
+      Limit limit = limitOf(currency);
+      while (limit != null && owned.shard.writable() && unused(owned, limit) > 0) {
+        Lack lack = firstBefore(owned, limit, firstInLine(owned, limit));
+        if (lack == null) {
+          break;
+        }
+        long count = Math.min(unused(owned, limit), lack.count);
+        lack.count -= count;
+        transfers.pay(owned.shard, currency, lack.shard, count);
+      }
+    }
+  }
+
+  /** The first other shard that should have a permit before this partition does. */
+  private @Nullable Lack firstBefore(OwnedShard owned, Limit limit, @Nullable Partition local) {
+    List<Lack> all = lacks.getOrDefault(limit.currency(), List.of());
+    int shard = owned.shard.id();
+    boolean tooFew =
+        local != null
+            && !all.isEmpty()
+            && limit.slotsFor(unused(owned, limit)) < local.widestSlots(limit::covers);
+    for (Lack lack : all) {
+      if (lack.shard == shard) {
+        // Shards that each hold too few for a task give them to the first, by the same gossip.
+        if (tooFew) {
+          return null;
+        }
+      } else if (lack.count > 0) {
+        return local == null || tooFew || lack.deadlineMs < toBeat(local) ? lack : null;
+      }
+    }
+    return null;
+  }
+
+  /** A permit that moves lies idle for a while, so one that is likely to be used here stays. */
+  private static float toBeat(Partition local) {
+    return local.runs() ? Deadlines.toBeat(local.deadlineMs()) : local.deadlineMs();
+  }
+
+  private List<Limit> limitsOn(int lane, boolean pinned) {
+    List<Limit> caps =
+        !anyCap
+            ? List.of()
+            : capsByLane.computeIfAbsent(
+                lane,
+                _ ->
+                    tree.lineage(lane).stream()
+                        .filter(node -> node.cap() != Lane.NO_CAP)
+                        .map(Limit::capOf)
+                        .toList());
+    if (!pinned || !tree.maySlow(lane)) {
+      return caps;
+    }
+    List<Limit> all = new ArrayList<>(caps);
+    all.add(pinnedLimit(lane));
+    return all;
+  }
+
+  private Limit pinnedLimit(int lane) {
+    return Limit.pinnedOf(tree.get(lane), scheduler.sureShares().pinnedSlots(lane));
+  }
+
+  /** Null if the currency is not that of a limit in this owner's tree. */
+  private @Nullable Limit limitOf(Currency currency) {
+    int lane = currency.cappedLane();
+    if (!tree.has(lane)) {
+      return null;
+    }
+    Limit limit = currency.pinned() ? pinnedLimit(lane) : Limit.capOf(tree.get(lane));
+    return limit.currency().equals(currency) ? limit : null;
+  }
+
+  /**
+   * A changed cap's permits start nothing until every shard in reach has covered its running tasks.
+   */
+  private long usable(OwnedShard owned, Limit limit) {
+    Currency currency = limit.currency();
+    if (!currency.pinned()
+        && !settled.contains(currency)
+        && board.shards().stream().allMatch(posted -> covered(posted.load, currency))) {
+      settled.add(currency);
+    }
+    return currency.pinned() || settled.contains(currency) ? Math.max(0, unused(owned, limit)) : 0;
+  }
+
+  private static boolean covered(ShardLoad load, Currency currency) {
+    return load.lanesVersion() >= currency.capVersion()
+        && load.permitWants().stream()
+            .noneMatch(want -> want.currency().equals(currency) && want.deadlineMs() == OVERDRAWN);
+  }
+
+  private @Nullable Partition firstInLine(OwnedShard owned, Limit limit) {
+    Partition first = null;
+    for (Partition partition : owned.partitions.values()) {
+      if (under(partition.lane(), limit)
+          && partition.widestSlots(limit::covers) > 0
+          && (first == null || partition.deadlineMs() < first.deadlineMs())) {
+        first = partition;
+      }
+    }
+    return first;
+  }
+
+  private long unused(OwnedShard owned, Limit limit) {
+    if (limit.currency().pinned()) {
+      owned.shard.books().mintPinnedPermits(limit.lane());
+    }
+    long permits = owned.shard.books().balance(limit.currency());
+    for (Holder holder : owned.shard.holders()) {
+      permits -= under(holder.lane(), limit) ? limit.usedBy(holder.meter()) : 0;
+    }
+    return permits;
+  }
+
+  private boolean under(int lane, Limit limit) {
+    return limit.currency().pinned()
+        ? lane == limit.lane().id()
+        : limitsOn(lane, false).contains(limit);
+  }
+}

@@ -1,0 +1,203 @@
+package dev.allot.worker;
+
+import dev.allot.task.Urgency;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.SequencedSet;
+import java.util.Set;
+import java.util.function.LongSupplier;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+
+/**
+ * Divides a peer's memory when its tasks' limits add up to more, by Dijkstra's banker's rule.
+ *
+ * <p>Each task gets a ceiling, at which it waits. The ceilings add up to no more than the memory,
+ * so nobody is killed for another's use. And there is always an order in which the tasks can grow
+ * to their limits and end, so nobody waits for good.
+ */
+final class Banker {
+  /** A task that counts for what it holds may still grow by this part of its limit. */
+  private static final int HEADROOM_PARTS = 32;
+
+  /** Lenders may wait for a lock that a paused task holds, so it then goes before them. */
+  private static final long LONGEST_WAIT_MS = 30_000;
+
+  private final LongSupplier memoryMb;
+  private final SequencedSet<Tenant> tasks = new LinkedHashSet<>();
+  private final Set<Tenant> overdue = new LinkedHashSet<>();
+  private long limitsMb;
+  private boolean ceilingsSet;
+
+  Banker(LongSupplier memoryMb) {
+    this.memoryMb = memoryMb;
+  }
+
+  /** Whether some task may have a ceiling below its limit. */
+  boolean squeezes() {
+    return ceilingsSet;
+  }
+
+  boolean anyWaits() {
+    return ceilingsSet && tasks.stream().anyMatch(task -> task.atCeilingForMs() >= 0);
+  }
+
+  /** Whether its whole limit fits, with {@code keptMb} left over. */
+  boolean admits(Tenant newcomer, long keptMb) {
+    // What is kept is for a task that calls.
+    boolean calls = keptMb > 0 || newcomer.urgency().atLeast(Urgency.CALLS);
+    long neededMb = newcomer.limitMb() + keptMb;
+    Predicate<Tenant> squeezable =
+        task ->
+            task.borrows()
+                || (calls && !task.firm() && (keptMb > 0 || task.lane() != newcomer.lane()));
+    return limitsMb + neededMb <= memoryMb.getAsLong() || neededMb <= roomMb(squeezable);
+  }
+
+  /** What a task that can pay could have for its limit. It is at least {@code wantedMb} if so. */
+  long roomForPayerMb(long wantedMb) {
+    return limitsMb + wantedMb <= memoryMb.getAsLong()
+        ? memoryMb.getAsLong() - limitsMb
+        : roomMb(Tenant::borrows);
+  }
+
+  /** Call {@link #setCeilings} before it starts. */
+  void add(Tenant task) {
+    tasks.add(task);
+    limitsMb += task.limitMb();
+  }
+
+  void remove(Tenant task) {
+    tasks.remove(task);
+    overdue.remove(task);
+    limitsMb -= task.limitMb();
+  }
+
+  void setCeilings() {
+    if (limitsMb <= memoryMb.getAsLong()) {
+      if (ceilingsSet) {
+        ceilingsSet = false;
+        overdue.clear();
+        List.copyOf(tasks).forEach(task -> task.setCeilingMb(task.limitMb()));
+      }
+      return;
+    }
+    ceilingsSet = true;
+    tasks.stream().filter(task -> task.atCeilingForMs() >= LONGEST_WAIT_MS).forEach(overdue::add);
+    List<Tenant> order = new ArrayList<>(tasks.reversed());
+    order.sort(Comparator.comparing(this::precedence));
+    Plan plan = new Plan(order);
+    plan.favourLenders();
+    if (!plan.safe()) {
+      plan = new Plan(order);
+      plan.favourNearestToLimit();
+    }
+    for (int i = 0; i < order.size(); i++) {
+      order.get(i).setCeilingMb(plan.ceilingsMb[i]);
+    }
+  }
+
+  private long roomMb(Predicate<Tenant> squeezable) {
+    if (anyWaits()) {
+      return 0;
+    }
+    long roomMb = memoryMb.getAsLong();
+    for (Tenant task : tasks) {
+      boolean squeezed = task.settled() && squeezable.test(task) && !overdue.contains(task);
+      roomMb -= squeezed ? withHeadroomMb(task) : task.limitMb();
+    }
+    return roomMb;
+  }
+
+  private static long withHeadroomMb(Tenant task) {
+    return Math.min(task.limitMb(), task.heldMb() + task.limitMb() / HEADROOM_PARTS);
+  }
+
+  private enum Precedence {
+    NEVER_PAUSED,
+    OVERDUE,
+    FIRM,
+    PAYS,
+    BORROWS
+  }
+
+  private Precedence precedence(Tenant task) {
+    if (!task.pausable()) {
+      return Precedence.NEVER_PAUSED;
+    }
+    if (overdue.contains(task)) {
+      return Precedence.OVERDUE;
+    }
+    if (task.firm()) {
+      return Precedence.FIRM;
+    }
+    return task.borrows() && task.settled() ? Precedence.BORROWS : Precedence.PAYS;
+  }
+
+  /** Ceilings that begin at what the tasks hold, and are raised from the memory that is left. */
+  private final class Plan {
+    final List<Tenant> order;
+    final long[] ceilingsMb;
+    long spareMb;
+
+    Plan(List<Tenant> order) {
+      this.order = order;
+      ceilingsMb =
+          order.stream()
+              .mapToLong(
+                  task ->
+                      task.pausable() ? Math.min(task.heldMb(), task.limitMb()) : task.limitMb())
+              .toArray();
+      spareMb = Math.max(0, memoryMb.getAsLong() - Arrays.stream(ceilingsMb).sum());
+    }
+
+    void favourLenders() {
+      int count = order.size();
+      for (int i = 0; i < count; i++) {
+        raise(i, withHeadroomMb(order.get(i)) - ceilingsMb[i]);
+      }
+      for (int i = 0; i < count; i++) {
+        boolean shares = precedence(order.get(i)) == Precedence.BORROWS;
+        raise(i, shares ? spareMb / (count - i) : spareMb);
+      }
+    }
+
+    /** This is safe whenever any plan is. */
+    void favourNearestToLimit() {
+      for (int i : byNeed()) {
+        raise(i, spareMb);
+      }
+    }
+
+    boolean safe() {
+      long freeMb = spareMb;
+      for (int i : byNeed()) {
+        if (needMb(i) > freeMb) {
+          return false;
+        }
+        freeMb += ceilingsMb[i];
+      }
+      return true;
+    }
+
+    private void raise(int i, long byMb) {
+      long givenMb = Math.clamp(Math.min(byMb, needMb(i)), 0, spareMb);
+      ceilingsMb[i] += givenMb;
+      spareMb -= givenMb;
+    }
+
+    private long needMb(int i) {
+      return order.get(i).limitMb() - ceilingsMb[i];
+    }
+
+    private List<Integer> byNeed() {
+      return IntStream.range(0, order.size())
+          .boxed()
+          .sorted(Comparator.comparingLong(this::needMb))
+          .toList();
+    }
+  }
+}

@@ -1,0 +1,269 @@
+package dev.allot.worker;
+
+import dev.allot.env.Loop;
+import dev.allot.task.Obstacle;
+import dev.allot.task.Urgency;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides which tasks start on one peer, and how fast each runs, with no message to anyone.
+ *
+ * <p>A peer may have more tasks than slots. Firm tasks then run at full speed, and the others share
+ * what is left by their weights. Slots times speed never add up to more than the peer's slots.
+ */
+final class RunQueue {
+  static final int NO_LENDER = -1;
+
+  /** A wide task's owner asks again well within this time, for as long as the task waits. */
+  private static final long GATHERING_MS = 1_500;
+
+  private static final double ROUNDING = 1e-6;
+
+  private final Loop loop;
+  private final int slots;
+  private final Banker banker;
+  private final Devices devices;
+
+  private final Set<Tenant> firm = new LinkedHashSet<>();
+  private final Set<Tenant> soft = new LinkedHashSet<>();
+
+  /** Those that have not been paused. */
+  private int busySlots;
+
+  private int firmSlots;
+
+  /** At least the sum of slots times speed. */
+  private double givenSlots;
+
+  private boolean anySlowed;
+
+  /** A wide task that was turned away, for which all that cannot be squeezed is kept. */
+  private @Nullable Tenant awaited;
+
+  private long awaitedUntilMs;
+
+  RunQueue(Loop loop, int slots, LongSupplier memoryMb, Devices devices) {
+    this.loop = loop;
+    this.slots = slots;
+    this.devices = devices;
+    banker = new Banker(memoryMb);
+  }
+
+  /** Gives a new task its speed, ceiling and devices, or answers why it has no room for it. */
+  @Nullable Obstacle admit(Tenant task) {
+    Tenant before = awaited();
+    boolean itsTurn =
+        before == null || (before.lane() == task.lane() && before.slots() == task.slots());
+    Obstacle obstacle = obstacleTo(task, itsTurn ? null : before);
+    if (obstacle == null) {
+      awaited = itsTurn ? null : awaited;
+      add(task);
+    } else if (itsTurn && task.urgency() == Urgency.INSISTS && wide(task)) {
+      awaited = task;
+      awaitedUntilMs = loop.nowMs() + GATHERING_MS;
+    }
+    return obstacle;
+  }
+
+  /** The others keep their speeds until the next {@link #rebalance}, as a successor may be near. */
+  void remove(Tenant task) {
+    boolean wasFirm = firm.remove(task);
+    if (wasFirm || soft.remove(task)) {
+      firmSlots -= wasFirm ? task.slots() : 0;
+      busySlots -= task.paused() ? 0 : task.slots();
+      givenSlots -= task.paused() ? 0 : task.slots() * task.speed();
+      banker.remove(task);
+      devices.remove(task);
+    }
+  }
+
+  /** Call it when a task is paused, or before it goes on. Then call {@link #rebalance}. */
+  void pauseChanged(Tenant task, boolean paused) {
+    busySlots += paused ? -task.slots() : task.slots();
+    anySlowed = true;
+    if (paused) {
+      demote(task);
+    }
+  }
+
+  /** Call it when a task's standing has changed. Then call {@link #rebalance}. */
+  void regraded(Tenant task) {
+    if (!task.firm()) {
+      demote(task);
+    }
+  }
+
+  /** Gives each task the speed that its standing calls for. */
+  void rebalance() {
+    if (anySlowed || busySlots > slots) {
+      rebalance(NO_LENDER);
+    }
+  }
+
+  void setCeilings() {
+    banker.setCeilings();
+  }
+
+  /** Whether speeds or ceilings depend on what the tasks do next. */
+  boolean crowded() {
+    return anySlowed || banker.squeezes();
+  }
+
+  boolean waitsForMemory() {
+    return banker.anyWaits();
+  }
+
+  /** Negative if it has more tasks than slots. */
+  int freeSlots() {
+    return slots - busySlots;
+  }
+
+  /** The slots that are free, or that borrowers have and do not pay for. */
+  double unpaidSlots() {
+    double unpaid = freeSlots();
+    for (Tenant task : soft) {
+      unpaid += task.paused() || task.firm() ? 0 : task.slots() * (1 - task.standing().paidPart());
+    }
+    return unpaid;
+  }
+
+  long memoryForPayerMb(long wantedMb) {
+    Tenant before = awaited();
+    long keptMb = before == null ? 0 : before.limitMb();
+    return banker.roomForPayerMb(wantedMb + keptMb) - keptMb;
+  }
+
+  int firmRoom() {
+    return firmRoom(awaited());
+  }
+
+  Map<String, Integer> freeDevices() {
+    return devices.counts(devicesOf(awaited()));
+  }
+
+  private @Nullable Obstacle obstacleTo(Tenant task, @Nullable Tenant before) {
+    if (!devices.admit(task, devicesOf(before))) {
+      return Obstacle.DEVICE;
+    }
+    if (task.slots() > freeSlots()) {
+      promote();
+    }
+    if (task.firm() && task.slots() > firmRoom(before)) {
+      return Obstacle.SLOTS;
+    }
+    if (!banker.admits(task, before == null ? 0 : before.limitMb())) {
+      return Obstacle.MEMORY;
+    }
+    return task.slots() <= freeSlots() || fitsBeside(task) ? null : Obstacle.SLOTS;
+  }
+
+  /** Half its slots are enough for a task that can be slowed, so that odd slots do not idle. */
+  private boolean fitsBeside(Tenant task) {
+    double enough = task.firm() ? task.slots() - 0.5 : task.slots() / 2.0;
+    if (!task.urgency().atLeast(Urgency.CALLS)) {
+      return enough <= (task.urgency() == Urgency.PAYS ? unpaidSlots() : freeSlots());
+    }
+    if (task.firm()) {
+      return firmSlots == 0 || task.urgency() == Urgency.INSISTS || leavesFloors(task);
+    }
+    List<Tenant> all = unpaused(soft);
+    all.add(task);
+    double speed = Speeds.of(all, slots - runningFirmSlots())[all.size() - 1];
+    return speed >= (task.urgency() == Urgency.INSISTS ? task.standing().floor() : 0.5 - ROUNDING);
+  }
+
+  private boolean leavesFloors(Tenant task) {
+    double floors = 0;
+    for (Tenant other : soft) {
+      floors += other.paused() ? 0 : other.slots() * other.standing().floor();
+    }
+    return firmSlots + task.slots() + floors <= slots + ROUNDING;
+  }
+
+  private void add(Tenant task) {
+    (task.firm() ? firm : soft).add(task);
+    firmSlots += task.firm() ? task.slots() : 0;
+    busySlots += task.slots();
+    devices.add(task);
+    banker.add(task);
+    banker.setCeilings();
+    if (task.slots() <= slots - givenSlots + ROUNDING && (!anySlowed || !task.borrows())) {
+      givenSlots += task.slots();
+    } else {
+      rebalance(task.lane());
+    }
+  }
+
+  /** Tasks are slowed before others speed up, so that the sum holds at every step. */
+  private void rebalance(int lender) {
+    promote();
+    List<Tenant> sharing = unpaused(soft);
+    givenSlots = runningFirmSlots();
+    double[] speeds = Speeds.of(sharing, slots - givenSlots);
+    anySlowed = false;
+    for (int i = 0; i < speeds.length; i++) {
+      Tenant task = sharing.get(i);
+      givenSlots += task.slots() * speeds[i];
+      anySlowed |= speeds[i] < 1;
+      if (speeds[i] < task.speed()) {
+        task.setSpeed(speeds[i], lender);
+      }
+    }
+    for (int i = 0; i < speeds.length; i++) {
+      sharing.get(i).setSpeed(speeds[i], NO_LENDER);
+    }
+    unpaused(firm).forEach(task -> task.setSpeed(1, NO_LENDER));
+  }
+
+  /** A task that becomes firm gets only the room that those which already are have left. */
+  private void promote() {
+    for (Tenant task : List.copyOf(soft)) {
+      if (task.firm() && !task.paused() && task.slots() <= slots - firmSlots) {
+        soft.remove(task);
+        firm.add(task);
+        firmSlots += task.slots();
+      }
+    }
+  }
+
+  private void demote(Tenant task) {
+    if (task.slowable() && firm.remove(task)) {
+      firmSlots -= task.slots();
+      soft.add(task);
+    }
+  }
+
+  private int runningFirmSlots() {
+    return unpaused(firm).stream().mapToInt(Tenant::slots).sum();
+  }
+
+  private int firmRoom(@Nullable Tenant before) {
+    return slots - firmSlots - (before != null && before.firm() ? before.slots() : 0);
+  }
+
+  private @Nullable Tenant awaited() {
+    awaited = loop.nowMs() < awaitedUntilMs ? awaited : null;
+    return awaited;
+  }
+
+  /** What one task's end frees would never be enough for it. */
+  private static boolean wide(Tenant task) {
+    return task.slots() > 1 || task.devices().values().stream().anyMatch(count -> count > 1);
+  }
+
+  private static Map<String, Integer> devicesOf(@Nullable Tenant task) {
+    return task == null ? Map.of() : task.devices();
+  }
+
+  private static List<Tenant> unpaused(Set<Tenant> tasks) {
+    List<Tenant> running = new ArrayList<>(tasks);
+    running.removeIf(Tenant::paused);
+    return running;
+  }
+}

@@ -1,0 +1,62 @@
+package dev.allot.worker;
+
+import java.util.List;
+
+/**
+ * Divides slots among tasks that can be slowed. Each runs at the same multiple of its weight, but
+ * at no less than its floor and no more than 1.
+ */
+final class Speeds {
+  private static final int HALVINGS = 24;
+
+  private Speeds() {}
+
+  /** The speeds, in the order of the tasks. Slots times speed add up to at most {@code room}. */
+  static double[] of(List<? extends Tenant> tasks, double room) {
+    int count = tasks.size();
+    double[] slots = new double[count];
+    double[] weights = new double[count];
+    double[] floors = new double[count];
+    double allFloors = 0;
+    double high = 0;
+    for (int i = 0; i < count; i++) {
+      Tenant task = tasks.get(i);
+      slots[i] = task.slots();
+      weights[i] = task.standing().weight();
+      floors[i] = task.standing().floor();
+      allFloors += slots[i] * floors[i];
+      high = Math.max(high, 2 / weights[i]);
+    }
+    double[] speeds = new double[count];
+    if (allFloors >= room) {
+      for (int i = 0; i < count; i++) {
+        speeds[i] = floors[i] * room / allFloors;
+      }
+      return speeds;
+    }
+    double low = 0;
+    if (fill(speeds, slots, weights, floors, high) <= room) {
+      return speeds;
+    }
+    for (int step = 0; step < HALVINGS; step++) {
+      double middle = (low + high) / 2;
+      if (fill(speeds, slots, weights, floors, middle) <= room) {
+        low = middle;
+      } else {
+        high = middle;
+      }
+    }
+    fill(speeds, slots, weights, floors, low);
+    return speeds;
+  }
+
+  private static double fill(
+      double[] speeds, double[] slots, double[] weights, double[] floors, double multiple) {
+    double given = 0;
+    for (int i = 0; i < speeds.length; i++) {
+      speeds[i] = Math.clamp(multiple * weights[i], floors[i], 1);
+      given += slots[i] * speeds[i];
+    }
+    return given;
+  }
+}

@@ -1,0 +1,342 @@
+package dev.allot.worker;
+
+import dev.allot.api.TaskRequest;
+import dev.allot.env.Context;
+import dev.allot.env.Loop;
+import dev.allot.env.Runner;
+import dev.allot.task.Assignment;
+import dev.allot.task.Outcome;
+import dev.allot.task.Standing;
+import dev.allot.task.TaskId;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One run of a command, or of a sleep, which has no process and advances at its speed. It is
+ * charged its slots times its speed. Its outcome and charge follow from when it really ended, and
+ * not from when the peer looked.
+ */
+final class TaskRun {
+  private static final int KILLED_EXIT_CODE = 137;
+  private static final int TIME_LIMIT_EXIT_CODE = 124;
+  private static final int LENDERS_NAMED = 3;
+
+  final long startedAtMs;
+
+  private final Context context;
+  private final Loop loop;
+  private final Runner runner;
+  private final Assignment assignment;
+  private final String taskId;
+  private final @Nullable Long sleepMs;
+  private final @Nullable Long timeLimitMs;
+  private final Consumer<Outcome> onEnd;
+  private final RunClock clock;
+  private final List<Integer> lenders = new ArrayList<>(0);
+
+  private double speed = 1;
+  private boolean paused;
+  private boolean frozen;
+  private boolean ended;
+  private Runner.@Nullable Run process;
+  private Loop.@Nullable Timer timer;
+  private @Nullable Stop stop;
+
+  /** That it was told to end, why, and when. */
+  private record Stop(String reason, int exitCode, long atMicros) {}
+
+  TaskRun(
+      Context context, Runner runner, int shard, Assignment assignment, Consumer<Outcome> onEnd) {
+    this.context = context;
+    this.runner = runner;
+    this.assignment = assignment;
+    this.onEnd = onEnd;
+    loop = context.loop();
+    taskId = new TaskId(shard, assignment.task()).toString();
+    sleepMs = assignment.request().sleepMs();
+    Long own = assignment.request().timeLimitMs();
+    Long lanes = assignment.team().timeLimitMs();
+    timeLimitMs = own == null || (lanes != null && lanes < own) ? lanes : own;
+    startedAtMs = loop.wallMs();
+    clock = new RunClock(loop.nowMicros(), 1);
+  }
+
+  void start(Map<String, String> environment, long limitMb, double firstSpeed, int lender) {
+    TaskRequest request = asLaunched(environment);
+    context.trace().runStarted(context.self(), taskId, assignment.attempt(), request);
+    setSpeed(firstSpeed, lender);
+    if (sleepMs == null) {
+      Assignment.Team team = assignment.team();
+      process =
+          runner.start(
+              new Runner.Launch(
+                  taskId,
+                  assignment.attempt(),
+                  request,
+                  (int) team.serial(),
+                  team.account(),
+                  limitMb,
+                  speedOfProcess()),
+              this::end);
+    }
+    setTimer();
+  }
+
+  void setSpeed(double next, int lender) {
+    if (next == speed || ended) {
+      return;
+    }
+    if (lender != RunQueue.NO_LENDER
+        && lenders.size() < LENDERS_NAMED
+        && !lenders.contains(lender)) {
+      lenders.add(lender);
+    }
+    speed = next;
+    clock.change(loop.nowMicros(), speed, paused);
+    context.trace().runSpeed(context.self(), taskId, assignment.attempt(), speed);
+    if (process != null) {
+      process.setSpeed(speedOfProcess());
+    } else if (sleepMs != null) {
+      setTimer();
+    }
+  }
+
+  /** A run that waits at its memory ceiling is paused without being frozen. */
+  void setPaused(boolean pause, boolean freeze) {
+    if (ended) {
+      return;
+    }
+    if (process != null && freeze != frozen) {
+      frozen = freeze;
+      if (freeze) {
+        process.freeze();
+      } else {
+        process.thaw();
+      }
+    }
+    if (pause != paused) {
+      paused = pause;
+      clock.change(loop.nowMicros(), speed, paused);
+      if (paused) {
+        context.trace().runSuspended(context.self(), taskId, assignment.attempt());
+      } else {
+        context.trace().runResumed(context.self(), taskId, assignment.attempt());
+      }
+      setTimer();
+    }
+  }
+
+  void setCeilingMb(long ceilingMb) {
+    context
+        .trace()
+        .observe(context.self(), new MemoryCeiling(taskId, assignment.attempt(), ceilingMb));
+    if (process != null) {
+      process.setMemoryCeilingMb(ceilingMb);
+    }
+  }
+
+  boolean atCeiling(long ceilingMb) {
+    return process == null ? heldMb() > ceilingMb : process.atCeiling();
+  }
+
+  long heldMb() {
+    return process == null ? runner.memoryOfSleepMb(assignment.request()) : process.memoryMb();
+  }
+
+  long usedMs() {
+    return slotMs(clock.at(loop.nowMicros()).givenMicros());
+  }
+
+  boolean ending() {
+    return stop != null;
+  }
+
+  /** Sends SIGTERM, and SIGKILL after the task's grace period or {@code withinMs}. */
+  void stop(String reason, long withinMs) {
+    stop(reason, KILLED_EXIT_CODE, withinMs);
+  }
+
+  private void stop(String reason, int exitCode, long withinMs) {
+    if (ended) {
+      return;
+    }
+    boolean first = stop == null;
+    long graceMs = Math.min(withinMs, assignment.request().graceMsOrDefault());
+    if (first) {
+      stop = new Stop(reason, exitCode, loop.nowMicros());
+    }
+    if (process == null) {
+      if (!endSleepIfDue()) {
+        end(Runner.Exit.of(exitCode, ""));
+      }
+    } else if (graceMs == 0) {
+      process.kill();
+    } else if (first) {
+      process.terminate();
+      cancelTimer();
+      timer = loop.afterMs(graceMs, process::kill);
+    } else if (withinMs < Long.MAX_VALUE) {
+      loop.afterMs(withinMs, process::kill);
+    }
+  }
+
+  private TaskRequest asLaunched(Map<String, String> environment) {
+    TaskRequest asked = assignment.request();
+    if (assignment.slots() == asked.slotsOrDefault() && environment.isEmpty()) {
+      return asked;
+    }
+    TaskRequest.Builder launched = asked.toBuilder().slots(assignment.slots());
+    if (!environment.isEmpty() && sleepMs == null) {
+      Map<String, String> all = new LinkedHashMap<>(asked.env() == null ? Map.of() : asked.env());
+      all.putAll(environment);
+      launched.env(all);
+    }
+    return launched.build();
+  }
+
+  private double speedOfProcess() {
+    return Math.max(Standing.LEAST_WEIGHT, speed);
+  }
+
+  private void cancelTimer() {
+    if (timer != null) {
+      timer.cancel();
+      timer = null;
+    }
+  }
+
+  private void setTimer() {
+    if (stop != null) {
+      return;
+    }
+    cancelTimer();
+    if (sleepMs != null) {
+      double leftMicros = Math.max(0, sleepLeftMicros());
+      if (leftMicros == 0 || (!paused && speed > 0)) {
+        timer = loop.afterMicros((long) Math.ceil(leftMicros), this::onSleepTimer);
+      }
+    } else if (process != null && timeLimitMs != null && !paused) {
+      Runner.Run run = process;
+      // Only fresh figures say how much of the time it was kept from a CPU.
+      timer = loop.afterMicros(Math.max(0, limitLeftMicros(run)), () -> run.measure(this::onLimit));
+    }
+  }
+
+  private void onLimit() {
+    if (ended) {
+      return;
+    }
+    if (process != null && limitLeftMicros(process) <= 0) {
+      stop(overLimit(), TIME_LIMIT_EXIT_CODE, Long.MAX_VALUE);
+    } else {
+      setTimer();
+    }
+  }
+
+  private long limitLeftMicros(Runner.Run run) {
+    return limitLeftMicros(clock.at(loop.nowMicros()), run.keptFromCpuMs(), run.heldUpMicros());
+  }
+
+  private long limitLeftMicros(RunClock.Reading reading, long keptFromCpuMs, long heldUpMicros) {
+    return timeLimitMs == null
+        ? Long.MAX_VALUE
+        : (timeLimitMs + keptFromCpuMs) * 1000 + heldUpMicros - reading.activeMicros();
+  }
+
+  private String overLimit() {
+    return "over its time limit of " + timeLimitMs + " ms";
+  }
+
+  private long sleepLengthMs() {
+    long lengthMs = sleepMs == null ? 0 : sleepMs;
+    return timeLimitMs == null ? lengthMs : Math.min(lengthMs, timeLimitMs);
+  }
+
+  /** The time that the sleep would still take at its present speed; negative if it is over. */
+  private double sleepLeftMicros() {
+    double leftMicros = sleepLengthMs() * 1e3 - clock.at(loop.nowMicros()).givenMicros();
+    return leftMicros > 0 ? leftMicros / speed : leftMicros;
+  }
+
+  private void onSleepTimer() {
+    if (!endSleepIfDue()) {
+      setTimer();
+    }
+  }
+
+  private boolean endSleepIfDue() {
+    double leftMicros = sleepLeftMicros();
+    if (sleepMs == null || leftMicros >= 1) {
+      return false;
+    }
+    boolean cut = sleepLengthMs() < sleepMs;
+    stop = cut ? new Stop(overLimit(), TIME_LIMIT_EXIT_CODE, 0) : null;
+    finish(
+        Runner.Exit.of(0, cut ? "" : "slept " + sleepMs + " ms\n"),
+        loop.nowMicros() + Math.min(0, (long) leftMicros),
+        sleepLengthMs() * 1e3);
+    return true;
+  }
+
+  private void end(Runner.Exit exit) {
+    long endedAtMicros = loop.nowMicros() - exit.endedAgoMicros();
+    RunClock.Reading last = clock.at(endedAtMicros);
+    if (stop != null && endedAtMicros < stop.atMicros() && !exit.killed()) {
+      stop = null;
+    }
+    // What it ran between its limit and being told to end is the peer's doing, as is a late launch.
+    RunClock.Reading told = stop == null ? last : clock.at(stop.atMicros());
+    long overMicros = -limitLeftMicros(told, exit.keptFromCpuMs(), exit.heldUpMicros());
+    if (stop == null && overMicros > 0 && exit.peerFault() == null) {
+      stop = new Stop(overLimit(), TIME_LIMIT_EXIT_CODE, endedAtMicros);
+    }
+    long lateMicros = Math.max(0, overMicros) + exit.heldUpMicros();
+    double freeMicros = lateMicros < RunClock.STOP_MICROS ? 0 : lateMicros * last.speed();
+    finish(exit, endedAtMicros, Math.max(0, last.givenMicros() - freeMicros));
+  }
+
+  private void finish(Runner.Exit exit, long endedAtMicros, double chargedMicros) {
+    ended = true;
+    cancelTimer();
+    RunClock.Reading last = clock.at(endedAtMicros);
+    context.trace().runEnded(context.self(), taskId, assignment.attempt(), stop != null);
+    String fault = exit.peerFault();
+    onEnd.accept(
+        new Outcome(
+            assignment.task(),
+            assignment.claim(),
+            kindOf(exit),
+            stop == null ? exit.code() : stop.exitCode(),
+            exit.output(),
+            stop != null ? stop.reason() : fault != null ? fault : exit.reason(),
+            startedAtMs,
+            loop.wallMs() - (loop.nowMicros() - endedAtMicros) / 1000,
+            slotMs(chargedMicros),
+            exit.errors(),
+            last.pausedMicros() / 1000,
+            exit.cpuMs(),
+            exit.peakMemoryMb(),
+            last.slowedMicros() < 1000
+                ? null
+                : new Outcome.Slowing(
+                    last.slowedMicros() / 1000,
+                    slotMs(last.activeMicros() - last.givenMicros()),
+                    List.copyOf(lenders)),
+            null));
+  }
+
+  private long slotMs(double micros) {
+    return Math.round(micros * assignment.slots() / 1000);
+  }
+
+  private static Outcome.Kind kindOf(Runner.Exit exit) {
+    if (exit.peerFault() == null) {
+      return Outcome.Kind.RAN;
+    }
+    return exit.mayHaveRun() ? Outcome.Kind.PEER_FAULT : Outcome.Kind.NOT_LAUNCHED;
+  }
+}

@@ -1,0 +1,53 @@
+package dev.allot.worker;
+
+import dev.allot.task.Standing;
+import dev.allot.task.Urgency;
+import java.util.Map;
+
+/** A task at its worker, as those see it who divide the peer's slots, memory and devices. */
+interface Tenant {
+  int lane();
+
+  int slots();
+
+  long limitMb();
+
+  Map<String, Integer> devices();
+
+  /** False if it runs at full speed whatever its standing. */
+  boolean slowable();
+
+  /** False if it never waits, neither for allowance nor for memory. */
+  boolean pausable();
+
+  Standing standing();
+
+  Urgency urgency();
+
+  /** Whether it was paused, and so uses none of its slots. */
+  boolean paused();
+
+  double speed();
+
+  /** The memory that it holds now. */
+  long heldMb();
+
+  /** Whether it has run for long enough that what it holds says something. */
+  boolean settled();
+
+  /** For how long it has waited at its memory ceiling; negative if it does not. */
+  long atCeilingForMs();
+
+  /** {@code lender} is the lane whose task has just been started beside it, or negative. */
+  void setSpeed(double speed, int lender);
+
+  void setCeilingMb(long ceilingMb);
+
+  default boolean firm() {
+    return !slowable() || standing().firm();
+  }
+
+  default boolean borrows() {
+    return !firm() && standing().weight() < 1;
+  }
+}
