@@ -20,6 +20,10 @@ public final class Outage {
 
   /** The same, and what to do about it. */
   public static String ofShards(List<Integer> shards) {
-    return describe(shards) + "; try again, and if it lasts, see `allot status`";
+    return withAdvice(describe(shards));
+  }
+
+  public static String withAdvice(String cause) {
+    return cause + "; try again, and if it lasts, see `allot status`";
   }
 }

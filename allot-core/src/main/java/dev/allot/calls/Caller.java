@@ -1,6 +1,7 @@
 package dev.allot.calls;
 
 import dev.allot.api.ApiError;
+import dev.allot.api.Outage;
 import dev.allot.env.Loop;
 import dev.allot.env.PeerId;
 import dev.allot.routing.Router;
@@ -51,7 +52,7 @@ public final class Caller {
     public ApiError toError() {
       return new ApiError(
           overloaded && !mayHaveActed ? ApiError.Code.LANE_FULL : ApiError.Code.UNAVAILABLE,
-          reason);
+          overloaded ? reason + "; send them more slowly" : Outage.withAdvice(reason));
     }
   }
 
@@ -141,7 +142,9 @@ public final class Caller {
     private boolean inDoubt;
 
     private long pauseMs = 1;
-    private String reason;
+
+    /** Null while the only trouble is that no answer has come. */
+    private @Nullable String reason;
 
     ShardCall(
         int shard,
@@ -155,7 +158,6 @@ public final class Caller {
       this.onAnswer = onAnswer;
       this.onFailure = onFailure;
       deadlineMs = loop.nowMs() + holdMs + DEADLINE_MS;
-      reason = "the owner of shard " + shard + " did not answer";
       open.add(this);
     }
 
@@ -164,17 +166,17 @@ public final class Caller {
       term = set.term();
       via = router.nextHop(set.owner());
       if (tooFewPeers) {
-        fail("fewer than 3 replicas are reachable");
+        fail("fewer than 3 replicas are reachable, as too few peers run to keep 3 copies");
       } else if (!inTouch.getAsBoolean()) {
         fail("this peer is cut off from most of the pool");
       } else if (loop.nowMs() >= deadlineMs) {
-        fail(reason);
+        fail(reason != null ? reason : silenceOf(set));
       } else if ((request instanceof Request.Submit || request instanceof Request.FindKeys)
           && set.waiting() != null) {
         // That can last for minutes, and answers from the lane's other shards wait for this one.
         fail("shard " + shard + " " + set.waiting());
       } else if (!router.answers(set.owner())) {
-        reason = "shard " + shard + " is out of reach";
+        reason = Outage.describe(List.of(shard));
         retryAfter(ATTEMPT_MS, this::attempt);
       } else if (request instanceof Request.Submit && (inDoubt || silent.contains(set.owner()))) {
         askBeforeSending(set.owner());
@@ -218,6 +220,11 @@ public final class Caller {
               attempt();
             }
           });
+    }
+
+    private String silenceOf(ReplicaSet set) {
+      return "%s, which serves shard %d of the task store, did not answer"
+          .formatted(router.view().nameOf(set.seats().getFirst()), shard);
     }
 
     private void pauseAfter(Response.NotServed refusal) {

@@ -25,7 +25,10 @@ public sealed interface Response {
   /** This attempt did nothing, and never will. */
   record NotServed(String reason) implements Response {
     static NotServed tooFewReplicas(int shard) {
-      return new NotServed("fewer than 3 replicas of shard " + shard + " are reachable");
+      return new NotServed(
+          "fewer than 3 replicas of shard "
+              + shard
+              + " are reachable, so the task store cannot keep 3 copies");
     }
   }
 

@@ -80,7 +80,9 @@ final class Rescue {
   private void conclude() {
     byDisk.values().removeIf(peer -> peer.pool() != 0 && peer.pool() != self.pool());
     if (!self.hasView()) {
-      fail(ApiError.Code.UNAVAILABLE, "no peer that answers holds a view; start a voter's disk");
+      fail(
+          ApiError.Code.UNAVAILABLE,
+          "no peer that answers remembers the pool; start more of its peers on their data folders");
       return;
     }
     if (byDisk.values().stream().anyMatch(peer -> peer.epoch() > self.epoch())) {
@@ -90,7 +92,7 @@ final class Rescue {
     Map<Long, PeerId> answers = new HashMap<>();
     byDisk.forEach((disk, present) -> answers.put(disk, present.peer().id()));
     if (Seats.isQuorum(self.view().voters(), answers)) {
-      succeed("Nothing to force: enough voters answer for the pool to agree by itself.");
+      succeed("Nothing to force: enough peers answer for the pool to agree by itself.");
       return;
     }
     AgreedView base = latestPossible();

@@ -202,7 +202,8 @@ public final class ViewKeeper implements Membership {
             self.admitted() ? parts.standing.waitingFor() : List.of(parts.joiner.waitingFor()));
     parts.chair.waitingFor().ifPresent(reasons::add);
     if (self.disk().stalled()) {
-      reasons.add("This peer cannot write its membership state. Its disk may be full.");
+      reasons.add(
+          "This peer cannot write its membership state, so it cannot agree to changes of the pool. Free some space on its disk; its log has the error.");
     }
     return List.copyOf(reasons);
   }

@@ -39,7 +39,7 @@ final class PeerApi implements PoolApi {
   private static final ApiError NOT_READY =
       new ApiError(
           ApiError.Code.UNAVAILABLE,
-          "this peer is not a member of a pool now; its status says what it waits for");
+          "this peer is not a member of a pool now; try another, or see what it waits for with `allot status`");
 
   private final Supplier<Incarnation> present;
 

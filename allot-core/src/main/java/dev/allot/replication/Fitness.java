@@ -153,7 +153,10 @@ final class Fitness {
       boolean relapse = nowMs < benchedUntilMs + 2 * benchedMs && benchedUntilMs > 0;
       benchedMs = relapse ? Math.min(2 * benchedMs, MAX_BENCHED_MS) : MIN_BENCHED_MS;
       benchedUntilMs = nowMs + benchedMs;
-      context.trace().log("giving up shard duties for a while, as this peer holds them up");
+      context
+          .trace()
+          .log(
+              "other peers take over this one's part of the task store for a while, as its disk or network is slow, or its disk is full");
     }
     benched = nowBenched;
   }
@@ -170,11 +173,15 @@ final class Fitness {
     List<String> complaints = new ArrayList<>();
     if (failure != null) {
       complaints.add(
-          "This peer's disk cannot be written (" + failure + "), so it holds no shards.");
+          "This peer's disk cannot be written ("
+              + failure
+              + "), so it keeps no part of the task store. Free some space, or repair the disk.");
     }
     if (damage != null) {
       complaints.add(
-          "This peer's store was damaged (" + damage.cause() + ") and heals from the others.");
+          "This peer's store was damaged ("
+              + damage.cause()
+              + "), and is being copied back from other peers. Check its disk.");
     }
     return complaints;
   }

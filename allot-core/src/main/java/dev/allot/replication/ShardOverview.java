@@ -14,7 +14,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Collectors;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -66,7 +66,7 @@ record ShardOverview(View view) {
           case SHORT, SCARCE, RESERVE, LAST_OF_RESERVE -> "is full";
           case NONE -> "is full or failing, and cannot be written";
         };
-    return "disk of " + requireNonNull(view.member(disk.member())).address() + " " + state;
+    return "disk of " + requireNonNull(view.member(disk.member())).name() + " " + state;
   }
 
   List<Address> setMates(PeerId peer) {
@@ -79,7 +79,7 @@ record ShardOverview(View view) {
         .toList();
   }
 
-  /** One sentence for each cause, with all the shards that share it. */
+  /** One sentence for each cause, however many shards share it. */
   List<String> waitingFor() {
     Map<String, List<String>> shardsByCause = new LinkedHashMap<>();
     for (int shard = 0; shard < view.shards().count(); shard++) {
@@ -92,6 +92,7 @@ record ShardOverview(View view) {
     for (ShardTable.TightDisk disk : view.shards().tightDisks()) {
       sentences.add("The " + describe(disk) + ". " + effectOf(disk));
     }
+    copiesMissing().ifPresent(sentences::add);
     shardsByCause.forEach(
         (cause, shards) -> {
           String subject = shards.size() == 1 ? "Shard " : "Each of shards ";
@@ -103,7 +104,7 @@ record ShardOverview(View view) {
   private String effectOf(ShardTable.TightDisk disk) {
     long held = sets().filter(set -> set.seated(disk.member())).count();
     if (held == 0) {
-      return "Other peers hold its shards until it has room.";
+      return "Other peers hold its shards of the task store until it has room. Free some space there.";
     }
     String effect =
         switch (disk.room()) {
@@ -114,27 +115,32 @@ record ShardOverview(View view) {
               "take and start no tasks, and their running tasks are paused. Cancels work";
           case NONE -> "cannot serve";
         };
-    return "Its %d shards %s. Free some space, add a peer, or shorten the retention."
+    return "Its %d shards of the task store %s. Free some space, add a peer, or shorten the retention."
         .formatted(held, effect);
+  }
+
+  private Optional<String> copiesMissing() {
+    long stopped = sets().filter(set -> absentFrom(set).findAny().isPresent()).count();
+    if (stopped == 0) {
+      return Optional.empty();
+    }
+    List<String> absent =
+        sets().flatMap(this::absentFrom).map(view::nameOf).distinct().sorted().toList();
+    return Optional.of(
+        "%d of the task store's %d shards take no work, as each needs 3 copies, and those on %s are out of reach. Start what is down, or add a peer."
+            .formatted(stopped, view.shards().count(), String.join(", ", absent)));
+  }
+
+  private Stream<Seat> absentFrom(ReplicaSet set) {
+    return set.seats().stream().filter(seat -> !view.trusts(seat.id()));
   }
 
   private @Nullable String cause(ReplicaSet set) {
     if (set.quarantine() != null) {
-      return "is quarantined after an internal error (%s), and is tried again now and then. The log of %s has the details"
-          .formatted(set.quarantine(), set.seats().getFirst().address());
+      return "is quarantined after an internal error (%s), and is tried again now and then. Its tasks are kept. Report the error, with the log of %s"
+          .formatted(set.quarantine(), view.nameOf(set.seats().getFirst()));
     }
-    String absent =
-        set.seats().stream()
-            .filter(seat -> !view.trusts(seat.id()))
-            .map(seat -> seat.address().toString())
-            .sorted()
-            .collect(Collectors.joining(", "));
-    if (!absent.isEmpty()) {
-      return "takes no work without 3 copies, and lacks "
-          + absent
-          + ". Start what is down, or add a peer";
-    }
-    return set.waiting() == null
+    return set.waiting() == null || absentFrom(set).findAny().isPresent()
         ? null
         : set.waiting() + ". To force it, see `allot recover --all-shards`";
   }

@@ -3,6 +3,7 @@ package dev.allot.view;
 import dev.allot.env.PeerId;
 import java.util.Collection;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One agreed state of the pool. Epochs count up by one, except that a forced recovery leaps. */
@@ -27,6 +28,15 @@ public interface View {
    */
   default List<Member> gone() {
     return List.of();
+  }
+
+  /** For people: the peer that holds this seat, or that held it before it was removed. */
+  default String nameOf(Seat seat) {
+    return Stream.concat(Stream.ofNullable(member(seat.id())), gone().stream())
+        .filter(peer -> peer.disk() == seat.disk())
+        .map(Member::name)
+        .findFirst()
+        .orElse(seat.address().toString());
   }
 
   /** The slots of all members. */
