@@ -132,6 +132,11 @@ public final class LaneTree {
         new Stored(version() + 1, List.copyOf(next.values()), size(), lastSerial()));
   }
 
+  /** The same lanes, as if this many versions had passed, and as many lanes had come and gone. */
+  public LaneTree leap(int steps) {
+    return new LaneTree(new Stored(version() + steps, all(), size(), lastSerial() + steps));
+  }
+
   @JsonValue
   Stored stored() {
     return stored;
@@ -156,12 +161,15 @@ public final class LaneTree {
   }
 
   public boolean has(int id) {
-    return id < size() && get(id).serial() >= 0;
+    return get(id).serial() >= 0;
   }
 
-  /** For a vacant id, a closed lane with no shards, as messages may still name a dead one. */
+  /**
+   * For a vacant id, a closed lane with no shards. Messages may still name a dead lane, and shards
+   * one that a forced recovery has forgotten.
+   */
   public Lane get(int id) {
-    return byId.get(id);
+    return id < size() ? byId.get(id) : Lane.vacant(id, version());
   }
 
   public List<Lane> children(int id) {

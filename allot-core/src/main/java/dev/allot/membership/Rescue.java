@@ -10,6 +10,7 @@ import dev.allot.membership.MembershipMessage.RollCall;
 import dev.allot.membership.MembershipMessage.WholeView;
 import dev.allot.membership.Petition.Application;
 import dev.allot.view.AgreedView;
+import dev.allot.view.CharterAmendment;
 import dev.allot.view.Decree;
 import dev.allot.view.Member;
 import dev.allot.view.Member.State;
@@ -33,6 +34,12 @@ final class Rescue {
 
   /** The lost disks may have seen later epochs, and no epoch may be used twice. */
   private static final long EPOCH_LEAP = 1_000_000;
+
+  /**
+   * Nor may a lane's serial, which its tasks' user number is made of. This covers the largest lane
+   * file, and is small because a container has few such numbers.
+   */
+  private static final int SERIAL_LEAP = 5_000;
 
   private final Self self;
   private final Supplier<Stream<Member>> waitingPeers;
@@ -138,6 +145,7 @@ final class Rescue {
     }
     // Drawn at random, in case an earlier forced view was itself lost.
     long epoch = base.epoch() + self.random().nextLong(EPOCH_LEAP, 2 * EPOCH_LEAP);
+    draft.amend(new CharterAmendment.Leap(self.random().nextInt(SERIAL_LEAP, 2 * SERIAL_LEAP)));
     return heard < 2 ? null : draft.finish(self.random().nextLong(), epoch, List.of());
   }
 
@@ -146,7 +154,8 @@ final class Rescue {
     List<Address> missing =
         voters.stream().filter(v -> !answers.containsKey(v.disk())).map(Member::address).toList();
     return ("Recovery goes on from epoch %d with %d of its %d voters' disks; those at %s are missing."
-            + " Whatever only they knew is lost: later changes of lanes, minted allowance, and where"
+            + " Whatever only they knew is lost: later changes of lanes, tokens and cordons, the"
+            + " tasks and results of lanes that were made since, minted allowance, and where"
             + " shards were moved to, with the tasks stored there since. If they are in fact running"
             + " and only cut off, there will be two pools.")
         .formatted(self.epoch(), voters.size() - missing.size(), voters.size(), missing);

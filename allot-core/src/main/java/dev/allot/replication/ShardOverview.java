@@ -2,6 +2,7 @@ package dev.allot.replication;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.allot.api.Outage;
 import dev.allot.env.Address;
 import dev.allot.env.PeerId;
 import dev.allot.view.Member;
@@ -15,6 +16,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -120,15 +122,19 @@ record ShardOverview(View view) {
   }
 
   private Optional<String> copiesMissing() {
-    long stopped = sets().filter(set -> absentFrom(set).findAny().isPresent()).count();
-    if (stopped == 0) {
+    List<Integer> stopped =
+        IntStream.range(0, view.shards().count())
+            .filter(shard -> absentFrom(view.shards().set(shard)).findAny().isPresent())
+            .boxed()
+            .toList();
+    if (stopped.isEmpty()) {
       return Optional.empty();
     }
     List<String> absent =
         sets().flatMap(this::absentFrom).map(view::nameOf).distinct().sorted().toList();
     return Optional.of(
-        "%d of the task store's %d shards take no work, as each needs 3 copies, and those on %s are out of reach. Start what is down, or add a peer."
-            .formatted(stopped, view.shards().count(), String.join(", ", absent)));
+        "Each shard needs 3 copies, and those on %s do not answer, so %s. Start what is down, or add a peer."
+            .formatted(String.join(", ", absent), Outage.describe(stopped)));
   }
 
   private Stream<Seat> absentFrom(ReplicaSet set) {

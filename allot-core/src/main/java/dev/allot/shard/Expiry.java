@@ -41,9 +41,6 @@ final class Expiry {
   /** No block that is left is older. */
   private long oldestAgeMs;
 
-  /** Blocks before this one are due, whatever their age. */
-  private long dueBefore;
-
   private long restUntilAgeMs;
   private byte[] sweepFrom = firstQueue();
   private long sweptToBlock;
@@ -72,13 +69,13 @@ final class Expiry {
     }
   }
 
-  /** For results that are known to have expired once already. */
-  void expireThrough(long block) {
-    dueBefore = Math.max(dueBefore, block + 1);
+  /** Whether it has read rows that it is yet to delete, and that nothing else may write. */
+  boolean stepping() {
+    return stepping;
   }
 
-  private boolean expired(long block, long ageMs) {
-    return block < dueBefore || ageMs + keepMs <= state.ageMs;
+  private boolean expired(long ageMs) {
+    return ageMs + keepMs <= state.ageMs;
   }
 
   /** Lets rows fall due in bulk, since a step reads a whole page however little of it is due. */
@@ -87,11 +84,11 @@ final class Expiry {
   }
 
   private boolean anyDue() {
-    return state.firstBlock < state.nextBlock && expired(state.firstBlock, oldestAgeMs);
+    return state.firstBlock < state.nextBlock && expired(oldestAgeMs);
   }
 
   private boolean hurried() {
-    return creditBytes > 0 || state.firstBlock < dueBefore;
+    return creditBytes > 0;
   }
 
   private void step() {
@@ -110,13 +107,13 @@ final class Expiry {
             (int) Math.min(STEP_BYTES, pace.stepBytes()))) {
       ResultBlock block = Codec.PLAIN.decode(row.value(), ResultBlock.class);
       oldestAgeMs = block.ageMs();
-      if (!expired(Rows.numberOf(row.key()), block.ageMs())) {
+      if (!expired(block.ageMs())) {
         restUntilAgeMs = state.ageMs + restMs();
         break;
       }
       blocks.add(row);
       bytes += block.bytes();
-      addKeys(block, keys);
+      block.lanes().forEach(part -> keys.addAll(keysOf(part)));
     }
     if (!blocks.isEmpty()) {
       stepping = true;
@@ -130,13 +127,14 @@ final class Expiry {
     }
   }
 
-  private static void addKeys(ResultBlock block, List<byte[]> keys) {
-    for (ResultBlock.LanePart part : block.lanes()) {
-      for (Task task : part.tasks()) {
-        keys.add(Rows.task(requireNonNull(TaskId.parse(task.id())).ref()));
-        keys.add(Rows.key(part.lane(), requireNonNull(task.key())));
-      }
+  /** Those of the rows that go with these results. */
+  static List<byte[]> keysOf(ResultBlock.LanePart part) {
+    List<byte[]> keys = new ArrayList<>();
+    for (Task task : part.tasks()) {
+      keys.add(Rows.task(requireNonNull(TaskId.parse(task.id())).ref()));
+      keys.add(Rows.key(part.lane(), requireNonNull(task.key())));
     }
+    return keys;
   }
 
   /** A queue's head never moves back, so a task whose rows are gone cannot run again. */

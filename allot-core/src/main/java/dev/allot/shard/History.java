@@ -86,10 +86,7 @@ final class History {
         state.holders.values().stream()
             .map(
                 holder ->
-                    new UsageSample.Total(
-                        state.lanes.get(holder.lane()).serial(),
-                        (long) holder.dueMs,
-                        holder.serviceMs()))
+                    new UsageSample.Total(holder.serial, (long) holder.dueMs, holder.serviceMs()))
             .toList());
   }
 }

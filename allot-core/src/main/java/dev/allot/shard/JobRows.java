@@ -106,19 +106,12 @@ final class JobRows {
         || firstShelvedLaneFrom(lane) == lane;
   }
 
-  /** Deletes some of the lane's counts that have expired. Gives the last block of those it read. */
-  long dropExpired(int lane) {
+  /** Deletes a page of the lane's counts. */
+  void dropSome(int lane) {
     flush.run();
-    long lastBlock = 0;
-    for (Store.Row row :
-        batch.scan(shelfOf(lane, ""), Rows.afterQueuesOf(lane), ROWS_PER_PAGE, Integer.MAX_VALUE)) {
-      long block = decode(row).lastBlock();
-      lastBlock = Math.max(lastBlock, block);
-      if (block < state.firstBlock) {
-        batch.delete(row);
-      }
-    }
-    return lastBlock;
+    batch
+        .scan(shelfOf(lane, ""), Rows.afterQueuesOf(lane), ROWS_PER_PAGE, Integer.MAX_VALUE)
+        .forEach(batch::delete);
   }
 
   /**

@@ -145,6 +145,12 @@ final class Results {
     return committedUpTo;
   }
 
+  /** Call it after blocks were rewritten. */
+  void forgetRecent() {
+    recent.clear();
+    recentBytes = 0;
+  }
+
   /** The size of the blocks made in this term. */
   long bytesRecorded() {
     return bytesRecorded;

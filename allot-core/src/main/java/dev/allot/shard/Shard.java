@@ -82,7 +82,7 @@ public final class Shard {
     listing = new TaskListing(state, batch, jobs, tasks, results, this::flush);
     history = new History(state, batch, loop.wallMs());
     expiry = new Expiry(state, batch, results, jobs, pace);
-    deadLanes = new DeadLanes(state, batch, jobs, tasks, expiry);
+    deadLanes = new DeadLanes(state, batch, jobs, tasks, results);
     dials = new Dials(state, this::writable, loop);
     awaited = new AwaitedJobs(state, batch, jobs, loop);
     issuer = new PermitIssuer(batch, loop);
@@ -140,7 +140,7 @@ public final class Shard {
   }
 
   public Collection<Holder> holders() {
-    return state.holders.values();
+    return deadLanes.living();
   }
 
   /** Differs whenever {@link #holders} do. */
@@ -251,9 +251,12 @@ public final class Shard {
       long retentionMs = router.view().charter().retentionMs();
       charges.sweep();
       history.expire(loop.wallMs(), retentionMs);
-      expiry.tick(retentionMs);
+      if (!batch.withheld()) {
+        expiry.tick(retentionMs);
+      } else if (!expiry.stepping()) {
+        deadLanes.tick();
+      }
       tally.tick(retentionMs);
-      deadLanes.tick();
     }
     batch.guarded(claims::payArrears);
     if (log.writable()) {

@@ -112,6 +112,16 @@ public record Charter(
               lanes, next, adminTokenHash, tokens, revision, recentChanges, retentionMs, cordons);
       case CharterAmendment.Revised change when change.fromRevision() == revision ->
           revise(change.id(), change.parts());
+      case CharterAmendment.Leap(int steps) ->
+          new Charter(
+              lanes.leap(steps),
+              mint,
+              adminTokenHash,
+              tokens,
+              revision + steps,
+              recentChanges,
+              retentionMs,
+              cordons);
       case CharterAmendment.MintRound old -> amend(StoredInputs.outcome(old, mint, slots), slots);
       case CharterAmendment.Revise old -> amend(StoredInputs.outcome(old, this), slots);
       default -> this;

@@ -33,6 +33,9 @@ public sealed interface CharterAmendment extends Amendment {
     }
   }
 
+  /** A forced recovery passes over the revisions and serials that lost views may have used. */
+  record Leap(int steps) implements CharterAmendment {}
+
   /** A round as 0.3.0 stored it. Nothing proposes one; see {@link StoredInputs}. */
   record MintRound(long round, List<Long> needs) implements CharterAmendment {}
 
