@@ -69,6 +69,20 @@ class EndToEndTest {
   }
 
   @Test
+  void makeAndGitWorkInOnesOwnFolder() throws IOException {
+    Path project = Files.createDirectory(home.resolve("project"));
+    shell.write(".gitconfig", "[user]\nname = Ann\nemail = ann@example.org\n");
+    shell.write(
+        "project/Makefile",
+        "log:\n\tgit init -q && git add . && git commit -qm first && git log --format=%an >log\n");
+
+    shell.ok("submit --lane batch --wait --cwd", project.toString(), "--", "make");
+
+    assertThat(project.resolve("log")).hasContent("Ann");
+    assertThat(Files.getOwner(project.resolve("log"))).isEqualTo(Files.getOwner(home));
+  }
+
+  @Test
   void aKeyNamesOneTask() {
     String id = shell.ok("submit --lane batch --key once --sleep 1ms");
 

@@ -154,11 +154,6 @@ final class Namespaces implements Confinement {
   }
 
   @Override
-  public void enter(CallList list) {
-    list.call(Syscall.CLOSE, CURSOR_DESCRIPTOR);
-  }
-
-  @Override
   public boolean vacate(Proxy first) {
     names.remove(files);
     requireNonNull(pids).release();
