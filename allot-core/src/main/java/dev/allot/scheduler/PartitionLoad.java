@@ -40,7 +40,7 @@ public record PartitionLoad(
 
   /** Every owner reckons with every report, so one with nonsense in it could stop them all. */
   public boolean sound() {
-    boolean sound = lane > 0 && Math.min(Math.min(serving, held), Math.min(sureUse, demand)) >= 0;
+    boolean sound = lane > 0 && serving >= 0 && held >= 0 && sureUse >= 0 && demand >= 0;
     for (Demand part : special) {
       sound &= part.slots >= 0 && part.shape.slots() > 0;
     }

@@ -182,7 +182,7 @@ final class SimulatedRunner implements Runner {
       if (ended) {
         return;
       }
-      long passedMicros = loop.nowMicros() - sinceMicros;
+      double passedMicros = (double) (loop.nowMicros() - sinceMicros);
       sinceMicros = loop.nowMicros();
       double ranMicros = Math.clamp(remainingMicros / Math.max(pace(), 1e-9), 0, passedMicros);
       keptFromCpuMicros += frozen ? 0 : ranMicros * (1 - pace());
