@@ -127,10 +127,9 @@ final class Dues {
 
   /** Each node's due, given the slots of each kind's unfinished tasks. */
   double[] of(double[] kindDemand) {
-    double[] asked = confine(kindDemand);
-    double[] demand = byLane(asked, _ -> true);
+    double[] demand = byLane(kindDemand, _ -> true);
     Map<Bottleneck, double[]> open = new LinkedHashMap<>();
-    bottlenecks.forEach(set -> open.put(set, byLane(asked, kind -> !set.kinds().get(kind))));
+    bottlenecks.forEach(set -> open.put(set, byLane(kindDemand, kind -> !set.kinds().get(kind))));
     while (true) {
       double[] due = tree.dues(demand, slots);
       if (overfull(open, due).isEmpty()) {
@@ -172,23 +171,19 @@ final class Dues {
     return overfull;
   }
 
-  private double[] confine(double[] kindDemand) {
-    double[] asked = kindDemand.clone();
-    double[] confined = new double[tree.size()];
-    for (int kind = 0; kind < asked.length; kind++) {
-      if (layout.kinds.get(kind).confined()) {
-        int lane = layout.kinds.get(kind).lane();
-        asked[kind] = Math.max(0, Math.min(asked[kind], confinedTo(kind) - confined[lane]));
-        confined[lane] += asked[kind];
-      }
-    }
-    return asked;
-  }
-
   private double[] byLane(double[] kindDemand, IntPredicate counted) {
     double[] demand = new double[tree.size()];
-    for (int kind = 0; kind < kindDemand.length; kind++) {
-      demand[layout.kinds.get(kind).lane()] += counted.test(kind) ? kindDemand[kind] : 0;
+    for (int lane : layout.leaves) {
+      double confined = 0;
+      for (int kind : layout.kindsOf(lane)) {
+        double asked = counted.test(kind) ? kindDemand[kind] : 0;
+        if (layout.kinds.get(kind).confined()) {
+          confined = Math.max(confined, Math.min(confined + asked, confinedTo(kind)));
+        } else {
+          demand[lane] += asked;
+        }
+      }
+      demand[lane] += confined;
     }
     return demand;
   }

@@ -20,7 +20,7 @@ import java.util.function.IntPredicate;
  */
 final class Excuses {
   /** Where both lanes are short, their parts of their dues must differ by this to pass one over. */
-  private static final double CLEARLY_BETTER_OFF = 0.25;
+  static final double CLEARLY_BETTER_OFF = 0.25;
 
   private final Layout layout;
   private final Snapshots snapshots;

@@ -40,7 +40,7 @@ final class Headroom {
     pool.sites.forEach(site -> room.add(site, needs, tasks > 0));
     int width = pool.layout.width(kind);
     double allowed =
-        Math.min(pool.permits(room.lane, room.returnedPermits), pool.leftOfConfinement(kind));
+        Math.min(pool.permits(kind, room.returnedPermits), pool.leftOfConfinement(kind));
     room.byStarting =
         Math.min(room.byStarting, width * Math.clamp(Math.floor(allowed / width), 0, tasks));
     return room;
@@ -51,12 +51,18 @@ final class Headroom {
     return Math.min(supply(), Math.min(byBoth, bySpeeding + byStarting));
   }
 
-  /** What could be taken from others on those peers. No lane is squeezed below its due. */
+  /**
+   * What could be taken from others on those peers. No lane is squeezed below its due, nor undone
+   * further than would leave it clearly better off than this one.
+   */
   double supply() {
+    double fill = Math.min(1, pool.got[lane] / pool.due[lane] + Excuses.CLEARLY_BETTER_OFF);
     double supply = idle;
     for (int other : pool.layout.leaves) {
       supply +=
-          Math.max(freed[other], Math.min(pool.excess(other), freed[other] + squeezable[other]));
+          Math.max(
+              Math.min(freed[other], pool.got[other] - fill * pool.due[other]),
+              Math.min(pool.excess(other), freed[other] + squeezable[other]));
     }
     return supply;
   }

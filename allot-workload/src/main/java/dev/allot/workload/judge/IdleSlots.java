@@ -61,17 +61,14 @@ final class IdleSlots {
 
   void take(PoolSnapshot pool) {
     Reason[] ofKind = new Reason[layout.kinds.size()];
-    double[] permits = new double[layout.tree.size()];
+    double[] permits = new double[ofKind.length];
     double[] noneReturned = new double[layout.tree.size()];
-    Arrays.setAll(permits, lane -> pool.permits(lane, noneReturned));
-    Arrays.setAll(ofKind, kind -> whyItWaits(pool, kind, permits[layout.kinds.get(kind).lane()]));
+    Arrays.setAll(permits, kind -> pool.permits(kind, noneReturned));
+    Arrays.setAll(ofKind, kind -> whyItWaits(pool, kind, permits[kind]));
     double[] unplaced = new double[ofKind.length];
     Arrays.setAll(
         unplaced,
-        kind ->
-            Math.min(
-                pool.overdue[kind],
-                Math.floor(permits[layout.kinds.get(kind).lane()] / layout.width(kind))));
+        kind -> Math.min(pool.overdue[kind], Math.floor(permits[kind] / layout.width(kind))));
     double[] mayGather = new double[ofKind.length];
     Arrays.setAll(
         mayGather,

@@ -39,6 +39,11 @@ final class PoolSnapshot {
 
   private final double[] heldConfined;
 
+  /**
+   * By capped node, the widest task that a lane under its due waits with. Permits gather for it.
+   */
+  private final int[] widestWanted;
+
   /** The runs must be in the order of their starts. */
   PoolSnapshot(
       Layout layout,
@@ -70,6 +75,15 @@ final class PoolSnapshot {
       Site site = sites.get(run.address);
       if (site != null) {
         place(run, site);
+      }
+    }
+    widestWanted = new int[nodes];
+    for (int kind = 0; kind < overdue.length; kind++) {
+      int lane = layout.kinds.get(kind).lane();
+      for (int capped : layout.tree.cappedOver(lane)) {
+        if (overdue[kind] > 0 && shortfall(lane) > TRACE) {
+          widestWanted[capped] = Math.max(widestWanted[capped], layout.width(kind));
+        }
       }
     }
   }
@@ -105,11 +119,13 @@ final class PoolSnapshot {
         : Double.POSITIVE_INFINITY;
   }
 
-  /** The permits that the lane could take, if each capped node got so many back. */
-  double permits(int lane, double[] returned) {
+  /** The permits that tasks of the kind could take, if each capped node got so many back. */
+  double permits(int kind, double[] returned) {
     double permits = Double.POSITIVE_INFINITY;
-    for (int capped : layout.tree.cappedOver(lane)) {
-      permits = Math.min(permits, layout.tree.cap(capped) - held[capped] + returned[capped]);
+    for (int capped : layout.tree.cappedOver(layout.kinds.get(kind).lane())) {
+      double free = layout.tree.cap(capped) - held[capped];
+      boolean keptForWider = layout.width(kind) <= free && free < widestWanted[capped];
+      permits = Math.min(permits, (keptForWider ? 0 : free) + returned[capped]);
     }
     return permits;
   }

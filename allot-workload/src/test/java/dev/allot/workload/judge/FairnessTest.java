@@ -137,6 +137,15 @@ class FairnessTest {
   }
 
   @Test
+  void permitsMayGatherForAWideTask() {
+    Scene scene = new Scene("'caps': {'l0': 4}", "", "").backlog(0, 0, END).run(0, "0", 0, END);
+    Scene wide = new Scene("'caps': {'l0': 4}", "", "'lane': 'l0', 'slots': 4").backlog(0, 0, END);
+
+    assertThat(scene.broken()).containsExactly(OFF, IDLE);
+    assertThat(wide.backlog(1, 0, END).run(0, "0", 0, END).broken()).isEmpty();
+  }
+
+  @Test
   void noSuspendLeavesSlotsIdleOnlyBeyondTheSureShare() {
     Scene atShare =
         new Scene("", "'suspend': false").backlog(0, 0, END).runs(0, "0000", 0, END, 10);

@@ -53,8 +53,8 @@ final class Scene {
   }
 
   private static String stream(int lane, String keys) {
-    return "{'lane': 'l%d', 'arrival': {'outstanding': 1}, 'duration_ms': {'fixed': 9000}%s}"
-        .formatted(lane, more(keys));
+    return "{%s'arrival': {'outstanding': 1}, 'duration_ms': {'fixed': 9000}%s}"
+        .formatted(keys.contains("lane") ? "" : "'lane': 'l" + lane + "', ", more(keys));
   }
 
   private static String more(String keys) {
