@@ -3,7 +3,7 @@ package dev.allot.api;
 import java.util.List;
 
 /**
- * How long tasks lately waited from acceptance until a slot was first claimed for them. It covers
+ * How long tasks lately waited from their arrival at the pool until they first started. It covers
  * the last 5 to 10 minutes, or the time since a shard last changed owner if that is shorter.
  *
  * @param lanes the lanes and groups in which a task started

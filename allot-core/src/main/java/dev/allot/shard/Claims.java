@@ -52,8 +52,8 @@ final class Claims {
 
   private final Map<Long, Unconfirmed> unconfirmed = new LinkedHashMap<>();
 
-  /** A wait counts once its claim is known not to have been given back. */
-  private final Map<Long, Long> firstWaitsMs = new HashMap<>();
+  /** A wait counts once its worker says that the task has started. */
+  private final Map<Long, StartWaits.Pending> firstWaits = new HashMap<>();
 
   private final Map<TaskRef, Outcome> unpaid = new LinkedHashMap<>();
 
@@ -90,7 +90,9 @@ final class Claims {
     state.setClaim(task.ref(), claim);
     queue.holder.meter().told(claim.number(), standing);
     if (claim.attempts().size() == 1) {
-      firstWaitsMs.put(claim.number(), claim.grantedAtMs() - task.acceptedAtMs());
+      StartWaits.Pending wait = new StartWaits.Pending(task.acceptedAtMs());
+      firstWaits.put(claim.number(), wait);
+      state.cache.batch.afterCommit(() -> wait.committed(loop.wallMs()));
     }
     if (task.row().length <= MAX_BYTES_KEPT) {
       requests.put(task.ref(), task);
@@ -139,9 +141,8 @@ final class Claims {
         Meter meter = state.queueOf(news.task()).holder.meter();
         Run run = meter.progress(news);
         Standing standing = meter.standing(news.claim());
-        if (claim.allowanceMs() > 0) {
-          noteStart(claim);
-        } else if (news.spent() && standing != null && !claim.stopping()) {
+        noteStart(claim, news.startedAtMs(), news.usedMs());
+        if (claim.allowanceMs() == 0 && news.spent() && standing != null && !claim.stopping()) {
           renew(run, standing, claim.slots() * Purse.FIRST_ALLOWANCE_MS);
         }
         if (!claim.stopping()) {
@@ -252,9 +253,7 @@ final class Claims {
     if (!queue.holder.purse().canRaise(chargeMs - claim.allowanceMs())) {
       return false;
     }
-    if (outcome.kind() != Outcome.Kind.GIVEN_BACK) {
-      noteStart(claim);
-    }
+    noteStart(claim, outcome.startedAtMs(), outcome.meteredMs());
     queue.holder.ended(queue, claim, outcome, loop.nowMs());
     end(
         claim,
@@ -269,10 +268,12 @@ final class Claims {
     return true;
   }
 
-  private void noteStart(Claim claim) {
-    Long waitMs = firstWaitsMs.remove(claim.number());
-    if (waitMs != null) {
-      state.queueOf(claim.task()).holder.waits.record(waitMs);
+  /** The time is the worker's, or 0 if the task has not started. */
+  private void noteStart(Claim claim, long startedAtMs, long usedMs) {
+    StartWaits.Pending wait = startedAtMs == 0 ? null : firstWaits.remove(claim.number());
+    if (wait != null) {
+      long latestMs = loop.wallMs() - usedMs / claim.slots();
+      state.queueOf(claim.task()).holder.waits.record(wait.untilMs(startedAtMs, latestMs));
     }
   }
 
@@ -372,7 +373,7 @@ final class Claims {
     state.setClaim(claim.task(), next);
     requests.remove(claim.task());
     unconfirmed.remove(claim.number());
-    firstWaitsMs.remove(claim.number());
+    firstWaits.remove(claim.number());
     unpaid.remove(claim.task());
     if (claim.stopAsked() && next != null) {
       cancel(backlog.load(claim.task()), Cancellations.WHILE_WAITING);

@@ -1,8 +1,9 @@
 package dev.allot.shard;
 
 /**
- * Counts one holder's waits from acceptance to first claim. It is only for people to read, so it is
- * never stored and begins again under each owner. Recording allocates nothing.
+ * Counts one holder's waits from a task's arrival at its shard until it first starts. It is only
+ * for people to read, so it is never stored and begins again under each owner. Recording allocates
+ * nothing.
  */
 final class StartWaits {
   /** {@link #recent} covers between one and two of these. */
@@ -14,6 +15,25 @@ final class StartWaits {
   private long sumMs;
   private WaitCounts beforeLastPeriod = NONE;
   private WaitCounts beforeThisPeriod = NONE;
+
+  /** The wait of a task whose claim is on its way. */
+  static final class Pending {
+    private final long arrivedAtMs;
+    private long committedAtMs;
+
+    Pending(long arrivedAtMs) {
+      this.arrivedAtMs = arrivedAtMs;
+    }
+
+    void committed(long wallMs) {
+      committedAtMs = wallMs;
+    }
+
+    /** A worker's clock may be off, but no task starts before its commit, or after it has run. */
+    long untilMs(long startedAtMs, long latestMs) {
+      return Math.max(committedAtMs, Math.min(startedAtMs, latestMs)) - arrivedAtMs;
+    }
+  }
 
   /** A wait can seem negative, as clocks jump and the task may be from an earlier owner. */
   void record(long waitMs) {

@@ -179,7 +179,7 @@ final class PoolMetrics {
     HistogramSnapshot.Builder histogram =
         HistogramSnapshot.builder()
             .name("allot_lane_start_wait_seconds")
-            .help("From a task's acceptance to its first claim.");
+            .help("From a task's arrival at the pool to its first start.");
     lanes.forEach(
         (labels, lane) ->
             histogram.dataPoint(

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
+import com.google.common.math.LongMath;
 import dev.allot.api.Lanes;
 import dev.allot.api.PoolStatus;
 import dev.allot.api.Sender;
@@ -24,6 +25,8 @@ import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The figures behind the page and the alert rules, on a pool of 5 peers with 2 slots each. */
 class ReadingsStoriesTest {
@@ -46,6 +49,25 @@ class ReadingsStoriesTest {
             new Waits.Lane("team", 30, 4_096, 8_192), new Waits.Lane("team/a", 30, 4_096, 8_192));
     stage.world.runForMs(600_000);
     assertThat(stage.call(PoolApi::waits).lanes()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"10, 0", "60000, 0", "10, 60000", "60000, -60000"})
+  void aWaitCoversTheCommitWhateverTheWorkersClockSays(long taskMs, long clockStepMs) {
+    stage.world.machines().forEach(machine -> machine.disk().setSyncDelayMs(90));
+    stage.world.machines().forEach(each -> each.moveWallClockMs(each.index() * clockStepMs));
+    long sentAtMs = stage.world.nowMs();
+
+    submit(10, taskMs);
+    stage.world.runForMs(3_000);
+
+    List<Long> waits =
+        stage.runs(_ -> true).stream().map(run -> run.fromMs() - sentAtMs).sorted().toList();
+    long p50Ms = LongMath.ceilingPowerOfTwo(waits.get(4));
+    long p99Ms = LongMath.ceilingPowerOfTwo(waits.get(9));
+    assertThat(p50Ms).isGreaterThan(90);
+    assertThat(stage.call(PoolApi::waits).lanes())
+        .contains(new Waits.Lane("team/a", 10, p50Ms, p99Ms));
   }
 
   @Test
