@@ -475,6 +475,22 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Notice"}
         default: {$ref: "#/components/responses/Failure"}
+  /v1/cordon:
+    post:
+      operationId: cordon
+      summary: The peer stays a member and starts nothing new, also after a restart. It may be down now.
+      requestBody: {$ref: "#/components/requestBodies/NamedPeer"}
+      responses:
+        "200": {$ref: "#/components/responses/ChangedPeers"}
+        default: {$ref: "#/components/responses/Failure"}
+  /v1/uncordon:
+    post:
+      operationId: uncordon
+      summary: The peer takes new tasks again.
+      requestBody: {$ref: "#/components/requestBodies/NamedPeer"}
+      responses:
+        "200": {$ref: "#/components/responses/ChangedPeers"}
+        default: {$ref: "#/components/responses/Failure"}
   /v1/drain:
     post:
       operationId: drain
@@ -534,12 +550,31 @@ components:
       description: How long to hold the reply for a result, such as 500ms, 30s or 2m.
       schema: {type: string}
   requestBodies:
+    NamedPeer:
+      required: true
+      content:
+        application/json:
+          schema:
+            type: object
+            additionalProperties: false
+            required: [peer]
+            properties:
+              peer: {type: string, description: "Its host, id, address or URL. A host stands for all its peers."}
     Lanes:
       required: true
       content:
         application/json:
           schema: {$ref: "#/components/schemas/Lanes"}
   responses:
+    ChangedPeers:
+      description: The peers that the name stood for.
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [peers]
+            properties:
+              peers: {type: array, items: {$ref: "#/components/schemas/Peers.Peer"}}
     Failure:
       description: The call failed. 429 and 503 come with Retry-After.
       content:
@@ -762,6 +797,10 @@ components:
       properties:
         epoch: {type: integer}
         peers: {type: array, items: {$ref: "#/components/schemas/Peers.Peer"}}
+        gone:
+          type: array
+          items: {$ref: "#/components/schemas/Peers.Peer"}
+          description: Up to 256 that died or left in the last 7 days, newest first, and others that are still cordoned.
     Peers.Peer:
       type: object
       required: [id, address, slots, state]
@@ -771,7 +810,11 @@ components:
         host: {type: string, description: Its machine's name.}
         url: {type: string, description: Where it serves clients.}
         slots: {type: integer}
-        state: {enum: [up, suspect, draining]}
+        state:
+          enum: [up, suspect, draining, unreachable, unknown, dead, left]
+          description: A peer that is cut off from most of the pool says `unreachable` of those that it no longer hears, and `unknown` where it cannot tell. Only `gone` peers are `dead` or `left`.
+        cordoned: {type: boolean, description: It starts nothing new.}
+        since_ms: {type: integer, description: "When it fell silent, began to drain, or left."}
         labels: {type: array, items: {type: string}}
         devices: {type: object, additionalProperties: {type: integer}, description: How many it has of each kind.}
         zone: {type: string}
@@ -780,8 +823,8 @@ components:
       required: [minted_ms, spent_ms, held_ms, lanes, holders]
       properties:
         minted_ms: {type: integer}
-        spent_ms: {type: integer}
-        held_ms: {type: integer, description: The sum of the holders' balances.}
+        spent_ms: {type: integer, description: Only a lower bound while any shard is unreachable.}
+        held_ms: {type: integer, description: "The sum of the holders' balances, and a lower bound like `spent_ms`."}
         lanes:
           type: object
           additionalProperties: {$ref: "#/components/schemas/LedgerReport.Lane"}
@@ -793,6 +836,7 @@ components:
       required: [spent_ms]
       properties:
         spent_ms: {type: integer}
+        partial: {type: boolean, description: "One of its shards did not answer, so the true figure may be higher."}
     LedgerReport.Holder:
       type: object
       required: [peer, role, held_ms]
@@ -820,6 +864,11 @@ components:
           items: {$ref: "#/components/schemas/PoolStatus.Borrower"}
           description: Most first. Empty unless one of `lanes` has work that does not run, and is a slot or more short of its due.
         troubles: {type: array, items: {$ref: "#/components/schemas/PoolStatus.Trouble"}}
+        slots_open: {type: integer, description: Those of the peers that take new tasks. Left out if this peer is cut off.}
+        unavailable:
+          type: array
+          items: {$ref: "#/components/schemas/Peers.Peer"}
+          description: The members that take no new tasks, and the peers that died in the last day.
     PoolStatus.Borrower:
       type: object
       required: [lane, slots]

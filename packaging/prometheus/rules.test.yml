@@ -202,16 +202,28 @@ tests:
         exp_samples:
           - {labels: '{alertname="AllotPoolSilent"}', value: 1}
 
-  - name: a peer dies and is forgotten
+  - name: a dead peer alerts, and one that was drained or is under repair does not
     interval: 15s
     input_series:
+      - series: 'allot_ready{job="allot", instance="a"}'
+        values: 1x64
       - series: 'allot_peers{job="allot", instance="a"}'
-        values: 5x4 4x60
+        values: 6x4 3x60
+      - series: 'up{job="allot", instance="drained:7401"}'
+        values: 1x4 0x60
+      - series: 'up{job="allot", instance="repair:7401"}'
+        values: 1x4 0x60
+      - series: 'allot_peer_gone_timestamp_seconds{job="allot", instance="a", host="drained", target="drained:7401", state="left", cordoned="false"}'
+        values: _x4 60x60
+      - series: 'allot_peer_gone_timestamp_seconds{job="allot", instance="a", host="repair", target="repair:7401", state="dead", cordoned="true"}'
+        values: _x4 60x60
+      - series: 'allot_peer_gone_timestamp_seconds{job="allot", instance="a", host="dead", target="dead:7401", state="dead", cordoned="false"}'
+        values: _x4 60x60
     promql_expr_test:
-      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+      - expr: count by (alertname, host, instance) (ALERTS)
         eval_time: 15m
         exp_samples:
-          - {labels: '{alertname="AllotPoolShrank"}', value: 1}
+          - {labels: '{alertname="AllotPeerDied", host="dead"}', value: 1}
 
   - name: one peer keeps failing tasks, and another is set aside for a moment
     interval: 15s

@@ -110,8 +110,14 @@ groups:
           description: Restart the shard's owner, which is its first replica in `allot status --json`.
 
       # A peer that has never joined cannot check the token, so its scrape fails.
+      # One that was drained may stay a target: Prometheus keeps the last list of a URL that fails.
       - alert: AllotPeerNotReady
-        expr: max by (job, instance) (allot_ready == 0 or up{job=~"allot.*"} == 0)
+        expr: |
+          max by (job, instance) (allot_ready == 0 or up{job=~"allot.*"} == 0)
+          unless on (job, instance) label_replace(
+            max_over_time(allot_peer_gone_timestamp_seconds{state="left"}[2m])
+              or max_over_time(allot_peer_gone_timestamp_seconds{cordoned="true"}[2m]),
+            "instance", "$1", "target", "(.*)")
         for: 5m
         labels: {severity: warning, promise: recovery}
         annotations:
@@ -128,13 +134,15 @@ groups:
           description: Run `allot status` for the cause. The pool avoids the peer meanwhile, so its slots are lost.
 
       # A dead peer is removed from the pool within seconds, and discovery then forgets it.
-      - alert: AllotPoolShrank
-        expr: max by (job) (max_over_time(allot_peers[1h])) - max by (job) (allot_peers) > 0
-        for: 10m
-        labels: {severity: info, promise: recovery}
+      - alert: AllotPeerDied
+        expr: |
+          time() - max by (job, host) (
+            max_over_time(allot_peer_gone_timestamp_seconds{state="dead", cordoned="false"}[1m])) < 86400
+        for: 5m
+        labels: {severity: warning, promise: recovery}
         annotations:
-          summary: The pool has {{ $value }} fewer peers than it had within the last hour.
-          description: Unless they were drained, start the machines that `allot peers` no longer lists.
+          summary: "{{ $labels.host }} stopped answering, and was removed from the pool."
+          description: Its tasks run elsewhere. Start its peer again, or run `allot cordon {{ $labels.host }}` while you repair it.
 
       # Without this, a pool that is wholly down would silence every alert above.
       - alert: AllotPoolSilent

@@ -290,6 +290,16 @@ class Client:
     def peers(self) -> Json:
         return self._get("/v1/peers")
 
+    def cordon(self, peer: str) -> list[Json]:
+        """Keeps new tasks from a peer, also after it restarts, and returns the peers it named.
+
+        The name may be a host, id, address or URL. A host stands for all its peers.
+        """
+        return list(self._transport.call("POST", "/v1/cordon", {"peer": peer})["peers"])
+
+    def uncordon(self, peer: str) -> list[Json]:
+        return list(self._transport.call("POST", "/v1/uncordon", {"peer": peer})["peers"])
+
     def ledger(self) -> Json:
         return self._get("/v1/ledger")
 

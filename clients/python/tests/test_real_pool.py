@@ -126,6 +126,11 @@ class RealPoolTest(PoolTestCase):
         self.client.revoke_token("team")
         self.assertEqual(self.client.tokens(), {})
 
+    def test_a_peer_is_cordoned_and_let_in_again(self) -> None:
+        address = self.client.peers()["peers"][0]["address"]
+        self.assertEqual([peer["cordoned"] for peer in self.client.cordon(address)], [True])
+        self.assertEqual([peer["cordoned"] for peer in self.client.uncordon(address)], [False])
+
     def test_mistakes_name_their_cause(self) -> None:
         with self.assertRaisesRegex(AllotError, "nowhere") as invalid:
             self.client.submit([TaskRequest("nowhere", sleep_ms=1)])

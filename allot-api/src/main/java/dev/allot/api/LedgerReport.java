@@ -34,8 +34,16 @@ public record LedgerReport(
     return new LedgerReport(mintedMs, spentMs, heldMs, lanes, holders, unreachableShards, ms);
   }
 
-  /** What was charged to a lane and the lanes under it. */
-  public record Lane(long spentMs) {}
+  /**
+   * What was charged to a lane and the lanes under it.
+   *
+   * @param partial one of their shards did not answer, so the true figure may be higher
+   */
+  public record Lane(long spentMs, boolean partial) {
+    public Lane(long spentMs) {
+      this(spentMs, false);
+    }
+  }
 
   /**
    * Allowance in the hands of one peer.

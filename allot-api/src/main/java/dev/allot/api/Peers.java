@@ -4,18 +4,39 @@ import static java.util.Objects.requireNonNullElse;
 
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
-/** The members of one agreed view. */
-public record Peers(long epoch, List<Peer> peers) {
+/**
+ * The members of one agreed view.
+ *
+ * @param gone those that lately died or left, newest first, and others that are still cordoned
+ */
+public record Peers(long epoch, List<Peer> peers, List<Peer> gone) {
+
+  public Peers {
+    gone = requireNonNullElse(gone, List.of());
+  }
+
+  public Peers(long epoch, List<Peer> peers) {
+    this(epoch, peers, List.of());
+  }
+
+  public List<Peer> withGone() {
+    return Stream.concat(peers.stream(), gone.stream()).toList();
+  }
 
   /**
    * One incarnation of a peer.
    *
    * @param address where it listens for other peers
-   * @param state up, suspect or draining
+   * @param state up, suspect or draining; dead or left once it is gone; and unreachable or unknown
+   *     if the answering peer is cut off from most of the pool, which then agrees on nothing
    * @param host its machine's name
    * @param url where it serves clients, or empty if that is not known
    * @param devices how many it has of each kind
+   * @param cordoned it starts nothing new
+   * @param sinceMs when it fell silent, began to drain, or left, if that is known
    */
   public record Peer(
       String id,
@@ -26,7 +47,9 @@ public record Peers(long epoch, List<Peer> peers) {
       String zone,
       String host,
       String url,
-      Map<String, Integer> devices) {
+      Map<String, Integer> devices,
+      boolean cordoned,
+      @Nullable Long sinceMs) {
 
     public Peer {
       devices = requireNonNullElse(devices, Map.of());
@@ -35,7 +58,11 @@ public record Peers(long epoch, List<Peer> peers) {
     /** For a peer that has no machine of its own. */
     public Peer(
         String id, String address, int slots, String state, List<String> labels, String zone) {
-      this(id, address, slots, state, labels, zone, "", "", Map.of());
+      this(id, address, slots, state, labels, zone, "", "", Map.of(), false, null);
+    }
+
+    public boolean takesTasks() {
+      return state.equals("up") && !cordoned;
     }
   }
 }

@@ -14,6 +14,8 @@ import org.jspecify.annotations.Nullable;
  * @param waitingFor what is stuck and what it waits for, in sentences
  * @param slotsSuspended those of all lanes' suspended tasks, which are not in use
  * @param borrowers who holds the slots that one of these lanes waits for, most first
+ * @param slotsOpen those of the peers that take new tasks; null if this peer cannot tell
+ * @param unavailable the members that take no new tasks, and the peers that died in the last day
  */
 public record PoolStatus(
     String peer,
@@ -27,7 +29,9 @@ public record PoolStatus(
     List<String> waitingFor,
     @Nullable Long slotsSuspended,
     List<Borrower> borrowers,
-    List<Trouble> troubles) {
+    List<Trouble> troubles,
+    @Nullable Integer slotsOpen,
+    List<Peers.Peer> unavailable) {
 
   /** With no counts for the whole pool, no borrowers and no troubles. */
   public PoolStatus(
@@ -51,6 +55,8 @@ public record PoolStatus(
         waitingFor,
         null,
         List.of(),
+        List.of(),
+        null,
         List.of());
   }
 
@@ -69,7 +75,9 @@ public record PoolStatus(
         waitingFor,
         slotsSuspended,
         named,
-        told);
+        told,
+        slotsOpen,
+        unavailable);
   }
 
   public List<Integer> unreachableShards() {

@@ -18,6 +18,7 @@ import dev.allot.cli.command.measure.BenchJudgeCommand;
 import dev.allot.cli.command.measure.SimCommand;
 import dev.allot.cli.command.measure.SwarmCommand;
 import dev.allot.cli.command.operate.CertCommand;
+import dev.allot.cli.command.operate.CordonCommand;
 import dev.allot.cli.command.operate.DrainCommand;
 import dev.allot.cli.command.operate.InitCommand;
 import dev.allot.cli.command.operate.KeygenCommand;
@@ -25,6 +26,7 @@ import dev.allot.cli.command.operate.KeysCommand;
 import dev.allot.cli.command.operate.PeerCommand;
 import dev.allot.cli.command.operate.RecoverCommand;
 import dev.allot.cli.command.operate.TokenCommand;
+import dev.allot.cli.command.operate.UncordonCommand;
 import dev.allot.cli.command.pool.LanesCommand;
 import dev.allot.cli.command.pool.LedgerCommand;
 import dev.allot.cli.command.pool.PeersCommand;
@@ -83,6 +85,8 @@ public final class Main implements Host, Runnable {
           CertCommand.class,
           PeerCommand.class,
           InitCommand.class,
+          CordonCommand.class,
+          UncordonCommand.class,
           DrainCommand.class,
           RecoverCommand.class,
           BenchCommand.class,

@@ -96,19 +96,44 @@ class OperationsTest {
 
   @Test
   @Order(4)
+  void aCordonedHostStartsNothingUntilItIsLetInAgain() throws Exception {
+    assertThat(shell.ok("cordon", Node.machineName()).lines()).hasSize(4);
+    String id = shell.ok("submit --lane batch --sleep 1ms");
+
+    assertThat(shell.ok("peers").lines().skip(1)).allMatch(line -> line.contains(" cordoned "));
+    assertThat(shell.ok("status")).contains("4 on peers that start nothing", "allot uncordon");
+    assertThat(shell.ok("why", id)).contains("cordoned");
+    assertThat(shell.fails("cordon nowhere")).contains("no peer is called 'nowhere'");
+
+    assertThat(shell.ok("uncordon", Node.machineName())).contains("takes tasks again");
+    until(shell, "task " + id, task -> task.out().contains("succeeded"));
+  }
+
+  @Test
+  @Order(5)
   void aPeerIsDrainedByANameThatPeersShows() throws Exception {
     LocalPeer leaver = pool.peer(3);
     assertThat(shell.ok("peers")).contains(Node.machineName(), leaver.url().toString());
     assertThat(shell.fails("drain", Node.machineName())).contains("4 peers", leaver.address());
 
-    shell.ok("drain", leaver.address());
+    shell.ok("submit --lane batch --job last --array 1-4 --sleep 10m");
+    until(shell, "status", status -> status.out().contains("4 of 4 in use"));
 
+    assertThat(shell.ok("drain", leaver.address()).lines())
+        .hasSize(2)
+        .last()
+        .asString()
+        .contains("last:");
+
+    assertThat(until(shell, "status", status -> status.out().contains("draining")))
+        .contains("4 of 4 in use; 1 on peers that start nothing new");
+    shell.ok("job cancel last");
     assertThat(until(shell, "peers", peers -> !peers.out().contains(leaver.address())).lines())
         .hasSize(1 + 3);
   }
 
   @Test
-  @Order(5)
+  @Order(6)
   void aBacklogThatIsOutOfReachIsUnknown() throws InterruptedException {
     shell.ok("submit --lane batch --job stuck --array 1-50 --needs gpu --sleep 1ms");
     until(shell, "status", status -> status.out().contains("50 tasks"));
@@ -125,5 +150,10 @@ class OperationsTest {
     assertThat(last.ok("status --json"))
         .contains("{\"lane\":\"batch\"}")
         .doesNotContain("slots_in_use");
+    assertThat(last.ok("ledger")).containsPattern("spent +unknown");
+    until(
+        last,
+        "peers",
+        peers -> peers.out().lines().filter(line -> line.contains(" up ")).count() == 1);
   }
 }

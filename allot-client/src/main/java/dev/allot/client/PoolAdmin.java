@@ -1,6 +1,7 @@
 package dev.allot.client;
 
 import dev.allot.api.Lanes;
+import dev.allot.api.Peers;
 import dev.allot.api.Times;
 import dev.allot.api.Token;
 import java.time.Duration;
@@ -11,6 +12,8 @@ import org.jspecify.annotations.Nullable;
 /** An operator's calls: founding, tokens and repairs. They fail over as the others do. */
 public final class PoolAdmin {
   private record Tokens(List<Token> tokens) {}
+
+  private record Changed(List<Peers.Peer> peers) {}
 
   private record Keys(List<String> keys) {}
 
@@ -100,6 +103,18 @@ public final class PoolAdmin {
     Map<String, Object> body =
         shard == null ? Map.of("confirm", confirm) : Map.of("shard", shard, "confirm", confirm);
     return failover.send(Call.post("/v1/recover", body)).body().path("message").asText();
+  }
+
+  /**
+   * Keeps new tasks from a peer, also after it restarts, and returns the peers that the name stood
+   * for. It may be a host, id, address or URL, and a host stands for all its peers.
+   */
+  public List<Peers.Peer> cordon(String peer) {
+    return failover.send(Call.post("/v1/cordon", Map.of("peer", peer))).as(Changed.class).peers();
+  }
+
+  public List<Peers.Peer> uncordon(String peer) {
+    return failover.send(Call.post("/v1/uncordon", Map.of("peer", peer))).as(Changed.class).peers();
   }
 
   /** The ids of the pool keys that the answering peer accepts. It uses the first. */

@@ -16,6 +16,7 @@ import dev.allot.shard.ShardAudit;
 import dev.allot.view.Charter;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -139,26 +140,31 @@ final class Auditor {
         mintedMs,
         Arrays.stream(spentByLeaf).sum(),
         heldMs,
-        byPath(spentByLeaf, charter.lanes()),
+        byPath(spentByLeaf, charter.lanes(), unreachable),
         holders,
         unreachable);
   }
 
   /** Every open lane and group, and the closed ones that spent anything. */
-  private static Map<String, LedgerReport.Lane> byPath(long[] spentByLeaf, LaneTree tree) {
-    Map<String, Long> sums = new HashMap<>();
+  private static Map<String, LedgerReport.Lane> byPath(
+      long[] spentByLeaf, LaneTree tree, List<Integer> unreachable) {
+    Map<String, LedgerReport.Lane> lanes = new TreeMap<>();
     for (Lane leaf : tree.leavesWithin("")) {
-      long spentMs = spentByLeaf[leaf.id()];
-      if (leaf.open() || spentMs > 0) {
-        tree.pathsTo(leaf.id()).forEach(path -> sums.merge(path, spentMs, Long::sum));
+      var own =
+          new LedgerReport.Lane(
+              spentByLeaf[leaf.id()], !Collections.disjoint(leaf.shards(), unreachable));
+      if (leaf.open() || own.spentMs() > 0 || own.partial()) {
+        tree.pathsTo(leaf.id()).forEach(path -> lanes.merge(path, own, Auditor::sum));
       }
     }
     if (spentByLeaf[Lane.ROOT] > 0) {
-      sums.put(DEAD_LANES, spentByLeaf[Lane.ROOT]);
+      lanes.put(DEAD_LANES, new LedgerReport.Lane(spentByLeaf[Lane.ROOT], !unreachable.isEmpty()));
     }
-    Map<String, LedgerReport.Lane> lanes = new TreeMap<>();
-    sums.forEach((path, ms) -> lanes.put(path, new LedgerReport.Lane(ms)));
     return lanes;
+  }
+
+  private static LedgerReport.Lane sum(LedgerReport.Lane one, LedgerReport.Lane other) {
+    return new LedgerReport.Lane(one.spentMs() + other.spentMs(), one.partial() || other.partial());
   }
 
   /** Escrow is summed from the claims, so the audit balances only if the counters agree. */

@@ -35,9 +35,6 @@ import org.jspecify.annotations.Nullable;
  * failing its reply.
  */
 public final class Gateway {
-
-  private final Router router;
-
   private final FreshViews fresh;
   private final Submitter submitter;
   private final KeyConflicts conflicts;
@@ -52,6 +49,7 @@ public final class Gateway {
   private final UsageReader usage;
   private final WaitsReader waits;
   private final StatusReader status;
+  private final PeerCalls peers;
   private final CharterEditor editor;
   private final LaneReaper reaper;
   private final LaneSpreader spreader;
@@ -64,9 +62,6 @@ public final class Gateway {
       Caller caller,
       Membership membership,
       IntFunction<@Nullable Shard> ownShards) {
-
-    this.router = router;
-
     fresh = new FreshViews(router, membership);
     conflicts = new KeyConflicts(caller, fresh);
     tasks = new TaskCalls(context.loop(), router, caller);
@@ -83,8 +78,9 @@ public final class Gateway {
     auditor = new Auditor(context.loop(), router, caller, fresh);
     usage = new UsageReader(context.loop(), router, caller);
     waits = new WaitsReader(context.loop(), router, caller);
-    status = new StatusReader(context.self(), router, caller);
     editor = new CharterEditor(context, membership, fresh, router.view());
+    peers = new PeerCalls(context.loop(), router, membership, editor);
+    status = new StatusReader(context.self(), router, caller, peers);
     reaper = new LaneReaper(context, router, caller, editor);
     spreader = new LaneSpreader(context, router, ownShards, editor);
     lanes = new LaneCalls(caller, fresh, editor);
@@ -205,6 +201,10 @@ public final class Gateway {
   }
 
   public void peers(Reply<Peers> reply) {
-    reply.ok(StatusReader.peersOf(router.view()));
+    reply.ok(peers.list().peers());
+  }
+
+  public void cordon(String peer, boolean on, Reply<List<Peers.Peer>> reply) {
+    peers.cordon(peer, on, reply);
   }
 }

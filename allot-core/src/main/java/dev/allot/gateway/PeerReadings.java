@@ -1,9 +1,10 @@
 package dev.allot.gateway;
 
+import dev.allot.api.Peers;
 import dev.allot.calls.Hearsay;
+import dev.allot.env.PeerId;
 import dev.allot.lane.Lane;
 import dev.allot.shard.ShardReadings;
-import dev.allot.view.Member;
 import dev.allot.view.View;
 import java.util.List;
 
@@ -26,7 +27,11 @@ public record PeerReadings(
     return new PeerReadings(false, waitingFor, Pool.UNKNOWN, List.of(), 0, Hearsay.NONE);
   }
 
-  /** The pool in this peer's view. */
+  /**
+   * The pool in this peer's view.
+   *
+   * @param gone empty but at the first shard's owner, so that the series do not multiply
+   */
   public record Pool(
       long epoch,
       int peers,
@@ -34,21 +39,22 @@ public record PeerReadings(
       int slots,
       int shards,
       long mintedMs,
-      List<Lane> leaves) {
+      List<Lane> leaves,
+      List<Peers.Peer> gone) {
     /** For a peer that has no view. */
-    public static final Pool UNKNOWN = new Pool(0, 0, 0, 0, 0, 0, List.of());
+    public static final Pool UNKNOWN = new Pool(0, 0, 0, 0, 0, 0, List.of(), List.of());
 
-    public static Pool of(View view) {
-      long suspects =
-          view.members().stream().filter(peer -> peer.state() == Member.State.SUSPECT).count();
+    public static Pool of(PeerList peers, PeerId self) {
+      View view = peers.view();
       return new Pool(
           view.epoch(),
           view.members().size(),
-          (int) suspects,
+          peers.silent(),
           view.slots(),
           view.shards().count(),
           view.charter().mint().mintedMs().stream().mapToLong(Long::longValue).sum(),
-          view.charter().lanes().leavesWithin(""));
+          view.charter().lanes().leavesWithin(""),
+          view.shards().set(0).owner().equals(self) ? peers.gone() : List.of());
     }
   }
 }

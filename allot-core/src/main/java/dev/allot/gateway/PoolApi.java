@@ -109,6 +109,9 @@ public interface PoolApi {
 
   void peers(Reply<Peers> reply);
 
+  /** Keeps new tasks from a peer or a host's peers, or lets them in again. Answers with them. */
+  void cordon(String peer, boolean on, Reply<List<Peers.Peer>> reply);
+
   void ledger(Reply<LedgerReport> reply);
 
   /** Answers even when the peer is not ready, to say what it waits for. */

@@ -1,6 +1,5 @@
 package dev.allot.gateway;
 
-import dev.allot.api.Peers;
 import dev.allot.api.PoolStatus;
 import dev.allot.api.Reply;
 import dev.allot.calls.CallMessage;
@@ -13,19 +12,20 @@ import dev.allot.view.View;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 
 /** Describes the pool from this peer's view, and from the load that its home owner has heard. */
-public final class StatusReader {
+final class StatusReader {
   private static final long LOAD_TIMEOUT_MS = 1_000;
 
   private final PeerId self;
   private final Router router;
   private final Caller caller;
+  private final PeerCalls peers;
 
-  StatusReader(PeerId self, Router router, Caller caller) {
+  StatusReader(PeerId self, Router router, Caller caller, PeerCalls peers) {
+    this.peers = peers;
     this.self = self;
     this.router = router;
     this.caller = caller;
@@ -42,6 +42,7 @@ public final class StatusReader {
                   ? heard
                   : new Response.Loads(List.of(), List.of(), List.of());
           View view = router.view();
+          PeerList list = peers.list();
           Set<Integer> serving = Set.copyOf(loads.serving());
           List<PoolStatus.Lane> lanes = lanesOf(view, loads.lanes(), serving);
           PoolStatus.Lane all = PoolStatus.Lane.sum("", lanes);
@@ -58,7 +59,9 @@ public final class StatusReader {
                   waitingFor,
                   all.suspended(),
                   PoolStatus.Borrower.among(lanes),
-                  loads.troubles()));
+                  loads.troubles(),
+                  list.slotsOpen(),
+                  list.unavailable()));
         });
   }
 
@@ -86,24 +89,5 @@ public final class StatusReader {
       shards.add(new PoolStatus.Shard(shard, replicas, serving.contains(shard)));
     }
     return shards;
-  }
-
-  public static Peers peersOf(View view) {
-    List<Peers.Peer> peers =
-        view.members().stream()
-            .map(
-                peer ->
-                    new Peers.Peer(
-                        peer.id().toString(),
-                        peer.address().toString(),
-                        peer.slots(),
-                        peer.state().name().toLowerCase(Locale.ROOT),
-                        peer.labels(),
-                        peer.zone(),
-                        peer.host(),
-                        peer.url(),
-                        peer.devices()))
-            .toList();
-    return new Peers(view.epoch(), peers);
   }
 }

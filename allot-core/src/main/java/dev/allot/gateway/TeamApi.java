@@ -172,6 +172,11 @@ public final class TeamApi implements PoolApi {
   }
 
   @Override
+  public void cordon(String peer, boolean on, Reply<List<Peers.Peer>> reply) {
+    adminOnly(reply);
+  }
+
+  @Override
   public void ledger(Reply<LedgerReport> reply) {
     pool.ledger(reply.mapping(this::ownLedger));
   }

@@ -13,6 +13,7 @@ import dev.allot.env.PeerConfig;
 import dev.allot.env.PeerId;
 import dev.allot.env.Runner;
 import dev.allot.gateway.Gateway;
+import dev.allot.gateway.PeerList;
 import dev.allot.gateway.PeerReadings;
 import dev.allot.membership.Membership;
 import dev.allot.replication.ShardLog;
@@ -29,7 +30,7 @@ import java.util.stream.IntStream;
 
 /** What an incarnation does once a view has admitted it: work, own shards, and answer calls. */
 final class Duties {
-  private final PeerId self;
+  private final Context context;
   final Router router;
   final Worker worker;
   final Dispatcher dispatcher;
@@ -42,7 +43,7 @@ final class Duties {
 
   Duties(Context context, Runner runner, Membership membership, View view, PeerConfig config) {
     this.membership = membership;
-    self = context.self();
+    this.context = context;
     router = new Router(context, view, this::receive);
     worker = new Worker(context, runner, router, membership::inTouch, config);
     dispatcher = new Dispatcher(context, router, membership::propose);
@@ -77,10 +78,12 @@ final class Duties {
     return new PeerReadings(
         membership.inTouch(),
         waitingFor,
-        PeerReadings.Pool.of(view),
+        PeerReadings.Pool.of(
+            new PeerList(view, membership.outlookIfCutOff(), context.loop().wallMs()),
+            context.self()),
         owned,
         desk.intakeTasks(),
-        desk.loads().partOf(self));
+        desk.loads().partOf(context.self()));
   }
 
   void receive(PeerId from, Message message) {

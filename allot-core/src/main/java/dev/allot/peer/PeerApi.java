@@ -23,9 +23,9 @@ import dev.allot.api.Token;
 import dev.allot.api.Usage;
 import dev.allot.api.Waits;
 import dev.allot.gateway.Gateway;
+import dev.allot.gateway.PeerList;
 import dev.allot.gateway.PeerReadings;
 import dev.allot.gateway.PoolApi;
-import dev.allot.gateway.StatusReader;
 import dev.allot.lane.LaneTree;
 import java.util.List;
 import java.util.function.BiConsumer;
@@ -60,7 +60,7 @@ final class PeerApi implements PoolApi {
                   lanes,
                   adminTokenHash,
                   shards,
-                  Reply.of(view -> once.ok(StatusReader.peersOf(view)), once::fail));
+                  Reply.of(view -> once.ok(new PeerList(view, null, 0).peers()), once::fail));
         });
   }
 
@@ -164,6 +164,11 @@ final class PeerApi implements PoolApi {
   @Override
   public void peers(Reply<Peers> reply) {
     serve(reply, Gateway::peers);
+  }
+
+  @Override
+  public void cordon(String peer, boolean on, Reply<List<Peers.Peer>> reply) {
+    serve(reply, (gateway, once) -> gateway.cordon(peer, on, once));
   }
 
   @Override

@@ -15,13 +15,14 @@ public final class LedgerText {
   }
 
   public static void print(LedgerReport ledger, PrintWriter out) {
-    String bound = ledger.unreachableShards().isEmpty() ? "" : "at least ";
-    LongFunction<String> counted = ms -> bound + Text.seconds(ms);
+    LongFunction<String> counted = ms -> figure(ms, !ledger.unreachableShards().isEmpty());
     var table = new Table("", ">SLOT-SECONDS");
     table.add("minted", Text.seconds(ledger.mintedMs()));
     table.add("spent", counted.apply(ledger.spentMs()));
     new TreeMap<>(ledger.lanes())
-        .forEach((lane, account) -> table.add("  by " + lane, counted.apply(account.spentMs())));
+        .forEach(
+            (lane, account) ->
+                table.add("  by " + lane, figure(account.spentMs(), account.partial())));
     table.add("held", counted.apply(ledger.heldMs()));
     ledger.holders().stream()
         .collect(
@@ -50,5 +51,12 @@ public final class LedgerText {
     if (!ledger.unreachableShards().isEmpty()) {
       out.println(Text.leftOut(ledger.unreachableShards()));
     }
+  }
+
+  private static String figure(long ms, boolean partial) {
+    if (!partial) {
+      return Text.seconds(ms);
+    }
+    return ms == 0 ? Text.UNKNOWN : "at least " + Text.seconds(ms);
   }
 }

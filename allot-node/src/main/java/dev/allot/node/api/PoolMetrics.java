@@ -1,6 +1,9 @@
 package dev.allot.node.api;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Maps;
+import dev.allot.api.Peers;
 import dev.allot.api.PoolStatus;
 import dev.allot.calls.Hearsay;
 import dev.allot.gateway.PeerReadings;
@@ -47,6 +50,7 @@ final class PoolMetrics {
     if (!peer.pool().equals(PeerReadings.Pool.UNKNOWN)) {
       addView(Map.of(Labels.EMPTY, peer));
     }
+    addGone(peer.pool().gone());
     addPlacement(peer.pool().leaves());
     addShards();
     addTasks();
@@ -77,6 +81,19 @@ final class PoolMetrics {
     gauge("allot_slots", "Slots of all members.", peer, p -> p.pool().slots());
     gauge("allot_shards", "Shards of the task store.", peer, p -> p.pool().shards());
     gauge("allot_minted_slot_seconds", "All minted.", peer, p -> seconds(p.pool().mintedMs()));
+  }
+
+  /** The target is what Prometheus calls the peer's instance, which it may still try to scrape. */
+  private void addGone(List<Peers.Peer> peers) {
+    Map<Labels, Long> gone = new LinkedHashMap<>();
+    for (Peers.Peer peer : peers) {
+      Labels labels =
+          Labels.of("host", peer.host(), "target", ScrapeTargets.targetOf(peer))
+              .add("state", peer.state())
+              .add("cordoned", String.valueOf(peer.cordoned()));
+      gone.putIfAbsent(labels, requireNonNull(peer.sinceMs()));
+    }
+    gauge("allot_peer_gone_timestamp_seconds", "When it died or left.", gone, PoolMetrics::seconds);
   }
 
   /** Lets a query tell whether a sum over a lane's shards has them all. */

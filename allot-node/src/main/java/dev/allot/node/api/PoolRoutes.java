@@ -29,6 +29,10 @@ final class PoolRoutes {
 
   private record Recovery(@Nullable Integer shard, boolean confirm) {}
 
+  private record Named(String peer) {}
+
+  private record Changed(List<Peers.Peer> peers) {}
+
   private record Notice(String message) {}
 
   private final Runnable drain;
@@ -57,6 +61,8 @@ final class PoolRoutes {
         Route.get("/v1/waits", Access.TEAM, in -> in.pool().json(PoolApi::waits, Waits::lanes)),
         Route.post("/v1/init", Access.OPERATOR, this::found).withQuery("shards"),
         Route.post("/v1/recover", Access.ADMIN, PoolRoutes::recover),
+        Route.post("/v1/cordon", Access.ADMIN, in -> cordon(in, true)),
+        Route.post("/v1/uncordon", Access.ADMIN, in -> cordon(in, false)),
         Route.post("/v1/drain", Access.ADMIN, _ -> drain()));
   }
 
@@ -123,9 +129,19 @@ final class PoolRoutes {
         .thenApply(message -> Response.json(new Notice(message)));
   }
 
+  private static CompletableFuture<Response> cordon(Request request, boolean on) {
+    String peer = request.json(Named.class).peer();
+    Request.required(peer, "peer");
+    return request
+        .pool()
+        .<Changed>json((api, reply) -> api.cordon(peer, on, reply.mapping(Changed::new)));
+  }
+
   private CompletableFuture<Response> drain() {
     drain.run();
     return CompletableFuture.completedFuture(
-        Response.json(new Notice("draining; the peer exits once its tasks have finished")));
+        Response.json(
+            new Notice(
+                "draining; the peer exits once its tasks have finished. GET /v1/tasks?state=running&host=HOST lists them")));
   }
 }

@@ -18,11 +18,15 @@ final class ScrapeTargets {
         .toList();
   }
 
+  static String targetOf(Peers.Peer peer) {
+    return peer.url().replaceFirst("^\\w+://", "");
+  }
+
   /** No label reaches a series, so a peer that is found in several ways is scraped once. */
   private static Group of(Peers.Peer peer) {
     List<String> url = Splitter.on("://").splitToList(peer.url());
     return new Group(
-        List.of(url.getLast()),
+        List.of(targetOf(peer)),
         Map.of(
             "__scheme__",
             url.getFirst(),

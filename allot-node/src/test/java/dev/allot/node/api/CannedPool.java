@@ -66,7 +66,9 @@ final class CannedPool implements PoolApi {
                   "",
                   "h",
                   "https://h:2",
-                  Map.of("gpu", 2))));
+                  Map.of("gpu", 2),
+                  true,
+                  5L)));
 
   final BlockingQueue<Object> asked = new LinkedBlockingQueue<>();
   final BlockingQueue<Reply<Task>> held = new LinkedBlockingQueue<>();
@@ -153,6 +155,11 @@ final class CannedPool implements PoolApi {
   }
 
   @Override
+  public void cordon(String peer, boolean on, Reply<List<Peers.Peer>> reply) {
+    reply.ok(PEERS.peers());
+  }
+
+  @Override
   public void ledger(Reply<LedgerReport> reply) {
     var holders = List.of(new LedgerReport.Holder("p", "owner", 0, 6));
     reply.ok(new LedgerReport(9, 3, 6, Map.of("a", new LedgerReport.Lane(3)), holders, List.of()));
@@ -163,7 +170,21 @@ final class CannedPool implements PoolApi {
     var lanes = List.of(new PoolStatus.Lane("a/b", 4L, 5L, 2.5, 1L));
     var shards = List.of(new PoolStatus.Shard(0, List.of("p"), true));
     reply.ok(
-        new PoolStatus("p", true, 7, 1, 8, 4L, lanes, shards, List.of(), 1L, BORROWERS, TROUBLES));
+        new PoolStatus(
+            "p",
+            true,
+            7,
+            1,
+            8,
+            4L,
+            lanes,
+            shards,
+            List.of(),
+            1L,
+            BORROWERS,
+            TROUBLES,
+            0,
+            PEERS.peers()));
   }
 
   @Override
@@ -239,7 +260,7 @@ final class CannedPool implements PoolApi {
         new PeerReadings(
             true,
             0,
-            new PeerReadings.Pool(7, 1, 0, 8, 1, 7_000, leaves),
+            new PeerReadings.Pool(7, 1, 0, 8, 1, 7_000, leaves, PEERS.peers()),
             List.of(shard),
             0,
             new Hearsay(4L, List.of(new Hearsay.LaneUse("a/b", 0, 4, 1.5)), TROUBLES)));

@@ -26,23 +26,19 @@ class OpenApiTest {
   private static final ObjectMapper JSON = Json.builder().build();
   private static final String LANES = "{\"lanes\": {\"a\": {\"weight\": 1}}}";
   private static final Map<String, String> BODIES =
-      Map.of(
-          "submit",
-          "{\"tasks\": [{\"lane\": \"a\", \"command\": [\"true\"]}]}",
-          "conflicts",
-          "{\"tasks\": [{\"lane\": \"a\", \"key\": \"k\", \"command\": [\"true\"]}]}",
-          "setLanes",
-          LANES,
-          "previewLanes",
-          LANES,
-          "cancelJob",
-          "{\"lane\": \"a\", \"job\": \"j\"}",
-          "addToken",
-          "{\"name\": \"ci\", \"lane\": \"a\"}",
-          "init",
-          LANES,
-          "recover",
-          "{\"shard\": 3, \"confirm\": true}");
+      Map.ofEntries(
+          Map.entry("submit", "{\"tasks\": [{\"lane\": \"a\", \"command\": [\"true\"]}]}"),
+          Map.entry(
+              "conflicts",
+              "{\"tasks\": [{\"lane\": \"a\", \"key\": \"k\", \"command\": [\"true\"]}]}"),
+          Map.entry("setLanes", LANES),
+          Map.entry("previewLanes", LANES),
+          Map.entry("cancelJob", "{\"lane\": \"a\", \"job\": \"j\"}"),
+          Map.entry("addToken", "{\"name\": \"ci\", \"lane\": \"a\"}"),
+          Map.entry("init", LANES),
+          Map.entry("cordon", "{\"peer\": \"h\"}"),
+          Map.entry("uncordon", "{\"peer\": \"h\"}"),
+          Map.entry("recover", "{\"shard\": 3, \"confirm\": true}"));
 
   private static JsonNode document;
   private static TestServer server;

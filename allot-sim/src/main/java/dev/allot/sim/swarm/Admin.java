@@ -3,17 +3,21 @@ package dev.allot.sim.swarm;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import dev.allot.api.ApiError;
 import dev.allot.api.Lanes;
+import dev.allot.api.Peers;
 import dev.allot.api.Reply;
 import dev.allot.lane.Lane;
 import dev.allot.sim.check.ViewCheck;
 import dev.allot.sim.pool.SimulatedPool;
+import dev.allot.view.Member;
 import java.util.List;
 import java.util.TreeMap;
 
 /**
  * Edits the lanes while they are in use. The founding lanes are reweighted, paused and spread, and
  * keep their caps. A few guest lanes also come and go, change their caps, and are given children.
+ * It also cordons hosts for a while.
  */
 final class Admin {
   private static final List<String> GUESTS = List.of("guest1", "guest2");
@@ -65,6 +69,34 @@ final class Admin {
       new TreeMap<>(plan.nodes()).forEach((path, node) -> change(path, node.weight(), false));
       apply();
     }
+  }
+
+  /** Cordons a host, or lets one in again. */
+  void toggleCordon() {
+    List<Member> cordons = views.latest().charter().cordons();
+    if (!cordons.isEmpty() && dice.chance(0.5)) {
+      cordon(dice.oneOf(cordons).host(), false);
+    } else {
+      cordon(dice.oneOf(pool.hosts()).machine().address().host(), true);
+    }
+  }
+
+  /** As {@link #resumeEveryLane}, it is called until the work is done. */
+  void liftEveryCordon() {
+    views.latest().charter().cordons().forEach(peer -> cordon(peer.host(), false));
+  }
+
+  /** A host may not have joined yet, or have been forgotten once its cordon was lifted. */
+  private void cordon(String host, boolean on) {
+    Reply<List<Peers.Peer>> answer =
+        Reply.of(
+            _ -> {},
+            error -> {
+              if (error.code() != ApiError.Code.NOT_FOUND) {
+                Teams.expectUnavailable(error);
+              }
+            });
+    dice.oneOf(pool.hosts()).call((api, reply) -> api.cordon(host, on, reply), answer);
   }
 
   private void addLeaf(String leaf) {

@@ -98,6 +98,7 @@ final class Teams {
     world.afterMs(dice.between(1, 2 * scenario.batchGapMs()), this::act);
     if (!working) {
       admin.resumeEveryLane();
+      admin.liftEveryCordon();
       return;
     }
     send(maker.drawBatch(admin.leaves()));
@@ -129,6 +130,9 @@ final class Teams {
     }
     if (dice.chance(0.03)) {
       admin.edit();
+    }
+    if (dice.chance(0.02)) {
+      admin.toggleCordon();
     }
   }
 

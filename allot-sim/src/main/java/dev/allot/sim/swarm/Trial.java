@@ -7,6 +7,7 @@ import dev.allot.peer.Wire;
 import dev.allot.sim.check.AuditCheck;
 import dev.allot.sim.check.CommitCheck;
 import dev.allot.sim.check.Copies;
+import dev.allot.sim.check.CordonCheck;
 import dev.allot.sim.check.FloodCheck;
 import dev.allot.sim.check.JobCheck;
 import dev.allot.sim.check.ListingCheck;
@@ -99,6 +100,7 @@ public final class Trial {
             runs,
             jobs,
             new UndoCheck(),
+            new CordonCheck(),
             new FloodCheck(world),
             nemesis)
         .forEach(world::watch);

@@ -1,14 +1,20 @@
 package dev.allot.cli.command.operate;
 
 import dev.allot.api.Peers;
+import dev.allot.api.PoolStatus;
+import dev.allot.api.Task;
+import dev.allot.api.TaskQuery;
 import dev.allot.cli.command.CommandException;
 import dev.allot.cli.command.Connection;
 import dev.allot.cli.command.OperatorKey;
 import dev.allot.cli.command.Subcommand;
-import dev.allot.cli.input.PeerNames;
+import dev.allot.cli.output.TaskTable;
 import dev.allot.cli.output.Text;
 import dev.allot.client.AllotClient;
+import dev.allot.gateway.PeerNames;
 import java.io.IOException;
+import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -30,28 +36,48 @@ public final class DrainCommand extends Subcommand {
 
   @Override
   public Integer call() throws IOException {
-    String drained = name == null ? drainAtUrl() : drainNamed(name);
-    err().println(Text.printable(drained) + " is draining. Its process ends once it has left.");
+    if (name != null) {
+      drainNamed(name);
+    } else if (connection.url == null || connection.url.contains(",")) {
+      throw usage("name one peer, the one that is to leave: `allot drain HOST`");
+    } else {
+      AllotClient client = connection.open(host(), key.file);
+      drain(client, client.status(), connection.url);
+    }
     return OK;
   }
 
-  private String drainAtUrl() throws IOException {
-    if (connection.url == null || connection.url.contains(",")) {
-      throw usage("name one peer, the one that is to leave: `allot drain HOST`");
-    }
-    connection.open(host(), key.file).admin().drain();
-    return connection.url;
-  }
-
-  private String drainNamed(String wanted) throws IOException {
+  private void drainNamed(String wanted) throws IOException {
     Peers.Peer peer = PeerNames.only(wanted, connection.open(host(), key.file).peers());
     AllotClient client = connection.openAt(peer, host(), key.file);
-    if (!client.status().peer().equals(peer.id())) {
+    PoolStatus status = client.status();
+    if (!status.peer().equals(peer.id())) {
       throw new CommandException(
           "another peer answers at %s, so nothing was drained. Try again if it has just restarted; otherwise correct its --http-name"
               .formatted(peer.url()));
     }
+    drain(client, status, peer.host() + " (" + peer.url() + ")");
+  }
+
+  /** Its tasks are listed first, as a peer that has none is gone at once. */
+  private void drain(AllotClient client, PoolStatus status, String shownAs) {
+    boolean listable = status.ready() && status.unreachableShards().isEmpty();
+    List<Task> running = listable ? runningOn(client, status.peer()) : List.of();
     client.admin().drain();
-    return peer.host() + " (" + peer.url() + ")";
+    err().println(Text.printable(shownAs) + " is draining. Its process ends once it has left.");
+    if (!listable) {
+      err().println("Its tasks cannot be listed now; see `allot status`.");
+    } else if (!running.isEmpty()) {
+      err().println("It waits for " + Text.count(running.size(), "task") + ":");
+      new TaskTable().print(running, out());
+    }
+  }
+
+  private static List<Task> runningOn(AllotClient client, String peer) {
+    String host = PeerNames.only(peer, client.peers()).host();
+    return client
+        .tasks(TaskQuery.ALL.inStates(Set.of(Task.State.RUNNING)).onHost(host))
+        .filter(task -> task.peers() != null && task.peers().getLast().equals(peer))
+        .toList();
   }
 }

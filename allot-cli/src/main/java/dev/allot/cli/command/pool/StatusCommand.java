@@ -2,15 +2,18 @@ package dev.allot.cli.command.pool;
 
 import static java.util.Objects.requireNonNullElse;
 
+import com.google.common.collect.Multimaps;
 import dev.allot.api.Outage;
 import dev.allot.api.PoolStatus;
 import dev.allot.cli.command.OperatorKey;
 import dev.allot.cli.command.ReportCommand;
+import dev.allot.cli.output.PeerText;
 import dev.allot.cli.output.Table;
 import dev.allot.cli.output.Text;
 import dev.allot.client.AllotClient;
 import java.io.IOException;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -20,6 +23,7 @@ import picocli.CommandLine.Mixin;
     description = "Show the pool's health, its busy lanes, and anything that is stuck.")
 public final class StatusCommand extends ReportCommand<PoolStatus> {
   private static final int BORROWERS_NAMED = 3;
+  private static final Set<String> SILENT = Set.of("suspect", "unreachable");
 
   @Mixin final OperatorKey key = new OperatorKey();
 
@@ -40,6 +44,9 @@ public final class StatusCommand extends ReportCommand<PoolStatus> {
     if (status.peers() > 0) {
       summarize(status, summary);
     }
+    Multimaps.index(status.unavailable(), PeerText::state)
+        .asMap()
+        .forEach((state, alike) -> summary.add(state, PeerText.explain(List.copyOf(alike))));
     status.waitingFor().forEach(sentence -> summary.add("stuck", sentence));
     status.troubles().forEach(each -> summary.add("trouble", Text.trouble(each)));
     summary.print(out());
@@ -77,13 +84,22 @@ public final class StatusCommand extends ReportCommand<PoolStatus> {
     List<Integer> unreachable = status.unreachableShards();
     long suspended = requireNonNullElse(status.slotsSuspended(), 0L);
     int shards = status.shards().size();
-    summary.add("pool", Text.count(status.peers(), "peer") + ", epoch " + status.epoch());
+    long silent =
+        status.unavailable().stream().filter(peer -> SILENT.contains(peer.state())).count();
+    summary.add(
+        "pool",
+        Text.count(status.peers(), "peer")
+            + (silent == 0 ? "" : " (" + Text.count(silent) + " not answering)")
+            + ", epoch "
+            + status.epoch());
+    int closed = status.slots() - requireNonNullElse(status.slotsOpen(), status.slots());
     summary.add(
         "slots",
         Text.orUnknown(status.slotsInUse(), Text::count)
             + " of "
             + Text.count(status.slots())
             + " in use"
+            + (closed == 0 ? "" : "; " + Text.count(closed) + " on peers that start nothing new")
             + (suspended == 0
                 ? ""
                 : "; tasks of " + Text.count(suspended, "slot") + " are suspended"));

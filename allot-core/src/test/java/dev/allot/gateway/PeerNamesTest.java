@@ -1,11 +1,13 @@
-package dev.allot.cli.input;
+package dev.allot.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.allot.api.Peers;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -20,7 +22,7 @@ class PeerNamesTest {
               peer("d4", "twin", "10.0.0.3:7500", "")));
 
   private static Peers.Peer peer(String id, String host, String address, String url) {
-    return new Peers.Peer(id, address, 1, "up", List.of(), "", host, url, Map.of());
+    return new Peers.Peer(id, address, 1, "up", List.of(), "", host, url, Map.of(), false, null);
   }
 
   @ParameterizedTest
@@ -41,12 +43,21 @@ class PeerNamesTest {
 
   @ParameterizedTest
   @CsvSource({
-    "twin, '10.0.0.3:7400, 10.0.0.3:7500'",
+    "twin, '10.0.0.3:7400 (c3), 10.0.0.3:7500 (d4)'",
     "node, no peer",
     "10, no peer",
     "'', no peer"
   })
   void aNameMustStandForExactlyOne(String name, String cause) {
     assertThatThrownBy(() -> PeerNames.only(name, POOL)).hasMessageContaining(cause);
+  }
+
+  @Test
+  void aHostStandsForAllItsPeersButAShortNameNeverForTwoHosts() {
+    List<Peers.Peer> peers = new ArrayList<>(POOL.peers());
+    peers.add(peer("e5", "node1.west.example", "10.0.1.1:7400", ""));
+
+    assertThat(PeerNames.onOneHost("twin", peers)).map(Peers.Peer::id).containsExactly("c3", "d4");
+    assertThatThrownBy(() -> PeerNames.onOneHost("node1", peers)).hasMessageContaining("2 peers");
   }
 }

@@ -1,0 +1,39 @@
+package dev.allot.sim.check;
+
+import static dev.allot.sim.check.Promise.PLACEMENT;
+
+import dev.allot.api.TaskRequest;
+import dev.allot.env.PeerId;
+import dev.allot.membership.MembershipFact;
+import dev.allot.sim.world.Machine;
+import dev.allot.sim.world.Observer;
+import dev.allot.view.Member;
+import dev.allot.view.View;
+import java.util.HashSet;
+import java.util.Set;
+
+/** Every life of a cordoned peer is cordoned, and it starts nothing once it has heard so. */
+public final class CordonCheck implements Observer {
+  private final Set<PeerId> cordoned = new HashSet<>();
+
+  @Override
+  public void fact(Machine machine, PeerId peer, Record fact) {
+    if (fact instanceof MembershipFact.ViewInstalled(View view)) {
+      Member self = view.member(peer);
+      cordoned.remove(peer);
+      if (self != null) {
+        PLACEMENT.require(
+            self.cordoned() == view.charter().cordons(self), "%s has lost track of %s", view, self);
+        if (self.cordoned()) {
+          cordoned.add(peer);
+        }
+      }
+    }
+  }
+
+  @Override
+  public void runStarted(
+      Machine machine, PeerId peer, String taskId, int attempt, TaskRequest request) {
+    PLACEMENT.require(!cordoned.contains(peer), "%s is cordoned, and started %s", machine, taskId);
+  }
+}
