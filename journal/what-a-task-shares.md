@@ -86,8 +86,9 @@ Old files would need `chown` too. The failed task's reason names the account and
 
 ## Cost
 
-`LaunchBenchmark` before and after, both at once on the same four cores of a busy machine, so that they met the same noise. The last round of three runs gave 1,230 against 1,267, 1,191 against 1,148, and 1,342 against 1,405 launches a second.
-The whole runs took 4 to 7% more CPU. Run in turn instead, five pairs gave from 14% fewer to 6% more, 10% fewer at the median, while the machine's load moved between 20 and 50.
-In a profile the keyring is 1.2%, and the locks and the pid together under 1%.
+`LaunchBenchmark` ran before and after at the same time, on the same four cores of a busy machine, so that both met the same noise.
+In six runs the middle round was 1 to 9% slower, 4.5% at the median, and the whole run took 7 to 8% more CPU. The last round looked level, but there the slower build has the cores to itself at the end.
+Run in turn, five pairs gave from 14% fewer launches to 6% more, 10% fewer at the median, while the machine's load moved between 20 and 50.
+No one part stands out: leaving out the keyring, the pids or the check of `/dev/shm` each saved about 1.5%.
 
 Run on Linux 7.3 as root and as an ordinary user, with namespaces and with Landlock. Pids, keys, queues and systemd-tmpfiles were also run as a service of systemd 252 on Linux 6.1, where the old build shared its keys and lost its scratch folder.

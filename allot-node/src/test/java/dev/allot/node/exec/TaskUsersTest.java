@@ -105,6 +105,17 @@ class TaskUsersTest extends RunnerCase {
   }
 
   @Test
+  void aCommandThatIsRefusedAFileIsToldTheWayOut() throws IOException {
+    assumeTrue(TaskUser.PEER_IS_ROOT);
+    Path closed = Folders.create(folder.resolve("closed"), "rwxr-xr-x");
+
+    assertThat(peer.sh("touch $1/made", closed).reason())
+        .contains("its account, allot-97, may be the cause", "--account USER");
+    assertThat(peer.sh("touch $1/made; true", closed).reason()).isNull();
+    assertThat(peer.sh("cat $1/missing", closed).reason()).isNull();
+  }
+
+  @Test
   void aMistakenAccountIsReportedAtOnce() throws IOException {
     assertThatIllegalArgumentException()
         .isThrownBy(() -> TaskUsers.parse(List.of("a=root"), List.of(), null))
