@@ -159,6 +159,7 @@ final class TaskLister {
 
     private void ask() {
       asked = true;
+      boolean searching = true;
       int room = limit - tasks.size();
       List<Gather.Question> questions = new ArrayList<>();
       for (Source source : sources.values()) {
@@ -166,21 +167,27 @@ final class TaskLister {
           // A shard that has had its even part is likely to have much more.
           int part = Math.max(LEAST_PER_QUESTION + room / sources.size(), 2 * source.taken);
           Request request = new Request.ListTasks(epoch, query, source.place, Math.min(room, part));
+          searching &= source.place.stage() == Bookmark.Stage.FINISHED;
           questions.add(new Gather.Question(source.shard, request));
         }
       }
-      new Gather<>(
+      var gather =
+          new Gather<>(
               caller,
               Response.Listed.class,
-              answer -> requireNonNull(sources.get(answer.part().shard())).add(answer.part()))
-          .staggered(
-              loop,
-              questions,
-              silent -> {
-                unreachable.addAll(silent);
-                silent.forEach(sources::remove);
-                advance();
-              });
+              answer -> requireNonNull(sources.get(answer.part().shard())).add(answer.part()));
+      Consumer<List<Integer>> onEnd =
+          silent -> {
+            unreachable.addAll(silent);
+            silent.forEach(sources::remove);
+            advance();
+          };
+      // A long search of results would otherwise keep several owners' loops busy at once.
+      if (searching) {
+        gather.inTurn(loop, questions, onEnd);
+      } else {
+        gather.staggered(loop, questions, onEnd);
+      }
     }
 
     private @Nullable String cursor() {

@@ -13,6 +13,10 @@ public record Bookmark(Stage stage, long at, long passed, long floor) {
   public enum Stage {
     /** At a queue and an index in it, both rising. A search for a key is at a lane. */
     UNFINISHED,
+    /**
+     * At a lane, rising. The wanted results of those before it are from the floor up to a block.
+     */
+    NARROWING,
     /** At a block of results, falling to the floor, and past some of its tasks. */
     FINISHED,
     END
@@ -24,6 +28,10 @@ public record Bookmark(Stage stage, long at, long passed, long floor) {
 
   static Bookmark after(TaskRef task) {
     return unfinished(task.queue(), task.index() + 1);
+  }
+
+  static Bookmark narrowing(long lane, long toBlock, long floor) {
+    return new Bookmark(Stage.NARROWING, lane, toBlock, floor);
   }
 
   static Bookmark finished(long block, long passed, long floor) {

@@ -37,8 +37,12 @@ final class JobRows {
   /** Whether the shelf may have counts that were kept past their results, and are yet to go. */
   boolean anyOutlastResults;
 
-  /** Where a job's results are: from one block up to another, in some lanes. */
-  record Span(long fromBlock, long toBlock, Set<Integer> lanes) {}
+  /**
+   * Where a job's results are: from one block up to another, in some lanes.
+   *
+   * @param unreadLane it may leave out the results of this lane and later ones
+   */
+  record Span(long fromBlock, long toBlock, Set<Integer> lanes, @Nullable Integer unreadLane) {}
 
   /** {@code flush} appends the open batch, so that a scan sees its rows. */
   JobRows(ShardState state, Batch batch, Runnable flush) {
@@ -114,14 +118,17 @@ final class JobRows {
         .forEach(batch::delete);
   }
 
-  /**
-   * That of the queues that count. Null if it is too long to find, or the disk may have failed, as
-   * it then reads as empty.
-   */
-  @Nullable Span spanOf(String subtree, @Nullable String job, Predicate<QueueRow> counts) {
+  /** Null if that is too long to find, or the disk may have failed, as it then reads as empty. */
+  @Nullable Span spanOf(String subtree, @Nullable String job) {
+    Span span = spanFrom(0, subtree, job, _ -> true);
+    return span.unreadLane() == null && batch.writable() ? span : null;
+  }
+
+  /** That of the queues that count, in one page of the lanes from this one on. */
+  Span spanFrom(long firstLane, String subtree, @Nullable String job, Predicate<QueueRow> counts) {
     List<Integer> lanes =
         state.lanes.leavesWithin(subtree).stream()
-            .filter(lane -> lane.shards().contains(state.shard))
+            .filter(lane -> lane.id() >= firstLane && lane.shards().contains(state.shard))
             .map(Lane::id)
             .toList();
     long fromBlock = Long.MAX_VALUE;
@@ -135,7 +142,8 @@ final class JobRows {
         withResults.add(queue.key().lane());
       }
     }
-    return queues.done() && batch.writable() ? new Span(fromBlock, toBlock, withResults) : null;
+    return new Span(
+        fromBlock, toBlock, withResults, queues.done() ? null : lanes.get(queues.laneIndex));
   }
 
   private static byte[] shelfOf(int lane, String job) {

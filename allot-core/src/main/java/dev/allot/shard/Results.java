@@ -205,7 +205,7 @@ final class Results {
     // A reader who is far behind need not go through every other job, nor one whose lane has just
     // spread here through the shard's whole past.
     boolean skips = (job != null || fromBlock == FeedPart.OLDEST) && !recent.containsKey(from);
-    JobRows.Span span = skips ? jobs.spanOf(subtree, job, _ -> true) : null;
+    JobRows.Span span = skips ? jobs.spanOf(subtree, job) : null;
     if (span == null) {
       return read(from, lane -> Lane.within(state.lanes.get(lane).path(), subtree), maxBytes);
     }

@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class TaskListing {
   // Work is counted in bytes decoded. A step's takes about half a millisecond.
-  private static final int WORK_PER_STEP = 64 << 10;
+  private static final int WORK_PER_STEP = 48 << 10;
   private static final int WORK_PER_READ = 400;
   private static final int WORK_PER_CAUSE = 2 << 10;
   private static final int BYTES_PASSED_PER_WORK = 8;
@@ -82,7 +82,8 @@ public final class TaskListing {
     flush.run();
     Bookmark next = query.key() != null ? step.byKey(from) : step.all(from);
     ListedPart part = new ListedPart(state.shard, step.found, next);
-    if (batch.allCommitted()) {
+    // A disk that has failed reads as empty.
+    if (batch.allCommitted() && batch.writable()) {
       reply.accept(part);
     } else {
       batch.afterCommit(() -> reply.accept(part));
@@ -125,9 +126,17 @@ public final class TaskListing {
     }
 
     Bookmark all(Bookmark from) {
+      if (from.stage() == Bookmark.Stage.NARROWING) {
+        return narrow(from);
+      }
       boolean wantsUnfinished = query.wants(Task.State.RUNNING) || wantsWaiting();
       Bookmark next = wantsUnfinished ? unfinished(from) : null;
-      return next != null ? next : finished(newestResult(), state.nextBlock);
+      if (next != null) {
+        return next;
+      }
+      return FINAL.stream().anyMatch(query::wants)
+          ? narrow(Bookmark.narrowing(0, 0, Long.MAX_VALUE))
+          : Bookmark.END;
     }
 
     /** Null once it has passed them all. */
@@ -197,20 +206,20 @@ public final class TaskListing {
     }
 
     /** The queues' counts tell which blocks can have a wanted result. */
-    private Bookmark newestResult() {
-      if (FINAL.stream().noneMatch(query::wants)) {
-        return Bookmark.END;
+    private Bookmark narrow(Bookmark from) {
+      JobRows.Span span = jobs.spanFrom(from.at(), subtree, query.job(), this::hasWantedResult);
+      long toBlock = Math.max(from.passed(), span.toBlock());
+      long floor = Math.min(from.floor(), span.fromBlock());
+      if (span.unreadLane() == null) {
+        return finished(Bookmark.finished(toBlock - 1, 0, floor), state.nextBlock);
       }
-      JobRows.Span span = jobs.spanOf(subtree, query.job(), this::hasWantedResult);
-      return span == null
-          ? Bookmark.finished(state.nextBlock - 1, 0, 0)
-          : Bookmark.finished(span.toBlock() - 1, 0, span.fromBlock());
+      // A lane that has more jobs than fill a page has results all over.
+      return span.unreadLane() > from.at()
+          ? Bookmark.narrowing(span.unreadLane(), toBlock, floor)
+          : Bookmark.finished(state.nextBlock - 1, 0, 0);
     }
 
     Bookmark finished(Bookmark from, long blocksUpTo) {
-      if (from.stage() == Bookmark.Stage.END) {
-        return from;
-      }
       long floor = Math.max(from.floor(), state.firstBlock);
       for (long block = Math.min(from.at(), blocksUpTo - 1); block >= floor; block--) {
         long passed = block == from.at() ? from.passed() : 0;

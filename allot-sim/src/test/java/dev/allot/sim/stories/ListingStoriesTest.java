@@ -13,6 +13,7 @@ import dev.allot.api.Attempt;
 import dev.allot.api.Charges;
 import dev.allot.api.Explanation;
 import dev.allot.api.Job;
+import dev.allot.api.Lanes;
 import dev.allot.api.Output;
 import dev.allot.api.OutputQuery;
 import dev.allot.api.Reply;
@@ -30,6 +31,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -113,6 +115,23 @@ class ListingStoriesTest {
     assertThat(list(TaskQuery.ALL.withKey("many:17"), 10))
         .map(Task::id)
         .containsExactly(ids.get(17));
+  }
+
+  @Test
+  void aJobIsFoundAmongTheResultsOfManyLanes() {
+    Map<String, Lanes.Node> lanes = new TreeMap<>();
+    IntStream.range(0, 200).forEach(lane -> lanes.put("l" + lane, lane(1)));
+    Stage wide = new Stage(1, lanes, peers(3, 64));
+    List<String> ids = wide.submit(List.of(item("l0", "rare", 0, 1), item("l99", "rare", 0, 1)));
+    wide.world.runForMs(5_000);
+    lanes.keySet().forEach(lane -> wide.submit(20, Stage.inJob(lane, "common")));
+    wide.world.runForMs(60_000);
+
+    TaskPage page =
+        wide.call((api, reply) -> api.tasks(TaskQuery.ALL.ofJob("rare"), null, 10, reply));
+
+    assertThat(page.tasks()).map(Task::id).containsExactlyInAnyOrderElementsOf(ids);
+    assertThat(page.next()).isNull();
   }
 
   @Test

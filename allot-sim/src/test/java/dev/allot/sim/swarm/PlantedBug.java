@@ -72,6 +72,13 @@ enum PlantedBug {
       "record(Codec.PLAIN.decode(row.value(), PermitReport.class));",
       "",
       Promise.JOB_LIMIT),
+  FORGET_CHARGES_AT_A_TAKEOVER(
+      "shard/ChargeTally",
+      "mark == null ? state.nextBlock : mark.block()",
+      "state.nextBlock",
+      Promise.CONSERVATION),
+  LIST_NO_CLAIMED_TASK(
+      "shard/TaskListing", "BY_PLACE.compare(task, first) >= 0", "false", Promise.DURABILITY),
   DECIDE_ON_HALF_THE_VOTES(
       "membership/Seats",
       "survivors >= majority(voters.size())",
