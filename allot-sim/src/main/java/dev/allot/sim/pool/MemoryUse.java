@@ -4,6 +4,7 @@ import dev.allot.api.TaskRequest;
 import dev.allot.env.PeerId;
 import dev.allot.sim.world.Machine;
 import dev.allot.sim.world.Observer;
+import dev.allot.worker.MemoryCeiling;
 import dev.allot.workload.history.Odometer;
 import java.util.HashMap;
 import java.util.Map;
@@ -12,7 +13,8 @@ import java.util.function.Function;
 
 /**
  * The memory that runs really take, and the check that it fits their peer. A run grows with its
- * progress, and keeps its memory while it is slowed or paused.
+ * progress, and keeps its memory while it is slowed or paused. Its worker is told what it wants; it
+ * holds no more than its ceiling.
  */
 public final class MemoryUse implements Observer {
   /** A run grows evenly from the one size to the other, over that much running time. */
@@ -20,10 +22,25 @@ public final class MemoryUse implements Observer {
 
   private record Attempt(String taskId, int number) {}
 
-  private record Use(TaskRequest request, Profile profile, Odometer progress) {
-    long mbAt(long now) {
+  private static final class Use {
+    final TaskRequest request;
+    final Profile profile;
+    final Odometer progress;
+    long ceilingMb = Long.MAX_VALUE;
+
+    Use(TaskRequest request, Profile profile, long now) {
+      this.request = request;
+      this.profile = profile;
+      progress = new Odometer(now);
+    }
+
+    long wantedMbAt(long now) {
       double grown = Math.min(1, progress.ranMicrosAt(now) / 1e3 / profile.overMs());
       return profile.firstMb() + (long) (grown * (profile.lastMb() - profile.firstMb()));
+    }
+
+    long heldMbAt(long now) {
+      return Math.min(wantedMbAt(now), ceilingMb);
     }
   }
 
@@ -62,7 +79,7 @@ public final class MemoryUse implements Observer {
     }
     return runsOn(machine).uses.values().stream()
         .filter(use -> use.request.equals(request))
-        .mapToLong(use -> use.mbAt(now()))
+        .mapToLong(use -> use.wantedMbAt(now()))
         .max()
         .orElse(profile.firstMb());
   }
@@ -71,7 +88,7 @@ public final class MemoryUse implements Observer {
   public void runStarted(
       Machine machine, PeerId peer, String taskId, int attempt, TaskRequest request) {
     Runs runs = runsOn(machine);
-    Use use = new Use(request, profiles.apply(request), new Odometer(now()));
+    Use use = new Use(request, profiles.apply(request), now());
     runs.uses.put(new Attempt(taskId, attempt), use);
     runs.mostMb += use.profile.lastMb();
   }
@@ -89,6 +106,17 @@ public final class MemoryUse implements Observer {
   @Override
   public void runResumed(Machine machine, PeerId peer, String taskId, int attempt) {
     change(machine, new Attempt(taskId, attempt), progress -> progress.setPaused(now(), false));
+  }
+
+  /** A ceiling takes nothing away. */
+  @Override
+  public void fact(Machine machine, PeerId peer, Record fact) {
+    if (fact instanceof MemoryCeiling ceiling) {
+      Use use = runsOn(machine).uses.get(new Attempt(ceiling.taskId(), ceiling.attempt()));
+      if (use != null) {
+        use.ceilingMb = Math.max(ceiling.ceilingMb(), use.heldMbAt(now()));
+      }
+    }
   }
 
   private void change(Machine machine, Attempt attempt, Consumer<Odometer> change) {
@@ -118,7 +146,7 @@ public final class MemoryUse implements Observer {
   private void check(Machine machine, Runs runs) {
     long memoryMb = pool.host(machine.index()).group().memoryMbOrDefault();
     if (runs.mostMb > memoryMb) {
-      long usedMb = runs.uses.values().stream().mapToLong(use -> use.mbAt(now())).sum();
+      long usedMb = runs.uses.values().stream().mapToLong(use -> use.heldMbAt(now())).sum();
       if (usedMb > memoryMb) {
         onExcess.accept(
             "%s has %s MB, and its %s runs use %s"

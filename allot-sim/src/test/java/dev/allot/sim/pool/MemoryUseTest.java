@@ -9,6 +9,7 @@ import dev.allot.env.PeerId;
 import dev.allot.peer.Peer;
 import dev.allot.sim.world.Machine;
 import dev.allot.sim.world.World;
+import dev.allot.worker.MemoryCeiling;
 import dev.allot.workload.format.Workload;
 import java.util.ArrayList;
 import java.util.List;
@@ -52,6 +53,17 @@ class MemoryUseTest {
     assertThat(worker.runner().memoryOfSleepMb(SECOND)).isEqualTo(700);
     worker.trace().runEnded(PEER, "2", 1, true);
     assertThat(excesses).isEmpty();
+  }
+
+  @Test
+  void aCeilingStopsARunsGrowthButTakesNothingAway() {
+    Environment worker = suspendFirstForSecondAfterMs(2000);
+    worker.trace().observe(PEER, new MemoryCeiling("1", 1, 100));
+    worker.trace().observe(PEER, new MemoryCeiling("2", 1, 701));
+    world.runForMs(8000);
+    worker.trace().runEnded(PEER, "2", 1, true);
+
+    assertThat(excesses).singleElement().asString().endsWith("its 2 runs use 1001");
   }
 
   @Test

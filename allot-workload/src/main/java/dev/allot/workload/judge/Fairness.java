@@ -97,10 +97,7 @@ final class Fairness {
       check.checkAtFinish(lanes, ideal);
     }
     idle.check(windows, findings, margin);
-    // Rationing slows such tasks, so this is judged only over a full window until it is gone.
-    if (!windows.isEmpty()) {
-      sureShares.check(findings);
-    }
+    sureShares.check(findings);
     permits.check(findings);
 
     List<LaneShare> figures = LaneWindow.figures(layout, lanes);

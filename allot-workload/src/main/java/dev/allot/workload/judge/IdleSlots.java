@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import dev.allot.workload.format.Span;
 import dev.allot.workload.format.Workload.Group;
 import dev.allot.workload.history.Findings;
-import dev.allot.workload.history.History;
 import dev.allot.workload.report.Report;
 import dev.allot.workload.report.Violation.Promise;
 import java.util.Arrays;
@@ -158,7 +157,7 @@ final class IdleSlots {
       requireNonNull(unexplained.get(site.group())).add(pool.second, slots);
       examples
           .computeIfAbsent(site.group(), _ -> new TreeMap<>())
-          .putIfAbsent(pool.second, site.address());
+          .computeIfAbsent(pool.second, _ -> pool.describe(site));
     }
   }
 
@@ -184,10 +183,13 @@ final class IdleSlots {
   }
 
   private String describe(Group group, Span window) {
-    Map.Entry<Integer, String> first =
-        examples
-            .getOrDefault(group, new TreeMap<>())
-            .ceilingEntry((int) (window.fromMicros() / 1_000_000));
+    List<String> seen =
+        List.copyOf(
+            examples
+                .getOrDefault(group, new TreeMap<>())
+                .subMap(
+                    (int) (window.fromMicros() / 1_000_000), (int) (window.toMicros() / 1_000_000))
+                .values());
     return String.format(
         Locale.ROOT,
         "from %.0f s, the peers of %d slots%s idled %.2f%% of the time with no reason%s",
@@ -195,12 +197,7 @@ final class IdleSlots {
         group.slots(),
         group.labels().isEmpty() ? "" : " with " + group.labels(),
         100 * part(group, window),
-        first == null
-            ? ""
-            : ", first "
-                + first.getValue()
-                + " at "
-                + History.seconds(Snapshots.momentOf(first.getKey())));
+        seen.isEmpty() ? "" : "; " + seen.get(seen.size() / 2));
   }
 
   Report.IdleSlotSeconds figures(Span window) {

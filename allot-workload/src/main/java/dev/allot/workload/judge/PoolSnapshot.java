@@ -1,5 +1,6 @@
 package dev.allot.workload.judge;
 
+import dev.allot.workload.history.History;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
@@ -7,6 +8,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
 
 /** The pool at one moment. Its arrays hold slots, by node of the tree unless they say otherwise. */
 final class PoolSnapshot {
@@ -109,6 +112,19 @@ final class PoolSnapshot {
 
   double excess(int lane) {
     return Math.max(0, got[lane] - due[lane]);
+  }
+
+  String describe(Site site) {
+    Map<String, Long> runs =
+        site.runs().stream()
+            .map(
+                run ->
+                    layout.tree.path(run.lane)
+                        + (run.slots > 1 ? " of " + run.slots + " slots" : "")
+                        + (run.paused() ? " paused" : run.speed() < 1 ? " slowed" : ""))
+            .collect(Collectors.groupingBy(run -> run, TreeMap::new, Collectors.counting()));
+    return "at %s, %s had %s"
+        .formatted(History.seconds(Snapshots.momentOf(second)), site.address(), runs);
   }
 
   /** The slots that tasks of the kind may still take under the rule for {@code --no-suspend}. */
