@@ -30,10 +30,7 @@ record Cgroups(
   private static final String SUBTREE = "cgroup.subtree_control";
 
   /** An eighth of a plain thread's. With less, Linux no longer spreads the tasks over the cores. */
-  private static final int SLOT_SHARES = 128;
-
-  /** That of four plain threads, about as many as a peer keeps busy. */
-  private static final int PEER_SHARES = 4096;
+  private static final int CORE_SHARES = 128;
 
   /** The peer's own groups, as far as it can make children in them. */
   static Cgroups ofPeer(CpuPriority priority, Log log) {
@@ -70,8 +67,8 @@ record Cgroups(
     return movedDown ? current.parent() : current;
   }
 
-  /** Makes these groups, to hold the cells' groups. */
-  void createAsRoots(int slots) throws IOException {
+  /** Makes these groups, to hold the cells' groups, whose tasks may keep so many cores busy. */
+  void createAsRoots(double cores) throws IOException {
     for (Path folder : folders()) {
       Files.createDirectory(folder);
     }
@@ -83,11 +80,7 @@ record Cgroups(
       memory.write("memory.swappiness", "0");
     }
     if (cpu != null) {
-      cpu.setWeight(SLOT_SHARES * slots);
-      Cgroup peer = cpu.parent().child(PEER_LEAF);
-      if (peer.has("cpu.weight")) {
-        peer.setWeight(PEER_SHARES);
-      }
+      cpu.setWeight(CORE_SHARES * cores);
     }
   }
 

@@ -46,8 +46,8 @@ final class CpuShare {
         * (speed == 1 && preferred ? PREFERENCE : speed * Math.pow(MOST_CORRECTION, lag));
   }
 
-  /** A process needs a CPU to die. */
-  double weightToEnd() {
+  /** For its birth and death, when it holds locks of the kernel that other launches wait for. */
+  double fullWeight() {
     return SLOT_WEIGHT * slots * PREFERENCE;
   }
 

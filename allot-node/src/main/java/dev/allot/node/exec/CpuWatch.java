@@ -5,7 +5,7 @@ import java.util.concurrent.TimeUnit;
 
 /** Looks at a task's use of the CPU now and then, and gives its cgroup the weight that follows. */
 final class CpuWatch {
-  /** It doubles, so that a brief task of many threads is seen too. */
+  /** A task has its full weight this long. The period doubles, so brief tasks are seen too. */
   private static final long FIRST_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
   private static final long USUAL_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
@@ -27,8 +27,8 @@ final class CpuWatch {
     this.share = share;
   }
 
-  void begin(double speed) throws IOException {
-    cell.groups().setWeight(share.weight(speed));
+  void begin() throws IOException {
+    hurry();
     lookedAtNanos = System.nanoTime();
   }
 
@@ -45,12 +45,14 @@ final class CpuWatch {
       long restNanos = Math.min(REST_PER_LOOK * (System.nanoTime() - now), LONGEST_PERIOD_NANOS);
       periodNanos = Math.max(Math.min(2 * periodNanos, USUAL_PERIOD_NANOS), restNanos);
     }
-    cell.groups().setWeight(share.weight(speed));
+    if (periodNanos > FIRST_PERIOD_NANOS) {
+      cell.groups().setWeight(share.weight(speed));
+    }
     return lookedAtNanos + periodNanos - now;
   }
 
-  void hurryEnd() throws IOException {
-    cell.groups().setWeight(share.weightToEnd());
+  void hurry() throws IOException {
+    cell.groups().setWeight(share.fullWeight());
   }
 
   /** The last span is long only if the peer was stopped. It is taken to be like the one before. */

@@ -67,7 +67,7 @@ final class Sandbox implements AutoCloseable {
     janitor = new Janitor(cells, groups.folders());
     try {
       Janitor.removeAbandoned(groups.siblings(groupPrefix));
-      groups.createAsRoots(config.slots());
+      groups.createAsRoots(config.slots() * coresPerSlot);
       leftovers.review();
       groups.limitProcesses(allProcesses);
       zygote = Zygote.start(janitor.command());

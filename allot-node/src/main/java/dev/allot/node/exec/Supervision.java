@@ -62,7 +62,7 @@ final class Supervision {
         Descriptor stdin =
             input.length == 0 ? Descriptor.open(NO_INPUT) : Descriptor.sealed("stdin", input);
         Descriptor alarm = Descriptor.event()) {
-      cpu.begin(wishes.speed());
+      cpu.begin();
       spawn.start(cell.first(), stdin, stdout.tasksEnd(), stderr.tasksEnd());
       started = true;
       times.begin();
@@ -122,7 +122,7 @@ final class Supervision {
       killing = true;
       giveUpAtNanos = now + KILL_PATIENCE_NANOS;
       killAtNanos = now;
-      cpu.hurryEnd();
+      cpu.hurry();
     }
     if (now - killAtNanos >= 0) {
       cell.processes().kill();

@@ -13,6 +13,7 @@ import dev.allot.env.Runner;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 
 class LimitsTest extends RunnerCase {
@@ -50,13 +51,14 @@ class LimitsTest extends RunnerCase {
   }
 
   @Test
-  void filesLeftInMemoryCountAgainstTheirLaneAndNoOther() throws IOException {
+  void filesLeftInMemoryCountAgainstTheirLaneAndNoOther() throws IOException, InterruptedException {
     assumeCgroup("memory");
     Path memory = Folders.create(folder.resolve("memory"), "rwxr-xr-x");
     assumeTrue(onHost("mount -t tmpfs left $1", memory).isEmpty(), "it cannot mount");
     try (TestRunner small = open(folder, new TaskLimits(200, null, null))) {
       assertEnded(small.run(limited("a", 200, "head -c 180M /dev/zero >$1/a", memory)), 0, "");
       assertEnded(small.run(limited("b", 200, taking(180))), 0, "");
+      TimeUnit.NANOSECONDS.sleep(Leftovers.SETTLING_NANOS);
       assertThat(small.run(limited("a", 200, taking(40))).reason())
           .matches(
               "killed for lack of memory; its limit is 200 MiB, and files that its lane's earlier"

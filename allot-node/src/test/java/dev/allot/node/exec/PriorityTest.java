@@ -61,9 +61,9 @@ class PriorityTest extends RunnerCase {
     boolean unified = Cgroup.ofPeer("cpu").unified();
 
     await(() -> cpuGroup(ProcessHandle.current()).startsWith(allTasks.getParent()));
-    assertThat(allTasks.resolve(unified ? "cpu.weight" : "cpu.shares"))
-        .as("four slots together")
-        .hasContent(unified ? "50" : "512");
+    String weight = Files.readString(allTasks.resolve(unified ? "cpu.weight" : "cpu.shares"));
+    int cores = Math.min(slots(), Runtime.getRuntime().availableProcessors());
+    assertThat(Double.parseDouble(weight) / cores / (unified ? 100 : 1024)).isBetween(0.12, 0.13);
   }
 
   /** In version 2, that is the nearest group with a weight. */

@@ -22,6 +22,11 @@ class SpeedTest extends RunnerCase {
 
   private static final String SPIN = "while :; do :; done";
 
+  /** Two tasks begin together at a named pipe, however long either took to launch. */
+  private static final String FIRST = ": <$1; ";
+
+  private static final String SECOND = ": >$1; ";
+
   @Override
   int slots() {
     return 1;
@@ -31,10 +36,11 @@ class SpeedTest extends RunnerCase {
   void requireWeights() throws IOException {
     assumeCgroup("cpu");
     assertThat(peer.runner.canSlow()).isTrue();
+    TestRunner.onHost("mkfifo -m 666 $1", folder.resolve("gate"));
   }
 
   private TestRunner.Started start(String script, double speed) {
-    return peer.start(shell("a", ON_ONE_CORE + script), speed);
+    return peer.start(shell("a", ON_ONE_CORE + script, folder.resolve("gate")), speed);
   }
 
   private static Runner.Exit stop(TestRunner.Started task) {
@@ -44,9 +50,10 @@ class SpeedTest extends RunnerCase {
 
   @Test
   void aTaskAtFullSpeedComesBeforeOneThatIsSlowedLater() {
-    TestRunner.Started borrower = start("for i in 1 2 3 4; do " + SPIN + " & done; wait", 1);
+    TestRunner.Started borrower =
+        start(FIRST + "for i in 1 2 3 4; do " + SPIN + " & done; wait", 1);
     borrower.run().setSpeed(0.2);
-    Runner.Exit lender = start(WORK, 1).exit().join();
+    Runner.Exit lender = start(SECOND + WORK, 1).exit().join();
     Runner.Exit slowed = stop(borrower);
 
     assertThat(slowed.cpuMs()).isLessThan(lender.cpuMs() / 5);
@@ -56,24 +63,25 @@ class SpeedTest extends RunnerCase {
 
   @Test
   void slowedTasksShareBySpeedAndNotByProcesses() {
-    TestRunner.Started many = start("for i in $(seq 16); do " + SPIN + " & done; wait", 0.25);
-    Runner.Exit single = start(WORK, 0.75).exit().join();
+    TestRunner.Started many =
+        start(FIRST + "for i in $(seq 16); do " + SPIN + " & done; wait", 0.25);
+    Runner.Exit single = start(SECOND + WORK, 0.75).exit().join();
 
     assertThat(stop(many).cpuMs()).isBetween(single.cpuMs() / 6, single.cpuMs() * 2 / 3);
   }
 
   @Test
   void aTaskOfManyProcessesAtFullSpeedDoesNotStarveASlowedOne() {
-    TestRunner.Started many = start("for i in $(seq 16); do " + SPIN + " & done; wait", 1);
-    Runner.Exit slowed = start(WORK, 0.9).exit().join();
+    TestRunner.Started many = start(FIRST + "for i in $(seq 16); do " + SPIN + " & done; wait", 1);
+    Runner.Exit slowed = start(SECOND + WORK, 0.9).exit().join();
 
     assertThat(stop(many).cpuMs()).isLessThan(slowed.cpuMs() * 3);
   }
 
   @Test
   void theWaitOfBriefProcessesCountsToo() {
-    TestRunner.Started borrower = start("while :; do /bin/true; done", 0.1);
-    Runner.Exit lender = start(WORK, 1).exit().join();
+    TestRunner.Started borrower = start(FIRST + "while :; do /bin/true; done", 0.1);
+    Runner.Exit lender = start(SECOND + WORK, 1).exit().join();
 
     assertThat(stop(borrower).keptFromCpuMs()).isGreaterThan(lender.cpuMs() / 2);
   }
