@@ -30,6 +30,9 @@ public sealed interface DispatchMessage extends Message {
   /** Asks a shard that reported a surplus for slot-time. */
   record AskForFunds(int donor, int shard, long units) implements DispatchMessage {}
 
+  /** What a shard lacks for a lane that is under its share, and should not wait for gossip. */
+  record AskForPermits(int shard, ShardLoad.PermitWant want) implements DispatchMessage {}
+
   /** A committed counter from one shard's root to another's. */
   record Transfer(Currency currency, Counter counter) implements DispatchMessage {}
 

@@ -58,7 +58,7 @@ public final class Dispatcher {
         new Scheduler(context.loop(), context.random(), view.charter().lanes(), this::guarded);
     transfers = new Transfers(router, this::shard);
     treasury = new Treasury(context.loop(), router, board, transfers, propose);
-    permits = new Permits(board, transfers, scheduler, view.charter().lanes());
+    permits = new Permits(context.loop(), router, board, transfers, scheduler);
     gossip = new Gossip(context, router, board);
     homed = new Homed(context.loop());
     mail = new OfferMail(router);
@@ -168,6 +168,10 @@ public final class Dispatcher {
           donor.shard.guarded(() -> treasury.give(donor.shard, donor.neededSlots(), request));
         }
       }
+      case DispatchMessage.AskForPermits request -> {
+        permits.receive(request);
+        scheduleRound();
+      }
       case DispatchMessage.Transfer transfer -> transfers.receive(from, transfer);
       case DispatchMessage.TransferMerged merged -> transfers.receive(merged);
     }
@@ -210,6 +214,7 @@ public final class Dispatcher {
     if (againInMs > 0) {
       context.loop().afterMs(againInMs, this::scheduleRound);
     }
+    forEachShard(permits::askIfPressed);
     forEachShard(permits::passOn);
     shards.values().forEach(owned -> owned.shard.flushIfDue());
     roundPending = false;

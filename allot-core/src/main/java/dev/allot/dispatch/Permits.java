@@ -1,8 +1,10 @@
 package dev.allot.dispatch;
 
+import dev.allot.env.Loop;
 import dev.allot.lane.Lane;
 import dev.allot.lane.LaneTree;
 import dev.allot.ledger.Currency;
+import dev.allot.routing.Router;
 import dev.allot.scheduler.Deadlines;
 import dev.allot.scheduler.Partition;
 import dev.allot.scheduler.Scheduler;
@@ -16,6 +18,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +31,15 @@ final class Permits {
   /** After a limit is lowered, permits first cover the tasks that already run. */
   private static final float OVERDRAWN = -Float.MAX_VALUE;
 
+  private static final Comparator<Lack> EARLIEST_FIRST =
+      Comparator.<Lack>comparingDouble(lack -> lack.deadlineMs)
+          .thenComparingInt(lack -> lack.shard);
+
+  /** By then gossip has told the same. */
+  private static final long ASK_LASTS_MS = 600;
+
+  private final Loop loop;
+  private final Router router;
   private final Board board;
   private final Transfers transfers;
   private final Scheduler scheduler;
@@ -37,6 +49,11 @@ final class Permits {
   /** What shards lack, the earliest first. */
   private final Map<Currency, List<Lack>> lacks = new LinkedHashMap<>();
 
+  /** What this owner's shards have last asked for, and when. */
+  private final Map<Asker, Long> askedAtMs = new HashMap<>();
+
+  private record Asker(int shard, Currency currency) {}
+
   private LaneTree tree;
   private boolean anyCap;
 
@@ -44,20 +61,24 @@ final class Permits {
   private static final class Lack {
     final int shard;
     final float deadlineMs;
+    final long keptUntilMs;
     long count;
 
-    Lack(int shard, ShardLoad.PermitWant want) {
+    Lack(int shard, ShardLoad.PermitWant want, long keptUntilMs) {
+      this.keptUntilMs = keptUntilMs;
       this.shard = shard;
       deadlineMs = want.deadlineMs();
       count = want.count();
     }
   }
 
-  Permits(Board board, Transfers transfers, Scheduler scheduler, LaneTree tree) {
+  Permits(Loop loop, Router router, Board board, Transfers transfers, Scheduler scheduler) {
+    this.loop = loop;
+    this.router = router;
     this.board = board;
     this.transfers = transfers;
     this.scheduler = scheduler;
-    this.tree = tree;
+    tree = router.view().charter().lanes();
     follow(tree);
   }
 
@@ -70,15 +91,55 @@ final class Permits {
 
   /** Reads what the shards lack from the latest gossip. */
   void hear() {
-    lacks.clear();
+    lacks.values().forEach(all -> all.removeIf(lack -> lack.keptUntilMs < loop.nowMs()));
+    lacks.values().removeIf(List::isEmpty);
+    askedAtMs.values().removeIf(atMs -> loop.nowMs() - atMs > ASK_LASTS_MS);
     for (Board.Posted posted : board.shards()) {
       for (ShardLoad.PermitWant want : posted.load.permitWants()) {
-        lacks
-            .computeIfAbsent(want.currency(), _ -> new ArrayList<>())
-            .add(new Lack(posted.load.shard(), want));
+        List<Lack> all = lacks.computeIfAbsent(want.currency(), _ -> new ArrayList<>());
+        if (all.stream().noneMatch(lack -> lack.shard == posted.load.shard())) {
+          all.add(new Lack(posted.load.shard(), want, Long.MIN_VALUE));
+        }
       }
     }
-    lacks.values().forEach(all -> all.sort(Comparator.comparingDouble(lack -> lack.deadlineMs)));
+    lacks.values().forEach(all -> all.sort(EARLIEST_FIRST));
+  }
+
+  void receive(DispatchMessage.AskForPermits request) {
+    List<Lack> all = lacks.computeIfAbsent(request.want().currency(), _ -> new ArrayList<>());
+    all.removeIf(lack -> lack.shard == request.shard());
+    all.add(new Lack(request.shard(), request.want(), loop.nowMs() + ASK_LASTS_MS));
+    all.sort(EARLIEST_FIRST);
+  }
+
+  /** Asks the shards that may hold the permits for which a modest lane waits. */
+  void askIfPressed(OwnedShard owned) {
+    askedAtMs
+        .keySet()
+        .removeIf(asker -> asker.shard == owned.shard.id() && met(owned, asker.currency));
+    for (Partition partition : owned.partitions.values()) {
+      if (!partition.modest() || partition.widestSlots(_ -> true) == 0) {
+        continue;
+      }
+      for (Limit limit : limitsOn(partition.lane(), partition.widestSlots(Shape::pinned) > 0)) {
+        ShardLoad.PermitWant want = want(owned, limit);
+        Asker asker = new Asker(owned.shard.id(), limit.currency());
+        if (want != null && askedAtMs.putIfAbsent(asker, loop.nowMs()) == null) {
+          tree.leavesWithin(limit.lane().path()).stream()
+              .flatMap(leaf -> leaf.shards().stream())
+              .map(router::ownerOf)
+              .distinct()
+              .forEach(
+                  owner ->
+                      router.send(owner, new DispatchMessage.AskForPermits(asker.shard, want)));
+        }
+      }
+    }
+  }
+
+  private boolean met(OwnedShard owned, Currency currency) {
+    Limit limit = limitOf(currency);
+    return limit == null || want(owned, limit) == null;
   }
 
   /** The limit that keeps such a task from starting here now. */
@@ -107,18 +168,19 @@ final class Permits {
                 limitsOn(
                     holder.lane(),
                     holder.meter().pinnedSlots() + partition.widestSlots(Shape::pinned) > 0)));
-    List<ShardLoad.PermitWant> wants = new ArrayList<>();
-    for (Limit limit : limits) {
-      long unused = unused(owned, limit);
-      Partition first = firstInLine(owned, limit);
-      long needed = first == null ? 0 : limit.price(first.wantedSlots(limit::covers));
-      if (unused < 0) {
-        wants.add(new ShardLoad.PermitWant(limit.currency(), OVERDRAWN, -unused));
-      } else if (first != null && needed > unused) {
-        wants.add(new ShardLoad.PermitWant(limit.currency(), first.deadlineMs(), needed - unused));
-      }
+    return limits.stream().map(limit -> want(owned, limit)).filter(Objects::nonNull).toList();
+  }
+
+  private ShardLoad.@Nullable PermitWant want(OwnedShard owned, Limit limit) {
+    long unused = unused(owned, limit);
+    if (unused < 0) {
+      return new ShardLoad.PermitWant(limit.currency(), OVERDRAWN, -unused);
     }
-    return wants;
+    Partition first = firstInLine(owned, limit);
+    long needed = first == null ? 0 : limit.price(first.wantedSlots(limit::covers));
+    return first != null && needed > unused
+        ? new ShardLoad.PermitWant(limit.currency(), first.deadlineMs(), needed - unused)
+        : null;
   }
 
   /** Passes unused permits to shards whose tasks stand ahead of this one's. */

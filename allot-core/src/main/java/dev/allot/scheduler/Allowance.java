@@ -22,6 +22,9 @@ final class Allowance {
   /** A small lane may have up to this much more, as whole tasks are large beside its share. */
   private static final double WHOLE_TASKS_MS = 40_000;
 
+  /** A lane's weight grows by the exponential of this, from no lag to its bound. */
+  private static final double WEIGHT_BY_LAG = 1.5;
+
   /** Lag beyond the bound, and differences between partitions, fade in about this time. */
   private static final double EXCESS_FADES_MS = 3_000;
 
@@ -49,6 +52,7 @@ final class Allowance {
   private double siblingsLagMs;
   private double siblingsHeld;
   private long siblingsDemand;
+  private boolean laneBacklogged;
   private boolean backlogged;
   private boolean anyOverDue;
   private int siblings = 1;
@@ -91,8 +95,9 @@ final class Allowance {
     long heard = echo == null ? 0 : echo.demand();
     part = heard == 0 ? 0 : (double) heard / total.demand;
     laneShare = load.share(lane);
-    backlogged = load.backlogged(lane) && heard > 0;
-    entitlement = load.backlogged(lane) ? laneShare : Math.max(sureShare, load.entitlement(lane));
+    laneBacklogged = load.backlogged(lane);
+    backlogged = laneBacklogged && heard > 0;
+    entitlement = laneBacklogged ? laneShare : Math.max(sureShare, load.entitlement(lane));
     anyOverDue = load.anyOverDue();
     sure = sureShare;
     boundMs = boundMs(Math.max(load.due(lane), backlogged ? 0 : entitlement));
@@ -197,25 +202,33 @@ final class Allowance {
     return target;
   }
 
+  boolean modest() {
+    return content || !backlogged;
+  }
+
   /** That of its next task. */
   float deadlineMs() {
     double held = meter.heldSlots();
     double deadlineMs = (held + 1 - target) * Purse.DEPOSIT_MS / (rate + Shares.ROUNDING);
-    boolean prompt = content || !backlogged;
     // A lane that is due part of a slot would never earn a whole deposit.
     boolean rests = held == 0 && (siblingsHeld == 0 || laneLagMs > boundMs);
     if (rests && (backlogged ? laneLagMs >= 0 && roundsUpFirst : lagMs() >= 0)) {
       deadlineMs = Math.min(deadlineMs, -Deadlines.MARGIN_MS);
-    } else if (!prompt && !(laneOverdue(held) && gainsByCalling())) {
+    } else if (!modest() && !(laneOverdue(held) && gainsByCalling())) {
       deadlineMs = Math.max(deadlineMs, 1 - Deadlines.MARGIN_MS);
     }
-    return (float) (deadlineMs <= 0 && prompt ? deadlineMs - Deadlines.HEAD_START_MS : deadlineMs);
+    return (float)
+        (deadlineMs <= 0 && modest() ? deadlineMs - Deadlines.HEAD_START_MS : deadlineMs);
   }
 
   /** The part of its tasks' slots that its lane pays for, were it to start this many more. */
   float weight(double more) {
-    double held = siblingsHeld + meter.heldSlots() + more;
-    double weight = (1 + Deadlines.PATIENCE) * laneTarget() / Math.max(Shares.ROUNDING, held);
+    if (!laneBacklogged) {
+      return Standing.OWED_IN_FULL;
+    }
+    double held = Math.max(Shares.ROUNDING, siblingsHeld + meter.heldSlots() + more);
+    double credit = StrictMath.exp(WEIGHT_BY_LAG * laneLagMs / boundMs);
+    double weight = (1 + Deadlines.PATIENCE) * credit * laneShare / held;
     return (float) Math.clamp(weight, Standing.LEAST_WEIGHT, Standing.MOST_WEIGHT);
   }
 
@@ -243,11 +256,8 @@ final class Allowance {
 
   /** One partition may be behind while its lane is not. */
   private boolean laneOverdue(double held) {
-    return siblingsHeld + held + 0.5 <= laneTarget() - Deadlines.PATIENCE * laneShare;
-  }
-
-  private double laneTarget() {
-    return entitlement + laneLagMs / Purse.DEPOSIT_MS;
+    double laneTarget = entitlement + laneLagMs / Purse.DEPOSIT_MS;
+    return siblingsHeld + held + 0.5 <= laneTarget - Deadlines.PATIENCE * laneShare;
   }
 
   private boolean satisfied() {

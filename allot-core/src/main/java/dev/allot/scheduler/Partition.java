@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -107,6 +108,11 @@ public final class Partition {
       widest = Math.max(widest, which.test(line.shape()) ? width(line) : 0);
     }
     return widest;
+  }
+
+  /** Whether its lane asks for no more than its share, or has only just woken. */
+  public boolean modest() {
+    return allowance.modest();
   }
 
   /** Whether it shows, by the tasks that it runs, that it can start one. */
@@ -219,10 +225,13 @@ public final class Partition {
     if (calls) {
       urgency = refusals.insisting() && offer == Offer.NONE ? Urgency.INSISTS : Urgency.CALLS;
     }
-    // A task that was paid for starts at full speed, so a short one of a small lane is not slowed.
-    float weight = Math.max(pays ? 1 : 0, allowance.weight(slots * meter.efficiency()));
+    float weight = allowance.weight(slots * meter.efficiency());
     line.grant(
-        peer.id(), slots, new Standing(weight, !maySlow || sure(line, slots)), urgency, offer);
+        peer.id(),
+        slots,
+        new Standing(weight, !maySlow || sure(line, slots), allowance.modest()),
+        urgency,
+        offer);
     if (offer == Offer.NONE) {
       refusals.pushed();
     }
@@ -252,8 +261,7 @@ public final class Partition {
     if (siblingsSureUse + sureUse > pool.sureShares().of(lane)) {
       sureAgainAtMs = nowMs + SURE_AGAIN_AFTER_MS;
     }
-    renewals.renew(
-        new Standing(allowance.weight(0), !maySlow || nowMs >= sureAgainAtMs), topUps, nowMs);
+    renewals.renew(standings(nowMs), topUps, nowMs);
     return new PartitionLoad(
         lane,
         (float) meter.meanServingSlots(),
@@ -270,6 +278,18 @@ public final class Partition {
         arrears.owed(pool.sureShares().of(lane)),
         obstacle(),
         wants());
+  }
+
+  /**
+   * A lane's tasks stand alike, so that none is slowed more than it must be. But one that is on a
+   * peer which is due wholly to other lanes is a borrower there.
+   */
+  private Function<Run, Standing> standings(long nowMs) {
+    boolean firm = !maySlow || nowMs >= sureAgainAtMs;
+    Standing usual = new Standing(allowance.weight(0), firm, allowance.modest());
+    Standing misplaced = new Standing(Math.min(Standing.FLOOR, usual.weight()), firm, false);
+    Scarcity.Division dues = pool.load().dues();
+    return run -> dues.excludes(run.shape, pool.ring().placeOf(run.worker)) ? misplaced : usual;
   }
 
   /** Whether its lane stays within its sure share with this task. */

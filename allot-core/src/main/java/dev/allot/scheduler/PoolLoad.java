@@ -77,7 +77,7 @@ public final class PoolLoad {
     BitSet apart = new BitSet();
     double[] asked = demand.clone();
     double serving = 0;
-    double commonLagMs = 0;
+    double[] withheld = new double[lanes.length];
     for (int lane = 0; lane < lanes.length; lane++) {
       LaneLoad load = lanes[lane];
       boolean starved = load.demand > 0 && Allowance.starved((double) load.lagMs, due(lane));
@@ -86,12 +86,12 @@ public final class PoolLoad {
       asked[lane] = starved ? Math.min(asked[lane], Math.ceil(load.serving) + 1) : asked[lane];
       asked[lane] = barred.get(lane) ? Math.min(asked[lane], allowed[lane]) : asked[lane];
       serving += load.serving;
-      commonLagMs += apart.get(lane) || dues.binds(lane) ? 0 : (double) load.lagMs;
+      withheld[lane] = apart.get(lane) ? 0 : load.lagMs / DRIFT_FADES_MS;
     }
     // Virtual time advances with service, so that lanes earn in all what they are given in all.
     double capacity = Math.min(slots, serving + vacant);
-    double earned = Math.clamp(capacity - commonLagMs / DRIFT_FADES_MS, capacity / 2, 2 * capacity);
-    given = scarcity.divide(tree, asked, Math.max(1, earned)).shares;
+    double earned = Scarcity.lowered(capacity, Arrays.stream(withheld).sum());
+    given = scarcity.divide(tree, asked, Math.max(1, earned), withheld).shares;
     full = given.usable(Lane.ROOT) >= capacity;
     anyOverDue = IntStream.range(0, lanes.length).anyMatch(this::overDue);
     shares = new double[lanes.length];
@@ -234,7 +234,7 @@ public final class PoolLoad {
   }
 
   boolean backlogged(int lane) {
-    return share(lane) < of(lane).demand - Shares.ROUNDING;
+    return share(lane) < of(lane).demand * (1 - Scarcity.PRECISION);
   }
 
   boolean anyOverDue() {

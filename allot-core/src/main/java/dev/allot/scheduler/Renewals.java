@@ -2,6 +2,7 @@ package dev.allot.scheduler;
 
 import dev.allot.ledger.Purse;
 import dev.allot.task.Standing;
+import java.util.function.Function;
 
 /** Keeps a partition's workers in allowance, and tells them how each run stands. */
 final class Renewals {
@@ -24,13 +25,13 @@ final class Renewals {
     this.backlog = backlog;
   }
 
-  /** All of a lane's tasks stand alike, so that none is slowed more than it must be. */
-  void renew(Standing standing, boolean topUps, long nowMs) {
+  void renew(Function<Run, Standing> standingOf, boolean topUps, long nowMs) {
     for (Run run : meter.runs()) {
       // One that has no allowance has not started, and gets none until its worker asks.
       if (run.state == Run.State.SILENT || (run.allowanceMs == 0 && !run.missedTopUp)) {
         continue;
       }
+      Standing standing = standingOf.apply(run);
       long usedMs = Math.round(run.usedMs(nowMs));
       long leftMs = run.allowanceMs - usedMs;
       boolean low = topUps && leftMs < run.slots * TOP_UP_BELOW_MS;

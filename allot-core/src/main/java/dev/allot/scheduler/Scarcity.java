@@ -23,7 +23,10 @@ final class Scarcity {
   /** More limits are left out, and the lanes that they would bind are found to be starved. */
   private static final int MAX_LIMITS = 16;
 
-  private static final int HALVINGS = 20;
+  /** A share that a limit binds may be this much under its exact value. */
+  static final double PRECISION = 1e-3;
+
+  private static final int HALVINGS = 24;
 
   private final Ring ring;
   private final List<Limit> limits = new ArrayList<>();
@@ -66,17 +69,14 @@ final class Scarcity {
     boolean excludes(Shape shape, int place) {
       for (Limit limit : reached) {
         Resource resource = limit.resource;
-        if (resource.device == null && resource.places.get(place) && cost(shape, resource) == 0) {
+        if (place >= 0
+            && resource.device == null
+            && resource.places.get(place)
+            && cost(shape, resource) == 0) {
           return true;
         }
       }
       return false;
-    }
-
-    boolean binds(int lane) {
-      return !reached.isEmpty()
-          && reached.stream()
-              .anyMatch(limit -> limit.lanes.stream().anyMatch(each -> each.lane == lane));
     }
   }
 
@@ -110,8 +110,17 @@ final class Scarcity {
 
   /** Takes the slots that each leaf could use in all, by lane id. */
   Division divide(LaneTree tree, double[] demand, double capacity) {
+    return divide(tree, demand, capacity, new double[demand.length]);
+  }
+
+  /** The same, with each limit lowered by what is {@code withheld} for the lanes that it binds. */
+  Division divide(LaneTree tree, double[] demand, double capacity, double[] withheld) {
     double[] asked = limits.isEmpty() ? demand : demand.clone();
-    List<Limit> open = new ArrayList<>(limits);
+    List<Limit> open = new ArrayList<>();
+    for (Limit limit : limits) {
+      double less = limit.lanes.stream().mapToDouble(each -> each.cost * withheld[each.lane]).sum();
+      open.add(new Limit(limit.resource, lowered(limit.capacity, less), limit.lanes));
+    }
     List<Limit> reached = new ArrayList<>();
     while (true) {
       Shares shares = new Shares(tree, asked, capacity);
@@ -136,6 +145,10 @@ final class Scarcity {
       open.remove(first);
       reached.add(first);
     }
+  }
+
+  static double lowered(double capacity, double less) {
+    return Math.clamp(capacity - less, capacity / 2, 2 * capacity);
   }
 
   /** A lane uses a scarce thing only for the part of its share that its other tasks cannot fill. */

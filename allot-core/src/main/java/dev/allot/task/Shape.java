@@ -75,6 +75,14 @@ public record Shape(
     return Math.clamp(Math.ceilDiv(memoryMb, eachMb), slots, peer.slots());
   }
 
+  /**
+   * The memory that must be free for it to start. A limit near all of a peer's memory would fit
+   * beside no borrower at all, so such a task may have to wait for the last part.
+   */
+  public static long roomMb(long limitMb, long peerMemoryMb, boolean mayWait) {
+    return mayWait ? Math.min(limitMb, memoryOfSlotMb(peerMemoryMb, 1)) : limitMb;
+  }
+
   public long limitMb(long peerMemoryMb, int peerSlots) {
     return memoryMb > 0 ? memoryMb : slots * memoryOfSlotMb(peerMemoryMb, peerSlots);
   }

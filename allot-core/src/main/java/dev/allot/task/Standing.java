@@ -6,10 +6,14 @@ package dev.allot.task;
  * @param weight the part of its slots that its lane pays for. Under 1 it is a borrower. Over 1 its
  *     lane is owed more than it runs.
  * @param firm it runs at full speed, as its lane is within its sure share or is never slowed
+ * @param modest its lane asks for no more than its share, and so goes before those with backlogs
  */
-public record Standing(float weight, boolean firm) {
+public record Standing(float weight, boolean firm, boolean modest) {
   public static final float LEAST_WEIGHT = 0.001f;
   public static final float MOST_WEIGHT = 4;
+
+  /** That of a task whose lane is given all that it asks for, which no credit may outweigh. */
+  public static final float OWED_IN_FULL = 10 * MOST_WEIGHT;
 
   /** A borrower keeps this much of its slots, if its lane pays for that much. */
   public static final float FLOOR = 0.1f;

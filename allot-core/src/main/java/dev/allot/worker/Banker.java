@@ -1,5 +1,6 @@
 package dev.allot.worker;
 
+import dev.allot.task.Shape;
 import dev.allot.task.Urgency;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -45,11 +46,12 @@ final class Banker {
     return ceilingsSet && tasks.stream().anyMatch(task -> task.atCeilingForMs() >= 0);
   }
 
-  /** Whether its whole limit fits, with {@code keptMb} left over. */
+  /** Whether it fits, with {@code keptMb} left over. */
   boolean admits(Tenant newcomer, long keptMb) {
     // What is kept is for a task that calls.
     boolean calls = keptMb > 0 || newcomer.urgency().atLeast(Urgency.CALLS);
-    long neededMb = newcomer.limitMb() + keptMb;
+    long neededMb =
+        Shape.roomMb(newcomer.limitMb(), memoryMb.getAsLong(), newcomer.pausable()) + keptMb;
     Predicate<Tenant> squeezable =
         task ->
             task.borrows()
@@ -93,7 +95,7 @@ final class Banker {
     plan.favourLenders();
     if (!plan.safe()) {
       plan = new Plan(order);
-      plan.favourNearestToLimit();
+      plan.favourLendersWhereSafe();
     }
     for (int i = 0; i < order.size(); i++) {
       order.get(i).setCeilingMb(plan.ceilingsMb[i]);
@@ -165,8 +167,19 @@ final class Banker {
       }
     }
 
-    /** This is safe whenever any plan is. */
-    void favourNearestToLimit() {
+    /**
+     * This is safe whenever any plan is. What lenders may not have goes to those nearest their
+     * ends.
+     */
+    void favourLendersWhereSafe() {
+      for (int i = 0; i < order.size(); i++) {
+        raiseIfSafe(i, withHeadroomMb(order.get(i)) - ceilingsMb[i]);
+      }
+      for (int i = 0; i < order.size() && precedence(order.get(i)) != Precedence.BORROWS; i++) {
+        for (long stepMb = spareMb; stepMb > 0; stepMb /= 2) {
+          raiseIfSafe(i, stepMb);
+        }
+      }
       for (int i : byNeed()) {
         raise(i, spareMb);
       }
@@ -183,10 +196,19 @@ final class Banker {
       return true;
     }
 
-    private void raise(int i, long byMb) {
+    private void raiseIfSafe(int i, long byMb) {
+      long givenMb = raise(i, byMb);
+      if (givenMb > 0 && !safe()) {
+        ceilingsMb[i] -= givenMb;
+        spareMb += givenMb;
+      }
+    }
+
+    private long raise(int i, long byMb) {
       long givenMb = Math.clamp(Math.min(byMb, needMb(i)), 0, spareMb);
       ceilingsMb[i] += givenMb;
       spareMb -= givenMb;
+      return givenMb;
     }
 
     private long needMb(int i) {

@@ -109,7 +109,9 @@ final class Execution implements Tenant {
   /** A task that has been told to end needs the CPU to save its work. */
   @Override
   public Standing standing() {
-    return ending() ? new Standing(Standing.MOST_WEIGHT, standing.firm()) : standing;
+    return ending()
+        ? new Standing(Standing.OWED_IN_FULL, standing.firm(), standing.modest())
+        : standing;
   }
 
   @Override

@@ -2,6 +2,7 @@ package dev.allot.worker;
 
 import dev.allot.env.Loop;
 import dev.allot.task.Obstacle;
+import dev.allot.task.Standing;
 import dev.allot.task.Urgency;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -22,6 +23,9 @@ final class RunQueue {
 
   /** A wide task's owner asks again well within this time, for as long as the task waits. */
   private static final long GATHERING_MS = 1_500;
+
+  /** Lanes that are about equally far behind would only slow each other. */
+  private static final double OUTRANKED = 0.8;
 
   private static final double ROUNDING = 1e-6;
 
@@ -166,24 +170,57 @@ final class RunQueue {
   /** Half its slots are enough for a task that can be slowed, so that odd slots do not idle. */
   private boolean fitsBeside(Tenant task) {
     double enough = task.firm() ? task.slots() - 0.5 : task.slots() / 2.0;
-    if (!task.urgency().atLeast(Urgency.CALLS)) {
-      return enough <= (task.urgency() == Urgency.PAYS ? unpaidSlots() : freeSlots());
+    double room = freeSlots();
+    for (Tenant other : soft) {
+      room += other.paused() ? 0 : other.slots() * yieldedPart(other, task);
+    }
+    if (room < enough || !task.urgency().atLeast(Urgency.CALLS)) {
+      return room >= enough;
+    }
+    boolean insists = task.urgency() == Urgency.INSISTS;
+    if (!insists && !leavesFloors(task)) {
+      return false;
     }
     if (task.firm()) {
-      return firmSlots == 0 || task.urgency() == Urgency.INSISTS || leavesFloors(task);
+      return true;
     }
     List<Tenant> all = unpaused(soft);
     all.add(task);
     double speed = Speeds.of(all, slots - runningFirmSlots())[all.size() - 1];
-    return speed >= (task.urgency() == Urgency.INSISTS ? task.standing().floor() : 0.5 - ROUNDING);
+    return speed
+        >= (insists ? task.standing().floor() / 2 : task.standing().paidPart() / 2 - ROUNDING);
   }
 
-  private boolean leavesFloors(Tenant task) {
-    double floors = 0;
-    for (Tenant other : soft) {
-      floors += other.paused() ? 0 : other.slots() * other.standing().floor();
+  /**
+   * The part of a task's slots to which a newcomer has the better right. A lane gains nothing by
+   * slowing itself, but single slots that come free never add up to room for a wide task.
+   */
+  private static double yieldedPart(Tenant task, Tenant newcomer) {
+    boolean rival = task.lane() != newcomer.lane();
+    Standing standing = newcomer.standing();
+    boolean outranks =
+        standing.modest() || task.standing().weight() < OUTRANKED * standing.weight();
+    if (newcomer.urgency().atLeast(Urgency.CALLS)
+        && (task.slots() < newcomer.slots() || (rival && outranks))) {
+      return 1;
     }
-    return firmSlots + task.slots() + floors <= slots + ROUNDING;
+    return rival && newcomer.urgency() != Urgency.BORROWS ? 1 - task.standing().paidPart() : 0;
+  }
+
+  /**
+   * A lender is not refused the first place on a peer, but does not fill it while others have room.
+   */
+  private boolean leavesFloors(Tenant task) {
+    int lenders = firmSlots;
+    double floors = 0;
+    for (Tenant other : unpaused(soft)) {
+      if (other.lane() == task.lane() && other.slots() >= task.slots()) {
+        lenders += other.slots();
+      } else {
+        floors += other.slots() * other.standing().floor();
+      }
+    }
+    return lenders == 0 || lenders + task.slots() + floors <= slots + ROUNDING;
   }
 
   private void add(Tenant task) {

@@ -7,7 +7,7 @@ import java.util.List;
  * at no less than its floor and no more than 1.
  */
 final class Speeds {
-  private static final int HALVINGS = 24;
+  private static final int HALVINGS = 32;
 
   private Speeds() {}
 
