@@ -67,7 +67,7 @@ public final class Desk {
     } else if (!knowsLanes(call)) {
       reply.accept(
           new Response.NotServed(
-              "the owner of shard " + call.shard() + " has not heard of the lane yet"));
+              "the peer that serves shard " + call.shard() + " has not heard of the lane yet"));
     } else {
       shard.guarded(() -> serve(shard, from, call, reply));
     }
@@ -83,7 +83,7 @@ public final class Desk {
 
   private Response notServed(int shard) {
     return dispatcher.shard(shard) == null
-        ? new Response.NotServed("shard " + shard + " is changing owner")
+        ? new Response.NotServed("shard " + shard + " of the task store is moving to another peer")
         : Response.NotServed.tooFewReplicas(shard);
   }
 

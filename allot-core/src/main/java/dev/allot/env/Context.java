@@ -12,6 +12,10 @@ public record Context(
     RandomGenerator random,
     Trace trace) {
 
+  public Context on(Loop other) {
+    return new Context(self, other, network, store, stateFile, random, trace);
+  }
+
   /** Sends over a direct link. */
   public void send(Address address, PeerId to, Message message) {
     network.send(address, new Envelope(self, to, message));

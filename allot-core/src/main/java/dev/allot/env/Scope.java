@@ -1,14 +1,22 @@
 package dev.allot.env;
 
+import java.util.function.Consumer;
 import java.util.function.DoubleConsumer;
 
 /** A loop whose pending actions can all be dropped at once, when whatever they belong to ends. */
 public final class Scope implements Loop {
   private final Loop loop;
+  private final Consumer<Runnable> runner;
   private boolean closed;
 
   public Scope(Loop loop) {
+    this(loop, Runnable::run);
+  }
+
+  /** Every action goes through {@code runner}, which may catch what it throws. */
+  public Scope(Loop loop, Consumer<Runnable> runner) {
     this.loop = loop;
+    this.runner = runner;
   }
 
   public void close() {
@@ -23,7 +31,7 @@ public final class Scope implements Loop {
   public Runnable guard(Runnable action) {
     return () -> {
       if (!closed) {
-        action.run();
+        runner.accept(action);
       }
     };
   }

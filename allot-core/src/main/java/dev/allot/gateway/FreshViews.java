@@ -2,6 +2,7 @@ package dev.allot.gateway;
 
 import dev.allot.api.ApiException;
 import dev.allot.api.Reply;
+import dev.allot.env.Loop;
 import dev.allot.lane.Lane;
 import dev.allot.membership.Membership;
 import dev.allot.routing.Router;
@@ -15,12 +16,14 @@ import java.util.function.Consumer;
  * would spoil.
  */
 final class FreshViews {
+  private final Loop loop;
   private final Router router;
   private final Membership membership;
   private List<Reply<View>> next = new ArrayList<>();
   private boolean asking;
 
-  FreshViews(Router router, Membership membership) {
+  FreshViews(Loop loop, Router router, Membership membership) {
+    this.loop = loop;
     this.router = router;
     this.membership = membership;
   }
@@ -78,9 +81,10 @@ final class FreshViews {
             error -> answer(waiting, each -> each.fail(error))));
   }
 
+  /** Not inside membership's call, which an error in a waiter would leave half done. */
   private void answer(List<Reply<View>> waiting, Consumer<Reply<View>> outcome) {
     asking = false;
-    waiting.forEach(outcome);
-    ask();
+    waiting.forEach(each -> loop.atEndOfTurn(() -> outcome.accept(each)));
+    loop.atEndOfTurn(this::ask);
   }
 }

@@ -44,7 +44,6 @@ public final class Gateway {
   private final TaskLister lister;
   private final ChargeReader charges;
   private final JobCalls jobs;
-  private final JobErrands errands;
   private final Auditor auditor;
   private final UsageReader usage;
   private final WaitsReader waits;
@@ -62,7 +61,7 @@ public final class Gateway {
       Caller caller,
       Membership membership,
       IntFunction<@Nullable Shard> ownShards) {
-    fresh = new FreshViews(router, membership);
+    fresh = new FreshViews(context.loop(), router, membership);
     conflicts = new KeyConflicts(caller, fresh);
     tasks = new TaskCalls(context.loop(), router, caller);
     feed = new FeedReader(context.loop(), router, caller);
@@ -74,7 +73,6 @@ public final class Gateway {
     submitter =
         new Submitter(
             context, router, caller, fresh, new JobPlanner(router, caller, progress, jobs));
-    errands = new JobErrands(router, caller, progress);
     auditor = new Auditor(context.loop(), router, caller, fresh);
     usage = new UsageReader(context.loop(), router, caller);
     waits = new WaitsReader(context.loop(), router, caller);
@@ -85,11 +83,6 @@ public final class Gateway {
     spreader = new LaneSpreader(context, router, ownShards, editor);
     lanes = new LaneCalls(caller, fresh, editor);
     tokens = new TokenCalls(context.loop(), router, fresh, editor);
-  }
-
-  /** Call it in the turn in which this peer opens a shard. */
-  public void opened(Shard shard) {
-    errands.serve(shard);
   }
 
   public void viewChanged(View view) {

@@ -3,23 +3,26 @@ package dev.allot.gateway;
 import dev.allot.calls.Caller;
 import dev.allot.calls.Request;
 import dev.allot.calls.Response;
+import dev.allot.env.Loop;
 import dev.allot.env.Scope;
+import dev.allot.membership.Membership;
 import dev.allot.routing.Router;
 import dev.allot.shard.Shard;
 
 /** Makes the calls to other shards that a shard needs for its jobs, for as long as it is open. */
-final class JobErrands {
+public final class JobErrands {
   private final Router router;
   private final Caller caller;
   private final ProgressReader progress;
 
-  JobErrands(Router router, Caller caller, ProgressReader progress) {
+  public JobErrands(Loop loop, Router router, Caller caller, Membership membership) {
     this.router = router;
     this.caller = caller;
-    this.progress = progress;
+    progress = new ProgressReader(caller, new FreshViews(loop, router, membership));
   }
 
-  void serve(Shard shard) {
+  /** Call it in the turn in which this peer opens the shard. */
+  public void serve(Shard shard) {
     Scope term = shard.scope();
     shard
         .tasks()

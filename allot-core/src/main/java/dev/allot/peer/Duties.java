@@ -3,7 +3,6 @@ package dev.allot.peer;
 import static java.util.Objects.requireNonNull;
 
 import dev.allot.calls.CallMessage;
-import dev.allot.calls.Caller;
 import dev.allot.calls.Desk;
 import dev.allot.dispatch.DispatchMessage;
 import dev.allot.dispatch.Dispatcher;
@@ -12,7 +11,6 @@ import dev.allot.env.Message;
 import dev.allot.env.PeerConfig;
 import dev.allot.env.PeerId;
 import dev.allot.env.Runner;
-import dev.allot.gateway.Gateway;
 import dev.allot.gateway.PeerList;
 import dev.allot.gateway.PeerReadings;
 import dev.allot.membership.Membership;
@@ -34,27 +32,31 @@ final class Duties {
   final Router router;
   final Worker worker;
   final Dispatcher dispatcher;
-  final Gateway gateway;
+  final GatewayKeeper keeper;
 
   private final Membership membership;
 
   private final Desk desk;
-  private final Caller caller;
 
-  Duties(Context context, Runner runner, Membership membership, View view, PeerConfig config) {
+  Duties(
+      Context context,
+      Runner runner,
+      Membership membership,
+      View view,
+      PeerConfig config,
+      OpenReplies replies) {
     this.membership = membership;
     this.context = context;
     router = new Router(context, view, this::receive);
     worker = new Worker(context, runner, router, membership::inTouch, config);
     dispatcher = new Dispatcher(context, router, membership::propose);
     desk = new Desk(context.loop(), router, dispatcher, runner);
-    caller = new Caller(context.loop(), router, membership::inTouch);
-    gateway = new Gateway(context, router, caller, membership, dispatcher::shard);
+    keeper = new GatewayKeeper(context, router, membership, dispatcher::shard, replies);
   }
 
   void open(int shard, ShardLog log) {
     dispatcher.open(shard, log);
-    gateway.opened(requireNonNull(dispatcher.shard(shard)));
+    keeper.opened(requireNonNull(dispatcher.shard(shard)));
   }
 
   void viewChanged(View view) {
@@ -62,8 +64,7 @@ final class Duties {
     dispatcher.viewChanged(view);
     desk.viewChanged(view);
     worker.viewChanged();
-    caller.viewChanged(view);
-    gateway.viewChanged(view);
+    keeper.viewChanged(view);
   }
 
   PeerReadings readings(int waitingFor) {
@@ -93,18 +94,30 @@ final class Duties {
       case DispatchMessage news -> dispatcher.receive(from, news);
       case WorkerMessage.Orders orders -> worker.receive(orders);
       case WorkerMessage.Declined declined -> worker.receive(declined);
-      case CallMessage.Answer answer -> caller.receive(from, answer);
-      case CallMessage.ReadFeed read -> desk.receive(from, read);
-      case CallMessage.ReadOutput read -> desk.receive(from, read);
-      case CallMessage.FindCall find -> desk.receive(from, find);
-      case CallMessage.ReadLoad read -> desk.receive(from, read);
+      case CallMessage.Answer answer -> keeper.receive(from, answer);
+      case CallMessage.ReadFeed read -> answer(() -> desk.receive(from, read));
+      case CallMessage.ReadOutput read -> answer(() -> desk.receive(from, read));
+      case CallMessage.FindCall find -> answer(() -> desk.receive(from, find));
+      case CallMessage.ReadLoad read -> answer(() -> desk.receive(from, read));
       case CallMessage.Call call -> {
         if (call.epoch() > router.view().epoch()) {
           membership.heardOf(call.epoch(), from);
         }
-        desk.receive(from, call);
+        answer(() -> desk.receive(from, call));
       }
       default -> throw new IllegalArgumentException("no part takes " + message.getClass());
+    }
+  }
+
+  /**
+   * A call that stopped this peer would follow its shard to the next. The desk changes a shard only
+   * under that shard's own guard, so nothing is left half done.
+   */
+  private void answer(Runnable call) {
+    try {
+      call.run();
+    } catch (RuntimeException defect) {
+      context.trace().bug("a call from another peer was dropped after an internal error", defect);
     }
   }
 }

@@ -76,7 +76,7 @@ final class Incarnation implements Membership.Listener, ShardLog.Listener {
   @Override
   public void viewChanged(View view) {
     if (duties == null) {
-      duties = new Duties(context, runner, membership, view, config);
+      duties = new Duties(context, runner, membership, view, config, replies);
     }
     // Shards that this view takes away are closed before anything acts on it.
     duties.router.viewChanged(view);
@@ -95,7 +95,7 @@ final class Incarnation implements Membership.Listener, ShardLog.Listener {
       duties = null;
     }
     onEnd.run();
-    replies.abandon();
+    replies.abandon(PeerApi.NOT_READY);
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.allot.peer;
 
+import dev.allot.api.ApiError;
 import dev.allot.api.ApiException;
 import dev.allot.api.Reply;
 import java.util.LinkedHashMap;
@@ -11,14 +12,14 @@ import java.util.function.Consumer;
  * The calls that an incarnation has yet to answer, so that each gets one answer even if it ends.
  */
 final class OpenReplies {
-  private final Map<Long, Runnable> open = new LinkedHashMap<>();
+  private final Map<Long, Consumer<ApiError>> open = new LinkedHashMap<>();
   private long nextId;
 
   /**
-   * Runs a call. What it throws fails the reply; {@code ifAbandoned} answers if the incarnation
-   * ends first.
+   * Runs a call. What it throws fails the reply; {@code ifAbandoned} answers if the incarnation or
+   * its gateway ends first.
    */
-  <T> void run(Reply<T> reply, Runnable ifAbandoned, Consumer<Reply<T>> call) {
+  <T> void run(Reply<T> reply, Consumer<ApiError> ifAbandoned, Consumer<Reply<T>> call) {
     long id = nextId++;
     open.put(id, ifAbandoned);
     Reply<T> once =
@@ -31,10 +32,10 @@ final class OpenReplies {
     }
   }
 
-  void abandon() {
-    List<Runnable> answers = List.copyOf(open.values());
+  void abandon(ApiError why) {
+    List<Consumer<ApiError>> answers = List.copyOf(open.values());
     open.clear();
-    answers.forEach(Runnable::run);
+    answers.forEach(answer -> answer.accept(why));
   }
 
   private void close(long id, Runnable answer) {

@@ -36,7 +36,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Hands each call to the present incarnation, or says why it cannot be served. */
 final class PeerApi implements PoolApi {
-  private static final ApiError NOT_READY =
+  static final ApiError NOT_READY =
       new ApiError(
           ApiError.Code.UNAVAILABLE,
           "this peer is not a member of a pool now; try another, or see what it waits for with `allot status`");
@@ -68,15 +68,17 @@ final class PeerApi implements PoolApi {
   public void submit(List<TaskRequest> tasks, Reply<List<Submission>> reply) {
     Duties duties = present.get().duties();
     if (duties == null) {
-      reply.ok(all(tasks, Submission.Status.REFUSED));
+      reply.ok(all(tasks, Submission.Status.REFUSED, NOT_READY));
     } else {
-      present
-          .get()
-          .replies
-          .run(
-              reply,
-              () -> reply.ok(all(tasks, Submission.Status.UNKNOWN)),
-              once -> duties.gateway.submit(tasks, once));
+      duties.keeper.guarded(
+          () ->
+              present
+                  .get()
+                  .replies
+                  .run(
+                      reply,
+                      why -> reply.ok(all(tasks, Submission.Status.UNKNOWN, why)),
+                      once -> duties.keeper.gateway().submit(tasks, once)));
     }
   }
 
@@ -191,7 +193,11 @@ final class PeerApi implements PoolApi {
     Incarnation life = present.get();
     Duties duties = life.duties();
     int waitingFor = life.membership.waitingFor().size() + life.replication.waitingFor().size();
-    reply.ok(duties == null ? PeerReadings.outside(waitingFor) : duties.readings(waitingFor));
+    if (duties == null) {
+      reply.ok(PeerReadings.outside(waitingFor));
+    } else {
+      serve(reply, (_, once) -> once.ok(duties.readings(waitingFor)));
+    }
   }
 
   @Override
@@ -249,15 +255,16 @@ final class PeerApi implements PoolApi {
     if (duties == null) {
       reply.fail(NOT_READY);
     } else {
-      run(reply, once -> call.accept(duties.gateway, once));
+      duties.keeper.guarded(() -> run(reply, once -> call.accept(duties.keeper.gateway(), once)));
     }
   }
 
   private <T> void run(Reply<T> reply, Consumer<Reply<T>> call) {
-    present.get().replies.run(reply, () -> reply.fail(NOT_READY), call);
+    present.get().replies.run(reply, reply::fail, call);
   }
 
-  private static List<Submission> all(List<TaskRequest> tasks, Submission.Status status) {
-    return tasks.stream().map(task -> new Submission(null, task.key(), status, NOT_READY)).toList();
+  private static List<Submission> all(
+      List<TaskRequest> tasks, Submission.Status status, ApiError why) {
+    return tasks.stream().map(task -> new Submission(null, task.key(), status, why)).toList();
   }
 }

@@ -1,5 +1,6 @@
 package dev.allot.sim.stories;
 
+import static com.google.common.base.Preconditions.checkState;
 import static dev.allot.sim.stories.Stage.lane;
 import static dev.allot.sim.stories.Stage.peers;
 import static java.util.Objects.requireNonNull;
@@ -7,16 +8,23 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.allot.api.ResultPage;
+import dev.allot.api.Submission;
 import dev.allot.api.Task;
 import dev.allot.api.TaskRequest;
+import dev.allot.calls.CallMessage;
+import dev.allot.calls.Request;
 import dev.allot.env.Envelope;
 import dev.allot.env.PeerId;
+import dev.allot.gateway.MadeUpKeys;
 import dev.allot.gateway.PoolApi;
 import dev.allot.lane.Lane;
 import dev.allot.lane.LaneTree;
 import dev.allot.membership.MembershipMessage;
 import dev.allot.membership.Petition;
 import dev.allot.peer.Peer;
+import dev.allot.shard.After;
+import dev.allot.shard.JobNotes;
+import dev.allot.shard.NewTask;
 import dev.allot.shard.ShardFacts;
 import dev.allot.sim.pool.Host;
 import dev.allot.sim.world.Machine;
@@ -25,12 +33,13 @@ import dev.allot.view.CharterAmendment;
 import dev.allot.view.Revision;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-/** An internal error stops one shard, and not its owner. */
+/** An internal error stops one shard or the calls in progress, and no peer. */
 class QuarantineStoriesTest {
   private static final String FIRST_JOURNAL_ROW_OF_SHARD_0 = "00004a0000000000000000";
   private static final String FIRST_RESULTS_OF_SHARD_0 = "0000520000000000000001";
@@ -133,6 +142,54 @@ class QuarantineStoriesTest {
 
     assertThat(errors).isNotEmpty();
     assertOtherShardsServe();
+  }
+
+  @Test
+  void aRequestThatBreaksEveryGatewayStopsNoPeerAndNoTask() {
+    List<String> running = stage.submit(12, Stage.sleep("a", 30_000));
+    List<RuntimeException> errors = expectErrors();
+    stage.world.watch(
+        new Observer() {
+          @Override
+          public void fact(Machine machine, PeerId peer, Record fact) {
+            checkState(!(fact instanceof MadeUpKeys.KeyMadeUp), "a planted error");
+          }
+        });
+    // The first fails in its own call, and the second after a timer.
+    for (int keyed : List.of(0, 600)) {
+      List<TaskRequest> harmful =
+          new ArrayList<>(Collections.nCopies(keyed, Stage.sleep("a", 1).withKey("k")));
+      harmful.add(Stage.sleep("a", 1));
+      for (Host host : stage.pool.hosts()) {
+        assertThat(stage.<List<Submission>>call(host, (api, reply) -> api.submit(harmful, reply)))
+            .allMatch(answer -> answer.status() == Submission.Status.UNKNOWN)
+            .allMatch(answer -> requireNonNull(answer.error()).message().contains("internal"));
+      }
+    }
+
+    assertThat(errors).hasSize(6);
+    stage.world.runForMs(31_000);
+    assertThat(running).map(id -> stage.task(id).attempts()).containsOnly(1);
+    assertOtherShardsServe();
+  }
+
+  @Test
+  void aCallThatMakesNoSenseStopsNoOwner() {
+    List<RuntimeException> errors = expectErrors();
+    var keyless =
+        new Request.Submit(
+            List.of(new NewTask(1, 1, Stage.sleep("a", 1), JobNotes.NONE, After.NOTHING)));
+
+    for (int shard = 0; shard < 4; shard++) {
+      var call = new CallMessage.Call(shard - 4, stage.view().epoch(), shard, keyless);
+      for (Host host : stage.pool.hosts()) {
+        Peer peer = requireNonNull(host.peer());
+        host.machine().run(() -> peer.receive(new Envelope(peer.id(), peer.id(), call)));
+      }
+    }
+
+    assertOtherShardsServe();
+    assertThat(errors).hasSize(4);
   }
 
   private List<RuntimeException> expectErrors() {
