@@ -95,6 +95,7 @@ paths:
     post:
       operationId: cancel
       summary: Cancel a task. Whichever result is recorded first stands.
+      description: A task with a long grace period may still be running in the answer, after 15 s. The cancel stands.
       parameters:
         - $ref: "#/components/parameters/id"
       responses:
@@ -189,7 +190,7 @@ paths:
     post:
       operationId: cancelJob
       summary: Cancel what is unfinished of a job.
-      description: A large job's tasks may still count as waiting in the answer. They never start.
+      description: A large job's tasks may still count as waiting in the answer. They never start. Tasks with a long grace period may still count as running.
       requestBody:
         required: true
         content:

@@ -10,6 +10,21 @@ and a wide task may then wait minutes for its slots. Such a task was charged for
 | Refund once the worker is heard | Only reasoned about. A result and its charge are one record, and nothing leaves the spent account. |
 | **Ask the worker to stop, and record what it answers** | Built. It costs a cancel one more round trip, and the result now keeps the task's output. |
 
-The wish to stop is not stored. The cancel is answered only with a result, so after a failover its caller asks again; and a run that was stopped
-says so in its outcome, which any owner records as cancelled. A worker that is silent for 2 s is not waited for, and its attempt is free, like
-one on a crashed peer. The simulator's check became stricter: no task pays more than its runs took, by the workers' own records.
+A worker that is silent for 2 s is not waited for, and its attempt is free, like one on a crashed peer. The simulator's check became stricter: no
+task pays more than its runs took, by the workers' own records.
+
+## With a grace period
+
+At first the wish to stop was not stored: a cancel was answered only with a result, so after a failover its caller asked again. A grace period of
+up to five minutes broke both halves of that. No HTTP call should be held so long, and the 2 s would have made every slow exit free and thrown its
+output away.
+
+| option | verdict |
+| --- | --- |
+| Wait for the grace period plus 2 s | Only reasoned about. A cancel on a dead peer would take 12 s by default, and up to five minutes. |
+| Answer at once, with the task still running | Only reasoned about. Programs rely on getting the result. |
+| **Store the wish in the claim, repeat it every 500 ms, and give up after four unanswered repeats** | Built. |
+
+The shard counts questions and not time, so a stall of its own is not taken for the worker's silence. The repeats rest on a committed claim, so they
+cost no write. A call is answered after 15 s at the latest, which covers the default grace period, and the clients then wait for the result. A worker
+that still answers 30 s after SIGKILL was due has a process that is stuck in the kernel, and is given up too.

@@ -14,7 +14,9 @@ import dev.allot.bench.pool.LocalPool;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -98,6 +100,22 @@ class EndToEndTest {
 
     assertThat(JSON.readValue(shell.ok("task --json", id), Task.class).state())
         .isEqualTo(Task.State.CANCELLED);
+  }
+
+  @Test
+  void aCancelWaitsForATaskToSaveItsWorkAndSaysSo() throws IOException {
+    String script = "trap 'sleep 3; echo saved; exit' TERM; echo begun; sleep 600 & wait";
+    String id = shell.ok("submit --lane batch --grace 1m -- sh -c", script);
+    while (!shell.run("logs", id).out().contains("begun")) {
+      LockSupport.parkNanos(Duration.ofMillis(50).toNanos());
+    }
+    Shell.Outcome cancel = shell.run("cancel --json", id);
+
+    Task task = JSON.readValue(cancel.out(), Task[].class)[0];
+    assertThat(cancel.err()).contains("grace period");
+    assertThat(task.state()).isEqualTo(Task.State.CANCELLED);
+    assertThat(task.result().output()).isEqualTo("begun\nsaved\n");
+    assertThat(task.result().chargedMs()).isGreaterThanOrEqualTo(3_000);
   }
 
   @Test
