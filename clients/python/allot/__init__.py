@@ -1,6 +1,5 @@
 """A client for allot, the weighted fair-share scheduler. Start at `Client` or `Executor`."""
 
-from allot._tracker import TaskFuture
 from allot.client import Client
 from allot.executor import Executor
 from allot.model import (
@@ -28,6 +27,5 @@ __all__ = [
     "ResultPage",
     "Submission",
     "Task",
-    "TaskFuture",
     "TaskRequest",
 ]

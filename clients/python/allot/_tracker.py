@@ -28,10 +28,7 @@ _log = logging.getLogger("allot")
 
 
 class TaskFuture(Future[_T]):
-    """A call's future. It can be cancelled until it is done, which kills a task that has started.
-
-    `task_id` is None until the pool has accepted the task.
-    """
+    """It stays pending until it is done, as only a pending future can be cancelled."""
 
     def __init__(self, client: Client) -> None:
         super().__init__()

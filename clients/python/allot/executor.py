@@ -9,7 +9,7 @@ from collections.abc import Callable, Iterable, Iterator
 from dataclasses import replace
 from pathlib import Path
 from types import TracebackType
-from typing import Any, Literal, ParamSpec, TypeVar
+from typing import Any, Literal, ParamSpec, TypeVar, cast
 
 from allot._tracker import TaskFuture, Tracker
 from allot.client import Client
@@ -59,9 +59,17 @@ class Executor(futures.Executor):
 
     def submit(
         self, fn: Callable[_P, _T], /, *args: _P.args, **kwargs: _P.kwargs
-    ) -> TaskFuture[_T]:
-        """Pickles the call now, and sends it in the background."""
+    ) -> futures.Future[_T]:
+        """Pickles the call now, and sends it in the background.
+
+        The future can be cancelled until it is done, which kills a task that has started.
+        """
         return self._tracker.add(_name(fn), (fn, args, kwargs))
+
+    @staticmethod
+    def task_id(future: futures.Future[Any]) -> str | None:
+        """The id of a future's task, or None until the pool has accepted it."""
+        return cast(TaskFuture[Any], future).task_id
 
     def map(
         self,
