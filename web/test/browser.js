@@ -5,14 +5,18 @@ import { execFileSync } from "node:child_process";
 import { join } from "node:path";
 import { chromium } from "playwright-core";
 
-/** @import {Browser, Page} from "playwright-core" */
+/** @import {Browser, Locator, Page} from "playwright-core" */
 
 const PATIENCE_MS = 90_000;
+const WIDE = { width: 1280, height: 860 };
+export const NARROW = { width: 390, height: 800 };
 
-export function launch() {
+/** @param {Record<string, string>} [env] */
+export function launch(env) {
   const executablePath =
     process.env.CHROMIUM ?? execFileSync("which", ["chromium"], { encoding: "utf8" }).trim();
-  return chromium.launch({ executablePath, args: ["--disable-gpu", "--disable-quic"] });
+  const args = ["--disable-gpu", "--disable-quic"];
+  return chromium.launch({ executablePath, args, env: { ...process.env, ...env } });
 }
 
 /**
@@ -25,7 +29,7 @@ export function launch() {
  * @param {string} token
  */
 export async function openTab(test, browser, url, token) {
-  const page = await browser.newPage({ viewport: { width: 1280, height: 860 } });
+  const page = await browser.newPage({ viewport: WIDE });
   page.setDefaultTimeout(PATIENCE_MS);
   /** @type {string[]} */
   const faults = [];
@@ -58,17 +62,55 @@ export async function signIn(page, token) {
 }
 
 /**
- * Saves the page in light and dark, if SCREENSHOTS names a folder.
+ * @param {Page} page
+ * @param {string} text a task's id or key, or a job's name
+ */
+export async function find(page, text) {
+  await page.getByLabel("Task or job").fill(text);
+  await page.keyboard.press("Enter");
+}
+
+/**
+ * @param {Page} page
+ * @param {string} name
+ */
+export const follow = (page, name) => page.getByRole("link", { name, exact: true }).first().click();
+
+/**
+ * @param {Page | Locator} within
+ * @param {string | RegExp} text
+ */
+export const see = (within, text) =>
+  within.getByText(text).filter({ visible: true }).first().waitFor();
+
+/**
+ * @param {Page} page
+ * @param {string} text the whole of one of the row's cells or links
+ */
+export const row = (page, text) =>
+  page.getByRole("row").filter({ has: page.getByText(text, { exact: true }) });
+
+/** @param {Page} page */
+export const laneNames = (page) => page.locator("td.lane a").allTextContents();
+
+/**
+ * Fails if the page does not fit a phone's width. If SCREENSHOTS names a folder, it saves the page
+ * there: narrow, dark and light.
  *
  * @param {Page} page
  * @param {string} name
  */
-export async function photograph(page, name) {
+export async function inspect(page, name) {
   const folder = process.env.SCREENSHOTS;
-  if (folder) {
-    for (const colorScheme of /** @type {const} */ (["dark", "light"])) {
-      await page.emulateMedia({ colorScheme });
-      await page.screenshot({ path: join(folder, `${name}-${colorScheme}.png`), fullPage: true });
-    }
+  /** @param {string} look */
+  const save = async (look) =>
+    folder && page.screenshot({ path: join(folder, `${name}-${look}.png`), fullPage: true });
+  await page.setViewportSize(NARROW);
+  await save("narrow");
+  assert.equal(await page.evaluate(() => document.documentElement.scrollWidth), NARROW.width);
+  await page.setViewportSize(WIDE);
+  for (const colorScheme of /** @type {const} */ (["dark", "light"])) {
+    await page.emulateMedia({ colorScheme });
+    await save(colorScheme);
   }
 }

@@ -13,15 +13,18 @@ const leaves = upTo(1000).map((index) => {
   return {
     lane: `team-${team}/lane-${index % 20}`,
     due,
-    running: Math.round(due),
+    running: Math.round(due) - (index === 21 ? 40 : 0),
     waiting: index * 20,
     suspended: 0,
+    ...(index === 21 && { held_by: "memory" }),
+    ...(index === 1 && { slowed: 350, slowed_for: ["team-2/lane-0"], slowed_since_ms: Date.now() }),
   };
 });
 
 const members = upTo(4000).map((index) => ({
   id: `peer${index}`,
   address: `10.0.${index >> 8}.${index & 255}:7001`,
+  host: `node-${index}`,
   slots: 8,
   state: index % 800 === 799 ? "suspect" : index % 500 === 7 ? "draining" : "up",
   labels: index === 1234 ? ["<b>gpu</b>"] : [],
@@ -53,6 +56,7 @@ export const LARGE_POOL = {
       replicas: [0, 1, 2].map((seat) => `peer${shard * 60 + seat}`),
       serving: shard !== 13,
     })),
+    unavailable: members.filter((peer) => peer.state !== "up"),
     waiting_for: ["shard 13 waits for a disk"],
     borrowers: [0, 1, 2, 3, 4].map((index) => ({ lane: leaves[index].lane, slots: 9 - index })),
     troubles: [{ peer: "peer9", host: "<b>host9</b>", what: "cannot start commands: no space" }],

@@ -1,18 +1,20 @@
-// A real pool of three peers, in a folder of its own.
+// A real pool of three peers, in a folder of its own, and a browser that visits it.
 
 import { execFile } from "node:child_process";
 import { mkdtemp, rm, writeFile } from "node:fs/promises";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
+import { after, before } from "node:test";
 import { promisify } from "node:util";
+import { launch, openTab, signIn } from "./browser.js";
 
-const ALLOT = join(import.meta.dirname, "../../allot");
+export const ALLOT = process.env.ALLOT ?? join(import.meta.dirname, "../../allot");
 
 /**
  * @param {object} lanes
  * @param {number} slots on each peer
  */
-export async function startPool(lanes, slots) {
+async function startPool(lanes, slots) {
   const folder = await mkdtemp(join(tmpdir(), "allot-page-"));
   const env = { ...process.env, XDG_STATE_HOME: folder };
   /** @param {string[]} words */
@@ -53,4 +55,39 @@ export async function startPool(lanes, slots) {
       await rm(folder, { recursive: true });
     },
   };
+}
+
+/**
+ * Both last for the tests of one file, and are there once those begin.
+ *
+ * @param {object} lanes
+ */
+export function usePool(lanes) {
+  const pool = /** @type {Awaited<ReturnType<typeof startPool>>} */ ({});
+  /** @type {import("playwright-core").Browser} */
+  let browser;
+  before(async () => {
+    browser = await launch();
+    Object.assign(pool, await startPool(lanes, 4));
+  });
+  after(async () => {
+    await pool.stop?.();
+    await browser?.close();
+  });
+
+  /**
+   * @param {import("node:test").TestContext} test
+   * @param {{token?: string, url?: string, replies?: Record<string, object>}} options
+   *   `replies` stand in for the pool's, by the names of their calls
+   */
+  async function visit(test, { token = pool.token, url = pool.urls[0], replies = {} } = {}) {
+    const page = await openTab(test, browser, url, token);
+    for (const call of Object.keys(replies)) {
+      await page.route(`**/v1/${call}*`, (route) => route.fulfill({ json: replies[call] }));
+    }
+    await signIn(page, token);
+    return page;
+  }
+
+  return { pool, visit, newPage: () => browser.newPage() };
 }

@@ -10,7 +10,17 @@ export const session = {
   end: () => sessionStorage.removeItem(TOKEN),
 };
 
-export class Unauthorized extends Error {}
+/** The pool has answered, and would answer the same again. */
+export class Refusal extends Error {
+  /**
+   * @param {number} status
+   * @param {string} message the API's, which begins with the name of the field at fault
+   */
+  constructor(status, message) {
+    super(message.replace(/^\w+: /, ""));
+    this.status = status;
+  }
+}
 
 /**
  * @param {string} path
@@ -25,49 +35,9 @@ export async function get(path) {
     throw new Error("this peer does not answer; any other serves the same page", { cause });
   });
   const body = await response.json();
-  if (!response.ok) {
-    throw new (response.status === 401 ? Unauthorized : Error)(body.error.message);
+  if (response.ok) {
+    return body;
   }
-  return body;
-}
-
-/**
- * A value that is read again and again while a view shows it. A failure keeps the last value.
- *
- * @template T
- */
-export class Polled {
-  /** @type {T | undefined} */
-  value;
-  /** @type {Error | undefined} */
-  failure;
-  #read;
-  #everyMs;
-  #dueAtMs = 0;
-
-  /**
-   * @param {(last: T | undefined) => Promise<T>} read
-   * @param {number} everyMs
-   */
-  constructor(read, everyMs) {
-    this.#read = read;
-    this.#everyMs = everyMs;
-  }
-
-  get due() {
-    return performance.now() >= this.#dueAtMs;
-  }
-
-  /** The pause starts when the answer comes, so a slow pool is asked less often. */
-  async refresh() {
-    this.#dueAtMs = Infinity;
-    try {
-      this.value = await this.#read(this.value);
-      this.failure = undefined;
-    } catch (failure) {
-      this.failure = /** @type {Error} */ (failure);
-    }
-    const pauseMs = this.failure ? Math.min(this.#everyMs, 5000) : this.#everyMs;
-    this.#dueAtMs = performance.now() + pauseMs;
-  }
+  const passing = response.status >= 500 || response.status === 429;
+  throw passing ? new Error(body.error.message) : new Refusal(response.status, body.error.message);
 }

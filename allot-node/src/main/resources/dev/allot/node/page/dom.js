@@ -5,6 +5,7 @@
 
 /** Control characters other than tab and newline, and marks that reorder the text around them. */
 const INVISIBLE = /[^\P{Cc}\t\n]|\p{Bidi_Control}/gu;
+const END_SLACK_PX = 8;
 
 /**
  * @param {string} tag
@@ -53,12 +54,45 @@ function spellOut(character) {
 
 /**
  * Makes an element like another. It keeps the nodes it can, so that a refresh does not disturb
- * focus, typing, selection or scrolling.
+ * focus, typing, selection or scrolling. An element with `data-follow` stays scrolled to its end,
+ * unless the reader has left that.
  *
  * @param {Element} shown
  * @param {Element} wanted
  */
 export function update(shown, wanted) {
+  const followers = () => [...shown.querySelectorAll("[data-follow]")];
+  const left = followers().filter(
+    (each) => each.scrollHeight - each.scrollTop - each.clientHeight > END_SLACK_PX,
+  );
+  patch(shown, wanted);
+  for (const follower of followers().filter((each) => !left.includes(each))) {
+    follower.scrollTop = follower.scrollHeight;
+  }
+}
+
+/**
+ * @param {Node} shown
+ * @param {Node} wanted of the same identity
+ */
+function patch(shown, wanted) {
+  if (shown.isEqualNode(wanted)) {
+    return;
+  }
+  if (shown instanceof Text && wanted instanceof Text) {
+    const kept = wanted.data.startsWith(shown.data) ? shown.length : 0;
+    shown.replaceData(kept, shown.length - kept, wanted.data.slice(kept));
+  } else if (shown instanceof Element && wanted instanceof Element) {
+    patchAttributes(shown, wanted);
+    patchChildren(shown, wanted);
+  }
+}
+
+/**
+ * @param {Element} shown
+ * @param {Element} wanted
+ */
+function patchAttributes(shown, wanted) {
   for (const name of shown.getAttributeNames()) {
     if (!wanted.hasAttribute(name)) {
       shown.removeAttribute(name);
@@ -69,27 +103,41 @@ export function update(shown, wanted) {
       shown.setAttribute(name, value);
     }
   }
-  const oldNodes = [...shown.childNodes];
-  const newNodes = [...wanted.childNodes];
-  oldNodes.slice(newNodes.length).forEach((node) => node.remove());
-  newNodes.forEach((node, index) => {
-    const old = oldNodes.at(index);
-    if (!old) {
-      shown.append(node);
-    } else if (old.isEqualNode(node)) {
-      return;
-    } else if (old instanceof Element && node instanceof Element && samePart(old, node)) {
-      update(old, node);
-    } else {
-      old.replaceWith(node);
+}
+
+/**
+ * @param {Element} shown
+ * @param {Element} wanted
+ */
+function patchChildren(shown, wanted) {
+  const spare = Map.groupBy([...shown.childNodes].reverse(), identity);
+  const nodes = [...wanted.childNodes].map((node) => {
+    const old = spare.get(identity(node))?.pop();
+    if (old) {
+      patch(old, node);
+    }
+    return old ?? node;
+  });
+  [...spare.values()].flat().forEach((node) => node.remove());
+  // A node that is moved loses the focus, so the others move around the one that has it.
+  const anchor = nodes.findIndex((node) => node.contains(document.activeElement));
+  nodes.forEach((node, index) => {
+    const next = index === 0 ? shown.firstChild : nodes[index - 1].nextSibling;
+    if (index !== anchor && node !== next) {
+      shown.insertBefore(node, next);
     }
   });
 }
 
 /**
- * @param {Element} one
- * @param {Element} other
+ * Siblings that have the same identity are matched in their order.
+ *
+ * @param {Node} node
  */
-function samePart(one, other) {
-  return one.tagName === other.tagName && one.id === other.id;
+function identity(node) {
+  const name =
+    node instanceof Element
+      ? (node.getAttribute("data-key") ?? (node.id || node.getAttribute("class")))
+      : "";
+  return `${node.nodeName} ${name}`;
 }

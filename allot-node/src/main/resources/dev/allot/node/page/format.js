@@ -2,6 +2,7 @@
 
 const WHOLE = new Intl.NumberFormat("en", { maximumFractionDigits: 0 });
 const FINE = new Intl.NumberFormat("en", { maximumFractionDigits: 1 });
+const LIST = new Intl.ListFormat("en-GB");
 
 const UNITS = [
   { ms: 86_400_000, name: "d" },
@@ -34,7 +35,13 @@ export function duration(ms) {
 
 /** @param {number} ms */
 export function slotTime(ms) {
-  return `${amount(ms / 1000)} slot-s`;
+  const unit = UNITS.slice(1).find((each) => Math.abs(ms) >= each.ms) ?? { ms: 1, name: "ms" };
+  return `${amount(ms / unit.ms)} slot-${unit.name}`;
+}
+
+/** @param {number} mib */
+export function memory(mib) {
+  return mib < 1024 ? `${amount(mib)} MiB` : `${amount(mib / 1024)} GiB`;
 }
 
 /**
@@ -42,7 +49,22 @@ export function slotTime(ms) {
  * @param {string} noun
  */
 export function counted(count, noun) {
-  return `${amount(count)} ${noun}${count === 1 ? "" : "s"}`;
+  return `${amount(count)} ${noun}${amount(count) === "1" ? "" : "s"}`;
+}
+
+/**
+ * The first few, as in "a, b and 3 more".
+ *
+ * @param {string[]} items
+ */
+export function few(items, most = 3) {
+  const rest = items.length > most ? [`${amount(items.length - most)} more`] : [];
+  return LIST.format([...items.slice(0, most), ...rest]);
+}
+
+/** @param {string} words */
+export function sentence(words) {
+  return `${words.charAt(0).toUpperCase()}${words.slice(1)}.`;
 }
 
 /** @param {number} ms */
@@ -54,13 +76,25 @@ export function timeOfDay(ms) {
   });
 }
 
-/** @param {number} ms */
+/**
+ * The time, after the date unless that is today's.
+ *
+ * @param {number} ms
+ */
 export function moment(ms) {
-  return new Date(ms).toLocaleString([], {
-    dateStyle: "medium",
-    timeStyle: "medium",
-    hourCycle: "h23",
-  });
+  const date = new Date(ms);
+  const today = date.toDateString() === new Date().toDateString();
+  const dateStyle = today ? undefined : "medium";
+  return date.toLocaleString([], { dateStyle, timeStyle: "medium", hourCycle: "h23" });
+}
+
+/**
+ * How long it has been. The pool's clock may be ahead of the browser's.
+ *
+ * @param {number} ms
+ */
+export function since(ms) {
+  return duration(1000 * Math.max(1, Math.round((Date.now() - ms) / 1000)));
 }
 
 /** @param {number[]} values */

@@ -1,24 +1,49 @@
 // What surrounds every view: the top bar, the pool's figures and problems, and the sign-in form.
 
 import { html } from "./dom.js";
-import { amount, counted, percent, sum } from "./format.js";
+import { amount, counted, few, moment, percent, sentence, sum } from "./format.js";
 import { card, note, tile } from "./parts.js";
+import { peerName, shownState } from "./peers-view.js";
 
-/** @import {Status} from "./types.js" */
+/** @import {Pool, Status} from "./types.js" */
 
-const TABS = { lanes: "Lanes", peers: "Peers", ledger: "Ledger" };
+const TABS = {
+  lanes: "Lanes",
+  jobs: "Jobs",
+  tasks: "Tasks",
+  peers: "Peers",
+  usage: "Usage",
+  ledger: "Ledger",
+};
 const MAX_PROBLEMS = 5;
+
+/** @type {Record<string, string>} */
+const ABSENCES = {
+  dead: "Died",
+  unreachable: "Out of this peer's reach",
+  suspect: "Not answering",
+  draining: "Draining",
+  cordoned: "Cordoned",
+};
 
 function brand() {
   return html("h1", {}, html("img", { src: "page/icon.svg", alt: "" }), "allot");
 }
 
-/** @param {string} place */
-export function topBar(place) {
-  const tabs = Object.entries(TABS).map(([name, title]) =>
-    html("a", { href: `#${name}`, "aria-current": name === place && "page" }, title),
-  );
-  const id = { id: "task-id", placeholder: "Task id", "aria-label": "Task id", required: true };
+/**
+ * @param {string} place
+ * @param {Record<string, string>} addresses where each tab was left
+ */
+export function topBar(place, addresses) {
+  const tabs = Object.entries(TABS).map(([name, title]) => {
+    const current = name === place || name === `${place}s`;
+    return html(
+      "a",
+      { href: addresses[name] ?? `#${name}`, "aria-current": current && "page" },
+      title,
+    );
+  });
+  const id = { placeholder: "Task or job", "aria-label": "Task or job", required: true };
   return html(
     "header",
     { id: "top" },
@@ -48,9 +73,27 @@ export function signIn(problem) {
       note("Paste the admin token or a team's. It is kept in this tab only."),
       html("input", token),
       html("button", {}, "Sign in"),
-      problem && html("p", { class: "bad", role: "alert" }, problem),
+      problem && html("p", { class: "bad", role: "alert" }, sentence(problem)),
     ),
   );
+}
+
+/** @param {Status} status */
+function absentPeers({ unavailable = [], shards }) {
+  const byState = Map.groupBy(unavailable, shownState);
+  const dead = new Set(byState.get("dead")?.map((peer) => peer.id));
+  const recovered = shards.every(
+    ({ serving, replicas }) => serving && !replicas.some((id) => dead.has(id)),
+  );
+  return Object.entries(ABSENCES).flatMap(([state, words]) => {
+    const names = (byState.get(state) ?? []).map(
+      (peer) =>
+        peerName(peer) +
+        (peer.since_ms ? ` ${state === "dead" ? "at" : "since"} ${moment(peer.since_ms)}` : ""),
+    );
+    const outcome = state === "dead" && recovered ? " The pool has recovered." : "";
+    return names.length > 0 ? [`${words}: ${few(names)}.${outcome}`] : [];
+  });
 }
 
 /**
@@ -65,6 +108,7 @@ export function problems(status, failures) {
   const lines = [
     ...new Set(failures.map((failure) => `Not up to date: ${failure.message}`)),
     ...(status?.ready === false ? ["This peer is not in touch with the pool."] : []),
+    ...(status ? absentPeers(status) : []),
     ...stuck.slice(0, MAX_PROBLEMS),
     ...(stuck.length > MAX_PROBLEMS
       ? [`"allot status" lists ${stuck.length - MAX_PROBLEMS} more.`]
@@ -77,9 +121,38 @@ export function problems(status, failures) {
   );
 }
 
+/**
+ * A team's token gets its own figure, with the pool's beneath it.
+ *
+ * @param {Pool} pool
+ */
+function slotsTile({ status, tree }) {
+  const { lanes, slots, slots_in_use: all = NaN } = status;
+  const whole = `the pool's ${counted(slots, "slot")}`;
+  if (tree.partial) {
+    const own = sum(lanes.map((lane) => lane.running ?? NaN));
+    const others = Number.isNaN(all) ? `of ${whole}` : `all teams use ${amount(all)} of ${whole}`;
+    return tile("Your slots in use", amount(own), others);
+  }
+  const part = Number.isNaN(all) ? "" : `${percent(all, slots)} `;
+  return tile("Slots in use", amount(all), `${part}of ${whole}`);
+}
+
 /** @param {Status} status */
-export function summary(status) {
-  const { lanes, shards, slots, slots_in_use: running = NaN, peers, epoch } = status;
+function peersTile({ ready, peers, unavailable = [] }) {
+  const byState = Map.groupBy(unavailable, shownState);
+  const counts = [...byState].map(
+    ([state, some]) => `${amount(some.length)} ${state === "dead" ? "more died" : state}`,
+  );
+  const silent = sum(["suspect", "unreachable"].map((state) => byState.get(state)?.length ?? 0));
+  const answering = ready ? `${amount(peers - silent)} of ${amount(peers)}` : "unknown";
+  const words = counts.join(", ") || (ready ? "all are up" : "");
+  return tile("Peers answering", answering, words, silent > 0 || !ready ? "bad" : "");
+}
+
+/** @param {Pool} pool */
+export function summary(pool) {
+  const { lanes, shards, peers } = pool.status;
   if (peers === 0) {
     return note("This peer is not in a pool now, so it has no figures. Open another peer's page.");
   }
@@ -90,20 +163,15 @@ export function summary(status) {
   return html(
     "div",
     { class: "tiles" },
+    slotsTile(pool),
     tile(
-      "Slots in use",
-      amount(running),
-      `${Number.isNaN(running) ? "" : percent(running, slots)} of the pool's ${amount(slots)}` +
-        (status.slots_suspended ? `; ${amount(status.slots_suspended)} suspended` : ""),
-    ),
-    tile(
-      "Backlog",
+      pool.tree.partial ? "Your tasks waiting" : "Tasks waiting",
       amount(sum(backlogs)),
       unknown > 0
         ? `${amount(unknown)} ${among} out of reach`
-        : `tasks wait, in ${amount(backlogs.filter((waiting) => waiting > 0).length)} ${among}`,
+        : `in ${amount(backlogs.filter((waiting) => waiting > 0).length)} ${among}`,
     ),
-    tile("Peers", amount(peers), `at epoch ${amount(epoch)}`),
+    peersTile(pool.status),
     tile(
       "Shards serving",
       `${amount(shards.length - down)} of ${amount(shards.length)}`,

@@ -1,16 +1,56 @@
 // The chart of slots received over time, and the colour that it gives each lane.
 
+import { chosen } from "./address.js";
+import { get } from "./api.js";
 import { legend, stackedChart } from "./charts.js";
-import { sum } from "./format.js";
-import { total } from "./lane-tree.js";
-import { leftOut } from "./parts.js";
+import { received, total, within } from "./lane-tree.js";
+import { absence, card, choice, leftOut, note } from "./parts.js";
 
 /** @import {Usage} from "./types.js" */
 /** @import {Lane} from "./lane-tree.js" */
+/** @import {Source, Sources} from "./sources.js" */
 
 /** @typedef {{coloured: Lane[], rest: Lane[]}} Charted */
 
 const COLOURS = 7;
+/** An empty chart is read again this soon, so that a pool's first work shows as it begins. */
+const EMPTY_EVERY_MS = 3000;
+
+/** @type {Record<string, {title: string, everyMs: number}>} */
+const PERIODS = {
+  "10m": { title: "Last 10 minutes", everyMs: 10_000 },
+  "1h": { title: "Last hour", everyMs: 60_000 },
+  "1d": { title: "Last day", everyMs: 600_000 },
+};
+
+/**
+ * The last step lasts until each shard is asked. After a slow read it would overstate, so it goes.
+ *
+ * @param {string} path
+ * @returns {Promise<Usage>}
+ */
+async function loadUsage(path) {
+  const startedAtMs = performance.now();
+  /** @type {Usage} */
+  const usage = await get(path);
+  if (performance.now() - startedAtMs > usage.step_ms / 50) {
+    usage.lanes.forEach((lane) => [lane.due_ms.pop(), lane.received_ms.pop()]);
+  }
+  return usage;
+}
+
+/** @param {Sources} sources */
+export function readUsage(sources) {
+  const since = chosen("period", PERIODS);
+  const { title, everyMs } = PERIODS[since];
+  const path = `usage?since=${since}&steps=60`;
+  const usage = sources.read(path, {
+    load: () => loadUsage(path),
+    everyMs: ({ lanes }) =>
+      lanes.some((lane) => lane.received_ms.some(Boolean)) ? everyMs : EMPTY_EVERY_MS,
+  });
+  return { usage, period: title };
+}
 
 /**
  * The first level at which the tree divides: the lanes that get a colour, and the rest.
@@ -22,17 +62,31 @@ export function chartedLanes(lanes) {
   if (lanes.length === 1 && lanes[0].children.length > 0) {
     return chartedLanes(lanes[0].children);
   }
-  const rest = lanes
-    .toSorted((one, other) => sum(other.history.received) - sum(one.history.received))
-    .slice(COLOURS);
+  const rest = lanes.toSorted((one, other) => received(other) - received(one)).slice(COLOURS);
   return { coloured: lanes.filter((lane) => !rest.includes(lane)), rest };
+}
+
+/**
+ * @param {Charted} charted
+ * @param {Source<Usage>} usage
+ */
+export function historyCard(charted, usage) {
+  return card(
+    "Slots received",
+    [choice("period", "Period", PERIODS)],
+    usage.value ? historyChart(charted, usage.value) : absence(usage),
+    leftOut(usage.value?.unreachable_shards),
+  );
 }
 
 /**
  * @param {Charted} charted
  * @param {Usage} usage
  */
-export function historyChart({ coloured, rest }, usage) {
+function historyChart({ coloured, rest }, usage) {
+  if (!coloured.some((lane) => received(lane) > 0)) {
+    return [usage.unreachable_shards.length === 0 && note("Nothing has run in this period.")];
+  }
   const series = coloured.map((lane, index) => ({
     name: lane.path,
     colour: `colour-${index}`,
@@ -45,7 +99,6 @@ export function historyChart({ coloured, rest }, usage) {
   return [
     stackedChart(series, usage.from_ms, toMs),
     legend([...series, { name: "due", colour: "due" }]),
-    leftOut(usage.unreachable_shards),
   ];
 }
 
@@ -56,6 +109,6 @@ export function historyChart({ coloured, rest }, usage) {
  * @param {Lane} lane
  */
 export function colourOf({ coloured }, lane) {
-  const index = coloured.findIndex(({ path }) => `${lane.path}/`.startsWith(`${path}/`));
+  const index = coloured.findIndex(({ path }) => within(lane.path, path));
   return `colour-${index < 0 ? "rest" : index}`;
 }

@@ -2,10 +2,11 @@
 
 import { gauge, sparkline } from "./charts.js";
 import { html } from "./dom.js";
-import { amount, duration, percent, sum } from "./format.js";
+import { amount, counted, duration, percent, sum } from "./format.js";
 import { colourOf } from "./lane-chart.js";
-import { receivedOfDue } from "./lane-tree.js";
-import { badge } from "./parts.js";
+import { received, receivedOfDue } from "./lane-tree.js";
+import { badge, laneLink } from "./parts.js";
+import { heldBy } from "./standing.js";
 
 /** @import {Charted} from "./lane-chart.js" */
 /** @import {Lane} from "./lane-tree.js" */
@@ -26,35 +27,25 @@ export function laneColumns(charted, period) {
   const tinted = (lane, drawing) => html("div", { class: colourOf(charted, lane) }, drawing);
   return [
     { title: "Lane", class: "lane", cell: nameCell },
-    { title: "Weight", class: "number", cell: ({ lane }) => lane.node?.weight ?? "–" },
+    { title: "Weight", class: "number extra", cell: ({ lane }) => lane.node?.weight ?? "–" },
     {
       title: "Now",
       hint: "The bar is slots in use; the mark is slots due",
-      class: "drawing",
+      class: "drawing extra",
       cell: ({ lane }) =>
         Number.isNaN(lane.running) ? "" : tinted(lane, gauge(lane.running, lane.due)),
     },
-    { title: "Running", class: "number", cell: ({ lane }) => amount(lane.running) },
-    { title: "Due", class: "number", cell: ({ lane }) => amount(lane.due) },
-    {
-      title: "Suspended",
-      hint: "Slots of tasks that have given way, and will go on",
-      class: "number",
-      cell: ({ lane }) => amount(lane.suspended),
-    },
+    { title: "Slots in use", class: "number", cell: ({ lane }) => amount(lane.running) },
+    { title: "Slots due", class: "number", cell: ({ lane }) => amount(lane.due) },
+    { title: "Tasks waiting", class: "number", cell: ({ lane }) => amount(lane.waiting) },
     {
       title: period,
       hint: "The area is slots received; the line is slots due",
-      class: "drawing",
-      cell: ({ lane }) => tinted(lane, sparkline(lane.history.received, lane.history.due)),
+      class: "drawing extra",
+      cell: ({ lane }) =>
+        !lane.partial && tinted(lane, sparkline(lane.history.received, lane.history.due)),
     },
     { title: "Of due", hint: "Slot-time received, of that due", class: "number", cell: shareCell },
-    {
-      title: "Backlog",
-      hint: "Tasks that have not started",
-      class: "number",
-      cell: ({ lane }) => amount(lane.waiting),
-    },
     waitColumn("Wait p50", "p50_ms"),
     waitColumn("Wait p99", "p99_ms"),
   ];
@@ -62,16 +53,34 @@ export function laneColumns(charted, period) {
 
 /** @param {Row} row */
 function nameCell({ lane, depth, open, name }) {
-  const label =
-    lane.children.length > 0 && depth >= 0
-      ? html("button", { class: "fold", value: lane.path, "aria-expanded": String(open) }, name)
-      : html("span", { class: "leaf" }, name);
+  const fold = {
+    class: "fold",
+    name: `open:${lane.path}`,
+    value: open ? "no" : "yes",
+    "aria-label": `Lanes under ${lane.path}`,
+    "aria-expanded": String(open),
+  };
+  const group = lane.children.length > 0;
+  return html(
+    "div",
+    { class: group && "group" },
+    Array.from({ length: depth }, () => html("span", { class: "indent" })),
+    depth >= 0 && (group ? html("button", fold) : html("span", { class: "indent" })),
+    html("span", { class: "name" }, laneLink(lane.path, name), laneBadges(lane)),
+  );
+}
+
+/** @param {Lane} lane */
+export function laneBadges({ node, earlier, slowed, suspended, status }) {
+  const cause = status && heldBy(status);
   return [
-    ...Array.from({ length: depth }, () => html("span", { class: "indent" })),
-    label,
-    lane.node?.paused && badge("paused"),
-    lane.node?.cap !== undefined && badge(`cap ${amount(lane.node.cap)}`, "plain"),
-    !lane.node && badge("closed", "plain"),
+    node?.paused && badge("paused"),
+    node?.cap !== undefined && badge(`cap ${amount(node.cap)}`, "plain"),
+    node?.suspend === false && badge("never slowed", "plain"),
+    !node && badge(earlier ? "sent before it had lanes" : "removed", "plain"),
+    slowed > 0 && badge(`slowed by ${counted(slowed, "slot")}`, "slowed"),
+    suspended > 0 && badge(`${counted(suspended, "slot")} suspended`, "suspended"),
+    cause && badge(`held back by ${cause}`, "waiting"),
   ];
 }
 
@@ -80,7 +89,7 @@ function shareCell({ lane }) {
   if (lane.partial) {
     return "unknown";
   }
-  const text = percent(sum(lane.history.received), sum(lane.history.due));
+  const text = percent(received(lane), sum(lane.history.due));
   return html("span", { class: receivedOfDue(lane) < 0.95 && "warn" }, text);
 }
 
@@ -92,7 +101,7 @@ function shareCell({ lane }) {
 function waitColumn(title, field) {
   return {
     title,
-    hint: "From acceptance to first claim, for tasks started in the last 5 to 10 minutes",
+    hint: "From submission to start, for tasks started in the last 5 to 10 minutes",
     class: "number",
     cell: ({ lane }) => (lane.waits ? `≤ ${duration(lane.waits[field])}` : "–"),
   };

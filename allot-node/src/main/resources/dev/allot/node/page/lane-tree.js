@@ -2,103 +2,124 @@
 
 import { sum } from "./format.js";
 
-/** @import {LaneNode, Lanes, LaneWaits, Status, Usage, Waits} from "./types.js" */
+/** @import {LaneNode, LaneStatus, LaneWaits, Pool, Usage, Waits} from "./types.js" */
 
 /**
  * @typedef {object} Load The present figures are NaN while a shard is out of reach.
  * @property {number} running
  * @property {number} due
  * @property {number} waiting
+ * @property {number} slowed
  * @property {number} suspended
  * @property {{received: number[], due: number[]}} history mean slots in each step
  * @property {boolean} partial the history lacks a shard
  */
 
 /**
- * @typedef {Load & {path: string, node?: LaneNode, waits?: LaneWaits, children: Lane[]}} Lane
- *   `node` is missing for a lane that has left the tree but still has tasks.
+ * @typedef {object} Place
+ * @property {string} path
+ * @property {LaneNode} [node] missing for work that was sent to a leaf which is no longer one
+ * @property {boolean} [earlier] that leaf has become the group above this row
+ * @property {LaneStatus} [status]
+ * @property {LaneWaits} [waits]
+ * @property {Lane[]} children
  */
 
+/** @typedef {Load & Place} Lane */
+
 /**
- * The largest subtrees whose every leaf has figures. A team's token gets only its own.
+ * The top lanes. A team's token gets only its own.
  *
- * @param {Lanes} tree
- * @param {Status} status
- * @param {Usage | undefined} usage
- * @param {Waits | undefined} waits
+ * @param {Pool} pool
+ * @param {Usage} [usage]
+ * @param {Waits} [waits]
  * @returns {Lane[]}
  */
-export function buildTree(tree, status, usage, waits) {
-  const unplaced = leafLoads(status, usage);
+export function buildTree({ tree, status }, usage, waits) {
+  const statusOf = new Map(status.lanes.map((lane) => [lane.lane, lane]));
+  const usageOf = Map.groupBy(usage?.lanes ?? [], (lane) => lane.lane);
   const waitsOf = new Map(waits?.lanes.map((lane) => [lane.lane, lane]));
+  const steps = usage?.lanes.at(0)?.due_ms ?? [];
+
+  /** @type {(path: string) => Lane} */
+  function leaf(path) {
+    const now = statusOf.get(path);
+    const used = usageOf.get(path) ?? [];
+    /** @param {"received_ms" | "due_ms"} kind */
+    const slots = (kind) =>
+      steps.map((_, step) => sum(used.map((each) => each[kind][step])) / (usage?.step_ms ?? 1));
+    const missing = now && now.running === undefined ? NaN : 0;
+    return {
+      path,
+      status: now,
+      waits: waitsOf.get(path),
+      children: [],
+      running: now?.running ?? missing,
+      due: now?.due ?? missing,
+      waiting: now?.waiting ?? missing,
+      slowed: now?.slowed ?? missing,
+      suspended: now?.suspended ?? missing,
+      history: { received: slots("received_ms"), due: slots("due_ms") },
+      partial: used.some((each) => each.partial),
+    };
+  }
+
+  const unplaced = new Set([...statusOf.keys(), ...usageOf.keys()]);
 
   /**
-   * @param {string} path
-   * @param {LaneNode} node
-   * @returns {{whole: boolean, lanes: Lane[]}}
+   * The lanes at or under a group that are not in the tree, as far as they have any figures.
+   *
+   * @param {string} group
    */
+  function leftovers(group) {
+    const paths = [...unplaced].filter((path) => !group || within(path, group));
+    paths.forEach((path) => unplaced.delete(path));
+    return paths
+      .map((path) => ({ ...leaf(path), earlier: path === group }))
+      .filter((lane) => lane.running + lane.waiting + lane.suspended + received(lane) !== 0);
+  }
+
+  /** @type {(path: string, node: LaneNode) => Lane} */
   function visit(path, node) {
-    const below = Object.entries(node.lanes ?? {}).map(([name, child]) =>
-      visit(`${path}/${name}`, child),
-    );
-    const children = below.flatMap((child) => child.lanes);
-    const load = below.length > 0 ? total(children) : unplaced.get(path);
-    if (!load || !below.every((child) => child.whole)) {
-      return { whole: false, lanes: children };
-    }
+    const below = Object.entries(node.lanes ?? {});
     if (below.length === 0) {
       unplaced.delete(path);
+      return { ...leaf(path), node };
     }
-    return { whole: true, lanes: [{ ...load, path, node, waits: waitsOf.get(path), children }] };
+    const children = [
+      ...below.map(([name, child]) => visit(`${path}/${name}`, child)),
+      ...leftovers(path),
+    ];
+    return { ...total(children), path, node, waits: waitsOf.get(path), children };
   }
 
-  let placed = Object.entries(tree.lanes).flatMap(([name, node]) => visit(name, node).lanes);
+  let top = Object.entries(tree.lanes).map(([name, node]) => visit(name, node));
   // The groups above a team's lane come without their other lanes, so their sums would be wrong.
-  while (tree.partial && placed.length === 1 && placed[0].children.length === 1) {
-    placed = placed[0].children;
+  while (tree.partial && top.length === 1 && top[0].children.length === 1) {
+    top = top[0].children;
   }
-  const closed = [...unplaced].map(([path, load]) => ({
-    ...load,
-    path,
-    waits: waitsOf.get(path),
-    children: [],
-  }));
-  return [...placed, ...closed];
+  return [...top, ...leftovers("")];
 }
 
 /**
- * @param {Status} status
- * @param {Usage | undefined} usage
- * @returns {Map<string, Load>}
+ * @param {string} path
+ * @param {string} group
  */
-function leafLoads(status, usage) {
-  const usageOf = new Map(usage?.lanes.map((lane) => [lane.lane, lane]));
-  const none = usage?.lanes.at(0)?.due_ms.map(() => 0) ?? [];
-  /** @param {number[]} stepsMs */
-  const slots = (stepsMs = none) => stepsMs.map((ms) => ms / (usage?.step_ms ?? 1));
-  return new Map(
-    status.lanes.map(({ lane, running = NaN, due = NaN, waiting = NaN, suspended = NaN }) => {
-      const used = usageOf.get(lane);
-      const history = { received: slots(used?.received_ms), due: slots(used?.due_ms) };
-      return [lane, { running, due, waiting, suspended, history, partial: used?.partial ?? false }];
-    }),
-  );
-}
+export const within = (path, group) => `${path}/`.startsWith(`${group}/`);
 
 /**
- * @param {Load[]} loads
+ * @param {Load[]} loads at least one
  * @returns {Load}
  */
 export function total(loads) {
   /** @param {"received" | "due"} kind */
   const steps = (kind) =>
-    loads
-      .at(0)
-      ?.history[kind].map((_, step) => sum(loads.map((load) => load.history[kind][step]))) ?? [];
+    loads[0].history[kind].map((_, step) => sum(loads.map((load) => load.history[kind][step])));
   return {
     running: sum(loads.map((load) => load.running)),
     due: sum(loads.map((load) => load.due)),
     waiting: sum(loads.map((load) => load.waiting)),
+    slowed: sum(loads.map((load) => load.slowed)),
     suspended: sum(loads.map((load) => load.suspended)),
     history: { received: steps("received"), due: steps("due") },
     partial: loads.some((load) => load.partial),
@@ -113,7 +134,11 @@ export function everyLane(lanes) {
   return lanes.flatMap((lane) => [lane, ...everyLane(lane.children)]);
 }
 
-/** @param {Lane} lane */
-export function receivedOfDue({ history }) {
-  return sum(history.due) > 0 ? sum(history.received) / sum(history.due) : 1;
+/** @param {Load} load */
+export const received = ({ history }) => sum(history.received);
+
+/** @param {Load} load */
+export function receivedOfDue(load) {
+  const due = sum(load.history.due);
+  return due > 0 ? received(load) / due : 1;
 }

@@ -1,44 +1,58 @@
 // The ledger's audit: whether it balances, who spent, and who holds the rest.
 
-import { get, Polled } from "./api.js";
 import { legend, splitBar } from "./charts.js";
+import { percent, slotTime, sum } from "./format.js";
 import { html } from "./dom.js";
-import { amount, percent, slotTime, sum } from "./format.js";
-import { badge, card, filterBox, leftOut, matcher, note, table } from "./parts.js";
+import {
+  absence,
+  badge,
+  card,
+  filterBox,
+  laneLink,
+  leftOut,
+  matcher,
+  note,
+  table,
+} from "./parts.js";
+import { peerName, readPeers } from "./peers-view.js";
 
-/** @import {Ledger} from "./types.js" */
+/** @import {Ledger, Peers, View} from "./types.js" */
+/** @import {Source} from "./sources.js" */
 
-const MAX_ROWS = 20;
+const FIRST_ROWS = 20;
 
-export class LedgerView {
-  settings = { "ledger-filter": "" };
-  /** @type {Polled<Ledger>} */
-  #ledger = new Polled(() => get("ledger"), 15_000);
-
-  sources() {
-    return [this.#ledger];
+/** @type {View} */
+export function ledgerView(sources, { status }) {
+  /** @type {Source<Ledger>} */
+  const source = sources.read("ledger", {
+    everyMs: 15_000,
+    version: status.shards.every((shard) => shard.serving),
+  });
+  const peers = readPeers(sources, status).value;
+  const ledger = source.value;
+  if (!ledger) {
+    return [card("Balance", [], absence(source))];
   }
+  return [
+    balance(ledger),
+    html(
+      "div",
+      { class: "columns" },
+      card("Spent", [filterBox("filter", "Filter lanes")], spenders(ledger)),
+      card("Largest holders", [], holders(ledger, peers)),
+    ),
+  ];
+}
 
-  render() {
-    const ledger = this.#ledger.value;
-    if (!ledger) {
-      return [];
-    }
-    const filter = this.settings["ledger-filter"];
-    return [
-      balance(ledger),
-      html(
-        "div",
-        { class: "columns" },
-        card(
-          "Spent",
-          [filterBox("ledger-filter", "Filter lanes", filter)],
-          spenders(ledger, filter),
-        ),
-        card("Largest holders", [], holders(ledger)),
-      ),
-    ];
+/**
+ * @param {number} ms
+ * @param {boolean} partial whether the sum lacks a shard
+ */
+function atLeast(ms, partial) {
+  if (!partial) {
+    return slotTime(ms);
   }
+  return ms > 0 ? `at least ${slotTime(ms)}` : "unknown";
 }
 
 /** @param {Ledger} ledger */
@@ -47,19 +61,22 @@ function balance(ledger) {
   const heldBy = (role) =>
     sum(ledger.holders.filter((holder) => holder.role === role).map((holder) => holder.held_ms));
   const restMs = ledger.minted_ms - ledger.spent_ms - ledger.held_ms;
+  const partial = ledger.unreachable_shards.length > 0;
   const parts = [
     { name: "spent", colour: "colour-0", value: ledger.spent_ms },
     { name: "held by shards", colour: "colour-1", value: heldBy("owner") },
     { name: "in escrow with workers", colour: "colour-2", value: heldBy("worker") },
-    { name: "in transit or out of reach", colour: "colour-rest", value: Math.max(0, restMs) },
-  ];
+  ].map((part) => ({ ...part, name: `${part.name}: ${atLeast(part.value, partial)}` }));
+  const rest = Math.max(0, restMs);
+  const name = `${partial ? "not accounted for" : "in transit"}: ${slotTime(rest)}`;
+  parts.push({ name, colour: "colour-rest", value: rest });
   return card(
     "Balance",
     [verdict(ledger, restMs)],
     html("p", { class: "lead" }, `${slotTime(ledger.minted_ms)} minted`),
     splitBar(parts, Math.max(ledger.minted_ms, ledger.spent_ms + ledger.held_ms)),
-    legend(parts.map((part) => ({ ...part, name: `${amount(part.value / 1000)} ${part.name}` }))),
-    restMs < 0 && note(`Spent plus held is ${amount(-restMs)} slot-ms too much.`),
+    legend(parts),
+    restMs < 0 && note(`Spent plus held is ${slotTime(-restMs)} too much.`),
     leftOut(ledger.unreachable_shards),
   );
 }
@@ -77,32 +94,40 @@ function verdict(ledger, restMs) {
     : badge("within what was minted", "up");
 }
 
-/**
- * @param {Ledger} ledger
- * @param {string} filter
- */
-function spenders(ledger, filter) {
-  const matches = matcher(filter);
+/** @param {Ledger} ledger */
+function spenders(ledger) {
+  const whole = ledger.unreachable_shards.length === 0;
+  const matches = matcher("filter");
   const lanes = Object.entries(ledger.lanes)
-    .map(([path, lane]) => ({ path, spentMs: lane.spent_ms }))
+    .map(([path, lane]) => ({ path, spentMs: lane.spent_ms, partial: !!lane.partial }))
     .filter(({ path }) => matches(path))
     .sort((one, other) => other.spentMs - one.spentMs);
   return table(
+    "spender",
     [
-      { title: "Lane", cell: (lane) => lane.path },
-      { title: "Spent", class: "number", cell: (lane) => slotTime(lane.spentMs) },
-      { title: "Of all", class: "number", cell: (lane) => percent(lane.spentMs, ledger.spent_ms) },
+      { title: "Lane", class: "words", cell: (lane) => laneLink(lane.path) },
+      { title: "Spent", class: "number", cell: (lane) => atLeast(lane.spentMs, lane.partial) },
+      {
+        title: "Of all",
+        class: "number",
+        cell: (lane) => (whole ? percent(lane.spentMs, ledger.spent_ms) : "unknown"),
+      },
     ],
     lanes,
-    MAX_ROWS,
+    { key: (lane) => lane.path, first: FIRST_ROWS },
   );
 }
 
-/** @param {Ledger} ledger */
-function holders(ledger) {
+/**
+ * @param {Ledger} ledger
+ * @param {Peers} [peers]
+ */
+function holders(ledger, peers) {
+  const names = new Map(peers?.peers.map((peer) => [peer.id, peerName(peer)]));
   return table(
+    "holder",
     [
-      { title: "Peer", cell: (holder) => html("code", {}, holder.peer) },
+      { title: "Peer", class: "words", cell: ({ peer }) => names.get(peer) ?? peer },
       {
         title: "As",
         cell: ({ shard }) => (shard === undefined ? "worker" : `owner of shard ${shard}`),
@@ -110,6 +135,10 @@ function holders(ledger) {
       { title: "Holds", class: "number", cell: (holder) => slotTime(holder.held_ms) },
     ],
     ledger.holders.toSorted((one, other) => other.held_ms - one.held_ms),
-    MAX_ROWS,
+    {
+      key: ({ peer, shard }) => `${peer} ${shard}`,
+      first: FIRST_ROWS,
+      none: "No holder is known.",
+    },
   );
 }

@@ -1,87 +1,94 @@
 // Picks the view from the address, keeps its figures fresh, and draws the page after each change.
 
-import { get, Polled, session, Unauthorized } from "./api.js";
+import { change, place, query } from "./address.js";
+import { get, session } from "./api.js";
 import { html, update } from "./dom.js";
 import { problems, signIn, summary, topBar } from "./frame.js";
-import { LanesView } from "./lanes-view.js";
-import { LedgerView } from "./ledger-view.js";
-import { PeersView } from "./peers-view.js";
-import { TaskView } from "./task-view.js";
+import { jobView } from "./job-view.js";
+import { jobList } from "./job-list.js";
+import { laneView } from "./lane-view.js";
+import { lanesView } from "./lanes-view.js";
+import { ledgerView } from "./ledger-view.js";
+import { peersView } from "./peers-view.js";
+import { Sources } from "./sources.js";
+import { taskList } from "./task-list.js";
+import { taskView } from "./task-view.js";
+import { usageView } from "./usage-view.js";
 
-/** @import {Status} from "./types.js" */
-/** @import {Child} from "./dom.js" */
-
-/**
- * @typedef {object} View
- * @property {Record<string, string>} settings the value of each of its controls, by their ids
- * @property {() => Polled<any>[]} sources what it needs read now
- * @property {(status: Status) => Child[]} render
- * @property {(button: HTMLButtonElement) => void} [press]
- */
+/** @import {Pool, View} from "./types.js" */
 
 const POLL_MS = 250;
 
-/** All that was read with one token. It is dropped with the token. */
-class Visit {
-  /** @type {Polled<Status>} */
-  status = new Polled(() => get("status"), 2000);
-  /** @type {Map<string, View>} */
-  #tabs = new Map(
-    Object.entries({ lanes: new LanesView(), peers: new PeersView(), ledger: new LedgerView() }),
-  );
-  place = "lanes";
-  /** @type {View} */
-  view = new LanesView();
+/** @type {Record<string, View>} */
+const VIEWS = {
+  lanes: lanesView,
+  lane: laneView,
+  jobs: (sources) => [jobList(sources, {})],
+  job: jobView,
+  tasks: (sources) => [taskList(sources, {})],
+  task: taskView,
+  peers: peersView,
+  usage: usageView,
+  ledger: ledgerView,
+};
 
-  constructor() {
-    this.follow();
-  }
+let sources = session.token() ? new Sources() : undefined;
+let signInProblem = "";
+/** Counts the moves between addresses. Each gets new controls, which show its settings. */
+let moves = 0;
+/** @type {Record<string, string>} each view's last address, to which its tab leads back */
+const addresses = {};
 
-  follow() {
-    const address = new URLSearchParams(location.hash.slice(1));
-    const task = address.get("task");
-    const tab = [...this.#tabs.keys()].find((name) => address.has(name)) ?? "lanes";
-    this.place = task ? "task" : tab;
-    this.view = this.#tabs.get(this.place) ?? new TaskView(task ?? "");
+/**
+ * The tree changes only with the epoch, and is read with the status that shows it.
+ *
+ * @param {Pool | undefined} last
+ * @returns {Promise<Pool>}
+ */
+async function readPool(last) {
+  const status = await get("status");
+  const lanesBefore = last?.status.lanes ?? [];
+  if (status.peers === 0) {
+    return { status, lanesBefore, tree: { lanes: {} } };
   }
-
-  /** Nothing else is asked until the token has proved good. */
-  sources() {
-    return [this.status, ...(this.status.value ? this.view.sources() : [])];
-  }
-
-  render() {
-    const status = this.status.value;
-    const failures = this.sources().flatMap((source) => source.failure ?? []);
-    return [
-      topBar(this.place),
-      html(
-        "main",
-        {},
-        problems(status, failures),
-        status && summary(status),
-        status && html("div", { id: this.place, class: "view" }, this.view.render(status)),
-      ),
-    ];
-  }
+  const tree = last && status.epoch === last.status.epoch ? last.tree : await get("lanes");
+  return { status, lanesBefore, tree };
 }
 
-let visit = session.token() ? new Visit() : undefined;
-let signInProblem = "";
+/** @param {Sources} sources */
+function render(sources) {
+  sources.beginDrawing();
+  const name = Object.hasOwn(VIEWS, place()) ? place() : "lanes";
+  addresses[name] = name === place() ? location.hash : `#${name}`;
+  // Nothing else is asked until the token has proved good.
+  const pool = sources.read("pool", { everyMs: 2000, load: readPool }).value;
+  const view = pool && pool.status.peers > 0 && VIEWS[name](sources, pool);
+  const failures = [...sources.used].flatMap((each) => (each.refusal ? [] : (each.failure ?? [])));
+  return [
+    topBar(name, addresses),
+    html(
+      "main",
+      {},
+      problems(pool?.status, failures),
+      pool && (!view || name === "lanes" || name === "peers") && summary(pool),
+      view && html("div", { id: `view-${moves}`, class: "view" }, view),
+    ),
+  ];
+}
 
 function draw() {
-  update(document.body, html("body", {}, visit ? visit.render() : signIn(signInProblem)));
+  update(document.body, html("body", {}, sources ? render(sources) : signIn(signInProblem)));
 }
 
 function poll() {
-  const polling = visit;
+  const polling = sources;
   if (!polling || document.hidden) {
     return;
   }
-  for (const source of polling.sources().filter((each) => each.due)) {
+  for (const source of [...polling.used].filter((each) => each.due)) {
     source.refresh().then(() => {
-      if (source.failure instanceof Unauthorized && polling === visit) {
-        signOut("The token is wrong, or was revoked.");
+      if (source.refusal?.status === 401 && polling === sources) {
+        signOut(source.refusal.message);
       }
       changed();
     });
@@ -96,7 +103,7 @@ function changed() {
 /** @param {string} problem */
 function signOut(problem) {
   session.end();
-  visit = undefined;
+  sources = undefined;
   signInProblem = problem;
 }
 
@@ -104,9 +111,9 @@ function signOut(problem) {
 function signInWith(token) {
   if (/^[!-~]+$/.test(token)) {
     session.begin(token);
-    visit = new Visit();
+    sources = new Sources();
   } else {
-    signOut("A token has only ASCII letters, digits and punctuation.");
+    signOut("a token has only ASCII letters, digits and punctuation");
   }
 }
 
@@ -117,32 +124,35 @@ document.addEventListener("submit", (event) => {
   if (form.id === "sign-in") {
     signInWith(text);
     changed();
-  } else {
-    location.hash = new URLSearchParams({ task: text }).toString();
+  } else if (text) {
+    location.hash = query({ task: text });
   }
 });
 
-document.addEventListener("input", (event) => {
-  const { id, value } = /** @type {HTMLInputElement} */ (event.target);
-  if (visit && id in visit.view.settings) {
-    visit.view.settings[id] = value;
+/** @param {EventTarget | null} target a control, whose name is that of a setting */
+function take(target) {
+  const { name, value } = /** @type {HTMLInputElement} */ (target);
+  if (name) {
+    change(name, value);
     changed();
   }
-});
+}
+
+document.addEventListener("input", ({ target }) => take(target));
 
 document.addEventListener("click", ({ target }) => {
-  if (target instanceof HTMLButtonElement && !target.form) {
-    if (target.id === "sign-out") {
-      signOut("");
-    } else {
-      visit?.view.press?.(target);
-    }
+  const button = target instanceof Element ? target.closest("button") : null;
+  if (button?.id === "sign-out") {
+    signOut("");
     changed();
+  } else if (button) {
+    take(button);
   }
 });
 
 addEventListener("hashchange", () => {
-  visit?.follow();
+  moves++;
+  scrollTo(0, 0);
   changed();
 });
 

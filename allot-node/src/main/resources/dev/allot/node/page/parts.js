@@ -1,18 +1,20 @@
 // Pieces that several views use.
 
+import { chosen, query, setting } from "./address.js";
 import { html } from "./dom.js";
-import { amount, counted } from "./format.js";
+import { amount, counted, sentence } from "./format.js";
 
 /** @import {Child} from "./dom.js" */
+/** @import {Source} from "./sources.js" */
 
 /**
- * @param {Child} title
+ * @param {string} title
  * @param {Child[]} tools
  * @param {(Child | Child[])[]} body
  */
 export function card(title, tools, ...body) {
   const header = html("header", {}, html("h2", {}, title), tools);
-  return html("section", { class: "card" }, header, ...body);
+  return html("section", { class: "card", "data-key": title }, header, ...body);
 }
 
 /**
@@ -39,81 +41,142 @@ export function badge(text, tone = text) {
   return html("span", { class: `badge ${tone}` }, text);
 }
 
-/** @param {Child} text */
-export function note(text) {
+/** @param {Child[]} text */
+export function note(...text) {
   return html("p", { class: "note" }, text);
+}
+
+/** @param {Child[]} text */
+export function warning(...text) {
+  return html("p", { class: "note warn" }, text);
+}
+
+/**
+ * @param {Record<string, string | undefined>} address the view's name first
+ * @param {Child} text
+ */
+export function link(address, text) {
+  return html("a", { href: `#${query(address)}` }, text);
+}
+
+/** @param {string} lane */
+export const laneLink = (lane, text = lane) => link({ lane }, text);
+
+/** @param {{lane: string, job?: string}} work */
+export const jobLink = ({ job, lane }) => job && link({ job, lane }, job);
+
+/** @param {Record<string, Child>} values those that are missing are left out */
+export function facts(values) {
+  const known = Object.entries(values).filter(([, value]) => value || value === 0);
+  return html(
+    "dl",
+    {},
+    known.flatMap(([name, value]) => [html("dt", {}, name), html("dd", {}, value)]),
+  );
+}
+
+/**
+ * What stands in for a value that has not come.
+ *
+ * @param {Source<any>} source
+ */
+export function absence({ refusal, failure }) {
+  if (refusal) {
+    return html("p", { class: "refusal" }, sentence(refusal.message));
+  }
+  return note(failure ? "Unknown, as the pool does not answer." : "Loading…");
 }
 
 /**
  * @template T
  * @typedef {{title: string, cell: (row: T) => Child | Child[], class?: string, hint?: string}} Column
+ *   A narrow window leaves out the columns of the class "extra".
  */
 
 /**
+ * How many rows of a table the reader has asked for.
+ *
+ * @param {string} name the table's
+ * @param {number} first
+ */
+export const rowLimit = (name, first) => Math.max(first, Number(setting(`${name}-rows`)) || 0);
+
+/**
+ * @param {string} name the table's
+ * @param {number} limit the present one
+ */
+export function showMore(name, limit) {
+  return html("button", { class: "more", name: `${name}-rows`, value: 4 * limit }, "Show more");
+}
+
+/**
  * @template T
+ * @param {string} name
  * @param {Column<T>[]} columns
  * @param {T[]} rows
- * @param {number} limit the most rows to draw
+ * @param {{key: (row: T) => string, first?: number, none?: string}} options
+ *   `first` rows are drawn until the reader asks for more; `none` is said of an empty table
  */
-export function table(columns, rows, limit) {
+export function table(name, columns, rows, { key, first = Infinity, none = "Nothing to show." }) {
+  if (rows.length === 0) {
+    return [note(none)];
+  }
+  const limit = rowLimit(name, first);
   const head = columns.map((column) =>
     html("th", { class: column.class, title: column.hint }, column.title),
   );
   const body = rows.slice(0, limit).map((row) =>
     html(
       "tr",
-      {},
+      { "data-key": key(row) },
       columns.map((column) => html("td", { class: column.class }, column.cell(row))),
     ),
   );
-  return html(
-    "div",
-    { class: "table" },
-    html("table", {}, html("thead", {}, html("tr", {}, head)), html("tbody", {}, body)),
-    rows.length === 0 && note("Nothing to show."),
-    rows.length > limit && note(`The first ${amount(limit)} of ${amount(rows.length)}.`),
-  );
+  const shown = `The first ${amount(limit)} of ${amount(rows.length)}.`;
+  return [
+    html(
+      "div",
+      { id: `${name}-table`, class: "table" },
+      html("table", {}, html("thead", {}, html("tr", {}, head)), html("tbody", {}, body)),
+    ),
+    rows.length > limit && note(showMore(name, limit), shown),
+  ];
 }
 
 /**
- * @param {string} id
+ * @param {string} name the setting's
  * @param {string} label
- * @param {string} value
  */
-export function filterBox(id, label, value) {
-  return html("input", { id, type: "search", placeholder: label, "aria-label": label, value });
+export function filterBox(name, label) {
+  const value = setting(name);
+  return html("input", { name, type: "search", placeholder: label, "aria-label": label, value });
 }
 
 /**
  * Whether a text holds what was typed into a filter box, in any case.
  *
- * @param {string} typed
+ * @param {string} name the setting's
  * @returns {(text: string) => boolean}
  */
-export function matcher(typed) {
-  const wanted = typed.trim().toLowerCase();
+export function matcher(name) {
+  const wanted = setting(name).trim().toLowerCase();
   return (text) => text.toLowerCase().includes(wanted);
 }
 
 /**
- * @param {string} id
+ * @param {string} name the setting's
  * @param {string} label
- * @param {string[]} options
- * @param {string} chosen
+ * @param {Record<string, {title: string}>} options
  */
-export function choice(id, label, options, chosen) {
-  const items = options.map((option) => html("option", { selected: option === chosen }, option));
-  return html("select", { id, "aria-label": label }, items);
+export function choice(name, label, options) {
+  const items = Object.entries(options).map(([value, { title }]) =>
+    html("option", { value, selected: value === chosen(name, options) }, title),
+  );
+  return html("select", { id: name, name, "aria-label": label }, items);
 }
 
 /** @param {number[]} shards */
-export function leftOut(shards) {
-  return (
-    shards.length > 0 &&
-    html(
-      "p",
-      { class: "note warn" },
-      `These figures leave out ${counted(shards.length, "shard")} that did not answer.`,
-    )
-  );
+export function leftOut(shards = []) {
+  const missing = `${counted(shards.length, "shard")} that did not answer`;
+  return shards.length > 0 && warning(`This leaves out ${missing}.`);
 }

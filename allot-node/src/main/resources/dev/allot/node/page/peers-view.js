@@ -1,62 +1,96 @@
 // The members, one square each, with those in trouble listed first; and who holds each shard.
 
-import { get, Polled } from "./api.js";
+import { query } from "./address.js";
 import { legend } from "./charts.js";
 import { html } from "./dom.js";
-import { amount, counted } from "./format.js";
-import { badge, card, filterBox, matcher, table } from "./parts.js";
+import { amount, counted, moment } from "./format.js";
+import { absence, badge, card, filterBox, matcher, table } from "./parts.js";
 
-/** @import {Peer, Peers, Shard, Status} from "./types.js" */
+/** @import {Peer, Peers, Shard, Status, View} from "./types.js" */
 /** @import {Column} from "./parts.js" */
+/** @import {Source, Sources} from "./sources.js" */
 
-const MAX_ROWS = 25;
+const FIRST_ROWS = 50;
 /** More zones than this are drawn as one. */
 const MAX_ZONES = 24;
-const STATES = ["suspect", "failing", "draining", "up"];
+const STATES = [
+  "dead",
+  "unreachable",
+  "suspect",
+  "failing",
+  "unknown",
+  "draining",
+  "cordoned",
+  "up",
+  "left",
+];
 
-export class PeersView {
-  settings = { "peer-filter": "" };
-  /** @type {Polled<Peers>} */
-  #peers = new Polled(() => get("peers"), 5000);
+/**
+ * @param {Sources} sources
+ * @param {Status} status
+ * @returns {Source<Peers>}
+ */
+export const readPeers = (sources, { epoch }) =>
+  sources.read("peers", { everyMs: 5000, version: epoch });
 
-  sources() {
-    return [this.#peers];
+/** @type {View} */
+export function peersView(sources, { status }) {
+  const source = readPeers(sources, status);
+  if (!source.value) {
+    return [card("Peers", [], absence(source))];
   }
-
-  /** @param {Status} status */
-  render(status) {
-    if (!this.#peers.value) {
-      return [];
-    }
-    const byAddress = new Intl.Collator("en", { numeric: true }).compare;
-    const troubled = new Set(status.troubles.map((trouble) => trouble.peer));
-    const peers = this.#peers.value.peers
-      .map((peer) =>
-        peer.state === "up" && troubled.has(peer.id) ? { ...peer, state: "failing" } : peer,
-      )
-      .toSorted(
-        (one, other) =>
-          STATES.indexOf(one.state) - STATES.indexOf(other.state) ||
-          byAddress(one.address, other.address),
-      );
-    const matches = matcher(this.settings["peer-filter"]);
-    const found = peers.filter(({ id, host = "", address, state, zone, labels }) =>
-      [id, host, address, state, zone, ...labels].some(matches),
+  const byName = new Intl.Collator("en", { numeric: true }).compare;
+  const troubled = new Set(status.troubles.map((trouble) => trouble.peer));
+  /** @param {Peer} peer */
+  const stateOf = (peer) =>
+    peer.state === "up" && troubled.has(peer.id) ? "failing" : shownState(peer);
+  const peers = [...source.value.peers, ...(source.value.gone ?? [])]
+    .map((peer) => ({ ...peer, state: stateOf(peer) }))
+    .sort(
+      (one, other) =>
+        STATES.indexOf(one.state) - STATES.indexOf(other.state) ||
+        byName(`${one.host} ${one.address}`, `${other.host} ${other.address}`),
     );
-    const states = STATES.toReversed().map((state) => ({
-      name: `${amount(peers.filter((peer) => peer.state === state).length)} ${state}`,
+  const matches = matcher("filter");
+  const found = peers.filter((peer) =>
+    [peer.id, peer.host ?? "", peer.address, peer.state, peer.zone, offers(peer)].some(matches),
+  );
+  const states = [...Map.groupBy(peers.toReversed(), (peer) => peer.state)].map(
+    ([state, some]) => ({
+      name: `${amount(some.length)} ${state}`,
       colour: state,
-    }));
-    return [
-      card("Peers", [legend(states)], zones(peers)),
-      card("Shards", [], shards(status.shards, peers)),
-      card(
-        "Members",
-        [filterBox("peer-filter", "Filter peers", this.settings["peer-filter"])],
-        table(columns(status.shards), found, MAX_ROWS),
-      ),
-    ];
-  }
+    }),
+  );
+  return [
+    card("Peers", [legend(states)], zones(peers.filter((peer) => peer.state !== "left"))),
+    card(
+      "Hosts",
+      [filterBox("filter", "Filter peers")],
+      table("peer", columns(status.shards), found, {
+        key: (peer) => peer.id,
+        first: FIRST_ROWS,
+        none: "No peer matches.",
+      }),
+    ),
+    card("Shards", [], shards(status.shards, peers)),
+  ];
+}
+
+/** @param {Peer} peer */
+export const shownState = ({ state, cordoned }) =>
+  state === "up" && cordoned ? "cordoned" : state;
+
+/**
+ * Several peers may share a host.
+ *
+ * @param {Peer} peer
+ */
+export const peerName = ({ host, address }) => (host ? `${host} (${address})` : address);
+
+/** @param {Peer} peer */
+function offers({ labels, devices = {} }) {
+  const counts = Object.entries(devices).map(([kind, count]) => `${count} × ${kind}`);
+  return [...counts, ...labels].join(", ");
 }
 
 /** @param {Peer[]} peers */
@@ -77,8 +111,8 @@ function zones(peers) {
       html(
         "div",
         { class: "squares" },
-        members.map(({ state, address }) =>
-          html("i", { class: state, title: `${address}: ${state}` }),
+        members.map((peer) =>
+          html("i", { class: peer.state, title: `${peerName(peer)}: ${peer.state}` }),
         ),
       ),
     ),
@@ -110,12 +144,18 @@ function shards(all, peers) {
  */
 function columns(all) {
   return [
-    { title: "Host", cell: (peer) => peer.host ?? "" },
-    { title: "Address", cell: (peer) => peer.address },
+    {
+      title: "Host",
+      class: "words",
+      cell: ({ host }) =>
+        host && html("a", { href: `#tasks&${query({ host, state: "running" })}` }, host),
+    },
     { title: "State", cell: (peer) => badge(peer.state) },
+    { title: "Since", cell: ({ since_ms: atMs }) => (atMs ? moment(atMs) : "") },
+    { title: "Address", cell: (peer) => peer.address },
     { title: "Id", cell: (peer) => html("code", {}, peer.id) },
     { title: "Zone", cell: (peer) => peer.zone },
-    { title: "Labels", cell: (peer) => peer.labels.join(", ") },
+    { title: "Devices and labels", cell: offers },
     { title: "Slots", class: "number", cell: (peer) => peer.slots },
     {
       title: "Shards owned",

@@ -1,148 +1,114 @@
 // One task: why it waits, what has happened to it, and what it printed.
 
-import { get, Polled } from "./api.js";
+import { setting } from "./address.js";
 import { html } from "./dom.js";
-import { duration, moment, slotTime } from "./format.js";
-import { Transcript } from "./output.js";
-import { badge, card, choice, note } from "./parts.js";
+import { counted, duration, few, memory, moment, percent, since, slotTime } from "./format.js";
+import { readJobs } from "./job-list.js";
+import { outputCard } from "./output.js";
+import { absence, card, facts, jobLink, laneLink } from "./parts.js";
+import { taskBadge } from "./task-list.js";
 
-/** @import {Explanation, Task} from "./types.js" */
+/** @import {Explanation, Result, Task, View} from "./types.js" */
 /** @import {Child} from "./dom.js" */
+/** @import {Source} from "./sources.js" */
 
-const LATEST = "Latest attempt";
-
-export class TaskView {
-  settings = { attempt: LATEST };
-  #path;
-  /** @type {Polled<Task>} */
-  #task;
-  /** @type {Polled<Explanation>} */
-  #why;
-  /** @type {Map<number, Polled<Transcript>[]>} */
-  #outputs = new Map();
-
-  /** @param {string} id */
-  constructor(id) {
-    this.#path = `tasks/${encodeURIComponent(id)}`;
-    this.#task = new Polled(async (last) => (last?.result ? last : get(this.#path)), 2000);
-    this.#why = new Polled(() => get(`${this.#path}/why`), 2000);
-  }
-
-  sources() {
-    const task = this.#task.value;
-    // The reason is worth asking for even when the task cannot be read: its shard may be down.
-    return [this.#task, ...(task?.result ? [] : [this.#why]), ...this.#output()];
-  }
-
-  render() {
-    const task = this.#task.value;
-    const why = task?.result ? undefined : this.#why.value;
-    const reason = why && html("p", { class: "lead why" }, why.message);
-    if (!task) {
-      return [reason];
+/** @type {View} */
+export function taskView(sources) {
+  const name = setting("task");
+  const path = `tasks/${encodeURIComponent(name)}`;
+  /** @type {Source<Task>} */
+  const source = sources.read(path, { everyMs: (task) => (task.result ? Infinity : 2000) });
+  const task = source.value;
+  if (source.refusal) {
+    if (readJobs(sources, { job: name }).value?.jobs.length) {
+      location.replace(`#${new URLSearchParams({ job: name })}`);
     }
-    return [
-      html(
-        "div",
-        { class: "columns" },
-        card(
-          `Task ${task.id}`,
-          [badge(task.suspended ? "suspended" : task.state)],
-          reason,
-          facts(task),
-        ),
-        card("History", [], html("ol", { class: "history" }, events(task))),
-      ),
-      task.attempts > 0 && this.#outputCard(task),
-    ];
+    return [card(`Task ${name}`, [], absence(source))];
   }
-
-  /** The chosen attempt's standard output and error. */
-  #output() {
-    const attempts = this.#task.value?.attempts ?? 0;
-    const attempt = Number(this.settings.attempt.replace(/\D/g, "")) || attempts;
-    if (attempt > 0 && !this.#outputs.has(attempt)) {
-      const streams = [
-        new Transcript(this.#path, attempt, "stdout"),
-        new Transcript(this.#path, attempt, "stderr"),
-      ];
-      this.#outputs.set(
-        attempt,
-        streams.map((transcript) => new Polled(() => transcript.readMore(), 1000)),
-      );
-    }
-    return this.#outputs.get(attempt) ?? [];
+  // The reason is worth asking for even when the task cannot be read: its shard may be down.
+  /** @type {Source<Explanation> | undefined} */
+  const why = (task ? !task.result : source.failure)
+    ? sources.read(`${path}/why`, { everyMs: 2000 })
+    : undefined;
+  const plain = why?.value?.cause === "running" && (task?.speed ?? 1) === 1;
+  const reason = why?.value && !plain && html("p", { class: "lead why" }, why.value.message);
+  if (!task) {
+    return [card(`Task ${name}`, [], reason || absence(source))];
   }
-
-  /** @param {Task} task */
-  #outputCard(task) {
-    const [out, err] = this.#output().map((polled) => polled.value);
-    const attempts = Array.from({ length: task.attempts }, (_, index) => `Attempt ${index + 1}`);
-    const recorded = this.settings.attempt === LATEST ? task.result : undefined;
-    const text = (out?.text ?? recorded?.output)?.replaceAll("\r\n", "\n");
-    const errors = (err?.text ?? recorded?.stderr)?.replaceAll("\r\n", "\n");
-    return card(
-      "Output",
-      [
-        task.attempts > 1 &&
-          choice("attempt", "Attempt", [LATEST, ...attempts], this.settings.attempt),
-      ],
-      text ? html("pre", { tabindex: 0 }, text) : !errors && note("Nothing printed."),
-      !!errors && note("Standard error"),
-      !!errors && html("pre", { tabindex: 0 }, errors),
-      (out?.cut || err?.cut) &&
-        note(`Part is left out. "allot logs ${task.id}" prints all that is kept.`),
-    );
-  }
+  return [
+    html(
+      "div",
+      { class: "columns" },
+      card(`Task ${task.id}`, [taskBadge(task)], reason, details(task)),
+      card("History", [], html("ol", { class: "history" }, events(task))),
+    ),
+    task.attempts > 0 && outputCard(sources, task),
+  ];
 }
 
 /** @param {Task} task */
-function facts({ lane, key, job, request, result }) {
-  const known = Object.entries({
-    Lane: lane,
-    Key: key,
-    Job: job,
-    Command: request?.command && JSON.stringify(request.command),
+function details(task) {
+  const { result, speed = 1 } = task;
+  return facts({
+    Lane: laneLink(task.lane),
+    Job: jobLink(task),
+    Key: task.key,
+    Command: task.command && html("code", {}, task.command),
+    Submitter: task.submitter,
+    Host: task.host ?? result?.host,
+    Speed: speed < 1 && !task.suspended && percent(speed, 1),
     "Exit code": result?.exit_code,
-    Host: result?.host,
-    Suspended: result?.suspended_ms ? duration(result.suspended_ms) : undefined,
+    Slowed: result && slowing(result),
+    Suspended: !!result?.suspended_ms && `for ${duration(result.suspended_ms)}`,
     Charged: result && slotTime(result.charged_ms),
-  }).filter(([, value]) => value !== undefined);
-  return html(
-    "dl",
-    {},
-    known.flatMap(([name, value]) => [html("dt", {}, name), html("dd", {}, value)]),
-  );
+    "CPU time": result?.cpu_ms !== undefined && duration(result.cpu_ms),
+    "Peak memory": result?.peak_memory_mb !== undefined && memory(result.peak_memory_mb),
+  });
 }
 
-/**
- * Only the attempt that gave the result has its times recorded.
- *
- * @param {Task} task
- */
+/** @param {Result} result */
+function slowing({ slowed_ms: slowedMs, slowed_for: lanes, mean_speed: speed }) {
+  const whom = lanes?.length ? `, to make way for ${few(lanes)}` : "";
+  const mean =
+    speed === undefined ? "" : `. Its speed over the whole run was ${percent(speed, 1)}.`;
+  return !!slowedMs && `for ${duration(slowedMs)}${whom}${mean}`;
+}
+
+/** @param {Task} task */
 function events(task) {
-  const { result } = task;
-  const startedAtMs = result?.started_at_ms;
-  const peers = task.peers ?? (result?.peer ? [result.peer] : []);
-  const attempts = peers.map((peer, index) => {
-    const title = `Attempt ${index + 1} on peer ${peer}`;
-    const last = index === peers.length - 1;
-    if (last && startedAtMs !== undefined) {
-      const waited = duration(Math.max(0, startedAtMs - task.accepted_at_ms));
-      return event(title, `${moment(startedAtMs)}, ${waited} after it was accepted`);
-    }
-    const going = task.suspended ? "Suspended" : "Running";
-    return event(title, last && task.state === "running" ? going : "Failed, or lost its peer");
-  });
-  const accepted = event("Accepted", moment(task.accepted_at_ms));
+  const { result, accepted_at_ms: acceptedAtMs, earlier_attempts: earlier = [] } = task;
+  const startedAtMs = task.started_at_ms ?? result?.started_at_ms;
+  const untold = (earlier.at(0)?.attempt ?? task.attempts) - 1;
+  /** @type {(attempt: number, host?: string) => string} */
+  const attempt = (number, host) => `Attempt ${number}${host ? ` on ${host}` : ""}`;
+  const events = [
+    event("Accepted", moment(acceptedAtMs)),
+    untold > 0 && event(counted(untold, "earlier attempt"), "No details are kept."),
+    ...earlier.map((each) =>
+      event(
+        `${attempt(each.attempt, each.host)}: ${ending(each) || "ended"}`,
+        `${moment(each.started_at_ms)}, for ${duration(each.ended_at_ms - each.started_at_ms)}`,
+      ),
+    ),
+    startedAtMs !== undefined &&
+      event(
+        attempt(task.attempts, task.host ?? result?.host),
+        `${moment(startedAtMs)}, ${duration(Math.max(0, startedAtMs - acceptedAtMs))} after it was accepted`,
+      ),
+  ];
+  const state = task.state[0].toUpperCase() + task.state.slice(1);
   if (!result) {
-    return [accepted, ...attempts, task.state === "waiting" && event("Waiting", "")];
+    const fromMs = startedAtMs ?? earlier.at(-1)?.ended_at_ms ?? acceptedAtMs;
+    return [...events, event(state, `for ${since(fromMs)}`)];
   }
-  const ran =
-    startedAtMs === undefined ? "" : `, after ${duration(result.finished_at_ms - startedAtMs)}`;
-  const ending = task.state[0].toUpperCase() + task.state.slice(1);
-  const title = result.reason ? `${ending}: ${result.reason}` : ending;
-  return [accepted, ...attempts, event(title, moment(result.finished_at_ms) + ran)];
+  const ran = startedAtMs ? `, after ${duration(result.finished_at_ms - startedAtMs)}` : "";
+  const title = ending(result) ? `${state}: ${ending(result)}` : state;
+  return [...events, event(title, moment(result.finished_at_ms) + ran)];
+}
+
+/** @param {{exit_code?: number, reason?: string}} end */
+function ending({ exit_code: code, reason }) {
+  return [code && `exit code ${code}`, reason].filter(Boolean).join(", ");
 }
 
 /**

@@ -1,9 +1,23 @@
 // The parts of the API's replies that the page reads. docs/openapi.yaml has them all.
 
+import type { Child } from "./dom.js";
+import type { Sources } from "./sources.js";
+
+/** What every view is given. The tree is that of the status's epoch. */
+export interface Pool {
+  status: Status;
+  tree: Lanes;
+  /** Those of the status before this one. */
+  lanesBefore: LaneStatus[];
+}
+
+export type View = (sources: Sources, pool: Pool) => Child[];
+
 export interface LaneNode {
   weight: number;
   cap?: number;
   paused?: boolean;
+  suspend?: boolean;
   lanes?: Record<string, LaneNode>;
 }
 
@@ -18,6 +32,18 @@ export interface Shard {
   serving: boolean;
 }
 
+export interface LaneStatus {
+  lane: string;
+  running?: number;
+  waiting?: number;
+  due?: number;
+  suspended?: number;
+  slowed?: number;
+  slowed_for?: string[];
+  slowed_since_ms?: number;
+  held_by?: string;
+}
+
 export interface Status {
   peer: string;
   ready: boolean;
@@ -25,12 +51,12 @@ export interface Status {
   peers: number;
   slots: number;
   slots_in_use?: number;
-  lanes: { lane: string; running?: number; waiting?: number; due?: number; suspended?: number }[];
-  slots_suspended?: number;
+  lanes: LaneStatus[];
   borrowers: { lane: string; slots: number }[];
   troubles: { peer: string; host: string; what: string }[];
   shards: Shard[];
   waiting_for: string[];
+  unavailable?: Peer[];
 }
 
 export interface Usage {
@@ -59,20 +85,24 @@ export interface Peer {
   url?: string;
   slots: number;
   state: string;
+  cordoned?: boolean;
+  since_ms?: number;
   labels: string[];
+  devices?: Record<string, number>;
   zone: string;
 }
 
 export interface Peers {
   epoch: number;
   peers: Peer[];
+  gone?: Peer[];
 }
 
 export interface Ledger {
   minted_ms: number;
   spent_ms: number;
   held_ms: number;
-  lanes: Record<string, { spent_ms: number }>;
+  lanes: Record<string, { spent_ms: number; partial?: boolean }>;
   holders: { peer: string; role: string; shard?: number; held_ms: number }[];
   unreachable_shards: number[];
 }
@@ -88,6 +118,21 @@ export interface Result {
   finished_at_ms: number;
   charged_ms: number;
   suspended_ms?: number;
+  slowed_ms?: number;
+  slowed_for?: string[];
+  mean_speed?: number;
+  cpu_ms?: number;
+  peak_memory_mb?: number;
+  output_lost?: boolean;
+  reason?: string;
+}
+
+export interface Attempt {
+  attempt: number;
+  host?: string;
+  started_at_ms: number;
+  ended_at_ms: number;
+  exit_code?: number;
   reason?: string;
 }
 
@@ -100,9 +145,51 @@ export interface Task {
   accepted_at_ms: number;
   attempts: number;
   suspended?: boolean;
-  peers?: string[];
+  speed?: number;
+  command?: string;
+  submitter?: string;
+  host?: string;
+  started_at_ms?: number;
+  earlier_attempts?: Attempt[];
+  stdout_file?: string;
+  stderr_file?: string;
+  cause?: string;
   result?: Result;
-  request?: { command?: string[] };
+}
+
+export interface TaskPage {
+  tasks: Task[];
+  next?: string;
+  unreachable_shards?: number[];
+}
+
+export interface Job {
+  lane: string;
+  job: string;
+  waiting: number;
+  running: number;
+  succeeded: number;
+  failed: number;
+  cancelled: number;
+  lost: number;
+  suspended?: number;
+  slowed?: number;
+  charged_ms?: number;
+  accepted_at_ms?: number;
+  finished_at_ms?: number;
+  expected_finish_at_ms?: number;
+}
+
+export interface Charges {
+  rows: {
+    lane: string;
+    job?: string;
+    submitter?: string;
+    tasks: number;
+    charged_ms: number;
+    cpu_ms: number;
+  }[];
+  unreachable_shards: number[];
 }
 
 export interface Explanation {

@@ -1,0 +1,133 @@
+// A table of jobs, with the running ones first, and then those that wait.
+
+import { query } from "./address.js";
+import { splitBar } from "./charts.js";
+import { amount, duration, moment, sum } from "./format.js";
+import {
+  absence,
+  badge,
+  card,
+  filterBox,
+  jobLink,
+  laneLink,
+  link,
+  matcher,
+  table,
+} from "./parts.js";
+
+/** @import {Job} from "./types.js" */
+/** @import {Column} from "./parts.js" */
+/** @import {Source, Sources} from "./sources.js" */
+
+const FIRST_ROWS = 25;
+const STATES = /** @type {const} */ ([
+  "succeeded",
+  "failed",
+  "lost",
+  "cancelled",
+  "running",
+  "waiting",
+]);
+
+/** @param {Job} job */
+export const size = (job) => sum(STATES.map((state) => job[state]));
+
+/** @param {Job} job */
+export const unfinished = (job) => job.waiting + job.running;
+
+/** @param {Job} job */
+export const stateCounts = (job) =>
+  STATES.filter((state) => job[state] > 0).map((state) => ({
+    name: `${amount(job[state])} ${state}`,
+    colour: state === "waiting" ? "track" : state,
+    value: job[state],
+  }));
+
+/** @param {Job} job */
+export const progressBar = (job) => splitBar(stateCounts(job), size(job));
+
+/** @param {Job} job */
+export function jobBadge(job) {
+  if (unfinished(job) > 0) {
+    return badge(job.running > 0 ? "running" : "waiting");
+  }
+  return badge(job.failed + job.lost > 0 ? "failed" : job.cancelled ? "cancelled" : "succeeded");
+}
+
+/**
+ * When the job finished, or is likely to.
+ *
+ * @param {Job} job
+ */
+export function finish({ finished_at_ms: atMs, expected_finish_at_ms: expectedMs }) {
+  if (expectedMs === undefined) {
+    return atMs === undefined ? undefined : moment(atMs);
+  }
+  const leftMs = expectedMs - Date.now();
+  const grainMs = leftMs > 60_000 ? 60_000 : 1000;
+  return leftMs > 0
+    ? `in about ${duration(grainMs * Math.ceil(leftMs / grainMs))}`
+    : "any moment now";
+}
+
+/** @type {Column<Job>[]} */
+const COLUMNS = [
+  { title: "Job", class: "words", cell: jobLink },
+  { title: "Lane", class: "extra", cell: (job) => laneLink(job.lane) },
+  { title: "State", class: "extra", cell: jobBadge },
+  { title: "Progress", class: "drawing extra", cell: progressBar },
+  {
+    title: "Finished",
+    class: "number",
+    cell: (job) => `${amount(size(job) - unfinished(job))} of ${amount(size(job))}`,
+  },
+  {
+    title: "Failed",
+    class: "number bad-links",
+    cell: ({ job, lane, failed, lost }) =>
+      failed + lost > 0 ? link({ job, lane, state: "failed" }, amount(failed + lost)) : 0,
+  },
+  { title: "Running", class: "number extra", cell: (job) => amount(job.running) },
+  { title: "Finish", class: "number", cell: (job) => finish(job) ?? "unknown" },
+  {
+    title: "Submitted",
+    class: "number",
+    cell: ({ accepted_at_ms: atMs }) => (atMs ? moment(atMs) : "unknown"),
+  },
+];
+
+/**
+ * @param {Sources} sources
+ * @param {{lane?: string, job?: string}} scope
+ * @returns {Source<{jobs: Job[]}>}
+ */
+export const readJobs = (sources, scope) =>
+  sources.read(`jobs?${query(scope)}`, { everyMs: scope.job ? 2000 : 4000 });
+
+/**
+ * @param {Sources} sources
+ * @param {{lane?: string, job?: string}} scope
+ */
+export function jobList(sources, scope) {
+  const source = readJobs(sources, scope);
+  const matches = matcher("filter");
+  const jobs = source.value?.jobs
+    .filter(({ job, lane }) => matches(job) || matches(lane))
+    .sort(
+      (one, other) =>
+        Math.sign(other.running) - Math.sign(one.running) ||
+        Math.sign(unfinished(other)) - Math.sign(unfinished(one)) ||
+        (other.accepted_at_ms ?? 0) - (one.accepted_at_ms ?? 0),
+    );
+  return card(
+    "Jobs",
+    [filterBox("filter", "Filter jobs")],
+    jobs
+      ? table("job", COLUMNS, jobs, {
+          key: ({ lane, job }) => `${lane} ${job}`,
+          first: FIRST_ROWS,
+          none: source.value?.jobs.length ? "No job matches." : "There are no jobs.",
+        })
+      : absence(source),
+  );
+}

@@ -1,0 +1,40 @@
+// One lane or group: how it stands, and its jobs and tasks.
+
+import { setting } from "./address.js";
+import { html } from "./dom.js";
+import { amount, counted } from "./format.js";
+import { jobList } from "./job-list.js";
+import { chartedLanes, historyCard, readUsage } from "./lane-chart.js";
+import { laneBadges } from "./lane-columns.js";
+import { buildTree, everyLane } from "./lane-tree.js";
+import { card } from "./parts.js";
+import { standing } from "./standing.js";
+import { taskList } from "./task-list.js";
+
+/** @import {Lane} from "./lane-tree.js" */
+/** @import {View} from "./types.js" */
+
+/** @type {View} */
+export function laneView(sources, pool) {
+  const path = setting("lane");
+  const { usage } = readUsage(sources);
+  const lane = everyLane(buildTree(pool, usage.value)).find((each) => each.path === path);
+  return [
+    card(
+      `Lane ${path}`,
+      lane ? laneBadges(lane) : [],
+      lane && html("p", { class: "lead" }, load(lane)),
+      standing(pool, path),
+    ),
+    jobList(sources, { lane: path }),
+    taskList(sources, { lane: path }),
+    lane && historyCard(chartedLanes([lane]), usage),
+  ];
+}
+
+/** @param {Lane} lane */
+function load({ running, due, waiting }) {
+  return Number.isNaN(running)
+    ? "Its figures are unknown, as one of its shards is out of reach."
+    : `${counted(running, "slot")} in use, ${amount(due)} due, ${counted(waiting, "task")} waiting`;
+}

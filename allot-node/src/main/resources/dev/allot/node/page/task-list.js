@@ -1,0 +1,158 @@
+// A table of tasks: the unfinished ones, and then the finished ones with the newest first.
+
+import { chosen, query, setting } from "./address.js";
+import { get } from "./api.js";
+import { html } from "./dom.js";
+import { amount, duration, moment, percent, since } from "./format.js";
+import * as parts from "./parts.js";
+import { plainText } from "./terminal.js";
+
+/** @import {Task, TaskPage} from "./types.js" */
+/** @import {Column} from "./parts.js" */
+/** @import {Sources} from "./sources.js" */
+
+const FIRST_ROWS = 50;
+/** Every row that is shown is read again at each refresh. */
+const MAX_ROWS = 800;
+
+/** @type {Record<string, {title: string, state?: string}>} */
+const STATES = {
+  all: { title: "All" },
+  running: { title: "Running", state: "running" },
+  waiting: { title: "Waiting", state: "waiting" },
+  failed: { title: "Failed", state: "failed,lost" },
+  succeeded: { title: "Succeeded", state: "succeeded" },
+  cancelled: { title: "Cancelled", state: "cancelled" },
+};
+
+/** @type {Record<string, string>} */
+const CAUSES = {
+  shard_unreachable: "its shard is out of reach",
+  after_job: "an earlier job has not finished",
+  job_limit: "its job runs as many as it may",
+  paused: "its lane is paused",
+  no_eligible_peer: "no peer fits it",
+  capped: "its lane is at its cap",
+  no_allowance: "its lane has no allowance",
+  over_share: "its lane has its share",
+  behind_others: "others of its lane come first",
+  next_in_line: "next in line",
+};
+
+/** @param {Task} task */
+export function taskBadge({ state, suspended, speed = 1 }) {
+  return parts.badge(suspended ? "suspended" : speed < 1 ? "slowed" : state);
+}
+
+/** @param {Task} task */
+function detail({ state, cause, suspended, speed = 1, attempts, result }) {
+  const reason = result?.reason ?? result?.stderr?.trimEnd().split("\n").at(-1);
+  return [
+    cause && (CAUSES[cause] ?? cause.replaceAll("_", " ")),
+    !suspended && speed < 1 && `at ${percent(speed, 1)} speed`,
+    !!result?.exit_code && `exit code ${result.exit_code}`,
+    state !== "succeeded" && reason && plainText(reason),
+    !!result?.slowed_ms && `slowed for ${duration(result.slowed_ms)}`,
+    attempts > 1 && `attempt ${attempts}`,
+  ]
+    .filter(Boolean)
+    .join("; ");
+}
+
+/** @param {Task} task */
+function time({ result, started_at_ms: startedAtMs, accepted_at_ms: acceptedAtMs }) {
+  if (!result) {
+    return since(startedAtMs ?? acceptedAtMs);
+  }
+  return result.started_at_ms ? duration(result.finished_at_ms - result.started_at_ms) : "–";
+}
+
+/** @param {string} text */
+const clipped = (text = "") => html("div", { title: text }, text);
+
+/**
+ * @param {{lane?: string, job?: string}} scope
+ * @returns {Column<Task>[]}
+ */
+function columns({ job }) {
+  /** @param {Task} task */
+  const name = ({ id, key, job }) => (job && key?.startsWith(`${job}:`) ? key : id);
+  /** @type {Column<Task>[]} */
+  const where = [
+    { title: "Lane", class: "extra", cell: (task) => parts.laneLink(task.lane) },
+    { title: "Job", class: "words extra", cell: parts.jobLink },
+  ];
+  return [
+    { title: "Task", class: "words", cell: (task) => parts.link({ task: task.id }, name(task)) },
+    { title: "State", cell: taskBadge },
+    { title: "Detail", class: "clipped", cell: (task) => clipped(detail(task)) },
+    ...(job ? [] : where),
+    { title: "Host", cell: (task) => task.host ?? task.result?.host },
+    { title: "Time", hint: "How long it has waited or run", class: "number", cell: time },
+    {
+      title: "Ended",
+      class: "number",
+      cell: ({ result }) => result && moment(result.finished_at_ms),
+    },
+    { title: "Command", class: "clipped code", cell: (task) => clipped(task.command) },
+  ];
+}
+
+/**
+ * Any page but the last may be short.
+ *
+ * @param {string} path
+ * @param {number} rows
+ * @returns {Promise<TaskPage>}
+ */
+async function readRows(path, rows) {
+  /** @type {Map<string, Task>} a task that ends between two pages is on both */
+  const tasks = new Map();
+  const unreachable = new Set();
+  let next;
+  do {
+    /** @type {TaskPage} */
+    const page = await get(`${path}&${query({ limit: rows - tasks.size, after: next })}`);
+    page.tasks.forEach((task) => tasks.set(task.id, task));
+    page.unreachable_shards?.forEach((shard) => unreachable.add(shard));
+    next = page.next;
+  } while (next && tasks.size < rows);
+  return { tasks: [...tasks.values()], next, unreachable_shards: [...unreachable] };
+}
+
+/**
+ * @param {Sources} sources
+ * @param {{lane?: string, job?: string}} scope
+ */
+export function taskList(sources, scope) {
+  const shown = chosen("state", STATES);
+  const host = setting("host");
+  const path = `tasks?${query({ ...scope, host, state: STATES[shown].state })}`;
+  const rows = Math.min(MAX_ROWS, parts.rowLimit("task", FIRST_ROWS));
+  const source = sources.read(path, {
+    everyMs: 3000,
+    load: () => readRows(path, rows),
+    version: rows,
+  });
+  const page = source.value;
+  const buttons = Object.entries(STATES).map(([value, { title }]) =>
+    html("button", { name: "state", value, "aria-pressed": String(value === shown) }, title),
+  );
+  return parts.card(
+    host ? `Tasks on ${host}` : "Tasks",
+    [html("div", { class: "switch", role: "group", "aria-label": "State" }, buttons)],
+    page
+      ? parts.table("task", columns(scope), page.tasks, {
+          key: (task) => task.id,
+          none: `No ${shown === "all" ? "" : shown} tasks were found.`,
+        })
+      : parts.absence(source),
+    page?.next &&
+      parts.note(
+        rows < MAX_ROWS
+          ? parts.showMore("task", rows)
+          : `These are the first ${amount(rows)}. "allot queue" and "allot job tasks" list them all.`,
+      ),
+    parts.leftOut(page?.unreachable_shards),
+  );
+}

@@ -1,0 +1,40 @@
+# A page that says only what is so
+
+**The problem.** Tried in Chromium, the page of 0.4.0 showed dead peers as up, an unreachable ledger as 0, and lost output as "Nothing printed.". It had no jobs, and a task could be found only by its id.
+Most of the wrong answers had one of two roots: a missing figure was drawn as zero, or two replies of different ages were joined.
+
+| wrong answer | root | now |
+| --- | --- | --- |
+| A new lane was "closed" for 30 s | The tree was read every 30 s, and the figures every 2. | The tree is read with the first status of each epoch. Reading it every 2 s would also do, at 1,000 lanes each time. |
+| A busy lane that got a child read as idle | Its work matched no leaf. | Work of a former leaf is a row under the nearest group, and counts in its sums. |
+| "Nothing printed." | It was said whenever there was no text. | It is said only of a stream that has ended, is empty, and went to no file. |
+| "Furthest behind" hid the worst lane | Groups were ranked, then their children. | An order ranks all leaves together. |
+
+## Keeping the reader's place
+
+Every change draws the whole page anew, and `update()` copies the differences. It matched children by position, so a line that came or went replaced everything after it, with its scroll and focus.
+It now matches by key, id or class. A library would do the same, but the page is served as written, with no build and nothing from elsewhere.
+All settings are in the address, which is what a reload, the back button and a copied link keep.
+
+A view used to list its sources apart from drawing them. Now it names each as it draws, and only those are polled. A refusal is not asked again, and a source waits five times as long as its last call took.
+
+## At scale
+
+A real pool of 5 peers with 1,000 lanes, 2,000 jobs and a million waiting tasks, on a 32-core VM whose load was over 50, one run. The time is from a reload until the view's main table or chart shows.
+
+| view | shown after | one drawing |
+| --- | --- | --- |
+| Lanes, with the chart | 3.9 s | 107 ms |
+| Lanes ranked, 200 rows | 1.1 s | 174 ms |
+| Jobs | 2.1 s | 37 ms |
+| Tasks | 1.6 s | 36 ms |
+| One job | 0.6 s | 22 ms |
+
+The chart's call took 3 s of the first figure. Its last step lasts until each shard is asked, so it showed 2,400 slots received in a pool of 2,000. After a slow read the page now leaves that step out.
+
+## Wrong guesses
+
+- The first line that named waiting lanes used one status. It accused the pool at the start of every job, as a lane's due rises before its use is heard. A lane is now named if it is short twice in a row.
+- Keeping exactly the last 200,000 characters of output moved the text under a reader who had scrolled back, at every refresh. It is now cut back to that only when it reaches 300,000.
+- Output is not a full terminal. Colours, carriage returns and backspaces are applied, but cursor moves are dropped, so a progress display of several lines repeats.
+- A lane's speed was worked out from its slots in use and its slots given up. The first is smoothed and rounded, so it read 40% where each task ran at 25%. The page now gives a lane's slowing in slots, and speeds only for tasks.

@@ -1,0 +1,61 @@
+// Peers that die, seen over HTTPS.
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { find, follow, inspect, openTab, row, see, signIn } from "./browser.js";
+import { startHttpsPool } from "./https-pool.js";
+
+test("the page tells the truth as first one peer dies, and then most", async (t) => {
+  const { peers, token, browser, allot } = await startHttpsPool(t);
+  const [own, first, ...others] = peers;
+  const page = await openTab(t, browser, own.url, token);
+  await signIn(page, token);
+  await see(page, "all are up");
+  assert.ok(await page.evaluate(() => isSecureContext && location.protocol === "https:"));
+
+  await t.test("a cordoned peer is named", async () => {
+    await allot("cordon", first.address);
+    await see(page, new RegExp(`Cordoned: \\S+ \\(${first.address}\\)`));
+    await allot("uncordon", first.address);
+    await see(page, "all are up");
+  });
+
+  await t.test(
+    "a dead peer is named with the time, and its task's output is called lost",
+    async () => {
+      const onFirst = ["--lane=batch", "--needs=peer-1", "--at-most-once"];
+      const id = await allot("submit", ...onFirst, "--", "sh", "-c", "echo begun; sleep 600");
+      await find(page, id);
+      await see(page.getByLabel("Standard output"), "begun");
+      await first.kill();
+      await page.locator(".badge.lost").waitFor();
+      await page.reload();
+      await see(page.getByLabel("Standard output"), "It was lost with its peer.");
+      assert.equal(await page.getByText("Nothing printed").count(), 0);
+      await inspect(page, "lost");
+
+      await follow(page, "Lanes");
+      await see(page, new RegExp(`Died: \\S+ \\(${first.address}\\) at \\d\\d:.* has recovered`));
+      await follow(page, "Peers");
+      await see(row(page, first.address), "dead");
+      await see(row(page, first.address), /^\d\d:\d\d:\d\d$/);
+      await inspect(page, "dead");
+    },
+  );
+
+  await t.test("in an outage no dead peer is up, and the ledger is unknown", async () => {
+    await Promise.all(others.map((peer) => peer.kill()));
+    for (const { address } of others) {
+      await see(row(page, address), /^(unreachable|suspect)$/);
+    }
+    assert.deepEqual(await page.locator("td .badge.up").count(), 1);
+    await inspect(page, "outage-peers");
+    await follow(page, "Ledger");
+    await see(page, "spent: unknown");
+    assert.equal(await page.getByText(/\b0 slot-/).count(), 0);
+    await inspect(page, "outage-ledger");
+    await follow(page, "Lanes");
+    await see(row(page, "batch"), "unknown");
+    await inspect(page, "outage-lanes");
+  });
+});
