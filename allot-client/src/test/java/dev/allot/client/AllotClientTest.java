@@ -17,6 +17,7 @@ import dev.allot.api.Submission;
 import dev.allot.api.TaskRequest;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -33,6 +34,20 @@ class AllotClientTest {
 
       assertThat(outcome.status()).isEqualTo(DUPLICATE);
       assertThat(peer.keys()).hasSize(3).containsOnly(List.of(outcome.key()));
+    }
+  }
+
+  @Test
+  void eachRequestOfAJobSaysHowLargeTheWholeIs() throws IOException {
+    TaskRequest step = UNKEYED.toBuilder().job("j").build();
+    var tasks = new ArrayList<>(Collections.nCopies(10_000, step));
+    tasks.addAll(Collections.nCopies(2, step.withKey("twice")));
+    try (var peer = new ScriptedPeer(all(ACCEPTED))) {
+      patient(peer).submit(tasks);
+
+      assertThat(peer.requests).hasSizeGreaterThan(1);
+      assertThat(peer.requests.stream().flatMap(List::stream).map(TaskRequest::jobSize))
+          .containsOnly(10_001);
     }
   }
 

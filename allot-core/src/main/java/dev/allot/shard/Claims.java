@@ -89,7 +89,8 @@ final class Claims {
     queue.holder.purse().deposit(claim.allowanceMs());
     state.setClaim(task.ref(), claim);
     queue.holder.meter().told(claim.number(), standing);
-    if (claim.attempts().size() == 1) {
+    // A wait that the task asked for says nothing of the pool.
+    if (claim.attempts().size() == 1 && queue.key().after().isEmpty() && queue.limit == null) {
       StartWaits.Pending wait = new StartWaits.Pending(task.acceptedAtMs());
       firstWaits.put(claim.number(), wait);
       state.cache.batch.afterCommit(() -> wait.committed(loop.wallMs()));

@@ -248,9 +248,9 @@ public final class Tasks {
     long turns = ahead;
     for (TaskQueue other : queue.holder.waiting().all()) {
       if (other.key().priority() > queue.key().priority()) {
-        ahead += other.waiting();
+        ahead += other.startableTasks();
       } else if (other.key().priority() == queue.key().priority() && !other.equals(queue)) {
-        ahead += Math.min(other.waiting(), turns + (other.before(queue) ? 1 : 0));
+        ahead += Math.min(other.startableTasks(), turns + (other.before(queue) ? 1 : 0));
       }
     }
     return ahead;

@@ -76,6 +76,20 @@ record FormatSample(
           .near("data")
           .build();
 
+  /** These two set the components of jobs that format 3 added. Their lane is paused. */
+  private static final TaskRequest LIMITED =
+      TaskRequest.builder("held")
+          .sleepMs(1L)
+          .job("first")
+          .maxRunning(2)
+          .jobLanes(1)
+          .devices(Map.of("gpu", 1))
+          .graceMs(1L)
+          .build();
+
+  private static final TaskRequest LINK =
+      TaskRequest.builder("held").sleepMs(1L).after(List.of("first")).build();
+
   static Lanes lanes(double weightOfHeld) {
     var leaf = new Lanes.Node(2, null, null, 2, null, 500L);
     var team = new Lanes.Node(3, 7, null, null, Map.of("a", leaf));
@@ -116,6 +130,7 @@ record FormatSample(
     List<String> unfinished = new ArrayList<>(stage.submit(List.of(ONCE)));
     unfinished.addAll(stage.submit(1, sleep("team/a", 20_000)));
     unfinished.addAll(stage.submit(1, SCRIPT));
+    stage.submit(List.of(LIMITED, LINK));
     stage.world.runForMs(2_000);
     ResultPage page = stage.call((api, reply) -> api.results(null, null, 0, reply));
     long spentMs = stage.call(PoolApi::ledger).spentMs();

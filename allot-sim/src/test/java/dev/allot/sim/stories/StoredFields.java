@@ -30,6 +30,7 @@ final class StoredFields {
           Map.entry("43", "shard.LaneCharges"),
           Map.entry("4a", "shard.ShardRecord"),
           Map.entry("4b", "shard.KeyRow"),
+          Map.entry("50", "shard.PermitReport"),
           Map.entry("51", "shard.QueueRow"),
           Map.entry("52", "shard.ResultBlock"),
           Map.entry("54", "shard.TaskRow"),
