@@ -109,7 +109,8 @@ public interface Runner {
     /**
      * Makes it wait, unharmed, when it would hold more. A ceiling at or over its limit is none. One
      * below what it holds already takes nothing away. It may pass the ceiling by some tens of MiB,
-     * for which the runner keeps a margin, and then goes on only under one above {@link #memoryMb}.
+     * for which the runner keeps a margin, and then goes on only under one at least 2 MiB above
+     * {@link #memoryMb}.
      */
     void setMemoryCeilingMb(long ceilingMb);
 

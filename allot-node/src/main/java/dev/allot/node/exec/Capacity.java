@@ -14,6 +14,7 @@ import java.util.List;
 final class Capacity {
   private static final long LEAST_SLOT_MB = 64;
   private static final long LEAST_MARGIN_MB = 128;
+  private static final int MOST_OVERDRAFT = 4;
   private static final long PEER_MB_OUTSIDE_HEAP = 512;
   private static final long MOST_SLOT_PROCESSES = 4096;
   private static final long LEAST_SLOT_PROCESSES = 512;
@@ -33,9 +34,14 @@ final class Capacity {
     return Math.max(LEAST_SLOT_MB * Math.max(1, slots), totalMb - Math.max(totalMb / 10, peerMb));
   }
 
-  /** Tasks pass their ceilings a little before they are paused, and nobody must die of that. */
-  static long marginMb(long memoryMb) {
-    return Math.max(LEAST_MARGIN_MB, memoryMb / 32);
+  /**
+   * Where the kernel stops all tasks together, by killing the largest. The worker keeps them within
+   * {@code givenMb}, but they pass their ceilings a little, and by more while the peer is stopped.
+   * Nobody must die of that as long as the host has room.
+   */
+  static long lastResortMb(long givenMb, long hostMb) {
+    long mostMb = Math.max(givenMb, Math.min(hostMb, MOST_OVERDRAFT * givenMb));
+    return mostMb + Math.max(LEAST_MARGIN_MB, mostMb / 32);
   }
 
   static double coresPerSlot(int slots) {

@@ -21,6 +21,9 @@ final class LimitWatch {
   /** The kernel's counts lag by this much, which must not pass for growth. */
   private static final long LAG_BYTES = 8 << 20;
 
+  /** Less is only what it holds, rounded up. Woken for that, it would overshoot again and again. */
+  private static final long LEAST_GRANT_BYTES = 2 << 20;
+
   /** Leaves the page cache some room, so that a task under its ceiling never meets the brake. */
   private static final long CACHE_BYTES = 16 << 20;
 
@@ -75,6 +78,9 @@ final class LimitWatch {
   /** It may keep what it holds, but no series of low ceilings lets it creep upwards. */
   private void setCeiling(long wantedBytes) throws IOException {
     wantedCeilingBytes = wantedBytes;
+    if (heldBytes > ceilingBytes && wantedBytes - heldBytes < LEAST_GRANT_BYTES) {
+      return;
+    }
     ceilingBytes = Math.max(wantedBytes, Math.min(ceilingBytes, heldBytes + LAG_BYTES));
     cell.groups().brakeAt(ceilingBytes == NO_CEILING ? NO_CEILING : ceilingBytes + CACHE_BYTES);
   }

@@ -39,6 +39,7 @@ public final class ProcessRunner implements Runner, AutoCloseable {
   private final OutputStore outputs;
   private final long memoryMb;
   private final long spareMb;
+  private final long lastResortMb;
   private final Set<CommandRun> runs = ConcurrentHashMap.newKeySet();
   private final AtomicBoolean everUsed = new AtomicBoolean();
 
@@ -74,7 +75,8 @@ public final class ProcessRunner implements Runner, AutoCloseable {
     Integer givenMb = config.limits().memoryMb();
     long hostMb = Capacity.memoryMb(config.slots());
     memoryMb = givenMb != null ? givenMb : hostMb;
-    spareMb = Math.max(0, hostMb - memoryMb) + Capacity.marginMb(hostMb);
+    spareMb = Capacity.lastResortMb(Math.max(memoryMb, hostMb), hostMb) - memoryMb;
+    lastResortMb = Capacity.lastResortMb(memoryMb, hostMb);
     outputs =
         new OutputStore(
             config.folder().resolve("output"),
@@ -197,7 +199,7 @@ public final class ProcessRunner implements Runner, AutoCloseable {
     Launcher ready = launcher;
     if (ready == null) {
       var means = new Sandbox.Means(isolation.find(), priority, cgroups);
-      Sandbox sandbox = new Sandbox(config, memoryMb, means, hidden, log);
+      Sandbox sandbox = new Sandbox(config, lastResortMb, means, hidden, log);
       ready =
           new Launcher(
               config.taskUsers(),

@@ -40,7 +40,7 @@ final class Sandbox implements AutoCloseable {
   private final long allProcesses;
   private final long slotProcesses;
 
-  Sandbox(ExecConfig config, long memoryMb, Means means, HiddenPaths hidden, Log log)
+  Sandbox(ExecConfig config, long lastResortMb, Means means, HiddenPaths hidden, Log log)
       throws IOException {
     this.log = log;
     this.hidden = hidden;
@@ -63,7 +63,7 @@ final class Sandbox implements AutoCloseable {
     cells = Folders.create(createCellsFolder(folder, isolation), CellFiles.MODE);
     String groupPrefix = groupPrefix(folder);
     groups = means.parents().child(groupPrefix + UUID.randomUUID());
-    leftovers = new Leftovers(groups, (memoryMb + Capacity.marginMb(memoryMb)) << 20);
+    leftovers = new Leftovers(groups, lastResortMb << 20);
     janitor = new Janitor(cells, groups.folders());
     try {
       Janitor.removeAbandoned(groups.siblings(groupPrefix));

@@ -6,6 +6,13 @@ import org.junit.jupiter.api.Test;
 
 class CapacityTest {
   @Test
+  void theKernelKillsForAllTasksTogetherOnlyWellPastWhatTheWorkerPlans() {
+    assertThat(Capacity.lastResortMb(32_000, 32_000)).isEqualTo(33_000);
+    assertThat(Capacity.lastResortMb(16_000, 32_000)).isEqualTo(33_000);
+    assertThat(Capacity.lastResortMb(400, 32_000)).isEqualTo(1728);
+  }
+
+  @Test
   void thePeersOwnMemoryIsNotGivenToTasks() {
     assertThat(Capacity.memoryMb(100_000, 2048, 8)).isEqualTo(90_000);
     assertThat(Capacity.memoryMb(8192, 2048, 8)).isEqualTo(8192 - 2048 - 512);

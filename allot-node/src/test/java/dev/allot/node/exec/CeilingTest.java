@@ -34,6 +34,18 @@ class CeilingTest extends RunnerCase {
   }
 
   @Test
+  void ceilingsAtWhatItHoldsDoNotLetItCreep() throws InterruptedException {
+    TestRunner.Started task = peer.start(shell("a", GROW));
+    task.run().setMemoryCeilingMb(20);
+    await(task.run()::atCeiling);
+    for (int round = 0; round < 5; round++) {
+      task.run().setMemoryCeilingMb(task.run().memoryMb());
+      task.measure();
+      assertThat(task.run().atCeiling()).isTrue();
+    }
+  }
+
+  @Test
   void aTaskAtItsCeilingCanBeKilledAndTheNextHasNone() throws InterruptedException {
     TestRunner.Started task = peer.start(shell("a", GROW));
     task.run().setMemoryCeilingMb(20);

@@ -55,7 +55,7 @@ class LimitsTest extends RunnerCase {
     assumeCgroup("memory");
     Path memory = Folders.create(folder.resolve("memory"), "rwxr-xr-x");
     assumeTrue(onHost("mount -t tmpfs left $1", memory).isEmpty(), "it cannot mount");
-    try (TestRunner small = open(folder, new TaskLimits(200, null, null))) {
+    try (TestRunner small = open(folder, new TaskLimits(24, null, null))) {
       assertEnded(small.run(limited("a", 200, "head -c 180M /dev/zero >$1/a", memory)), 0, "");
       assertEnded(small.run(limited("b", 200, taking(180))), 0, "");
       TimeUnit.NANOSECONDS.sleep(Leftovers.SETTLING_NANOS);

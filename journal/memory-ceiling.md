@@ -1,0 +1,49 @@
+# Holding a task at a memory ceiling
+
+**Problem.** A lender starts in memory that a borrower might still grow into. The borrower must then wait at a ceiling, unharmed, and page cache must not count.
+The design expected the kernel to do that. The first two rows were tried by script in an emulated machine with Linux 6.1.
+
+| means | result |
+| --- | --- |
+| v1: the limit at the ceiling, with `oom_kill_disable` | Only a page fault waits. `dd` failed with "Bad address", and a write to `/dev/shm` with "Cannot allocate memory". |
+| v2: `memory.high` alone | It brakes, and does not stop. After 1, 10 and 30 s a task was 5, 13 and 33 MiB past 100, and 23, 47 and 69 past 1,000. |
+| v1: an event at a threshold of usage | Only reasoned about. Usage includes the cache, so a task that replaces cache by its own memory crosses nothing. |
+| **Look more often near the ceiling, and freeze past it** | Chosen for both versions, and it works with no cgroups too. In v2, `memory.high` is set 16 MiB higher as a brake. |
+
+The next look comes when a task that fills 4 GB a second could have arrived, and after 5 ms at the earliest. `SpeedBenchmark` gave these overshoots, in eight tries each:
+
+| | 1 process | 4 processes |
+| --- | --- | --- |
+| v1, Linux 7.3 | 1 to 7 MiB | 7 to 72 MiB |
+| v2, emulated | 3 to 12 MiB | 13 to 21 MiB |
+
+The price is the freezer's: some system calls return EINTR after it.
+
+**Creep.** The worker never sets a ceiling below what a task holds. Read together with the first version, that would wake a waiting task at every review, for one more overshoot each time.
+So a waiting task now goes on only when it is given at least 2 MiB.
+
+**The limit on all tasks together** was `--task-memory`. There the kernel kills the largest task, whoever is at fault, so any overshoot could have killed a lender.
+It is now a last resort: up to four times `--task-memory` as far as the host has that, plus a margin of 3% or 128 MiB.
+
+**Not solved.** In v1 nothing holds a ceiling while the peer is stopped, or within one long system call. A task can then die for another's memory, if the last resort is reached; its reason says so.
+A helper that freezes all squeezed tasks when the peer falls silent would mend the first, but would also freeze them at every long collection of garbage.
+
+## What a task holds
+
+v1 shows kernel memory as one number, caches included, so a million failed look-ups read as 191 MiB held. It is now left out there. It still counts toward the limit.
+
+Where v1 does not count swap, a task with a limit of 100 MiB filled 200 and succeeded. With `memory.swappiness` at 0 it is killed, so the peer sets that.
+
+## Files left in memory
+
+A file in a tmpfs stays charged to its dead cgroup, and so to the limit on all tasks. One lane's leftovers killed another's tasks. A private `/dev/shm` ends the usual case, but `/tmp` can be a tmpfs too.
+
+| option | verdict |
+| --- | --- |
+| Delete them | Nothing tells which files they are, and some are left on purpose. |
+| Shrink the peer's memory | The other lanes would pay. |
+| **Keep the dead cgroup to measure them, and take them off the limits of the same lane's later tasks** | Chosen. They are added to the limit on all tasks. Only what the host cannot spare also shrinks the peer. |
+
+A peer that restarts forgets them.
+
+`oom_kill` counts every kind of kill. To tell a task's own limit from a wider shortage, v2 has the count `oom`. v1 signals a group's shortage to all groups below it, so there the task's own signals are compared with its parent's.

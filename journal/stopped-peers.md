@@ -1,0 +1,38 @@
+# Tasks of a peer that stops or dies
+
+## When did it end?
+
+**Problem.** `sleep 2` with a limit of 5 s failed, and was charged 8 to 10 s, if its peer was stopped for 7 s. The peer's own clock said when it *looked*.
+
+The cell's first process is not stopped with the JVM, and now reads the clock before the fork and after the wait. Only the difference is used, since a library such as libfaketime can shift the peer's clock and not the cell's.
+
+| the stop comes | what is done |
+| --- | --- |
+| Before the command ends | The exit says how long ago that was. A kill that comes too late leaves the command's own code. |
+| Before it starts | That time is reported as held up, and is neither charged nor counted toward the limit. |
+| While it fills its output pipe | Nothing tells when the pipe filled, so the whole stop counts as held up. That errs in the task's favour. |
+| Across its time limit | The worker asks for fresh figures before it kills, and the answer waits for any unread news of the end. |
+
+On a pool of three with two peers stopped for 7 s, four such sleeps succeeded and were charged 2.03 to 2.05 s.
+
+Not solved: the first process reports each orphan's end through a socket. After a hundred or so during one stop it would block, and read the clock late.
+
+## Frozen for good
+
+**Problem.** What the freezer of cgroup v1 holds cannot be killed until someone thaws it. If the peer died together with its janitor, as under systemd, tasks kept their locks, and systemd waited 246 s for them.
+
+| option | verdict |
+| --- | --- |
+| Thaw in the unit's `ExecStop` | It helps only under systemd. |
+| Another watchdog | It can be killed with the rest. |
+| **Never use that freezer** | Chosen. A fatal signal ends what v2 has frozen, and most v1 hosts mount v2 beside it. The rest get SIGSTOP, ten times a second. |
+
+## Stuck for good
+
+**Problem.** A task in uninterruptible sleep on a dead file system survives SIGKILL. systemd waited two minutes for it, twice. Then with v2 it could not start the peer at all,
+as the unit's cgroup lived on with its controllers handed down, and such a group takes no process.
+
+`DelegateSubgroup=` needs systemd 254, and Debian 12 has 252. So the unit has `KillMode=process`, as its tasks die with the peer anyway, and takes the controllers back in `ExecStopPost`.
+The peer waits 2 s for killed processes, where it waited 10.
+
+`packaging/emulated/check-unit` runs these cases under a real systemd.
