@@ -21,6 +21,9 @@ final class ChargeReader {
   private static final long DAY_MS = Duration.ofDays(1).toMillis();
   private static final int BYTES_PER_REPORT = 8 << 20;
 
+  /** A year of many lanes takes an owner seconds, and asking again would only add to that. */
+  private static final long READING_MS = 15_000;
+
   private final Loop loop;
   private final Router router;
   private final Caller caller;
@@ -62,6 +65,7 @@ final class ChargeReader {
     ChargeSums sums = new ChargeSums();
     var request = new Request.ReadCharges(router.view().charter().lanes().version(), query);
     new Gather<>(caller, Response.Charged.class, answer -> answer.rows().forEach(sums::add))
+        .allowing(READING_MS)
         .staggered(
             loop,
             Gather.everyShard(router.view(), request),

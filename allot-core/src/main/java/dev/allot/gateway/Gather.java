@@ -30,6 +30,7 @@ final class Gather<R extends Response> {
   private final Class<R> type;
   private final Consumer<R> onAnswer;
   private final Set<Integer> unreachable = new TreeSet<>();
+  private long allowedMs;
 
   record Question(int shard, Request request) {}
 
@@ -54,6 +55,12 @@ final class Gather<R extends Response> {
       }
     }
     return lanes;
+  }
+
+  /** Gives a shard this much longer to answer the questions that are asked in turn. */
+  Gather<R> allowing(long moreMs) {
+    allowedMs = moreMs;
+    return this;
   }
 
   /** For a few questions, or for those that a shard may hold for {@code holdMs}. */
@@ -87,7 +94,7 @@ final class Gather<R extends Response> {
     Loop.Timer late = loop.afterMs(turnMs, turn::done);
     ask(
         questions.next(),
-        0,
+        allowedMs,
         () -> {
           late.cancel();
           loop.afterMicros(0, turn::done);
