@@ -142,7 +142,7 @@ class Result:
             mean = "" if speed is None else f", to a mean speed of {int(100 * speed)}%"
             parts.append(f"slowed for {self.slowed_ms / 1000:.1f}s{mean}")
         if self.suspended_ms:
-            parts.append(f"paused for {self.suspended_ms / 1000:.1f}s")
+            parts.append(f"suspended for {self.suspended_ms / 1000:.1f}s")
         if not parts:
             return None
         lanes = ("lane " if len(self.slowed_for) == 1 else "lanes ") + ", ".join(self.slowed_for)

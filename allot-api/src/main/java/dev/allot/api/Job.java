@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * How many of a job's tasks are in each state.
  *
- * @param suspended those of the running ones that are paused
+ * @param suspended those of the running ones that are stopped for now
  * @param slowed those of the running ones that get only a part of their slots
  * @param chargedMs the slot-milliseconds that its finished tasks were charged
  * @param acceptedAtMs when its first task was accepted

@@ -84,7 +84,7 @@ public record Result(
       parts.add("slowed for " + Times.roughly(slowedMs) + speed);
     }
     if (suspendedMs != null && suspendedMs > 0) {
-      parts.add("paused for " + Times.roughly(suspendedMs));
+      parts.add("suspended for " + Times.roughly(suspendedMs));
     }
     if (parts.isEmpty()) {
       return null;

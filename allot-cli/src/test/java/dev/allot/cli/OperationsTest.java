@@ -65,7 +65,7 @@ class OperationsTest {
   @Test
   @Order(2)
   void usageNamesItsLongestPeriod() {
-    assertThat(shell.fails("usage --since 3000d")).contains("since: must be between 1s and");
+    assertThat(shell.fails("usage --since 3000d")).contains("since: must be at most 400d ago");
   }
 
   @Test

@@ -42,8 +42,9 @@ final class ChargeReader {
       throw ApiException.invalid("since: must not be later than until");
     }
     long today = loop.wallMs() / DAY_MS;
-    long first = Math.clamp(sinceMs / DAY_MS, 0, today + 1);
-    long last = Math.clamp(untilMs / DAY_MS, 0, today + 1);
+    long oldest = firstOfNextMonth(today - ChargeHistory.KEEP_DAYS - 1);
+    long first = Math.clamp(sinceMs / DAY_MS, oldest, today + 1);
+    long last = Math.clamp(untilMs / DAY_MS, oldest - 1, today + 1);
     long apartFrom = today - ChargeHistory.DAYS_APART;
     var query =
         new ChargeHistory.Query(

@@ -23,10 +23,12 @@ public final class ChargeHistory {
   /** Days that are no older than this can surely be told apart. */
   public static final int DAYS_APART = 35;
 
+  /** A month is kept until its first day is older than this. */
+  public static final int KEEP_DAYS = 400;
+
   /** The rest leaves room for clocks that differ. */
   private static final int MERGE_AFTER_DAYS = DAYS_APART + 2;
 
-  private static final int KEEP_DAYS = 400;
   private static final int ROWS_PER_STEP = 100;
   private static final int BYTES_PER_STEP = 32 << 10;
   private static final long SWEEP_EVERY_MS = Duration.ofHours(6).toMillis();

@@ -14,6 +14,7 @@ import dev.allot.node.http.Access;
 import dev.allot.node.http.Request;
 import dev.allot.node.http.Response;
 import dev.allot.node.http.Route;
+import dev.allot.shard.ChargeHistory;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
@@ -76,6 +77,10 @@ final class ListingRoutes {
         oneOf("by", requireNonNullElse(request.query("by"), "lane"), Charges.By.values());
     Instant now = Instant.now();
     long sinceMs = momentMs(request, "since", "30d", now);
+    if (sinceMs < now.minus(Duration.ofDays(ChargeHistory.KEEP_DAYS + 1)).toEpochMilli()) {
+      throw ApiException.invalid(
+          "since: must be at most " + ChargeHistory.KEEP_DAYS + "d ago, as no more is kept");
+    }
     long untilMs = momentMs(request, "until", "0", now);
     return request
         .pool()

@@ -165,10 +165,11 @@ class HttpApiTest {
   @Test
   void aListingsFiltersAreDecodedAndChecked() {
     server.get("/v1/tasks?lane=a&job=j&state=waiting,%20LOST&host=h&limit=7");
-    server.get("/v1/charges?by=job&since=1970-01-02&until=1970-01-03");
+    server.get("/v1/charges?by=job&since=2200-01-01&until=2200-01-02");
     var query = new TaskQuery("a", "j", Set.of(Task.State.WAITING, Task.State.LOST), "h", null);
     assertThat(server.pool.asked)
-        .containsExactly(List.of(query, 7), List.of(Charges.By.JOB, 86_400_000L, 172_800_000L));
+        .containsExactly(
+            List.of(query, 7), List.of(Charges.By.JOB, 7_258_118_400_000L, 7_258_204_800_000L));
 
     assertThat(server.get("/v1/tasks?state=stuck").body())
         .contains("state: must be one of waiting");
