@@ -938,7 +938,7 @@ components:
         failed: {type: integer}
         cancelled: {type: integer}
         lost: {type: integer}
-        suspended: {type: integer, description: Those of the running tasks that are paused.}
+        suspended: {type: integer, description: Those of the running tasks that are suspended.}
         slowed: {type: integer, description: Those of the running tasks that get only a part of their slots.}
         charged_ms: {type: integer, description: The slot-milliseconds that its finished tasks were charged.}
         accepted_at_ms: {type: integer, description: When its first task was accepted.}
