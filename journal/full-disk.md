@@ -45,3 +45,22 @@ The least that any of them had free at a change of level was 23 MiB. Four things
 
 Compacting one shard's range at a time was the earlier plan. It was not built: new tables span all shards, so their merge is no smaller for it.
 Not solved: if another program leaves less room than one compaction needs, nothing in the store can free any. Cancels still work, on the reserve.
+
+## Running tasks on the reserve
+
+In 0.4.0 the reserve paid for no top-ups, so on three full disks a task was paused once its allowance was spent. The reserve was a log that only grew, and a task writes for as long as it runs.
+
+| Option | Verdict |
+| --- | --- |
+| Just allow the top-ups | The reserve would fill in the end, and then cancels would fail too. |
+| Double each top-up on a full disk | Not built. The mint keeps only minutes ahead, and transfers between shards write too. |
+| **Compact the reserve in place** | Chosen. Journal rows are overwritten and footprints are trimmed by range, so what must stay is bounded by the running tasks, not by time. |
+
+The records lie in a ring, so their net effect is written after them and one write of the header switches over. Deletions are kept even where the database lacks the row: after a failed write it cannot say what it will hold at the next start.
+Top-ups stop when 14 MiB must stay. That is under half the ring, so a compaction always fits, and the rest is left for cancels. We reckon that about 2,000 running tasks on a disk's shards reach it; that was not measured.
+A test writes 80 MB through the 32 MiB, with restarts. On three real peers with full disks, tasks of 45 s finished with no pause; in the simulator, tasks of an hour did.
+
+**A large change of lanes** stopped such a pool, as the voters had accepted a decree that they could not store. Letting a voter decline was considered, but a decree that a minority has accepted comes back in every later ballot.
+So the files keep 1 MiB of room, where they kept 32 KiB, and a change that needs more is refused before it is proposed. The refusal rests on the view's list of full disks, so a disk that fills in that very moment can still stall the pool until there is room.
+
+**The language.** Java and RocksDB pass on an error's words and not always its number, and `LANGUAGE` changes the words. Setting the environment would have reached the tasks too, so the peer sets its own message locale to C.

@@ -46,7 +46,15 @@ A shard now stores each holder's serial, and compares it with the view's. Three 
 3. **Serve nobody, cancel the lane's tasks, and expire all results up to its last.** Chosen. The lane died only because that result had expired, so nothing older was still promised, and cancel, expiry and retirement exist already.
 
 This showed that retiring a lane dropped its holder only if it had ever had allowance. A holder left over would have passed for a dead lane's, so it is now always dropped.
-Not covered: a *view* that is forced back to before a lane was made, while a shard keeps that lane's rows. The next new lane can get the same id and serial; and if the serials do differ, other lanes' earlier results expire too soon.
+
+## An old view
+
+A *view* can also be forced back, to before a lane was made, while a shard keeps that lane's rows. The next new lane got the same id and serial, and so the lost lane's rows and Unix identity.
+
+1. **Ask the survivors for the highest serial.** A peer that returns later, or a file on a shared disk, may know a higher one.
+2. **Leap.** Chosen, as for epochs. The leap is only 5,000 to 10,000, because a serial is part of a user number and a container has 30,000 of those. It fails if the lost views made more lanes than that.
+
+With distinct serials the shard sees a dead lane. But the third way above was then wrong: this lane's results are the newest, so expiring up to them would take every other lane's too. The second way replaced it for both cases. The race with expiry went away by letting nothing expire while the shard serves nobody.
 
 ## Decrees
 

@@ -35,3 +35,10 @@ replica is benched only if it answers an empty round promptly, which tells a slo
 - The first version watched only for silence. A disk that is always 200 ms late is never silent.
 - It also counted any confirmed round as progress, so a hung disk on a live peer would have passed for as long as the owner served reads.
 - A disk that is 20 ms slow still multiplies the p99 by eight, and nothing here helps. Catching it needs finer timing than ticks, and would also catch a replica in a distant zone.
+
+## Draining beside a slow peer
+
+A black-box run that replaces all of a pool's peers failed on a busy machine, while one peer had stepped aside. That peer held no replica when the run checked their spread, as intended, but no status said so. The status now names it, and the run waits for its return.
+
+Reading for the cause found something worse. A draining peer could go with its copies if fewer than three others could take them, and a peer that had stepped aside did not count. With three new peers, one of them slow, old ones left before the copying was done, and a story reproduced that.
+A slow peer with room now takes a copy in preference to one that is leaving. A peer goes with a copy only when every peer that stays, and has room, is in that set already.

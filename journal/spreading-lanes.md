@@ -13,7 +13,7 @@ Nothing is copied. Three rules keep a key to one task:
 2. A gateway first asks the key's former shards, at most two, whether they hold it. If one does, the task goes there and is a duplicate or a conflict.
 3. A former shard answers only once it knows the wider tree and has committed under it. So neither it nor any later owner can take the key afterwards. That costs one commit for each term and tree, not one for each question.
 
-A key that the gateway has just made up skips the search.
+A key that the gateway has just made up skips the search. [That had a hole](#a-made-up-key-that-came-back).
 
 | considered, and not built | why not |
 | --- | --- |
@@ -44,3 +44,25 @@ One lane alone on those 80 machines, in one run, spread to 16 shards after 5 s a
 Few tasks waited then. We think that its one follower of the feed set the pace, as each page waits for the slowest of 64 owners. So the second step has not yet shown a gain.
 
 [More machines](more-machines.md) has the method.
+
+## A made-up key that came back
+
+A made-up key skips the search, so it fences none of its former shards. A review sent one again through a peer that had not heard of the spread. That peer and the former shard's owner both went by the old tree, and the key got a second task.
+
+| option | verdict |
+| --- | --- |
+| Search for made-up keys too | Every task without a key would pay a round trip, and would be refused while a former shard is out of reach. |
+| Put the tree's version in the key, and let older owners refuse it | Not built. A key typed with a large version would be refused for ever, and it does nothing for keys that are already out. |
+| **A gateway that is sent a key of that form reads the latest view first** | Chosen. The key was made before its client had it, so that view has the spread, and the usual search does the rest. Only resends pay. |
+
+The check for conflicts used whatever tree its peer had, and found 21 of 40 in a story. It now reads the latest view too.
+
+The swarm had missed this for two reasons. Every task that it sent had a key, since its checker knows tasks by their keys. And no fault of its own left a working peer on an old view.
+
+| the swarm, with the bug still in | seeds that failed |
+| --- | --- |
+| Tasks with no key, sent as a lane spreads and then sent again | 1 of 1,000 |
+| More of them, through every peer, and more spreads | 0 of 600 |
+| The same, with a fault that delays only the news of views | 3 of 600 |
+
+Our wrong guess was that more tries would help. On a calm network a view reaches every peer before a client can turn round. With the fix, 800 seeds passed. It is too rare a find to plant as a bug, so two stories hold it.

@@ -213,6 +213,32 @@ def all_disks_full(stage: Stage) -> None:
 
 
 @scenario(peers=3)
+def full_disks_finish(stage: Stage) -> None:
+    """On full disks, in German, 4,000 lanes are added and tasks of 45 s finish without a pause."""
+    for peer in stage.pool.peers:
+        peer.env["LANGUAGE"] = "de_DE:de"
+    _found_on_small_disks(stage)
+    ids = stage.store([stage.tasks.command("batch", 45_000) for _ in range(4)])
+    stage.await_reports(ids, "start")
+    stage.wait(5)
+    for peer in stage.pool.peers:
+        stage.recorder.mark("fill", host=peer.host)
+        disk.fill(peer.data.parent)
+    stage.wait(3)
+    more = {f"team-{number}": {"weight": 1} for number in range(4000)}
+    stage.apply({"lanes": {**TREE["lanes"], **more}})
+    stage.apply(TREE)
+    stage.finish(ids)
+    paused_ms = [task["result"].get("suspended_ms", 0) for task in stage.read(ids)]
+    stage.require("full disk", not any(paused_ms), f"no task is paused: {paused_ms}")
+    for peer in stage.pool.peers:
+        on_reserve = "lives on its reserve" in peer.said() and "has failed" not in peer.said()
+        stage.require("full disk", on_reserve, f"{peer.host} goes on from its reserve")
+        disk.free(peer.data.parent)
+        stage.recorder.mark("free", host=peer.host)
+
+
+@scenario(peers=3)
 def greedy_tasks(stage: Stage) -> None:
     """Tasks want more scratch space than the disks have, or too many processes. They fail alone."""
     for peer in stage.pool.peers:

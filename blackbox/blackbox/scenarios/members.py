@@ -6,6 +6,7 @@ from dataclasses import replace
 
 from blackbox.rig import disk
 from blackbox.rig.peer import Peer
+from blackbox.rig.pool import HEAL_S
 from blackbox.scenarios.stage import Stage, scenario
 from blackbox.timing import now, wait_until
 
@@ -18,8 +19,14 @@ def _fill_pool(stage: Stage) -> None:
 
 
 def _mark_spread(stage: Stage) -> None:
-    stage.pool.await_rest()
     asked = stage.pool.peers[0]
+
+    def at_rest() -> bool:
+        """A peer that was slow holds no replica for a while, and the status says so."""
+        stage.pool.await_rest()
+        return not stage.pool.status(asked)["troubles"]
+
+    wait_until(at_rest, HEAL_S)
     replicas = [shard["replicas"] for shard in stage.pool.status(asked)["shards"]]
     stage.recorder.mark("spread", members=stage.pool.members(asked), replicas=replicas)
 

@@ -181,7 +181,7 @@ public record PoolStatus(
   }
 
   /**
-   * A peer that is set aside, or that fails tasks which others run.
+   * A peer that is slow or set aside, or that fails tasks which others run.
    *
    * @param host its machine's name
    * @param what words to follow that name

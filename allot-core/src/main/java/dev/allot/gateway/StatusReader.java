@@ -1,11 +1,14 @@
 package dev.allot.gateway;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.allot.api.PoolStatus;
 import dev.allot.api.Reply;
 import dev.allot.calls.CallMessage;
 import dev.allot.calls.Caller;
 import dev.allot.calls.Response;
 import dev.allot.env.PeerId;
+import dev.allot.env.Room;
 import dev.allot.lane.Lane;
 import dev.allot.routing.Router;
 import dev.allot.view.View;
@@ -14,6 +17,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** Describes the pool from this peer's view, and from the load that its home owner has heard. */
 final class StatusReader {
@@ -59,10 +63,22 @@ final class StatusReader {
                   waitingFor,
                   all.suspended(),
                   PoolStatus.Borrower.among(lanes),
-                  loads.troubles(),
+                  Stream.concat(loads.troubles().stream(), slowPeers(view)).toList(),
                   list.slotsOpen(),
                   list.unavailable()));
         });
+  }
+
+  /** Those that gave up their shards for a full disk are among what is stuck. */
+  private static Stream<PoolStatus.Trouble> slowPeers(View view) {
+    return view.shards().benched().stream()
+        .filter(peer -> view.shards().room(peer) == Room.AMPLE)
+        .map(
+            peer ->
+                new PoolStatus.Trouble(
+                    peer.toString(),
+                    requireNonNull(view.member(peer)).host(),
+                    "was slow, so other peers keep its part of the task store for a while. If this repeats, check its disk, network and CPU"));
   }
 
   /** A removed lane is unknown too, as a silent shard may still hold tasks of it. */

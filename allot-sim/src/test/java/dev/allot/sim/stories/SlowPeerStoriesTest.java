@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.allot.api.Lanes;
 import dev.allot.api.Task;
+import dev.allot.gateway.PoolApi;
 import dev.allot.sim.pool.Host;
 import dev.allot.view.ReplicaSet;
 import dev.allot.workload.format.Workload;
@@ -42,10 +43,14 @@ class SlowPeerStoriesTest {
       assertThat(stage.plainWorkers()).containsExactly(sick);
     }
     assertThat(stage.running()).hasSizeGreaterThan(7 * 4);
+    assertThat(stage.call(PoolApi::status).troubles())
+        .singleElement()
+        .matches(trouble -> trouble.host().equals(sick.machine().address().host()));
 
     stage.world.network().setSlowSender(sick.machine(), 0, 0);
     stage.world.runForMs(10_000);
     assertThat(stage.plainWorkers()).isEmpty();
+    assertThat(stage.call(PoolApi::status).troubles()).isEmpty();
   }
 
   @Test

@@ -1,5 +1,6 @@
 package dev.allot.cli.command.operate;
 
+import dev.allot.api.ApiException;
 import dev.allot.api.Peers;
 import dev.allot.api.PoolStatus;
 import dev.allot.api.Task;
@@ -61,11 +62,10 @@ public final class DrainCommand extends Subcommand {
 
   /** Its tasks are listed first, as a peer that has none is gone at once. */
   private void drain(AllotClient client, PoolStatus status, String shownAs) {
-    boolean listable = status.ready() && status.unreachableShards().isEmpty();
-    List<Task> running = listable ? runningOn(client, status.peer()) : List.of();
+    List<Task> running = runningOn(client, status);
     client.admin().drain();
     err().println(Text.printable(shownAs) + " is draining. Its process ends once it has left.");
-    if (!listable) {
+    if (running == null) {
       err().println("Its tasks cannot be listed now; see `allot status`.");
     } else if (!running.isEmpty()) {
       err().println("It waits for " + Text.count(running.size(), "task") + ":");
@@ -73,11 +73,19 @@ public final class DrainCommand extends Subcommand {
     }
   }
 
-  private static List<Task> runningOn(AllotClient client, String peer) {
-    String host = PeerNames.only(peer, client.peers()).host();
-    return client
-        .tasks(TaskQuery.ALL.inStates(Set.of(Task.State.RUNNING)).onHost(host))
-        .filter(task -> task.peers() != null && task.peers().getLast().equals(peer))
-        .toList();
+  /** Null in an outage, which must not hold up the drain. */
+  private static @Nullable List<Task> runningOn(AllotClient client, PoolStatus status) {
+    if (!status.ready() || !status.unreachableShards().isEmpty()) {
+      return null;
+    }
+    try {
+      String host = PeerNames.only(status.peer(), client.peers()).host();
+      return client
+          .tasks(TaskQuery.ALL.inStates(Set.of(Task.State.RUNNING)).onHost(host))
+          .filter(task -> task.peers() != null && task.peers().getLast().equals(status.peer()))
+          .toList();
+    } catch (ApiException _) {
+      return null;
+    }
   }
 }
