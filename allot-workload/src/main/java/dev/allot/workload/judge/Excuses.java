@@ -98,7 +98,7 @@ final class Excuses {
     double threshold =
         Math.max(passedOverFrom.get(run.since - 1)[lane], passedOverFrom.get(run.since)[lane]);
     return run.lentToDebtor
-        || (run.fillAtStart >= threshold && snapshots.overdueAt(kind, run.startedAt()));
+        || (run.fillAtStart >= threshold && snapshots.knownToWait(kind, run.startedAt()));
   }
 
   /** What each lane could be given of its shortfall, while it shares the supply with its rivals. */

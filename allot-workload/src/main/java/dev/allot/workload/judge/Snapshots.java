@@ -29,6 +29,9 @@ final class Snapshots {
    */
   static final long HAND_OVER_MICROS = 100_000;
 
+  /** The time in which every owner has heard that a lane waits. */
+  private static final long NEWS_MICROS = 1_000_000;
+
   /** The pool has a minute to recover from a fault. */
   static final long RECOVERY_MICROS = 60_000_000;
 
@@ -44,8 +47,8 @@ final class Snapshots {
 
   private final int[][] moreOverdue;
 
-  /** By kind, the steps throughout which one task was overdue. */
-  private final List<BitSet> overdueSteps;
+  /** By kind, the steps throughout which one task was known to wait. */
+  private final List<BitSet> waitingSteps;
 
   Snapshots(History history, Layout layout) {
     this.history = history;
@@ -54,7 +57,7 @@ final class Snapshots {
       arrivals.add(new ArrayList<>());
       slotsAboutToStart.add(HashMultiset.create());
     }
-    overdueSteps = layout.kinds.stream().map(_ -> new BitSet()).toList();
+    waitingSteps = layout.kinds.stream().map(_ -> new BitSet()).toList();
     moreWaiting = new int[layout.seconds + 1][layout.kinds.size()];
     moreOverdue = new int[layout.seconds + 1][layout.kinds.size()];
   }
@@ -74,14 +77,16 @@ final class Snapshots {
     count(moreWaiting, layout.kindOf(stream), fromMicros, toMicros);
     if (firstTime) {
       count(moreOverdue, layout.kindOf(stream), fromMicros + HAND_OVER_MICROS, toMicros);
-      int first = stepOf(fromMicros + HAND_OVER_MICROS) + 1;
-      overdueSteps.get(layout.kindOf(stream)).set(first, Math.max(first, stepOf(toMicros)));
+      int first = stepOf(fromMicros + NEWS_MICROS) + 1;
+      waitingSteps.get(layout.kindOf(stream)).set(first, Math.max(first, stepOf(toMicros)));
     }
   }
 
-  /** Whether a task of the kind was overdue at that very moment, which a snapshot cannot tell. */
-  boolean overdueAt(int kind, long micros) {
-    return overdueSteps.get(kind).get(stepOf(micros));
+  /**
+   * Whether a task of the kind was known to wait at that very moment, which a snapshot cannot tell.
+   */
+  boolean knownToWait(int kind, long micros) {
+    return waitingSteps.get(kind).get(stepOf(micros));
   }
 
   private int stepOf(long micros) {
