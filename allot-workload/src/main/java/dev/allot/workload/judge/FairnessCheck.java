@@ -20,7 +20,7 @@ import java.util.stream.Stream;
 
 /** The fairness promise, which covers any ten minutes in which the network is healthy. */
 final class FairnessCheck {
-  private static final double LIMIT = 0.05;
+  static final double LIMIT = 0.05;
 
   /** The stricter reading is promised only where the ideal does this well by it. */
   private static final double IDEAL_AT_FINISH = 0.03;

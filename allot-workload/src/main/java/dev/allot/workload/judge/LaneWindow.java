@@ -36,16 +36,23 @@ record LaneWindow(
     List<Shares.Tally> tallies = shares.tallies();
     double[] excused = new double[tallies.size()];
     double allDue = 0;
+    double tolerated = 0;
     for (int i = 0; i < excused.length; i++) {
       CpuLimits.Limited limit = limited.get(tallies.get(i).meter.node);
       excused[i] =
           Math.max(
               excuses.of(tallies.get(i).meter.node, span),
               limit != null && limit.error() >= -CpuLimits.LIMIT ? limit.shortfall() : 0);
-      allDue += tallies.get(i).due.over(span);
+      double due = tallies.get(i).due.over(span);
+      double unexcused = due - tallies.get(i).got.over(span) - excused[i];
+      // A lane that is held up may be 5% short beyond its excuse, and the borrower has those slots.
+      tolerated +=
+          Math.max(0, Math.min(unexcused, Math.min(excused[i], FairnessCheck.LIMIT * due)));
+      allDue += due;
     }
     // Tasks of mixed widths may pack better than the due allows for, and that costs nobody.
-    double lent = Arrays.stream(excused).sum() + Math.max(0, shares.service(span) - allDue);
+    double lent =
+        Arrays.stream(excused).sum() + tolerated + Math.max(0, shares.service(span) - allDue);
     double lentForCpu = limited.values().stream().mapToDouble(CpuLimits.Limited::shortfall).sum();
     List<LaneWindow> lanes = new ArrayList<>();
     for (Shares.Tally tally : tallies) {
