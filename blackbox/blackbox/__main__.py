@@ -2,6 +2,7 @@
 
 import argparse
 import os
+import queue
 import shutil
 import subprocess
 import sys
@@ -11,12 +12,14 @@ from pathlib import Path
 
 from blackbox.attach import attach
 from blackbox.report import verdict
-from blackbox.rig import sandbox
+from blackbox.rig import cpu, sandbox
 from blackbox.rig.peer import Build
 from blackbox.scenarios import SCENARIOS
 from blackbox.scenarios.stage import Stage
 
 CORES_PER_SCENARIO = 4
+# Enough for the peers of any scenario that pins them, and for its clients.
+CORES_ALONE = 16
 
 
 def parse() -> argparse.Namespace:
@@ -60,15 +63,34 @@ def build_of(options: argparse.Namespace) -> Build:
     return Build(options.allot.absolute(), (options.previous or options.allot).absolute())
 
 
-def play(name: str, seed: int, build: Build, out: Path) -> bool:
+def play(name: str, seed: int, build: Build, out: Path, cpus: list[int]) -> bool:
     folder = out / f"{name}-{seed}"
     folder.mkdir()
     arguments = [name, "--inside", f"--seed={seed}", f"--out={folder}"]
     arguments += [f"--allot={build.allot}", f"--previous={build.previous}"]
-    done = subprocess.run(sandbox.wrap([sys.executable, "-P", "-m", "blackbox", *arguments]))
+    command = sandbox.wrap([sys.executable, "-P", "-m", "blackbox", *arguments])
+    done = subprocess.run(cpu.pinned(cpus, command))
     if done.returncode > 1 or not (folder / "record.jsonl").exists():
         print(f"FAIL {name} --seed {seed}: the sandbox ended with {done.returncode}")
     return done.returncode == 0
+
+
+def play_alone(plays: list[tuple[str, int]], build: Build, out: Path) -> list[bool]:
+    """Side by side only if each can have CPUs of its own."""
+    cpus, seats = cpu.allowed(), queue.Queue[list[int]]()
+    count = max(1, len(cpus) // CORES_ALONE)
+    for number in range(count):
+        seats.put(cpus[number * len(cpus) // count : (number + 1) * len(cpus) // count])
+
+    def play_seated(name: str, seed: int) -> bool:
+        seat = seats.get()
+        try:
+            return play(name, seed, build, out, seat)
+        finally:
+            seats.put(seat)
+
+    with ThreadPoolExecutor(count) as threads:
+        return list(threads.map(lambda p: play_seated(*p), plays))
 
 
 def play_all(options: argparse.Namespace, out: Path) -> bool:
@@ -81,8 +103,8 @@ def play_all(options: argparse.Namespace, out: Path) -> bool:
     plays = dict.fromkeys((name, seed) for seed in options.seed for name in names)
     together = [(name, seed) for name, seed in plays if not SCENARIOS[name].alone]
     with ThreadPoolExecutor(jobs) as threads:
-        passed = list(threads.map(lambda p: play(p[0], p[1], build, out), together))
-    passed += [play(name, seed, build, out) for name, seed in plays if SCENARIOS[name].alone]
+        passed = list(threads.map(lambda p: play(p[0], p[1], build, out, cpu.allowed()), together))
+    passed += play_alone([p for p in plays if p not in together], build, out)
     print(f"{sum(passed)} of {len(passed)} passed")
     return all(passed)
 
@@ -91,7 +113,7 @@ def run(options: argparse.Namespace) -> bool:
     if options.list:
         for name, scenario in SCENARIOS.items():
             on_request = "" if scenario.by_default else "(On request.) "
-            print(f"{name:22}{on_request}{scenario.story.__doc__}")
+            print(f"{name:24}{on_request}{scenario.story.__doc__}")
         return True
     if options.recheck:
         return all([show(file, str(file)) for file in options.recheck])  # noqa: C419

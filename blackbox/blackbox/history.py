@@ -1,19 +1,23 @@
 """A record, arranged for the checks: by key, by task, by feed and by incarnation."""
 
+import bisect
 import itertools
 import math
 from collections import defaultdict
 from collections.abc import Iterable
 from dataclasses import dataclass
 from functools import cached_property
+from typing import NamedTuple
 
 from blackbox.client import outcomes
-from blackbox.record import AUDITOR, Call, Effect, Event, Json, LoggedStart, Mark, Pause
+from blackbox.record import AUDITOR, Call, Effect, Event, Json, LoggedStart, Mark, Pause, Speed
 
 # Views are polled, so a removal is seen up to this long after it happened.
 POLLING_LAG_S = 3.0
 # A peer reads its clock once for a result and once for its run log, and may lose its CPU between.
 LOG_SKEW_S = 0.1
+# Results have whole milliseconds, so neighbours on one slot may seem to overlap slightly.
+ROUNDING_S = 0.002
 # The marks after which a peer may leave the view.
 FAULTS = ("kill", "exit", "terminate", "drain", "pause", "cut", "clock")
 
@@ -43,6 +47,14 @@ class Loss:
     incarnation: str | None = None
 
 
+class Stretch(NamedTuple):
+    """A time in which a run kept one speed. That of a suspended run is 0."""
+
+    since: float
+    until: float
+    speed: float
+
+
 class History:
     def __init__(self, events: Iterable[Event]) -> None:
         events = list(events)
@@ -50,6 +62,7 @@ class History:
         self.effects = [e for e in events if isinstance(e, Effect)]
         self._logged_starts = [e for e in events if isinstance(e, LoggedStart)]
         self.pauses = [e for e in events if isinstance(e, Pause)]
+        self.speeds = [e for e in events if isinstance(e, Speed)]
         self._marks = [e for e in events if isinstance(e, Mark)]
         (start,) = self.marks("start")
         self.began = start.at
@@ -209,20 +222,58 @@ class History:
     def pauses_of(self, id: str, attempt: int) -> list[tuple[float, float]]:
         return self._pauses_by_run.get((id, attempt), [])
 
-    def pauses_are_known(self, task: Json) -> bool:
-        """Whether its peer's log has the time for which its recorded run was suspended."""
-        pauses = self.pauses_of(task["id"], task["result"]["attempt"])
-        logged_ms = 1000 * sum(until - since for since, until in pauses)
-        return abs(logged_ms - suspended_ms(task)) <= LOG_SKEW_S * 1000 * len(pauses)
+    @cached_property
+    def _speeds_by_run(self) -> dict[tuple[str, int], list[Speed]]:
+        by_run = defaultdict(list)
+        for change in sorted(self.speeds, key=lambda change: change.since):
+            by_run[change.id, change.attempt].append(change)
+        return dict(by_run)
 
-    def stretches(self, task: Json) -> list[tuple[float, float]]:
-        """When its recorded run was not suspended. Empty if a kill took that from the log."""
-        if not self.pauses_are_known(task):
-            return []
-        started, ended = span(task)
-        pauses = self.pauses_of(task["id"], task["result"]["attempt"])
-        edges = [started, *itertools.chain.from_iterable(pauses), ended]
-        return [(a, b) for a, b in zip(edges[::2], edges[1::2], strict=True) if a <= b]
+    def paused_s(self, id: str, attempt: int, begin: float, end: float) -> float:
+        pauses = self.pauses_of(id, attempt)
+        return sum(max(0, min(until, end) - max(since, begin)) for since, until in pauses)
+
+    def logged(self, id: str, attempt: int, since: float, until: float) -> list[Stretch]:
+        """The speeds that its peer logged for an attempt between two times."""
+        changes, pauses = self._speeds_by_run.get((id, attempt), []), self.pauses_of(id, attempt)
+        times = [change.since for change in changes]
+
+        def speed(at: float) -> float:
+            if any(begin <= at < end for begin, end in pauses):
+                return 0
+            before = bisect.bisect_right(times, at)
+            return changes[before - 1].speed if before else 1
+
+        edges = {at for at in itertools.chain(times, *pauses) if since < at < until}
+        pairs = itertools.pairwise([since, *sorted(edges), until])
+        return [Stretch(begin, end, speed(begin)) for begin, end in pairs]
+
+    def log_agrees(self, task: Json) -> bool:
+        """Whether its peer's log has the times and the mean speed that its result gives."""
+        result, (started, ended) = task["result"], span(task)
+        stretches = self.logged(task["id"], result["attempt"], started, ended)
+        paused_s = self.paused_s(task["id"], result["attempt"], started, ended)
+        slowed_s = sum(b - a for a, b, speed in stretches if speed < 1)
+        spells = sum(under for under, _ in itertools.groupby(s.speed < 1 for s in stretches))
+        errors_s = (
+            paused_s - suspended_ms(task) / 1000,
+            slowed_s - max(result.get("slowed_ms", 0), suspended_ms(task)) / 1000,
+            service_s(stretches) - given_s(task),
+        )
+        return all(abs(error_s) <= LOG_SKEW_S * spells + ROUNDING_S for error_s in errors_s)
+
+    def stretches(self, task: Json) -> list[Stretch]:
+        """The speeds of its recorded run. Empty if a kill took them from the log."""
+        known = self.log_agrees(task)
+        return self.logged(task["id"], task["result"]["attempt"], *span(task)) if known else []
+
+    @cached_property
+    def lives(self) -> dict[tuple[str, int], list[Effect]]:
+        """All that each attempt of a command reported, by id and attempt, in order."""
+        by_run = defaultdict(list)
+        for effect in sorted(self.effects, key=lambda effect: effect.at):
+            by_run[effect.id, effect.attempt].append(effect)
+        return dict(by_run)
 
     @cached_property
     def synthetic_starts(self) -> dict[str, list[LoggedStart]]:
@@ -288,3 +339,15 @@ def span(task: Json) -> tuple[float, float]:
 
 def suspended_ms(task: Json) -> int:
     return int(task["result"].get("suspended_ms", 0))
+
+
+def given_s(task: Json) -> float:
+    """By its result, the length of its recorded run, with each moment counted by its speed."""
+    started, ended = span(task)
+    if "mean_speed" in task["result"]:
+        return (ended - started) * float(task["result"]["mean_speed"])
+    return ended - started - suspended_ms(task) / 1000
+
+
+def service_s(stretches: Iterable[Stretch]) -> float:
+    return math.fsum((until - since) * speed for since, until, speed in stretches)

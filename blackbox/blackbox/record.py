@@ -10,7 +10,7 @@ from blackbox.timing import now
 
 Json = Any
 
-FORMAT = 4
+FORMAT = 5
 NO_REPLY = 0
 NOT_CONNECTED = -1
 # The actors that read the pool's books before a run's first task, and after its last.
@@ -83,7 +83,18 @@ class Pause:
     until: float | None
 
 
-Event = Call | Mark | Effect | LoggedStart | Pause
+@dataclass(frozen=True)
+class Speed:
+    """A change of a run's speed in a peer's `--record-runs` file. A run begins at 1."""
+
+    id: str
+    attempt: int
+    peer: str
+    since: float
+    speed: float
+
+
+Event = Call | Mark | Effect | LoggedStart | Pause | Speed
 _TYPES: dict[str, type[Event]] = {kind.__name__: kind for kind in get_args(Event)}
 
 

@@ -7,7 +7,7 @@ from statistics import median
 
 from blackbox import record
 from blackbox.checks import judge
-from blackbox.checks.fairness import flood_errors, share_errors, slots_charged
+from blackbox.checks.fairness import cpu_share, flood_errors, share_errors, slots_charged
 from blackbox.checks.recovery import failover_times
 from blackbox.checks.results import unwitnessed_steps_back
 from blackbox.history import History
@@ -57,6 +57,10 @@ def _figures(history: History) -> list[str]:
     for window in history.marks("backlogged"):
         worst = max(map(abs, share_errors(history, window).values()))
         figures.append(f"shares within {worst:.1%}")
+    for window in history.marks("cpu-due"):
+        part, cores = cpu_share(history, window)
+        figures.append(f"{window.data['lane']} had {part:.1%} of {cores:.1f} cores")
+    figures += [mark.data["text"] for mark in history.marks("figure")]
     for death in history.marks("failover"):
         figures.append(f"failover in {max(failover_times(history, death).values()):.2f} s")
         # A machine that is short of CPU misses the deadline too, and this tells the two apart.

@@ -33,7 +33,15 @@ until [ -e "$SWITCH" ]; do sleep 0.2; done
 taskset -c "$CPUS" sh -c 'beat() { echo "beat $me $host $(date +%s.%N)" >>"$EFFECTS"; }
 beat; while [ -e "$SWITCH" ]; do :; done; beat'
 """
-_METER = Path(__file__).with_name("meter.py").read_text()
+DEVICE = "gpu:"
+# Names its devices, and then reports for as long as it lives.
+DEVICE_USER = f"""[ "$CUDA_VISIBLE_DEVICES" = "$ALLOT_DEVICES_GPU" ] || exit 9
+for name in $(echo "$ALLOT_DEVICES_GPU" | tr , ' '); do
+  echo "{DEVICE}$name $me $host $(date +%s.%N)" >>"$EFFECTS"
+done
+while sleep 0.1; do echo "beat $me $host $(date +%s.%N)" >>"$EFFECTS"; done &
+"""
+_PROGRAMS = Path(__file__).with_name("programs")
 
 
 class Tasks:
@@ -67,12 +75,19 @@ class Tasks:
         request["env"]["NEEDED_FILE"] = str(file)
         return request
 
-    def metered(self, lane: str, work_s: float, does: Json = None, **options: Json) -> Json:
-        """`does` has further variables of `meter.py`."""
-        request = self.command(lane, 0, work='python3 -ISc "$METER" $me $host || exit', **options)
-        settings = {"METER": _METER, "WORK_S": work_s} | (does or {})
+    def program(
+        self, lane: str, name: str, env: Json = None, under: str = "", **options: Json
+    ) -> Json:
+        """Runs one of `programs`, perhaps `under` another command. Only it answers SIGTERM."""
+        work = f'trap : TERM; {under} python3 -ISc "$PROGRAM" $me $host || exit'
+        request = self.command(lane, 0, work=work, **options)
+        settings = {"PROGRAM": (_PROGRAMS / f"{name}.py").read_text()} | (env or {})
         request["env"] |= {name: str(value) for name, value in settings.items()}
         return request
+
+    def metered(self, lane: str, work_s: float, does: Json = None, **options: Json) -> Json:
+        """`does` has further variables of `meter.py`."""
+        return self.program(lane, "meter", {"WORK_S": work_s} | (does or {}), **options)
 
     def any(self, lane: str, rng: random.Random) -> Json:
         """Mostly short tasks, with enough long ones that every fault hits some as they run."""

@@ -17,6 +17,15 @@ def with_settings(tree: Json, lane: str, **settings: Json) -> Json:
     return changed
 
 
+def setting(tree: Json, lane: str, name: str) -> Json:
+    """The lane's own, or that of the nearest group above it that has one, or None."""
+    value, node = None, tree
+    for part in lane.split("/"):
+        node = node.get("lanes", {}).get(part, {})
+        value = node.get(name, value)
+    return value
+
+
 def leaf_shares(tree: Json, path: str = "", share: float = 1.0) -> dict[str, float]:
     """Each leaf's part of the pool when all are busy."""
     children = tree.get("lanes")

@@ -2,7 +2,7 @@
 
 from blackbox.checks.replies import HTTP_OF_STATUS
 from blackbox.history import History
-from blackbox.record import AUDITOR, Call, Effect, Event, Json, LoggedStart, Mark, Pause
+from blackbox.record import AUDITOR, Call, Effect, Event, Json, LoggedStart, Mark, Pause, Speed
 from blackbox.tasks import exit_code_of
 from blackbox.timing import DAY_S
 
@@ -27,6 +27,9 @@ class Sample:
 
     def mark(self, kind: str, at: float, **data: Json) -> None:
         self.events.append(Mark(kind, at, data))
+
+    def retree(self, tree: Json) -> None:
+        self.events[0] = Mark("start", 0, {"prefix": "k", "tree": tree, "hosts": HOSTS})
 
     def call(
         self,
@@ -69,6 +72,14 @@ class Sample:
         result, length_ms = task["result"], round((until - since) * 1000)
         self.events.append(Pause(task["id"], result["attempt"], result["peer"], since, until))
         result |= {"suspended_ms": length_ms, "charged_ms": result["charged_ms"] - length_ms}
+
+    def slow(self, task: Json, since: float, until: float, speed: float) -> None:
+        result, length_ms = task["result"], round((until - since) * 1000)
+        run = task["id"], result["attempt"], result["peer"]
+        self.events += [Speed(*run, since, speed), Speed(*run, until, 1)]
+        charged_ms = result["charged_ms"] - round(length_ms * (1 - speed))
+        result |= {"slowed_ms": length_ms, "slowed_for": ["b"], "charged_ms": charged_ms}
+        result["mean_speed"] = charged_ms / (result["finished_at_ms"] - result["started_at_ms"])
 
     def run(
         self,

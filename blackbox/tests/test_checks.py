@@ -42,7 +42,7 @@ class ChecksTest(unittest.TestCase):
 
     def test_record_reads_back_as_written(self) -> None:
         events = [*Sample().events, record.LoggedStart("t1", 1, "p1")]
-        events.append(record.Pause("t1", 1, "p1", 2.5, None))
+        events += [record.Pause("t1", 1, "p1", 2.5, None), record.Speed("t1", 1, "p1", 2.5, 0.5)]
         with tempfile.TemporaryDirectory() as folder:
             file = Path(folder) / "record.jsonl"
             recorder = record.Recorder(file)

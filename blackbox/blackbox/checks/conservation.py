@@ -1,10 +1,9 @@
 """Spent plus held never exceeds minted, and no task is charged twice."""
 
-import math
 from collections.abc import Iterator
 
 from blackbox.checks.overlap import regressions
-from blackbox.history import History, span, suspended_ms
+from blackbox.history import History, given_s, service_s, span
 from blackbox.record import AUDITOR, BASELINE, Call, Json
 from blackbox.tasks import retries_used
 from blackbox.tree import is_under, leaf_shares
@@ -74,18 +73,22 @@ def _least_run_ms(history: History, task: Json) -> float:
         return float(request["sleep_ms"])
     if task["key"] in history.foretold or task["key"] in history.lacked_file:
         return 0
-    # A command's sleep goes on while it is suspended.
-    earlier = (p for n in range(1, task["attempts"]) for p in history.pauses_of(task["id"], n))
-    paused_ms = suspended_ms(task) + sum(b - a for a, b in earlier if b < math.inf) * 1000
-    return float(request["env"]["SLEEP_S"]) * 1000 * (1 + retries_used(request)) - paused_ms
+    # A command's sleep goes on while it is slowed.
+    started, ended = span(task)
+    sleep_s = float(request["env"]["SLEEP_S"])
+    least_s = sleep_s - (ended - started - given_s(task))
+    earlier_s = [
+        service_s(history.logged(start.id, start.attempt, start.at, start.at + sleep_s))
+        for start in history.starts.get(task["key"], [])[:-1]
+    ]
+    return (least_s + min(earlier_s, default=sleep_s) * retries_used(request)) * 1000
 
 
 def charge_is_time_run(history: History) -> Iterator[str]:
     for task in history.runs:
         request = history.request(task)
-        started, ended = span(task)
         slots = history.slots(task)
-        ran_ms = ((ended - started) * 1000 - suspended_ms(task)) * slots
+        ran_ms = given_s(task) * 1000 * slots
         charged_ms = task["result"]["charged_ms"]
         too_much = charged_ms > ran_ms * 1.02 + 20 and not request.get("retries")
         too_little = charged_ms < _least_run_ms(history, task) * slots * 0.98 - 2

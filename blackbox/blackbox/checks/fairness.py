@@ -1,12 +1,14 @@
 """Backlogged lanes get their weight's share of slot-time."""
 
+import itertools
+from collections import defaultdict
 from collections.abc import Iterator
 
 from blackbox.checks.conservation import complete_audits
 from blackbox.checks.overlap import first_gap, slot_seconds
 from blackbox.history import History, span
 from blackbox.record import Mark
-from blackbox.tree import leaf_shares
+from blackbox.tree import is_under, leaf_shares
 
 TOLERANCE = 0.05
 
@@ -94,7 +96,40 @@ def lanes_get_their_due(history: History) -> Iterator[str]:
         for lane, due in window.data["slots"].items():
             used = slot_seconds(history, lane, since, window.at) / (window.at - since)
             if abs(used / due - 1) > TOLERANCE:
-                yield f"{lane} used {used:.1f} slots, not {due}, from {history.when(since)}"
+                yield f"{lane or 'all'} had {used:.2f} slots, not {due}, from {history.when(since)}"
+
+
+def cpu_share(history: History, window: Mark) -> tuple[float, float]:
+    """A lane's part of the CPU time that metered commands got, and the cores that they all used."""
+    since, used_s = window.data["since"], defaultdict[str, float](float)
+    for ticks in history.ticks.values():
+        lane = history.first_try(ticks[0].key).request["lane"]
+        for tick, later in itertools.pairwise(ticks):
+            if (inside_s := min(later.at, window.at) - max(tick.at, since)) > 0:
+                used_s[lane] += (later.cpu_s - tick.cpu_s) * inside_s / (later.at - tick.at)
+    total_s = sum(used_s.values())
+    return used_s[window.data["lane"]] / (total_s or 1), total_s / (window.at - since)
+
+
+def cpu_follows_weights(history: History) -> Iterator[str]:
+    for window in history.marks("cpu-due"):
+        if (part := cpu_share(history, window)[0]) < window.data["least"]:
+            yield f"{window.data['lane']} had {part:.1%} of the CPU until {history.when(window.at)}"
+
+
+def devices_follow_weights(history: History) -> Iterator[str]:
+    """A `devices-due` window gives the GPUs that lanes should hold, one for each of their tasks."""
+    for window in history.marks("devices-due"):
+        since, length_s = window.data["since"], window.at - window.data["since"]
+        for lane, due in window.data["held"].items():
+            held_s = sum(
+                max(0, min(span(task)[1], window.at) - max(span(task)[0], since))
+                for task in history.runs
+                if is_under(task["lane"], lane)
+                and {"devices", "needs"} & set(history.request(task))
+            )
+            if abs(held_s / length_s / due - 1) > TOLERANCE:
+                yield f"{lane or 'all lanes'} held {held_s / length_s:.2f} GPUs, not {due}"
 
 
 def usage_is_what_ran(history: History) -> Iterator[str]:

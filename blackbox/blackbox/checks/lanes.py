@@ -59,13 +59,13 @@ def _reigns(history: History) -> list[_Reign]:
 
 
 def caps_hold(history: History) -> Iterator[str]:
-    """No task starts above every cap that may be in force. Suspended ones count."""
+    """No task starts above every cap that may be in force. Slowed ones count in full."""
     if not history.common_clock:
         return
     reigns = _reigns(history)
     for lane in sorted({lane for reign in reigns for lane in reign.caps}):
         runs = (task for task in history.runs if is_under(task["lane"], lane))
-        for in_use, at in slots_at_starts(history, runs, with_suspended=True):
+        for in_use, at in slots_at_starts(history, runs):
             cap = max(r.caps.get(lane, math.inf) for r in reigns if r.since <= at <= r.until)
             if in_use > cap:
                 yield f"{lane} has a cap of {cap} and used {in_use} slots at {history.when(at)}"

@@ -4,7 +4,7 @@ import math
 from collections.abc import Callable, Iterable, Iterator
 from typing import TypeVar
 
-from blackbox.history import History, span
+from blackbox.history import ROUNDING_S, History, span
 from blackbox.record import Call, Json
 from blackbox.tree import is_under
 
@@ -43,26 +43,22 @@ def peak(uses: Iterable[Use]) -> tuple[float, float]:
     return max(_totals(uses), default=(0, 0))
 
 
-def slots_at_starts(
-    history: History, runs: Iterable[Json], with_suspended: bool = False
-) -> Iterator[tuple[float, float]]:
-    """For each start or resumption, the slots that the runs used with it, and its time."""
-    # Times are whole milliseconds, so neighbours on one slot may seem to overlap slightly.
-    rounding_s = 0.002
+def slots_at_starts(history: History, runs: Iterable[Json]) -> Iterator[tuple[float, float]]:
+    """For each start, the slots that the runs held with it at whatever speed, and its time."""
     return _totals(
-        (began, max(began, ended - rounding_s), history.slots(task))
+        (began, max(began, ended - ROUNDING_S), history.slots(task))
         for task in runs
-        for began, ended in ([span(task)] if with_suspended else history.stretches(task))
+        for began, ended in [span(task)]
     )
 
 
 def slot_seconds(history: History, lane: str, since: float, until: float) -> float:
     """The service, inside a window, of a lane or group."""
     return math.fsum(
-        max(0, min(ended, until) - max(began, since)) * history.slots(task)
+        max(0, min(ended, until) - max(began, since)) * speed * history.slots(task)
         for task in history.runs
         if is_under(task["lane"], lane)
-        for began, ended in history.stretches(task)
+        for began, ended, speed in history.stretches(task)
     )
 
 

@@ -6,12 +6,14 @@ import re
 from collections import defaultdict
 from collections.abc import Iterator
 
-from blackbox.checks.overlap import slots_at_starts
-from blackbox.history import History
+from blackbox.checks.overlap import Use, peak
+from blackbox.history import ROUNDING_S, History
 from blackbox.tasks import exit_code_of
 
 # How long a signal, or the order to send one, may take.
 KILL_S = 2.0
+# Speeds are logged in millionths.
+SPEED_ROUNDING = 0.001
 
 
 def result_is_true(history: History) -> Iterator[str]:
@@ -52,14 +54,19 @@ def ends_as_foretold(history: History) -> Iterator[str]:
 
 
 def slots_not_exceeded(history: History) -> Iterator[str]:
+    """A peer gives out no more than its slots. A slowed task counts for its part."""
     slots = {id: peer["slots"] for id, peer in history.members.items()}
-    by_peer = defaultdict(list)
+    by_peer: dict[str, list[Use]] = defaultdict(list)
     for task in history.runs if history.true_clocks else []:
-        by_peer[task["result"]["peer"]].append(task)
-    for peer, runs in by_peer.items():
-        peak, at = max(slots_at_starts(history, runs), default=(0, 0.0))
-        if peak > slots.get(peer, math.inf):
-            yield f"peer {peer} has {slots[peer]} slots and used {peak} at {history.when(at)}"
+        by_peer[task["result"]["peer"]] += [
+            (since, until - ROUNDING_S, speed * history.slots(task))
+            for since, until, speed in history.stretches(task)
+            if since < until - ROUNDING_S
+        ]
+    for peer, uses in by_peer.items():
+        used, at = peak(uses)
+        if used > slots.get(peer, math.inf) + SPEED_ROUNDING:
+            yield f"peer {peer} has {slots[peer]} slots and used {used:.2f} at {history.when(at)}"
 
 
 def no_process_outlives(history: History) -> Iterator[str]:

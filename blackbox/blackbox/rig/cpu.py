@@ -6,6 +6,8 @@ import subprocess
 from collections.abc import Iterator
 from pathlib import Path
 
+from blackbox.rig.sandbox import system
+
 
 def allowed() -> list[int]:
     return sorted(os.sched_getaffinity(0))
@@ -35,6 +37,12 @@ def busy_loops(cpus: list[int]) -> Iterator[None]:
         for loop in loops:
             loop.kill()
             loop.wait()
+
+
+def unmount_cgroup() -> None:
+    """Takes the CPU cgroup out of the sandbox's sight. On cgroup v2 the others go with it."""
+    v1 = Path("/sys/fs/cgroup/cpu")
+    system("umount", "--lazy", str(v1 if v1.resolve().is_mount() else v1.parent))
 
 
 def idle_seconds(cpus: list[int]) -> float:

@@ -11,11 +11,11 @@ from dataclasses import dataclass
 from pathlib import Path
 from urllib.parse import urlsplit
 
-from blackbox.record import LoggedStart, Pause, Recorder
+from blackbox.record import LoggedStart, Pause, Recorder, Speed
 from blackbox.rig import cpu
 
 SLOTS = 8
-_RUN_LINE = re.compile(r"^([SPRE])\t(\d+)\t(\S+)\t(\S+)\t(\d+)\t", re.MULTILINE)
+_RUN_LINE = re.compile(r"^([SVPRE])\t(\d+)\t(\S+)\t(\S+)\t(\d+)\t(.*)\n", re.MULTILINE)
 
 
 @dataclass(frozen=True)
@@ -121,13 +121,15 @@ class Peer:
         """Its log, from a byte offset."""
         return self.log.read_bytes()[since:].decode(errors="replace")
 
-    def logged_runs(self) -> Iterator[LoggedStart | Pause]:
+    def logged_runs(self) -> Iterator[LoggedStart | Pause | Speed]:
         suspended: dict[tuple[str, int, str], float] = {}
         for file in self._run_logs:
-            for kind, micros, peer, id, attempt in _RUN_LINE.findall(file.read_text()):
+            for kind, micros, peer, id, attempt, rest in _RUN_LINE.findall(file.read_text()):
                 run, at = (id, int(attempt), peer), int(micros) / 1e6
                 if kind == "S":
                     yield LoggedStart(*run)
+                elif kind == "V":
+                    yield Speed(*run, at, int(rest) / 1e6)
                 elif kind == "P":
                     suspended[run] = at
                 elif run in suspended:

@@ -1,102 +1,53 @@
 """A lane borrows the whole pool for long commands, and the lane that owns most of it comes back."""
 
-import time
+import re
+from concurrent.futures import ThreadPoolExecutor
 
 from blackbox.checks.lanes import SPREADS_S
-from blackbox.checks.suspension import LONGEST_PAUSE_S
 from blackbox.metrics import series
-from blackbox.record import Json
-from blackbox.rig.peer import Peer
-from blackbox.rig.pool import StuckError
+from blackbox.rig import cpu
+from blackbox.scenarios.loans import (
+    AT_ONCE_S,
+    PAIR,
+    SQUEEZE,
+    borrow,
+    borrow_all,
+    found,
+    peer_with_slowed,
+    slowed,
+    take_back,
+)
 from blackbox.scenarios.stage import Stage, scenario
 from blackbox.timing import now, wait_until
 from blackbox.tree import with_settings
 
-PEER_SLOTS = 4
-PAIR: Json = {"lanes": {"borrower": {"weight": 1}, "owner": {"weight": 3}}}
-SQUEEZE = with_settings(PAIR, "owner", weight=999)
-# "At once", on a machine that may be busy. The benchmarks hold it to milliseconds.
-AT_ONCE_S = 1
-PEER_MB = 1024
-SLOT_MB = PEER_MB // PEER_SLOTS
-# What a metered command needs besides the memory that it holds.
-METER_MB = 16
-
-
-def _found(stage: Stage) -> int:
-    """Gives the pool's slots."""
-    for peer in stage.pool.peers:
-        peer.slots = PEER_SLOTS
-    stage.found()
-    stage.pool.await_rest()
-    return PEER_SLOTS * len(stage.pool.peers)
-
-
-def _borrow(stage: Stage, requests: list[Json]) -> list[str]:
-    ids = stage.store(requests)
-    stage.await_reports(ids, "tick")
-    stage.wait(1)
-    return ids
-
-
-def _borrow_all(stage: Stage, work_s: float, **options: Json) -> list[str]:
-    """One command in each peer's worth has a child that computes."""
-    spins = [int(number % PEER_SLOTS == 0) for number in range(_found(stage))]
-    make = stage.tasks.metered
-    return _borrow(stage, [make("borrower", work_s, {"SPIN": spin}, **options) for spin in spins])
-
-
-def _take_back(stage: Stage, slots: int, work_s: float) -> list[str]:
-    requests = [stage.tasks.metered("owner", work_s) for _ in range(slots)]
-    ids = stage.store_promptly(requests, AT_ONCE_S)
-    stage.await_reports(ids, "tick")
-    return ids
-
-
-def _suspended(stage: Stage, ids: list[str]) -> list[Json]:
-    """Those that are shown as suspended, once there are any."""
-    found: list[Json] = []
-
-    def shown() -> bool:
-        found[:] = [task for task in stage.read(ids) if task.get("suspended")]
-        return bool(found)
-
-    if not wait_until(shown, 5):
-        raise StuckError("no borrower is shown as suspended")
-    states = {task["state"] for task in found}
-    stage.require("suspension", states == {"running"}, f"a suspended task is running: {states}")
-    return found
-
-
-def _peer_with_suspended(stage: Stage, ids: list[str]) -> Peer:
-    id = stage.rng.choice(_suspended(stage, ids))["id"]
-    host = [effect.host for effect in stage.tasks.effects() if effect.id == id][-1]
-    return next(peer for peer in stage.pool.peers if peer.host == host)
+RIGID = with_settings(PAIR, "borrower", suspend=False, lanes={"child": {"weight": 1}})
 
 
 @scenario(peers=3, tree=PAIR)
 def share_back(stage: Stage) -> None:
-    """The owner gets its 9 of 12 slots at once. The borrowers' time limits stand still."""
-    borrowers = _borrow_all(stage, 15, time_limit_ms=19_000)
-    _take_back(stage, 9, 15)
+    """The owner gets its 9 of 12 slots at once, beside the borrowers. Every report shows it."""
+    borrowers = borrow_all(stage, 20)
+    take_back(stage, 9, 18)
     stage.wait(1)
-    id = _suspended(stage, borrowers)[0]["id"]
-    stage.require_cause(id, "suspended")
-    said = stage.pool.allot("status").stdout
-    stage.require("suspension", "suspended" in said.lower(), f"allot status shows it: {said}")
+    why = stage.ask("GET", f"/v1/tasks/{slowed(stage, borrowers)[0]['id']}/why").reply["message"]
+    for said in (why, stage.pool.allot("status").stdout):
+        shown = "slowed" in said.lower() and "owner" in said
+        stage.require("slowing", shown, f"it says who is slowed for whom: {said}")
     scrapes = [stage.pool.client.get(url, "/metrics") for url in stage.pool.urls]
     counts = [
-        sum(n for scrape in scrapes for _, n in series(scrape, "allot_lane_suspended_slots")),
-        stage.ask("GET", "/v1/status").reply["slots_suspended"],
+        sum(n for scrape in scrapes for _, n in series(scrape, "allot_lane_slowed_slots")),
+        sum(lane.get("slowed", 0) for lane in stage.ask("GET", "/v1/status").reply["lanes"]),
     ]
-    stage.require("suspension", counts == [9, 9], f"metrics and status count 9 slots: {counts}")
+    nine = [round(count) for count in counts] == [9, 9]
+    stage.require("slowing", nine, f"metrics and status count 9 slots as given up: {counts}")
     stage.hold_due({"owner": 9, "borrower": 3}, after_s=0, for_s=6)
 
 
 @scenario(peers=3, tree=PAIR)
 def backlog_back(stage: Stage) -> None:
     """The owner comes back with a backlog of short and of wide tasks, and keeps its share."""
-    _borrow_all(stage, 30)
+    borrow_all(stage, 75)
     stage.finish(stage.store_promptly([stage.tasks.metered("owner", 1, slots=4)], AT_ONCE_S))
     stage.load.keep_backlog("owner", 80, (200, 800))
     # The borrower first repays what it had while the owner woke, which a short window would show.
@@ -105,38 +56,38 @@ def backlog_back(stage: Stage) -> None:
 
 @scenario(peers=3, tree=SQUEEZE)
 def long_squeeze(stage: Stage) -> None:
-    """At 999 to 1 the owner wants every slot for 80 s. No borrower may stand for over 60 s."""
-    _borrow_all(stage, 10)
-    _take_back(stage, 11, 80)
+    """At 999 to 1 the owner wants every slot for 70 s. It gets them, and no borrower stops."""
+    borrow_all(stage, 75)
+    take_back(stage, 11, 72)
     stage.load.keep_backlog("owner", 20, (500, 1500))
-    time.sleep(LONGEST_PAUSE_S + 15)
+    stage.hold_due({"owner": 12}, for_s=60)
 
 
 @scenario(peers=3, tree=with_settings(PAIR, "borrower", time_limit="6s"))
 def lane_time_limit(stage: Stage) -> None:
-    """A lane's limit ends its tasks after 6 s of running, however long they were suspended."""
-    _found(stage)
+    """A lane's limit ends its tasks after 6 s. They sleep, and so lose nothing by being slowed."""
+    found(stage)
     make, client = stage.tasks.metered, stage.pool.client
     greedy = client.submit(stage.pool.urls[0], [make("borrower", 1, time_limit_ms=7000)])
     named = greedy.status == 400 and "6s" in greedy.reply["error"]["message"].replace(" ", "")
     stage.require("time limit", named, f"a longer limit is refused by name: {greedy.reply}")
     requests = [make("borrower", 3600) for _ in range(10)]
     requests += [make("borrower", 3600, time_limit_ms=4000) for _ in range(2)]
-    _borrow(stage, [stage.foretell(r, "failed", exit_code=124, reason="limit") for r in requests])
-    _take_back(stage, 9, 9)
+    borrow(stage, [stage.foretell(r, "failed", exit_code=124, reason="limit") for r in requests])
+    take_back(stage, 9, 9)
 
 
 @scenario(peers=4, tree=PAIR)
-def suspended_endings(stage: Stage) -> None:
-    """Suspended tasks are cancelled, their peer is drained, and their lane is paused and capped."""
-    borrowers = _borrow_all(stage, 12)
+def slowed_endings(stage: Stage) -> None:
+    """Slowed tasks are cancelled, their peer is drained, and their lane is paused and capped."""
+    borrowers = borrow_all(stage, 20)
     stage.recorder.mark("orderly")
-    _take_back(stage, 12, 14)
-    id = _suspended(stage, borrowers)[0]["id"]
+    take_back(stage, 12, 14)
+    id = slowed(stage, borrowers)[0]["id"]
     call = stage.ask("POST", f"/v1/tasks/{id}/cancel")
     answered = call.reply["state"] == "cancelled" and call.answered - call.sent < AT_ONCE_S
-    stage.require("cancel", answered, f"a suspended task is cancelled at once: {call.reply}")
-    leaver = _peer_with_suspended(stage, borrowers)
+    stage.require("cancel", answered, f"a slowed task is cancelled at once: {call.reply}")
+    leaver = peer_with_slowed(stage, borrowers)
     stage.pool.drain(leaver)
     stage.apply(with_settings(PAIR, "borrower", paused=True))
     since = now() + SPREADS_S
@@ -149,44 +100,44 @@ def suspended_endings(stage: Stage) -> None:
 
 
 @scenario(peers=3, tree=with_settings(PAIR, "borrower", cap=8))
-def suspended_caps(stage: Stage) -> None:
-    """A capped lane with a backlog is suspended, resumed, and then capped lower meanwhile."""
-    _found(stage)
-    _borrow(stage, [stage.tasks.metered("borrower", 14) for _ in range(8)])
+def slowed_caps(stage: Stage) -> None:
+    """A capped lane with a backlog is slowed, sped up, and then capped lower meanwhile."""
+    found(stage)
+    borrow(stage, [stage.tasks.metered("borrower", 20) for _ in range(8)])
     stage.load.keep_backlog("borrower", 10, (300, 600))
-    stage.finish(_take_back(stage, 9, 4))
+    stage.finish(take_back(stage, 9, 4))
     stage.wait(2)
-    _take_back(stage, 9, 5)
+    take_back(stage, 9, 5)
     stage.apply(with_settings(PAIR, "borrower", cap=4))
     stage.wait(12)
 
 
 @scenario(tree=PAIR)
-def suspended_crashes(stage: Stage) -> None:
-    """A peer with suspended tasks is killed, one is stopped until removed, and then all die."""
-    borrowers = _borrow_all(stage, 20)
+def slowed_crashes(stage: Stage) -> None:
+    """A peer with slowed tasks is killed, one is stopped until removed, and then all die."""
+    borrowers = borrow_all(stage, 60)
     stage.load.keep_backlog("owner", 60, (500, 1500), commands=True)
     stage.wait(2)
-    victim = _peer_with_suspended(stage, borrowers)
+    victim = peer_with_slowed(stage, borrowers)
     stage.pool.kill(victim)
     stage.pool.heal()
-    victim = _peer_with_suspended(stage, borrowers)
+    victim = peer_with_slowed(stage, borrowers)
     victim.pause()
     stage.pool.await_health(stage.pool.others(victim))
     stage.pool.heal()
-    _suspended(stage, borrowers)
+    slowed(stage, borrowers)
     stage.pool.kill(*stage.pool.peers)
 
 
 @scenario(tree=PAIR)
-def suspended_split(stage: Stage) -> None:
-    """Peers are cut off briefly, then until removed. What they suspended must not wake late."""
-    borrowers = _borrow_all(stage, 30)
-    _take_back(stage, 15, 22)
-    stage.pool.split(_peer_with_suspended(stage, borrowers))
+def slowed_split(stage: Stage) -> None:
+    """Peers are cut off briefly, then until removed. What they slowed must stop, and stay so."""
+    borrowers = borrow_all(stage, 45)
+    take_back(stage, 15, 22)
+    stage.pool.split(peer_with_slowed(stage, borrowers))
     stage.wait(4)
     stage.pool.heal()
-    first = _peer_with_suspended(stage, borrowers)
+    first = peer_with_slowed(stage, borrowers)
     minority = [first, stage.rng.choice(stage.pool.others(first))]
     stage.pool.split(*minority)
     since = now()
@@ -197,61 +148,68 @@ def suspended_split(stage: Stage) -> None:
 
 @scenario(peers=3, tree=PAIR)
 def no_suspend(stage: Stage) -> None:
-    """Tasks that refuse suspension get their lane's sure share of an idle pool, and keep it."""
-    _found(stage)
+    """Tasks that refuse slowing get their lane's sure share of an idle pool, and keep it."""
+    found(stage)
     make = stage.tasks.metered
     stage.store([make("borrower", 8, suspend=False) for _ in range(12)])
     stage.hold_due({"borrower": 3}, after_s=1, for_s=4)
-    _borrow(stage, [make("borrower", 10) for _ in range(9)])
+    borrow(stage, [make("borrower", 10) for _ in range(9)])
     requests = [make("owner", 6, suspend=False) for _ in range(9)]
     stage.finish(stage.store_promptly(requests, AT_ONCE_S))
 
 
-def _limit_memory(stage: Stage, peer: Peer, mb: int) -> None:
-    peer.options = ["--task-memory", f"{mb}M"]
-    stage.recorder.mark("memory", host=peer.host, mb=mb)
-
-
-@scenario(peers=3, tree=SQUEEZE)
-def memory_quarter(stage: Stage) -> None:
-    """Borrowers use a quarter of their slots' memory, and nearly all the pool is taken back."""
-    for peer in stage.pool.peers:
-        _limit_memory(stage, peer, PEER_MB)
-    quarter = {"HOLD_MB": SLOT_MB // 4 - METER_MB}
-    _borrow(stage, [stage.tasks.metered("borrower", 8, quarter) for _ in range(_found(stage))])
-    requests = [stage.tasks.metered("owner", 6, quarter) for _ in range(11)]
-    stage.finish(stage.store_promptly(requests, AT_ONCE_S))
+@scenario(peers=3, tree=RIGID)
+def lane_runs_to_completion(stage: Stage) -> None:
+    """A group with `suspend: false` borrows the pool. The owner waits, and then gets its share."""
+    ids = borrow(stage, [stage.tasks.metered("borrower/child", 9) for _ in range(found(stage))])
+    stage.load.keep_backlog("borrower/child", 40, (500, 1500))
+    (first,) = stage.store_promptly([stage.tasks.metered("owner", 1)], 7.5 + AT_ONCE_S)
+    stage.load.keep_backlog("owner", 60, (500, 1500))
+    stage.require_held("owner", first, "slots", "slowed|suspend")
+    stage.finish(ids)
+    stage.hold_due({"owner": 9, "borrower": 3}, for_s=40)
 
 
 @scenario(peers=3, tree=PAIR)
-def memory_growth(stage: Stage) -> None:
-    """Small borrowers and owners all grow to nearly their limit. None may be killed."""
-    for peer in stage.pool.peers:
-        _limit_memory(stage, peer, PEER_MB)
-    slots = _found(stage)
-    for grown_mb, options in ((SLOT_MB // 2, {}), (200, {"memory_mb": 200 + METER_MB})):
-        grows = {"HOLD_MB": 8, "GROWN_MB": grown_mb, "GROW_AT_S": 4}
-        borrowers, owners = (
-            [stage.tasks.metered(lane, 8, grows, **options) for _ in range(slots)]
-            for lane in stage.lanes
-        )
-        stage.finish(_borrow(stage, borrowers) + stage.store(owners))
+def no_cpu_cgroup(stage: Stage) -> None:
+    """Peers that cannot slow a command let it finish at full speed, and say so."""
+    cpu.unmount_cgroup()
+    borrowers = borrow_all(stage, 12)
+    owners = stage.store_promptly([stage.tasks.metered("owner", 2) for _ in range(9)], 12)
+    stage.require_held("owner", owners[0], "slots", "slowed|cgroup")
+    said = stage.pool.allot("status").stdout
+    stage.require("slowing", "cgroup" in said, f"allot status names the cause: {said}")
+    stage.finish(borrowers)
+    lost_ms = [task["result"].get("slowed_ms", 0) for task in stage.read(borrowers)]
+    stage.require("slowing", not any(lost_ms), f"no command is said to be slowed: {lost_ms}")
 
 
 @scenario(peers=3, tree=PAIR)
-def memory_placement(stage: Stage) -> None:
-    """Large tasks go to the one peer that has the memory, in turn. One too large just waits."""
-    large, *small = stage.pick(3)
-    _limit_memory(stage, large, PEER_MB)
-    for peer in small:
-        _limit_memory(stage, peer, PEER_MB // 2)
-    _found(stage)
-    make = stage.tasks.metered
-    (too_large,) = stage.store([make("owner", 1, memory_mb=2 * PEER_MB)])
-    liar = make("owner", 20, {"HOLD_MB": 200}, memory_mb=100)
-    ids = stage.store([make(lane, 3, {"HOLD_MB": 560}, memory_mb=600) for lane in stage.lanes * 2])
-    stage.finish(ids + stage.store([stage.foretell(liar, "failed", reason="memory")]))
-    peaks = [task["result"].get("peak_memory_mb", 0) for task in stage.read(ids)]
-    stage.require("memory", all(560 <= mb <= 600 for mb in peaks), f"560 MiB were used: {peaks}")
-    stage.require_cause(too_large, "no_eligible_peer")
-    stage.ask("POST", f"/v1/tasks/{too_large}/cancel")
+def slowed_failures(stage: Stage) -> None:
+    """Slowed tasks fail. Every report of that says that they were slowed, how much and for whom."""
+    slots, allot = found(stage), stage.pool.allot
+    stage.recorder.mark("unrecorded", lane="borrower")
+    submit, fail = (
+        ("submit", "--lane", "borrower", "--wait"),
+        ("--", "sh", "-c", "sleep 14; exit 3"),
+    )
+    with ThreadPoolExecutor() as threads:
+        single = threads.submit(allot, *submit, "--key", "one:task", *fail)
+        job = threads.submit(allot, *submit, "--job", "all", "--array", f"2-{slots}", *fail)
+        wait_until(lambda: stage.ask("GET", "/v1/status").reply["slots_in_use"] == slots, 30)
+        take_back(stage, 9, 14)
+        slowed(stage, ["all:2"])
+        for words in (("task", "all:2"), ("why", "all:2"), ("queue", "--lane", "borrower")):
+            said = allot(*words).stdout
+            shown = re.search(r"\d+%|0\.\d+", said) and re.search("slowed|speed", said, re.I)
+            stage.require("slowing", bool(shown), f"allot {words} shows the speed: {said}")
+    reports = [single.result(), job.result(), allot("job", "wait", "all")]
+    reports += [allot(command, "all:2") for command in ("task", "why")]
+    reports += [allot("results", "--state", "failed"), allot("job", "tasks", "all")]
+    for report in reports:
+        said = report.stdout + report.stderr
+        told = all(re.search(pattern, said) for pattern in ("slowed", r"\d+%", "owner"))
+        stage.require("slowing", told, f"allot {report.args[1:6]} tells of it: {said}")
+    result = stage.read(["all:2"])[0]["result"]
+    told = result["slowed_ms"] > 5000 and result["slowed_for"] == ["owner"]
+    stage.require("slowing", told and result["mean_speed"] < 0.8, f"so does HTTP: {result}")

@@ -36,7 +36,7 @@ class Scenario:
     peers: int
     tree: Json
     by_default: bool
-    # It needs the CPUs to itself, or would take them from others.
+    # It needs CPUs to itself, or would take them from others.
     alone: bool
 
 
@@ -183,6 +183,11 @@ class Stage:
     def has_worked(self, peer: Peer, since: float) -> bool:
         return any(e.host == peer.host and e.at > since for e in self.tasks.effects())
 
+    def host_of(self, id: str) -> Peer:
+        """The peer on which a command last reported."""
+        host = [effect.host for effect in self.tasks.effects() if effect.id == id][-1]
+        return next(peer for peer in self.pool.peers if peer.host == host)
+
     def foretell(self, request: Json, state: str, **result: Json) -> Json:
         self.recorder.mark("foretold", key=request["key"], state=state, **result)
         return request
@@ -201,6 +206,19 @@ class Stage:
             return said.get("cause") in causes
 
         self.require("why", wait_until(named, 3), f"task {id} is {causes}: {said}")
+
+    def require_held(self, lane: str, id: str, held_by: str, pattern: str) -> None:
+        """The status, and `why` for a waiting task, both name what keeps a lane from its due."""
+        said: Json = {}
+
+        def named() -> bool:
+            lanes = self.ask("GET", "/v1/status").reply["lanes"]
+            said["status"] = next((each for each in lanes if each["lane"] == lane), {})
+            said["why"] = self.ask("GET", f"/v1/tasks/{id}/why").reply["message"]
+            in_why = re.search(pattern, said["why"], re.IGNORECASE)
+            return said["status"].get("held_by") == held_by and bool(in_why)
+
+        self.require("why", wait_until(named, 3), f"{lane} is held by {held_by}: {said}")
 
     def require_log(self, promise: str, peers: list[Peer], pattern: str) -> None:
         def said() -> bool:
@@ -233,3 +251,11 @@ class Stage:
 
     def require(self, promise: str, held: bool, what: str) -> None:
         self.recorder.expect(promise, held, what)
+
+    def figure(self, text: str) -> None:
+        """Something measured, which the verdict shows."""
+        self.recorder.mark("figure", text=text)
+
+    def limit(self, promise: str, what: str, took_s: float, most_s: float) -> None:
+        self.figure(f"{what} {took_s:.1f} s")
+        self.require(promise, took_s <= most_s, f"{what} at most {most_s:.1f} s: {took_s:.1f} s")

@@ -80,3 +80,28 @@ def flood_is_held_up_on_its_way_in(s: Sample) -> None:
 @breaks("floods_follow_weights")
 def flood_is_never_audited(s: Sample) -> None:
     s.mark("flooded", 20, since=10, shares={"a": 1})
+
+
+def _compute(s: Sample, cores_of_a: float) -> None:
+    for number, lane, cores in ((2, "a", cores_of_a), (3, "b", 1)):
+        s.run(number, lane, 10, 20)
+        for at in range(10, 21):
+            s.ticks(number, at, at + 0.1, cpu_s=(at - 10) * cores)
+    s.mark("cpu-due", 18, since=12, lane="a", least=0.72)
+
+
+@allowed
+def cpu_goes_by_weight(s: Sample) -> None:
+    _compute(s, cores_of_a=2.7)
+
+
+@breaks("cpu_follows_weights")
+def threads_take_the_cpu(s: Sample) -> None:
+    _compute(s, cores_of_a=2.5)
+
+
+@breaks("devices_follow_weights")
+def gpu_idles_while_other_tasks_run(s: Sample) -> None:
+    s.run(2, "a", 10, 19, devices={"gpu": 1})
+    s.run(3, "a", 19, 20)
+    s.mark("devices-due", 20, since=10, held={"a": 1})

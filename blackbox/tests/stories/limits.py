@@ -7,6 +7,7 @@ from tests.sample import Sample
 
 def _time_out(s: Sample, end: float) -> Json:
     task = s.run(2, "a", 10, end, exit_code=124, time_limit_ms=5000)
+    s.mark("memory", 0, host="peer1", mb=1024)
     s.suspend(task, 11, 14)
     return task
 
@@ -29,6 +30,28 @@ def limit_forgotten_after_a_pause(s: Sample) -> None:
 @breaks("time_limit_is_run_time")
 def limit_of_the_lane_ignored(s: Sample) -> None:
     s.run(2, "b", 10, 150)
+
+
+def _slow_out(s: Sample, end: float, cpu_s: float) -> None:
+    """It has a limit of 5 s, and a quarter of its speed from 11 s on."""
+    s.call(0, "GET /v1/status", {"slots": 1, "lanes": []})
+    s.slow(s.run(2, "a", 10, end, exit_code=124, time_limit_ms=5000), 11, end, 0.25)
+    s.ticks(2, 10, end, cpu_s=cpu_s)
+
+
+@allowed
+def limit_leaves_out_the_cpu_that_was_lost(s: Sample) -> None:
+    _slow_out(s, end=27, cpu_s=5)
+
+
+@breaks("time_limit_is_run_time")
+def limit_runs_on_while_slowed(s: Sample) -> None:
+    _slow_out(s, end=15, cpu_s=2)
+
+
+@breaks("time_limit_is_run_time")
+def sleeper_gains_time_by_being_slowed(s: Sample) -> None:
+    _slow_out(s, end=27, cpu_s=0)
 
 
 def _hold(s: Sample, start: float) -> None:

@@ -7,6 +7,7 @@ from tests.sample import Sample, unfinished
 
 def _borrower(s: Sample, until: float = 20, **options: Json) -> Json:
     """It runs from 10 s, stands from 12 s, and then runs for 2 s more."""
+    s.mark("memory", 0, host="peer1", mb=1024)
     task = s.run(2, "a", 10, until + 2, **options)
     s.suspend(task, 12, until)
     s.ticks(2, 10, 12)
@@ -21,7 +22,7 @@ def _owners(s: Sample, start: float, end: float) -> None:
 
 
 @allowed
-def slots_are_taken_back(s: Sample) -> None:
+def pause_for_memory(s: Sample) -> None:
     _borrower(s)
     _owners(s, 12, 20)
 
@@ -32,25 +33,19 @@ def resumed_before_a_slot_is_free(s: Sample) -> None:
     _owners(s, 12, 21)
 
 
-@breaks("commands_keep_to_slots")
-def three_commands_awake_on_two_slots(s: Sample) -> None:
-    s.run(2, "a", 10, 11)
-    s.ticks(2, 10, 15)
-    _owners(s, 12, 20)
-
-
-@breaks("pauses_are_reported")
+@breaks("speeds_are_reported")
 def pause_left_out_of_the_result(s: Sample) -> None:
     _borrower(s)["result"]["suspended_ms"] = 0
 
 
-@breaks("pauses_are_reported")
+@breaks("speeds_are_reported")
 def pause_that_nobody_logged(s: Sample) -> None:
     s.task["result"]["suspended_ms"] = 500
 
 
 @allowed
 def kill_cuts_the_log_in_a_pause(s: Sample) -> None:
+    s.mark("memory", 0, host="peer2", mb=1024)
     s.run(2, "a", 10, 22, peer="p2")["result"] |= {"suspended_ms": 8000, "charged_ms": 4000}
     s.events.append(Pause("t2", 1, "p2", 12, None))
 
@@ -73,26 +68,26 @@ def pause_is_charged(s: Sample) -> None:
     _borrower(s)["result"]["charged_ms"] = 12_000
 
 
-@breaks("only_suspension_is_free")
+@breaks("nothing_is_stopped_in_secret")
 def frozen_in_secret_and_charged(s: Sample) -> None:
     s.run(2, "a", 10, 22)
     s.ticks(2, 10, 12)
     s.ticks(2, 20, 22)
 
 
-@breaks("only_suspension_is_free")
+@breaks("nothing_is_stopped_in_secret")
 def frozen_before_its_first_tick(s: Sample) -> None:
     s.run(2, "a", 10, 22)
     s.ticks(2, 20, 22)
 
 
-@breaks("only_suspension_is_free")
+@breaks("nothing_is_stopped_in_secret")
 def frozen_after_its_last_tick(s: Sample) -> None:
     s.run(2, "a", 10, 22)
     s.ticks(2, 10, 12)
 
 
-@breaks("only_suspension_is_free")
+@breaks("nothing_is_stopped_in_secret")
 def frozen_after_it_was_starved(s: Sample) -> None:
     s.run(2, "a", 10, 28)
     s.ticks(2, 10, 11)
@@ -100,7 +95,7 @@ def frozen_after_it_was_starved(s: Sample) -> None:
     s.ticks(2, 26, 28, starved_s=8)
 
 
-@breaks("only_suspension_is_free")
+@breaks("charge_follows_speed")
 def time_before_a_pause_is_forgotten(s: Sample) -> None:
     _borrower(s)["result"]["charged_ms"] = 2000
 
@@ -116,10 +111,15 @@ def long_pause_on_a_stopped_peer(s: Sample) -> None:
     s.mark("pause", 70, host="peer1")
 
 
-@breaks("suspension_is_rare")
-def steady_lanes_suspend_each_other(s: Sample) -> None:
-    _borrower(s)
-    s.mark("backlogged", 30, since=0, tree={"lanes": {"a": {"weight": 1}}})
+@breaks("nothing_is_stopped_for_a_share")
+def stopped_on_a_peer_with_ample_memory(s: Sample) -> None:
+    s.suspend(s.run(2, "a", 10, 22), 12, 20)
+
+
+@breaks("nothing_is_stopped_for_a_share")
+def shown_as_stopped_with_no_cause(s: Sample) -> None:
+    task = s.run(2, "a", 10, 12)
+    s.call(11, "GET /v1/tasks/t2", unfinished(task, "running", 1) | {"suspended": True})
 
 
 @breaks("no_suspend_is_kept")
@@ -131,22 +131,6 @@ def suspended_against_its_wish(s: Sample) -> None:
 def shown_as_suspended_against_its_wish(s: Sample) -> None:
     task = s.run(2, "a", 10, 12, suspend=False)
     s.call(11, "GET /v1/tasks/t2", unfinished(task, "running", 1) | {"suspended": True})
-
-
-def _refuse_suspension(s: Sample, slots: int) -> None:
-    s.call(0, "GET /v1/status", {"slots": slots, "lanes": []})
-    for number in (2, 3):
-        s.run(number, "a", 10, 12, suspend=False)
-
-
-@breaks("no_suspend_keeps_to_sure_share")
-def pool_grabbed_by_opting_out(s: Sample) -> None:
-    _refuse_suspension(s, slots=3)
-
-
-@allowed
-def sure_share_is_used_in_full(s: Sample) -> None:
-    _refuse_suspension(s, slots=4)
 
 
 @allowed

@@ -1,7 +1,8 @@
 """The program of a metered command. It runs inside the task, and reports ten times a second.
 
-It ends after $WORK_S seconds in which it was awake. It holds $HOLD_MB of memory, and $GROWN_MB once
-it has been awake for $GROW_AT_S. With $SPIN, a child computes, and does its best to stay awake.
+It ends after $WORK_S seconds in which it was awake, once its children have computed for $CPU_S.
+It holds $HOLD_MB of memory, and $GROWN_MB once it has been awake for $GROW_AT_S. It has $SPIN
+children, which compute and do their best to stay awake.
 """
 
 import ctypes
@@ -12,7 +13,7 @@ import time
 from pathlib import Path
 
 TICK_S = 0.1
-# A longer silence is taken for a suspension, and is no work.
+# A longer silence, less its wait for a CPU, is taken for a suspension, and is no work.
 AWAKE_GAP_S = 0.3
 
 
@@ -40,24 +41,25 @@ def _starved_s() -> float:
 
 
 def main(me: str) -> None:
-    work_s, hold_mb, grown_mb, grow_at_s, spin = (
+    work_s, hold_mb, grown_mb, grow_at_s, spin, work_cpu_s = (
         float(os.environ.get(name, 0))
-        for name in ("WORK_S", "HOLD_MB", "GROWN_MB", "GROW_AT_S", "SPIN")
+        for name in ("WORK_S", "HOLD_MB", "GROWN_MB", "GROW_AT_S", "SPIN", "CPU_S")
     )
-    spinner = _start_spinner() if spin else None
+    spinners = [_start_spinner() for _ in range(int(spin))]
     held: list[bytes] = []
-    awake_s, last = 0.0, time.time()
-    while awake_s < work_s or len(held) < hold_mb:
+    awake_s, cpu_s, last, starved_s = 0.0, 0.0, time.time(), 0.0
+    while awake_s < work_s or cpu_s < work_cpu_s or len(held) < hold_mb:
         wanted_mb = grown_mb if grown_mb and awake_s >= grow_at_s else hold_mb
         report_by = time.time() + TICK_S
         while len(held) < wanted_mb and time.time() < report_by:
             held.append(b"x" * (1 << 20))
-        now, cpu_s = time.time(), _cpu_s(spinner) if spinner else 0
+        now, cpu_s = time.time(), sum(map(_cpu_s, spinners))
+        before_s, starved_s = starved_s, _starved_s()
         with Path(os.environ["EFFECTS"]).open("a") as effects:
-            effects.write(f"tick {me} {now} {cpu_s} {len(held)} {_starved_s()}\n")
-        awake_s, last = awake_s + min(now - last, AWAKE_GAP_S), now
+            effects.write(f"tick {me} {now} {cpu_s} {len(held)} {starved_s}\n")
+        awake_s, last = awake_s + min(now - last, AWAKE_GAP_S + starved_s - before_s), now
         time.sleep(TICK_S)
-    if spinner:
+    for spinner in spinners:
         os.kill(spinner, signal.SIGKILL)
 
 

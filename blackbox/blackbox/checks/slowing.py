@@ -1,0 +1,143 @@
+"""Who may be slowed, what that costs, and what is said of it."""
+
+import math
+from collections import defaultdict
+from collections.abc import Iterator
+
+from blackbox.checks.overlap import Use, peak, slots_at_starts
+from blackbox.checks.runs import SPEED_ROUNDING
+from blackbox.history import LOG_SKEW_S, History, given_s, service_s, span, suspended_ms
+from blackbox.record import Json
+from blackbox.tree import leaf_shares, setting
+
+# Of the tasks of steady lanes, this part may take so many times their length.
+MOST_STRETCHED, STRETCH = 0.01, 1.25
+FLOOR = 0.1
+# How long the news of a lane's demand may take to reach a peer.
+NEWS_S = 1.0
+
+
+def speeds_are_reported(history: History) -> Iterator[str]:
+    """A result has the speeds that its peer logged, unless a kill may have cut the log short."""
+    for task in history.runs if history.common_clock else []:
+        if task["result"]["peer"] in history.last_members and not history.log_agrees(task):
+            logged = history.logged(task["id"], task["result"]["attempt"], *span(task))
+            slowed_s = sum(b - a for a, b, speed in logged if speed < 1)
+            yield f"logged as slowed {slowed_s:.3f} s, and given {service_s(logged):.3f} s: {task}"
+
+
+def slowing_names_its_cause(history: History) -> Iterator[str]:
+    """A task is slowed only for other lanes, and its result names some."""
+    for task in history.runs:
+        result = task["result"]
+        named = set(result.get("slowed_for", []))
+        if result.get("slowed_ms", 0) > suspended_ms(task) + LOG_SKEW_S * 1000 and (
+            not named or task["lane"] in named
+        ):
+            yield f"it was slowed for {sorted(named) or 'nobody'}: {task}"
+
+
+def charge_follows_speed(history: History) -> Iterator[str]:
+    """A metered command pays for its logged speed, for as long as it ran by its own clock."""
+    for task in history.runs if history.common_clock else []:
+        run = task["id"], task["result"]["attempt"]
+        # A peer that is cut off freezes its tasks, and logs no pause.
+        fenced = any(cut.at < span(task)[1] for cut in history.marks("cut"))
+        if (ticks := history.ticks.get(run)) and history.log_agrees(task) and not fenced:
+            least_s = service_s(history.logged(*run, ticks[0].at, ticks[-1].at))
+            if task["result"]["charged_ms"] / 1000 / history.slots(task) < least_s * 0.98:
+                yield f"it was given at least {least_s:.1f} s: {task['result']}"
+
+
+def commands_keep_to_slots(history: History) -> Iterator[str]:
+    """The commands that tick on a host, each at its logged speed, fit in its slots."""
+    slots = {history.peer_hosts[id]: peer["slots"] for id, peer in history.members.items()}
+    by_host: dict[str, list[Use]] = defaultdict(list)
+    for run, ticks in history.ticks.items():
+        host, width = ticks[0].host, history.first_try(ticks[0].key).request.get("slots", 1)
+        # A kill may take the last changes of speed from the log.
+        deaths = (m.at for m in history.marks("kill", "exit") if m.data["host"] == host)
+        until = min([ticks[-1].at, *(at - NEWS_S for at in deaths if at > ticks[0].at)])
+        stretches = history.logged(*run, ticks[0].at, until)
+        by_host[host] += [(a, b, speed * width) for a, b, speed in stretches if a < b]
+    for host, uses in by_host.items():
+        used, at = peak(uses)
+        if used > slots[host] + SPEED_ROUNDING:
+            yield f"{host} has {slots[host]} slots, and gave out {used:.2f} at {history.when(at)}"
+
+
+def steady_lanes_are_hardly_slowed(history: History) -> Iterator[str]:
+    """In a `backlogged` window, all lanes are steady."""
+    for window in history.marks("backlogged"):
+        runs = [t for t in history.runs if window.data["since"] < span(t)[0] < window.at]
+        count = sum(span(t)[1] - span(t)[0] > STRETCH * given_s(t) for t in runs)
+        if count > MOST_STRETCHED * len(runs):
+            yield f"{count} of {len(runs)} tasks took over {STRETCH} times their length"
+
+
+def _sure_slots(history: History, pool_size: float) -> dict[str, float]:
+    return {lane: share * pool_size for lane, share in leaf_shares(history.tree).items()}
+
+
+def _pool_sizes(history: History) -> list[float]:
+    return [call.reply["slots"] for call in history.replies("/v1/status")] or [math.inf]
+
+
+def sure_share_is_never_slowed(history: History) -> Iterator[str]:
+    """Judged until the first fault or change of lanes, after which some runs leave no result."""
+    changes = [call.sent for call in history.calls if call.method == "PUT"]
+    until = min(changes + [m.at for m in history.faults_before(math.inf)], default=math.inf)
+    sizes = _pool_sizes(history) if history.common_clock else []
+    for lane, sure in _sure_slots(history, min(sizes)).items() if sizes else []:
+        tasks = [t for t in history.finished.values() if t["lane"] == lane]
+        asked = [
+            (history.first_sent(t), history.seen_finished(t) + NEWS_S, history.slots(t))
+            for t in tasks
+        ]
+        for task in (task for task in tasks if task["result"].get("slowed_ms")):
+            started, ended = span(task)
+            meanwhile = (use for use in asked if use[0] < ended and use[1] > started)
+            if ended < until and (most := peak(meanwhile)[0]) <= sure:
+                yield f"{lane} asked for {most} of its {sure:.1f} sure slots, and yet: {task}"
+
+
+def borrowers_keep_a_tenth(history: History) -> Iterator[str]:
+    """While its lane's sure share pays for that. A speed may dip while news travels."""
+    sizes = _pool_sizes(history) if history.common_clock else []
+    for lane, sure in _sure_slots(history, min(sizes)).items() if sizes else []:
+        runs = [task for task in history.runs if task["lane"] == lane]
+        floors = [
+            (*span(task), history.slots(task) * (1 if _is_rigid(history, task) else FLOOR))
+            for task in runs
+        ]
+        if peak(floors)[0] > sure:
+            continue
+        for task in (task for task in runs if task["result"].get("slowed_ms")):
+            low_s = sum(b - a for a, b, speed in history.stretches(task) if speed < FLOOR * 0.98)
+            if (low_s := low_s - suspended_ms(task) / 1000) > NEWS_S:
+                yield f"it had under a tenth of its speed for {low_s:.1f} s: {task}"
+
+
+def _is_rigid(history: History, task: Json) -> bool:
+    return not history.request(task).get("suspend", True)
+
+
+def no_suspend_is_kept(history: History) -> Iterator[str]:
+    """Neither a task that says `suspend: false`, nor one whose lane or group does."""
+    logged = {p.id for p in history.pauses} | {s.id for s in history.speeds if s.speed < 1}
+    for id, task in history.finished.items():
+        if _is_rigid(history, task) or setting(history.tree, task["lane"], "suspend") is False:
+            seen = [sighting.task for sighting in history.sightings[id]]
+            shown = any(each.get("suspended") or each.get("speed", 1) < 1 for each in seen)
+            if id in logged or shown or suspended_ms(task) or task["result"].get("slowed_ms"):
+                yield f"it was never to be slowed: {task}"
+
+
+def no_suspend_keeps_to_sure_share(history: History) -> Iterator[str]:
+    """A lane whose sure share is too small for its tasks runs one at a time."""
+    rigid = [task for task in history.runs if _is_rigid(history, task)]
+    for lane, sure in _sure_slots(history, max(_pool_sizes(history))).items() if rigid else []:
+        runs = [task for task in rigid if task["lane"] == lane]
+        used, at = max(slots_at_starts(history, runs), default=(0, 0.0))
+        if used > max([sure, *map(history.slots, runs)]):
+            yield f"{lane} is sure of {sure:.1f} slots, and held {used} at {history.when(at)}"

@@ -1,0 +1,110 @@
+"""Stories for `checks/slowing.py`."""
+
+from blackbox.record import Json
+from blackbox.tree import with_settings
+from tests.planted import allowed, breaks
+from tests.sample import TREE, Sample, unfinished
+
+
+def _call_loan(s: Sample, speed: float = 0.5, **options: Json) -> Json:
+    """Two borrowers fill p1 from 10 s to 22 s, and make way for a task of `b` from 12 s to 20 s."""
+    s.call(0, "GET /v1/status", {"slots": 2, "lanes": []})
+    for number in (3, 2):
+        task = s.run(number, "a", 10, 22, **options)
+        s.ticks(number, 10, 22)
+        s.slow(task, 12, 20, speed)
+    s.run(4, "b", 12, 20)
+    s.ticks(4, 12, 20)
+    return task
+
+
+@allowed
+def loan_is_called(s: Sample) -> None:
+    _call_loan(s)
+
+
+@breaks("slots_not_exceeded")
+def borrowers_keep_too_much(s: Sample) -> None:
+    _call_loan(s, speed=0.51)
+
+
+@breaks("commands_keep_to_slots")
+def command_runs_on_after_its_result(s: Sample) -> None:
+    _call_loan(s)
+    s.run(5, "a", 8, 9)
+    s.ticks(5, 8, 15)
+
+
+@breaks("speeds_are_reported")
+def slowing_left_out_of_the_result(s: Sample) -> None:
+    _call_loan(s)["result"]["slowed_ms"] = 7000
+
+
+@breaks("speeds_are_reported")
+def mean_speed_is_wrong(s: Sample) -> None:
+    _call_loan(s)["result"]["mean_speed"] = 0.7
+
+
+@breaks("charge_is_time_run")
+def charged_as_at_full_speed(s: Sample) -> None:
+    _call_loan(s)["result"]["charged_ms"] = 12_000
+
+
+@breaks("charge_follows_speed")
+def slowed_time_is_free(s: Sample) -> None:
+    _call_loan(s)["result"]["charged_ms"] = 4000
+
+
+@breaks("slowing_names_its_cause")
+def slowed_for_nobody(s: Sample) -> None:
+    _call_loan(s)["result"]["slowed_for"] = []
+
+
+@breaks("steady_lanes_are_hardly_slowed")
+def steady_lanes_slow_each_other(s: Sample) -> None:
+    _call_loan(s)
+    s.mark("backlogged", 30, since=0, tree={"lanes": {"a": {"weight": 1}}})
+
+
+@breaks("sure_share_is_never_slowed")
+def slowed_within_the_sure_share(s: Sample) -> None:
+    s.call(0, "GET /v1/status", {"slots": 4, "lanes": []})
+    s.slow(s.run(2, "a", 10, 22), 12, 20, 0.5)
+
+
+@breaks("borrowers_keep_a_tenth")
+def starved_though_its_lane_can_pay(s: Sample) -> None:
+    _call_loan(s, speed=0.05)
+
+
+@breaks("no_suspend_is_kept")
+def slowed_against_its_wish(s: Sample) -> None:
+    _call_loan(s, suspend=False)
+
+
+@breaks("no_suspend_is_kept")
+def shown_as_slowed_against_its_wish(s: Sample) -> None:
+    task = s.run(2, "a", 10, 12, suspend=False)
+    s.call(11, "GET /v1/tasks/t2", unfinished(task, "running", 1) | {"speed": 0.9})
+
+
+@breaks("no_suspend_is_kept")
+def slowed_against_its_lane(s: Sample) -> None:
+    s.retree(with_settings(TREE, "a", suspend=False))
+    _call_loan(s)
+
+
+def _refuse_suspension(s: Sample, slots: int) -> None:
+    s.call(0, "GET /v1/status", {"slots": slots, "lanes": []})
+    for number in (2, 3):
+        s.run(number, "a", 10, 12, suspend=False)
+
+
+@breaks("no_suspend_keeps_to_sure_share")
+def pool_grabbed_by_opting_out(s: Sample) -> None:
+    _refuse_suspension(s, slots=3)
+
+
+@allowed
+def sure_share_is_used_in_full(s: Sample) -> None:
+    _refuse_suspension(s, slots=4)
