@@ -257,7 +257,7 @@ class History:
         spells = sum(under for under, _ in itertools.groupby(s.speed < 1 for s in stretches))
         errors_s = (
             paused_s - suspended_ms(task) / 1000,
-            slowed_s - max(result.get("slowed_ms", 0), suspended_ms(task)) / 1000,
+            slowed_s - paused_s - result.get("slowed_ms", 0) / 1000,
             service_s(stretches) - given_s(task),
         )
         return all(abs(error_s) <= LOG_SKEW_S * spells + ROUNDING_S for error_s in errors_s)
@@ -344,9 +344,8 @@ def suspended_ms(task: Json) -> int:
 def given_s(task: Json) -> float:
     """By its result, the length of its recorded run, with each moment counted by its speed."""
     started, ended = span(task)
-    if "mean_speed" in task["result"]:
-        return (ended - started) * float(task["result"]["mean_speed"])
-    return ended - started - suspended_ms(task) / 1000
+    awake_s = ended - started - suspended_ms(task) / 1000
+    return awake_s * float(task["result"].get("mean_speed", 1))
 
 
 def service_s(stretches: Iterable[Stretch]) -> float:

@@ -37,7 +37,7 @@ def _kept_from_cpu_s(history: History, task: Json) -> tuple[float, float]:
     if not ticks[-1].cpu_s:
         return paused_s, paused_s + min(slowed_s, ticks[-1].starved_s)
     # It computes all the time, so it lost what it did not get while it was slowed.
-    return max(paused_s, slowed_s - ticks[-1].cpu_s - TICK_LAG_S), slowed_s
+    return max(paused_s, paused_s + slowed_s - ticks[-1].cpu_s - TICK_LAG_S), paused_s + slowed_s
 
 
 def time_limit_is_run_time(history: History) -> Iterator[str]:

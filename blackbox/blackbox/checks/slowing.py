@@ -6,7 +6,7 @@ from collections.abc import Iterator
 
 from blackbox.checks.overlap import Use, peak, slots_at_starts
 from blackbox.checks.runs import SPEED_ROUNDING
-from blackbox.history import LOG_SKEW_S, History, given_s, service_s, span, suspended_ms
+from blackbox.history import History, given_s, service_s, span, suspended_ms
 from blackbox.record import Json
 from blackbox.tree import leaf_shares, setting
 
@@ -31,9 +31,7 @@ def slowing_names_its_cause(history: History) -> Iterator[str]:
     for task in history.runs:
         result = task["result"]
         named = set(result.get("slowed_for", []))
-        if result.get("slowed_ms", 0) > suspended_ms(task) + LOG_SKEW_S * 1000 and (
-            not named or task["lane"] in named
-        ):
+        if result.get("slowed_ms") and (not named or task["lane"] in named):
             yield f"it was slowed for {sorted(named) or 'nobody'}: {task}"
 
 
@@ -94,7 +92,9 @@ def sure_share_is_never_slowed(history: History) -> Iterator[str]:
             (history.first_sent(t), history.seen_finished(t) + NEWS_S, history.slots(t))
             for t in tasks
         ]
-        for task in (task for task in tasks if task["result"].get("slowed_ms")):
+        for task in (
+            task for task in tasks if task["result"].get("slowed_ms") or suspended_ms(task)
+        ):
             started, ended = span(task)
             meanwhile = (use for use in asked if use[0] < ended and use[1] > started)
             if ended < until and (most := peak(meanwhile)[0]) <= sure:

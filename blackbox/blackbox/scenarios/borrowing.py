@@ -167,7 +167,8 @@ def lane_runs_to_completion(stage: Stage) -> None:
     stage.load.keep_backlog("owner", 60, (500, 1500))
     stage.require_held("owner", first, "slots", "slowed|suspend")
     stage.finish(ids)
-    stage.hold_due({"owner": 9, "borrower": 3}, for_s=40)
+    # The owner first makes up for its wait, which the promised 10 minutes would not show.
+    stage.hold_due({"owner": 9, "borrower": 3}, after_s=25, for_s=60)
 
 
 @scenario(peers=3, tree=PAIR)

@@ -218,8 +218,9 @@ def full_disks_finish(stage: Stage) -> None:
     for peer in stage.pool.peers:
         peer.env["LANGUAGE"] = "de_DE:de"
     _found_on_small_disks(stage)
-    ids = stage.store([stage.tasks.command("batch", 45_000) for _ in range(4)])
-    stage.await_reports(ids, "start")
+    ids = stage.store([stage.tasks.metered("batch", 45) for _ in range(23)])
+    (endless,) = stage.store([stage.tasks.command("batch", HOUR_MS)])
+    stage.await_reports([*ids, endless], "start")
     stage.wait(5)
     for peer in stage.pool.peers:
         stage.recorder.mark("fill", host=peer.host)
@@ -227,8 +228,9 @@ def full_disks_finish(stage: Stage) -> None:
     stage.wait(3)
     more = {f"team-{number}": {"weight": 1} for number in range(4000)}
     stage.apply({"lanes": {**TREE["lanes"], **more}})
+    stage.ask("POST", f"/v1/tasks/{endless}/cancel")
     stage.apply(TREE)
-    stage.finish(ids)
+    stage.finish([*ids, endless])
     paused_ms = [task["result"].get("suspended_ms", 0) for task in stage.read(ids)]
     stage.require("full disk", not any(paused_ms), f"no task is paused: {paused_ms}")
     for peer in stage.pool.peers:

@@ -8,6 +8,7 @@ from blackbox.scenarios.stage import Stage, scenario
 from blackbox.tasks import DEVICE_USER
 from blackbox.timing import now, wait_until
 
+TRIO = {"lanes": PAIR["lanes"] | {"plain": {"weight": 1}}}
 ONE_GPU = {"devices": {"gpu": 1}}
 
 
@@ -31,17 +32,18 @@ def _upset(stage: Stage, victims: list[Peer]) -> None:
 
 
 def _call_back_gpus(stage: Stage, gpus: int, wish: Json) -> None:
-    """The borrower holds every GPU, and every other slot too. Both then have more for them."""
+    """The borrower holds every GPU, and a third lane the rest. Both teams then want more GPUs."""
 
     def user(lane: str, sleep_ms: int) -> Json:
         return stage.tasks.command(lane, sleep_ms, work=DEVICE_USER, **wish)
 
     slots = found(stage)
-    holders = borrow(stage, [user("borrower", 9000) for _ in range(gpus)])
-    borrow(stage, [stage.tasks.command("borrower", 50_000) for _ in range(slots - gpus)])
-    waiting = stage.store([user("owner", stage.rng.randint(700, 1300)) for _ in range(36 * gpus)])
-    stage.store([user("borrower", stage.rng.randint(700, 1300)) for _ in range(14 * gpus)])
+    holders = borrow(stage, [user("borrower", 12_000) for _ in range(gpus)])
+    borrow(stage, [stage.tasks.command("plain", 50_000) for _ in range(slots - gpus)])
+    waiting = stage.store([user("owner", 1000) for _ in range(gpus)])
     stage.require_held("owner", waiting[0], "device", "gpu|device")
+    for lane, count in (("owner", 36), ("borrower", 14)):
+        stage.store([user(lane, stage.rng.randint(700, 1300)) for _ in range(count * gpus)])
     stage.finish(holders)
     stage.wait(3)
     since = now()
@@ -49,7 +51,7 @@ def _call_back_gpus(stage: Stage, gpus: int, wish: Json) -> None:
     stage.recorder.mark("devices-due", since=since, held={"owner": gpus * 0.75, "": gpus})
 
 
-@scenario(peers=3, tree=PAIR)
+@scenario(peers=3, tree=TRIO)
 def gpu_label(stage: Stage) -> None:
     """Both teams need the label `gpu`. The waking one gets each GPU as it comes free."""
     for peer in stage.pool.peers[:2]:
@@ -57,7 +59,7 @@ def gpu_label(stage: Stage) -> None:
     _call_back_gpus(stage, 2 * PEER_SLOTS, {"needs": ["gpu"]})
 
 
-@scenario(peers=3, tree=PAIR)
+@scenario(peers=3, tree=TRIO)
 def gpu_devices(stage: Stage) -> None:
     """The same with `--device`, on peers that have fewer GPUs than slots."""
     for peer in stage.pool.peers[:2]:
