@@ -45,6 +45,9 @@ def time_limit_is_run_time(history: History) -> Iterator[str]:
     for task in history.runs if history.true_clocks else []:
         (started, ended), limit_s = span(task), _limit_s(history, task)
         most_s, least_s = (ended - started - lost for lost in _kept_from_cpu_s(history, task))
+        # A peer that is stopped as it starts a task holds the command up.
+        if life := history.lives.get((task["id"], task["result"]["attempt"])):
+            least_s -= life[0].at - started
         # Only the tasks that name a grace period outlast SIGTERM.
         grace_s = history.request(task).get("grace_ms", 0) / 1000
         early = task["result"].get("exit_code") == TIMED_OUT and most_s < limit_s * 0.98

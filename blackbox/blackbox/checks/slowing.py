@@ -78,7 +78,7 @@ def _sure_slots(history: History, pool_size: float) -> dict[str, float]:
 
 
 def _pool_sizes(history: History) -> list[float]:
-    return [call.reply["slots"] for call in history.replies("/v1/status")] or [math.inf]
+    return [call.reply["slots"] for call in history.replies("/v1/status")]
 
 
 def sure_share_is_never_slowed(history: History) -> Iterator[str]:
@@ -135,8 +135,9 @@ def no_suspend_is_kept(history: History) -> Iterator[str]:
 
 def no_suspend_keeps_to_sure_share(history: History) -> Iterator[str]:
     """A lane whose sure share is too small for its tasks runs one at a time."""
+    pool_size = max(_pool_sizes(history), default=math.inf)
     rigid = [task for task in history.runs if _is_rigid(history, task)]
-    for lane, sure in _sure_slots(history, max(_pool_sizes(history))).items() if rigid else []:
+    for lane, sure in _sure_slots(history, pool_size).items() if rigid else []:
         runs = [task for task in rigid if task["lane"] == lane]
         used, at = max(slots_at_starts(history, runs), default=(0, 0.0))
         if used > max([sure, *map(history.slots, runs)]):

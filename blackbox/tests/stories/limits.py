@@ -34,7 +34,6 @@ def limit_of_the_lane_ignored(s: Sample) -> None:
 
 def _slow_out(s: Sample, end: float, cpu_s: float) -> None:
     """It has a limit of 5 s, and a quarter of its speed from 11 s on."""
-    s.call(0, "GET /v1/status", {"slots": 1, "lanes": []})
     s.slow(s.run(2, "a", 10, end, exit_code=124, time_limit_ms=5000), 11, end, 0.25)
     s.ticks(2, 10, end, cpu_s=cpu_s)
 
