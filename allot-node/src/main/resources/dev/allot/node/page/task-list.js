@@ -34,6 +34,7 @@ const CAUSES = {
   no_eligible_peer: "no peer fits it",
   capped: "its lane is at its cap",
   no_allowance: "its lane has no allowance",
+  no_room: "no peer has room for it now",
   over_share: "its lane has its share",
   behind_others: "others of its lane come first",
   next_in_line: "next in line",
