@@ -25,8 +25,13 @@ So a waiting task now goes on only when it is given at least 2 MiB.
 **The limit on all tasks together** was `--task-memory`. There the kernel kills the largest task, whoever is at fault, so any overshoot could have killed a lender.
 It is now a last resort: up to four times `--task-memory` as far as the host has that, plus a margin of 3% or 128 MiB.
 
-**Not solved.** In v1 nothing holds a ceiling while the peer is stopped, or within one long system call. A task can then die for another's memory, if the last resort is reached; its reason says so.
-A helper that freezes all squeezed tasks when the peer falls silent would mend the first, but would also freeze them at every long collection of garbage.
+A first version with only the margin failed on a crowded machine: eight growing tasks held 1,074 to 1,100 MiB of 1,024, and one was killed.
+
+**While the peer is stopped or starved**, v2 has its brake. In v1 a small process beside the cell counts down from each look, and freezes the task if the next does not come before it could have used up the margin.
+That is 100 ms or more. The pause counts as time held up by the peer.
+
+**Not solved.** Nothing holds a ceiling within one long system call in v1, or during a stop on a host with no v2 at all. Several fast growers can also use up the margin before the countdown ends.
+A task can then die for another's memory, and its reason says so.
 
 ## What a task holds
 

@@ -53,7 +53,7 @@ public interface Runner {
    * @param errors the tail of its standard error
    * @param reason why the runner failed it, as at a limit; the code is then not 0
    * @param peerFault why this peer could not run it, if the command is not to blame
-   * @param killed whether {@link Run#kill} ended it; if it had ended before, the code is its own
+   * @param killed whether {@link Run#kill} or {@link Run#terminate} reached it before its end
    * @param keptFromCpuMs the last value of {@link Run#keptFromCpuMs}
    * @param heldUpMicros the last value of {@link Run#heldUpMicros}
    * @param endedAgoMicros how long before the callback it ended, even if the peer was stopped

@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A place that runs one task at a time, apart from everything else on the host. Its first process
@@ -27,6 +28,7 @@ final class Cell {
   private final CellGroups groups;
   private final Confinement confinement;
   private final CellProcesses processes;
+  private final @Nullable DeadMansSwitch deadMansSwitch;
 
   /** Forks the first process, and throws with the system's own words if that fails. */
   Cell(
@@ -42,6 +44,9 @@ final class Cell {
     this.files = files;
     this.confinement = confinement;
     groups = new CellGroups(cgroups);
+    Cgroup freezer = cgroups.freezer();
+    deadMansSwitch =
+        freezer == null || groups.hasBrake() ? null : new DeadMansSwitch(zygote, freezer);
     first = zygote.fork(isolation == Isolation.NAMESPACES ? Namespaces.CLONE_FLAGS : 0);
     ProcessHandle handle = ProcessHandle.of(first.pid()).orElse(null);
     if (handle == null
@@ -93,6 +98,11 @@ final class Cell {
     return processes;
   }
 
+  /** Null where the kernel has a brake on memory, or no freezer. */
+  @Nullable DeadMansSwitch deadMansSwitch() {
+    return deadMansSwitch;
+  }
+
   Proxy first() {
     return first;
   }
@@ -125,6 +135,9 @@ final class Cell {
       Host.signalGroup(handle.pid(), Linux.SIGKILL);
     }
     first.close();
+    if (deadMansSwitch != null) {
+      deadMansSwitch.close();
+    }
     Janitor.killAll(
         () ->
             handle.isAlive()

@@ -116,10 +116,15 @@ final class CellGroups {
     }
   }
 
+  boolean hasBrake() {
+    Cgroup memory = groups.memory();
+    return memory != null && memory.unified();
+  }
+
   /** In version 2, the kernel slows growth beyond this, even while the peer is stopped. */
   void brakeAt(long bytes) throws IOException {
     Cgroup memory = groups.memory();
-    if (memory != null && memory.unified() && bytes != brakeBytes) {
+    if (memory != null && hasBrake() && bytes != brakeBytes) {
       memory.write("memory.high", Long.toString(bytes));
       brakeBytes = bytes;
     }

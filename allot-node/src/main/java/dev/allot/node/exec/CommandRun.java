@@ -123,7 +123,8 @@ final class CommandRun implements Runner.Run {
       cell.files().prepare(tenant.user().account(), launch.request().script());
       Spawn spawn = cell.prepare(command, tenant.user(), launcher.sandbox().priority());
       CpuShare share = new CpuShare(scratch.slots(), launcher.sandbox().coresPerSlot());
-      Supervision begun = new Supervision(cell, spawn, wishes, times, share, processLimit);
+      var limits = new LimitWatch(cell, wishes, processLimit, launcher.sandbox().marginBytes());
+      Supervision begun = new Supervision(cell, spawn, wishes, times, share, limits);
       supervision = begun;
       begun.run(launch.request().stdinBytes(), output);
       if (spawn.peerFault() != null) {
@@ -133,7 +134,7 @@ final class CommandRun implements Runner.Run {
       boolean diskFull = spawn.code() != 0 && launcher.scratch().isFull();
       String breach = breach(cell.groups(), processLimit);
       reusable = spawn.cellEmpty() && breach == null && clear(cell);
-      return exit(spawn, tenant.user(), breach, diskFull, begun.limits().peakBytes());
+      return exit(spawn, tenant.user(), breach, diskFull, begun);
     } finally {
       launcher.scratch().remove(scratch);
       leftovers.release(launch.laneId(), leftoverBytes);
@@ -186,7 +187,8 @@ final class CommandRun implements Runner.Run {
   }
 
   private Runner.Exit exit(
-      Spawn spawn, TaskUser user, @Nullable String breach, boolean diskFull, long peakBytes) {
+      Spawn spawn, TaskUser user, @Nullable String breach, boolean diskFull, Supervision seen) {
+    boolean told = wishes.killWanted() || seen.terminated();
     CannotRun refusal = spawn.refusal();
     int code = spawn.code();
     String reason = null;
@@ -198,10 +200,10 @@ final class CommandRun implements Runner.Run {
       reason = refusal.getMessage();
     } else if (!wishes.killWanted() && !spawn.mainEnded()) {
       reason = "its cell's first process was killed";
-    } else if (!wishes.killWanted() && diskFull) {
+    } else if (!told && diskFull) {
       // Nothing tells whether it would have failed anyway, so it must not run again unasked.
       reason = "its peer's disk was full, which may be the cause";
-    } else if (!wishes.killWanted() && code != 0) {
+    } else if (!told && code != 0) {
       reason = user.blame(output.stderr().tail());
     }
     return new Runner.Exit(
@@ -210,10 +212,10 @@ final class CommandRun implements Runner.Run {
         output.stderr().tail(),
         reason,
         spawn.cpuMs(),
-        megabytes(Math.max(peakBytes, spawn.largestProcessBytes())),
+        megabytes(Math.max(seen.limits().peakBytes(), spawn.largestProcessBytes())),
         null,
         true,
-        breach == null && wishes.killWanted() && code == Spawn.KILLED,
+        breach == null && (seen.terminated() || (told && code == Spawn.KILLED)),
         0,
         0,
         0);

@@ -30,14 +30,20 @@ final class LimitWatch {
   private final Cell cell;
   private final Wishes wishes;
   private final long processLimit;
+  private final long patienceNanos;
   private long wantedCeilingBytes = NO_CEILING;
   private long ceilingBytes = NO_CEILING;
   private long dueAtNanos = System.nanoTime() + USUAL_PERIOD_NANOS;
   private long peakBytes;
+  private boolean tripped;
   private volatile long heldBytes;
   private volatile boolean atCeiling;
 
-  LimitWatch(Cell cell, Wishes wishes, long processLimit) {
+  /**
+   * @param marginBytes how far tasks can pass their ceilings before the kernel kills one
+   */
+  LimitWatch(Cell cell, Wishes wishes, long processLimit, long marginBytes) {
+    patienceNanos = Math.max(USUAL_PERIOD_NANOS, marginBytes / BYTES_PER_NANO);
     this.cell = cell;
     this.wishes = wishes;
     this.processLimit = processLimit;
@@ -59,8 +65,29 @@ final class LimitWatch {
       // One slow look, as when the peer waited for a CPU, must not leave a ceiling unwatched.
       dueAtNanos =
           end + Math.clamp(roomNanos, LEAST_PERIOD_NANOS, Math.max(USUAL_PERIOD_NANOS, restNanos));
+      guard(Math.max(dueAtNanos - end, atCeiling ? 0 : roomNanos));
     }
     return dueAtNanos - now;
+  }
+
+  /** Has the task frozen if the peer stays away until it could have used up the margin. */
+  private void guard(long safeNanos) throws IOException {
+    DeadMansSwitch guard = cell.deadMansSwitch();
+    if (guard != null) {
+      tripped |= guard.tripped();
+      if (ceilingBytes == NO_CEILING) {
+        guard.disarm();
+      } else {
+        guard.arm(safeNanos + patienceNanos);
+      }
+    }
+  }
+
+  /** Whether the task was frozen in the peer's absence. It answers once. */
+  boolean takeTripped() {
+    boolean answer = tripped;
+    tripped = false;
+    return answer;
   }
 
   private void look() throws IOException {
@@ -85,9 +112,13 @@ final class LimitWatch {
     cell.groups().brakeAt(ceilingBytes == NO_CEILING ? NO_CEILING : ceilingBytes + CACHE_BYTES);
   }
 
-  void end() {
+  void end() throws IOException {
     heldBytes = 0;
     atCeiling = false;
+    if (ceilingBytes != NO_CEILING) {
+      ceilingBytes = NO_CEILING;
+      guard(0);
+    }
   }
 
   long peakBytes() {

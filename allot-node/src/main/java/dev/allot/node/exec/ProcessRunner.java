@@ -199,7 +199,7 @@ public final class ProcessRunner implements Runner, AutoCloseable {
     Launcher ready = launcher;
     if (ready == null) {
       var means = new Sandbox.Means(isolation.find(), priority, cgroups);
-      Sandbox sandbox = new Sandbox(config, lastResortMb, means, hidden, log);
+      Sandbox sandbox = new Sandbox(config, memoryMb, lastResortMb, means, hidden, log);
       ready =
           new Launcher(
               config.taskUsers(),

@@ -31,7 +31,7 @@ final class RunTimes {
    * The stop may have come just after the pipes were read, and so the next look counts too.
    *
    * @param waitNanos how long the peer meant to be away
-   * @param blocked whether the command was found behind a full pipe
+   * @param blocked whether the command was found behind a full pipe, or frozen for the absence
    */
   synchronized void look(long waitNanos, boolean blocked) {
     long now = System.nanoTime();

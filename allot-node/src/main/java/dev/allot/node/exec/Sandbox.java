@@ -33,6 +33,7 @@ final class Sandbox implements AutoCloseable {
   private final Cgroups groups;
   private final CpuPriority priority;
   private final Leftovers leftovers;
+  private final long marginBytes;
   private final double coresPerSlot;
   private final Janitor janitor;
   private final Zygote zygote;
@@ -40,7 +41,8 @@ final class Sandbox implements AutoCloseable {
   private final long allProcesses;
   private final long slotProcesses;
 
-  Sandbox(ExecConfig config, long lastResortMb, Means means, HiddenPaths hidden, Log log)
+  Sandbox(
+      ExecConfig config, long memoryMb, long lastResortMb, Means means, HiddenPaths hidden, Log log)
       throws IOException {
     this.log = log;
     this.hidden = hidden;
@@ -63,6 +65,7 @@ final class Sandbox implements AutoCloseable {
     cells = Folders.create(createCellsFolder(folder, isolation), CellFiles.MODE);
     String groupPrefix = groupPrefix(folder);
     groups = means.parents().child(groupPrefix + UUID.randomUUID());
+    marginBytes = (lastResortMb - memoryMb) << 20;
     leftovers = new Leftovers(groups, lastResortMb << 20);
     janitor = new Janitor(cells, groups.folders());
     try {
@@ -140,6 +143,10 @@ final class Sandbox implements AutoCloseable {
 
   Leftovers leftovers() {
     return leftovers;
+  }
+
+  long marginBytes() {
+    return marginBytes;
   }
 
   double coresPerSlot() {

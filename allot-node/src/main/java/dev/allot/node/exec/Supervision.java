@@ -28,23 +28,30 @@ final class Supervision {
   private boolean started;
   private boolean frozen;
   private boolean whollyFrozen;
+  private boolean frozenInAbsence;
+  private boolean terminated;
   private boolean killing;
   private long giveUpAtNanos;
   private long killAtNanos;
 
   Supervision(
-      Cell cell, Spawn spawn, Wishes wishes, RunTimes times, CpuShare share, long processLimit) {
+      Cell cell, Spawn spawn, Wishes wishes, RunTimes times, CpuShare share, LimitWatch limits) {
     this.cell = cell;
     this.spawn = spawn;
     this.wishes = wishes;
     this.times = times;
     cpu = new CpuWatch(cell, spawn, share);
-    limits = new LimitWatch(cell, wishes, processLimit);
+    this.limits = limits;
   }
 
   /** False if the command surely never began. */
   boolean started() {
     return started;
+  }
+
+  /** Whether SIGTERM was sent while the main process lived. */
+  boolean terminated() {
+    return terminated;
   }
 
   CpuWatch cpu() {
@@ -76,7 +83,7 @@ final class Supervision {
       if (spawn.mainEnded()) {
         cpu.end(times.end(spawn.lifeNanos()), wishes.speed());
       }
-      if (frozen) {
+      if (limits.takeTripped() || frozen) {
         // It ended as it was frozen, and the next task must not be.
         cell.processes().thaw();
       }
@@ -103,7 +110,9 @@ final class Supervision {
       }
       int copied =
           Math.max((ready & 2) != 0 ? stdout.copy() : 0, (ready & 4) != 0 ? stderr.copy() : 0);
-      times.look(waitNanos, copied >= OutputPipe.FULL_BYTES && !frozen && !spawn.mainEnded());
+      boolean behindPipe = copied >= OutputPipe.FULL_BYTES && !frozen && !spawn.mainEnded();
+      times.look(waitNanos, behindPipe || frozenInAbsence);
+      frozenInAbsence = false;
       if ((ready & 8) != 0) {
         var _ = alarm.read();
       }
@@ -136,13 +145,19 @@ final class Supervision {
   private long steer() throws IOException {
     CellProcesses processes = cell.processes();
     if (wishes.terminateWanted()) {
-      if (!processes.signal(Linux.SIGTERM)) {
+      // An unread reply may tell that it has ended by itself.
+      if (Descriptor.poll(0, cell.first().connection()) != 0 || !processes.signal(Linux.SIGTERM)) {
         return RETRY_NANOS;
       }
+      terminated = true;
       wishes.setTerminate(false);
     }
     boolean asked = askers.addAll(wishes.takeAskers());
     long waitNanos = Math.min(cpu.follow(wishes.speed(), asked), limits.follow(asked));
+    if (limits.takeTripped()) {
+      frozenInAbsence = !frozen;
+      frozen = true;
+    }
     boolean freezeWanted = wishes.freezeWanted() || limits.atCeiling();
     if (freezeWanted && !whollyFrozen) {
       frozen = true;

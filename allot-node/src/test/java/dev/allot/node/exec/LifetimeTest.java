@@ -111,11 +111,15 @@ class LifetimeTest extends RunnerCase {
         peer.start(shell("a", "trap 'printf saved; exit 7' TERM; sleep $1 & wait", seconds));
     await(() -> sleepers(seconds).size() == 1);
     task.run().terminate();
-    assertEnded(task.exit().join(), 7, "saved");
+    assertThat(task.exit().join())
+        .extracting("code", "killed", "output", "errors", "reason")
+        .containsExactly(7, true, "saved", "", null);
 
     TestRunner.Started unborn = peer.start(shell("a", "exec sleep $1", seconds));
     unborn.run().terminate();
-    assertEnded(unborn.exit().join(), 143, "");
+    assertThat(unborn.exit().join())
+        .extracting("code", "killed", "output", "errors", "reason")
+        .containsExactly(143, true, "", "", null);
   }
 
   @Test

@@ -20,6 +20,9 @@ import org.junit.jupiter.api.Test;
 class StoppedPeerTest extends RunnerCase {
   private static final long STOP_MS = 2000;
 
+  private static final String UNTIL_STOPPED =
+      "printf .; until [ -e $1/stopped ]; do sleep 0.05; done; ";
+
   private record End(int code, boolean killed, long ownMs) {
     static End parse(String line) {
       List<String> words = Splitter.on(' ').splitToList(line);
@@ -58,10 +61,52 @@ class StoppedPeerTest extends RunnerCase {
     }
   }
 
-  static final class Peer {
-    private static final String UNTIL_STOPPED =
-        "printf .; until [ -e $1/stopped ]; do sleep 0.05; done; ";
+  @Test
+  void aCeilingHoldsWhileThePeerIsStopped() throws Exception {
+    assumeCgroup("memory");
+    assumeCgroup(Cgroup.UNIFIED);
+    Path signs = Folders.create(folder.resolve("signs"), "rwxrwxrwx");
+    Process child = TestRunner.startJava(Squeezer.class, folder.resolve("stopped"), signs);
+    try (BufferedReader lines = child.inputReader()) {
+      assertThat(lines.readLine()).isEqualTo("running");
+      onHost("kill -STOP $1", child.pid());
+      Files.createFile(signs.resolve("stopped"));
+      TimeUnit.MILLISECONDS.sleep(STOP_MS * 2);
+      onHost("kill -CONT $1", child.pid());
+      child.getOutputStream().close();
 
+      assertThat(Integer.parseInt(lines.readLine())).as("MiB held").isLessThan(150);
+      assertThat(lines.readLine()).isEqualTo("0");
+    } finally {
+      child.destroyForcibly();
+    }
+  }
+
+  /** Its task would take 200 MiB in two seconds. */
+  static final class Squeezer {
+    private static final String GROW =
+        "exec perl -e 'for (1 .. 200) { $x[$_] = 1; $x[$_] x= 1e6; select undef, undef, undef, 0.01 }'";
+
+    private Squeezer() {}
+
+    public static void main(String[] arguments) throws IOException, InterruptedException {
+      var means = new TestRunner.Means(Isolation.NAMESPACES, true);
+      var limits = new TaskLimits(100, null, null);
+      try (var peer = new TestRunner(Path.of(arguments[0]), means, TaskUsers.DEFAULT, limits)) {
+        TestRunner.Started task = peer.start(shell("a", UNTIL_STOPPED + GROW, arguments[1]));
+        task.run().setMemoryCeilingMb(30);
+        task.measure();
+        System.out.println("running");
+        System.in.read();
+        task.measure();
+        System.out.println(task.exit().isDone() ? 200 : task.run().memoryMb());
+        task.run().setMemoryCeilingMb(1024);
+        System.out.println(task.exit().join().code());
+      }
+    }
+  }
+
+  static final class Peer {
     private Peer() {}
 
     public static void main(String[] arguments) throws IOException, InterruptedException {
@@ -81,6 +126,7 @@ class StoppedPeerTest extends RunnerCase {
         System.out.println("running");
         System.in.read();
         // The first is killed blindly, and the others as a worker does at a time limit.
+        tasks.getFirst().run().terminate();
         tasks.getFirst().run().kill();
         tasks.forEach(task -> task.run().measure(task.run()::kill));
         ends.forEach(end -> System.out.println(end.join()));
