@@ -1,0 +1,27 @@
+package dev.allot.sim.swarm;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.allot.lane.LaneTree;
+import dev.allot.workload.format.WorkloadFile;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import org.junit.jupiter.api.Test;
+
+class RandomWorkloadTest {
+  @Test
+  void everySeedDrawsTheSameValidFileEachTime() {
+    for (long seed = 1; seed <= 1000; seed++) {
+      String json = RandomWorkload.json(seed);
+      LaneTree.validate(WorkloadFile.parse(json).initialLanes());
+      assertThat(RandomWorkload.json(seed)).isEqualTo(json);
+    }
+  }
+
+  @Test
+  void theFirstSeedsKeepEveryPromise() {
+    var trials = new ConcurrentLinkedQueue<ShareTrial>();
+    Swarm.forEachSeed(1, 2, 2, seed -> trials.add(ShareTrial.run(seed)));
+
+    assertThat(trials).hasSize(2).allMatch(ShareTrial::passed);
+  }
+}
