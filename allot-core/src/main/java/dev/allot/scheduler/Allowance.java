@@ -58,6 +58,7 @@ final class Allowance {
   private int siblings = 1;
   private double rounding = 0.5;
   private boolean roundsUpFirst = true;
+  private int rank;
 
   // From the partition's own demand.
   private long demand;
@@ -123,6 +124,7 @@ final class Allowance {
       index = sibling == shard ? busy : index;
       busy += sibling == shard || (heard != null && heard.waitingTasks() > 0) ? 1 : 0;
     }
+    rank = index;
     busy = Math.max(1, busy);
     int place = Math.floorMod(index + wallMs / ROUNDING_PERIOD_MS, busy);
     rounding = (place + 0.5) / busy;
@@ -200,6 +202,11 @@ final class Allowance {
   /** The slots that it can pay for. */
   double target() {
     return target;
+  }
+
+  /** Its place among the siblings that have tasks waiting. */
+  int rank() {
+    return rank;
   }
 
   boolean modest() {

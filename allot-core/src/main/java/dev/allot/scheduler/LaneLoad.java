@@ -24,7 +24,7 @@ final class LaneLoad {
   boolean holdsFast;
   boolean debtor;
   @Nullable Obstacle obstacle;
-  Map<Shape, Long> special = Map.of();
+  Map<Shape, PartitionLoad.Demand> special = Map.of();
 
   /** What it serves, as a mean over a few reports. */
   double steadyServing;
@@ -50,7 +50,7 @@ final class LaneLoad {
     obstacle = obstacle == null ? load.obstacle() : obstacle;
     for (PartitionLoad.Demand part : load.special()) {
       special = special.isEmpty() ? new LinkedHashMap<>() : special;
-      special.merge(part.shape(), part.slots(), Long::sum);
+      special.merge(part.shape(), part, PartitionLoad.Demand::plus);
     }
   }
 
@@ -58,10 +58,10 @@ final class LaneLoad {
   double demandWithin(long pinnedSlots, Ring ring) {
     long pinned = 0;
     int width = Integer.MAX_VALUE;
-    for (Map.Entry<Shape, Long> entry : special.entrySet()) {
-      if (entry.getKey().pinned()) {
-        pinned += entry.getValue();
-        width = Math.min(width, ring.fit(entry.getKey()).width());
+    for (PartitionLoad.Demand part : special.values()) {
+      if (part.shape().pinned()) {
+        pinned += part.slots();
+        width = Math.min(width, ring.fit(part.shape()).width());
       }
     }
     long most = pinned == 0 ? 0 : Math.max(1, pinnedSlots / width) * width;

@@ -185,7 +185,7 @@ public final class Meter {
   }
 
   /** The part of its running tasks' slots that they are not given. */
-  double slowedSlots() {
+  public double slowedSlots() {
     return Math.max(0, runningSlots - givenSlots);
   }
 

@@ -144,11 +144,18 @@ public final class Partition {
     return lines;
   }
 
-  /** Brings the demand and the deadline up to date, before a round. */
-  void refresh(boolean shrink) {
+  /**
+   * Brings the demand and the deadline up to date, before a round. Answers whether any task could
+   * start.
+   */
+  boolean refresh(boolean shrink) {
     follow(pool.load());
     backlog.takeRefusals().forEach(refusal -> refusals.refused(refusal, loop.nowMs()));
+    boolean hadNone = lines.isEmpty();
     readLines();
+    if (hadNone && lines.isEmpty() && !shrink) {
+      return false;
+    }
     wokeAtMs = demand == 0 ? loop.nowMs() : wokeAtMs;
     demand = meter.activeSlots().size();
     for (Backlog.Line line : lines) {
@@ -156,6 +163,14 @@ public final class Partition {
     }
     allowance.meet(demand, Math.max(1, widestSlots(_ -> true)), loop.nowMs(), shrink);
     deadlineMs = allowance.deadlineMs();
+    return !lines.isEmpty();
+  }
+
+  /** A lane whose share other peers can fill only borrows the scarce ones. */
+  float deadlineMs(Backlog.Line line) {
+    return pool.load().dues().roomFor(lane, line.shape()) < 0.5
+        ? Math.max(deadlineMs, Deadlines.HEAD_START_MS)
+        : deadlineMs;
   }
 
   /**
@@ -164,12 +179,11 @@ public final class Partition {
    */
   Backlog.@Nullable Line lineFor(Member peer, Offer offer, Predicate<Shape> which) {
     for (Backlog.Line line : lines) {
-      if (offer.holds(line.shape(), peer) && which.test(line.shape())) {
+      boolean pays = Deadlines.pays(deadlineMs(line));
+      if ((pays || offer.free()) && offer.holds(line.shape(), peer) && which.test(line.shape())) {
         int slots = line.shape().slotsOn(peer);
-        boolean room =
-            vouches(offer, line.shape(), slots)
-                || (Deadlines.pays(deadlineMs) && !refusals.by(peer.id()));
-        if (room && mayStart(line, slots) && !line.shuns(peer.id(), fit(line).peers())) {
+        boolean room = vouches(offer, line.shape(), slots) || (pays && !refusals.by(peer.id()));
+        if (room && mayStart(line, peer)) {
           return line;
         }
       }
@@ -188,6 +202,11 @@ public final class Partition {
     return meter.ownersSlotsAt(peer.id()) < 2 * peer.slots()
         && !refusals.by(peer.id())
         && !pool.ring().passesOver(peer, line.shape())
+        && mayStart(line, peer);
+  }
+
+  boolean mayStart(Backlog.Line line, Member peer) {
+    return line.shape().fits(peer)
         && mayStart(line, line.shape().slotsOn(peer))
         && !line.shuns(peer.id(), fit(line).peers());
   }
@@ -202,7 +221,7 @@ public final class Partition {
    */
   boolean mayCall(Backlog.Line line) {
     int slots = width(line);
-    return (Deadlines.calls(deadlineMs) || (slots > 1 && Deadlines.pays(deadlineMs)))
+    return (Deadlines.calls(deadlineMs(line)) || (slots > 1 && Deadlines.pays(deadlineMs(line))))
         && (pool.load().full() || pool.load().backlogged(lane) || !runs() || sure(line, slots));
   }
 
@@ -215,16 +234,28 @@ public final class Partition {
   /** Answers an offer with a task. */
   void grant(Backlog.Line line, Member peer, Offer offer) {
     boolean vouched = vouches(offer, line.shape(), line.shape().slotsOn(peer));
-    grant(line, peer, offer.serial(), !vouched);
+    grant(line, peer, offer.serial(), vouched ? urgency(line) : Urgency.CALLS);
   }
 
-  void grant(Backlog.Line line, Member peer, long offer, boolean calls) {
-    int slots = line.shape().slotsOn(peer);
-    boolean pays = Deadlines.pays(deadlineMs);
-    Urgency urgency = pays ? Urgency.PAYS : Urgency.BORROWS;
-    if (calls) {
-      urgency = refusals.insisting() && offer == Offer.NONE ? Urgency.INSISTS : Urgency.CALLS;
+  Urgency urgency(Backlog.Line line) {
+    return Deadlines.pays(deadlineMs(line)) ? Urgency.PAYS : Urgency.BORROWS;
+  }
+
+  /**
+   * Gathering idles slots, so a lane does it on no more peers than it is short of, and on one if
+   * its own narrower tasks keep passing this one.
+   */
+  boolean gathersFor(Backlog.Line line) {
+    if (!refusals.mayGather() || (width(line) == 1 && !line.shape().needsSeveralDevices())) {
+      return false;
     }
+    double shortfall = pool.load().due(lane) - pool.load().of(lane).held;
+    boolean passed = lines.size() > 1 && line.equals(lines.getFirst());
+    return allowance.rank() * width(line) < shortfall || (passed && allowance.rank() == 0);
+  }
+
+  void grant(Backlog.Line line, Member peer, long offer, Urgency urgency) {
+    int slots = line.shape().slotsOn(peer);
     float weight = allowance.weight(slots * meter.efficiency());
     line.grant(
         peer.id(),
@@ -288,8 +319,11 @@ public final class Partition {
     boolean firm = !maySlow || nowMs >= sureAgainAtMs;
     Standing usual = new Standing(allowance.weight(0), firm, allowance.modest());
     Standing misplaced = new Standing(Math.min(Standing.FLOOR, usual.weight()), firm, false);
-    Scarcity.Division dues = pool.load().dues();
-    return run -> dues.excludes(run.shape, pool.ring().placeOf(run.worker)) ? misplaced : usual;
+    PoolLoad load = pool.load();
+    return run ->
+        load.dues().excludes(run.shape, pool.ring().placeOf(run.worker))
+            ? misplaced
+            : usual.times(load.dues().paidPart(lane, run.shape));
   }
 
   /** Whether its lane stays within its sure share with this task. */
@@ -326,7 +360,10 @@ public final class Partition {
         .filter(entry -> entry.getKey().pinned() || pool.ring().fit(entry.getKey()).scarce())
         .sorted(Map.Entry.<Shape, Long>comparingByValue().reversed())
         .limit(SHAPES_TOLD)
-        .map(entry -> new PartitionLoad.Demand(entry.getKey(), entry.getValue()))
+        .map(
+            entry ->
+                new PartitionLoad.Demand(
+                    entry.getKey(), entry.getValue(), meter.activeSlots().count(entry.getKey())))
         .toList();
   }
 
@@ -336,10 +373,12 @@ public final class Partition {
       if (wants.size() < SHAPES_TOLD && mayStart(line, width(line))) {
         Shape shape = line.shape();
         long slots =
-            Deadlines.pays(deadlineMs) ? wantedSlots(shape::equals) : line.tasks() * width(line);
+            Deadlines.pays(deadlineMs(line))
+                ? wantedSlots(shape::equals)
+                : line.tasks() * width(line);
         wants.add(
             new PartitionLoad.Want(
-                deadlineMs,
+                deadlineMs(line),
                 Math.clamp(Math.min(slots, permits.applyAsLong(shape)), 1, Integer.MAX_VALUE),
                 shape.equals(Shape.PLAIN) ? null : shape));
       }

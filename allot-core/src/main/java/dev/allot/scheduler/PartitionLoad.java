@@ -50,8 +50,12 @@ public record PartitionLoad(
     return sound && Float.isFinite(serving + held + sureUse + slowed);
   }
 
-  /** The slots that it could use with tasks of one shape. */
-  public record Demand(Shape shape, long slots) {}
+  /** The slots that it could use with tasks of one shape, and those of them that it holds. */
+  public record Demand(Shape shape, long slots, long held) {
+    Demand plus(Demand other) {
+      return new Demand(shape, slots + other.slots, held + other.held);
+    }
+  }
 
   /**
    * The slots that it would take for tasks of one shape.

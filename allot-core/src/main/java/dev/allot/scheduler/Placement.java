@@ -73,9 +73,8 @@ final class Placement {
   /** A peer at which to start beside other tasks. */
   @Nullable Member peerFor(Partition partition, Backlog.Line line) {
     Shape shape = line.shape();
-    // Room is gathered for a wide task at one peer. A narrow one looks somewhere else each time.
-    boolean wide = ring.fit(shape).width() > 1 || !shape.devices().isEmpty();
-    int first = ring.after(line.point() + (wide ? 0 : partition.refusals.blockedTicks()));
+    // A task that every peer has lately refused looks somewhere else each time.
+    int first = ring.after(line.point() + partition.refusals.blockedTicks());
     Member peer = walk(first, partition, line, roomFor(partition, line));
     Predicate<Member> couldHold =
         each -> partition.meter.slotsAt(each.id()) + shape.slotsOn(each) <= each.slots();

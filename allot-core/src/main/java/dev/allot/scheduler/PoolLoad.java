@@ -3,9 +3,9 @@ package dev.allot.scheduler;
 import dev.allot.lane.Lane;
 import dev.allot.lane.LaneTree;
 import dev.allot.task.Obstacle;
-import dev.allot.task.Shape;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -54,11 +54,11 @@ public final class PoolLoad {
     this.shards = shards;
     lanes = sum(shards, tree.size());
     double[] demand = new double[lanes.length];
-    Map<Integer, Map<Shape, Long>> special = new LinkedHashMap<>();
+    Map<Integer, Collection<PartitionLoad.Demand>> special = new LinkedHashMap<>();
     for (int lane = 0; lane < lanes.length; lane++) {
       demand[lane] = lanes[lane].demandWithin(sure.pinnedSlots(lane), ring);
       if (!lanes[lane].special.isEmpty()) {
-        special.put(lane, lanes[lane].special);
+        special.put(lane, lanes[lane].special.values());
       }
     }
     Scarcity scarcity = new Scarcity(ring, special);
@@ -76,6 +76,8 @@ public final class PoolLoad {
     // A lane that is far behind or far ahead for reasons of its own must not move the others.
     BitSet apart = new BitSet();
     double[] asked = demand.clone();
+    int[] caps = bindingCaps();
+    double[] withheldInCap = new double[lanes.length];
     double serving = 0;
     double[] withheld = new double[lanes.length];
     for (int lane = 0; lane < lanes.length; lane++) {
@@ -86,7 +88,11 @@ public final class PoolLoad {
       asked[lane] = starved ? Math.min(asked[lane], Math.ceil(load.serving) + 1) : asked[lane];
       asked[lane] = barred.get(lane) ? Math.min(asked[lane], allowed[lane]) : asked[lane];
       serving += load.serving;
-      withheld[lane] = apart.get(lane) ? 0 : load.lagMs / DRIFT_FADES_MS;
+      if (caps[lane] != Lane.ROOT) {
+        withheldInCap[caps[lane]] += load.lagMs / DRIFT_FADES_MS;
+      } else if (!apart.get(lane)) {
+        withheld[lane] = load.lagMs / DRIFT_FADES_MS;
+      }
     }
     // Virtual time advances with service, so that lanes earn in all what they are given in all.
     double capacity = Math.min(slots, serving + vacant);
@@ -96,6 +102,13 @@ public final class PoolLoad {
     anyOverDue = IntStream.range(0, lanes.length).anyMatch(this::overDue);
     shares = new double[lanes.length];
     Arrays.setAll(shares, lane -> apart.get(lane) ? allowed[lane] : given.share(lane));
+    for (int lane = 0; lane < lanes.length; lane++) {
+      // Credit that all the lanes under a cap have, none of them can ever spend.
+      if (caps[lane] != Lane.ROOT && withheldInCap[caps[lane]] > 0 && due(lane) > 0) {
+        double cap = tree.get(caps[lane]).cap();
+        shares[lane] *= Scarcity.lowered(cap, withheldInCap[caps[lane]]) / cap;
+      }
+    }
     entitlements = new double[lanes.length];
     Arrays.fill(entitlements, Double.NaN);
   }
@@ -133,6 +146,19 @@ public final class PoolLoad {
       }
     }
     return allowed;
+  }
+
+  /** For each lane with a backlog, the nearest node at or above it that is due all of its cap. */
+  private int[] bindingCaps() {
+    int[] caps = new int[lanes.length];
+    for (int lane = 0; lane < lanes.length; lane++) {
+      int node = due(lane) < lanes[lane].demand ? lane : Lane.ROOT;
+      while (node != Lane.ROOT && due(node) < tree.get(node).cap() - Shares.ROUNDING) {
+        node = tree.get(node).parent();
+      }
+      caps[lane] = node;
+    }
+    return caps;
   }
 
   private boolean overDue(int lane) {
@@ -234,7 +260,8 @@ public final class PoolLoad {
   }
 
   boolean backlogged(int lane) {
-    return share(lane) < of(lane).demand * (1 - Scarcity.PRECISION);
+    return Math.max(share(lane), barred(lane) ? 0 : due(lane))
+        < of(lane).demand * (1 - Scarcity.PRECISION);
   }
 
   boolean anyOverDue() {

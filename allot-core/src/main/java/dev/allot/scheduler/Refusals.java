@@ -24,6 +24,8 @@ final class Refusals {
   private long obstacleAtMs;
   private boolean insisting;
   private int blockedTicks;
+  private @Nullable PeerId gatheringAt;
+  private boolean gatheredInTick;
 
   void pushed() {
     pushes++;
@@ -65,6 +67,20 @@ final class Refusals {
     return begins;
   }
 
+  /** Whether a wide task should now ask a peer to gather room, or to go on doing so. */
+  boolean mayGather() {
+    return blockedTicks > 0 && !gatheredInTick;
+  }
+
+  @Nullable PeerId gatheringAt() {
+    return gatheringAt;
+  }
+
+  void gathers(PeerId worker) {
+    gatheringAt = worker;
+    gatheredInTick = true;
+  }
+
   /** For how many ticks on end every claim has come back. */
   int blockedTicks() {
     return blockedTicks;
@@ -81,6 +97,8 @@ final class Refusals {
     boolean mostCameBack = 2 * refusals > pushes && refusals >= Math.min(pushLimit, GROWTH / 2);
     insisting = mostCameBack && refusals >= pushes && obstacle != null;
     blockedTicks = insisting ? blockedTicks + 1 : 0;
+    gatheringAt = insisting && gatheredInTick ? gatheringAt : null;
+    gatheredInTick = false;
     pushLimit =
         mostCameBack
             ? Math.clamp(pushes - refusals, 1, GROWTH)

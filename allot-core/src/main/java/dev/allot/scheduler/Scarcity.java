@@ -4,12 +4,15 @@ import dev.allot.lane.LaneTree;
 import dev.allot.task.Shape;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collection;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.DoubleBinaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,18 +38,55 @@ final class Scarcity {
   private record Resource(BitSet places, @Nullable String device) {}
 
   /** One lane's demand that is confined to a resource, and how much of it each slot takes. */
-  private record Confined(int lane, double slots, double cost) {}
+  private record Confined(int lane, double slots, double held, double cost) {}
 
-  private record Limit(Resource resource, double capacity, List<Confined> lanes) {}
+  private record Limit(Resource resource, double capacity, Map<Integer, Confined> lanes) {}
 
   /** Shares, and the limits that they reach. */
   final class Division {
     final Shares shares;
     private final List<Limit> reached;
 
-    private Division(Shares shares, List<Limit> reached) {
+    private final double[] demand;
+    private final Map<Resource, Double> spares = new HashMap<>();
+
+    private Division(Shares shares, List<Limit> reached, double[] demand) {
+      this.demand = demand;
       this.shares = shares;
       this.reached = reached;
+    }
+
+    /**
+     * The further slots for such tasks that a lane with other tasks too is due of scarce things.
+     */
+    double roomFor(int lane, Shape shape) {
+      return least(lane, shape, (due, held) -> due - held);
+    }
+
+    /** The part of what such a lane holds of scarce things that it is due. */
+    double paidPart(int lane, Shape shape) {
+      return least(lane, shape, (due, held) -> (due + 1) / Math.max(1, held));
+    }
+
+    private double least(int lane, Shape shape, DoubleBinaryOperator ofDueAndHeld) {
+      double least = Double.POSITIVE_INFINITY;
+      for (Limit limit : limits) {
+        Confined confined = limit.lanes.get(lane);
+        double elsewhere = confined == null ? 0 : demand[lane] - confined.slots;
+        if (confined != null && elsewhere > 0 && cost(shape, limit.resource) > 0) {
+          double spare = spares.computeIfAbsent(limit.resource, _ -> spareForEach(limit));
+          double due = Math.max(0, shares.share(lane) - elsewhere) + spare / confined.cost;
+          least = Math.min(least, ofDueAndHeld.applyAsDouble(due, confined.held));
+        }
+      }
+      return least;
+    }
+
+    /** What no lane needs is there for those that could do without. */
+    private double spareForEach(Limit limit) {
+      long mixed =
+          limit.lanes.values().stream().filter(each -> demand[each.lane] > each.slots).count();
+      return Math.max(0, limit.capacity - used(limit, shares, demand)) / mixed;
     }
 
     /** Whether this peer has something that is scarce. */
@@ -81,11 +121,12 @@ final class Scarcity {
   }
 
   /** Takes, by lane, the demand of each shape that may be confined. */
-  Scarcity(Ring ring, Map<Integer, Map<Shape, Long>> demand) {
+  Scarcity(Ring ring, Map<Integer, Collection<PartitionLoad.Demand>> demand) {
     this.ring = ring;
     Set<Resource> resources = new LinkedHashSet<>();
-    for (Map<Shape, Long> shapes : demand.values()) {
-      for (Shape shape : shapes.keySet()) {
+    for (Collection<PartitionLoad.Demand> parts : demand.values()) {
+      for (PartitionLoad.Demand part : parts) {
+        Shape shape = part.shape();
         BitSet places = ring.fit(shape).places();
         resources.add(new Resource(places, null));
         shape.devices().keySet().forEach(kind -> resources.add(new Resource(places, kind)));
@@ -118,7 +159,8 @@ final class Scarcity {
     double[] asked = limits.isEmpty() ? demand : demand.clone();
     List<Limit> open = new ArrayList<>();
     for (Limit limit : limits) {
-      double less = limit.lanes.stream().mapToDouble(each -> each.cost * withheld[each.lane]).sum();
+      double less =
+          limit.lanes.values().stream().mapToDouble(each -> each.cost * withheld[each.lane]).sum();
       open.add(new Limit(limit.resource, lowered(limit.capacity, less), limit.lanes));
     }
     List<Limit> reached = new ArrayList<>();
@@ -126,7 +168,7 @@ final class Scarcity {
       Shares shares = new Shares(tree, asked, capacity);
       Limit first = passed(open, shares, demand);
       if (first == null) {
-        return new Division(shares, reached);
+        return new Division(shares, reached, demand);
       }
       double low = 0;
       double high = capacity;
@@ -138,7 +180,7 @@ final class Scarcity {
         high = passed == null ? high : middle;
       }
       Shares atLimit = new Shares(tree, asked, low);
-      for (Confined each : first.lanes) {
+      for (Confined each : first.lanes.values()) {
         double most = Math.max(atLimit.share(each.lane), demand[each.lane] - each.slots);
         asked[each.lane] = Math.min(asked[each.lane], most);
       }
@@ -151,19 +193,23 @@ final class Scarcity {
     return Math.clamp(capacity - less, capacity / 2, 2 * capacity);
   }
 
-  /** A lane uses a scarce thing only for the part of its share that its other tasks cannot fill. */
   private static @Nullable Limit passed(List<Limit> open, Shares shares, double[] demand) {
     for (Limit limit : open) {
-      double used = 0;
-      for (Confined each : limit.lanes) {
-        double elsewhere = Math.max(0, demand[each.lane] - each.slots);
-        used += each.cost * Math.max(0, shares.share(each.lane) - elsewhere);
-      }
-      if (used > limit.capacity + Shares.ROUNDING) {
+      if (used(limit, shares, demand) > limit.capacity + Shares.ROUNDING) {
         return limit;
       }
     }
     return null;
+  }
+
+  /** A lane uses a scarce thing only for the part of its share that its other tasks cannot fill. */
+  private static double used(Limit limit, Shares shares, double[] demand) {
+    double used = 0;
+    for (Confined each : limit.lanes.values()) {
+      double elsewhere = Math.max(0, demand[each.lane] - each.slots);
+      used += each.cost * Math.max(0, shares.share(each.lane) - elsewhere);
+    }
+    return used;
   }
 
   private boolean scarce(Resource resource) {
@@ -171,19 +217,21 @@ final class Scarcity {
     return peers > 0 && (resource.device != null || peers < ring.size());
   }
 
-  private Limit limitOf(Resource resource, Map<Integer, Map<Shape, Long>> demand) {
+  private Limit limitOf(Resource resource, Map<Integer, Collection<PartitionLoad.Demand>> demand) {
     Map<Integer, Confined> lanes = new LinkedHashMap<>();
     demand.forEach(
-        (lane, shapes) -> {
+        (lane, parts) -> {
           double slots = 0;
+          double held = 0;
           double use = 0;
-          for (Map.Entry<Shape, Long> entry : shapes.entrySet()) {
-            double cost = cost(entry.getKey(), resource);
-            slots += cost > 0 ? entry.getValue() : 0;
-            use += cost * entry.getValue();
+          for (PartitionLoad.Demand part : parts) {
+            double cost = cost(part.shape(), resource);
+            slots += cost > 0 ? (double) part.slots() : 0;
+            held += cost > 0 ? (double) part.held() : 0;
+            use += cost * part.slots();
           }
           if (slots > 0) {
-            lanes.put(lane, new Confined(lane, slots, use / slots));
+            lanes.put(lane, new Confined(lane, slots, held, use / slots));
           }
         });
     String device = resource.device;
@@ -193,7 +241,7 @@ final class Scarcity {
             .mapToLong(
                 peer -> device == null ? peer.slots() : peer.devices().getOrDefault(device, 0))
             .sum();
-    return new Limit(resource, (double) capacity, List.copyOf(lanes.values()));
+    return new Limit(resource, (double) capacity, lanes);
   }
 
   /** What each slot of such a task takes of the resource; 0 if the task can do without. */

@@ -10,6 +10,7 @@ import dev.allot.lane.LaneTree;
 import dev.allot.ledger.Purse;
 import dev.allot.task.Offer;
 import dev.allot.task.Shape;
+import dev.allot.task.Urgency;
 import dev.allot.view.Member;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -64,7 +65,7 @@ public final class Scheduler {
     <T> @Nullable T run(int shard, Supplier<@Nullable T> work);
   }
 
-  private record Bid(Partition partition, Backlog.Line line) {}
+  private record Bid(Partition partition, Backlog.Line line, float deadlineMs) {}
 
   /** It knows no peer until it is told of a view. */
   public Scheduler(Loop loop, RandomGenerator random, LaneTree tree, Guard guard) {
@@ -133,12 +134,7 @@ public final class Scheduler {
     waiting.clear();
     for (Partition partition : partitions) {
       if (partition.hasWaiting()) {
-        guard.run(
-            partition.shard(),
-            () -> {
-              partition.refresh(false);
-              return waiting.add(partition);
-            });
+        guard.run(partition.shard(), () -> partition.refresh(false) && waiting.add(partition));
       }
     }
     // An offer is from any peer at all, which would not do for a task that asks to be near others.
@@ -211,10 +207,10 @@ public final class Scheduler {
   private @Nullable Bid earliestBid(Member peer, Offer offer, Predicate<Shape> which) {
     Bid best = null;
     for (Partition each : waiting) {
-      if ((offer.free() || Deadlines.pays(each.deadlineMs()))
-          && (best == null || each.deadlineMs() < best.partition.deadlineMs())) {
+      if (best == null || each.deadlineMs() < best.deadlineMs) {
         Backlog.Line line = guard.run(each.shard(), () -> each.lineFor(peer, offer, which));
-        best = line == null ? best : new Bid(each, line);
+        boolean earlier = line != null && (best == null || each.deadlineMs(line) < best.deadlineMs);
+        best = line != null && earlier ? new Bid(each, line, each.deadlineMs(line)) : best;
       }
     }
     return best;
@@ -227,7 +223,7 @@ public final class Scheduler {
       return null;
     }
     float afterMs = offer.hops() < MAX_HOPS ? Float.NEGATIVE_INFINITY : 0;
-    float upToMs = bid == null ? Float.MAX_VALUE : Deadlines.toBeat(bid.partition.deadlineMs());
+    float upToMs = bid == null ? Float.MAX_VALUE : Deadlines.toBeat(bid.deadlineMs);
     Takers.Taker best = null;
     for (Shape shape : takers().shapes()) {
       if (offer.holds(shape, peer) && which.test(shape)) {
@@ -259,28 +255,46 @@ public final class Scheduler {
     for (Backlog.Line line : partition.lines()) {
       boolean mayCall = partition.mayCall(line);
       // On a full pool every lane would pounce on each vacancy, so offers fill those.
-      boolean vacancyWillDo =
-          mayCall || (!load.full() && partition.deadlineMs() < Deadlines.MARGIN_MS);
-      if (!vacancyWillDo || !partition.mayPush(line) || !which.test(line)) {
+      if ((load.full() && !mayCall) || !partition.mayPush(line) || !which.test(line)) {
         continue;
       }
       if (!mayCall && partition.defersMs(line) > 0) {
         againInMs = Math.max(againInMs, partition.defersMs(line));
         continue;
       }
-      boolean nearFirst = mayCall && load.full() && line.near();
-      Member peer = nearFirst ? null : placement().vacancyFor(partition, line);
-      // A task cannot move, so it slows nobody while there may be free slots elsewhere.
-      boolean calls = mayCall && (peer == null || load.full());
-      if (peer == null && mayCall) {
-        peer = placement().peerFor(partition, line);
-      }
-      if (peer != null) {
-        partition.grant(line, peer, Offer.NONE, calls);
+      boolean gathers = mayCall && partition.gathersFor(line);
+      if (gathers ? gather(partition, line) : send(partition, line, mayCall)) {
         return true;
       }
     }
     return false;
+  }
+
+  private boolean send(Partition partition, Backlog.Line line, boolean mayCall) {
+    boolean nearFirst = mayCall && load.full() && line.near();
+    Member peer = nearFirst ? null : placement().vacancyFor(partition, line);
+    // A task cannot move, so it slows nobody while there may be free slots elsewhere.
+    boolean calls = mayCall && (peer == null || load.full());
+    peer = peer == null && mayCall ? placement().peerFor(partition, line) : peer;
+    if (peer != null) {
+      Urgency calling = partition.refusals.insisting() ? Urgency.INSISTS : Urgency.CALLS;
+      partition.grant(line, peer, Offer.NONE, calls ? calling : partition.urgency(line));
+    }
+    return peer != null;
+  }
+
+  private boolean gather(Partition partition, Backlog.Line line) {
+    PeerId before = partition.refusals.gatheringAt();
+    int place = before == null ? -1 : ring.placeOf(before);
+    Member peer =
+        place >= 0 && partition.mayStart(line, ring.at(place))
+            ? ring.at(place)
+            : placement().peerFor(partition, line);
+    if (peer != null) {
+      partition.refusals.gathers(peer.id());
+      partition.grant(line, peer, Offer.NONE, Urgency.GATHERS);
+    }
+    return peer != null;
   }
 
   private Placement placement() {

@@ -55,18 +55,13 @@ public final class Books {
   }
 
   /**
-   * The lane's first shards each have an even part of its pinned permits from the start. Most lanes
-   * never use them, so they are entered only when needed, which may be done any number of times.
+   * A lane's first shard has all its pinned permits from the start. Most lanes never use them, so
+   * they are entered only when needed, which may be done any number of times.
    */
   public void mintPinnedPermits(Lane lane) {
-    int first =
-        lane.formerWidths().isEmpty() ? lane.shards().size() : lane.formerWidths().getFirst();
-    int index = lane.shards().indexOf(shard);
-    if (index >= 0 && index < first) {
+    if (!lane.shards().isEmpty() && lane.shards().getFirst() == shard) {
       ledger(Currency.pinnedPermitsOf(lane))
-          .merge(
-              new Counter(
-                  Account.MINT, Account.root(shard), (Currency.PINNED_PARTS + index) / first));
+          .merge(new Counter(Account.MINT, Account.root(shard), Currency.PINNED_PARTS));
     }
   }
 

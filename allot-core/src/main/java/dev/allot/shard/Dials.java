@@ -102,6 +102,7 @@ public final class Dials {
   private ShardReadings.LanePart read(Holder holder) {
     return new ShardReadings.LanePart(
         state.lanes.get(holder.lane()).path(),
+        holder.meter().slowedSlots(),
         holder.meter().suspendedSlots(),
         holder.waitingTasks(),
         (long) holder.dueMs,

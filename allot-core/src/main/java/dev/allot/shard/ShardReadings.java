@@ -33,6 +33,7 @@ public record ShardReadings(
   /** This shard's part of a lane. Slot-time is since the lane began; waits, since the takeover. */
   public record LanePart(
       String lane,
+      double slowedSlots,
       long suspendedSlots,
       long waitingTasks,
       long dueMs,

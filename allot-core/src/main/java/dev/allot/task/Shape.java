@@ -24,6 +24,8 @@ public record Shape(
   /** Default limits add up to this much of a peer's memory. The rest is room for borrowers. */
   private static final double DEFAULT_PART = 0.75;
 
+  private static final double NEARLY_ALL = 15 / 16.0;
+
   public Shape {
     devices = requireNonNullElse(devices, Map.of());
   }
@@ -40,6 +42,11 @@ public record Shape(
   /** The memory that comes with each of a peer's slots. */
   public static long memoryOfSlotMb(long peerMemoryMb, int peerSlots) {
     return (long) (DEFAULT_PART * peerMemoryMb / Math.max(1, peerSlots));
+  }
+
+  /** Whether it needs more devices than one task's end may free. */
+  public boolean needsSeveralDevices() {
+    return devices.values().stream().anyMatch(count -> count > 1);
   }
 
   public boolean holdsDevices() {
@@ -80,7 +87,7 @@ public record Shape(
    * beside no borrower at all, so such a task may have to wait for the last part.
    */
   public static long roomMb(long limitMb, long peerMemoryMb, boolean mayWait) {
-    return mayWait ? Math.min(limitMb, memoryOfSlotMb(peerMemoryMb, 1)) : limitMb;
+    return mayWait ? Math.min(limitMb, (long) (NEARLY_ALL * peerMemoryMb)) : limitMb;
   }
 
   public long limitMb(long peerMemoryMb, int peerSlots) {

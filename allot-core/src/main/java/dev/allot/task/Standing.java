@@ -18,6 +18,12 @@ public record Standing(float weight, boolean firm, boolean modest) {
   /** A borrower keeps this much of its slots, if its lane pays for that much. */
   public static final float FLOOR = 0.1f;
 
+  public Standing times(double part) {
+    return part >= 1
+        ? this
+        : new Standing((float) Math.max(LEAST_WEIGHT, Math.min(1, weight) * part), firm, false);
+  }
+
   public double paidPart() {
     return firm ? 1 : Math.min(1, weight);
   }

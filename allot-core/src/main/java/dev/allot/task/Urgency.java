@@ -8,8 +8,10 @@ public enum Urgency {
   PAYS,
   /** It starts beside any tasks that can be slowed, as its lane should not wait for one to end. */
   CALLS,
-  /** No other peer had room. It may take the borrowers' floor, and a wide one has room gathered. */
-  INSISTS;
+  /** No other peer had room. It may take the borrowers' floor. */
+  INSISTS,
+  /** If it does not fit, the worker keeps for it what comes free, until its owner tries again. */
+  GATHERS;
 
   public boolean atLeast(Urgency other) {
     return compareTo(other) >= 0;

@@ -159,7 +159,7 @@ final class Banker {
     void favourLenders() {
       int count = order.size();
       for (int i = 0; i < count; i++) {
-        raise(i, withHeadroomMb(order.get(i)) - ceilingsMb[i]);
+        raise(i, headroomMb(i));
       }
       for (int i = 0; i < count; i++) {
         boolean shares = precedence(order.get(i)) == Precedence.BORROWS;
@@ -173,7 +173,7 @@ final class Banker {
      */
     void favourLendersWhereSafe() {
       for (int i = 0; i < order.size(); i++) {
-        raiseIfSafe(i, withHeadroomMb(order.get(i)) - ceilingsMb[i]);
+        raiseIfSafe(i, headroomMb(i));
       }
       for (int i = 0; i < order.size() && precedence(order.get(i)) != Precedence.BORROWS; i++) {
         for (long stepMb = spareMb; stepMb > 0; stepMb /= 2) {
@@ -209,6 +209,12 @@ final class Banker {
       ceilingsMb[i] += givenMb;
       spareMb -= givenMb;
       return givenMb;
+    }
+
+    /** Headroom that a task has used up is not renewed, or it would creep into the lenders'. */
+    private long headroomMb(int i) {
+      Tenant task = order.get(i);
+      return Math.min(withHeadroomMb(task), task.ceilingMb()) - ceilingsMb[i];
     }
 
     private long needMb(int i) {

@@ -154,19 +154,24 @@ final class Execution implements Tenant {
   }
 
   @Override
+  public long ceilingMb() {
+    return ceilingMb;
+  }
+
+  @Override
   public void setCeilingMb(long next) {
-    if (next != ceilingMb && run != null) {
-      run.setCeilingMb(next);
-    }
     if (next > heldMb() && next > ceilingMb) {
       atCeilingSinceMs = -1;
+    }
+    if (next != ceilingMb && run != null) {
+      run.setCeilingMb(next);
     }
     ceilingMb = next;
   }
 
   /** Finds out whether it has grown to its ceiling. */
   void checkCeiling() {
-    boolean waits = run != null && ceilingMb < limitMb && run.atCeiling(ceilingMb);
+    boolean waits = run != null && ceilingMb < limitMb && run.atCeiling();
     if (waits != atCeilingSinceMs >= 0) {
       atCeilingSinceMs = waits ? context.loop().nowMs() : -1;
     }
@@ -201,10 +206,7 @@ final class Execution implements Tenant {
 
   void start(Map<String, String> environment) {
     run = new TaskRun(context, runner, shard, assignment, outcome -> onEnd.accept(this, outcome));
-    run.start(environment, limitMb, speed, lender);
-    if (ceilingMb < limitMb) {
-      run.setCeilingMb(ceilingMb);
-    }
+    run.start(environment, limitMb, ceilingMb, speed, lender);
   }
 
   /** Only the books: its {@link TaskRun} is paused at once, but goes on once it has a speed. */

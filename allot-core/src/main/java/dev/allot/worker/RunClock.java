@@ -1,17 +1,17 @@
 package dev.allot.worker;
 
+import java.util.ArrayDeque;
+import java.util.Deque;
+
 /**
  * Meters a run whose speed changes. It can be read for a moment that has passed, as a peer that was
  * stopped learns late that a command ended.
  */
 final class RunClock {
-  /** Anything shorter is no stop of the peer, and not worth going back for. */
-  static final long STOP_MICROS = 100_000;
+  /** A peer that wakes may end and start this many tasks before it comes to this one. */
+  private static final int CHANGES_KEPT = 128;
 
-  private Reading latest;
-
-  /** The start of the last stretch that was long enough to hold a stop. */
-  private Reading beforeLongStretch;
+  private final Deque<Reading> changes = new ArrayDeque<>(1);
 
   /**
    * The sums at one moment, and how they went on from there.
@@ -41,20 +41,25 @@ final class RunClock {
     }
   }
 
-  RunClock(long nowMicros, double speed) {
-    latest = new Reading(nowMicros, speed, false, 0, 0, 0, 0);
-    beforeLongStretch = latest;
+  RunClock(long nowMicros) {
+    changes.add(new Reading(nowMicros, 1, false, 0, 0, 0, 0));
   }
 
   void change(long nowMicros, double speed, boolean paused) {
-    if (nowMicros - latest.atMicros >= STOP_MICROS) {
-      beforeLongStretch = latest;
+    changes.addFirst(changes.getFirst().at(nowMicros, speed, paused));
+    if (changes.size() > CHANGES_KEPT) {
+      changes.removeLast();
     }
-    latest = latest.at(nowMicros, speed, paused);
   }
 
   Reading at(long micros) {
-    Reading from = latest.atMicros - micros >= STOP_MICROS ? beforeLongStretch : latest;
+    Reading from = changes.getLast();
+    for (Reading change : changes) {
+      if (change.atMicros <= micros) {
+        from = change;
+        break;
+      }
+    }
     return from.at(micros, from.speed, from.paused);
   }
 }

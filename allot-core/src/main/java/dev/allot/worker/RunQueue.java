@@ -5,11 +5,13 @@ import dev.allot.task.Obstacle;
 import dev.allot.task.Standing;
 import dev.allot.task.Urgency;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -62,13 +64,14 @@ final class RunQueue {
   /** Gives a new task its speed, ceiling and devices, or answers why it has no room for it. */
   @Nullable Obstacle admit(Tenant task) {
     Tenant before = awaited();
-    boolean itsTurn =
-        before == null || (before.lane() == task.lane() && before.slots() == task.slots());
-    Obstacle obstacle = obstacleTo(task, itsTurn ? null : before);
+    boolean same = before != null && before.lane() == task.lane() && before.slots() == task.slots();
+    boolean first =
+        before == null || same || (task.standing().modest() && !before.standing().modest());
+    Obstacle obstacle = obstacleTo(task, first ? null : before);
     if (obstacle == null) {
-      awaited = itsTurn ? null : awaited;
+      awaited = same ? null : awaited;
       add(task);
-    } else if (itsTurn && task.urgency() == Urgency.INSISTS && wide(task)) {
+    } else if (first && task.urgency() == Urgency.GATHERS) {
       awaited = task;
       awaitedUntilMs = loop.nowMs() + GATHERING_MS;
     }
@@ -177,7 +180,7 @@ final class RunQueue {
     if (room < enough || !task.urgency().atLeast(Urgency.CALLS)) {
       return room >= enough;
     }
-    boolean insists = task.urgency() == Urgency.INSISTS;
+    boolean insists = task.urgency().atLeast(Urgency.INSISTS);
     if (!insists && !leavesFloors(task)) {
       return false;
     }
@@ -249,13 +252,25 @@ final class RunQueue {
       givenSlots += task.slots() * speeds[i];
       anySlowed |= speeds[i] < 1;
       if (speeds[i] < task.speed()) {
-        task.setSpeed(speeds[i], lender);
+        boolean named = lender != NO_LENDER && lender != task.lane();
+        task.setSpeed(speeds[i], named ? lender : task.speed() < 1 ? NO_LENDER : rivalOf(task));
       }
     }
     for (int i = 0; i < speeds.length; i++) {
       sharing.get(i).setSpeed(speeds[i], NO_LENDER);
     }
     unpaused(firm).forEach(task -> task.setSpeed(1, NO_LENDER));
+  }
+
+  /** The other lane here that has the best right to slots. */
+  private int rivalOf(Tenant task) {
+    return Stream.concat(firm.stream(), soft.stream())
+        .filter(other -> other.lane() != task.lane() && !other.paused())
+        .max(
+            Comparator.comparing(Tenant::firm)
+                .thenComparingDouble(other -> other.standing().weight()))
+        .map(Tenant::lane)
+        .orElse(NO_LENDER);
   }
 
   /** A task that becomes firm gets only the room that those which already are have left. */
@@ -287,11 +302,6 @@ final class RunQueue {
   private @Nullable Tenant awaited() {
     awaited = loop.nowMs() < awaitedUntilMs ? awaited : null;
     return awaited;
-  }
-
-  /** What one task's end frees would never be enough for it. */
-  private static boolean wide(Tenant task) {
-    return task.slots() > 1 || task.devices().values().stream().anyMatch(count -> count > 1);
   }
 
   private static Map<String, Integer> devicesOf(@Nullable Tenant task) {

@@ -25,6 +25,9 @@ final class TaskRun {
   private static final int TIME_LIMIT_EXIT_CODE = 124;
   private static final int LENDERS_NAMED = 3;
 
+  /** A shorter delay is part of any launch, and no stall of the peer. */
+  private static final long STALL_MICROS = 100_000;
+
   final long startedAtMs;
 
   private final Context context;
@@ -39,8 +42,8 @@ final class TaskRun {
   private final List<Integer> lenders = new ArrayList<>(0);
 
   private double speed = 1;
+  private long ceilingMb;
   private boolean paused;
-  private boolean frozen;
   private boolean ended;
   private Runner.@Nullable Run process;
   private Loop.@Nullable Timer timer;
@@ -62,10 +65,16 @@ final class TaskRun {
     Long lanes = assignment.team().timeLimitMs();
     timeLimitMs = own == null || (lanes != null && lanes < own) ? lanes : own;
     startedAtMs = loop.wallMs();
-    clock = new RunClock(loop.nowMicros(), 1);
+    clock = new RunClock(loop.nowMicros());
   }
 
-  void start(Map<String, String> environment, long limitMb, double firstSpeed, int lender) {
+  void start(
+      Map<String, String> environment,
+      long limitMb,
+      long firstCeilingMb,
+      double firstSpeed,
+      int lender) {
+    ceilingMb = firstCeilingMb;
     TaskRequest request = asLaunched(environment);
     context.trace().runStarted(context.self(), taskId, assignment.attempt(), request);
     setSpeed(firstSpeed, lender);
@@ -82,6 +91,9 @@ final class TaskRun {
                   limitMb,
                   speedOfProcess()),
               this::end);
+    }
+    if (ceilingMb < limitMb) {
+      setCeilingMb(ceilingMb);
     }
     setTimer();
   }
@@ -105,46 +117,46 @@ final class TaskRun {
     }
   }
 
-  /** A run that waits at its memory ceiling is paused without being frozen. */
-  void setPaused(boolean pause, boolean freeze) {
-    if (ended) {
+  void setPaused(boolean pause) {
+    if (ended || pause == paused) {
       return;
     }
-    if (process != null && freeze != frozen) {
-      frozen = freeze;
-      if (freeze) {
-        process.freeze();
-      } else {
-        process.thaw();
-      }
+    paused = pause;
+    clock.change(loop.nowMicros(), speed, paused);
+    if (process != null && paused) {
+      process.freeze();
+    } else if (process != null) {
+      process.thaw();
     }
-    if (pause != paused) {
-      paused = pause;
-      clock.change(loop.nowMicros(), speed, paused);
-      if (paused) {
-        context.trace().runSuspended(context.self(), taskId, assignment.attempt());
-      } else {
-        context.trace().runResumed(context.self(), taskId, assignment.attempt());
-      }
-      setTimer();
+    if (paused) {
+      context.trace().runSuspended(context.self(), taskId, assignment.attempt());
+    } else {
+      context.trace().runResumed(context.self(), taskId, assignment.attempt());
     }
+    setTimer();
   }
 
-  void setCeilingMb(long ceilingMb) {
+  /** One below what the run holds takes nothing away. */
+  void setCeilingMb(long next) {
+    ceilingMb = Math.max(next, heldMb());
     context
         .trace()
         .observe(context.self(), new MemoryCeiling(taskId, assignment.attempt(), ceilingMb));
     if (process != null) {
-      process.setMemoryCeilingMb(ceilingMb);
+      process.setMemoryCeilingMb(next);
     }
   }
 
-  boolean atCeiling(long ceilingMb) {
-    return process == null ? heldMb() > ceilingMb : process.atCeiling();
+  boolean atCeiling() {
+    return process == null
+        ? runner.memoryOfSleepMb(assignment.request()) > ceilingMb
+        : process.atCeiling();
   }
 
   long heldMb() {
-    return process == null ? runner.memoryOfSleepMb(assignment.request()) : process.memoryMb();
+    return process == null
+        ? Math.min(ceilingMb, runner.memoryOfSleepMb(assignment.request()))
+        : process.memoryMb();
   }
 
   long usedMs() {
@@ -285,7 +297,7 @@ final class TaskRun {
   private void end(Runner.Exit exit) {
     long endedAtMicros = loop.nowMicros() - exit.endedAgoMicros();
     RunClock.Reading last = clock.at(endedAtMicros);
-    if (stop != null && endedAtMicros < stop.atMicros() && !exit.killed()) {
+    if (stop != null && endedAtMicros < stop.atMicros() - STALL_MICROS && !exit.killed()) {
       stop = null;
     }
     // What it ran between its limit and being told to end is the peer's doing, as is a late launch.
@@ -295,7 +307,7 @@ final class TaskRun {
       stop = new Stop(overLimit(), TIME_LIMIT_EXIT_CODE, endedAtMicros);
     }
     long lateMicros = Math.max(0, overMicros) + exit.heldUpMicros();
-    double freeMicros = lateMicros < RunClock.STOP_MICROS ? 0 : lateMicros * last.speed();
+    double freeMicros = lateMicros < STALL_MICROS ? 0 : lateMicros * last.speed();
     finish(exit, endedAtMicros, Math.max(0, last.givenMicros() - freeMicros));
   }
 

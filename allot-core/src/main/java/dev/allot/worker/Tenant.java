@@ -41,6 +41,8 @@ interface Tenant {
   /** {@code lender} is the lane whose task has just been started beside it, or negative. */
   void setSpeed(double speed, int lender);
 
+  long ceilingMb();
+
   void setCeilingMb(long ceilingMb);
 
   default boolean firm() {

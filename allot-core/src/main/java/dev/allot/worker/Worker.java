@@ -68,6 +68,9 @@ public final class Worker {
   public void viewChanged() {
     Member self = router.view().member(context.self());
     cordoned = self != null && self.cordoned();
+    if (cordoned) {
+      giveBackUnstarted();
+    }
     if (links.sawNewTerm()) {
       // The old owner may have swallowed offers, or spent them on claims that could not commit.
       offers.forgetAll();
@@ -95,6 +98,10 @@ public final class Worker {
   /** Takes no more tasks. */
   public void drain() {
     draining = true;
+    giveBackUnstarted();
+  }
+
+  private void giveBackUnstarted() {
     held.giveBack(_ -> true);
     reservations.giveBack(_ -> true);
   }
@@ -192,23 +199,20 @@ public final class Worker {
         queue.pauseChanged(execution, execution.paused());
       }
       if (execution.paused()) {
-        execution.run().setPaused(true, mustFreeze(execution));
+        execution.run().setPaused(true);
       }
     }
     queue.rebalance();
     for (Execution execution : executions) {
       if (execution.started() && !execution.paused()) {
-        execution.run().setPaused(false, false);
+        execution.run().setPaused(false);
       }
     }
   }
 
   private boolean mustWait(Execution execution) {
-    return mustFreeze(execution) || execution.atCeilingForMs() >= 0;
-  }
-
-  private boolean mustFreeze(Execution execution) {
-    return frozen || (execution.pausable() && !execution.ending() && !execution.funded());
+    boolean spent = execution.pausable() && !execution.ending() && !execution.funded();
+    return frozen || spent || execution.atCeilingForMs() >= 0;
   }
 
   private void take(ShardLink link, Assignment assignment) {

@@ -153,6 +153,11 @@ final class PoolMetrics {
   /** Slot-time totals are gauges: they step back when a run or an uncommitted write is lost. */
   private void addLanes() {
     gauge(
+        "allot_lane_slowed_slots",
+        "Slots that its running tasks have given up.",
+        lanes,
+        ShardReadings.LanePart::slowedSlots);
+    gauge(
         "allot_lane_suspended_slots",
         "Slots of suspended tasks.",
         lanes,

@@ -47,6 +47,7 @@ class MonitoringTest {
   void suspensionsAndTroublesAreExported() {
     assertThat(server.get("/metrics").body().lines())
         .contains(
+            "allot_lane_slowed_slots{lane=\"a/b\",shard=\"0\"} 1.5",
             "allot_lane_suspended_slots{lane=\"a/b\",shard=\"0\"} 1.0",
             "allot_lane_borrowed_slots{lane=\"a/b\",shard=\"0\"} 1.5",
             "allot_slots_in_use 4.0",

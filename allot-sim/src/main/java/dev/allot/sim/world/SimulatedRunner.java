@@ -119,9 +119,9 @@ final class SimulatedRunner implements Runner {
     private void signal(int exitCode) {
       change(
           () -> {
-            if (remainingMicros > 0 && !killed) {
+            if (remainingMicros > 0 && code != KILLED_EXIT_CODE) {
               code = exitCode;
-              killed = exitCode == KILLED_EXIT_CODE;
+              killed = true;
               remainingMicros = SPAWN_MICROS;
             }
           });
@@ -129,7 +129,7 @@ final class SimulatedRunner implements Runner {
 
     @Override
     public long memoryMb() {
-      return useMb.getAsLong();
+      return loop.nowMicros() < beganAtMicros ? 0 : Math.min(ceilingMb, useMb.getAsLong());
     }
 
     @Override
@@ -139,7 +139,7 @@ final class SimulatedRunner implements Runner {
 
     @Override
     public void setMemoryCeilingMb(long next) {
-      ceilingMb = next;
+      ceilingMb = Math.max(next, memoryMb());
     }
 
     @Override
@@ -149,7 +149,7 @@ final class SimulatedRunner implements Runner {
 
     @Override
     public boolean atCeiling() {
-      return memoryMb() > ceilingMb;
+      return useMb.getAsLong() > ceilingMb;
     }
 
     @Override
@@ -174,7 +174,7 @@ final class SimulatedRunner implements Runner {
 
     /** A command that only sleeps ends on time, however it is slowed. */
     private double pace() {
-      return killed ? 1 : frozen ? 0 : computes ? speed : 1;
+      return code == KILLED_EXIT_CODE ? 1 : frozen ? 0 : computes ? speed : 1;
     }
 
     /** A process goes on while its peer is stopped, so what remains may be negative. */

@@ -81,6 +81,8 @@ class BorrowingStoriesTest {
   void tasksThatMayNotBeSuspendedFillTheirLanesSureShareAndNoMore() {
     Stage stage = new Stage(8, LANES, peers(3, 4));
     stage.submit(12, pinned("batch", 10_000));
+    stage.world.runForMs(100);
+    assertThat(stage.running()).hasSize(3);
 
     for (int look = 0; look < 200; look++) {
       stage.world.runForMs(250);
@@ -98,7 +100,7 @@ class BorrowingStoriesTest {
     for (int round = 0; round < 40; round++) {
       stage.world.runForMs(30_000);
       stage.submit(9, pinned("web", 6_000));
-      stage.world.runForMs(2_500);
+      stage.world.runForMs(1_000);
 
       assertThat(stage.running()).filteredOn(task -> "web".equals(task.lane())).hasSize(9);
     }

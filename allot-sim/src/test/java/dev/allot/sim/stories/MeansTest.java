@@ -54,8 +54,8 @@ class MeansTest {
     OFFERS_IGNORE_DEADLINES(
         Means.DEADLINE_ORDER,
         "scheduler/Scheduler",
-        "each.deadlineMs() < best.partition.deadlineMs()",
-        "random.nextBoolean()"),
+        "if (best == null || each.deadlineMs() < best.deadlineMs) {",
+        "if (best == null) {"),
     NOTHING_IS_ASKED_FOR_AHEAD(
         Means.TASKS_IN_HAND,
         "worker/OpenOffers",

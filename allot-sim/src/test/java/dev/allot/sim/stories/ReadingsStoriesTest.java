@@ -128,6 +128,15 @@ class ReadingsStoriesTest {
     assertThat(status.slotsInUse()).isEqualTo(10);
     assertThat(status.slotsSuspended()).isZero();
     assertThat(early.slowed()).isEqualTo(slowed);
+    assertThat(
+            Math.round(
+                readings(two)
+                    .flatMap(peer -> peer.shards().stream())
+                    .flatMap(shard -> shard.lanes().stream())
+                    .filter(part -> part.lane().equals("early"))
+                    .mapToDouble(ShardReadings.LanePart::slowedSlots)
+                    .sum()))
+        .isEqualTo(slowed);
     assertThat(early.slowedFor()).containsExactly("late");
     assertThat(early.slowedSinceMs()).isNotNull();
   }
