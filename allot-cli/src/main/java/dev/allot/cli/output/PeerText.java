@@ -47,8 +47,7 @@ public final class PeerText {
 
   private static String advice(Peers.Peer peer) {
     return switch (peer.state()) {
-      case "dead" ->
-          "The pool has gone on without it. Check the machine, and start its peer again.";
+      case "dead" -> "It was removed from the pool. Check the machine, and start its peer again.";
       case "suspect" ->
           "It does not answer, and is removed if that lasts. Check the machine and its network.";
       case "unreachable" -> "The asked peer does not hear it. Start it, or check the network.";

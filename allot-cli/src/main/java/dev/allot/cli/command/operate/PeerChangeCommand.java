@@ -5,6 +5,7 @@ import dev.allot.cli.command.Connection;
 import dev.allot.cli.command.OperatorKey;
 import dev.allot.cli.command.Subcommand;
 import dev.allot.cli.output.PeerText;
+import dev.allot.cli.output.Text;
 import dev.allot.client.PoolAdmin;
 import java.io.IOException;
 import java.util.List;
@@ -35,7 +36,8 @@ abstract class PeerChangeCommand extends Subcommand {
 
   private static String standing(Peers.Peer peer) {
     if (peer.cordoned()) {
-      return " is cordoned. `allot queue --host HOST` lists the tasks that it still runs.";
+      return " is cordoned. `allot queue --host %s` lists the tasks that it still runs."
+          .formatted(Text.printable(peer.host()));
     }
     return peer.takesTasks()
         ? " takes tasks again."
