@@ -297,7 +297,7 @@ final class TaskRun {
   private void end(Runner.Exit exit) {
     long endedAtMicros = loop.nowMicros() - exit.endedAgoMicros();
     RunClock.Reading last = clock.at(endedAtMicros);
-    if (stop != null && endedAtMicros < stop.atMicros() - STALL_MICROS && !exit.killed()) {
+    if (process != null && !exit.killed()) {
       stop = null;
     }
     // What it ran between its limit and being told to end is the peer's doing, as is a late launch.
