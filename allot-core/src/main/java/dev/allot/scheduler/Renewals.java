@@ -26,22 +26,12 @@ final class Renewals {
   }
 
   void renew(Function<Run, Standing> standingOf, boolean topUps, long nowMs) {
-    double aboveFloors = -1;
     for (Run run : meter.runs()) {
       // One that has no allowance has not started, and gets none until its worker asks.
       if (run.state == Run.State.SILENT || (run.allowanceMs == 0 && !run.missedTopUp)) {
         continue;
       }
       Standing standing = standingOf.apply(run);
-      if (!standing.firm() && standing.weight() < 1) {
-        // The oldest tasks get all that the lane pays for above the floor.
-        double floor = standing.floor();
-        aboveFloors =
-            aboveFloors < 0 ? (standing.weight() - floor) * meter.heldSlots() : aboveFloors;
-        double more = Math.min(1 - floor, aboveFloors / run.slots);
-        aboveFloors = Math.max(0, aboveFloors - more * run.slots);
-        standing = new Standing((float) (floor + more), false, standing.modest());
-      }
       long usedMs = Math.round(run.usedMs(nowMs));
       long leftMs = run.allowanceMs - usedMs;
       boolean low = topUps && leftMs < run.slots * TOP_UP_BELOW_MS;
