@@ -837,7 +837,7 @@ components:
       required: [spent_ms]
       properties:
         spent_ms: {type: integer}
-        partial: {type: boolean, description: "One of its shards did not answer, so the true figure may be higher."}
+        partial: {type: boolean, description: "Present if one of its shards did not answer, so the true figure may be higher."}
     LedgerReport.Holder:
       type: object
       required: [peer, role, held_ms]

@@ -1,5 +1,6 @@
 package dev.allot.api;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -39,7 +40,7 @@ public record LedgerReport(
    *
    * @param partial one of their shards did not answer, so the true figure may be higher
    */
-  public record Lane(long spentMs, boolean partial) {
+  public record Lane(long spentMs, @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean partial) {
     public Lane(long spentMs) {
       this(spentMs, false);
     }
