@@ -4,6 +4,7 @@ import dev.allot.env.Message;
 import dev.allot.env.PeerId;
 import dev.allot.ledger.Counter;
 import dev.allot.ledger.Currency;
+import dev.allot.scheduler.PartitionLoad;
 import dev.allot.scheduler.Vacancy;
 import java.util.List;
 
@@ -32,6 +33,9 @@ public sealed interface DispatchMessage extends Message {
 
   /** What a shard lacks for a lane that is under its share, and should not wait for gossip. */
   record AskForPermits(int shard, ShardLoad.PermitWant want) implements DispatchMessage {}
+
+  /** The same for slots, memory and devices. */
+  record AskForOffers(int shard, PartitionLoad.Want want) implements DispatchMessage {}
 
   /** A committed counter from one shard's root to another's. */
   record Transfer(Currency currency, Counter counter) implements DispatchMessage {}

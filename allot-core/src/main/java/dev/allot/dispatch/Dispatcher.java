@@ -168,6 +168,7 @@ public final class Dispatcher {
           donor.shard.guarded(() -> treasury.give(donor.shard, donor.neededSlots(), request));
         }
       }
+      case DispatchMessage.AskForOffers request -> scheduler.hear(request.shard(), request.want());
       case DispatchMessage.AskForPermits request -> {
         permits.receive(request);
         scheduleRound();

@@ -123,13 +123,13 @@ final class Explainer {
           "Shard %d has spent its allowance, and waits for the pool to mint more.",
           owned.shard.id());
     }
-    Explanation obstacle = explainObstacle(lane, shape, ahead);
+    Explanation obstacle = explainObstacle(lane, ahead);
     return obstacle != null
         ? obstacle
         : explainPlaceInLine(requireNonNull(owned.partitions.get(holder)), lane, ahead, fit);
   }
 
-  private @Nullable Explanation explainObstacle(Lane lane, Shape shape, long ahead) {
+  private @Nullable Explanation explainObstacle(Lane lane, long ahead) {
     Obstacle obstacle = load.obstacle(lane.id());
     if (obstacle == null || obstacle == Obstacle.CAP) {
       return null;
@@ -138,10 +138,8 @@ final class Explainer {
         switch (obstacle) {
           case MEMORY -> "running tasks hold the memory that it needs";
           case STARTS -> "the peers have no CPU to start its tasks any faster";
-          default ->
-              shape.holdsDevices()
-                  ? "running tasks hold the devices that it needs"
-                  : "the slots are with tasks that cannot be slowed";
+          case DEVICE -> "running tasks hold the devices that it needs";
+          default -> "the slots are with tasks that cannot be slowed";
         };
     return say(
         Cause.NO_ROOM,

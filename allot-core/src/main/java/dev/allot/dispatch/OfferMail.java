@@ -2,6 +2,7 @@ package dev.allot.dispatch;
 
 import dev.allot.env.PeerId;
 import dev.allot.routing.Router;
+import dev.allot.scheduler.PartitionLoad;
 import dev.allot.scheduler.Scheduler;
 import dev.allot.task.Offer;
 import dev.allot.task.OwnerMessage;
@@ -29,6 +30,14 @@ final class OfferMail implements Scheduler.Outbox {
   public void decline(Offer offer, boolean poolFull) {
     router.send(
         offer.worker(), new WorkerMessage.Declined(offer.serial(), offer.slots(), poolFull));
+  }
+
+  @Override
+  public void announce(int shard, PartitionLoad.Want want) {
+    PeerId self = router.ownerOf(shard);
+    router.owners().stream()
+        .filter(owner -> !owner.equals(self))
+        .forEach(owner -> router.send(owner, new DispatchMessage.AskForOffers(shard, want)));
   }
 
   void send() {

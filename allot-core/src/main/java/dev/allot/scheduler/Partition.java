@@ -56,6 +56,7 @@ public final class Partition {
   private float deadlineMs = Float.MAX_VALUE;
   private long tickedAtMs;
   private long wokeAtMs;
+  private long announcedUntilMs = Long.MIN_VALUE;
 
   Partition(
       int shard,
@@ -129,7 +130,11 @@ public final class Partition {
     if (!first.shape().pinned() && permits.applyAsLong(first.shape()) < width(first)) {
       return Obstacle.CAP;
     }
-    return meter.congested() ? Obstacle.STARTS : refusals.obstacle();
+    if (meter.congested()) {
+      return Obstacle.STARTS;
+    }
+    Obstacle said = refusals.obstacle();
+    return said == Obstacle.SLOTS && first.shape().holdsDevices() ? Obstacle.DEVICE : said;
   }
 
   int siblings() {
@@ -196,12 +201,21 @@ public final class Partition {
     return slots <= offer.slots() * (maySlow && shape.slowable() ? 2 : 1);
   }
 
+  /** Its wants, once for each wait, if it is under its share and peers have lately had no room. */
+  List<PartitionLoad.Want> takeUrgentWants() {
+    boolean urgent = modest() && refusals.blockedLately() && Deadlines.calls(deadlineMs);
+    if (!urgent || loop.nowMs() < announcedUntilMs) {
+      return List.of();
+    }
+    announcedUntilMs = loop.nowMs() + UrgentWants.KEPT_MS / 2;
+    return wants();
+  }
+
   /** Whether a task may be sent to a peer that has not asked for it. */
   boolean tries(Backlog.Line line, Member peer) {
     // One that has died gives nothing back, and all that it was sent would count as attempted.
     return meter.ownersSlotsAt(peer.id()) < 2 * peer.slots()
         && !refusals.by(peer.id())
-        && !pool.ring().passesOver(peer, line.shape())
         && mayStart(line, peer);
   }
 
@@ -233,6 +247,7 @@ public final class Partition {
 
   /** Answers an offer with a task. */
   void grant(Backlog.Line line, Member peer, Offer offer) {
+    announcedUntilMs = Long.MIN_VALUE;
     boolean vouched = vouches(offer, line.shape(), line.shape().slotsOn(peer));
     grant(line, peer, offer.serial(), vouched ? urgency(line) : Urgency.CALLS);
   }

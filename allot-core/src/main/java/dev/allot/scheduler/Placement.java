@@ -52,7 +52,10 @@ final class Placement {
     for (int left = vacant.cardinality(); left > 0 && passedOver < MAX_PASSED_OVER; left--) {
       place = vacant.nextSetBit(place) < 0 ? vacant.nextSetBit(0) : vacant.nextSetBit(place);
       Member peer = ring.at(place);
-      if (shape.fits(peer) && shape.slotsOn(peer) <= free[place] && partition.tries(line, peer)) {
+      if (shape.fits(peer)
+          && shape.slotsOn(peer) <= free[place]
+          && !ring.passesOver(peer, shape)
+          && partition.tries(line, peer)) {
         // A labelled peer is kept for those who need it.
         if (hasRoom.test(peer) && (peer.labels().isEmpty() || !shape.labels().isEmpty())) {
           found = peer;
@@ -75,9 +78,11 @@ final class Placement {
     Shape shape = line.shape();
     // A task that every peer has lately refused looks somewhere else each time.
     int first = ring.after(line.point() + partition.refusals.blockedTicks());
-    Member peer = walk(first, partition, line, roomFor(partition, line));
+    Predicate<Member> quick = each -> !ring.passesOver(each, shape);
+    Member peer = walk(first, partition, line, roomFor(partition, line).and(quick));
     Predicate<Member> couldHold =
         each -> partition.meter.slotsAt(each.id()) + shape.slotsOn(each) <= each.slots();
+    peer = peer != null ? peer : walk(first, partition, line, couldHold.and(quick));
     peer = peer != null ? peer : walk(first, partition, line, couldHold);
     if (peer == null && partition.refusals.beginInsisting()) {
       peer = walk(first, partition, line, couldHold);

@@ -86,6 +86,11 @@ final class Refusals {
     return blockedTicks;
   }
 
+  /** Whether it was lately refused for something that comes free only when a task ends. */
+  boolean blockedLately() {
+    return obstacle != null && (obstacle != Obstacle.SLOTS || insisting);
+  }
+
   /** What workers have lately given as their reason. */
   @Nullable Obstacle obstacle() {
     return obstacle;

@@ -107,7 +107,7 @@ public final class Ring {
     return best;
   }
 
-  /** A slow peer gets only the tasks that it asks for, unless too few others fit them. */
+  /** A slow peer is the last to be sent a task unasked, unless few others fit it. */
   boolean passesOver(Member peer, Shape shape) {
     return slow.contains(peer.id()) && fit(shape).peers() > 2 * slow.size();
   }

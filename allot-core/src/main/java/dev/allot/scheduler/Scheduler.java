@@ -39,6 +39,7 @@ public final class Scheduler {
   private final Multiset<PeerId> slotsByWorker = HashMultiset.create();
   private final BitSet ownShards = new BitSet();
   private final List<Partition> waiting = new ArrayList<>();
+  private final UrgentWants urgent = new UrgentWants();
   private final RecentDemand recent = new RecentDemand();
 
   private Ring ring;
@@ -57,6 +58,9 @@ public final class Scheduler {
     void pass(int shard, Offer offer);
 
     void decline(Offer offer, boolean poolFull);
+
+    /** Tells every other owner at once. */
+    void announce(int shard, PartitionLoad.Want want);
   }
 
   /** Keeps an error in one shard's partitions from stopping the others. */
@@ -111,6 +115,11 @@ public final class Scheduler {
     hear(load.tree(), shards, free);
   }
 
+  /** Takes what another owner has announced. */
+  public void hear(int shard, PartitionLoad.Want want) {
+    urgent.add(shard, want, loop.nowMs());
+  }
+
   public PoolLoad load() {
     return load;
   }
@@ -137,11 +146,20 @@ public final class Scheduler {
         guard.run(partition.shard(), () -> partition.refresh(false) && waiting.add(partition));
       }
     }
+    for (Partition partition : waiting) {
+      guard.run(partition.shard(), () -> announce(partition, outbox));
+    }
     // An offer is from any peer at all, which would not do for a task that asks to be near others.
     push(Backlog.Line::near);
     offers.forEach(offer -> place(offer, outbox));
     push(_ -> true);
     return againInMs;
+  }
+
+  private boolean announce(Partition partition, Outbox outbox) {
+    List<PartitionLoad.Want> wants = partition.takeUrgentWants();
+    wants.forEach(want -> outbox.announce(partition.shard(), want));
+    return !wants.isEmpty();
   }
 
   private void hear(LaneTree tree, Map<Integer, List<PartitionLoad>> shards, List<Vacancy> free) {
@@ -224,9 +242,13 @@ public final class Scheduler {
     }
     float afterMs = offer.hops() < MAX_HOPS ? Float.NEGATIVE_INFINITY : 0;
     float upToMs = bid == null ? Float.MAX_VALUE : Deadlines.toBeat(bid.deadlineMs);
-    Takers.Taker best = null;
+    Predicate<Shape> fits = shape -> offer.holds(shape, peer) && which.test(shape);
+    Takers.Taker best = offer.hops() < MAX_HOPS ? urgent.first(fits, upToMs, loop.nowMs()) : null;
+    if (best != null) {
+      return best;
+    }
     for (Shape shape : takers().shapes()) {
-      if (offer.holds(shape, peer) && which.test(shape)) {
+      if (fits.test(shape)) {
         boolean borrowable = offer.free() && shape.slotsOn(peer) <= 2 * offer.slots();
         Takers.Taker taker =
             takers().draw(shape, afterMs, borrowable ? upToMs : Math.min(0, upToMs), random);

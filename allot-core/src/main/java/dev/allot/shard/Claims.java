@@ -125,7 +125,8 @@ final class Claims {
       claim = claim.holding(claim.allowanceMs() + topUpMs, claim.slots());
       state.setClaim(run.task(), claim);
     }
-    if (paid || run.missedTopUp()) {
+    // A standing that overtook its assignment, which waits for a commit, would be dropped.
+    if (paid || run.missedTopUp() || unconfirmed.containsKey(claim.number())) {
       outbox
           .to(run.worker())
           .renewals()

@@ -59,6 +59,10 @@ final class Banker {
     return limitsMb + neededMb <= memoryMb.getAsLong() || neededMb <= roomMb(squeezable);
   }
 
+  boolean halfFree() {
+    return 2 * roomMb(_ -> true) >= memoryMb.getAsLong();
+  }
+
   /** What a task that can pay could have for its limit. It is at least {@code wantedMb} if so. */
   long roomForPayerMb(long wantedMb) {
     return limitsMb + wantedMb <= memoryMb.getAsLong()

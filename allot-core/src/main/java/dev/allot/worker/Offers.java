@@ -34,8 +34,6 @@ final class Offers {
   private final OpenOffers open;
 
   private long retryMs = SETTLE_MS;
-  private int owedShard;
-  private long owedUntilMs = Long.MIN_VALUE;
   private boolean unwanted;
   private int toldVacant;
   private long toldHomeAtMs;
@@ -77,20 +75,7 @@ final class Offers {
     if (count < now || queue.crowded()) {
       settleSoon();
     }
-    Offer offer = count > 0 ? make(count, free, open.ahead()) : null;
-    boolean owed = context.loop().nowMs() < owedUntilMs && owedShard != shard;
-    if (offer == null || !owed || !router.answers(router.ownerOf(owedShard))) {
-      return offer;
-    }
-    owedUntilMs = Long.MIN_VALUE;
-    router.send(router.ownerOf(owedShard), new OwnerMessage.Offers(List.of(offer)));
-    return null;
-  }
-
-  /** The next room goes to this shard, as other owners will not know for a while that it waits. */
-  void oweTo(int shard) {
-    owedShard = shard;
-    owedUntilMs = context.loop().nowMs() + REMIND_MS;
+    return count > 0 ? make(count, free, open.ahead()) : null;
   }
 
   void taken(long serial, int slots) {

@@ -164,7 +164,9 @@ final class RunQueue {
     if (task.firm() && task.slots() > firmRoom(before)) {
       return Obstacle.SLOTS;
     }
-    if (!banker.admits(task, before == null ? 0 : before.limitMb())) {
+    // Lanes that are due part of a slot could otherwise use up all the room for lenders.
+    boolean crowds = task.borrows() && freeSlots() < 0 && !banker.halfFree();
+    if (crowds || !banker.admits(task, before == null ? 0 : before.limitMb())) {
       return Obstacle.MEMORY;
     }
     return task.slots() <= freeSlots() || fitsBeside(task) ? null : Obstacle.SLOTS;

@@ -264,9 +264,6 @@ public final class Worker {
     } else {
       if (assignment.urgency().atLeast(Urgency.CALLS)) {
         lenderRefusedUntilMs = context.loop().nowMs() + REFUSAL_MS;
-        if (assignment.standing().modest()) {
-          offers.oweTo(link.shard);
-        }
       }
       links.giveBack(link, assignment.task(), assignment.claim(), obstacle);
       offers.settleSoon();

@@ -92,6 +92,9 @@ final class Rig implements Scheduler.Outbox {
     declined += offer.slots();
   }
 
+  @Override
+  public void announce(int shard, PartitionLoad.Want want) {}
+
   private void called() {
     if (--callsUntilError == 0) {
       throw new PlantedError();

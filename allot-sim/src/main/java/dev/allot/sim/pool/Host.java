@@ -14,6 +14,7 @@ import dev.allot.sim.world.World;
 import dev.allot.workload.format.Workload;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +27,7 @@ public final class Host {
   private final Machine machine;
   private final Workload.Group group;
   private final Set<Reply<?>> openCalls = new LinkedHashSet<>();
+  private Map<String, List<String>> devices = Map.of();
   private @Nullable Peer peer;
 
   Host(World world, Machine machine, Workload.Group group) {
@@ -48,13 +50,26 @@ public final class Host {
     return peer;
   }
 
+  /** Its next process has these. */
+  public void setDevices(Map<String, List<String>> namesByKind) {
+    devices = namesByKind;
+  }
+
   public boolean ready() {
     return peer != null && peer.ready();
   }
 
   void start(List<Address> join) {
     PeerConfig config =
-        new PeerConfig(machine.address(), join, group.slots(), group.labels(), group.zone());
+        new PeerConfig(
+            machine.address(),
+            join,
+            group.slots(),
+            group.labels(),
+            group.zone(),
+            machine.address().host(),
+            "",
+            devices);
     Peer started = machine.start(environment -> new Peer(config, environment));
     peer = started;
     machine.run(started::start);

@@ -48,6 +48,21 @@ class BorrowingStoriesTest {
   }
 
   @Test
+  void borrowersWhoseClaimsWereSlowToCommitCanBeSlowedAtOnce() {
+    Stage stage = new Stage(8, LANES, peers(3, 4));
+    stage.pool.hosts().forEach(host -> host.machine().disk().setSyncDelayMs(1_200));
+    stage.submit(12, sleep("batch", 600_000));
+    stage.pool.hosts().forEach(host -> host.machine().disk().setSyncDelayMs(0));
+    stage.world.runUntil(() -> stage.running().size() == 12, 10_000);
+    stage.world.runForMs(700);
+
+    stage.submit(9, sleep("web", 600_000));
+    stage.world.runForMs(300);
+
+    assertThat(stage.slotsUsed(100, "web")).isCloseTo(9, withinPercentage(1));
+  }
+
+  @Test
   void aSlowedTaskThatIsCancelledPaysOnlyForWhatItWasGiven() {
     Stage stage = new Stage(1, LANES, peers(3, 4));
     List<String> batch = stage.submit(12, sleep("batch", 600_000));

@@ -32,6 +32,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -58,11 +59,15 @@ final class Stage implements Observer {
   private record Stretch(TaskRequest request, long fromMicros, long toMicros, double speed) {}
 
   Stage(int shards, Map<String, Lanes.Node> lanes, Workload.Group... groups) {
+    this(shards, lanes, _ -> {}, groups);
+  }
+
+  Stage(int shards, Map<String, Lanes.Node> lanes, Consumer<Host> setUp, Workload.Group... groups) {
     world = new World(1);
     pool = new SimulatedPool(world);
     world.watch(this);
     for (Workload.Group group : groups) {
-      IntStream.range(0, group.peers()).forEach(_ -> pool.add(group));
+      IntStream.range(0, group.peers()).forEach(_ -> setUp.accept(pool.add(group)));
     }
     pool.form(new Lanes(new TreeMap<>(lanes)), shards);
     world.runForMs(10_000);

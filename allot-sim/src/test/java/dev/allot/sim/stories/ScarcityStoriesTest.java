@@ -1,0 +1,92 @@
+package dev.allot.sim.stories;
+
+import static dev.allot.sim.stories.Stage.lane;
+import static dev.allot.sim.stories.Stage.peers;
+import static dev.allot.sim.stories.Stage.sleep;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
+
+import dev.allot.api.Explanation;
+import dev.allot.api.Lanes;
+import dev.allot.api.PoolStatus;
+import dev.allot.api.TaskRequest;
+import dev.allot.gateway.PoolApi;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** Shares of what cannot be squeezed: devices and memory. */
+class ScarcityStoriesTest {
+  private static final Map<String, Lanes.Node> LANES =
+      Map.of("train", lane(3), "eval", lane(1), "etl", lane(4));
+
+  @Test
+  void scarceDevicesFollowTheWeightsAndAreNeverShared() {
+    Stage stage =
+        new Stage(8, LANES, host -> host.setDevices(Map.of("gpu", List.of("0", "1"))), peers(4, 8));
+    stage.submit(2_000, sleep("etl", 7_000));
+    stage.submit(500, onGpu("train", "11"));
+    stage.submit(500, onGpu("eval", "3"));
+    stage.world.runForMs(300_000);
+
+    assertThat(stage.slotsUsed(280_000, "train")).isCloseTo(6, withinPercentage(5));
+    assertThat(stage.slotsUsed(280_000, "eval")).isCloseTo(2, withinPercentage(5));
+    assertThat(stage.slotsUsed(280_000, "etl")).isCloseTo(24, withinPercentage(2));
+    List<Stage.Run> runs = stage.runs(run -> run.request().devices() != null);
+    for (Stage.Run run : runs) {
+      assertThat(runs)
+          .filteredOn(other -> other.machine().equals(run.machine()))
+          .filteredOn(other -> other.fromMs() <= run.fromMs() && run.fromMs() < other.toMs())
+          .map(other -> other.request().env().get("CUDA_VISIBLE_DEVICES"))
+          .doesNotHaveDuplicates()
+          .isSubsetOf("0", "1");
+    }
+  }
+
+  @Test
+  void aLaneThatMemoryKeepsWaitingIsToldSoAndIsStillDueItsShare() {
+    Stage stage = heavyTasks();
+    stage.submit(100, sleep("eval", 600_000));
+    stage.world.runForMs(5_000);
+    String last = stage.submit(100, sleep("train", 600_000)).getLast();
+    stage.world.runForMs(60_000);
+
+    PoolStatus.Lane train =
+        stage.call(PoolApi::status).lanes().stream()
+            .filter(lane -> lane.lane().equals("train"))
+            .findFirst()
+            .orElseThrow();
+    assertThat(stage.slotsUsed(50_000, _ -> true)).isCloseTo(32, withinPercentage(0.1));
+    assertThat(train.running()).isEqualTo(8);
+    assertThat(train.due()).isCloseTo(24, withinPercentage(0.1));
+    assertThat(train.heldBy()).isEqualTo("memory");
+    assertThat(stage.why(last)).isEqualTo(Explanation.Cause.NO_ROOM);
+  }
+
+  @Test
+  void aLaneWhoseLoanCouldNotBeCalledKeepsItsShareButBorrowsNoMoreForAWhile() {
+    Stage stage = heavyTasks();
+    stage.submit(1_000, sleep("eval", 100_000));
+    stage.world.runForMs(5_000);
+    stage.submit(750, sleep("train", 5_000));
+    stage.world.runUntil(
+        () -> stage.runs(run -> run.request().lane().equals("train")).size() == 750, 400_000);
+    stage.world.runForMs(40_000);
+
+    assertThat(stage.slotsUsed(30_000, "eval")).isBetween(7.0, 16.0);
+    stage.world.runForMs(150_000);
+    assertThat(stage.slotsUsed(10_000, "eval")).isCloseTo(32, withinPercentage(1));
+  }
+
+  /** Each task holds 3,000 of its slot's 4,096 MB. */
+  private static Stage heavyTasks() {
+    return new Stage(8, LANES, host -> host.machine().commands().setUseMb(_ -> 3_000), peers(4, 8));
+  }
+
+  private static TaskRequest onGpu(String lane, String seconds) {
+    return TaskRequest.builder(lane)
+        .command(List.of("sleep", seconds))
+        .devices(Map.of("gpu", 1))
+        .build();
+  }
+}

@@ -1,0 +1,77 @@
+package dev.allot.sim.stories;
+
+import static dev.allot.sim.stories.Stage.lane;
+import static dev.allot.sim.stories.Stage.peers;
+import static dev.allot.sim.stories.Stage.resultOf;
+import static dev.allot.sim.stories.Stage.sleep;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.allot.api.Lanes;
+import dev.allot.api.Result;
+import dev.allot.api.Task;
+import dev.allot.api.TaskRequest;
+import dev.allot.sim.world.Machine;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What becomes of tasks when their peer stalls or dies. */
+class WorkerStoriesTest {
+  private static final Map<String, Lanes.Node> LANES = Map.of("a", lane(1));
+
+  @Test
+  void aTaskThatEndsWhileItsPeerIsStalledSucceedsAndPaysForWhatItRan() {
+    for (TaskRequest task : List.of(sleep("a", 2_000), command("2"))) {
+      Result result = runThroughAStall(task);
+
+      assertThat(result.exitCode()).isZero();
+      assertThat(result.chargedMs()).isBetween(2_000L, 2_010L);
+      assertThat(result.finishedAtMs() - result.startedAtMs()).isBetween(1_999L, 2_010L);
+    }
+  }
+
+  @Test
+  void aTaskThatPassesItsLimitWhileItsPeerIsStalledFailsAndPaysForItsLimit() {
+    for (TaskRequest task : List.of(sleep("a", 6_000), command("6"), command("60"))) {
+      Result result = runThroughAStall(task);
+
+      assertThat(result.exitCode()).isEqualTo(124);
+      assertThat(result.chargedMs()).isBetween(5_000L, 5_010L);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 7, 13, 22, 31})
+  void aCrashLosesAtMostOneTaskThatRunsAtMostOnceForEachSlot(int afterMs) {
+    Stage stage = new Stage(2, LANES, peers(8, 4));
+    List<String> ids = stage.submit(3_000, sleep("a", 10).toBuilder().atMostOnce(true).build());
+    stage.world.runForMs(500 + afterMs);
+    assertThat(stage.running()).isNotEmpty();
+
+    stage.plainWorkers().getLast().machine().powerOff();
+    stage.world.runForMs(60_000);
+
+    List<Task> tasks = ids.stream().map(stage::task).toList();
+    assertThat(tasks).allMatch(task -> task.result() != null);
+    assertThat(tasks).filteredOn(task -> task.state() != Task.State.SUCCEEDED).hasSizeLessThan(5);
+    assertThat(stage.runs(_ -> true)).map(Stage.Run::id).doesNotHaveDuplicates();
+  }
+
+  private static Result runThroughAStall(TaskRequest task) {
+    Stage stage = new Stage(1, LANES, peers(8, 0), peers(1, 1));
+    String id = stage.submit(1, task.toBuilder().timeLimitMs(5_000L).build()).getFirst();
+    stage.world.runForMs(1_000);
+    Machine machine = stage.runs(_ -> true).getFirst().machine();
+    machine.pause();
+    stage.world.runForMs(7_000);
+    machine.resume();
+    stage.world.runForMs(10_000);
+    return resultOf(stage.task(id));
+  }
+
+  private static TaskRequest command(String seconds) {
+    return TaskRequest.command("a", null, List.of("sleep", seconds));
+  }
+}
