@@ -117,7 +117,8 @@ final class TaskMaker {
     Workload.Group fits = dice.chance(0.1) ? dice.oneOf(scenario.peers()) : null;
     List<String> command = null;
     if (dice.chance(0.1)) {
-      command = dice.chance(0.5) ? List.of("false") : List.of("sleep", "" + durationMs / 1e3);
+      String sleep = dice.chance(0.5) ? "sleep" : "stubborn";
+      command = dice.chance(0.5) ? List.of("false") : List.of(sleep, "" + durationMs / 1e3);
     }
     boolean atMostOnce = dice.chance(0.05);
     long limitMs = Math.min(dice.logBetween(10, 5000), scenario.lanes().timeLimitMs(lane));
@@ -127,6 +128,7 @@ final class TaskMaker {
             * (fits == null ? 1 : Math.min(fits.slots(), scenario.widestTask()));
     return TaskRequest.builder(lane)
         .command(command)
+        .graceMs(command == null ? null : Long.valueOf(dice.logBetween(1, 30_000)))
         .sleepMs(command == null ? durationMs : null)
         .timeLimitMs(dice.chance(0.05) ? Long.valueOf(limitMs) : null)
         .priority(dice.chance(0.1) ? dice.between(0, 5) : null)

@@ -12,9 +12,10 @@ import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Pretends to run commands. {@code sleep SECONDS} takes that long. {@code compute SECONDS} takes
- * longer if it is slowed, and prints the microsecond at which it began, {@code false} exits with 1,
- * and anything else succeeds at once. No output is kept.
+ * Pretends to run commands. {@code sleep SECONDS} takes that long, as does {@code stubborn
+ * SECONDS}, which ignores SIGTERM. {@code compute SECONDS} takes longer if it is slowed, and prints
+ * the microsecond at which it began, {@code false} exits with 1, and anything else succeeds at
+ * once. No output is kept.
  */
 final class SimulatedRunner implements Runner {
   private static final long SPAWN_MICROS = 3000;
@@ -52,9 +53,14 @@ final class SimulatedRunner implements Runner {
     List<String> command = requireNonNull(launch.request().command());
     String program = commands.failing ? "false" : command.getFirst();
     boolean computes = program.equals("compute");
+    boolean stubborn = program.equals("stubborn");
     long micros =
-        computes || program.equals("sleep") ? (long) (Double.parseDouble(command.get(1)) * 1e6) : 0;
-    return new Command(micros, program.equals("false") ? 1 : 0, useMb, computes, onExit);
+        computes || stubborn || program.equals("sleep")
+            ? (long) (Double.parseDouble(command.get(1)) * 1e6)
+            : 0;
+    Command run = new Command(micros, program.equals("false") ? 1 : 0, useMb, computes, onExit);
+    run.ignoresTerm = stubborn;
+    return run;
   }
 
   @Override
@@ -88,6 +94,7 @@ final class SimulatedRunner implements Runner {
     private long sinceMicros = loop.nowMicros();
     private long ceilingMb = Long.MAX_VALUE;
     private double speed = 1;
+    private boolean ignoresTerm;
     private boolean frozen;
     private boolean killed;
     private boolean ended;
@@ -113,7 +120,9 @@ final class SimulatedRunner implements Runner {
 
     @Override
     public void terminate() {
-      signal(TERMINATED_EXIT_CODE);
+      if (!ignoresTerm) {
+        signal(TERMINATED_EXIT_CODE);
+      }
     }
 
     private void signal(int exitCode) {
