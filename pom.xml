@@ -12,10 +12,11 @@
     <module>allot-core</module>
     <module>allot-client</module>
     <module>allot-node</module>
+    <module>allot-cli</module>
     <module>allot-workload</module>
     <module>allot-sim</module>
     <module>allot-bench</module>
-    <module>allot-cli</module>
+    <module>allot-lab</module>
   </modules>
 
   <properties>

@@ -7,22 +7,17 @@
     <version>0.5.0</version>
   </parent>
   <artifactId>allot-bench</artifactId>
-  <description>Local pools of real processes, and workloads on them.</description>
+  <description>Workloads and faults on pools of real processes.</description>
 
   <dependencies>
     <dependency>
       <groupId>dev.allot</groupId>
-      <artifactId>allot-client</artifactId>
+      <artifactId>allot-cli</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>
       <groupId>dev.allot</groupId>
       <artifactId>allot-workload</artifactId>
-      <version>${project.version}</version>
-    </dependency>
-    <dependency>
-      <groupId>dev.allot</groupId>
-      <artifactId>allot-node</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

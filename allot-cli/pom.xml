@@ -21,16 +21,6 @@
       <version>${project.version}</version>
     </dependency>
     <dependency>
-      <groupId>dev.allot</groupId>
-      <artifactId>allot-sim</artifactId>
-      <version>${project.version}</version>
-    </dependency>
-    <dependency>
-      <groupId>dev.allot</groupId>
-      <artifactId>allot-bench</artifactId>
-      <version>${project.version}</version>
-    </dependency>
-    <dependency>
       <groupId>info.picocli</groupId>
       <artifactId>picocli</artifactId>
       <version>4.7.7</version>
@@ -54,6 +44,14 @@
             </manifest>
           </archive>
         </configuration>
+        <executions>
+          <execution>
+            <id>shell-for-the-labs-tests</id>
+            <goals>
+              <goal>test-jar</goal>
+            </goals>
+          </execution>
+        </executions>
       </plugin>
       <plugin>
         <artifactId>maven-surefire-plugin</artifactId>
@@ -64,26 +62,6 @@
             <allot.home>${project.basedir}/..</allot.home>
           </systemPropertyVariables>
         </configuration>
-      </plugin>
-      <plugin>
-        <artifactId>maven-assembly-plugin</artifactId>
-        <version>3.8.0</version>
-        <executions>
-          <execution>
-            <phase>package</phase>
-            <goals>
-              <goal>single</goal>
-            </goals>
-            <configuration>
-              <descriptors>
-                <descriptor>../packaging/layout.xml</descriptor>
-              </descriptors>
-              <finalName>allot</finalName>
-              <appendAssemblyId>false</appendAssemblyId>
-              <attach>false</attach>
-            </configuration>
-          </execution>
-        </executions>
       </plugin>
     </plugins>
   </build>

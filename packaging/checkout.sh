@@ -42,10 +42,10 @@ build_sources() (
     echo "allot: the build failed" >&2
     exit 1
   fi
-  lib=allot-cli/target/allot/lib
+  lib=allot-lab/target/allot/lib
   "$ALLOT_JAVA_HOME/bin/java" -cp "$lib/allot.jar" dev.allot.cli.training.LibraryJars "$lib"
   remove_unused_builds
-  mv -T allot-cli/target/allot "$builds/$(fingerprint "$work")"
+  mv -T allot-lab/target/allot "$builds/$(fingerprint "$work")"
   rm -rf "$work"
 )
 

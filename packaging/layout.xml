@@ -21,6 +21,17 @@
     <dependencySet>
       <outputDirectory>lib</outputDirectory>
       <useProjectArtifact>false</useProjectArtifact>
+      <excludes>
+        <exclude>dev.allot:allot-cli</exclude>
+      </excludes>
+    </dependencySet>
+    <!-- Its manifest lists the other jars, so the class path is short and keeps its order. -->
+    <dependencySet>
+      <outputDirectory>lib</outputDirectory>
+      <outputFileNameMapping>allot.jar</outputFileNameMapping>
+      <includes>
+        <include>dev.allot:allot-cli</include>
+      </includes>
     </dependencySet>
     <!-- Unpacked once, so that peers share these libraries and write no copy at each start. -->
     <dependencySet>
@@ -40,12 +51,11 @@
       </unpackOptions>
     </dependencySet>
   </dependencySets>
-  <!-- Its manifest lists the other jars, so the class path is short and keeps its order. -->
   <files>
     <file>
       <source>${project.build.directory}/${project.build.finalName}.jar</source>
       <outputDirectory>lib</outputDirectory>
-      <destName>allot.jar</destName>
+      <destName>allot-lab.jar</destName>
     </file>
   </files>
 </assembly>

@@ -6,15 +6,16 @@ import static java.util.Objects.requireNonNullElse;
 import com.google.common.io.MoreFiles;
 import dev.allot.bench.fault.Firewall;
 import dev.allot.bench.fault.Processes;
+import dev.allot.bench.fault.TamperedPeer;
 import dev.allot.bench.http.HttpDriver;
 import dev.allot.bench.http.HttpPeer;
 import dev.allot.bench.http.LoadThread;
 import dev.allot.bench.http.Pinger;
-import dev.allot.bench.pool.LocalPeer;
-import dev.allot.bench.pool.LocalPool;
-import dev.allot.bench.pool.LocalPoolException;
-import dev.allot.bench.pool.PeerSpec;
-import dev.allot.bench.pool.PoolOptions;
+import dev.allot.cli.local.LocalPeer;
+import dev.allot.cli.local.LocalPool;
+import dev.allot.cli.local.LocalPoolException;
+import dev.allot.cli.local.PeerSpec;
+import dev.allot.cli.local.PoolOptions;
 import dev.allot.client.ClientConfig;
 import dev.allot.workload.format.Fault;
 import dev.allot.workload.format.Workload;
@@ -75,7 +76,14 @@ public final class LocalBench implements AutoCloseable {
       this.jvmFlags.addAll(CROWDED_JVM_FLAGS);
     }
     this.jvmFlags.addAll(jvmFlags);
-    this.pool = LocalPool.create(dir, new PoolOptions(this.jvmFlags, PEER_ARGUMENTS, false, true));
+    String mainClass = needsTampering(workload) ? TamperedPeer.class.getName() : null;
+    this.pool =
+        LocalPool.create(
+            dir, new PoolOptions(this.jvmFlags, PEER_ARGUMENTS, false, true, mainClass));
+  }
+
+  private static boolean needsTampering(Workload workload) {
+    return workload.faults().stream().anyMatch(fault -> fault.kind().takesMs());
   }
 
   /** If so, run the bench through {@link Firewall#runInOwnNamespace}. */
@@ -171,7 +179,7 @@ public final class LocalBench implements AutoCloseable {
     Workload.Group group = workload.groupOf(peer);
     List<String> arguments = new ArrayList<>();
     arguments.addAll(List.of("--record-runs", runsDir().resolve(peer + ".tsv").toString()));
-    if (workload.faults().stream().anyMatch(fault -> fault.kind().takesMs())) {
+    if (needsTampering(workload)) {
       arguments.addAll(List.of("--tampering", Processes.prepareTampering(dir, peer).toString()));
     }
     String zone = group.zone().isEmpty() ? null : group.zone();

@@ -1,7 +1,7 @@
 package dev.allot.bench;
 
 import com.google.common.math.Quantiles;
-import dev.allot.bench.pool.LocalPeer;
+import dev.allot.cli.local.LocalPeer;
 import dev.allot.workload.history.History;
 import dev.allot.workload.report.Report;
 import java.io.IOException;

@@ -4,8 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import dev.allot.api.ApiError;
 import dev.allot.api.ApiException;
-import dev.allot.bench.pool.LocalPoolException;
 import dev.allot.cli.command.CommandException;
+import dev.allot.cli.local.LocalPoolException;
 import dev.allot.cli.output.Text;
 import dev.allot.node.log.Failures;
 import java.io.IOException;

@@ -12,11 +12,6 @@ import dev.allot.cli.command.WarmUp;
 import dev.allot.cli.command.local.DemoCommand;
 import dev.allot.cli.command.local.DownCommand;
 import dev.allot.cli.command.local.UpCommand;
-import dev.allot.cli.command.measure.BenchCommand;
-import dev.allot.cli.command.measure.BenchCommandsCommand;
-import dev.allot.cli.command.measure.BenchJudgeCommand;
-import dev.allot.cli.command.measure.SimCommand;
-import dev.allot.cli.command.measure.SwarmCommand;
 import dev.allot.cli.command.operate.CertCommand;
 import dev.allot.cli.command.operate.CordonCommand;
 import dev.allot.cli.command.operate.DrainCommand;
@@ -45,10 +40,12 @@ import dev.allot.cli.input.SystemText;
 import dev.allot.cli.output.Text;
 import java.io.PrintWriter;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.ServiceLoader;
 import java.util.stream.Stream;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -89,11 +86,6 @@ public final class Main implements Host, Runnable {
           UncordonCommand.class,
           DrainCommand.class,
           RecoverCommand.class,
-          BenchCommand.class,
-          BenchJudgeCommand.class,
-          SimCommand.class,
-          SwarmCommand.class,
-          BenchCommandsCommand.class,
           CompletionCommand.class);
 
   @Option(
@@ -110,14 +102,26 @@ public final class Main implements Host, Runnable {
 
   private final Map<String, String> environment;
   private final Stdio stdio;
+  private final List<Class<? extends Subcommand>> commands;
 
   public Main(Map<String, String> environment, Stdio stdio) {
+    this(environment, stdio, COMMANDS);
+  }
+
+  private Main(
+      Map<String, String> environment, Stdio stdio, List<Class<? extends Subcommand>> commands) {
+    this.commands = commands;
     this.environment = environment;
     this.stdio = stdio;
   }
 
   public static void main(String[] arguments) {
-    System.exit(new Main(callersEnvironment(), Stdio.ofProcess()).run(arguments));
+    runAndExit(COMMANDS, arguments);
+  }
+
+  /** The same program, with these commands in place of its own. */
+  public static void runAndExit(List<Class<? extends Subcommand>> commands, String[] arguments) {
+    System.exit(new Main(callersEnvironment(), Stdio.ofProcess(), commands).run(arguments));
   }
 
   /** The start script sets LC_ALL for Java's sake, and passes the caller's value aside. */
@@ -191,19 +195,21 @@ public final class Main implements Host, Runnable {
   }
 
   /** Modelling every command's options would take a good part of a short command's time. */
-  private static List<Class<? extends Subcommand>> commandsNeededFor(String[] arguments) {
+  private List<Class<? extends Subcommand>> commandsNeededFor(String[] arguments) {
     String name = commandName(arguments);
     if (name.equals("--version") && arguments.length == 1) {
       return List.of();
     }
-    return COMMANDS.stream()
-        .filter(
-            type ->
-                type != CompletionCommand.class
-                    && type.getAnnotation(Command.class).name().equals(name))
-        .findFirst()
-        .<List<Class<? extends Subcommand>>>map(List::of)
-        .orElse(COMMANDS);
+    for (Class<? extends Subcommand> type : commands) {
+      if (type != CompletionCommand.class
+          && type.getAnnotation(Command.class).name().equals(name)) {
+        return List.of(type);
+      }
+    }
+    // The measuring commands are in a jar of their own, which no peer has on its class path.
+    List<Class<? extends Subcommand>> all = new ArrayList<>(commands);
+    ServiceLoader.load(Subcommand.class).stream().forEach(found -> all.add(found.type()));
+    return all;
   }
 
   private static String commandName(String[] arguments) {

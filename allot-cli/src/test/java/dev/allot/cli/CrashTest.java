@@ -13,14 +13,13 @@ import dev.allot.api.ResultPage;
 import dev.allot.api.Submission;
 import dev.allot.api.Task;
 import dev.allot.api.TaskRequest;
-import dev.allot.bench.pool.LocalPeer;
-import dev.allot.bench.pool.LocalPool;
-import dev.allot.bench.pool.PeerSpec;
-import dev.allot.bench.pool.PoolOptions;
+import dev.allot.cli.local.LocalPeer;
+import dev.allot.cli.local.LocalPool;
+import dev.allot.cli.local.PeerSpec;
+import dev.allot.cli.local.PoolOptions;
 import dev.allot.client.AllotClient;
 import dev.allot.client.ClientConfig;
 import dev.allot.client.OutputSink;
-import dev.allot.workload.format.LanePaths;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -162,7 +161,7 @@ class CrashTest {
   }
 
   private void start(int peers) {
-    Lanes lanes = LanePaths.toTree(Maps.toMap(LANES, _ -> 1.0));
+    Lanes lanes = new Lanes(Maps.toMap(LANES, _ -> Lanes.Node.of(1)));
     List<PeerSpec> specs = Collections.nCopies(peers, PeerSpec.withSlots(8));
     pool = LocalPool.start(dir.resolve("pool"), lanes, specs, QUICK_TO_START);
   }

@@ -2,8 +2,8 @@ package dev.allot.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.allot.bench.pool.LocalPeer;
-import dev.allot.bench.pool.LocalPool;
+import dev.allot.cli.local.LocalPeer;
+import dev.allot.cli.local.LocalPool;
 import dev.allot.node.Node;
 import dev.allot.node.PoolKey;
 import java.io.IOException;

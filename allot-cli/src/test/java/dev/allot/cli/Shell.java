@@ -14,14 +14,14 @@ import java.util.Map;
 import java.util.stream.Stream;
 
 /** Runs commands as a user whose home is a given folder. */
-record Shell(Path home, Map<String, String> variables, String input) {
-  record Outcome(int exitCode, String out, String err) {}
+public record Shell(Path home, Map<String, String> variables, String input) {
+  public record Outcome(int exitCode, String out, String err) {}
 
-  Shell(Path home) {
+  public Shell(Path home) {
     this(home, Map.of("HOME", home.toString()), "");
   }
 
-  Shell with(String name, String value) {
+  public Shell with(String name, String value) {
     var more = new HashMap<>(variables);
     more.put(name, value);
     return new Shell(home, more, input);
@@ -32,7 +32,7 @@ record Shell(Path home, Map<String, String> variables, String input) {
   }
 
   /** Splits the words at spaces, and adds the rest as they are. */
-  Outcome run(String words, String... rest) {
+  public Outcome run(String words, String... rest) {
     var out = new ByteArrayOutputStream();
     var err = new ByteArrayOutputStream();
     String[] arguments =
@@ -44,21 +44,21 @@ record Shell(Path home, Map<String, String> variables, String input) {
   }
 
   /** Returns the output of a command that must succeed. */
-  String ok(String words, String... rest) {
+  public String ok(String words, String... rest) {
     Outcome outcome = run(words, rest);
     assertThat(outcome.exitCode()).as("%s", outcome).isZero();
     return outcome.out().strip();
   }
 
   /** Returns the message of a command that must fail. */
-  String fails(String words, String... rest) {
+  public String fails(String words, String... rest) {
     Outcome outcome = run(words, rest);
     assertThat(outcome.exitCode()).as("%s", outcome).isNotZero();
     assertThat(outcome.err()).startsWith("allot: ").doesNotContain("\tat ");
     return outcome.err();
   }
 
-  String write(String name, String text) throws IOException {
+  public String write(String name, String text) throws IOException {
     return Files.writeString(home.resolve(name), text).toString();
   }
 }

@@ -1,16 +1,12 @@
 package dev.allot.cli;
 
-import static java.nio.charset.StandardCharsets.UTF_16;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 class UsageTest {
   @TempDir Path home;
@@ -37,33 +33,19 @@ class UsageTest {
   }
 
   @Test
-  void aBadConnectionGetsItsCauseBeforeAnyCall() throws IOException {
+  void aBadConnectionGetsItsCauseBeforeAnyCall() {
     Shell shell = new Shell(home).with("ALLOT_TOKEN", "token");
-    String workload = workloadWithLane("a");
-    String bench = "bench --history " + home.resolve("history") + " " + workload;
-    String urlsInUtf16 = Files.writeString(home.resolve("urls"), "peer", UTF_16).toString();
 
     assertThat(shell.fails("status --url 127.0.0.1:99999")).contains("port over 65535");
     assertThat(shell.fails("status --url https://my_host:99999")).contains("port over 65535");
-    assertThat(shell.fails(bench, "--url=ftp://peer")).contains("not a URL");
-    assertThat(shell.fails(bench, "--url-file", urlsInUtf16)).contains("not a URL");
-    assertThat(shell.fails(bench, "--url-file", home.toString())).contains(home + " is a folder");
   }
 
-  @ParameterizedTest
-  @ValueSource(strings = {"sim", "bench"})
-  void aWorkloadWithALaneThatNoPoolTakesIsRefused(String command) throws IOException {
-    assertThat(new Shell(home).fails(command, workloadWithLane("a b")))
-        .contains("workload.json: lanes: a b: a name is");
-  }
-
-  private String workloadWithLane(String lane) throws IOException {
-    String json =
-        """
-        {"run_s": 1, "pool": [{"peers": 3, "slots": 1}], "lanes": {"LANE": 1},
-         "streams": [{"lane": "LANE", "arrival": {"per_s": 1}, "duration_ms": {"fixed": 1}}]}
-        """;
-    return new Shell(home).write("workload.json", json.replace("LANE", lane));
+  @Test
+  void thePeerHasNoSwitchThatTampersWithIt() {
+    assertThat(
+            new Shell(home)
+                .fails("peer --key k --data d --listen h:1 --http h:2 --join h:1 --tampering t"))
+        .contains("--tampering");
   }
 
   /** The systemd unit starts a peer again after any other status. */

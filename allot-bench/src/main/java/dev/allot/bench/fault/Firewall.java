@@ -2,7 +2,7 @@ package dev.allot.bench.fault;
 
 import static com.google.common.base.Preconditions.checkState;
 
-import dev.allot.bench.pool.LocalPoolException;
+import dev.allot.cli.local.LocalPoolException;
 import dev.allot.workload.driver.Machines.Split;
 import java.io.IOException;
 import java.io.UncheckedIOException;

@@ -3,7 +3,7 @@ package dev.allot.bench.fault;
 import com.google.common.net.HostAndPort;
 import com.google.common.util.concurrent.MoreExecutors;
 import dev.allot.bench.http.LoadThread;
-import dev.allot.bench.pool.LocalPeer;
+import dev.allot.cli.local.LocalPeer;
 import dev.allot.workload.driver.Machines;
 import java.nio.file.Path;
 import java.util.ArrayList;

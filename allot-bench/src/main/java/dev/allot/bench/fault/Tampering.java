@@ -20,7 +20,7 @@ import java.util.function.DoubleConsumer;
  * The faults that cannot be made from outside a process on every kernel. The bench writes them to a
  * file, and the peer, through a wrapped {@link Environment}, obeys it.
  */
-public final class Tampering {
+final class Tampering {
   private static final long POLL_MS = 100;
   private static final ObjectMapper JSON = Json.builder().build();
 
@@ -48,7 +48,7 @@ public final class Tampering {
   }
 
   /** The same world, with its wall clock, its disk and its network as the file says. */
-  public static Environment wrap(Environment real, Path file) {
+  static Environment wrap(Environment real, Path file) {
     Tampering tampering = new Tampering(file, real);
     tampering.read();
     real.loop().everyMs(POLL_MS, tampering::read);

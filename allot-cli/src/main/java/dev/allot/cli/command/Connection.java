@@ -1,8 +1,8 @@
 package dev.allot.cli.command;
 
 import dev.allot.api.Peers;
-import dev.allot.bench.pool.LocalPool;
 import dev.allot.cli.input.UserFiles;
+import dev.allot.cli.local.LocalPool;
 import dev.allot.client.AllotClient;
 import dev.allot.client.ClientConfig;
 import dev.allot.node.Node;

@@ -2,7 +2,7 @@ package dev.allot.cli.command;
 
 import static java.util.Objects.requireNonNullElse;
 
-import dev.allot.bench.pool.LocalPool;
+import dev.allot.cli.local.LocalPool;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;

@@ -5,12 +5,12 @@ import static java.util.Objects.requireNonNull;
 
 import dev.allot.api.Lanes;
 import dev.allot.api.TaskRequest;
-import dev.allot.bench.pool.LocalPeer;
-import dev.allot.bench.pool.LocalPool;
-import dev.allot.bench.pool.PeerSpec;
-import dev.allot.bench.pool.PoolOptions;
 import dev.allot.cli.Main;
 import dev.allot.cli.command.Stdio;
+import dev.allot.cli.local.LocalPeer;
+import dev.allot.cli.local.LocalPool;
+import dev.allot.cli.local.PeerSpec;
+import dev.allot.cli.local.PoolOptions;
 import dev.allot.client.AllotClient;
 import dev.allot.client.ClientConfig;
 import java.io.InputStream;
@@ -48,7 +48,7 @@ final class Rehearsal {
 
   /** No other program takes a port there while the slow, recording peer starts. */
   private static final PoolOptions ON_OWN_HOSTS =
-      new PoolOptions(List.of(), List.of(), false, true);
+      new PoolOptions(List.of(), List.of(), false, true, null);
 
   private static final Lanes.Node TEAM = Lanes.Node.of(1);
   private static final Lanes LANES =

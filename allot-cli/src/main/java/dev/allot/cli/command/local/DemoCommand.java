@@ -1,10 +1,10 @@
 package dev.allot.cli.command.local;
 
-import dev.allot.bench.pool.LocalPool;
-import dev.allot.bench.pool.PoolOptions;
 import dev.allot.cli.command.ExitGuard;
 import dev.allot.cli.command.Subcommand;
 import dev.allot.cli.demo.Demo;
+import dev.allot.cli.local.LocalPool;
+import dev.allot.cli.local.PoolOptions;
 import java.io.IOException;
 import java.nio.file.Files;
 import picocli.CommandLine.Command;

@@ -1,8 +1,8 @@
 package dev.allot.cli.command.local;
 
-import dev.allot.bench.pool.LocalPool;
 import dev.allot.cli.command.LocalPools;
 import dev.allot.cli.command.Subcommand;
+import dev.allot.cli.local.LocalPool;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Optional;

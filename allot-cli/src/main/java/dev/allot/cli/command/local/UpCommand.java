@@ -1,15 +1,15 @@
 package dev.allot.cli.command.local;
 
 import dev.allot.api.Lanes;
-import dev.allot.bench.pool.LocalPeer;
-import dev.allot.bench.pool.LocalPool;
-import dev.allot.bench.pool.PeerSpec;
-import dev.allot.bench.pool.PoolOptions;
 import dev.allot.cli.command.CommandException;
 import dev.allot.cli.command.ExitGuard;
 import dev.allot.cli.command.LocalPools;
 import dev.allot.cli.command.Subcommand;
 import dev.allot.cli.input.LaneFile;
+import dev.allot.cli.local.LocalPeer;
+import dev.allot.cli.local.LocalPool;
+import dev.allot.cli.local.PeerSpec;
+import dev.allot.cli.local.PoolOptions;
 import dev.allot.cli.output.LaneShares;
 import dev.allot.cli.output.Text;
 import dev.allot.client.AllotClient;

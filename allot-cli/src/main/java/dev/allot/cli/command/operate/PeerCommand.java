@@ -1,7 +1,6 @@
 package dev.allot.cli.command.operate;
 
 import com.google.common.net.HostAndPort;
-import dev.allot.bench.fault.Tampering;
 import dev.allot.cli.command.Subcommand;
 import dev.allot.cli.input.Devices;
 import dev.allot.cli.input.HostNames;
@@ -27,7 +26,7 @@ import picocli.CommandLine.TypeConversionException;
 @Command(
     name = "peer",
     description = "Run one peer, in the foreground. The same line starts and restarts it.")
-public final class PeerCommand extends Subcommand {
+public class PeerCommand extends Subcommand {
   private static final String ADDRESS = "HOST:PORT";
 
   @Option(names = "--key", paramLabel = "FILE", required = true, description = "The pool key.")
@@ -167,10 +166,6 @@ public final class PeerCommand extends Subcommand {
       description = "Append each run's start and end, for benchmarks.")
   @Nullable Path recordRuns;
 
-  /** How `allot bench` lags this peer's gossip and moves its clock. */
-  @Option(names = "--tampering", hidden = true)
-  @Nullable Path tampering;
-
   @Override
   public Integer call() throws IOException {
     NodeConfig config;
@@ -180,13 +175,16 @@ public final class PeerCommand extends Subcommand {
     } catch (IllegalArgumentException e) {
       throw usage(String.valueOf(e.getMessage()));
     }
-    Path faults = tampering;
     try {
-      Node.run(config, real -> faults == null ? real : Tampering.wrap(real, faults));
+      run(config);
     } catch (MisconfiguredException e) {
       throw usage(String.valueOf(e.getMessage()));
     }
     return OK;
+  }
+
+  protected void run(NodeConfig config) throws IOException {
+    Node.run(config);
   }
 
   private NodeConfig config() throws IOException {

@@ -1,4 +1,4 @@
-package dev.allot.cli.command.measure;
+package dev.allot.lab;
 
 import dev.allot.cli.command.Subcommand;
 import dev.allot.cli.output.Progress;

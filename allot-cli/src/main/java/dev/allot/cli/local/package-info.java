@@ -1,2 +1,2 @@
 /** A pool on one machine, one process a peer, driven through the public command line. */
-package dev.allot.bench.pool;
+package dev.allot.cli.local;

@@ -1,4 +1,4 @@
-package dev.allot.bench.pool;
+package dev.allot.cli.local;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 

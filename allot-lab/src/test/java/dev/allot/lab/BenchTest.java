@@ -1,13 +1,14 @@
-package dev.allot.cli;
+package dev.allot.lab;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.allot.api.Json;
 import dev.allot.api.Lanes;
-import dev.allot.bench.pool.LocalPool;
-import dev.allot.bench.pool.PeerSpec;
-import dev.allot.bench.pool.PoolOptions;
+import dev.allot.cli.Shell;
+import dev.allot.cli.local.LocalPool;
+import dev.allot.cli.local.PeerSpec;
+import dev.allot.cli.local.PoolOptions;
 import dev.allot.workload.format.LanePaths;
 import java.io.IOException;
 import java.nio.file.Files;

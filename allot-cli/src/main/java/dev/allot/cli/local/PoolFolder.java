@@ -1,4 +1,4 @@
-package dev.allot.bench.pool;
+package dev.allot.cli.local;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.allot.api.Json;

@@ -1,4 +1,4 @@
-package dev.allot.bench.pool;
+package dev.allot.cli.local;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
@@ -32,7 +32,8 @@ final class Program {
     var command = new ArrayList<String>();
     command.addAll(
         options.detached() ? List.of("setsid") : List.of("setpriv", "--pdeathsig", "KILL"));
-    command.addAll(javaCommand(flags, arguments));
+    command.addAll(
+        javaCommand(flags, requireNonNullElse(options.mainClass(), MAIN_CLASS), arguments));
     var builder =
         new ProcessBuilder(command)
             .redirectInput(Path.of("/dev/null").toFile())
@@ -43,7 +44,7 @@ final class Program {
 
   /** Runs a short command to its end, and returns its standard output. */
   static String run(List<String> arguments) {
-    return outputOf(javaCommand(flagsOf("command"), arguments));
+    return outputOf(javaCommand(flagsOf("command"), MAIN_CLASS, arguments));
   }
 
   static void signal(long pid, String signal) {
@@ -81,11 +82,12 @@ final class Program {
     return Path.of(requireNonNull(System.getProperty("allot.home"), "allot.home is not set"));
   }
 
-  private static List<String> javaCommand(List<String> flags, List<String> arguments) {
+  private static List<String> javaCommand(
+      List<String> flags, String mainClass, List<String> arguments) {
     var command = new ArrayList<String>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.addAll(flags);
-    command.addAll(List.of("-cp", System.getProperty("java.class.path"), MAIN_CLASS));
+    command.addAll(List.of("-cp", System.getProperty("java.class.path"), mainClass));
     command.addAll(arguments);
     return command;
   }

@@ -1,4 +1,4 @@
-package dev.allot.bench.pool;
+package dev.allot.cli.local;
 
 import java.util.ArrayList;
 import java.util.List;

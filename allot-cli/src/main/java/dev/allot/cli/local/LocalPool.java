@@ -1,4 +1,4 @@
-package dev.allot.bench.pool;
+package dev.allot.cli.local;
 
 import dev.allot.api.Lanes;
 import java.net.URI;
