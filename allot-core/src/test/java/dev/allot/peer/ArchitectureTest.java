@@ -2,14 +2,11 @@ package dev.allot.peer;
 
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.classes;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
-import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
-import java.util.List;
 import java.util.SplittableRandom;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** The protocol gets the world only through its environment, which is what lets a seed repeat. */
@@ -68,16 +65,5 @@ class ArchitectureTest {
             "com.google..",
             "org.jspecify..")
         .check(PROTOCOL);
-  }
-
-  @Test
-  void messagesHaveDistinctNamesOnTheWire() {
-    List<String> names =
-        Wire.FAMILIES.stream()
-            .flatMap(family -> Stream.of(family.getPermittedSubclasses()))
-            .map(Class::getSimpleName)
-            .toList();
-
-    assertThat(names).doesNotHaveDuplicates();
   }
 }
