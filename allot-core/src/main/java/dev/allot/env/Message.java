@@ -10,4 +10,7 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
 public interface Message {
   /** Demand and ledger gossip, which a workload's {@code gossip_lag} delays. */
   interface Gossip extends Message {}
+
+  /** Brings decided views, which a simulated network may hold back from one peer. */
+  interface ViewNews extends Message {}
 }

@@ -21,6 +21,11 @@ public enum Room {
   /** Nothing can be written. */
   NONE;
 
+  /** The most that a store on a disk of this size wants free before it takes new tasks. */
+  public static long mostMarginBytes(long totalBytes) {
+    return Math.clamp(totalBytes / 10, 64L << 20, 2048L << 20);
+  }
+
   public boolean atLeast(Room other) {
     return compareTo(other) <= 0;
   }

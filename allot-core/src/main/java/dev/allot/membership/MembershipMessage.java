@@ -69,10 +69,11 @@ public sealed interface MembershipMessage extends Message {
       implements MembershipMessage {}
 
   /** Decided steps, in order. */
-  record Decided(List<Decree> decrees, Address holder) implements MembershipMessage {}
+  record Decided(List<Decree> decrees, Address holder)
+      implements MembershipMessage, Message.ViewNews {}
 
   /** A view for a peer that is too far behind for decrees. */
-  record WholeView(AgreedView view) implements MembershipMessage {}
+  record WholeView(AgreedView view) implements MembershipMessage, Message.ViewNews {}
 
   /** The holder has reached this epoch, and can be asked for it. */
   record NewerView(long epoch, Address holder) implements MembershipMessage {}

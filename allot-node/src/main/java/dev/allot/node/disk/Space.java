@@ -37,12 +37,7 @@ public record Space(long totalBytes, long freeBytes) {
   }
 
   long marginBytes(long tableBytes) {
-    return Math.min(mostMarginBytes(totalBytes), 1024 * MIB + tableBytes);
-  }
-
-  /** The most that a store on such a disk wants free before it takes new tasks. */
-  public static long mostMarginBytes(long totalBytes) {
-    return Math.clamp(totalBytes / 10, 64 * MIB, 2048 * MIB);
+    return Math.min(Room.mostMarginBytes(totalBytes), 1024 * MIB + tableBytes);
   }
 
   /** Whether RocksDB, which begins by writing its log out as a table, is worth opening to write. */

@@ -1,6 +1,6 @@
 package dev.allot.node.exec;
 
-import dev.allot.node.disk.Space;
+import dev.allot.env.Room;
 import dev.allot.node.exec.linux.Host;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -65,7 +65,7 @@ final class ScratchWatch {
     this.slotLimitMb = slotLimitMb;
     this.timer = timer;
     // Or else a task within its limit could have the store refuse every team's new tasks.
-    leastFloorBytes = Space.mostMarginBytes(folder.toFile().getTotalSpace()) * 3 / 2;
+    leastFloorBytes = Room.mostMarginBytes(folder.toFile().getTotalSpace()) * 3 / 2;
   }
 
   /** Throws if the disk has no room for another task. */

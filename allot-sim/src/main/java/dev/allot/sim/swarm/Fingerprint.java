@@ -22,7 +22,7 @@ final class Fingerprint implements Observer {
     fold(world.nowMicros());
     fold(envelope.from().bits());
     fold(envelope.to().bits());
-    fold(envelope.body().getClass().getName().hashCode());
+    fold(envelope.body().getClass().getSimpleName().hashCode());
   }
 
   private void fold(long part) {

@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import dev.allot.codec.Codec;
 import dev.allot.env.Envelope;
 import dev.allot.env.Message;
-import dev.allot.membership.MembershipMessage;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
@@ -177,7 +176,7 @@ public final class Fabric {
   /** How long after its turn on the link a message arrives. */
   long latenessMicros(Message body, Machine to) {
     long lag = gossipLagMicros > 0 && body instanceof Message.Gossip ? gossipLagMicros : 0;
-    if (body instanceof MembershipMessage.Decided || body instanceof MembershipMessage.WholeView) {
+    if (body instanceof Message.ViewNews) {
       lag += viewLagsMicros.getOrDefault(to, 0L);
     }
     if (!happens(weather.late())) {

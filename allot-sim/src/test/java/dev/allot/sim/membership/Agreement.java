@@ -19,7 +19,7 @@ import java.util.Map;
 import java.util.Set;
 
 /** Checks membership's safety at every decision, and keeps the history of views. */
-final class Agreement implements Observer {
+public final class Agreement implements Observer {
   private final Map<Long, Long> idByEpoch = new HashMap<>();
   private final Set<PeerId> removed = new HashSet<>();
   private final Set<PeerId> everSuspect = new HashSet<>();
@@ -69,7 +69,7 @@ final class Agreement implements Observer {
     latest = view;
   }
 
-  AgreedView latest() {
+  public AgreedView latest() {
     return latest;
   }
 
@@ -77,7 +77,7 @@ final class Agreement implements Observer {
     return latestChosenEpoch;
   }
 
-  Set<PeerId> removed() {
+  public Set<PeerId> removed() {
     return removed;
   }
 
@@ -86,7 +86,7 @@ final class Agreement implements Observer {
   }
 
   /** How many times a member has become suspect. */
-  int suspicions() {
+  public int suspicions() {
     return suspicions;
   }
 }

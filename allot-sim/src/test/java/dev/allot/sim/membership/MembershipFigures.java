@@ -48,13 +48,6 @@ class MembershipFigures {
     }
   }
 
-  @Test
-  void printCrowdedStarts() {
-    for (long seed = 1; seed <= 3; seed++) {
-      System.out.println("4,000 at ten a core: " + CrowdedStart.run(seed, 4000, 10, 90_000));
-    }
-  }
-
   private static void printIdleCost(Pool pool) {
     pool.world.runForMs(65_000); // Links that only joining needed close after a minute.
     pool.world.network().encodeWith(Pool.CODEC);

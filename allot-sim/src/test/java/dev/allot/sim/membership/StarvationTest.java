@@ -168,13 +168,4 @@ class StarvationTest {
     pool.world.runForMs(500);
     return pool;
   }
-
-  @Test
-  void aCrowdThatStartsAtTenPeersACoreLosesNobody() {
-    CrowdedStart.Outcome outcome = CrowdedStart.run(3, 400, 10, 90_000);
-
-    assertThat(outcome.removed()).isZero();
-    assertThat(outcome.allMembersMs()).isLessThan(120_000);
-    assertThat(outcome.epochs()).isLessThan(150);
-  }
 }

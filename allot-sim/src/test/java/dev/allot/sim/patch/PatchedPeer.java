@@ -8,12 +8,13 @@ import java.io.IOException;
 import java.net.URL;
 import java.net.URLClassLoader;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.stream.Stream;
 import javax.tools.ToolProvider;
 
 /** A second copy of all the project's classes, in which one was compiled with a patch. */
 public final class PatchedPeer extends URLClassLoader {
-  private static final Path SOURCES = Path.of("../allot-core/src/main/java/dev/allot");
   private static final String CLASS_PATH = System.getProperty("java.class.path");
 
   public PatchedPeer(Patch patch, Path folder) throws IOException {
@@ -26,13 +27,23 @@ public final class PatchedPeer extends URLClassLoader {
   }
 
   private static void compile(Patch patch, Path folder) throws IOException {
-    Path original = SOURCES.resolve(patch.file() + ".java");
+    Path original = sourceOf(patch.file());
     Path patched = folder.resolve(original.getFileName());
     Files.writeString(patched, patch.applyTo(Files.readString(original)));
     String[] arguments = {
       "-proc:none", "-parameters", "-cp", CLASS_PATH, "-d", folder.toString(), patched.toString()
     };
     assertThat(ToolProvider.getSystemJavaCompiler().run(null, null, null, arguments)).isZero();
+  }
+
+  private static Path sourceOf(String file) throws IOException {
+    try (Stream<Path> modules = Files.list(Path.of(".."))) {
+      return modules
+          .map(module -> module.resolve("src/main/java/dev/allot/" + file + ".java"))
+          .filter(Files::exists)
+          .findAny()
+          .orElseThrow(() -> new NoSuchFileException(file));
+    }
   }
 
   /** Calls a public static method on the patched copy, and gives its answer as text. */

@@ -1,4 +1,4 @@
-package dev.allot.sim.membership;
+package dev.allot.sim.crowd;
 
 import dev.allot.env.PeerId;
 import dev.allot.membership.MembershipFact;

@@ -1,7 +1,9 @@
-package dev.allot.sim.membership;
+package dev.allot.sim.crowd;
 
+import dev.allot.api.Lanes;
 import dev.allot.env.PeerId;
 import dev.allot.replication.ShardFact;
+import dev.allot.sim.membership.Agreement;
 import dev.allot.sim.pool.SimulatedPool;
 import dev.allot.sim.world.Machine;
 import dev.allot.sim.world.Observer;
@@ -10,6 +12,7 @@ import dev.allot.view.AgreedView;
 import dev.allot.view.ShardTable;
 import dev.allot.workload.format.Workload;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 
 /** Whole peers start all at once on {@link CrowdedCores}. */
@@ -51,7 +54,7 @@ final class CrowdedStart implements Observer {
   private Outcome run(int size, int peersPerCore, long compilingMs) {
     Workload.Group group = new Workload.Group(size, 8, List.of(), "");
     IntStream.range(0, 3).forEach(_ -> pool.add(group));
-    pool.form(Pool.LANES, openTerms.length);
+    pool.form(new Lanes(Map.of("a", Lanes.Node.of(1))), openTerms.length);
     IntStream.range(3, size).forEach(_ -> pool.add(group));
     world.watch(new CrowdedCores(world, peersPerCore, compilingMs));
     var random = world.forkRandom();
