@@ -112,7 +112,7 @@ class History:
         """By key, in the order sent."""
         by_key = defaultdict(list)
         for call in self.calls:
-            if call.path == "/v1/tasks":
+            if (call.method, call.path) == ("POST", "/v1/tasks"):
                 for request, outcome in zip(call.body["tasks"], outcomes(call), strict=True):
                     submission = Submission(call, request, outcome["status"], outcome.get("id"))
                     if "key" in request:

@@ -33,7 +33,7 @@ def errors_are_explained(history: History) -> Iterator[str]:
     for call in history.calls:
         if call.status in (429, 503) and not call.retry_after:
             yield f"{history.cite(call)} gave {call.status} with no Retry-After"
-        if call.path == "/v1/tasks" and "tasks" in call.reply:
+        if (call.method, call.path) == ("POST", "/v1/tasks") and "tasks" in call.reply:
             if call.status != (highest := max(map(_http_of, call.reply["tasks"]))):
                 yield f"{history.cite(call)} gave {call.status}, and its worst task {highest}"
         elif call.status >= 400 and not {"code", "message"} <= set(call.reply.get("error", {})):
@@ -46,7 +46,7 @@ def _waits(lane: Json) -> bool:
 
 def _lanes_named(call: Call) -> set[str]:
     """The lanes whose tasks or figures a reply shows, or in which it stored a task."""
-    if call.path == "/v1/tasks":
+    if (call.method, call.path) == ("POST", "/v1/tasks"):
         outcomes = zip(call.body["tasks"], call.reply.get("tasks", []), strict=False)
         return {request["lane"] for request, outcome in outcomes if "id" in outcome}
     if call.path == "/v1/ledger":

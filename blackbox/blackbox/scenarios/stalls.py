@@ -18,6 +18,9 @@ def stalled_peer(stage: Stage) -> None:
     for _ in range(4):
         make = stage.tasks.command
         ids = stage.store([make("web/search", 2000, time_limit_ms=5000) for _ in range(12)])
+        # These too end during the stall, but only after their limit.
+        late = [make("web/search", 4000, time_limit_ms=2000) for _ in range(6)]
+        stage.store([stage.foretell(request, "failed", exit_code=124) for request in late])
         stage.await_reports(ids[:1], "start")
         stage.host_of(ids[0]).pause()
         stage.wait(7)
