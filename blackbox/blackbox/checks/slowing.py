@@ -92,13 +92,10 @@ def sure_share_is_never_slowed(history: History) -> Iterator[str]:
             (history.first_sent(t), history.seen_finished(t) + NEWS_S, history.slots(t))
             for t in tasks
         ]
-        for task in (
-            task for task in tasks if task["result"].get("slowed_ms") or suspended_ms(task)
-        ):
-            started, ended = span(task)
-            meanwhile = (use for use in asked if use[0] < ended and use[1] > started)
-            if ended < until and (most := peak(meanwhile)[0]) <= sure:
-                yield f"{lane} asked for {most} of its {sure:.1f} sure slots, and yet: {task}"
+        for task in (task for task in history.runs if task["lane"] == lane):
+            slow = next((at for at, _, speed in history.stretches(task) if speed < 1), math.inf)
+            if slow < until and (most := sum(n for a, b, n in asked if a < slow < b)) <= sure:
+                yield f"{lane} asked for {most} of {sure:.1f} at {history.when(slow)}: {task}"
 
 
 def borrowers_keep_a_tenth(history: History) -> Iterator[str]:

@@ -127,6 +127,8 @@ def slowed_crashes(stage: Stage) -> None:
     stage.pool.heal()
     slowed(stage, borrowers)
     stage.pool.kill(*stage.pool.peers)
+    stage.pool.heal()
+    stage.finish(borrowers, 120)
 
 
 @scenario(tree=PAIR)

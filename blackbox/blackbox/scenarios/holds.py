@@ -1,5 +1,7 @@
 """Devices, earlier jobs, job limits and cordons, while peers are killed, stopped and cut off."""
 
+import time
+
 from blackbox.checks.lanes import SPREADS_S
 from blackbox.record import Json
 from blackbox.rig.peer import Peer
@@ -39,15 +41,16 @@ def _call_back_gpus(stage: Stage, gpus: int, wish: Json) -> None:
 
     slots = found(stage)
     holders = borrow(stage, [user("borrower", 12_000) for _ in range(gpus)])
-    borrow(stage, [stage.tasks.command("plain", 50_000) for _ in range(slots - gpus)])
+    borrow(stage, [stage.tasks.command("plain", 75_000) for _ in range(slots - gpus)])
     waiting = stage.store([user("owner", 1000) for _ in range(gpus)])
     stage.require_held("owner", waiting[0], "device", "gpu|device")
-    for lane, count in (("owner", 36), ("borrower", 14)):
+    for lane, count in (("owner", 54), ("borrower", 16)):
         stage.store([user(lane, stage.rng.randint(700, 1300)) for _ in range(count * gpus)])
     stage.finish(holders)
-    stage.wait(3)
+    # The owner first makes up for its wait, which the promised 10 minutes would not show.
+    time.sleep(25)
     since = now()
-    stage.wait(25)
+    time.sleep(25)
     stage.recorder.mark("devices-due", since=since, held={"owner": gpus * 0.75, "": gpus})
 
 

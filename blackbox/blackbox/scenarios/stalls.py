@@ -41,7 +41,7 @@ def at_most_once_losses(stage: Stage) -> None:
     make, job = stage.tasks.command, stage.tasks.prefix + "long"
 
     def lost() -> int:
-        return len(stage.ask("GET", "/v1/tasks", state="lost").reply["tasks"])
+        return sum(job["lost"] for job in stage.ask("GET", "/v1/jobs").reply["jobs"])
 
     counts: list[int] = []
     for fault in ("kill", "kill", "kill", "die", "pause", "kill"):
@@ -50,7 +50,7 @@ def at_most_once_losses(stage: Stage) -> None:
         (victim,) = stage.pick(1)
         free = SLOTS - sum(stage.host_of(id) is victim for id in long)
         since = now()
-        short = stage.store([make("batch", 10, at_most_once=True) for _ in range(900)])
+        short = stage.store([make("batch", 10, at_most_once=True, job="short") for _ in range(900)])
         wait_until(lambda: stage.has_worked(victim, since), 5)  # noqa: B023
         victim.pause() if fault == "pause" else stage.pool.kill(victim)
         if fault != "kill":
