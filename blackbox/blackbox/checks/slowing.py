@@ -13,6 +13,8 @@ from blackbox.tree import leaf_shares, setting
 # Of the tasks of steady lanes, this part may take so many times their length.
 MOST_STRETCHED, STRETCH = 0.01, 1.25
 FLOOR = 0.1
+# Memory counts as unused after this long.
+UNUSED_S = 20.0
 # How long the news of a lane's demand may take to reach a peer.
 NEWS_S = 1.0
 
@@ -39,8 +41,8 @@ def charge_follows_speed(history: History) -> Iterator[str]:
     """A metered command pays for its logged speed, for as long as it ran by its own clock."""
     for task in history.runs if history.common_clock else []:
         run = task["id"], task["result"]["attempt"]
-        # A peer that is cut off freezes its tasks, and logs no pause.
-        fenced = any(cut.at < span(task)[1] for cut in history.marks("cut"))
+        # A peer that is cut off or stopped may freeze its tasks, and logs no pause.
+        fenced = any(cut.at < span(task)[1] for cut in history.marks("cut", "pause"))
         if (ticks := history.ticks.get(run)) and history.log_agrees(task) and not fenced:
             least_s = service_s(history.logged(*run, ticks[0].at, ticks[-1].at))
             if task["result"]["charged_ms"] / 1000 / history.slots(task) < least_s * 0.98:
@@ -81,6 +83,21 @@ def _pool_sizes(history: History) -> list[float]:
     return [call.reply["slots"] for call in history.replies("/v1/status")]
 
 
+def _memory_lent_at(history: History, task: Json) -> float:
+    """When a long pause on its peer was ended with memory that the task had left unused.
+
+    As nobody is killed, the task must then wait if it wants that memory after all.
+    """
+    peer, started = task["result"]["peer"], span(task)[0]
+    ends = (
+        pause.until
+        for pause in history.pauses
+        if pause.peer == peer and pause.id != task["id"] and pause.until
+        if pause.until - max(pause.since, started) > UNUSED_S
+    )
+    return min(ends, default=math.inf)
+
+
 def sure_share_is_never_slowed(history: History) -> Iterator[str]:
     """Judged until the first fault or change of lanes, after which some runs leave no result."""
     changes = [call.sent for call in history.calls if call.method == "PUT"]
@@ -93,7 +110,9 @@ def sure_share_is_never_slowed(history: History) -> Iterator[str]:
             for t in tasks
         ]
         for task in (task for task in history.runs if task["lane"] == lane):
-            slow = next((at for at, _, speed in history.stretches(task) if speed < 1), math.inf)
+            lent_at = _memory_lent_at(history, task)
+            slows = (a for a, _, v in history.stretches(task) if v < 1 and (v or a < lent_at))
+            slow = next(slows, math.inf)
             if slow < until and (most := sum(n for a, b, n in asked if a < slow < b)) <= sure:
                 yield f"{lane} asked for {most} of {sure:.1f} at {history.when(slow)}: {task}"
 

@@ -1,6 +1,6 @@
 """Stories for `checks/slowing.py`."""
 
-from blackbox.record import Json
+from blackbox.record import Json, Pause
 from blackbox.tree import with_settings
 from tests.planted import allowed, breaks
 from tests.sample import TREE, Sample, unfinished
@@ -70,6 +70,23 @@ def steady_lanes_slow_each_other(s: Sample) -> None:
 def slowed_within_the_sure_share(s: Sample) -> None:
     s.call(0, "GET /v1/status", {"slots": 4, "lanes": []})
     s.slow(s.run(2, "a", 10, 22), 12, 20, 0.5)
+
+
+def _grow_late(s: Sample, borrower_stood_s: float) -> None:
+    s.call(0, "GET /v1/status", {"slots": 2, "lanes": []})
+    s.mark("memory", 0, host="peer1", mb=1024)
+    s.events.append(Pause("t3", 1, "p1", 45 - borrower_stood_s, 45))
+    s.suspend(s.run(2, "a", 10, 70, sent=9), 50, 60)
+
+
+@allowed
+def lender_waits_for_memory_that_it_left_unused(s: Sample) -> None:
+    _grow_late(s, borrower_stood_s=30)
+
+
+@breaks("sure_share_is_never_slowed")
+def lender_suspended_for_a_borrower(s: Sample) -> None:
+    _grow_late(s, borrower_stood_s=2)
 
 
 @breaks("borrowers_keep_a_tenth")
