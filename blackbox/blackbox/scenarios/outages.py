@@ -116,8 +116,18 @@ def _require_stranded_named(stage: Stage, survivor: Peer, ids: list[str]) -> Non
 
 
 def _force_shards(stage: Stage, survivor: Peer) -> None:
-    status = stage.pool.status(survivor)
-    stuck = [shard["shard"] for shard in status["shards"] if not shard["serving"]]
+    """Waits first, as an operator would, until no more shards come back by themselves."""
+
+    def down() -> list[int]:
+        return [s["shard"] for s in stage.pool.status(survivor)["shards"] if not s["serving"]]
+
+    def settled() -> bool:
+        before = down()
+        stage.wait(5)
+        return down() == before
+
+    wait_until(settled, HEAL_S)
+    status, stuck = stage.pool.status(survivor), down()
     if stuck:
         said = " ".join(status["waiting_for"])
         stage.require(

@@ -38,7 +38,7 @@ def stalled_peer(stage: Stage) -> None:
 def at_most_once_losses(stage: Stage) -> None:
     """Peers die or stall amid short at-most-once commands, which have half of each one's slots."""
     stage.found()
-    make, job = stage.tasks.command, stage.tasks.prefix + "long"
+    make, (job, short_job, _) = stage.tasks.command, stage.tasks.jobs
 
     def lost() -> int:
         return sum(job["lost"] for job in stage.ask("GET", "/v1/jobs").reply["jobs"])
@@ -50,7 +50,9 @@ def at_most_once_losses(stage: Stage) -> None:
         (victim,) = stage.pick(1)
         free = SLOTS - sum(stage.host_of(id) is victim for id in long)
         since = now()
-        short = stage.store([make("batch", 10, at_most_once=True, job="short") for _ in range(900)])
+        short = stage.store(
+            [make("batch", 10, at_most_once=True, job=short_job) for _ in range(900)]
+        )
         wait_until(lambda: stage.has_worked(victim, since), 5)  # noqa: B023
         victim.pause() if fault == "pause" else stage.pool.kill(victim)
         if fault != "kill":

@@ -75,8 +75,8 @@ def slowed_within_the_sure_share(s: Sample) -> None:
 def _grow_late(s: Sample, borrower_stood_s: float) -> None:
     s.call(0, "GET /v1/status", {"slots": 2, "lanes": []})
     s.mark("memory", 0, host="peer1", mb=1024)
-    s.events.append(Pause("t3", 1, "p1", 45 - borrower_stood_s, 45))
-    s.suspend(s.run(2, "a", 10, 70, sent=9), 50, 60)
+    s.events.append(Pause("t3", 1, "p1", 41 - borrower_stood_s, 41))
+    s.suspend(s.run(2, "a", 10, 70, sent=9), 43, 48)
 
 
 @allowed
