@@ -9,6 +9,9 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Locale;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,6 +48,13 @@ public final class CallList {
       Label outside = new Label();
       outside.address = address;
       return outside;
+    }
+
+    @Override
+    public String toString() {
+      return address == 0
+          ? Integer.toString(index)
+          : this == IDLE ? "idle" : "0x%x".formatted(address);
     }
   }
 
@@ -108,6 +118,25 @@ public final class CallList {
     /** Where its result is put: an error's number negated, or 0 if the call was never made. */
     public int result() {
       return result;
+    }
+
+    @Override
+    public String toString() {
+      int used = ARGUMENTS;
+      while (used > 0 && arguments[used - 1] == zero) {
+        used--;
+      }
+      return Arrays.stream(arguments, 0, used)
+              .mapToObj(CallList.this::describe)
+              .collect(Collectors.joining(", ", syscall.name().toLowerCase(Locale.ROOT) + "(", ")"))
+          + jump("<", less)
+          + jump("=", equal)
+          + jump(">", greater)
+          + (purpose == null ? "" : "; required: " + purpose);
+    }
+
+    private String jump(String comparison, @Nullable Label to) {
+      return to == null ? "" : "; if " + comparison + " " + describe(pivot) + " go to " + to;
     }
   }
 
@@ -324,6 +353,35 @@ public final class CallList {
     return index == calls.size()
         ? ProxyImage.IDLE_ENTRY
         : entry + data.position() + index * CALL_BYTES;
+  }
+
+  /** A listing for debugging, one call a line. It shows all texts, a task's secrets among them. */
+  @Override
+  public String toString() {
+    return IntStream.range(0, calls.size())
+        .mapToObj(index -> index + ": " + calls.get(index) + "\n")
+        .collect(Collectors.joining());
+  }
+
+  /** What the proxy will find at an address. */
+  private String describe(int address) {
+    for (int index = 0; index < calls.size(); index++) {
+      if (calls.get(index).result == address) {
+        return "result of " + index;
+      }
+    }
+    if (address < entry) {
+      return "output";
+    } else if (address == replyPlace || address == replyPlace + Long.BYTES) {
+      return address == replyPlace ? "&reply" : "its size";
+    }
+    long value = data.getLong(address - entry);
+    if (value < entry || value >= entry + data.position()) {
+      return value >= start() && value < entry ? "&output" : Long.toString(value);
+    }
+    int from = (int) value - entry;
+    String text = new String(data.array(), from, data.position() - from, UTF_8).split("\0", 2)[0];
+    return text.matches("[\\x20-\\x7e]+") ? '"' + text + '"' : "&data";
   }
 
   private static int aligned(int size) {
