@@ -9,6 +9,7 @@ import dev.allot.env.Runner;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -23,9 +24,12 @@ class SpeedTest extends RunnerCase {
   private static final String SPIN = "while :; do :; done";
 
   /** Two tasks begin together at a named pipe, however long either took to launch. */
-  private static final String FIRST = ": <$1; ";
+  private static final String FIRST = "times; : <$1; ";
 
-  private static final String SECOND = ": >$1; ";
+  private static final String SECOND = "times; : >$1; ";
+
+  private static final String WIDE =
+      "all=$(seq 16); " + FIRST + "for i in $all; do " + SPIN + " & done; wait";
 
   @Override
   int slots() {
@@ -43,6 +47,16 @@ class SpeedTest extends RunnerCase {
     return peer.start(shell("a", ON_ONE_CORE + script, folder.resolve("gate")), speed);
   }
 
+  /** Leaves out what it printed with {@code times} before the gate. */
+  private static long workMs(Runner.Exit exit) {
+    return exit.cpuMs()
+        - Pattern.compile("m([0-9.]+)s")
+            .matcher(exit.output())
+            .results()
+            .mapToLong(time -> Math.round(Double.parseDouble(time.group(1)) * 1000))
+            .sum();
+  }
+
   private static Runner.Exit stop(TestRunner.Started task) {
     task.run().kill();
     return task.exit().join();
@@ -56,26 +70,25 @@ class SpeedTest extends RunnerCase {
     Runner.Exit lender = start(SECOND + WORK, 1).exit().join();
     Runner.Exit slowed = stop(borrower);
 
-    assertThat(slowed.cpuMs()).isLessThan(lender.cpuMs() / 5);
-    assertThat(slowed.keptFromCpuMs()).isGreaterThan(lender.cpuMs() / 2);
+    assertThat(workMs(slowed)).isLessThan(workMs(lender) / 5);
+    assertThat(slowed.keptFromCpuMs()).isGreaterThan(workMs(lender) / 2);
     assertThat(lender.keptFromCpuMs()).isZero();
   }
 
   @Test
   void slowedTasksShareBySpeedAndNotByProcesses() {
-    TestRunner.Started many =
-        start(FIRST + "for i in $(seq 16); do " + SPIN + " & done; wait", 0.25);
+    TestRunner.Started many = start(WIDE, 0.25);
     Runner.Exit single = start(SECOND + WORK, 0.75).exit().join();
 
-    assertThat(stop(many).cpuMs()).isBetween(single.cpuMs() / 6, single.cpuMs() * 2 / 3);
+    assertThat(workMs(stop(many))).isBetween(workMs(single) / 6, workMs(single) * 2 / 3);
   }
 
   @Test
   void aTaskOfManyProcessesAtFullSpeedDoesNotStarveASlowedOne() {
-    TestRunner.Started many = start(FIRST + "for i in $(seq 16); do " + SPIN + " & done; wait", 1);
+    TestRunner.Started many = start(WIDE, 1);
     Runner.Exit slowed = start(SECOND + WORK, 0.9).exit().join();
 
-    assertThat(stop(many).cpuMs()).isLessThan(slowed.cpuMs() * 3);
+    assertThat(workMs(stop(many))).isLessThan(workMs(slowed) * 3);
   }
 
   @Test
@@ -83,7 +96,7 @@ class SpeedTest extends RunnerCase {
     TestRunner.Started borrower = start(FIRST + "while :; do /bin/true; done", 0.1);
     Runner.Exit lender = start(SECOND + WORK, 1).exit().join();
 
-    assertThat(stop(borrower).keptFromCpuMs()).isGreaterThan(lender.cpuMs() / 2);
+    assertThat(stop(borrower).keptFromCpuMs()).isGreaterThan(workMs(lender) / 2);
   }
 
   @Test
