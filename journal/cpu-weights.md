@@ -37,6 +37,7 @@ Ten times a second, and sooner at first, the peer reads a task's CPU time and co
 - A task at full speed has P = 32 while it asks for no more than its slots. Once it uses or wants more, it has P = 1.
 - Any other task's weight is multiplied by between a third and 3, by how far it is ahead of its due or behind it. That also makes the kernel move it.
 - A task has full weight in its first 10 ms and when it is killed. It joins its cgroup under a lock of the whole kernel, and should not be starved there. That was reasoned, not seen.
+- A look is dated by its end, and its length is allowed for. Dated by its start, one slow look could make a plain task seem to use several cores.
 
 `SpeedBenchmark` ran in an emulated machine with cgroup v2, where the emulated peer itself takes 6 to 15% of the CPU, and on Linux 7.3 with v1 on a shared machine.
 

@@ -35,4 +35,5 @@ as the unit's cgroup lived on with its controllers handed down, and such a group
 `DelegateSubgroup=` needs systemd 254, and Debian 12 has 252. So the unit has `KillMode=process`, as its tasks die with the peer anyway, and takes the controllers back in `ExecStopPost`.
 The peer waits 2 s for killed processes, where it waited 10.
 
-`packaging/emulated/check-unit` runs these cases under a real systemd.
+`packaging/emulated/check-unit` runs these cases under systemd 252. With v2, with v1, and with both, a new peer process ran within 5 to 8 s, of which 5 are `RestartSec` after a crash.
+The emulated JVM then took 35 to 139 s to be ready, so that part says nothing about a real machine. The script freezes a task by hand, in the way that the peer does.

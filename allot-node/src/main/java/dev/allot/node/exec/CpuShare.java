@@ -74,6 +74,11 @@ final class CpuShare {
     }
   }
 
+  /** The last figures may be this much older than their span, so the next may cover more. */
+  void allowFor(double seconds) {
+    excessSeconds -= cores * seconds;
+  }
+
   /** How much sooner it would have got this far, had its slots been whole. */
   long keptFromCpuMs() {
     return Math.round(keptSeconds * 1000);

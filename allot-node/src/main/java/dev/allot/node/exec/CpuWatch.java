@@ -17,6 +17,7 @@ final class CpuWatch {
   private final CpuShare share;
   private long lookedAtNanos;
   private long periodNanos = FIRST_PERIOD_NANOS;
+  private long lastLookNanos;
   private long cpuMs;
   private int runnable;
   private volatile long keptFromCpuMs;
@@ -41,8 +42,14 @@ final class CpuWatch {
     if (atOnce || now - lookedAtNanos >= periodNanos) {
       ProcessTree.Load load = ProcessTree.load(cell.processes().list());
       runnable = load.runnable();
+      long tookNanos = System.nanoTime() - now;
+      now += tookNanos;
       observe(now, load.cpuMs() + spawn.cpuMs(), speed);
-      long restNanos = Math.min(REST_PER_LOOK * (System.nanoTime() - now), LONGEST_PERIOD_NANOS);
+      share.allowFor(tookNanos / 1e9);
+      // One slow look only shows that the peer was held up.
+      long restNanos =
+          Math.min(REST_PER_LOOK * Math.min(tookNanos, lastLookNanos), LONGEST_PERIOD_NANOS);
+      lastLookNanos = tookNanos;
       periodNanos = Math.max(Math.min(2 * periodNanos, USUAL_PERIOD_NANOS), restNanos);
     }
     if (periodNanos > FIRST_PERIOD_NANOS) {

@@ -36,6 +36,16 @@ class CpuShareTest {
   }
 
   @Test
+  void aSlowLookCostsNoTaskItsPreference() {
+    CpuShare share = new CpuShare(1, 1);
+    share.observe(0.5, 0.1, 1, 1);
+    share.allowFor(0.4);
+    share.observe(SPAN, 0.5, 1, 1);
+
+    assertThat(share.weight(1)).isGreaterThan(10 * plain);
+  }
+
+  @Test
   void whereSlotsOutnumberCoresASlotIsAPartOfOne() {
     assertThat(after(new CpuShare(1, 0.25), 0.25, 1, 1).weight(1)).isGreaterThan(10 * plain);
     assertThat(after(new CpuShare(1, 0.25), 1, 1, 1).weight(1)).isLessThan(plain);

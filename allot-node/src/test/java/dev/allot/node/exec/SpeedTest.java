@@ -18,10 +18,11 @@ class SpeedTest extends RunnerCase {
   private static final String ON_ONE_CORE =
       "taskset -pc $(awk '/Cpus_allowed_list/ { print $2 + 0 }' /proc/self/status) $$ >/dev/null; ";
 
-  /** Ends after half a second on a CPU. */
-  private static final String WORK = "perl -e '1 while (times)[0] + (times)[1] < 0.5'";
+  /** Ends after half a second on a CPU, and the spinning with it. */
+  private static final String WORK =
+      "perl -e '1 while (times)[0] + (times)[1] < 0.5'; echo >$1.done";
 
-  private static final String SPIN = "while :; do :; done";
+  private static final String SPIN = "until [ -s $1.done ]; do :; done";
 
   /** Two tasks begin together at a named pipe, however long either took to launch. */
   private static final String FIRST = "times; : <$1; ";
@@ -40,7 +41,7 @@ class SpeedTest extends RunnerCase {
   void requireWeights() throws IOException {
     assumeCgroup("cpu");
     assertThat(peer.runner.canSlow()).isTrue();
-    TestRunner.onHost("mkfifo -m 666 $1", folder.resolve("gate"));
+    TestRunner.onHost("mkfifo -m 666 $1; install -m 666 /dev/null $1.done", folder.resolve("gate"));
   }
 
   private TestRunner.Started start(String script, double speed) {
