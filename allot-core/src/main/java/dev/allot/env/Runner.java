@@ -92,7 +92,10 @@ public interface Runner {
     /** Ends every process, frozen or not. */
     void kill();
 
-    /** Sends SIGTERM to every process. A frozen run acts on it once it is thawed. */
+    /**
+     * Sends SIGTERM to every process, and the run then lasts until all have ended or are killed. A
+     * frozen run acts on it once it is thawed.
+     */
     void terminate();
 
     /** Stops every process. A run that has none yet gets none until it is thawed. */

@@ -44,6 +44,7 @@ final class Spawn {
   private boolean mainEnded;
   private boolean cellEmpty;
   private long lifeNanos;
+  private long wholeLifeNanos;
   private long cpuMicros;
   private long largestProcessKb;
   private @Nullable CannotRun refusal;
@@ -154,9 +155,10 @@ final class Spawn {
     }
     cpuMicros += micros(reply, usage) + micros(reply, usage + 2 * Long.BYTES);
     largestProcessKb = Math.max(largestProcessKb, reply.at(usage + 4 * Long.BYTES));
+    wholeLifeNanos = nanos(reply, reapedAt) - nanos(reply, forkedAt);
     if (!mainEnded && reply.of(reaped) == reply.at(mainPid)) {
       mainEnded = true;
-      lifeNanos = nanos(reply, reapedAt) - nanos(reply, forkedAt);
+      lifeNanos = wholeLifeNanos;
       code = signal != 0 ? 128 + signal : (int) (reply.at(status) >> 8) & 0xff;
       refusal = command.failure(reply, reply.of(gaveUp) > 0);
     }
@@ -174,6 +176,11 @@ final class Spawn {
   /** Of the main process, however late the peer learns of its end. */
   long lifeNanos() {
     return lifeNanos;
+  }
+
+  /** Until the end of the last process that has ended. */
+  long wholeLifeNanos() {
+    return wholeLifeNanos;
   }
 
   boolean mainEnded() {

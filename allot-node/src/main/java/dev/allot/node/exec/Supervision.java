@@ -81,7 +81,7 @@ final class Supervision {
         limits.end();
       }
       if (spawn.mainEnded()) {
-        cpu.end(times.end(spawn.lifeNanos()), wishes.speed());
+        cpu.end(times.end(terminated ? spawn.wholeLifeNanos() : spawn.lifeNanos()), wishes.speed());
       }
       if (limits.takeTripped() || frozen) {
         // It ended as it was frozen, and the next task must not be.
@@ -95,7 +95,8 @@ final class Supervision {
 
   private void follow(OutputPipe stdout, OutputPipe stderr, Descriptor alarm) throws IOException {
     while (!spawn.cellEmpty() && !(killing && System.nanoTime() - giveUpAtNanos > 0)) {
-      boolean ending = spawn.mainEnded() || wishes.killWanted();
+      // SIGTERM ends a shell at once, while the program that it runs still saves its work.
+      boolean ending = (spawn.mainEnded() && !terminated) || wishes.killWanted();
       long waitNanos = ending ? kill() : steer();
       boolean answering = !ending && !askers.isEmpty();
       int ready =

@@ -139,6 +139,19 @@ class LifetimeTest extends RunnerCase {
     assertThat(task.exit()).isNotDone();
   }
 
+  @Test
+  void afterTerminateAProgramOutlivesTheShellThatRanIt() throws InterruptedException {
+    String program = "trap 'sleep 0.3; printf saved; exit' TERM; sleep $1 & wait";
+    TestRunner.Started task =
+        peer.start(shell("a", "sh -c \"$2\" sh $1; echo on", seconds, program));
+    await(() -> sleepers(seconds).size() == 1);
+    task.run().terminate();
+
+    assertThat(task.exit().join())
+        .extracting("code", "killed", "output")
+        .containsExactly(143, true, "saved");
+  }
+
   private long stoppedSleepers() {
     return sleepers(seconds).stream().filter(LifetimeTest::isStopped).count();
   }
