@@ -379,8 +379,8 @@ public final class CallList {
     if (value < entry || value >= entry + data.position()) {
       return value >= start() && value < entry ? "&output" : Long.toString(value);
     }
-    int from = (int) value - entry;
-    String text = new String(data.array(), from, data.position() - from, UTF_8).split("\0", 2)[0];
+    ByteBuffer rest = data.duplicate().flip().position((int) value - entry);
+    String text = UTF_8.decode(rest).toString().split("\0", 2)[0];
     return text.matches("[\\x20-\\x7e]+") ? '"' + text + '"' : "&data";
   }
 

@@ -16,10 +16,6 @@ public final class Host {
 
   private Host() {}
 
-  public static int uid() {
-    return (int) syscall(Syscall.GETUID);
-  }
-
   public static int gid() {
     return (int) syscall(Syscall.GETGID);
   }

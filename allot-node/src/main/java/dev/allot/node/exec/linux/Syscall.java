@@ -18,7 +18,6 @@ public enum Syscall {
   FLOCK(73, 32),
   GETGID(104, 176),
   GETPID(39, 172),
-  GETUID(102, 174),
   KEYCTL(250, 219),
   KILL(62, 129),
   LANDLOCK_ADD_RULE(445, 445),
