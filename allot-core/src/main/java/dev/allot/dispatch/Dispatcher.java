@@ -58,7 +58,7 @@ public final class Dispatcher {
         new Scheduler(context.loop(), context.random(), view.charter().lanes(), this::guarded);
     transfers = new Transfers(router, this::shard);
     treasury = new Treasury(context.loop(), router, board, transfers, propose);
-    permits = new Permits(context.loop(), router, board, transfers, scheduler);
+    permits = new Permits(context.loop(), router, board, transfers, scheduler, this::scheduleRound);
     gossip = new Gossip(context, router, board);
     homed = new Homed(context.loop());
     mail = new OfferMail(router);

@@ -126,7 +126,7 @@ final class Explainer {
     Explanation obstacle = explainObstacle(lane, ahead);
     return obstacle != null
         ? obstacle
-        : explainPlaceInLine(requireNonNull(owned.partitions.get(holder)), lane, ahead, fit);
+        : explainPlaceInLine(requireNonNull(owned.partitions.get(holder)), lane, ahead, shape);
   }
 
   private @Nullable Explanation explainObstacle(Lane lane, long ahead) {
@@ -151,7 +151,7 @@ final class Explainer {
         borrowers());
   }
 
-  private Explanation explainPlaceInLine(Partition partition, Lane lane, long ahead, Ring.Fit fit) {
+  private Explanation explainPlaceInLine(Partition partition, Lane lane, long ahead, Shape shape) {
     if (load.barred(lane.id())) {
       return say(
           Cause.OVER_SHARE,
@@ -159,6 +159,16 @@ final class Explainer {
               + " be slowed or made to fit, and repays that by leaving them room.%s",
           lane.path(),
           behind(ahead));
+    }
+    if (shape.holdsDevices()) {
+      return say(
+          Cause.NO_ROOM,
+          "It needs %s, and waits for running tasks to free them. Lane %s %s.%s%s",
+          describe(shape),
+          lane.path(),
+          use(lane),
+          behind(ahead),
+          borrowers());
     }
     if (!Deadlines.pays(partition.deadlineMs()) && excess(lane) > 0) {
       return say(
@@ -180,9 +190,10 @@ final class Explainer {
     }
     return say(
         Cause.NEXT_IN_LINE,
-        "It is next in lane %s, and waits for room on the %s that it fits.%s",
+        "It is next in lane %s, which %s. It waits for room on the %s that it fits.%s",
         lane.path(),
-        count(fit.peers(), "peer"),
+        use(lane),
+        count(scheduler.ring().fit(shape).peers(), "peer"),
         others);
   }
 

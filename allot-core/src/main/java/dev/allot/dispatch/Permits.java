@@ -35,11 +35,8 @@ final class Permits {
       Comparator.<Lack>comparingDouble(lack -> lack.deadlineMs)
           .thenComparingInt(lack -> lack.shard);
 
-  /** By then gossip has told the same. */
-  private static final long ASK_LASTS_MS = 600;
-
   private final Loop loop;
-  private final Router router;
+  private final PermitAsks asks;
   private final Board board;
   private final Transfers transfers;
   private final Scheduler scheduler;
@@ -48,11 +45,6 @@ final class Permits {
 
   /** What shards lack, the earliest first. */
   private final Map<Currency, List<Lack>> lacks = new LinkedHashMap<>();
-
-  /** What this owner's shards have last asked for, and when. */
-  private final Map<Asker, Long> askedAtMs = new HashMap<>();
-
-  private record Asker(int shard, Currency currency) {}
 
   private LaneTree tree;
   private boolean anyCap;
@@ -72,9 +64,15 @@ final class Permits {
     }
   }
 
-  Permits(Loop loop, Router router, Board board, Transfers transfers, Scheduler scheduler) {
+  Permits(
+      Loop loop,
+      Router router,
+      Board board,
+      Transfers transfers,
+      Scheduler scheduler,
+      Runnable again) {
     this.loop = loop;
-    this.router = router;
+    asks = new PermitAsks(loop, router, again);
     this.board = board;
     this.transfers = transfers;
     this.scheduler = scheduler;
@@ -93,7 +91,6 @@ final class Permits {
   void hear() {
     lacks.values().forEach(all -> all.removeIf(lack -> lack.keptUntilMs < loop.nowMs()));
     lacks.values().removeIf(List::isEmpty);
-    askedAtMs.values().removeIf(atMs -> loop.nowMs() - atMs > ASK_LASTS_MS);
     for (Board.Posted posted : board.shards()) {
       for (ShardLoad.PermitWant want : posted.load.permitWants()) {
         List<Lack> all = lacks.computeIfAbsent(want.currency(), _ -> new ArrayList<>());
@@ -108,30 +105,21 @@ final class Permits {
   void receive(DispatchMessage.AskForPermits request) {
     List<Lack> all = lacks.computeIfAbsent(request.want().currency(), _ -> new ArrayList<>());
     all.removeIf(lack -> lack.shard == request.shard());
-    all.add(new Lack(request.shard(), request.want(), loop.nowMs() + ASK_LASTS_MS));
+    all.add(new Lack(request.shard(), request.want(), loop.nowMs() + PermitAsks.GOSSIP_TELLS_MS));
     all.sort(EARLIEST_FIRST);
   }
 
   /** Asks the shards that may hold the permits for which a modest lane waits. */
   void askIfPressed(OwnedShard owned) {
-    askedAtMs
-        .keySet()
-        .removeIf(asker -> asker.shard == owned.shard.id() && met(owned, asker.currency));
+    asks.forget(owned.shard.id(), currency -> met(owned, currency));
     for (Partition partition : owned.partitions.values()) {
       if (!partition.modest() || partition.widestSlots(_ -> true) == 0) {
         continue;
       }
       for (Limit limit : limitsOn(partition.lane(), partition.widestSlots(Shape::pinned) > 0)) {
         ShardLoad.PermitWant want = want(owned, limit);
-        Asker asker = new Asker(owned.shard.id(), limit.currency());
-        if (want != null && askedAtMs.putIfAbsent(asker, loop.nowMs()) == null) {
-          tree.leavesWithin(limit.lane().path()).stream()
-              .flatMap(leaf -> leaf.shards().stream())
-              .map(router::ownerOf)
-              .distinct()
-              .forEach(
-                  owner ->
-                      router.send(owner, new DispatchMessage.AskForPermits(asker.shard, want)));
+        if (want != null) {
+          asks.ask(owned.shard.id(), limit, want);
         }
       }
     }
@@ -177,10 +165,14 @@ final class Permits {
       return new ShardLoad.PermitWant(limit.currency(), OVERDRAWN, -unused);
     }
     Partition first = firstInLine(owned, limit);
-    long needed = first == null ? 0 : limit.price(first.wantedSlots(limit::covers));
+    long needed = needed(limit, first);
     return first != null && needed > unused
         ? new ShardLoad.PermitWant(limit.currency(), first.deadlineMs(), needed - unused)
         : null;
+  }
+
+  private static long needed(Limit limit, @Nullable Partition first) {
+    return first == null ? 0 : limit.price(first.wantedSlots(limit::covers));
   }
 
   /** Passes unused permits to shards whose tasks stand ahead of this one's. */
@@ -188,11 +180,13 @@ final class Permits {
     for (Currency currency : lacks.keySet()) {
       Limit limit = limitOf(currency);
       while (limit != null && owned.shard.writable() && unused(owned, limit) > 0) {
-        Lack lack = firstBefore(owned, limit, firstInLine(owned, limit));
+        Partition local = firstInLine(owned, limit);
+        long surplus = unused(owned, limit) - needed(limit, local);
+        Lack lack = firstBefore(owned, limit, surplus > 0 ? null : local);
         if (lack == null) {
           break;
         }
-        long count = Math.min(unused(owned, limit), lack.count);
+        long count = Math.min(surplus > 0 ? surplus : unused(owned, limit), lack.count);
         lack.count -= count;
         transfers.pay(owned.shard, currency, lack.shard, count);
       }
@@ -222,6 +216,9 @@ final class Permits {
 
   /** A permit that moves lies idle for a while, so one that is likely to be used here stays. */
   private static float toBeat(Partition local) {
+    if (local.modest()) {
+      return Math.nextUp(OVERDRAWN);
+    }
     return local.runs() ? Deadlines.toBeat(local.deadlineMs()) : local.deadlineMs();
   }
 

@@ -77,7 +77,7 @@ final class Placement {
   @Nullable Member peerFor(Partition partition, Backlog.Line line) {
     Shape shape = line.shape();
     // A task that every peer has lately refused looks somewhere else each time.
-    int first = ring.after(line.point() + partition.refusals.blockedTicks());
+    int first = ring.after(line.point()) + partition.refusals.blockedTicks();
     Predicate<Member> quick = each -> !ring.passesOver(each, shape);
     Member peer = walk(first, partition, line, roomFor(partition, line).and(quick));
     Predicate<Member> couldHold =

@@ -12,11 +12,16 @@ final class Refusals {
   private static final long REFUSAL_MS = 250;
 
   /**
+   * The same if it had no room. It will offer any that comes free, and the task must try others.
+   */
+  private static final long NO_ROOM_MS = 1_000;
+
+  /**
    * Unasked claims in a tick are cut to a few once most come back, and then grow by this factor.
    */
   private static final int GROWTH = 8;
 
-  private final Map<PeerId, Long> refusedAtMs = new LinkedHashMap<>();
+  private final Map<PeerId, Long> refusedUntilMs = new LinkedHashMap<>();
   private long pushLimit = Integer.MAX_VALUE;
   private long pushes;
   private long refusals;
@@ -33,7 +38,8 @@ final class Refusals {
 
   void refused(Backlog.Refusal refusal, long nowMs) {
     refusals++;
-    refusedAtMs.put(refusal.worker(), nowMs);
+    refusedUntilMs.put(
+        refusal.worker(), nowMs + (refusal.obstacle() == null ? REFUSAL_MS : NO_ROOM_MS));
     if (refusal.obstacle() != null) {
       obstacle = refusal.obstacle();
       obstacleAtMs = nowMs;
@@ -41,11 +47,11 @@ final class Refusals {
   }
 
   boolean by(PeerId worker) {
-    return refusedAtMs.containsKey(worker);
+    return refusedUntilMs.containsKey(worker);
   }
 
   boolean any() {
-    return !refusedAtMs.isEmpty();
+    return !refusedUntilMs.isEmpty();
   }
 
   boolean mayPush() {
@@ -62,7 +68,7 @@ final class Refusals {
     boolean begins = !insisting && any();
     if (begins) {
       insisting = true;
-      refusedAtMs.clear();
+      refusedUntilMs.clear();
     }
     return begins;
   }
@@ -97,10 +103,10 @@ final class Refusals {
   }
 
   void tick(long nowMs) {
-    refusedAtMs.values().removeIf(atMs -> nowMs - atMs >= REFUSAL_MS);
-    obstacle = nowMs - obstacleAtMs > GROWTH * REFUSAL_MS ? null : obstacle;
+    refusedUntilMs.values().removeIf(untilMs -> untilMs <= nowMs);
+    obstacle = nowMs - obstacleAtMs > 2 * NO_ROOM_MS ? null : obstacle;
     boolean mostCameBack = 2 * refusals > pushes && refusals >= Math.min(pushLimit, GROWTH / 2);
-    insisting = mostCameBack && refusals >= pushes && obstacle != null;
+    insisting = (insisting || mostCameBack) && refusals >= pushes && obstacle != null;
     blockedTicks = insisting ? blockedTicks + 1 : 0;
     gatheringAt = insisting && gatheredInTick ? gatheringAt : null;
     gatheredInTick = false;

@@ -94,7 +94,8 @@ final class Banker {
     ceilingsSet = true;
     tasks.stream().filter(task -> task.atCeilingForMs() >= LONGEST_WAIT_MS).forEach(overdue::add);
     List<Tenant> order = new ArrayList<>(tasks.reversed());
-    order.sort(Comparator.comparing(this::precedence));
+    order.sort(
+        Comparator.comparing(this::precedence).thenComparing(task -> !task.standing().modest()));
     Plan plan = new Plan(order);
     plan.favourLenders();
     if (!plan.safe()) {
@@ -143,7 +144,10 @@ final class Banker {
     return task.borrows() && task.settled() ? Precedence.BORROWS : Precedence.PAYS;
   }
 
-  /** Ceilings that begin at what the tasks hold, and are raised from the memory that is left. */
+  /**
+   * Ceilings that begin at what the tasks hold, and are raised from the memory that is left. The
+   * little by which a task passes its ceiling comes from the host's margin, and not from a lender.
+   */
   private final class Plan {
     final List<Tenant> order;
     final long[] ceilingsMb;
@@ -155,7 +159,7 @@ final class Banker {
           order.stream()
               .mapToLong(
                   task ->
-                      task.pausable() ? Math.min(task.heldMb(), task.limitMb()) : task.limitMb())
+                      task.pausable() ? Math.min(task.heldMb(), task.ceilingMb()) : task.limitMb())
               .toArray();
       spareMb = Math.max(0, memoryMb.getAsLong() - Arrays.stream(ceilingsMb).sum());
     }

@@ -160,7 +160,7 @@ final class Execution implements Tenant {
 
   @Override
   public void setCeilingMb(long next) {
-    if (next > heldMb() && next > ceilingMb) {
+    if (next > ceilingMb && (next > heldMb() || next == limitMb)) {
       atCeilingSinceMs = -1;
     }
     if (next != ceilingMb && run != null) {

@@ -115,7 +115,7 @@ class BorrowingStoriesTest {
     for (int round = 0; round < 40; round++) {
       stage.world.runForMs(30_000);
       stage.submit(9, pinned("web", 6_000));
-      stage.world.runForMs(1_000);
+      stage.world.runForMs(250);
 
       assertThat(stage.running()).filteredOn(task -> "web".equals(task.lane())).hasSize(9);
     }
