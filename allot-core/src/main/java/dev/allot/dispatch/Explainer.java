@@ -173,8 +173,9 @@ final class Explainer {
     if (!Deadlines.pays(partition.deadlineMs()) && excess(lane) > 0) {
       return say(
           Cause.OVER_SHARE,
-          "Lane %s is over its share: it %s.%s",
+          "Lane %s %s its share: it %s.%s",
           lane.path(),
+          excess(lane) < 1 ? "has" : "is over",
           use(lane),
           behind(ahead));
     }

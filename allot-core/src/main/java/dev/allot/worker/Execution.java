@@ -96,9 +96,12 @@ final class Execution implements Tenant {
 
   @Override
   public boolean slowable() {
-    return shape.slowable()
-        && assignment.team().maySlow()
-        && (assignment.request().sleepMs() != null || runner.canSlow());
+    return shape.slowable() && mayYield();
+  }
+
+  @Override
+  public boolean mayYield() {
+    return pausable() && (assignment.request().sleepMs() != null || runner.canSlow());
   }
 
   @Override

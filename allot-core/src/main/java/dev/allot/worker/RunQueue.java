@@ -29,6 +29,15 @@ final class RunQueue {
   /** Lanes that are about equally far behind would only slow each other. */
   private static final double OUTRANKED = 0.8;
 
+  /**
+   * Firm tasks may fill a peer, but no borrower may stand still for good. So after this long they
+   * give up a little, if they can.
+   */
+  private static final long STARVED_FOR_MS = 30_000;
+
+  /** That makes them less than a tenth longer. */
+  private static final double MOST_YIELDED = 0.08;
+
   private static final double ROUNDING = 1e-6;
 
   private final Loop loop;
@@ -48,6 +57,8 @@ final class RunQueue {
   private double givenSlots;
 
   private boolean anySlowed;
+  private long starvedSinceMs;
+  private long starvedAtMs = Long.MIN_VALUE / 2;
 
   /** A wide task that was turned away, for which all that cannot be squeezed is kept. */
   private @Nullable Tenant awaited;
@@ -246,7 +257,16 @@ final class RunQueue {
   private void rebalance(int lender) {
     promote();
     List<Tenant> sharing = unpaused(soft);
-    givenSlots = runningFirmSlots();
+    List<Tenant> running = unpaused(firm);
+    double yielded = yieldedByFirm(running, sharing);
+    givenSlots = 0;
+    for (Tenant task : running) {
+      double speed = task.mayYield() ? 1 - yielded : 1;
+      givenSlots += task.slots() * speed;
+      if (speed < task.speed()) {
+        task.setSpeed(speed, rivalOf(task));
+      }
+    }
     double[] speeds = Speeds.of(sharing, slots - givenSlots);
     anySlowed = false;
     for (int i = 0; i < speeds.length; i++) {
@@ -261,7 +281,25 @@ final class RunQueue {
     for (int i = 0; i < speeds.length; i++) {
       sharing.get(i).setSpeed(speeds[i], NO_LENDER);
     }
-    unpaused(firm).forEach(task -> task.setSpeed(1, NO_LENDER));
+    running.forEach(task -> task.setSpeed(task.mayYield() ? 1 - yielded : 1, NO_LENDER));
+    anySlowed |= yielded > 0;
+  }
+
+  /** The part of their speed that firm tasks give up, to keep the others from standing still. */
+  private double yieldedByFirm(List<Tenant> running, List<Tenant> sharing) {
+    if (sharing.isEmpty() || runningFirmSlots() < slots) {
+      return 0;
+    }
+    // The moment between one firm task and the next is no relief.
+    long nowMs = loop.nowMs();
+    starvedSinceMs = nowMs - starvedAtMs > 2 * Worker.REVIEW_MS ? nowMs : starvedSinceMs;
+    starvedAtMs = nowMs;
+    double floors =
+        sharing.stream().mapToDouble(task -> task.slots() * task.standing().floor()).sum();
+    int yielding = running.stream().filter(Tenant::mayYield).mapToInt(Tenant::slots).sum();
+    return nowMs - starvedSinceMs < STARVED_FOR_MS || yielding == 0
+        ? 0
+        : Math.min(MOST_YIELDED, floors / yielding);
   }
 
   /** The other lane here that has the best right to slots. */

@@ -1,6 +1,9 @@
 package dev.allot.worker;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.allot.api.TaskRequest;
+import dev.allot.api.Times;
 import dev.allot.env.Context;
 import dev.allot.env.Loop;
 import dev.allot.env.Runner;
@@ -260,7 +263,7 @@ final class TaskRun {
   }
 
   private String overLimit() {
-    return "over its time limit of " + timeLimitMs + " ms";
+    return "over its time limit of " + Times.format(requireNonNull(timeLimitMs));
   }
 
   private long sleepLengthMs() {

@@ -14,8 +14,11 @@ interface Tenant {
 
   Map<String, Integer> devices();
 
-  /** False if it runs at full speed whatever its standing. */
+  /** False if it is firm whatever its standing. */
   boolean slowable();
+
+  /** Whether it can be slowed a little in the last resort, as one that holds a device can. */
+  boolean mayYield();
 
   /** False if it never waits, neither for allowance nor for memory. */
   boolean pausable();

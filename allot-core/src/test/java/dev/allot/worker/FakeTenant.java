@@ -52,6 +52,11 @@ final class FakeTenant implements Tenant {
   }
 
   @Override
+  public boolean mayYield() {
+    return true;
+  }
+
+  @Override
   public boolean pausable() {
     return true;
   }

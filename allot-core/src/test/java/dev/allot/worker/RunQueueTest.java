@@ -65,6 +65,23 @@ class RunQueueTest {
   }
 
   @Test
+  void lendersThatFillAPeerForLongLetTheBorrowersMove() {
+    List<FakeTenant> borrowers = fill(10);
+    List<FakeTenant> lenders = Stream.generate(() -> lender()).limit(SLOTS).toList();
+    lenders.forEach(each -> each.urgency = Urgency.INSISTS);
+    lenders.forEach(queue::admit);
+
+    for (int second = 1; second <= 30; second++) {
+      assertThat(lenders).allMatch(each -> each.speed == 1);
+      loop.runForMs(1_000);
+      queue.rebalance();
+    }
+
+    assertThat(lenders).allSatisfy(each -> assertThat(each.speed).isCloseTo(0.92, within(1e-6)));
+    assertThat(borrowers).allSatisfy(each -> assertThat(each.speed).isCloseTo(0.08, within(1e-6)));
+  }
+
+  @Test
   void aLaneDoesNotSlowItself() {
     fill(10);
 
