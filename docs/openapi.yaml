@@ -753,9 +753,9 @@ components:
         host: {type: string, description: The machine that ran it.}
         cpu_ms: {type: integer}
         peak_memory_mb: {type: integer}
-        slowed_ms: {type: integer, description: The part of the time from start to finish for which its speed was under 1.}
+        slowed_ms: {type: integer, description: "The time for which it ran at a speed under 1. That leaves out `suspended_ms`."}
         slowed_for: {type: array, items: {type: string}, description: A few lanes for which it was slowed.}
-        mean_speed: {type: number, description: "Its speed from start to finish, from 0 to 1. Missing if it was never slowed."}
+        mean_speed: {type: number, description: "Its mean speed, from 0 to 1, leaving out the time for which it was suspended. Missing if it was never slowed."}
         output_lost: {type: boolean, description: "It started, and its peer never reported what it printed."}
     ResultPage:
       type: object

@@ -52,7 +52,9 @@ final class UsageReader {
     long stepMs = sinceMs / steps;
     List<Long> times = new ArrayList<>();
     IntStream.range(0, steps).forEach(step -> times.add(fromMs + step * stepMs));
-    times.add(Request.UsageBetween.NOW);
+    // A total takes in all that the shards know. A last step that ran on until they answer would be
+    // longer than the others, and read as a higher rate.
+    times.add(steps == 1 ? Request.UsageBetween.NOW : fromMs + steps * stepMs);
 
     LaneTree tree = router.view().charter().lanes();
     gate.pass(

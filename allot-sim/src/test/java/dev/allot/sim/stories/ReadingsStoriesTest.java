@@ -83,6 +83,18 @@ class ReadingsStoriesTest {
   }
 
   @Test
+  void aSlowReadAddsNothingToTheLastStep() {
+    submit(10, 600_000);
+    stage.world.runForMs(95_000);
+    stage.world.network().setExtraDelayMicros(200_000);
+
+    Usage usage = stage.call((api, reply) -> api.usage(60_000, 120, reply));
+
+    assertThat(usage.lanes().getFirst().receivedMs().getLast())
+        .isCloseTo(10 * 500, withinPercentage(5));
+  }
+
+  @Test
   void whatTheAlertsCompareStaysEqualThroughCancelsAndACrash() {
     List<String> ids = submit(100, 4_000);
     for (int second = 0; second < 90; second++) {
