@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
 import java.nio.file.FileSystemException;
+import java.util.Map;
 import picocli.CommandLine;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.ParameterException;
@@ -21,13 +22,39 @@ import picocli.CommandLine.UnmatchedArgumentException;
  * Turns what a command throws into a line for the user and an exit code. Only a bug shows a stack.
  */
 final class Errors {
+  /** Suggestions by spelling mislead here: they offer --device for --dependency. */
+  private static final Map<String, String> SLURM_OPTIONS =
+      Map.ofEntries(
+          Map.entry("--account", "--lane"),
+          Map.entry("--chdir", "--cwd"),
+          Map.entry("--constraint", "--needs"),
+          Map.entry("--cpus-per-task", "--slots"),
+          Map.entry("--dependency", "--after"),
+          Map.entry("--error", "--stderr"),
+          Map.entry("--export", "--env"),
+          Map.entry("--gpus", "--device"),
+          Map.entry("--gres", "--device"),
+          Map.entry("--job-name", "--job"),
+          Map.entry("--no-requeue", "--at-most-once"),
+          Map.entry("--output", "--stdout"),
+          Map.entry("--partition", "--needs"));
+
   private Errors() {}
 
   static int reportUsage(ParameterException mistake) {
     CommandLine command = mistake.getCommandLine();
     PrintWriter err = command.getErr();
     err.println("allot: " + mistake.getMessage());
-    UnmatchedArgumentException.printSuggestions(mistake, err);
+    String option =
+        mistake instanceof UnmatchedArgumentException e && !e.getUnmatched().isEmpty()
+            ? e.getUnmatched().getFirst().replaceFirst("=.*", "")
+            : "";
+    String ours = SLURM_OPTIONS.get(option);
+    if (ours != null && command.getCommandSpec().findOption(ours) != null) {
+      err.println("For Slurm's " + option + ", use " + ours + ".");
+    } else {
+      UnmatchedArgumentException.printSuggestions(mistake, err);
+    }
     err.println("See `" + command.getCommandSpec().qualifiedName() + " --help`.");
     return ExitCode.USAGE;
   }

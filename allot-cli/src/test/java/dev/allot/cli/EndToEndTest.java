@@ -11,11 +11,13 @@ import dev.allot.api.Result;
 import dev.allot.api.Task;
 import dev.allot.cli.local.LocalPeer;
 import dev.allot.cli.local.LocalPool;
+import dev.allot.node.Node;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Locale;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
@@ -204,6 +206,29 @@ class EndToEndTest {
         .contains("unfit:2", "waiting: no eligible peer");
     assertThat(shell.fails("queue --job unfti")).contains("no job 'unfti'");
     shell.ok("job cancel unfit");
+  }
+
+  @Test
+  void aJobsNameInPlaceOfATasksLeadsToTheCommandForJobs() {
+    shell.ok("submit --lane batch --job whole --wait -- true");
+
+    assertThat(shell.fails("logs whole")).contains("'whole' is a job", "`allot job logs`");
+    assertThat(shell.fails("cancel whole")).contains("`allot job cancel`");
+    assertThat(shell.fails("why whole")).contains("`allot job tasks`");
+    assertThat(shell.fails("task whole")).contains("`allot job tasks`");
+    assertThat(shell.fails("task hole")).contains("no task 'hole'");
+  }
+
+  @Test
+  void aHostsTasksAreListedByAnyOfItsNamesAndAMisspeltOneIsRefused() throws IOException {
+    String id = shell.ok("submit --lane batch --job placed -- true");
+    shell.ok("task --wait", id);
+
+    for (String name :
+        List.of(Node.machineName().toUpperCase(Locale.ROOT), pool.peer(0).address())) {
+      assertThat(shell.ok("job tasks placed --host", name)).contains(id);
+    }
+    assertThat(shell.fails("queue --host nowhere")).contains("no peer is called 'nowhere'");
   }
 
   @Test

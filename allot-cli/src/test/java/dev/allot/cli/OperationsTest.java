@@ -53,12 +53,17 @@ class OperationsTest {
 
   @Test
   @Order(1)
-  void aTeamSeesTheSlotsThatOthersUse() throws InterruptedException {
+  void aTeamSeesTheSlotsThatOthersUseAndTheAdminWhoIsSlowedForIt() throws InterruptedException {
     Shell team = shell.with("ALLOT_TOKEN", shell.ok("token create web --lane web"));
     shell.ok("submit --lane batch --job full --array 1-4 --sleep 10m");
 
     assertThat(until(team, "status", status -> status.out().contains("4 of 4 in use")))
         .doesNotContain("batch");
+
+    team.ok("submit --lane web --job back --array 1-2 --sleep 10m");
+    assertThat(until(shell, "status", status -> status.out().contains("slowed for web")))
+        .containsPattern("SLOWED\\s*\\n(.*\\n)?batch .* [12] +slowed for web");
+    shell.ok("job cancel back");
     shell.ok("job cancel full");
   }
 

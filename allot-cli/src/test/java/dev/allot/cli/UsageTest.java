@@ -23,6 +23,8 @@ class UsageTest {
           submit --lane a --sleep 1s -- true         | either a command
           submit --lane a --sleep 200                | not a duration
           submit --lane a --array 0-9 --key k true   | --job in place of --key
+          submit --lane a --dependency=afterok:x a   | For Slurm's --dependency, use --after
+          submit --lane a --gres gpu:1 a             | For Slurm's --gres, use --device
           up --peers 2                               | --peers must be from 3
           drain                                      | one peer
           peer --listen 7400                         | not HOST:PORT

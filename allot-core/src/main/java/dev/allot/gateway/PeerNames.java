@@ -23,6 +23,12 @@ public final class PeerNames {
     return found.getFirst();
   }
 
+  /** The name under which tasks record the machine of a peer that is a member, or lately was. */
+  public static String host(String typed, Peers pool) {
+    List<Peers.Peer> all = Stream.concat(pool.peers().stream(), pool.gone().stream()).toList();
+    return onOneHost(typed, all).getFirst().host();
+  }
+
   /** A host's name stands for all the peers that it runs. */
   static List<Peers.Peer> onOneHost(String typed, List<Peers.Peer> peers) {
     List<Peers.Peer> found = find(typed, peers);

@@ -108,7 +108,8 @@ public class PeerCommand extends Subcommand {
   @Option(
       names = "--grace",
       paramLabel = "TIME",
-      description = "How long running tasks get after SIGTERM. Default: 60s.")
+      description =
+          "How long it may take to stop at SIGTERM. Its tasks are stopped toward the end. Default: 60s.")
   Duration grace = Duration.ofSeconds(60);
 
   @Option(

@@ -54,7 +54,7 @@ public final class StatusCommand extends ReportCommand<PoolStatus> {
     List<PoolStatus.Lane> busy =
         status.lanes().stream().filter(lane -> !lane.surelyIdle()).toList();
     if (!busy.isEmpty()) {
-      var lanes = new Table("LANE", ">DUE", ">RUNNING", ">WAITING", ">SUSPENDED", "");
+      var lanes = new Table("LANE", ">DUE", ">RUNNING", ">WAITING", ">SUSPENDED", ">SLOWED", "");
       for (PoolStatus.Lane lane : busy) {
         lanes.add(
             lane.lane(),
@@ -62,11 +62,27 @@ public final class StatusCommand extends ReportCommand<PoolStatus> {
             Text.orUnknown(lane.running(), Text::count),
             Text.orUnknown(lane.waiting(), Text::count),
             Text.orUnknown(lane.suspended(), Text::count),
-            lane.waitsForItsShare() ? "waits for its share" : "");
+            lane.running() == null ? "unknown" : Text.count(requireNonNullElse(lane.slowed(), 0L)),
+            remark(lane));
       }
       out().println();
       lanes.print(out());
     }
+  }
+
+  private static String remark(PoolStatus.Lane lane) {
+    if (lane.waitsForItsShare()) {
+      return switch (lane.heldBy()) {
+        case "memory" -> "waits for its share: running tasks hold the memory";
+        case "device" -> "waits for its share: running tasks hold the devices";
+        case "slots" -> "waits for its share: running tasks cannot be slowed";
+        case "cap" -> "waits for its share: running tasks fill the cap";
+        case "starts" -> "waits for its share: the peers cannot start tasks faster";
+        case null, default -> "waits for its share";
+      };
+    }
+    List<String> lenders = requireNonNullElse(lane.slowedFor(), List.of());
+    return lenders.isEmpty() ? "" : "slowed for " + String.join(", ", lenders);
   }
 
   private static String describe(List<PoolStatus.Borrower> borrowers) {

@@ -5,6 +5,7 @@ import dev.allot.cli.command.ReportCommand;
 import dev.allot.cli.output.TaskText;
 import dev.allot.client.AllotClient;
 import java.util.List;
+import java.util.function.Function;
 import java.util.stream.Gatherers;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
@@ -20,7 +21,8 @@ public final class CancelCommand extends ReportCommand<List<Task>> {
   protected List<Task> fetch(AllotClient client) {
     // One after another, each task would get SIGTERM only when the last had ended.
     try (var _ = new GraceNotice(err())) {
-      return ids.stream().gather(Gatherers.mapConcurrent(AT_ONCE, client::cancel)).toList();
+      Function<String, Task> cancel = id -> NamedTask.call(client, id, "cancel", client::cancel);
+      return ids.stream().gather(Gatherers.mapConcurrent(AT_ONCE, cancel)).toList();
     }
   }
 

@@ -1,12 +1,15 @@
 package dev.allot.cli.command.task;
 
 import com.google.common.collect.Iterators;
+import dev.allot.api.ApiException;
+import dev.allot.api.Peers;
 import dev.allot.api.Task;
 import dev.allot.api.TaskQuery;
 import dev.allot.cli.command.Connection;
 import dev.allot.cli.command.Subcommand;
 import dev.allot.cli.output.TaskTable;
 import dev.allot.client.AllotClient;
+import dev.allot.gateway.PeerNames;
 import java.io.IOException;
 import java.util.EnumSet;
 import java.util.Iterator;
@@ -49,8 +52,12 @@ abstract class ListingCommand extends Subcommand {
     if (limit < 1) {
       throw usage("--limit must be 1 or more");
     }
-    TaskQuery query = TaskQuery.ALL.inStates(states).onHost(hostName);
-    Iterator<Task> tasks = Iterators.limit(tasks(connection.open(host()), query), limit);
+    AllotClient client = connection.open(host());
+    TaskQuery query =
+        TaskQuery.ALL
+            .inStates(states)
+            .onHost(hostName == null ? null : hostCalled(client, hostName));
+    Iterator<Task> tasks = Iterators.limit(tasks(client, query), limit);
     var table = new TaskTable();
     Iterator<List<Task>> parts = Iterators.partition(tasks, TASKS_PER_PART);
     do {
@@ -67,5 +74,19 @@ abstract class ListingCommand extends Subcommand {
       }
     } while (parts.hasNext());
     return OK;
+  }
+
+  /** A misspelt name must not read as a machine that runs nothing, and is safe to turn off. */
+  private static String hostCalled(AllotClient client, String typed) {
+    Peers pool = client.peers();
+    try {
+      return PeerNames.host(typed, pool);
+    } catch (ApiException e) {
+      // Results outlive the pool's memory of the machine that made them.
+      if (client.tasks(TaskQuery.ALL.onHost(typed)).findAny().isPresent()) {
+        return typed;
+      }
+      throw e;
+    }
   }
 }

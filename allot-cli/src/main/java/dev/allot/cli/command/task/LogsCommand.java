@@ -39,7 +39,7 @@ public final class LogsCommand extends Subcommand {
   public Integer call() throws IOException {
     AllotClient client = connection.open(host());
     var copier = new OutputCopier(client, host().stdio(), err(), "");
-    Task task = client.task(id);
+    Task task = NamedTask.call(client, id, "logs", client::task);
     if (attempt != null) {
       if (attempt < 1 || attempt > task.attempts()) {
         throw new CommandException(

@@ -18,7 +18,7 @@ public final class TaskCommand extends ReportCommand<Task> {
 
   @Override
   protected Task fetch(AllotClient client) {
-    Task task = client.task(id);
+    Task task = NamedTask.call(client, id, "tasks", client::task);
     return wait && task.result() == null ? client.await(task.id()) : task;
   }
 

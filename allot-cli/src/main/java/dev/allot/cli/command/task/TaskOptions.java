@@ -134,7 +134,7 @@ final class TaskOptions {
 
   @Option(
       names = "--no-suspend",
-      description = "Never suspend it. It then runs only within its lane's sure share.")
+      description = "Never slow or suspend it. It then runs only within its lane's sure share.")
   boolean noSuspend;
 
   @Option(

@@ -14,7 +14,7 @@ public final class WhyCommand extends ReportCommand<Explanation> {
 
   @Override
   protected Explanation fetch(AllotClient client) {
-    return client.why(id);
+    return NamedTask.call(client, id, "tasks", client::why);
   }
 
   @Override
