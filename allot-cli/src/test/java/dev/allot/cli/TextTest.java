@@ -9,6 +9,7 @@ import dev.allot.api.Json;
 import dev.allot.api.Task;
 import dev.allot.cli.output.ChargesText;
 import dev.allot.cli.output.JobText;
+import dev.allot.cli.output.TaskTable;
 import dev.allot.cli.output.TaskText;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -27,7 +28,19 @@ class TextTest {
         {"id": "1-0-0", "lane": "batch", "state": "failed", "result": {"exit_code": 124,
          "output": "", "slowed_ms": 83400, "mean_speed": 0.358, "slowed_for": ["web", "ci"]}}""";
 
-    assertThat(TaskText.outcome(JSON.readValue(json, Task.class)))
+    Task slowed = JSON.readValue(json, Task.class);
+    Task plain =
+        JSON.readValue(
+            "{\"id\": \"2-0-0\", \"lane\": \"batch\", \"state\": \"failed\"}", Task.class);
+    var table = new StringWriter();
+    new TaskTable().print(List.of(slowed), new PrintWriter(table));
+
+    assertThat(table.toString()).contains("exit code 124 (was slowed to 35% for web, ci)");
+    assertThat(JobText.slowingOf(List.of(plain))).isNull();
+    assertThat(JobText.slowingOf(List.of(plain, slowed)))
+        .startsWith(
+            "Slowing may have caused 1 of the latest 2 failures: task 1-0-0 was slowed for 1m23s");
+    assertThat(TaskText.outcome(slowed))
         .isEqualTo(
             "failed, exit code 124; it was slowed for 1m23s, to a mean speed of 35%, to make way for lanes web, ci");
   }

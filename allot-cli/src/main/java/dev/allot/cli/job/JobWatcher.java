@@ -3,6 +3,8 @@ package dev.allot.cli.job;
 import dev.allot.api.ApiError;
 import dev.allot.api.ApiException;
 import dev.allot.api.Job;
+import dev.allot.api.Task;
+import dev.allot.api.TaskQuery;
 import dev.allot.cli.output.JobText;
 import dev.allot.cli.output.Progress;
 import dev.allot.cli.output.Text;
@@ -11,6 +13,7 @@ import dev.allot.task.TaskRules;
 import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -20,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 public final class JobWatcher {
   private static final long FIRST_PAUSE_MS = 20;
   private static final long LONGEST_PAUSE_MS = 1_000;
+  private static final int FAILURES_READ = 100;
 
   private JobWatcher() {}
 
@@ -81,9 +85,26 @@ public final class JobWatcher {
         () -> lanes.stream().flatMap(lane -> client.jobs(lane, rerun).stream()).toList();
     if (TaskRules.nameProblem("job", rerun) != null
         || rerunParts.get().stream().mapToLong(Job::total).sum() != unsuccessful) {
+      if (ended.failed() > 0) {
+        tellOfSlowing(client, ended.job(), lanes, err);
+      }
       return false;
     }
     err.println("What did not succeed was run again, as " + Text.printable(rerun) + ":");
     return await(client, rerunParts, err);
+  }
+
+  private static void tellOfSlowing(
+      AllotClient client, String job, List<String> lanes, PrintWriter err) {
+    TaskQuery failed = TaskQuery.ALL.ofJob(job).inStates(Set.of(Task.State.FAILED));
+    String slowing =
+        JobText.slowingOf(
+            lanes.stream()
+                .flatMap(lane -> client.tasks(failed.inLane(lane)))
+                .limit(FAILURES_READ)
+                .toList());
+    if (slowing != null) {
+      err.println(slowing);
+    }
   }
 }

@@ -60,6 +60,25 @@ public final class JobText {
     return String.join(", ", parts);
   }
 
+  /**
+   * Slowing may be why they failed, as a program's own timeouts run on. Null if none was slowed.
+   */
+  public static @Nullable String slowingOf(List<Task> latestFailures) {
+    List<Task> slowed =
+        latestFailures.stream().filter(task -> TaskText.slowingOfFailure(task) != null).toList();
+    if (slowed.isEmpty()) {
+      return null;
+    }
+    Task example = slowed.getFirst();
+    return Text.printable(
+        "Slowing may have caused %d of the latest %s: task %s %s."
+            .formatted(
+                slowed.size(),
+                Text.count(latestFailures.size(), "failure"),
+                example.id(),
+                TaskText.slowingOfFailure(example)));
+  }
+
   /** Null if it has ended, or that cannot be told. */
   public static @Nullable String timeLeft(Job job) {
     return job.expectedFinishAtMs() == null

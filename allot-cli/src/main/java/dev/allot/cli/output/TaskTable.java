@@ -41,9 +41,19 @@ public final class TaskTable {
   }
 
   private static String state(Task task) {
-    boolean slowed = TaskText.slowingOfFailure(task) != null;
-    return Ascii.truncate(TaskText.state(task), MAX_STATE_CHARS, "...")
-        + (slowed ? " (was slowed)" : "");
+    return Ascii.truncate(TaskText.state(task), MAX_STATE_CHARS, "...") + slowing(task);
+  }
+
+  private static String slowing(Task task) {
+    Result result = task.result();
+    if (result == null || TaskText.slowingOfFailure(task) == null) {
+      return "";
+    }
+    List<String> lanes = requireNonNullElse(result.slowedFor(), List.of());
+    return (result.meanSpeed() == null
+            ? " (was suspended"
+            : " (was slowed to " + (int) (100 * result.meanSpeed()) + "%")
+        + (lanes.isEmpty() ? ")" : " for " + String.join(", ", lanes) + ")");
   }
 
   /** How long it has waited, has run, or ran. */
