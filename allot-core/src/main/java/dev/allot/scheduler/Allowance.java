@@ -80,7 +80,7 @@ final class Allowance {
   }
 
   /** Whether a lane's credit is near its bound, so that more of a share would be lost on it. */
-  static boolean starved(double laneLagMs, double due) {
+  static boolean nearBound(double laneLagMs, double due) {
     return laneLagMs > boundMs(due) * (1 - Deadlines.PATIENCE);
   }
 

@@ -48,7 +48,7 @@ public final class PoolLoad {
       Ring ring,
       SureShares sure,
       long vacant,
-      RecentDemand recent,
+      LaneHistory history,
       long nowMs) {
     this.tree = tree;
     this.shards = shards;
@@ -64,13 +64,13 @@ public final class PoolLoad {
     Scarcity scarcity = new Scarcity(ring, special);
     double slots = (double) ring.slots();
     dues = scarcity.divide(tree, demand, slots);
-    double[] allowed = allowed(scarcity, demand, slots, recent, nowMs);
+    double[] allowed = allowed(scarcity, demand, slots, history, nowMs);
 
     boolean anyBlocked = false;
     for (int lane = 0; lane < lanes.length; lane++) {
       anyBlocked |= blocked(lane);
       if (blocked(lane) || due(lane) < demand[lane] * (1 - OFF)) {
-        recent.note(lane, demand[lane], nowMs);
+        history.waited(lane, demand[lane], nowMs);
       }
     }
     // A lane that is far behind or far ahead for reasons of its own must not move the others.
@@ -82,9 +82,10 @@ public final class PoolLoad {
     double[] withheld = new double[lanes.length];
     for (int lane = 0; lane < lanes.length; lane++) {
       LaneLoad load = lanes[lane];
-      boolean starved = load.demand > 0 && Allowance.starved((double) load.lagMs, due(lane));
+      boolean atBound = load.demand > 0 && Allowance.nearBound((double) load.lagMs, due(lane));
+      boolean starved = history.starved(lane, atBound, nowMs);
       stuck.set(lane, anyBlocked && load.holdsFast && overDue(lane));
-      apart.set(lane, starved || stuck.get(lane));
+      apart.set(lane, atBound || stuck.get(lane));
       asked[lane] = starved ? Math.min(asked[lane], Math.ceil(load.serving) + 1) : asked[lane];
       asked[lane] = barred.get(lane) ? Math.min(asked[lane], allowed[lane]) : asked[lane];
       serving += load.serving;
@@ -131,12 +132,12 @@ public final class PoolLoad {
 
   /** Each lane's due, but a debtor's as if the lanes that have lately waited were all back. */
   private double[] allowed(
-      Scarcity scarcity, double[] demand, double slots, RecentDemand recent, long nowMs) {
+      Scarcity scarcity, double[] demand, double slots, LaneHistory history, long nowMs) {
     double[] allowed = new double[lanes.length];
     Arrays.setAll(allowed, this::due);
     if (Arrays.stream(lanes).anyMatch(load -> load.debtor)) {
       double[] back = new double[lanes.length];
-      Arrays.setAll(back, lane -> Math.max(demand[lane], recent.of(lane, nowMs)));
+      Arrays.setAll(back, lane -> Math.max(demand[lane], history.recentDemand(lane, nowMs)));
       Shares contested = scarcity.divide(tree, back, slots).shares;
       for (int lane = 0; lane < lanes.length; lane++) {
         if (lanes[lane].debtor && contested.share(lane) < due(lane) * (1 - OFF)) {

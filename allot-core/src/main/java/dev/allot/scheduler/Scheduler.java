@@ -40,7 +40,7 @@ public final class Scheduler {
   private final BitSet ownShards = new BitSet();
   private final List<Partition> waiting = new ArrayList<>();
   private final UrgentWants urgent = new UrgentWants();
-  private final RecentDemand recent = new RecentDemand();
+  private final LaneHistory history = new LaneHistory();
 
   private Ring ring;
   private SureShares sureShares;
@@ -78,7 +78,7 @@ public final class Scheduler {
     this.random = random;
     ring = new Ring(List.of(), List.of());
     sureShares = new SureShares(tree, 0);
-    load = new PoolLoad(tree, Map.of(), ring, sureShares, 0, recent, loop.nowMs());
+    load = new PoolLoad(tree, Map.of(), ring, sureShares, 0, history, loop.nowMs());
   }
 
   /** {@code permits} gives the slots that the lane's limits let it start here, for such tasks. */
@@ -164,7 +164,7 @@ public final class Scheduler {
 
   private void hear(LaneTree tree, Map<Integer, List<PartitionLoad>> shards, List<Vacancy> free) {
     long vacant = free.stream().filter(each -> !each.unwanted()).mapToLong(Vacancy::slots).sum();
-    PoolLoad next = new PoolLoad(tree, shards, ring, sureShares, vacant, recent, loop.nowMs());
+    PoolLoad next = new PoolLoad(tree, shards, ring, sureShares, vacant, history, loop.nowMs());
     next.steadyWith(load, allSlots, loop.wallMs());
     load = next;
     vacancies = free;

@@ -127,6 +127,7 @@ final class Banker {
     NEVER_PAUSED,
     OVERDUE,
     FIRM,
+    NEW,
     PAYS,
     BORROWS
   }
@@ -141,7 +142,10 @@ final class Banker {
     if (task.firm()) {
       return Precedence.FIRM;
     }
-    return task.borrows() && task.settled() ? Precedence.BORROWS : Precedence.PAYS;
+    if (!task.settled()) {
+      return Precedence.NEW;
+    }
+    return task.borrows() ? Precedence.BORROWS : Precedence.PAYS;
   }
 
   /**

@@ -44,6 +44,7 @@ final class TaskRun {
   private final RunClock clock;
   private final List<Integer> lenders = new ArrayList<>(0);
 
+  private TaskRequest request;
   private double speed = 1;
   private long ceilingMb;
   private boolean paused;
@@ -62,6 +63,7 @@ final class TaskRun {
     this.assignment = assignment;
     this.onEnd = onEnd;
     loop = context.loop();
+    request = assignment.request();
     taskId = new TaskId(shard, assignment.task()).toString();
     sleepMs = assignment.request().sleepMs();
     Long own = assignment.request().timeLimitMs();
@@ -78,7 +80,7 @@ final class TaskRun {
       double firstSpeed,
       int lender) {
     ceilingMb = firstCeilingMb;
-    TaskRequest request = asLaunched(environment);
+    request = asLaunched(environment);
     context.trace().runStarted(context.self(), taskId, assignment.attempt(), request);
     setSpeed(firstSpeed, lender);
     if (sleepMs == null) {
@@ -151,14 +153,12 @@ final class TaskRun {
   }
 
   boolean atCeiling() {
-    return process == null
-        ? runner.memoryOfSleepMb(assignment.request()) > ceilingMb
-        : process.atCeiling();
+    return process == null ? runner.memoryOfSleepMb(request) > ceilingMb : process.atCeiling();
   }
 
   long heldMb() {
     return process == null
-        ? Math.min(ceilingMb, runner.memoryOfSleepMb(assignment.request()))
+        ? Math.min(ceilingMb, runner.memoryOfSleepMb(request))
         : process.memoryMb();
   }
 

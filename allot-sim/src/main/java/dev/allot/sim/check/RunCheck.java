@@ -37,7 +37,7 @@ public final class RunCheck implements Observer {
   private int suspensions;
   private int suspensionsCutShort;
 
-  /** A task that has lost its slot to another, on a peer that was in touch. */
+  /** A task that is slowed, or suspended on a peer that is in touch. */
   public record Suspended(TaskStory story, Machine machine) {}
 
   private record Attempt(String taskId, int attempt) {}
@@ -80,6 +80,11 @@ public final class RunCheck implements Observer {
     PLACEMENT.require(speed >= 0 && speed <= 1, "%s has a speed of %s", run, speed);
     SUSPENSION.require(
         run.maySuspend || speed == 1, "%s slows %s against its wish", machine, taskId);
+    if (speed < 1 && suspended.putIfAbsent(run, new Suspended(run.story, machine)) == null) {
+      suspensions++;
+    } else if (speed == 1 && !run.suspended()) {
+      suspended.remove(run);
+    }
     vacate(run);
     run.progress.setSpeed(pool.world().nowMicros(), speed);
     occupy(machine, run);
@@ -180,7 +185,7 @@ public final class RunCheck implements Observer {
     TaskStory.Run run = open(taskId, attempt);
     running.remove(new Attempt(taskId, attempt));
     run.endMicros = pool.world().nowMicros();
-    suspensionsCutShort += suspended.remove(run) == null ? 0 : 1;
+    suspensionsCutShort += suspended.remove(run) != null && killed ? 1 : 0;
     vacate(run);
   }
 

@@ -26,11 +26,13 @@ public final class MemoryUse implements Observer {
     final TaskRequest request;
     final Profile profile;
     final Odometer progress;
+    final long startMicros;
     long ceilingMb = Long.MAX_VALUE;
 
     Use(TaskRequest request, Profile profile, long now) {
       this.request = request;
       this.profile = profile;
+      startMicros = now;
       progress = new Odometer(now);
     }
 
@@ -114,7 +116,9 @@ public final class MemoryUse implements Observer {
     if (fact instanceof MemoryCeiling ceiling) {
       Use use = runsOn(machine).uses.get(new Attempt(ceiling.taskId(), ceiling.attempt()));
       if (use != null) {
-        use.ceilingMb = Math.max(ceiling.ceilingMb(), use.heldMbAt(now()));
+        // A ceiling that comes with the start is there before the run has taken anything.
+        long heldMb = now() == use.startMicros ? 0 : use.heldMbAt(now());
+        use.ceilingMb = Math.max(ceiling.ceilingMb(), heldMb);
       }
     }
   }

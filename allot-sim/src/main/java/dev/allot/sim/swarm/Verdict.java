@@ -42,7 +42,7 @@ public record Verdict(
     public String toString() {
       return String.format(
           Locale.ROOT,
-          "%,d simulated s, %,d events, %,d faults, %,d results, %,d repeated runs, %,d suspensions (%,d cut short), %,d needed an operator",
+          "%,d simulated s, %,d events, %,d faults, %,d results, %,d repeated runs, %,d slowed or suspended (%,d cut short), %,d needed an operator",
           simulatedMs / 1000,
           events,
           faults,

@@ -63,6 +63,24 @@ class BorrowingStoriesTest {
   }
 
   @Test
+  void aTimeLimitLeavesOutOnlyTheTimeThatATaskWasKeptFromACpu() {
+    Stage stage = new Stage(1, LANES, peers(3, 4));
+    TaskRequest.Builder limited = TaskRequest.builder("batch").timeLimitMs(11_000L);
+    List<String> computing = stage.submit(6, limited.command(List.of("compute", "10")).build());
+    List<String> waiting = stage.submit(6, limited.command(List.of("sleep", "12")).build());
+    stage.world.runForMs(2_000);
+    stage.submit(9, sleep("web", 600_000));
+    stage.world.runForMs(60_000);
+
+    assertThat(computing)
+        .map(id -> resultOf(stage.task(id)))
+        .allMatch(result -> result.exitCode() == 0 && result.slowedMs() > 11_000);
+    assertThat(waiting)
+        .map(id -> resultOf(stage.task(id)))
+        .allMatch(result -> result.exitCode() == 124 && result.slowedMs() > 8_000);
+  }
+
+  @Test
   void aSlowedTaskThatIsCancelledPaysOnlyForWhatItWasGiven() {
     Stage stage = new Stage(1, LANES, peers(3, 4));
     List<String> batch = stage.submit(12, sleep("batch", 600_000));

@@ -56,8 +56,8 @@ enum PlantedBug {
       "task/Shape", "return !pinned && !holdsDevices();", "return true;", Promise.SUSPENSION),
   LET_THE_TIME_LIMIT_RUN_ON(
       "worker/TaskRun",
-      "(timeLimitMs + keptFromCpuMs) * 1000 + heldUpMicros - reading.activeMicros();",
-      "timeLimitMs * 1000 - reading.activeMicros() - reading.pausedMicros();",
+      "1e3 - clock.at(loop.nowMicros()).givenMicros();",
+      "1e3 - clock.at(loop.nowMicros()).activeMicros();",
       Promise.SUSPENSION),
   CHARGE_THE_TIME_SLOWED(
       "worker/TaskRun",
