@@ -44,7 +44,6 @@ public final class Worker {
   private boolean frozen;
   private boolean cordoned;
   private boolean draining;
-  private boolean abandoned;
 
   public Worker(
       Context context, Runner runner, Router router, BooleanSupplier inTouch, PeerConfig config) {
@@ -108,17 +107,30 @@ public final class Worker {
 
   /** Whether every task has ended and its outcome is recorded. */
   public boolean idle() {
-    return abandoned ? links.executions().isEmpty() : links.idle();
+    return links.idle();
   }
 
   /**
-   * Ends every task within this time and reports none, so that they run again once this peer is
-   * removed.
+   * Lets each task run for as long as still leaves it its grace period within this time. Those that
+   * it then stops are not reported, so that they run again once this peer is removed.
    */
   public void abandonTasks(long withinMs) {
     drain();
-    abandoned = true;
-    links.executions().forEach(execution -> stop(execution, "its peer stopped", withinMs));
+    for (Execution execution : links.executions()) {
+      long graceMs = Math.min(withinMs, execution.assignment.request().graceMsOrDefault());
+      if (graceMs == withinMs) {
+        abandon(execution, graceMs);
+      } else {
+        context.loop().afterMs(withinMs - graceMs, () -> abandon(execution, graceMs));
+      }
+    }
+  }
+
+  private void abandon(Execution execution, long graceMs) {
+    if (execution.started()) {
+      execution.abandoned = true;
+      stop(execution, "its peer stopped", graceMs);
+    }
   }
 
   private void reviewLater() {
@@ -320,7 +332,7 @@ public final class Worker {
   private void ended(Execution execution, Outcome outcome) {
     queue.remove(execution);
     ShardLink link = links.to(execution.shard);
-    if (abandoned) {
+    if (execution.abandoned) {
       link.executions.remove(outcome.claim());
       return;
     }

@@ -1,6 +1,5 @@
 package dev.allot.node;
 
-import dev.allot.api.TaskRequest;
 import dev.allot.node.log.Log;
 import dev.allot.node.loop.NettyLoop;
 import dev.allot.peer.Peer;
@@ -43,10 +42,9 @@ final class Departure {
   void within(Duration grace) {
     drain();
     long leaveMs = Math.min(LEAVE_MS, grace.toMillis() / 2);
-    long saveMs = Math.min(TaskRequest.DEFAULT_GRACE_MS, (grace.toMillis() - leaveMs) / 2);
     loop.execute(
         () -> {
-          loop.afterMs(grace.toMillis() - leaveMs - saveMs, () -> peer.stopTasks(saveMs));
+          peer.stopTasks(grace.toMillis() - leaveMs);
           loop.afterMs(
               grace.toMillis(),
               () -> end("the grace period is over; exiting before the pool has let this peer go"));

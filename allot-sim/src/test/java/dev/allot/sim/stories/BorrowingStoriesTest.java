@@ -74,7 +74,8 @@ class BorrowingStoriesTest {
 
     assertThat(computing)
         .map(id -> resultOf(stage.task(id)))
-        .allMatch(result -> result.exitCode() == 0 && result.slowedMs() > 11_000);
+        .allMatch(result -> result.exitCode() == 0)
+        .allMatch(result -> result.finishedAtMs() - result.startedAtMs() > 15_000);
     assertThat(waiting)
         .map(id -> resultOf(stage.task(id)))
         .allMatch(result -> result.exitCode() == 124 && result.slowedMs() > 8_000);

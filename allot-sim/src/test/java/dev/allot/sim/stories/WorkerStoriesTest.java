@@ -10,6 +10,7 @@ import dev.allot.api.Lanes;
 import dev.allot.api.Result;
 import dev.allot.api.Task;
 import dev.allot.api.TaskRequest;
+import dev.allot.sim.pool.Host;
 import dev.allot.sim.world.Machine;
 import java.util.List;
 import java.util.Map;
@@ -40,6 +41,28 @@ class WorkerStoriesTest {
       assertThat(result.exitCode()).isEqualTo(124);
       assertThat(result.chargedMs()).isBetween(5_000L, 5_010L);
     }
+  }
+
+  @Test
+  void aStoppingPeerReportsWhatEndsInTimeAndSignalsTheRestTheirGracePeriodsAhead() {
+    Stage stage = new Stage(1, LANES, peers(8, 0), peers(1, 3));
+    String brief = stage.submit(1, command("30")).getFirst();
+    String usual = stage.submit(1, command("600")).getFirst();
+    String patient =
+        stage.submit(1, command("600").toBuilder().graceMs(40_000L).build()).getFirst();
+    stage.world.runForMs(1_000);
+    Host host = stage.pool.host(8);
+    long stoppedAtMs = stage.world.nowMs();
+
+    host.leave(() -> {});
+    host.machine().run(() -> host.peer().stopTasks(57_000));
+    stage.world.runForMs(70_000);
+
+    assertThat(stage.task(brief).state()).isEqualTo(Task.State.SUCCEEDED);
+    assertThat(List.of(usual, patient))
+        .allMatch(id -> stage.task(id).state() == Task.State.WAITING)
+        .map(id -> (stage.runs(run -> run.id().equals(id)).getFirst().toMs() - stoppedAtMs) / 1000)
+        .containsExactly(47L, 17L);
   }
 
   @ParameterizedTest
