@@ -248,6 +248,13 @@ class History:
         pairs = itertools.pairwise([since, *sorted(edges), until])
         return [Stretch(begin, end, speed(begin)) for begin, end in pairs]
 
+    def peer_stopped_s(self, task: Json) -> float:
+        """How long its peer stood during its run, unable to start it, end it or log anything."""
+        (started, ended), host = span(task), self.peer_hosts.get(task["result"]["peer"])
+        marks = [mark for mark in self.marks("pause", "resume") if mark.data["host"] == host]
+        stops = ((a.at, b.at) for a, b in itertools.pairwise(marks) if a.kind == "pause")
+        return sum(max(0, min(until, ended) - max(since, started)) for since, until in stops)
+
     def log_agrees(self, task: Json) -> bool:
         """Whether its peer's log has the times and the mean speed that its result gives."""
         result, (started, ended) = task["result"], span(task)

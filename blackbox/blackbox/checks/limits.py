@@ -40,20 +40,12 @@ def _kept_from_cpu_s(history: History, task: Json) -> tuple[float, float]:
     return max(paused_s, paused_s + slowed_s - ticks[-1].cpu_s - TICK_LAG_S), paused_s + slowed_s
 
 
-def _peer_stopped_s(history: History, task: Json) -> float:
-    """A stopped peer can neither start a command nor end it."""
-    (started, ended), host = span(task), history.peer_hosts.get(task["result"]["peer"])
-    marks = [mark for mark in history.marks("pause", "resume") if mark.data["host"] == host]
-    stops = ((a.at, b.at) for a, b in itertools.pairwise(marks) if a.kind == "pause")
-    return sum(max(0, min(until, ended) - max(since, started)) for since, until in stops)
-
-
 def time_limit_is_run_time(history: History) -> Iterator[str]:
     """A limit ends a task neither sooner nor much later, less the time that slowing cost it."""
     for task in history.runs if history.true_clocks else []:
         (started, ended), limit_s = span(task), _limit_s(history, task)
         most_s, least_s = (ended - started - lost for lost in _kept_from_cpu_s(history, task))
-        least_s -= _peer_stopped_s(history, task)
+        least_s -= history.peer_stopped_s(task)
         # Only the tasks that name a grace period outlast SIGTERM.
         grace_s = history.request(task).get("grace_ms", 0) / 1000
         early = task["result"].get("exit_code") == TIMED_OUT and most_s < limit_s * 0.98

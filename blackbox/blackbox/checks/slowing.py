@@ -22,7 +22,10 @@ NEWS_S = 1.0
 def speeds_are_reported(history: History) -> Iterator[str]:
     """A result has the speeds that its peer logged, unless a kill may have cut the log short."""
     for task in history.runs if history.common_clock else []:
-        if task["result"]["peer"] in history.last_members and not history.log_agrees(task):
+        # A stopped peer cannot log that its tasks are held at their memory ceilings.
+        unlogged = history.marks("memory") and history.peer_stopped_s(task)
+        alive = task["result"]["peer"] in history.last_members
+        if alive and not unlogged and not history.log_agrees(task):
             logged = history.logged(task["id"], task["result"]["attempt"], *span(task))
             slowed_s = sum(b - a for a, b, speed in logged if speed < 1)
             yield f"logged as slowed {slowed_s:.3f} s, and given {service_s(logged):.3f} s: {task}"

@@ -1,5 +1,7 @@
 """Loans are called on peers whose memory is really used. Nobody may be killed for another's."""
 
+import itertools
+
 from blackbox.record import Json
 from blackbox.rig.peer import Peer
 from blackbox.scenarios.loans import (
@@ -105,6 +107,15 @@ def memory_stalled_peer(stage: Stage) -> None:
     ids = _grow_beside_owners(stage, 20, 16, {"GROWN_MB": 200, "GROW_AT_S": 5})
     peer_with_slowed(stage, ids).pause()
     stage.wait(8)
+    stage.pool.heal()
+    stage.finish(ids, 120)
+    ticks = [effect for effect in stage.tasks.effects() if effect.phase == "tick"]
+    for task in stage.read(ids):
+        pairs = itertools.pairwise(tick for tick in ticks if tick.id == task["id"])
+        gaps = (b.at - a.at - (b.starved_s - a.starved_s) for a, b in pairs)
+        stood_s, said_s = sum(gap for gap in gaps if gap > 1), task["result"]["suspended_ms"] / 1000
+        what = f"task {task['id']} stood for {stood_s:.1f} s, and its result has {said_s:.1f} s"
+        stage.require("memory", stood_s < said_s + 1, what)
 
 
 @scenario(peers=3, tree=PAIR)
