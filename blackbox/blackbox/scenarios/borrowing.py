@@ -128,6 +128,7 @@ def slowed_crashes(stage: Stage) -> None:
     slowed(stage, borrowers)
     stage.pool.kill(*stage.pool.peers)
     stage.pool.heal()
+    stage.load.senders.stop()
     stage.finish(borrowers, 120)
 
 

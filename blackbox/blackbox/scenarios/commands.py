@@ -21,7 +21,8 @@ def endings(stage: Stage) -> None:
     def stubborn(sleep_ms: int, **options: Json) -> Json:
         return stage.tasks.command("batch", sleep_ms, work=STUBBORN_CHILD, **options)
 
-    late = stage.foretell(stubborn(HOUR_MS, time_limit_ms=1000), "failed", reason="time limit")
+    limited = stubborn(HOUR_MS, time_limit_ms=1000, grace_ms=2000)
+    late = stage.foretell(limited, "failed", reason="time limit")
     cancelled, *others = stage.store([stubborn(HOUR_MS), stubborn(500), late])
     stage.wait(1)
     stage.require_cause(cancelled, "running")
