@@ -13,6 +13,8 @@ from blackbox.tree import leaf_shares, setting
 # Of the tasks of steady lanes, this part may take so many times their length.
 MOST_STRETCHED, STRETCH = 0.01, 1.25
 FLOOR = 0.1
+# How long lenders that fill a peer may leave its borrowers nothing.
+FILLED_S = 30.0
 # Memory counts as unused after this long.
 UNUSED_S = 20.0
 # How long the news of a lane's demand may take to reach a peer.
@@ -121,7 +123,8 @@ def sure_share_is_never_slowed(history: History) -> Iterator[str]:
 
 
 def borrowers_keep_a_tenth(history: History) -> Iterator[str]:
-    """While its lane's sure share pays for that. A speed may dip while news travels."""
+    """While its lane's sure share pays for that, and no lenders have to fill its peer."""
+    most_s = NEWS_S + (FILLED_S if history.marks("must-fill") else 0)
     sizes = _pool_sizes(history) if history.common_clock else []
     for lane, sure in _sure_slots(history, min(sizes)).items() if sizes else []:
         runs = [task for task in history.runs if task["lane"] == lane]
@@ -133,7 +136,7 @@ def borrowers_keep_a_tenth(history: History) -> Iterator[str]:
             continue
         for task in (task for task in runs if task["result"].get("slowed_ms")):
             low_s = sum(b - a for a, b, speed in history.stretches(task) if speed < FLOOR * 0.98)
-            if (low_s := low_s - suspended_ms(task) / 1000) > NEWS_S:
+            if (low_s := low_s - suspended_ms(task) / 1000) > most_s:
                 yield f"it had under a tenth of its speed for {low_s:.1f} s: {task}"
 
 

@@ -48,6 +48,7 @@ def share_back(stage: Stage) -> None:
 def backlog_back(stage: Stage) -> None:
     """The owner comes back with a backlog of short and of wide tasks, and keeps its share."""
     borrow_all(stage, 75)
+    stage.recorder.mark("must-fill")
     stage.finish(stage.store_promptly([stage.tasks.metered("owner", 1, slots=4)], AT_ONCE_S))
     stage.load.keep_backlog("owner", 80, (200, 800))
     # The borrower first repays what it had while the owner woke, which a short window would show.
