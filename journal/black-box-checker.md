@@ -93,6 +93,61 @@ Found on the first builds that suspend, on 3 to 5 real peers:
 
 At `a47fed7`, 88 of the 90 passed. The other failure was `all-replaced`, in which a peer had benched itself for 3 s on a crowded machine.
 
+## Slowing
+
+When a called loan began to slow its borrower, "awake" stopped meaning "has its slot". The unchanged checks saw 7 commands on 4 slots, and a charge of 5.8 s for 15 s awake.
+Service is now each logged speed times its length. The logs are held to the result's `slowed_ms` and `mean_speed`, and to what the commands report.
+
+| old check | why it no longer fits | in its place |
+| --- | --- | --- |
+| `pauses_are_reported` | A result has speeds too. | `speeds_are_reported`, `slowing_names_its_cause` |
+| `only_suspension_is_free` | A borrower is awake and pays a part. | `charge_follows_speed`, and `nothing_is_stopped_in_secret` for the silences |
+| `suspension_is_rare`: under 2% | Any pause for a share is now wrong. | `nothing_is_stopped_for_a_share`; `steady_lanes_are_hardly_slowed`: 1% may take 1.25 times their length |
+| `pauses_are_bounded` in `long-squeeze`, which tested turns | There are no turns. | No pause at all there, and `borrowers_keep_a_tenth` elsewhere. The 60 s now bound a pause for memory. |
+| `commands_keep_to_slots`, by ticks alone | More commands tick than there are slots. | Ticks weighted by logged speed. That trusts the log, so `cpu_follows_weights` reads the commands' own CPU clocks. |
+| `time_limit_is_run_time`, less pauses | A sleeper loses nothing by being slowed, and a spinner does. | Bounds from the command's CPU clock and its wait for a CPU. |
+
+Slowing bites only where slots equal cores, so the scenarios with real programs pin each peer to four. Pinning does not keep other work off those cores.
+At a load average of 120 on 32 cores, all 12 commands under `timeout 30` failed, and a lock came free after 21.5 s instead of 10. Those runs say nothing about allot,
+so each verdict now says how idle the cores were.
+
+Single runs on idle cores, unless several are given:
+
+| the borrower | wanted | measured |
+| --- | --- | --- |
+| streams 100 MB; waits in `recv` or `epoll_wait` | no harm | 12 of 12 whole; no EINTR |
+| mostly waits for 15 s under `timeout 30` | none fails | none, and the longest took 21.8 s |
+| holds a lock that the waking team needs | 10 s | 3.7 s |
+| holds a lock that an outside client needs | 30 s | **30.7**, 3.4 and 14.8 s |
+| runs 16 processes in a slot | 72% for the other team | 73.4% while slowed, 75.6% within its share |
+| computes beside a lane that is within its sure share | that lane's slowest task takes 10% longer | 9 tasks: 4, 9 and **49%**; 3 tasks: **12**, 5 and **16%** |
+
+Both misses seem to come from the kernel's placement, as weights act only within one core. Four borrowers of one speed on one peer got 22.5, 10.2, 9.7 and 4.5 s of CPU,
+and two tasks at full speed had about half a core each for their first second. Idleness is read only at the start, so other work may have touched a run later.
+
+Found in the first builds that slow:
+
+| finding | figures |
+| --- | --- |
+| A cancel ended a task as `failed`, with exit code 143. | A few in most scenarios that cancel. Mended. |
+| Tasks were killed for others' memory. | Up to 4 in a run, with 1,100 of 1,024 MiB held. Mended. |
+| A waking lane's nine tasks went 4, 4 and 1 over three peers, and the last started late. | By 5 to 18 s, in 3 runs. Mended. |
+| An end that was noticed late was charged wrongly if the speed had changed. | 593 ms for a life of 495. Mended. |
+| Lenders that fill a peer left its borrowers nothing, for as long as they ran. | They now give 8% after 30 s. |
+| A task that is frozen while its peer is stopped does not have that time in `suspended_ms`. | It stood for 12.8 s, and reported 5.5. |
+| Like borrowers on one peer were slowed unevenly. | Two of four had under a tenth for 11 s, in one run of `memory-unused`. |
+
+**Where the new checks were wrong at first:**
+
+- `gpu-label` wanted 6 of 8 GPUs for the heavier team, which got 7.9. But the lighter team also held the four other slots, and a share is a part of the whole pool, so 8 was right. A third lane now holds those slots.
+- After a loan that cannot be called, the lane that waited gets nearly everything for 15 to 20 s, and a window that began at once was 8 to 28% off. Over the promised 10 minutes that is about 3%. Those windows now begin 25 s later.
+- `memory-unused` demanded that a borrower be suspended. Nothing promises that.
+- `time_limit_is_run_time` blamed a stopped peer for ending a task late. The outcome and the charge were right, and the time for which the peer stood is now left out.
+- `borrowers_keep_a_tenth` allowed 1 s under the floor everywhere. A task as wide as its peer cannot both run at full speed and leave a tenth. The three scenarios that force this now allow the manual's 30 s, which is weaker.
+- `sure_share_is_never_slowed` allowed no pause. If a borrower's pause must end and nobody may be killed, a lender that wants its unused memory late has to wait. Only that case is excused.
+- `machine-never-returns` forced shards 8 s after a restart, when some were still coming back. It now waits until none does.
+- A logged speed of 0 was taken for a pause, and a count of lost tasks read only the first page of a listing.
+
 ## What it found
 
 On a shared 32-core machine with a load average of 40 to 200, which matters for the times.
