@@ -83,7 +83,6 @@ public final class Meter {
     Run run = run(news.claim());
     run.missedTopUp = news.spent();
     if (run.state != Run.State.SILENT) {
-      servedInTickMs += news.usedMs() - run.usedMs(loop.nowMs());
       count(run, -1);
       run.speed = news.speed();
       lender = news.lender() < 0 ? lender : news.lender();
@@ -224,9 +223,11 @@ public final class Meter {
     advance();
     transit.tick(elapsedMs, runningSlots > 0);
     if (elapsedMs > 0) {
-      // A correction may be larger than all that was metered in a tick, and is carried over.
+      // More transit may come to light in a tick than was metered in it, and is carried over.
       meanServingSlots = Math.max(0, servedInTickMs) / elapsedMs;
       servedInTickMs = runningSlots > 0 ? Math.min(0, servedInTickMs) : 0;
+    } else {
+      meanServingSlots = Math.max(0, givenSlots);
     }
   }
 

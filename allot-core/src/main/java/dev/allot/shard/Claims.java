@@ -125,8 +125,7 @@ final class Claims {
       claim = claim.holding(claim.allowanceMs() + topUpMs, claim.slots());
       state.setClaim(run.task(), claim);
     }
-    // A standing that overtook its assignment, which waits for a commit, would be dropped.
-    if (paid || run.missedTopUp() || unconfirmed.containsKey(claim.number())) {
+    if (paid || run.missedTopUp()) {
       outbox
           .to(run.worker())
           .renewals()

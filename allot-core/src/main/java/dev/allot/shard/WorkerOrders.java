@@ -31,6 +31,7 @@ final class WorkerOrders {
   private final Map<PeerId, List<WorkerMessage.Renewal>> regrades = new LinkedHashMap<>();
   private int assignedChars;
   private long unsentChars;
+  private int unsentSeals;
 
   WorkerOrders(int shard, Batch batch, Router router, Runnable onRoom, Loop loop) {
     this.onRoom = onRoom;
@@ -58,8 +59,15 @@ final class WorkerOrders {
     }
   }
 
-  /** A standing rests on nothing that is stored, so it waits for no commit. */
+  /**
+   * A standing rests on nothing that is stored, so it needs no commit of its own. But it must not
+   * overtake the assignment, or an older standing, that waits for one.
+   */
   void regrade(PeerId worker, long claim, Standing standing) {
+    if (unsentSeals > 0 || !orders.isEmpty()) {
+      to(worker).renewals().add(new WorkerMessage.Renewal(claim, 0, standing));
+      return;
+    }
     if (regrades.isEmpty()) {
       loop.atEndOfTurn(this::sendRegrades);
     }
@@ -95,8 +103,10 @@ final class WorkerOrders {
     if (!orders.isEmpty()) {
       Map<PeerId, WorkerMessage.Orders> sealed = orders;
       orders = new LinkedHashMap<>();
+      unsentSeals++;
       batch.afterCommit(
           () -> {
+            unsentSeals--;
             sealed.forEach(router::send);
             if (full()) {
               onRoom.run();
