@@ -9,9 +9,15 @@
 
   <modules>
     <module>allot-api</module>
-    <module>allot-core</module>
-    <module>allot-client</module>
+    <module>allot-model</module>
+    <module>allot-testkit</module>
+    <module>allot-membership</module>
+    <module>allot-replication</module>
+    <module>allot-scheduler</module>
+    <module>allot-peer</module>
+    <module>allot-exec</module>
     <module>allot-node</module>
+    <module>allot-client</module>
     <module>allot-cli</module>
     <module>allot-workload</module>
     <module>allot-sim</module>
@@ -23,6 +29,8 @@
     <maven.compiler.release>25</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <argLine/>
+    <!-- Simulations make garbage quickly, and no pause can disturb them. -->
+    <simulation.flags>-XX:+UseParallelGC -XX:+UseCompactObjectHeaders</simulation.flags>
   </properties>
 
   <dependencyManagement>
@@ -52,6 +60,11 @@
         <groupId>com.google.guava</groupId>
         <artifactId>guava</artifactId>
         <version>33.8.0-jre</version>
+      </dependency>
+      <dependency>
+        <groupId>com.tngtech.archunit</groupId>
+        <artifactId>archunit</artifactId>
+        <version>1.5.1</version>
       </dependency>
     </dependencies>
   </dependencyManagement>

@@ -12,7 +12,12 @@
   <dependencies>
     <dependency>
       <groupId>dev.allot</groupId>
-      <artifactId>allot-core</artifactId>
+      <artifactId>allot-peer</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>dev.allot</groupId>
+      <artifactId>allot-exec</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

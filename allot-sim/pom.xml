@@ -12,7 +12,12 @@
   <dependencies>
     <dependency>
       <groupId>dev.allot</groupId>
-      <artifactId>allot-core</artifactId>
+      <artifactId>allot-peer</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>dev.allot</groupId>
+      <artifactId>allot-testkit</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>
@@ -23,7 +28,27 @@
   </dependencies>
 
   <properties>
-    <!-- Simulations make garbage quickly, and no pause can disturb them. -->
-    <argLine>-XX:+UseParallelGC -XX:+UseCompactObjectHeaders</argLine>
+    <argLine>${simulation.flags}</argLine>
   </properties>
+
+  <profiles>
+    <!-- A build that compiles no tests has no such jar. -->
+    <profile>
+      <id>tests</id>
+      <activation>
+        <property>
+          <name>!maven.test.skip</name>
+        </property>
+      </activation>
+      <dependencies>
+        <dependency>
+          <groupId>dev.allot</groupId>
+          <artifactId>allot-membership</artifactId>
+          <version>${project.version}</version>
+          <type>test-jar</type>
+          <scope>test</scope>
+        </dependency>
+      </dependencies>
+    </profile>
+  </profiles>
 </project>

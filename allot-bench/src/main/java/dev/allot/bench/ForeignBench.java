@@ -11,7 +11,7 @@ import dev.allot.client.ClientConfig;
 import dev.allot.workload.format.Fault;
 import dev.allot.workload.format.LanePaths;
 import dev.allot.workload.format.Workload;
-import dev.allot.workload.load.Run;
+import dev.allot.workload.load.WorkloadRun;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -40,13 +40,13 @@ public final class ForeignBench {
     LoadThread thread = new LoadThread();
     Map<String, Integer> urlByIncarnation = new HashMap<>();
     Pinger pinger;
-    Run run;
+    WorkloadRun run;
     try (thread) {
       List<HttpPeer> peers = HttpPeer.allOf(pool, thread);
       List<String> names = pool.urls().stream().map(Object::toString).toList();
       var driver = HttpDriver.withoutMachines(thread, peers, names);
       String keyPrefix = "bench-" + Long.toString(thread.nowMicros(), Character.MAX_RADIX) + "-";
-      run = new Run(workload, driver, new Run.Options(keyPrefix, peers.size()));
+      run = new WorkloadRun(workload, driver, new WorkloadRun.Options(keyPrefix, peers.size()));
       pinger = new Pinger(thread, peers);
       IntConsumer askWhoItIs =
           peer ->

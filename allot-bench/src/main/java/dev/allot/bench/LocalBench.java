@@ -22,7 +22,7 @@ import dev.allot.workload.format.Workload;
 import dev.allot.workload.history.History;
 import dev.allot.workload.history.RunLog;
 import dev.allot.workload.judge.Judge;
-import dev.allot.workload.load.Run;
+import dev.allot.workload.load.WorkloadRun;
 import dev.allot.workload.report.Report;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -140,7 +140,7 @@ public final class LocalBench implements AutoCloseable {
       List<HttpPeer> peers = HttpPeer.allOf(new ClientConfig(pool.urls(), pool.token()), thread);
       List<String> addresses = pool.peers().stream().map(LocalPeer::address).toList();
       var driver = new HttpDriver(thread, peers, addresses, processes);
-      Run run = new Run(workload, driver, Run.Options.DEFAULT);
+      WorkloadRun run = new WorkloadRun(workload, driver, WorkloadRun.Options.DEFAULT);
       thread.execute(new Pinger(thread, peers)::start);
       watchProcesses(run, processes, sampler, thread);
       driver.runToEnd(run, progress);
@@ -154,7 +154,7 @@ public final class LocalBench implements AutoCloseable {
   }
 
   private void watchProcesses(
-      Run run, Processes processes, ScheduledExecutorService sampler, LoadThread thread) {
+      WorkloadRun run, Processes processes, ScheduledExecutorService sampler, LoadThread thread) {
     UsageMeter usage = new UsageMeter(pool.peers());
     Runnable sample =
         () -> {

@@ -22,7 +22,7 @@ import dev.allot.workload.format.Workload;
 import dev.allot.workload.format.WorkloadFile;
 import dev.allot.workload.history.RunLog;
 import dev.allot.workload.judge.Judge;
-import dev.allot.workload.load.Run;
+import dev.allot.workload.load.WorkloadRun;
 import dev.allot.workload.report.ReportText;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import java.io.IOException;
@@ -88,7 +88,7 @@ public final class LoadBenchmark {
     List<URI> urls = Collections.nCopies(workload.initialPeers().size(), url);
     List<HttpPeer> peers = HttpPeer.allOf(new ClientConfig(urls, "token"), thread);
     var driver = HttpDriver.withoutMachines(thread, peers, Lists.transform(urls, URI::toString));
-    Run run = new Run(workload, driver, Run.Options.DEFAULT);
+    WorkloadRun run = new WorkloadRun(workload, driver, WorkloadRun.Options.DEFAULT);
     thread.execute(new Pinger(thread, peers)::start);
     driver.runToEnd(run, _ -> {});
     long judgingSince = thread.nowMicros();

@@ -4,8 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.allot.api.ApiException;
 import dev.allot.cli.command.CommandException;
+import dev.allot.cli.command.CommandHost;
 import dev.allot.cli.command.CompletionCommand;
-import dev.allot.cli.command.Host;
 import dev.allot.cli.command.Stdio;
 import dev.allot.cli.command.Subcommand;
 import dev.allot.cli.command.WarmUp;
@@ -35,7 +35,7 @@ import dev.allot.cli.command.task.ResultsCommand;
 import dev.allot.cli.command.task.SubmitCommand;
 import dev.allot.cli.command.task.TaskCommand;
 import dev.allot.cli.command.task.WhyCommand;
-import dev.allot.cli.input.Durations;
+import dev.allot.cli.input.DurationOption;
 import dev.allot.cli.input.SystemText;
 import dev.allot.cli.output.Text;
 import java.io.PrintWriter;
@@ -57,7 +57,7 @@ import picocli.CommandLine.Option;
     description = "Shares a pool of machines among teams by weight.",
     versionProvider = Main.Version.class,
     footer = {"", "Start with `allot demo`, or `allot up` for a pool of your own."})
-public final class Main implements Host, Runnable {
+public final class Main implements CommandHost, Runnable {
   private static final List<Class<? extends Subcommand>> COMMANDS =
       List.of(
           DemoCommand.class,
@@ -155,7 +155,7 @@ public final class Main implements Host, Runnable {
         .setExpandAtFiles(false)
         .setCaseInsensitiveEnumValuesAllowed(true)
         .setUsageHelpWidth(100)
-        .registerConverter(Duration.class, Durations::parse)
+        .registerConverter(Duration.class, DurationOption::parse)
         .setParameterExceptionHandler((mistake, _) -> Errors.reportUsage(mistake))
         .setExecutionExceptionHandler((failure, command, _) -> Errors.report(failure, command));
     Optional.ofNullable(commandLine.getSubcommands().get("submit"))

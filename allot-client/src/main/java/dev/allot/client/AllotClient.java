@@ -67,7 +67,7 @@ public final class AllotClient {
    * which submits once and ends, so such a program calls this first.
    */
   public static void warmUp() {
-    Thread.ofPlatform().name("warm-up").daemon().start(Batch::prepareJson);
+    Thread.ofPlatform().name("warm-up").daemon().start(SubmissionBatch::prepareJson);
   }
 
   /**
@@ -81,7 +81,7 @@ public final class AllotClient {
   public List<Submission> submit(List<TaskRequest> tasks) {
     var outcomes = new ArrayList<Submission>(tasks.size());
     boolean poolServes = true;
-    for (Batch batch : Batch.split(tasks)) {
+    for (SubmissionBatch batch : SubmissionBatch.split(tasks)) {
       poolServes = poolServes && batch.send(failover);
       outcomes.addAll(batch.outcomes());
     }
@@ -94,7 +94,9 @@ public final class AllotClient {
 
   /** The places of the tasks whose keys belong to different tasks. It stores nothing. */
   public List<Integer> conflicts(List<TaskRequest> tasks) {
-    return Batch.split(tasks).stream().flatMap(batch -> batch.conflicts(failover)).toList();
+    return SubmissionBatch.split(tasks).stream()
+        .flatMap(batch -> batch.conflicts(failover))
+        .toList();
   }
 
   /**
@@ -142,7 +144,7 @@ public final class AllotClient {
    * @throws OutputLostException if a sink did not get all of its stream
    */
   public Task await(String id, OutputSink out, OutputSink err) throws IOException {
-    return new Follower(this, id, out, err).follow();
+    return new OutputFollower(this, id, out, err).follow();
   }
 
   /**

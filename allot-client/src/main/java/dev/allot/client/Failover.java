@@ -40,18 +40,18 @@ final class Failover {
   }
 
   /** Sends a call that is safe to repeat until it succeeds, fails for good, or patience ends. */
-  Response send(Call call) {
+  PeerReply send(Call call) {
     return send(call, new Attempts(false));
   }
 
   /** As {@link #send(Call)}, but also waits for a peer that does not listen yet. */
-  Response sendOnceListening(Call call) {
+  PeerReply sendOnceListening(Call call) {
     return send(call, new Attempts(true));
   }
 
-  private Response send(Call call, Attempts attempts) {
+  private PeerReply send(Call call, Attempts attempts) {
     do {
-      Response response = attempts.send(call);
+      PeerReply response = attempts.send(call);
       if (response != null && response.isOk()) {
         return response;
       }
@@ -89,12 +89,12 @@ final class Failover {
     }
 
     /** Returns null if no reply came. */
-    @Nullable Response send(Call call) {
+    @Nullable PeerReply send(Call call) {
       count++;
       peerIndex = current.get();
       URI peer = config.urls().get(peerIndex);
       try {
-        Response response =
+        PeerReply response =
             hasOnePeer() ? http.send(peer, call) : http.sendUnlessSilent(peer, call, probeLimit());
         lastWasSent = true;
         everConnected = true;
@@ -111,7 +111,7 @@ final class Failover {
         connectionFailure = describe(peer, e);
         return null;
       } catch (IOException e) {
-        lastWasSent = !(e instanceof Exchange.NotSentException);
+        lastWasSent = !(e instanceof ClientExchange.NotSentException);
         everConnected |= lastWasSent;
         awaitsListener = peerMayBeStarting && e.getCause() instanceof ConnectException;
         connectionFailure = describe(peer, e);

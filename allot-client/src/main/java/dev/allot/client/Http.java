@@ -47,9 +47,9 @@ final class Http {
   }
 
   /** Waits for the reply for as long as any peer may take. */
-  Response send(URI peer, Call call) throws IOException {
-    try (Exchange exchange = start(peer, call)) {
-      Response response = exchange.await(limitOf(call));
+  PeerReply send(URI peer, Call call) throws IOException {
+    try (ClientExchange exchange = start(peer, call)) {
+      PeerReply response = exchange.await(limitOf(call));
       if (response == null) {
         throw noReply(call);
       }
@@ -60,7 +60,7 @@ final class Http {
   /**
    * As {@link #send}, but gives up on a peer that leaves a probe unanswered for {@code probeLimit}.
    */
-  Response sendUnlessSilent(URI peer, Call call, Duration probeLimit) throws IOException {
+  PeerReply sendUnlessSilent(URI peer, Call call, Duration probeLimit) throws IOException {
     if (call.harmlessIfLate()) {
       return sendWhileProbing(peer, call, probeLimit);
     }
@@ -70,10 +70,10 @@ final class Http {
     return send(peer, call);
   }
 
-  private Response sendWhileProbing(URI peer, Call call, Duration probeLimit) throws IOException {
+  private PeerReply sendWhileProbing(URI peer, Call call, Duration probeLimit) throws IOException {
     long deadlineNs = System.nanoTime() + limitOf(call).toNanos();
-    try (Exchange exchange = start(peer, call)) {
-      Response response = exchange.await(call.hold().isZero() ? FIRST_PROBE_AFTER : PROBE_PERIOD);
+    try (ClientExchange exchange = start(peer, call)) {
+      PeerReply response = exchange.await(call.hold().isZero() ? FIRST_PROBE_AFTER : PROBE_PERIOD);
       while (response == null) {
         if (System.nanoTime() - deadlineNs >= 0) {
           throw noReply(call);
@@ -94,7 +94,7 @@ final class Http {
   }
 
   private boolean isSilent(URI peer, Duration limit) {
-    try (Exchange probe = start(peer, PROBE)) {
+    try (ClientExchange probe = start(peer, PROBE)) {
       if (probe.await(limit) == null) {
         return true;
       }
@@ -105,7 +105,7 @@ final class Http {
     return false;
   }
 
-  private Exchange start(URI peer, Call call) throws IOException {
+  private ClientExchange start(URI peer, Call call) throws IOException {
     var connection =
         (HttpURLConnection) peer.resolve(call.target()).toURL().openConnection(Proxy.NO_PROXY);
     if (tls != null && connection instanceof HttpsURLConnection secure) {
@@ -122,14 +122,14 @@ final class Http {
     if (!token.isEmpty()) {
       connection.setRequestProperty("Authorization", "Bearer " + token);
     }
-    byte[] body = call.body() == null ? null : Response.JSON.writeValueAsBytes(call.body());
+    byte[] body = call.body() == null ? null : PeerReply.JSON.writeValueAsBytes(call.body());
     if (body != null) {
       connection.setDoOutput(true);
       connection.setRequestProperty("Content-Type", "application/json");
       // Streaming turns off the JDK's silent resend, which would hide that an outcome was lost.
       connection.setFixedLengthStreamingMode(body.length);
     }
-    return Exchange.start(peer, connection, body);
+    return ClientExchange.start(peer, connection, body);
   }
 
   private static Duration limitOf(Call call) {

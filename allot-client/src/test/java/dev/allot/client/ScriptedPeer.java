@@ -89,7 +89,7 @@ final class ScriptedPeer implements AutoCloseable {
   private void answer(HttpExchange exchange) throws IOException {
     try (exchange) {
       List<TaskRequest> tasks =
-          Response.JSON.readValue(exchange.getRequestBody(), Request.class).tasks();
+          PeerReply.JSON.readValue(exchange.getRequestBody(), Request.class).tasks();
       Step step = script.get(Math.min(requests.size(), script.size() - 1));
       requests.add(tasks);
       Answer answer = step.apply(tasks);
@@ -98,7 +98,7 @@ final class ScriptedPeer implements AutoCloseable {
       }
       if (answer != null) {
         exchange.sendResponseHeaders(answer.status(), 0);
-        Response.JSON.writeValue(exchange.getResponseBody(), answer.body());
+        PeerReply.JSON.writeValue(exchange.getResponseBody(), answer.body());
       }
     }
   }

@@ -4,7 +4,7 @@ import dev.allot.bench.ForeignBench;
 import dev.allot.bench.LocalBench;
 import dev.allot.bench.SavedRun;
 import dev.allot.bench.fault.Firewall;
-import dev.allot.cli.command.Connection;
+import dev.allot.cli.command.ConnectionOptions;
 import dev.allot.cli.command.ExitGuard;
 import dev.allot.cli.input.UserFiles;
 import dev.allot.cli.output.StatusLine;
@@ -97,7 +97,7 @@ public final class BenchCommand extends WorkloadCommand {
       throw usage(
           "give --history and one of --url and --url-file, with no --dir or --peer-jvm-flag");
     }
-    Connection connection = new Connection();
+    ConnectionOptions connection = new ConnectionOptions();
     connection.url =
         urlFile == null ? urls : UserFiles.readText(urlFile).replaceAll("[\\s\\uFEFF]+", ",");
     AllotClient client = connection.open(host(), key);

@@ -21,7 +21,7 @@ public final class BenchCommandsCommand extends ReportCommand<CommandBenchmark.F
   int tasks = 20_000;
 
   @Override
-  protected CommandBenchmark.Figures fetch(AllotClient client) {
+  public CommandBenchmark.Figures fetch(AllotClient client) {
     if (tasks < 1) {
       throw usage("--tasks must be at least 1");
     }
@@ -35,7 +35,7 @@ public final class BenchCommandsCommand extends ReportCommand<CommandBenchmark.F
   }
 
   @Override
-  protected void print(CommandBenchmark.Figures figures, AllotClient client) {
+  public void print(CommandBenchmark.Figures figures, AllotClient client) {
     print("first", figures.firstTasksPerS(), figures.firstWait());
     print("warm", figures.tasksPerS(), figures.startWait());
   }

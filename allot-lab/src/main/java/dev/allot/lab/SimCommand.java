@@ -1,6 +1,6 @@
 package dev.allot.lab;
 
-import dev.allot.cli.output.Progress;
+import dev.allot.cli.output.ProgressBar;
 import dev.allot.sim.Simulation;
 import dev.allot.workload.format.Workload;
 import dev.allot.workload.report.Report;
@@ -23,8 +23,8 @@ public final class SimCommand extends WorkloadCommand {
       simulation.countBytes();
     }
     Report report;
-    try (Progress progress =
-        new Progress(err(), "seconds of load simulated", (long) workload.runS())) {
+    try (ProgressBar progress =
+        new ProgressBar(err(), "seconds of load simulated", (long) workload.runS())) {
       report = simulation.run(progress::show);
     }
     int exitCode = print(report);

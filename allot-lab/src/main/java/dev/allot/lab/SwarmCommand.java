@@ -1,7 +1,7 @@
 package dev.allot.lab;
 
 import dev.allot.cli.command.Subcommand;
-import dev.allot.cli.output.Progress;
+import dev.allot.cli.output.ProgressBar;
 import dev.allot.cli.output.Text;
 import dev.allot.sim.swarm.RandomWorkload;
 import dev.allot.sim.swarm.ShareTrial;
@@ -99,7 +99,7 @@ public final class SwarmCommand extends Subcommand {
   /** Prints every failure, or the few that came closest. */
   private int judgeRange(long first, long last) {
     List<ShareTrial> trials = new ArrayList<>();
-    try (Progress progress = new Progress(err(), "seeds run", last - first + 1)) {
+    try (ProgressBar progress = new ProgressBar(err(), "seeds run", last - first + 1)) {
       Swarm.forEachSeed(
           first,
           last,
@@ -131,7 +131,7 @@ public final class SwarmCommand extends Subcommand {
 
   private int runRange(long first, long last) {
     Swarm.Summary summary;
-    try (Progress progress = new Progress(err(), "seeds run", last - first + 1)) {
+    try (ProgressBar progress = new ProgressBar(err(), "seeds run", last - first + 1)) {
       summary =
           Swarm.run(
               first,

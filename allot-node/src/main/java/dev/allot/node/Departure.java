@@ -1,6 +1,6 @@
 package dev.allot.node;
 
-import dev.allot.node.log.Log;
+import dev.allot.log.Log;
 import dev.allot.node.loop.NettyLoop;
 import dev.allot.peer.Peer;
 import java.time.Duration;

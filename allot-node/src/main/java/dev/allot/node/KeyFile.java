@@ -1,6 +1,6 @@
 package dev.allot.node;
 
-import dev.allot.node.log.Log;
+import dev.allot.log.Log;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.nio.file.Path;

@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.allot.env.DiskException;
 import dev.allot.env.StateFile;
-import dev.allot.node.log.Log;
+import dev.allot.log.Log;
 import dev.allot.peer.Peer;
 import dev.allot.view.View;
 import org.jspecify.annotations.Nullable;

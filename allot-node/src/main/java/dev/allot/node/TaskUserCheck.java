@@ -1,7 +1,7 @@
 package dev.allot.node;
 
 import dev.allot.lane.LaneTree;
-import dev.allot.node.log.Log;
+import dev.allot.log.Log;
 import dev.allot.view.View;
 import java.util.List;
 import java.util.Set;

@@ -3,7 +3,7 @@ package dev.allot.node;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.allot.node.log.Log;
+import dev.allot.log.Log;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

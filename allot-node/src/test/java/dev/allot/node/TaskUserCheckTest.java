@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.allot.api.Lanes;
 import dev.allot.lane.LaneTree;
-import dev.allot.node.log.Log;
+import dev.allot.log.Log;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

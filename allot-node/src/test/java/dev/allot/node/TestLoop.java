@@ -3,7 +3,7 @@ package dev.allot.node;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.allot.env.Address;
-import dev.allot.node.log.Log;
+import dev.allot.log.Log;
 import dev.allot.node.loop.NettyLoop;
 import java.io.IOException;
 import java.net.InetAddress;

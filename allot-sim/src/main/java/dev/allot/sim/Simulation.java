@@ -9,9 +9,9 @@ import dev.allot.sim.pool.CpuCost;
 import dev.allot.sim.pool.MemoryUse;
 import dev.allot.sim.pool.SimulatedDriver;
 import dev.allot.sim.pool.SimulatedPool;
-import dev.allot.sim.world.Machine;
-import dev.allot.sim.world.Observer;
-import dev.allot.sim.world.World;
+import dev.allot.testkit.Machine;
+import dev.allot.testkit.Observer;
+import dev.allot.testkit.World;
 import dev.allot.view.ShardTable;
 import dev.allot.workload.format.TaskStream;
 import dev.allot.workload.format.Workload;
@@ -19,7 +19,7 @@ import dev.allot.workload.history.History;
 import dev.allot.workload.history.RunLog;
 import dev.allot.workload.history.TaskLog;
 import dev.allot.workload.judge.Judge;
-import dev.allot.workload.load.Run;
+import dev.allot.workload.load.WorkloadRun;
 import dev.allot.workload.report.Report;
 import dev.allot.workload.report.Violation.Promise;
 import java.util.HashMap;
@@ -73,7 +73,8 @@ public final class Simulation {
     workload.initialPeers().forEach(pool::add);
 
     pool.form(workload.initialLanes(), ShardTable.USUAL_COUNT);
-    Run run = new Run(workload, new SimulatedDriver(pool, workload), Run.Options.DEFAULT);
+    WorkloadRun run =
+        new WorkloadRun(workload, new SimulatedDriver(pool, workload), WorkloadRun.Options.DEFAULT);
     History history = run.history();
     MemoryUse.install(
         pool,

@@ -1,8 +1,8 @@
 package dev.allot.sim;
 
 import com.google.common.math.Quantiles;
-import dev.allot.sim.world.Machine;
-import dev.allot.sim.world.World;
+import dev.allot.testkit.Machine;
+import dev.allot.testkit.World;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;

@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.allot.env.Address;
 import dev.allot.env.Envelope;
-import dev.allot.sim.world.Machine;
-import dev.allot.sim.world.Observer;
 import dev.allot.task.WorkerMessage;
+import dev.allot.testkit.Machine;
+import dev.allot.testkit.Observer;
 import dev.allot.workload.format.WorkloadFile;
 import dev.allot.workload.report.LaneShare;
 import dev.allot.workload.report.Report;

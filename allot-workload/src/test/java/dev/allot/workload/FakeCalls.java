@@ -9,12 +9,12 @@ import dev.allot.api.ResultPage;
 import dev.allot.api.Submission;
 import dev.allot.api.Task;
 import dev.allot.api.TaskRequest;
-import dev.allot.workload.driver.PeerCalls;
+import dev.allot.workload.driver.PeerEndpoint;
 import java.util.List;
 import java.util.function.Consumer;
 
 /** One peer's way to the {@link FakePool}. A call takes 1 ms to arrive. */
-record FakeCalls(FakeDriver driver, int peer) implements PeerCalls {
+record FakeCalls(FakeDriver driver, int peer) implements PeerEndpoint {
   private static final long ONE_WAY_MICROS = 1000;
 
   @Override

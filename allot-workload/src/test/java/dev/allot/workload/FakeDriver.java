@@ -6,10 +6,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.allot.workload.FakePool.Bug;
 import dev.allot.workload.driver.Driver;
 import dev.allot.workload.driver.Machines;
-import dev.allot.workload.driver.PeerCalls;
+import dev.allot.workload.driver.PeerEndpoint;
 import dev.allot.workload.format.Workload;
 import dev.allot.workload.judge.Judge;
-import dev.allot.workload.load.Run;
+import dev.allot.workload.load.WorkloadRun;
 import dev.allot.workload.report.Report;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -25,7 +25,7 @@ final class FakeDriver implements Driver, Machines {
   private record Timer(long at, long order, Runnable action) {}
 
   final FakePool pool;
-  final Run run;
+  final WorkloadRun run;
 
   /** Each act on the machines, as "SECONDS ACT". */
   final List<String> acts = new ArrayList<>();
@@ -42,7 +42,7 @@ final class FakeDriver implements Driver, Machines {
     for (int peer = 0; peer < workload.initialPeers().size(); peer++) {
       live.put(peer, pool.admit(address(peer)));
     }
-    run = new Run(workload, this, Run.Options.DEFAULT);
+    run = new WorkloadRun(workload, this, WorkloadRun.Options.DEFAULT);
   }
 
   Report runAndJudge() {
@@ -70,7 +70,7 @@ final class FakeDriver implements Driver, Machines {
   }
 
   @Override
-  public PeerCalls peer(int peer) {
+  public PeerEndpoint peer(int peer) {
     return new FakeCalls(this, peer);
   }
 

@@ -21,7 +21,7 @@ public final class TamperedPeer extends PeerCommand {
   }
 
   @Override
-  protected void run(NodeConfig config) throws IOException {
+  public void run(NodeConfig config) throws IOException {
     Node.run(config, real -> Tampering.wrap(real, tampering));
   }
 }

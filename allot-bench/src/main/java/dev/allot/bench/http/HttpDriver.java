@@ -5,8 +5,8 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.base.Throwables;
 import dev.allot.workload.driver.Driver;
 import dev.allot.workload.driver.Machines;
-import dev.allot.workload.driver.PeerCalls;
-import dev.allot.workload.load.Run;
+import dev.allot.workload.driver.PeerEndpoint;
+import dev.allot.workload.load.WorkloadRun;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -41,7 +41,7 @@ public record HttpDriver(
   }
 
   @Override
-  public PeerCalls peer(int peer) {
+  public PeerEndpoint peer(int peer) {
     return peers.get(peer);
   }
 
@@ -56,7 +56,7 @@ public record HttpDriver(
   }
 
   /** Blocks until the run is finished, and throws whatever broke it. */
-  public void runToEnd(Run run, Consumer<String> progress) {
+  public void runToEnd(WorkloadRun run, Consumer<String> progress) {
     CompletableFuture<Void> finished = new CompletableFuture<>();
     thread.execute(
         () -> {
@@ -76,7 +76,7 @@ public record HttpDriver(
     }
   }
 
-  private void watch(Run run, Consumer<String> progress, CompletableFuture<Void> finished) {
+  private void watch(WorkloadRun run, Consumer<String> progress, CompletableFuture<Void> finished) {
     if (run.finished()) {
       finished.complete(null);
     } else {

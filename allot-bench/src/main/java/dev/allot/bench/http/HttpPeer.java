@@ -19,7 +19,7 @@ import dev.allot.api.Submission;
 import dev.allot.api.Task;
 import dev.allot.api.TaskRequest;
 import dev.allot.client.ClientConfig;
-import dev.allot.workload.driver.PeerCalls;
+import dev.allot.workload.driver.PeerEndpoint;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.DefaultFullHttpRequest;
@@ -48,7 +48,7 @@ import org.jspecify.annotations.Nullable;
  * pings keep warm. Every other call is written and parsed on another thread, so that it cannot hold
  * a watched task up.
  */
-public final class HttpPeer implements PeerCalls {
+public final class HttpPeer implements PeerEndpoint {
   private static final String TIME_HEADER = "Allot-Time-Micros";
   private static final ObjectMapper JSON =
       Json.builder().disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES).build();

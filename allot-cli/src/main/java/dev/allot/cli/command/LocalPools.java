@@ -16,7 +16,7 @@ public final class LocalPools {
   private final Path stateDir;
   private @Nullable LocalPool current;
 
-  public LocalPools(Host host) {
+  public LocalPools(CommandHost host) {
     stateDir =
         host.variable("XDG_STATE_HOME")
             .map(Path::of)

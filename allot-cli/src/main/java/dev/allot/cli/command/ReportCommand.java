@@ -10,17 +10,17 @@ public abstract class ReportCommand<T> extends Subcommand {
   @Option(names = "--json", description = "Print JSON, as the HTTP interface does.")
   protected boolean json;
 
-  @Mixin protected final Connection connection = new Connection();
+  @Mixin protected final ConnectionOptions connection = new ConnectionOptions();
 
-  protected abstract T fetch(AllotClient client);
+  public abstract T fetch(AllotClient client);
 
-  protected abstract void print(T report, AllotClient client);
+  public abstract void print(T report, AllotClient client);
 
-  protected int exitCode(T report) {
+  public int exitCode(T report) {
     return OK;
   }
 
-  protected AllotClient connect() throws IOException {
+  public AllotClient connect() throws IOException {
     return connection.open(host());
   }
 

@@ -18,8 +18,8 @@ public abstract class Subcommand implements Callable<Integer> {
 
   @Spec protected CommandSpec spec;
 
-  protected final Host host() {
-    return (Host) spec.root().userObject();
+  protected final CommandHost host() {
+    return (CommandHost) spec.root().userObject();
   }
 
   protected final PrintWriter out() {

@@ -22,7 +22,7 @@ public final class WarmUp {
 
   private WarmUp() {}
 
-  public static void startFor(String command, Host host) {
+  public static void startFor(String command, CommandHost host) {
     if (!CALL_A_POOL.contains(command)) {
       return;
     }

@@ -11,7 +11,7 @@ import dev.allot.cli.local.LocalPeer;
 import dev.allot.cli.local.LocalPool;
 import dev.allot.cli.local.LocalPoolException;
 import dev.allot.cli.local.PeerSpec;
-import dev.allot.cli.output.Progress;
+import dev.allot.cli.output.ProgressBar;
 import dev.allot.cli.output.Text;
 import dev.allot.client.AllotClient;
 import dev.allot.client.ClientConfig;
@@ -63,7 +63,7 @@ public final class Demo {
     long backloggedFromMs = System.currentTimeMillis();
     List<Task> results = collect(client, accepted.size());
 
-    var findings = new Findings(results, out);
+    var findings = new DemoFindings(results, out);
     findings.printShares(LANES, backloggedFromMs, nearlyOutOfWorkAtMs(results, backloggedFromMs));
     boolean oneResultEach = findings.printResults(accepted);
     boolean balanced = findings.printLedger(client.ledger());
@@ -89,7 +89,7 @@ public final class Demo {
     var results = new ArrayList<Task>();
     Instant deadline = Instant.now().plus(TIME_LIMIT);
     boolean killed = false;
-    try (var progress = new Progress(err, "finished", total)) {
+    try (var progress = new ProgressBar(err, "finished", total)) {
       Iterator<ResultPage> feed = client.follow(null, null).iterator();
       while (results.size() < total && Instant.now().isBefore(deadline)) {
         results.addAll(feed.next().tasks());

@@ -12,6 +12,6 @@ public final class TimeLimits implements ITypeConverter<Duration> {
     if (Set.of("unlimited", "infinite").contains(text.toLowerCase(Locale.ROOT))) {
       return Duration.ZERO;
     }
-    return Durations.parse(text.matches("\\d{1,9}") ? text + "m" : text);
+    return DurationOption.parse(text.matches("\\d{1,9}") ? text + "m" : text);
   }
 }

@@ -11,7 +11,7 @@ import dev.allot.api.Json;
 import dev.allot.api.Submission;
 import dev.allot.api.TaskRequest;
 import dev.allot.cli.command.ExitGuard;
-import dev.allot.cli.output.Progress;
+import dev.allot.cli.output.ProgressBar;
 import dev.allot.cli.output.Text;
 import dev.allot.client.AllotClient;
 import dev.allot.task.TaskRules;
@@ -83,7 +83,7 @@ public final class JobSender {
       inBatches(() -> check(job));
     }
     try (var _ = new ExitGuard(() -> err.println("\nallot: " + standing(job) + howToResume(job)));
-        var progress = new Progress(err, "accepted", total)) {
+        var progress = new ProgressBar(err, "accepted", total)) {
       inBatches(
           () -> {
             flush(job);

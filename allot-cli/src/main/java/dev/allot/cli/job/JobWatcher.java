@@ -6,7 +6,7 @@ import dev.allot.api.Job;
 import dev.allot.api.Task;
 import dev.allot.api.TaskQuery;
 import dev.allot.cli.output.JobText;
-import dev.allot.cli.output.Progress;
+import dev.allot.cli.output.ProgressBar;
 import dev.allot.cli.output.Text;
 import dev.allot.client.AllotClient;
 import dev.allot.task.TaskRules;
@@ -62,7 +62,7 @@ public final class JobWatcher {
    */
   public static boolean await(AllotClient client, Supplier<List<Job>> parts, PrintWriter err) {
     Job ended;
-    try (var progress = new Progress(err, "finished", sum(parts.get()).total())) {
+    try (var progress = new ProgressBar(err, "finished", sum(parts.get()).total())) {
       ended = watch(() -> sum(parts.get()), job -> progress.show(job.total() - job.unfinished()));
     }
     err.println(JobText.summary(ended));

@@ -130,7 +130,7 @@ public final class LocalPeer {
   public void wipe() {
     kill();
     Waiting.until(this::isCleanedUp, CLEAN_UP_LIMIT);
-    Folders.delete(dataDir());
+    FolderChores.delete(dataDir());
   }
 
   /** A killed peer's janitor removes its cells, which must not meet another's deleting. */
@@ -141,13 +141,13 @@ public final class LocalPeer {
 
   /** Copies the data folder to a new folder. Pause or kill the peer first. */
   public void copyDataTo(Path copy) {
-    Folders.copy(dataDir(), copy);
+    FolderChores.copy(dataDir(), copy);
   }
 
   /** Kills the peer, and moves a copy into the place of its data folder. */
   public void replaceDataWith(Path copy) {
     wipe();
-    Folders.move(copy, dataDir());
+    FolderChores.move(copy, dataDir());
   }
 
   /** Waits until it is a member and has caught up. */
@@ -160,7 +160,7 @@ public final class LocalPeer {
   }
 
   void deleteFiles() {
-    Folders.delete(dir);
+    FolderChores.delete(dir);
   }
 
   private void awaitAnswer(String path) {

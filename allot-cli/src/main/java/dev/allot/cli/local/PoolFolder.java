@@ -82,7 +82,7 @@ final class PoolFolder {
 
   /** Deletes the pool's own files, and then the folder if that leaves it empty. */
   void delete() {
-    OWN_FILES.stream().map(dir::resolve).forEach(Folders::delete);
+    OWN_FILES.stream().map(dir::resolve).forEach(FolderChores::delete);
     var _ = dir.toFile().delete();
   }
 

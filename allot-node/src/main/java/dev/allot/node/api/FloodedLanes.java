@@ -3,8 +3,8 @@ package dev.allot.node.api;
 import dev.allot.api.ApiError;
 import dev.allot.api.ApiException;
 import dev.allot.api.Submission;
-import dev.allot.calls.Caller;
-import dev.allot.node.http.Request;
+import dev.allot.node.http.ApiRequest;
+import dev.allot.rpc.RpcClient;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -14,7 +14,7 @@ import java.util.concurrent.ConcurrentHashMap;
  * after a submission is refused for overload, its lane's long ones are refused unread for a moment.
  */
 final class FloodedLanes {
-  private static final ApiError OVERLOADED = Caller.Failure.OVERLOADED.toError();
+  private static final ApiError OVERLOADED = RpcClient.Failure.OVERLOADED.toError();
   private static final int LONG_BODY_BYTES = 4 << 10;
 
   /** Some 25 times what it took to parse and refuse. */
@@ -23,7 +23,7 @@ final class FloodedLanes {
   private final Map<String, Long> pausedUntilNanos = new ConcurrentHashMap<>();
 
   /** Throws {@link ApiException} if the first task's lane is paused. */
-  void check(Request request) {
+  void check(ApiRequest request) {
     if (pausedUntilNanos.isEmpty() || request.bodyBytes() < LONG_BODY_BYTES) {
       return;
     }

@@ -11,10 +11,10 @@ import dev.allot.api.TaskPage;
 import dev.allot.api.TaskQuery;
 import dev.allot.api.Times;
 import dev.allot.node.http.Access;
-import dev.allot.node.http.Request;
-import dev.allot.node.http.Response;
+import dev.allot.node.http.ApiRequest;
+import dev.allot.node.http.ApiResponse;
 import dev.allot.node.http.Route;
-import dev.allot.shard.ChargeHistory;
+import dev.allot.shard.usage.ChargeHistory;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
@@ -43,7 +43,7 @@ final class ListingRoutes {
             .withQuery("lane", "by", "since", "until"));
   }
 
-  private CompletableFuture<Response> tasks(Request request) {
+  private CompletableFuture<ApiResponse> tasks(ApiRequest request) {
     Set<Task.State> states = EnumSet.noneOf(Task.State.class);
     Splitter.on(',')
         .trimResults()
@@ -72,7 +72,7 @@ final class ListingRoutes {
         Lists.transform(page.tasks(), secrets::seal), page.next(), page.unreachableShards());
   }
 
-  private static CompletableFuture<Response> charges(Request request) {
+  private static CompletableFuture<ApiResponse> charges(ApiRequest request) {
     Charges.By by =
         oneOf("by", requireNonNullElse(request.query("by"), "lane"), Charges.By.values());
     Instant now = Instant.now();
@@ -90,7 +90,7 @@ final class ListingRoutes {
   }
 
   /** A time ago, or a date in UTC. */
-  private static long momentMs(Request request, String name, String ifMissing, Instant now) {
+  private static long momentMs(ApiRequest request, String name, String ifMissing, Instant now) {
     String text = requireNonNullElse(request.query(name), ifMissing);
     Duration ago = Times.parse(text);
     try {

@@ -1,8 +1,8 @@
 package dev.allot.node.api;
 
-import dev.allot.gateway.PeerReadings;
+import dev.allot.gateway.pool.PeerReadings;
+import dev.allot.node.http.ApiResponse;
 import dev.allot.node.http.HttpServer;
-import dev.allot.node.http.Response;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.core.metrics.Histogram;
@@ -64,8 +64,8 @@ public final class Metrics implements HttpServer.Observer {
     latency.labelValues(route).observe(nanos / 1e9);
   }
 
-  Response page(PeerReadings peer) {
-    return new Response(
+  ApiResponse page(PeerReadings peer) {
+    return new ApiResponse(
         HttpResponseStatus.OK.code(),
         PrometheusTextFormatWriter.CONTENT_TYPE,
         () -> render(peer),

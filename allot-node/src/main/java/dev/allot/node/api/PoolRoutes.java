@@ -10,8 +10,8 @@ import dev.allot.api.Usage;
 import dev.allot.api.Waits;
 import dev.allot.gateway.PoolApi;
 import dev.allot.node.http.Access;
-import dev.allot.node.http.Request;
-import dev.allot.node.http.Response;
+import dev.allot.node.http.ApiRequest;
+import dev.allot.node.http.ApiResponse;
 import dev.allot.node.http.Route;
 import dev.allot.node.http.Tokens;
 import dev.allot.view.ShardTable;
@@ -66,38 +66,38 @@ final class PoolRoutes {
         Route.post("/v1/drain", Access.ADMIN, _ -> drain()));
   }
 
-  private static Lanes lanesOf(Request request) {
+  private static Lanes lanesOf(ApiRequest request) {
     Lanes lanes = request.json(Lanes.class);
-    Request.required(lanes.lanes(), "lanes");
+    ApiRequest.required(lanes.lanes(), "lanes");
     return lanes;
   }
 
-  private static CompletableFuture<Response> setLanes(Request request) {
+  private static CompletableFuture<ApiResponse> setLanes(ApiRequest request) {
     Lanes lanes = lanesOf(request);
     boolean force = request.flag("force");
     return request.pool().<Lanes>json((api, reply) -> api.setLanes(lanes, force, reply));
   }
 
-  private static CompletableFuture<Response> previewLanes(Request request) {
+  private static CompletableFuture<ApiResponse> previewLanes(ApiRequest request) {
     Lanes lanes = lanesOf(request);
     boolean force = request.flag("force");
     return request.pool().<Lanes>json((api, reply) -> api.previewLanes(lanes, force, reply));
   }
 
-  private static CompletableFuture<Response> scrapeTargets(Request request) {
+  private static CompletableFuture<ApiResponse> scrapeTargets(ApiRequest request) {
     return request
         .pool()
         .<List<ScrapeTargets.Group>>largeJson(
             (api, reply) -> api.peers(reply.mapping(ScrapeTargets::of)));
   }
 
-  private static CompletableFuture<Response> usage(Request request) {
+  private static CompletableFuture<ApiResponse> usage(ApiRequest request) {
     long sinceMs = request.durationMs("since", DEFAULT_USAGE_MS);
     int steps = requireNonNullElse(request.number("steps", 1, Usage.MAX_STEPS), 1L).intValue();
     return request.pool().json((api, reply) -> api.usage(sinceMs, steps, reply), Usage::lanes);
   }
 
-  private CompletableFuture<Response> found(Request request) {
+  private CompletableFuture<ApiResponse> found(ApiRequest request) {
     Lanes lanes = lanesOf(request);
     Long asked = request.number("shards", 1, MAX_SHARDS);
     int shards = asked == null ? ShardTable.USUAL_COUNT : asked.intValue();
@@ -115,32 +115,32 @@ final class PoolRoutes {
     return foundingToken;
   }
 
-  private synchronized Response handOut(String token) {
+  private synchronized ApiResponse handOut(String token) {
     foundingToken = null;
-    return Response.json(new Founded(token));
+    return ApiResponse.json(new Founded(token));
   }
 
-  private static CompletableFuture<Response> recover(Request request) {
+  private static CompletableFuture<ApiResponse> recover(ApiRequest request) {
     Recovery recovery = request.json(Recovery.class);
     return request
         .pool()
         .<String>call(
             (api, reply) -> api.forceRecovery(recovery.shard(), recovery.confirm(), reply))
-        .thenApply(message -> Response.json(new Notice(message)));
+        .thenApply(message -> ApiResponse.json(new Notice(message)));
   }
 
-  private static CompletableFuture<Response> cordon(Request request, boolean on) {
+  private static CompletableFuture<ApiResponse> cordon(ApiRequest request, boolean on) {
     String peer = request.json(Named.class).peer();
-    Request.required(peer, "peer");
+    ApiRequest.required(peer, "peer");
     return request
         .pool()
         .<Changed>json((api, reply) -> api.cordon(peer, on, reply.mapping(Changed::new)));
   }
 
-  private CompletableFuture<Response> drain() {
+  private CompletableFuture<ApiResponse> drain() {
     drain.run();
     return CompletableFuture.completedFuture(
-        Response.json(
+        ApiResponse.json(
             new Notice(
                 "draining; the peer exits once its tasks have finished. GET /v1/tasks?state=running&host=HOST lists them")));
   }

@@ -4,7 +4,7 @@ import dev.allot.api.ApiError;
 import dev.allot.api.ApiException;
 import dev.allot.gateway.PoolApi;
 import dev.allot.node.http.Access;
-import dev.allot.node.http.Response;
+import dev.allot.node.http.ApiResponse;
 import dev.allot.node.http.Route;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
@@ -38,7 +38,7 @@ public final class Routes {
         Route.get(
             "/v1/keys",
             Access.TEAM,
-            _ -> CompletableFuture.completedFuture(Response.json(new Keys(keyIds.get())))));
+            _ -> CompletableFuture.completedFuture(ApiResponse.json(new Keys(keyIds.get())))));
     routes.add(Route.get("/healthz", Access.ANYONE, _ -> health()));
     routes.add(Route.get("/readyz", Access.ANYONE, _ -> readiness(ready)));
     routes.add(
@@ -50,18 +50,18 @@ public final class Routes {
   }
 
   /** The header lets a benchmark measure how far machines' clocks are apart. */
-  private static CompletableFuture<Response> health() {
+  private static CompletableFuture<ApiResponse> health() {
     long micros = ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
     return CompletableFuture.completedFuture(
-        Response.json(new Probe("ok")).withHeader("Allot-Time-Micros", Long.toString(micros)));
+        ApiResponse.json(new Probe("ok")).withHeader("Allot-Time-Micros", Long.toString(micros)));
   }
 
-  private static CompletableFuture<Response> readiness(BooleanSupplier ready) {
+  private static CompletableFuture<ApiResponse> readiness(BooleanSupplier ready) {
     if (!ready.getAsBoolean()) {
       throw new ApiException(
           ApiError.Code.UNAVAILABLE,
           "this peer is not a caught-up member of a pool; `allot status` says what it waits for");
     }
-    return CompletableFuture.completedFuture(Response.json(new Probe("ready")));
+    return CompletableFuture.completedFuture(ApiResponse.json(new Probe("ready")));
   }
 }

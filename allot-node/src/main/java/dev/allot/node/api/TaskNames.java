@@ -6,8 +6,8 @@ import dev.allot.api.Outage;
 import dev.allot.api.Task;
 import dev.allot.api.TaskPage;
 import dev.allot.api.TaskQuery;
+import dev.allot.node.http.ApiRequest;
 import dev.allot.node.http.PoolCalls;
-import dev.allot.node.http.Request;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
@@ -20,7 +20,7 @@ final class TaskNames {
 
   private TaskNames() {}
 
-  static CompletableFuture<String> idIn(Request request) {
+  static CompletableFuture<String> idIn(ApiRequest request) {
     String name = request.path("id");
     return name.contains(":")
         ? search(request.pool(), name, null, List.of())

@@ -15,11 +15,11 @@ import dev.allot.api.Sender;
 import dev.allot.api.Submission;
 import dev.allot.api.Task;
 import dev.allot.api.TaskRequest;
-import dev.allot.gateway.PageResults;
 import dev.allot.gateway.PoolApi;
+import dev.allot.gateway.task.PageResults;
 import dev.allot.node.http.Access;
-import dev.allot.node.http.Request;
-import dev.allot.node.http.Response;
+import dev.allot.node.http.ApiRequest;
+import dev.allot.node.http.ApiResponse;
 import dev.allot.node.http.Route;
 import dev.allot.task.TaskRules;
 import io.netty.handler.codec.http.HttpResponseStatus;
@@ -69,8 +69,8 @@ final class TaskRoutes {
         Route.post("/v1/jobs/cancel", Access.TEAM, TaskRoutes::cancelJob));
   }
 
-  private List<TaskRequest> tasksOf(Request request) {
-    List<TaskRequest> tasks = Request.required(request.json(Batch.class).tasks(), "tasks");
+  private List<TaskRequest> tasksOf(ApiRequest request) {
+    List<TaskRequest> tasks = ApiRequest.required(request.json(Batch.class).tasks(), "tasks");
     TaskRules.checkCount(tasks.size());
 
     for (int i = 0; i < tasks.size(); i++) {
@@ -87,7 +87,7 @@ final class TaskRoutes {
         .toList();
   }
 
-  private CompletableFuture<Response> submit(Request request) {
+  private CompletableFuture<ApiResponse> submit(ApiRequest request) {
     flooded.check(request);
     List<TaskRequest> tasks = tasksOf(request);
     return request
@@ -102,17 +102,17 @@ final class TaskRoutes {
             });
   }
 
-  private CompletableFuture<Response> conflicts(Request request) {
+  private CompletableFuture<ApiResponse> conflicts(ApiRequest request) {
     List<TaskRequest> tasks = tasksOf(request);
     int ok = HttpResponseStatus.OK.code();
     return request
         .pool()
         .<List<Integer>>call((api, reply) -> api.conflicts(tasks, reply))
-        .thenApply(places -> Response.json(ok, new Conflicts(places), places.size()));
+        .thenApply(places -> ApiResponse.json(ok, new Conflicts(places), places.size()));
   }
 
   /** The highest status wins, so anything worth sending again outranks a conflict. */
-  private static Response outcomes(List<Submission> tasks) {
+  private static ApiResponse outcomes(List<Submission> tasks) {
     int status = HttpResponseStatus.OK.code();
     ApiError summary = null;
     for (int i = 0; i < tasks.size(); i++) {
@@ -124,30 +124,31 @@ final class TaskRoutes {
         summary = placed ? error : new ApiError(error.code(), place + ": " + error.message());
       }
     }
-    return Response.json(status, new Outcomes(tasks, summary), tasks.size());
+    return ApiResponse.json(status, new Outcomes(tasks, summary), tasks.size());
   }
 
-  private CompletableFuture<Response> task(Request request) {
+  private CompletableFuture<ApiResponse> task(ApiRequest request) {
     long waitMs = waitMs(request);
     return TaskNames.idIn(request)
         .thenCompose(id -> show(request, (api, reply) -> api.task(id, waitMs, reply)));
   }
 
-  private CompletableFuture<Response> cancel(Request request) {
+  private CompletableFuture<ApiResponse> cancel(ApiRequest request) {
     return TaskNames.idIn(request)
         .thenCompose(id -> show(request, (api, reply) -> api.cancel(id, reply)));
   }
 
-  private CompletableFuture<Response> show(Request request, BiConsumer<PoolApi, Reply<Task>> call) {
-    return request.pool().call(call).thenApply(task -> Response.json(secrets.seal(task)));
+  private CompletableFuture<ApiResponse> show(
+      ApiRequest request, BiConsumer<PoolApi, Reply<Task>> call) {
+    return request.pool().call(call).thenApply(task -> ApiResponse.json(secrets.seal(task)));
   }
 
-  private static CompletableFuture<Response> why(Request request) {
+  private static CompletableFuture<ApiResponse> why(ApiRequest request) {
     return TaskNames.idIn(request)
         .thenCompose(id -> request.pool().<Explanation>json((api, reply) -> api.why(id, reply)));
   }
 
-  private static CompletableFuture<Response> output(Request request) {
+  private static CompletableFuture<ApiResponse> output(ApiRequest request) {
     Long asked = request.number("attempt", 1, Integer.MAX_VALUE);
     Integer attempt = asked == null ? null : Math.toIntExact(asked);
     long offset = requireNonNullElse(request.number("offset", 0, Long.MAX_VALUE), 0L);
@@ -163,7 +164,7 @@ final class TaskRoutes {
   }
 
   /** Reads a parameter that has two values, of which the first is the default. */
-  private static boolean isSecond(Request request, String name, String first, String second) {
+  private static boolean isSecond(ApiRequest request, String name, String first, String second) {
     String value = requireNonNullElse(request.query(name), first);
     if (!value.equals(first) && !value.equals(second)) {
       throw ApiException.invalid(name + ": must be " + first + " or " + second);
@@ -171,7 +172,7 @@ final class TaskRoutes {
     return value.equals(second);
   }
 
-  private CompletableFuture<Response> results(Request request) {
+  private CompletableFuture<ApiResponse> results(ApiRequest request) {
     String lane = request.query("lane");
     String job = request.query("job");
     String after = request.query("after");
@@ -181,7 +182,7 @@ final class TaskRoutes {
         .<ResultPage>call((api, reply) -> api.results(lane, job, after, waitMs, reply))
         .thenApply(
             page ->
-                Response.json(
+                ApiResponse.json(
                     HttpResponseStatus.OK.code(), sealed(page), PageResults.weigh(page.tasks())));
   }
 
@@ -191,28 +192,28 @@ final class TaskRoutes {
     return new ResultPage(tasks, page.next(), page.unreachableShards(), page.more());
   }
 
-  private static CompletableFuture<Response> jobs(Request request) {
+  private static CompletableFuture<ApiResponse> jobs(ApiRequest request) {
     return listJobs(
         request, (api, reply) -> api.jobs(request.query("lane"), request.query("job"), reply));
   }
 
-  private static CompletableFuture<Response> cancelJob(Request request) {
+  private static CompletableFuture<ApiResponse> cancelJob(ApiRequest request) {
     JobName name = request.json(JobName.class);
-    String lane = Request.required(name.lane(), "lane");
-    String job = Request.required(name.job(), "job");
+    String lane = ApiRequest.required(name.lane(), "lane");
+    String job = ApiRequest.required(name.job(), "job");
     return listJobs(request, (api, reply) -> api.cancelJob(lane, job, reply));
   }
 
-  private static CompletableFuture<Response> listJobs(
-      Request request, BiConsumer<PoolApi, Reply<List<Job>>> call) {
+  private static CompletableFuture<ApiResponse> listJobs(
+      ApiRequest request, BiConsumer<PoolApi, Reply<List<Job>>> call) {
     int ok = HttpResponseStatus.OK.code();
     return request
         .pool()
         .call(call)
-        .thenApply(jobs -> Response.json(ok, new Jobs(jobs), jobs.size()));
+        .thenApply(jobs -> ApiResponse.json(ok, new Jobs(jobs), jobs.size()));
   }
 
-  private static long waitMs(Request request) {
+  private static long waitMs(ApiRequest request) {
     return Math.min(request.durationMs("wait", 0), MAX_WAIT_MS);
   }
 }

@@ -8,8 +8,8 @@ import dev.allot.api.Times;
 import dev.allot.api.Token;
 import dev.allot.gateway.PoolApi;
 import dev.allot.node.http.Access;
-import dev.allot.node.http.Request;
-import dev.allot.node.http.Response;
+import dev.allot.node.http.ApiRequest;
+import dev.allot.node.http.ApiResponse;
 import dev.allot.node.http.Route;
 import dev.allot.node.http.Tokens;
 import java.time.Duration;
@@ -41,11 +41,11 @@ final class TokenRoutes {
         Route.post("/v1/admin-token", Access.ADMIN, TokenRoutes::replaceAdmin));
   }
 
-  private static CompletableFuture<Response> add(Request request) {
+  private static CompletableFuture<ApiResponse> add(ApiRequest request) {
     NewToken body = request.json(NewToken.class);
     Token wanted =
         new Token(
-            Request.required(body.name(), "name"),
+            ApiRequest.required(body.name(), "name"),
             requireNonNullElse(body.lane(), ""),
             null,
             body.readOnly(),
@@ -55,7 +55,7 @@ final class TokenRoutes {
     return request
         .pool()
         .<Token>call((api, reply) -> api.addToken(wanted, Tokens.hash(secret), reply))
-        .thenApply(added -> Response.json(added.withSecret(secret)));
+        .thenApply(added -> ApiResponse.json(added.withSecret(secret)));
   }
 
   private static long endOf(String lifetime) {
@@ -66,20 +66,20 @@ final class TokenRoutes {
     return System.currentTimeMillis() + time.toMillis();
   }
 
-  private static CompletableFuture<Response> replaceAdmin(Request request) {
+  private static CompletableFuture<ApiResponse> replaceAdmin(ApiRequest request) {
     String secret = Tokens.newToken();
     return request
         .pool()
         .<Boolean>call((api, reply) -> api.replaceAdminToken(Tokens.hash(secret), reply))
-        .thenApply(_ -> Response.json(new AdminToken(secret)));
+        .thenApply(_ -> ApiResponse.json(new AdminToken(secret)));
   }
 
-  private static CompletableFuture<Response> revoke(Request request) {
+  private static CompletableFuture<ApiResponse> revoke(ApiRequest request) {
     return list(request, (api, reply) -> api.revokeToken(request.path("name"), reply));
   }
 
-  private static CompletableFuture<Response> list(
-      Request request, BiConsumer<PoolApi, Reply<List<Token>>> call) {
-    return request.pool().call(call).thenApply(tokens -> Response.json(new Listing(tokens)));
+  private static CompletableFuture<ApiResponse> list(
+      ApiRequest request, BiConsumer<PoolApi, Reply<List<Token>>> call) {
+    return request.pool().call(call).thenApply(tokens -> ApiResponse.json(new Listing(tokens)));
   }
 }

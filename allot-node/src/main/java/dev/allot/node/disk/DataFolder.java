@@ -3,8 +3,8 @@ package dev.allot.node.disk;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.allot.codec.Codec;
+import dev.allot.log.Log;
 import dev.allot.node.log.Failures;
-import dev.allot.node.log.Log;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;

@@ -5,7 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.allot.env.DiskException;
 import dev.allot.env.Mutation;
 import dev.allot.env.Store;
-import dev.allot.node.exec.linux.Libc;
+import dev.allot.exec.linux.Libc;
 import dev.allot.node.log.Failures;
 import java.io.IOException;
 import java.nio.file.Path;

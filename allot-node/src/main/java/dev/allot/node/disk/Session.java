@@ -4,7 +4,7 @@ import dev.allot.env.DiskException;
 import dev.allot.env.Mutation;
 import dev.allot.env.Room;
 import dev.allot.env.Store;
-import dev.allot.node.log.Log;
+import dev.allot.log.Log;
 import dev.allot.node.loop.NettyLoop;
 import dev.allot.node.loop.Threads;
 import java.util.ArrayList;

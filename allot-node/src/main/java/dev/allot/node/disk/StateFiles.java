@@ -2,8 +2,8 @@ package dev.allot.node.disk;
 
 import dev.allot.env.DiskException;
 import dev.allot.env.StateFile;
+import dev.allot.log.Log;
 import dev.allot.node.log.Failures;
-import dev.allot.node.log.Log;
 import dev.allot.node.loop.Threads;
 import java.io.IOException;
 import java.nio.ByteBuffer;

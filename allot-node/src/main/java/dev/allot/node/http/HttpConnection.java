@@ -25,8 +25,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   private static final int MAX_PIPELINED = 32;
 
   private final HttpServer server;
-  private final Deque<Exchange> unanswered = new ArrayDeque<>();
-  private @Nullable Exchange reading;
+  private final Deque<ServerExchange> unanswered = new ArrayDeque<>();
+  private @Nullable ServerExchange reading;
   private int unsent;
 
   HttpConnection(HttpServer server) {
@@ -39,7 +39,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
       begin(context, head);
     }
     if (message instanceof HttpContent content && reading != null) {
-      Exchange exchange = reading;
+      ServerExchange exchange = reading;
       if (content instanceof LastHttpContent) {
         reading = null;
       }
@@ -51,7 +51,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     if (!context.channel().isActive()) {
       return;
     }
-    var exchange = new Exchange(server, context.channel(), head, () -> writeReady(context));
+    var exchange = new ServerExchange(server, context.channel(), head, () -> writeReady(context));
     int ahead = unanswered.size() + unsent;
     if (ahead >= MAX_PIPELINED || (ahead > 0 && !exchange.affordable())) {
       exchange.close();
@@ -73,7 +73,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
       if (reply == null) {
         return;
       }
-      Exchange exchange = unanswered.remove();
+      ServerExchange exchange = unanswered.remove();
       unsent++;
       context
           .writeAndFlush(reply)
@@ -105,7 +105,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
 
   @Override
   public void channelInactive(ChannelHandlerContext context) {
-    unanswered.forEach(Exchange::close);
+    unanswered.forEach(ServerExchange::close);
     unanswered.clear();
   }
 

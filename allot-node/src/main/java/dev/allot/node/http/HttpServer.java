@@ -1,7 +1,7 @@
 package dev.allot.node.http;
 
 import dev.allot.env.Address;
-import dev.allot.node.log.Log;
+import dev.allot.log.Log;
 import dev.allot.node.loop.Threads;
 import dev.allot.node.net.Sockets;
 import io.netty.channel.Channel;
@@ -27,7 +27,7 @@ public final class HttpServer implements AutoCloseable {
     void served(String route, int status, long nanos);
   }
 
-  private final Router router;
+  private final RequestRouter router;
   private final BooleanSupplier slow;
   private final Observer observer;
   private final Log log;
@@ -38,7 +38,7 @@ public final class HttpServer implements AutoCloseable {
   public HttpServer(
       List<Route> routes, Tokens tokens, BooleanSupplier slow, Observer observer, Log log) {
     this.slow = slow;
-    this.router = new Router(routes, tokens);
+    this.router = new RequestRouter(routes, tokens);
     this.observer = observer;
     this.log = log;
   }
@@ -75,7 +75,7 @@ public final class HttpServer implements AutoCloseable {
     return accounts;
   }
 
-  Router router() {
+  RequestRouter router() {
     return router;
   }
 

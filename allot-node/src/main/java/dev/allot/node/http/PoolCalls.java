@@ -38,21 +38,21 @@ public final class PoolCalls {
     return outcome;
   }
 
-  public <T> CompletableFuture<Response> json(BiConsumer<PoolApi, Reply<T>> call) {
-    return call(call).thenApply(Response::json);
+  public <T> CompletableFuture<ApiResponse> json(BiConsumer<PoolApi, Reply<T>> call) {
+    return call(call).thenApply(ApiResponse::json);
   }
 
   /** For a reply that may hold many records. */
-  public <T> CompletableFuture<Response> json(
+  public <T> CompletableFuture<ApiResponse> json(
       BiConsumer<PoolApi, Reply<T>> call, Function<T, Collection<?>> records) {
     int ok = HttpResponseStatus.OK.code();
-    return call(call).thenApply(value -> Response.json(ok, value, records.apply(value).size()));
+    return call(call).thenApply(value -> ApiResponse.json(ok, value, records.apply(value).size()));
   }
 
   /** For a reply whose records cost too much even to count on the loop. */
-  public <T> CompletableFuture<Response> largeJson(BiConsumer<PoolApi, Reply<T>> call) {
+  public <T> CompletableFuture<ApiResponse> largeJson(BiConsumer<PoolApi, Reply<T>> call) {
     int ok = HttpResponseStatus.OK.code();
-    return call(call).thenApply(value -> Response.json(ok, value, Integer.MAX_VALUE));
+    return call(call).thenApply(value -> ApiResponse.json(ok, value, Integer.MAX_VALUE));
   }
 
   /** False for the admin and the operator. */

@@ -15,7 +15,7 @@ public record Route(
 
   /** Runs off the protocol loop and must not block. It may throw {@link ApiException}. */
   public interface Handler {
-    CompletableFuture<Response> handle(Request request);
+    CompletableFuture<ApiResponse> handle(ApiRequest request);
   }
 
   public static Route get(String path, Access access, Handler handler) {

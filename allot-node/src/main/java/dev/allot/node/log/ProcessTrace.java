@@ -8,6 +8,7 @@ import dev.allot.api.TaskRequest;
 import dev.allot.env.Loop;
 import dev.allot.env.PeerId;
 import dev.allot.env.Trace;
+import dev.allot.log.Log;
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;

@@ -18,7 +18,7 @@ import java.util.function.Function;
  */
 final class Handover extends ChannelInboundHandlerAdapter {
   private final NettyLoop destination;
-  private final Function<Channel, Connection> newConnection;
+  private final Function<Channel, PeerConnection> newConnection;
   private final Consumer<Throwable> onFailure;
   private final List<Object> early = new ArrayList<>();
   private boolean settled;
@@ -26,7 +26,7 @@ final class Handover extends ChannelInboundHandlerAdapter {
   /** Exactly one of the two functions is called, on the destination. */
   Handover(
       NettyLoop destination,
-      Function<Channel, Connection> newConnection,
+      Function<Channel, PeerConnection> newConnection,
       Consumer<Throwable> onFailure) {
     this.destination = destination;
     this.newConnection = newConnection;

@@ -19,7 +19,7 @@ final class Link {
   private final LinkLimits limits;
   private final Address address;
   private final boolean ownDialWins;
-  private @Nullable Connection connection;
+  private @Nullable PeerConnection connection;
   private @Nullable ByteBuf unsent;
   private long queuedBytes;
   private boolean dialling;
@@ -44,7 +44,7 @@ final class Link {
     return queuedBytes >= limits.linkQueueBytes();
   }
 
-  boolean uses(Connection candidate) {
+  boolean uses(PeerConnection candidate) {
     return candidate.equals(connection);
   }
 
@@ -55,7 +55,7 @@ final class Link {
 
   void warm() {
     if (connection != null && ticksSinceWrite > limits.idleTicks() / 4) {
-      append(Integer.BYTES).writeInt(Connection.KEEP);
+      append(Integer.BYTES).writeInt(PeerConnection.KEEP);
     }
     open();
   }
@@ -101,7 +101,7 @@ final class Link {
    * worked. If both dialled at once, both ends keep the lower address's. The loser is still read
    * until it falls idle, so the change loses nothing.
    */
-  void adopt(Connection fresh) {
+  void adopt(PeerConnection fresh) {
     boolean ours = fresh.dialled() != null;
     if (ours) {
       dialling = false;

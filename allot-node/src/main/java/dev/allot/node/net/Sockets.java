@@ -77,7 +77,8 @@ public final class Sockets {
   }
 
   /** {@code onFailure} hears who failed the handshake, and why. */
-  void accept(Function<Channel, Connection> newConnection, BiConsumer<String, Throwable> onFailure)
+  void accept(
+      Function<Channel, PeerConnection> newConnection, BiConsumer<String, Throwable> onFailure)
       throws IOException {
     listen(
         handshakes.next(),
@@ -92,7 +93,7 @@ public final class Sockets {
 
   /** Calls exactly one of the two functions, on the protocol loop. */
   void dial(
-      Address to, Function<Channel, Connection> newConnection, Consumer<Throwable> onFailure) {
+      Address to, Function<Channel, PeerConnection> newConnection, Consumer<Throwable> onFailure) {
     connect(
         to,
         channel ->

@@ -10,8 +10,8 @@ import dev.allot.env.Address;
 import dev.allot.env.Envelope;
 import dev.allot.env.Network;
 import dev.allot.env.SharedSpace;
+import dev.allot.log.Log;
 import dev.allot.node.log.Failures;
-import dev.allot.node.log.Log;
 import dev.allot.node.loop.NettyLoop;
 import dev.allot.node.tls.PeerTls;
 import io.netty.handler.ssl.NotSslRecordException;
@@ -48,7 +48,7 @@ public final class TlsNetwork implements Network, AutoCloseable {
   private final Deque<Link> toFlush = new ArrayDeque<>();
 
   /** Every open connection, with its link once it has one. */
-  private final Map<Connection, @Nullable Link> connections = new HashMap<>();
+  private final Map<PeerConnection, @Nullable Link> connections = new HashMap<>();
 
   private @Nullable Listener listener;
 
@@ -83,7 +83,7 @@ public final class TlsNetwork implements Network, AutoCloseable {
 
   /** Opens the port. Messages that come before {@link #start} are dropped. */
   public void listen() throws IOException {
-    sockets.accept(channel -> track(new Connection(channel, events, null)), this::explain);
+    sockets.accept(channel -> track(new PeerConnection(channel, events, null)), this::explain);
   }
 
   public void start(Listener newListener) {
@@ -104,7 +104,7 @@ public final class TlsNetwork implements Network, AutoCloseable {
       return;
     }
     byte[] frame = codec.encode(envelope);
-    if (frame.length > Connection.MAX_FRAME_BYTES) {
+    if (frame.length > PeerConnection.MAX_FRAME_BYTES) {
       drop(to, envelope, "it takes " + frame.length + " bytes");
       return;
     }
@@ -167,7 +167,7 @@ public final class TlsNetwork implements Network, AutoCloseable {
   void dial(Address to) {
     sockets.dial(
         to,
-        channel -> track(new Connection(channel, events, new Hello(self, to))),
+        channel -> track(new PeerConnection(channel, events, new Hello(self, to))),
         failure -> dialFailed(to, failure));
   }
 
@@ -183,14 +183,14 @@ public final class TlsNetwork implements Network, AutoCloseable {
     }
   }
 
-  private Connection track(Connection connection) {
+  private PeerConnection track(PeerConnection connection) {
     connections.put(connection, null);
     connectionCount = connections.size();
     return connection;
   }
 
   private void tick() {
-    for (Connection connection : List.copyOf(connections.keySet())) {
+    for (PeerConnection connection : List.copyOf(connections.keySet())) {
       connection.tick();
       Link link = connections.get(connection);
       boolean carriesLink = link != null && link.uses(connection);
@@ -209,7 +209,7 @@ public final class TlsNetwork implements Network, AutoCloseable {
    * Moves the link off a connection that a retired key could have opened, and says when to close
    * that. Closing it at once would lose the messages on their way.
    */
-  private boolean retire(Connection connection, @Nullable Link link) {
+  private boolean retire(PeerConnection connection, @Nullable Link link) {
     if (!tls.isOutdated(connection.channel())) {
       return false;
     }
@@ -242,9 +242,9 @@ public final class TlsNetwork implements Network, AutoCloseable {
     sockets.close();
   }
 
-  private final class Events implements Connection.Events {
+  private final class Events implements PeerConnection.Events {
     @Override
-    public void greeted(Connection connection, Hello hello) {
+    public void greeted(PeerConnection connection, Hello hello) {
       Address dialled = connection.dialled();
       if (dialled == null) {
         connection.greet(new Hello(self, hello.from()));
@@ -268,7 +268,7 @@ public final class TlsNetwork implements Network, AutoCloseable {
     }
 
     @Override
-    public void closed(Connection connection, @Nullable Throwable cause) {
+    public void closed(PeerConnection connection, @Nullable Throwable cause) {
       Link link = connections.remove(connection);
       connectionCount = connections.size();
       if (cause != null) {

@@ -1,6 +1,6 @@
 /**
  * Links between peers: TCP with mutual TLS, on the protocol's loop. {@link
  * dev.allot.node.net.TlsNetwork} keeps a {@code Link} for each address in use, and a link sends
- * over one {@code Connection} at a time.
+ * over one {@code PeerConnection} at a time.
  */
 package dev.allot.node.net;

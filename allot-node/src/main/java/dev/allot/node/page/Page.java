@@ -4,8 +4,8 @@ import com.google.common.io.Resources;
 import dev.allot.api.ApiError;
 import dev.allot.api.ApiException;
 import dev.allot.node.http.Access;
-import dev.allot.node.http.Request;
-import dev.allot.node.http.Response;
+import dev.allot.node.http.ApiRequest;
+import dev.allot.node.http.ApiResponse;
 import dev.allot.node.http.Route;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.io.IOException;
@@ -50,7 +50,7 @@ public final class Page {
         Route.get("/page/{file}", Access.ANYONE, page::asset));
   }
 
-  private CompletableFuture<Response> asset(Request request) {
+  private CompletableFuture<ApiResponse> asset(ApiRequest request) {
     String name = request.path("file");
     Matcher parts = FILE_NAME.matcher(name);
     String type = parts.matches() ? ASSET_TYPES.get(parts.group(1)) : null;
@@ -60,10 +60,10 @@ public final class Page {
     return serve(name, type);
   }
 
-  private CompletableFuture<Response> serve(String name, String type) {
+  private CompletableFuture<ApiResponse> serve(String name, String type) {
     byte[] bytes = files.computeIfAbsent(name, Page::load);
     return CompletableFuture.completedFuture(
-        new Response(HttpResponseStatus.OK.code(), type, () -> bytes, 1, HEADERS));
+        new ApiResponse(HttpResponseStatus.OK.code(), type, () -> bytes, 1, HEADERS));
   }
 
   private static byte[] load(String name) {

@@ -22,14 +22,14 @@ import dev.allot.api.TaskRequest;
 import dev.allot.api.Token;
 import dev.allot.api.Usage;
 import dev.allot.api.Waits;
-import dev.allot.calls.Caller;
-import dev.allot.calls.Hearsay;
-import dev.allot.gateway.PeerReadings;
 import dev.allot.gateway.PoolApi;
 import dev.allot.gateway.TeamApi;
+import dev.allot.gateway.pool.PeerReadings;
 import dev.allot.lane.LaneTree;
+import dev.allot.rpc.Hearsay;
+import dev.allot.rpc.RpcClient;
 import dev.allot.shard.ShardReadings;
-import dev.allot.shard.WaitCounts;
+import dev.allot.shard.usage.WaitCounts;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -97,7 +97,8 @@ final class CannedPool implements PoolApi {
       case "conflict" -> failed(key, Submission.Status.CONFLICT, ApiError.Code.CONFLICT);
       case "full" -> failed(key, Submission.Status.REFUSED, ApiError.Code.LANE_FULL);
       case "overloaded" ->
-          new Submission(null, key, Submission.Status.REFUSED, Caller.Failure.OVERLOADED.toError());
+          new Submission(
+              null, key, Submission.Status.REFUSED, RpcClient.Failure.OVERLOADED.toError());
       case "unknown" -> failed(key, Submission.Status.UNKNOWN, ApiError.Code.UNAVAILABLE);
       default -> new Submission("t1", key, Submission.Status.ACCEPTED, null);
     };

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.allot.codec.Codec;
-import dev.allot.node.log.Log;
+import dev.allot.log.Log;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

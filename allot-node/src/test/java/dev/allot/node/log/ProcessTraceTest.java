@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.allot.api.TaskRequest;
 import dev.allot.env.PeerId;
+import dev.allot.log.Log;
 import dev.allot.node.TestLoop;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -4,8 +4,8 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import dev.allot.api.TaskRequest;
 import dev.allot.env.Mutation;
-import dev.allot.sim.world.Machine;
-import dev.allot.sim.world.Observer;
+import dev.allot.testkit.Machine;
+import dev.allot.testkit.Observer;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;

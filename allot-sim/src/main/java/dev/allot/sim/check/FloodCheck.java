@@ -2,9 +2,9 @@ package dev.allot.sim.check;
 
 import dev.allot.env.Address;
 import dev.allot.env.Envelope;
-import dev.allot.sim.world.Machine;
-import dev.allot.sim.world.Observer;
-import dev.allot.sim.world.World;
+import dev.allot.testkit.Machine;
+import dev.allot.testkit.Observer;
+import dev.allot.testkit.World;
 
 /**
  * Simulated processors are infinitely fast, so messages that breed would otherwise go unnoticed.

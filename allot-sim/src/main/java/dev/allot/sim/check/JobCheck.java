@@ -9,8 +9,8 @@ import com.google.common.collect.ListMultimap;
 import dev.allot.api.Task;
 import dev.allot.api.TaskRequest;
 import dev.allot.env.PeerId;
-import dev.allot.sim.world.Machine;
-import dev.allot.sim.world.Observer;
+import dev.allot.testkit.Machine;
+import dev.allot.testkit.Observer;
 import java.util.List;
 
 /** Holds jobs to their order and their limits. It must watch the world after the runs' check. */

@@ -3,8 +3,8 @@ package dev.allot.sim.pool;
 import dev.allot.api.TaskRequest;
 import dev.allot.env.PeerId;
 import dev.allot.shard.ShardFacts;
-import dev.allot.sim.world.Machine;
-import dev.allot.sim.world.Observer;
+import dev.allot.testkit.Machine;
+import dev.allot.testkit.Observer;
 
 /**
  * Keeps peers busy for their group's CPU time a task: half where it starts, and half where its

@@ -11,12 +11,12 @@ import dev.allot.api.Task;
 import dev.allot.api.TaskRequest;
 import dev.allot.gateway.PoolApi;
 import dev.allot.peer.Peer;
-import dev.allot.workload.driver.PeerCalls;
+import dev.allot.workload.driver.PeerEndpoint;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The load's calls, on one host. */
-record HostCalls(Host host) implements PeerCalls {
+record HostCalls(SimulatedHost host) implements PeerEndpoint {
   @Override
   public void submit(List<TaskRequest> tasks, Reply<List<Submission>> answer) {
     host.call((api, reply) -> api.submit(tasks, reply), answer);

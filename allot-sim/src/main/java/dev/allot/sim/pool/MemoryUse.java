@@ -2,8 +2,8 @@ package dev.allot.sim.pool;
 
 import dev.allot.api.TaskRequest;
 import dev.allot.env.PeerId;
-import dev.allot.sim.world.Machine;
-import dev.allot.sim.world.Observer;
+import dev.allot.testkit.Machine;
+import dev.allot.testkit.Observer;
 import dev.allot.worker.MemoryCeiling;
 import dev.allot.workload.history.Odometer;
 import java.util.HashMap;

@@ -3,13 +3,13 @@ package dev.allot.sim.pool;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
-import dev.allot.sim.world.Disk;
-import dev.allot.sim.world.Fabric;
-import dev.allot.sim.world.Machine;
-import dev.allot.sim.world.World;
+import dev.allot.testkit.Disk;
+import dev.allot.testkit.Fabric;
+import dev.allot.testkit.Machine;
+import dev.allot.testkit.World;
 import dev.allot.workload.driver.Driver;
 import dev.allot.workload.driver.Machines;
-import dev.allot.workload.driver.PeerCalls;
+import dev.allot.workload.driver.PeerEndpoint;
 import dev.allot.workload.format.Workload;
 import java.util.HashMap;
 import java.util.List;
@@ -41,7 +41,7 @@ public final class SimulatedDriver implements Driver, Machines {
   }
 
   @Override
-  public PeerCalls peer(int peer) {
+  public PeerEndpoint peer(int peer) {
     return new HostCalls(host(peer));
   }
 
@@ -136,7 +136,7 @@ public final class SimulatedDriver implements Driver, Machines {
     return host(peer).machine();
   }
 
-  private Host host(int peer) {
+  private SimulatedHost host(int peer) {
     while (pool.hosts().size() <= peer) {
       pool.add(workload.groupOf(pool.hosts().size()));
     }

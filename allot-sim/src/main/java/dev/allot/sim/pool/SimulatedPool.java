@@ -5,9 +5,9 @@ import static com.google.common.base.Preconditions.checkState;
 import dev.allot.api.Lanes;
 import dev.allot.api.Peers;
 import dev.allot.api.Reply;
-import dev.allot.sim.world.Machine;
-import dev.allot.sim.world.Observer;
-import dev.allot.sim.world.World;
+import dev.allot.testkit.Machine;
+import dev.allot.testkit.Observer;
+import dev.allot.testkit.World;
 import dev.allot.workload.format.Workload;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -25,9 +25,9 @@ public final class SimulatedPool {
 
   private final World world;
   private final SplittableRandom random;
-  private final List<Host> hosts = new ArrayList<>();
-  private final List<Host> inService = new ArrayList<>();
-  private final List<Consumer<Host>> setUps = new ArrayList<>();
+  private final List<SimulatedHost> hosts = new ArrayList<>();
+  private final List<SimulatedHost> inService = new ArrayList<>();
+  private final List<Consumer<SimulatedHost>> setUps = new ArrayList<>();
 
   public SimulatedPool(World world) {
     this.world = world;
@@ -45,18 +45,18 @@ public final class SimulatedPool {
     return world;
   }
 
-  public Host host(int index) {
+  public SimulatedHost host(int index) {
     return hosts.get(index);
   }
 
   /** The hosts that have not been retired, running or not. */
-  public List<Host> hosts() {
+  public List<SimulatedHost> hosts() {
     return Collections.unmodifiableList(inService);
   }
 
   /** Adds a host with an empty disk, and does not start it. */
-  public Host add(Workload.Group group) {
-    Host host = new Host(world, world.addMachine(), group);
+  public SimulatedHost add(Workload.Group group) {
+    SimulatedHost host = new SimulatedHost(world, world.addMachine(), group);
     hosts.add(host);
     inService.add(host);
     setUps.forEach(setUp -> setUp.accept(host));
@@ -64,19 +64,19 @@ public final class SimulatedPool {
   }
 
   /** Sets up the hosts that there are, and those yet to be added. */
-  void forEveryHost(Consumer<Host> setUp) {
+  void forEveryHost(Consumer<SimulatedHost> setUp) {
     hosts.forEach(setUp);
     setUps.add(setUp);
   }
 
   /** Powers a host off for good. */
-  public void retire(Host host) {
+  public void retire(SimulatedHost host) {
     host.machine().powerOff();
     inService.remove(host);
   }
 
   /** Starts a host's peer, with the first three hosts in service as its join list. */
-  public void start(Host host) {
+  public void start(SimulatedHost host) {
     host.start(inService.stream().limit(FOUNDERS).map(seed -> seed.machine().address()).toList());
   }
 
@@ -94,7 +94,7 @@ public final class SimulatedPool {
     checkState(world.runUntil(() -> !founded.isEmpty(), FORMING_LIMIT_MS), "founding never ended");
     startApart(hosts.subList(FOUNDERS, hosts.size()));
     checkState(
-        await(() -> hosts.stream().allMatch(Host::ready), FORMING_LIMIT_MS),
+        await(() -> hosts.stream().allMatch(SimulatedHost::ready), FORMING_LIMIT_MS),
         "not every peer had joined after %s ms",
         FORMING_LIMIT_MS);
   }
@@ -112,8 +112,8 @@ public final class SimulatedPool {
   }
 
   /** Real peers never start in the same microsecond, so their timers are not in step. */
-  private void startApart(List<Host> starting) {
-    for (Host host : starting) {
+  private void startApart(List<SimulatedHost> starting) {
+    for (SimulatedHost host : starting) {
       world.afterMicros(random.nextLong(START_SPREAD_MICROS), () -> start(host));
     }
     world.runForMs(START_SPREAD_MICROS / 1000);

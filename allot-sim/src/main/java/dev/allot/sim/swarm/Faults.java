@@ -1,11 +1,11 @@
 package dev.allot.sim.swarm;
 
-import dev.allot.sim.pool.Host;
+import dev.allot.sim.pool.SimulatedHost;
 import dev.allot.sim.pool.SimulatedPool;
-import dev.allot.sim.world.Disk;
-import dev.allot.sim.world.Fabric;
-import dev.allot.sim.world.Machine;
-import dev.allot.sim.world.Weather;
+import dev.allot.testkit.Disk;
+import dev.allot.testkit.Fabric;
+import dev.allot.testkit.Machine;
+import dev.allot.testkit.Weather;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -27,17 +27,17 @@ final class Faults {
 
   private final SimulatedPool pool;
   private final Fabric network;
-  private final Targets targets;
+  private final FaultTargets targets;
   private final Losses losses;
   private final Dice dice;
   private final List<Backup> backups = new ArrayList<>();
 
-  private record Backup(Host host, Disk.Snapshot snapshot) {}
+  private record Backup(SimulatedHost host, Disk.Snapshot snapshot) {}
 
   /** A fault that has been done. */
   record Strike(String description, Runnable undo) {}
 
-  Faults(SimulatedPool pool, Targets targets, Losses losses, Dice dice) {
+  Faults(SimulatedPool pool, FaultTargets targets, Losses losses, Dice dice) {
     this.targets = targets;
     this.pool = pool;
     this.network = pool.world().network();
@@ -47,7 +47,7 @@ final class Faults {
 
   /** Copies a disk, to be put back later. */
   void backUp() {
-    Host host = dice.oneOf(dice.chance(0.7) ? targets.replicas() : pool.hosts());
+    SimulatedHost host = dice.oneOf(dice.chance(0.7) ? targets.replicas() : pool.hosts());
     if (host.ready()) {
       backups.add(new Backup(host, host.machine().disk().snapshot()));
     }
@@ -56,7 +56,7 @@ final class Faults {
     }
   }
 
-  Strike strike(FaultKind kind, Host victim) {
+  Strike strike(FaultKind kind, SimulatedHost victim) {
     Machine machine = victim.machine();
     return switch (kind) {
       case CRASH -> stop("crash", targets.around(victim), Machine::crash);
@@ -84,20 +84,20 @@ final class Faults {
     };
   }
 
-  private static List<Machine> machines(List<Host> hosts) {
-    return hosts.stream().map(Host::machine).toList();
+  private static List<Machine> machines(List<SimulatedHost> hosts) {
+    return hosts.stream().map(SimulatedHost::machine).toList();
   }
 
-  private Strike stop(String how, List<Host> hosts, Consumer<Machine> stop) {
+  private Strike stop(String how, List<SimulatedHost> hosts, Consumer<Machine> stop) {
     machines(hosts).forEach(stop);
     return new Strike(how + " " + hosts, () -> hosts.forEach(this::restartSoon));
   }
 
-  private void restartSoon(Host host) {
+  private void restartSoon(SimulatedHost host) {
     pool.world().afterMs(dice.logBetween(1, LONGEST_RESTART_MS), () -> restart(host));
   }
 
-  private void restart(Host host) {
+  private void restart(SimulatedHost host) {
     if (!host.machine().running() && pool.hosts().contains(host)) {
       pool.start(host);
     }
@@ -108,13 +108,14 @@ final class Faults {
     return new Strike("pause " + machines, () -> machines.forEach(Machine::resume));
   }
 
-  private Strike splitOneWay(List<Host> side) {
-    List<Host> others = pool.hosts().stream().filter(host -> !side.contains(host)).toList();
+  private Strike splitOneWay(List<SimulatedHost> side) {
+    List<SimulatedHost> others =
+        pool.hosts().stream().filter(host -> !side.contains(host)).toList();
     return split("mute", dice.chance(0.5) ? side : others, network::splitOneWay);
   }
 
   private static Strike split(
-      String how, List<Host> side, Function<List<Machine>, Fabric.Split> cut) {
+      String how, List<SimulatedHost> side, Function<List<Machine>, Fabric.Split> cut) {
     Fabric.Split split = cut.apply(machines(side));
     return new Strike(how + " " + side, split::heal);
   }
@@ -157,11 +158,11 @@ final class Faults {
     return new Strike("fill the disk of " + machine, () -> machine.disk().setFull(false));
   }
 
-  private Strike justCrash(Host victim) {
+  private Strike justCrash(SimulatedHost victim) {
     return stop("crash", List.of(victim), Machine::crash);
   }
 
-  private Strike destroy(String how, Host victim, Consumer<Disk> harm) {
+  private Strike destroy(String how, SimulatedHost victim, Consumer<Disk> harm) {
     Strike crash = justCrash(victim);
     if (!losses.tryLoseDisk()) {
       return crash;
@@ -172,13 +173,13 @@ final class Faults {
   }
 
   /** A copy from before would be a disk that the pool has forgotten, not an old one. */
-  private void empty(Host victim, Runnable harm) {
+  private void empty(SimulatedHost victim, Runnable harm) {
     harm.run();
     losses.noteEmptied();
     backups.removeIf(backup -> backup.host().equals(victim));
   }
 
-  private Strike rollBack(Host victim) {
+  private Strike rollBack(SimulatedHost victim) {
     if (backups.isEmpty() || !losses.tryUseOldDisk()) {
       return justCrash(victim);
     }
@@ -193,7 +194,7 @@ final class Faults {
         rollback.description() + " and split", targets.setMatesOf(backup.host()), network::split);
   }
 
-  private Strike damage(Host victim) {
+  private Strike damage(SimulatedHost victim) {
     if (dice.chance(0.5)) {
       return destroy("crash and damage", victim, disk -> empty(victim, () -> damage(disk)));
     }
@@ -214,29 +215,29 @@ final class Faults {
     }
   }
 
-  private Strike replace(Host victim) {
+  private Strike replace(SimulatedHost victim) {
     if (!pool.hosts().contains(victim) || !losses.tryLoseDisk()) {
       return justCrash(victim);
     }
     pool.retire(victim);
     losses.noteMachineLost();
-    Host successor = pool.add(victim.group());
+    SimulatedHost successor = pool.add(victim.group());
     return new Strike("replace " + victim + " by " + successor, () -> restart(successor));
   }
 
   /** A peer that has not left by the end is killed, as at the end of its grace period. */
-  private Strike leave(Host victim) {
+  private Strike leave(SimulatedHost victim) {
     if (victim.machine().running()) {
       victim.leave(() -> {});
     }
     return new Strike("ask " + victim + " to leave", () -> justCrash(victim).undo().run());
   }
 
-  private Strike join(Host model) {
+  private Strike join(SimulatedHost model) {
     if (pool.hosts().size() >= MOST_HOSTS) {
       return justCrash(model);
     }
-    Host joiner = pool.add(model.group());
+    SimulatedHost joiner = pool.add(model.group());
     pool.start(joiner);
     return new Strike("join " + joiner, () -> {});
   }

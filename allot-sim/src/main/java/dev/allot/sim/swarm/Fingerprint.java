@@ -2,9 +2,9 @@ package dev.allot.sim.swarm;
 
 import dev.allot.env.Address;
 import dev.allot.env.Envelope;
-import dev.allot.sim.world.Machine;
-import dev.allot.sim.world.Observer;
-import dev.allot.sim.world.World;
+import dev.allot.testkit.Machine;
+import dev.allot.testkit.Observer;
+import dev.allot.testkit.World;
 
 /** Folds every message into one number, by which two runs are compared. */
 final class Fingerprint implements Observer {

@@ -4,16 +4,16 @@ import dev.allot.api.Reply;
 import dev.allot.api.Submission;
 import dev.allot.api.TaskRequest;
 import dev.allot.env.PeerId;
-import dev.allot.gateway.MadeUpKeys;
+import dev.allot.gateway.submit.MadeUpKeys;
 import dev.allot.lane.Lane;
 import dev.allot.lane.LaneTree;
 import dev.allot.membership.MembershipFact;
 import dev.allot.sim.check.TaskCheck;
 import dev.allot.sim.check.TaskStory;
-import dev.allot.sim.pool.Host;
+import dev.allot.sim.pool.SimulatedHost;
 import dev.allot.sim.pool.SimulatedPool;
-import dev.allot.sim.world.Machine;
-import dev.allot.sim.world.Observer;
+import dev.allot.testkit.Machine;
+import dev.allot.testkit.Observer;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -34,18 +34,18 @@ final class KeylessClient implements Observer {
   private final LanePlan lanes;
   private final TaskCheck check;
   private final Dice dice;
-  private final Submitter submitter;
+  private final SwarmSubmitter submitter;
   private final Map<String, TaskStory> byKey = new HashMap<>();
   private final Set<Spread> greeted = new HashSet<>();
 
-  private record Spread(Host heardBy, String lane, int width) {}
+  private record Spread(SimulatedHost heardBy, String lane, int width) {}
 
   KeylessClient(SimulatedPool pool, LanePlan lanes, TaskCheck check, Dice dice) {
     this.pool = pool;
     this.lanes = lanes;
     this.check = check;
     this.dice = dice;
-    submitter = new Submitter(pool, check, dice);
+    submitter = new SwarmSubmitter(pool, check, dice);
   }
 
   @Override
@@ -65,7 +65,7 @@ final class KeylessClient implements Observer {
     }
   }
 
-  private void sendToSpreadLanes(LaneTree tree, Host host) {
+  private void sendToSpreadLanes(LaneTree tree, SimulatedHost host) {
     for (Lane lane : tree.all()) {
       if (!lane.formerWidths().isEmpty()
           && greeted.add(new Spread(host, lane.path(), lane.shards().size()))) {
@@ -74,7 +74,7 @@ final class KeylessClient implements Observer {
     }
   }
 
-  void send(String lane, Host host) {
+  void send(String lane, SimulatedHost host) {
     List<TaskRequest> tasks =
         Stream.generate(() -> check.keyless(TaskRequest.builder(lane).sleepMs(20L)))
             .limit(TASKS_AT_ONCE)

@@ -1,6 +1,6 @@
 package dev.allot.sim.swarm;
 
-import dev.allot.sim.world.Machine;
+import dev.allot.testkit.Machine;
 import dev.allot.view.ReplicaSet;
 import java.util.HashSet;
 import java.util.List;

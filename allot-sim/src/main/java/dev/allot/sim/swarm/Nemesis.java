@@ -7,11 +7,11 @@ import com.google.common.collect.Multiset;
 import dev.allot.env.Address;
 import dev.allot.env.Envelope;
 import dev.allot.sim.check.RunCheck;
-import dev.allot.sim.pool.Host;
+import dev.allot.sim.pool.SimulatedHost;
 import dev.allot.sim.pool.SimulatedPool;
-import dev.allot.sim.world.Machine;
-import dev.allot.sim.world.Observer;
-import dev.allot.sim.world.World;
+import dev.allot.testkit.Machine;
+import dev.allot.testkit.Observer;
+import dev.allot.testkit.World;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -82,7 +82,7 @@ final class Nemesis implements Observer {
         });
   }
 
-  private Host drawVictim() {
+  private SimulatedHost drawVictim() {
     List<RunCheck.Suspended> suspended = runs.suspended();
     return !suspended.isEmpty() && dice.chance(0.5)
         ? pool.host(dice.oneOf(suspended).machine().index())
@@ -100,7 +100,7 @@ final class Nemesis implements Observer {
     }
   }
 
-  private void strike(Host victim) {
+  private void strike(SimulatedHost victim) {
     if (raging) {
       Faults.Strike strike = faults.strike(dice.oneOf(scenario.faults()), victim);
       log.accept("fault: " + strike.description());

@@ -9,7 +9,7 @@ import dev.allot.api.Reply;
 import dev.allot.gateway.PoolApi;
 import dev.allot.sim.check.Promise;
 import dev.allot.sim.check.ViewCheck;
-import dev.allot.sim.pool.Host;
+import dev.allot.sim.pool.SimulatedHost;
 import dev.allot.sim.pool.SimulatedPool;
 import dev.allot.view.Member;
 import dev.allot.view.ReplicaSet;
@@ -48,7 +48,7 @@ final class Operator {
     return set.whole() && set.replicas().stream().allMatch(id -> view.member(id) != null);
   }
 
-  private static boolean isUp(Host host, View view) {
+  private static boolean isUp(SimulatedHost host, View view) {
     Member member = host.ready() ? view.member(requireNonNull(host.peer()).id()) : null;
     return member != null && member.state() == Member.State.UP;
   }
@@ -58,7 +58,7 @@ final class Operator {
    * other shard may need a word: two lost disks always leave a copy that can be brought forward.
    */
   void intervene(boolean machineLost) {
-    if (pool.hosts().stream().noneMatch(Host::ready)) {
+    if (pool.hosts().stream().noneMatch(SimulatedHost::ready)) {
       List<String> complaints = complaints();
       Promise.PROGRESS.require(
           complaints.stream().anyMatch(complaint -> complaint.contains("allot recover")),
@@ -67,7 +67,8 @@ final class Operator {
       force(pool.hosts().getFirst(), null);
       return;
     }
-    Host member = pool.hosts().stream().filter(Host::ready).findFirst().orElseThrow();
+    SimulatedHost member =
+        pool.hosts().stream().filter(SimulatedHost::ready).findFirst().orElseThrow();
     for (int shard = 0; shard < views.latest().shards().count(); shard++) {
       String wait = views.latest().shards().set(shard).waiting();
       if (machineLost && wait != null && wait.startsWith("waits for the disks at")) {
@@ -76,7 +77,7 @@ final class Operator {
     }
   }
 
-  private void force(Host host, @Nullable Integer shard) {
+  private void force(SimulatedHost host, @Nullable Integer shard) {
     acted = true;
     String subject = shard == null ? "membership" : "shard " + shard;
     String answer =
@@ -87,7 +88,7 @@ final class Operator {
   /** Whether no peer has got beyond this epoch, and some peer's status says so. */
   boolean poolIsStuckAt(long epoch) {
     String complaints = String.join(" ", complaints());
-    return pool.hosts().stream().noneMatch(Host::ready)
+    return pool.hosts().stream().noneMatch(SimulatedHost::ready)
         && complaints.contains("The view after epoch " + epoch + " needs")
         && !complaints.contains("The view after epoch " + (epoch + 1) + " needs");
   }
@@ -95,7 +96,7 @@ final class Operator {
   /** What each peer says that it waits for. */
   List<String> complaints() {
     List<String> complaints = new ArrayList<>();
-    for (Host host : pool.hosts()) {
+    for (SimulatedHost host : pool.hosts()) {
       this.<PoolStatus>ask(host, PoolApi::status)
           .filter(status -> !status.ready() || !status.waitingFor().isEmpty())
           .ifPresent(status -> complaints.add(host + " " + status.waitingFor()));
@@ -115,7 +116,7 @@ final class Operator {
         .filter(charges -> charges.unreachableShards().isEmpty());
   }
 
-  private <T> Optional<T> ask(Host host, BiConsumer<PoolApi, Reply<T>> call) {
+  private <T> Optional<T> ask(SimulatedHost host, BiConsumer<PoolApi, Reply<T>> call) {
     List<Optional<T>> answers = new ArrayList<>();
     host.call(
         call,

@@ -5,7 +5,7 @@ import dev.allot.api.TaskRequest;
 import dev.allot.sim.check.JobCheck;
 import dev.allot.sim.check.TaskCheck;
 import dev.allot.sim.check.TaskStory;
-import dev.allot.sim.world.World;
+import dev.allot.testkit.World;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -23,12 +23,12 @@ final class Pipelines {
   private final LanePlan lanes;
   private final TaskCheck tasks;
   private final JobCheck jobs;
-  private final Submitter submitter;
+  private final SwarmSubmitter submitter;
   private final Dice dice;
   private final List<TaskStory> stories = new ArrayList<>();
   private int names;
 
-  Pipelines(World world, LanePlan lanes, TaskCheck tasks, JobCheck jobs, Submitter submitter) {
+  Pipelines(World world, LanePlan lanes, TaskCheck tasks, JobCheck jobs, SwarmSubmitter submitter) {
     this.world = world;
     this.lanes = lanes;
     this.tasks = tasks;

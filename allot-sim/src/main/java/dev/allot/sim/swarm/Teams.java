@@ -18,7 +18,7 @@ import dev.allot.sim.check.TaskCheck;
 import dev.allot.sim.check.TaskStory;
 import dev.allot.sim.pool.MemoryUse;
 import dev.allot.sim.pool.SimulatedPool;
-import dev.allot.sim.world.World;
+import dev.allot.testkit.World;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
@@ -37,7 +37,7 @@ final class Teams {
   private final Admin admin;
   private final Dice dice;
   private final TaskMaker maker;
-  private final Submitter submitter;
+  private final SwarmSubmitter submitter;
   private final Pipelines pipelines;
   private final KeylessClient keyless;
   private final List<TaskStory> stories = new ArrayList<>();
@@ -65,7 +65,7 @@ final class Teams {
         excess -> {
           throw PLACEMENT.broken("%s", excess);
         });
-    this.submitter = new Submitter(pool, check, dice);
+    this.submitter = new SwarmSubmitter(pool, check, dice);
     pipelines = new Pipelines(world, scenario.lanes(), check, jobs, submitter);
     keyless = new KeylessClient(pool, scenario.lanes(), check, new Dice(world.forkRandom()));
     world.watch(keyless);

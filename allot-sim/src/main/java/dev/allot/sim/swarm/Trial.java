@@ -16,7 +16,7 @@ import dev.allot.sim.check.TaskCheck;
 import dev.allot.sim.check.UndoCheck;
 import dev.allot.sim.check.ViewCheck;
 import dev.allot.sim.pool.SimulatedPool;
-import dev.allot.sim.world.World;
+import dev.allot.testkit.World;
 import dev.allot.view.View;
 import java.util.List;
 import java.util.Optional;
@@ -88,7 +88,7 @@ public final class Trial {
     runs = new RunCheck(pool, tasks, views, scenario.lanes().caps());
     jobs = new JobCheck(tasks, runs);
     Dice faultDice = new Dice(world.forkRandom());
-    Faults faults = new Faults(pool, new Targets(pool, views, faultDice), losses, faultDice);
+    Faults faults = new Faults(pool, new FaultTargets(pool, views, faultDice), losses, faultDice);
     nemesis = new Nemesis(pool, scenario, faults, runs, log);
     operator = new Operator(pool, views, log);
     teams = new Teams(pool, scenario, tasks, runs, jobs, new Admin(pool, views, scenario));
@@ -128,8 +128,8 @@ public final class Trial {
     scenario.peers().forEach(pool::add);
     pool.form(scenario.lanes().toTree(), scenario.shards());
     PROGRESS.require(pool.await(operator::poolIsWhole, RECOVERY_MS), "a new pool is not whole");
-    new FeedReader(pool, null, tasks::fed).read();
-    new FeedReader(pool, TaskCheck.FOLLOWED_JOB, tasks::fedByJob).read();
+    new FeedFollower(pool, null, tasks::fed).read();
+    new FeedFollower(pool, TaskCheck.FOLLOWED_JOB, tasks::fedByJob).read();
     new ListingReader(pool, tasks).begin();
     teams.act();
     for (int storm = 0; storm < scenario.storms(); storm++) {

@@ -2,12 +2,12 @@ package dev.allot.sim.crowd;
 
 import dev.allot.api.Lanes;
 import dev.allot.env.PeerId;
+import dev.allot.membership.Agreement;
 import dev.allot.replication.ShardFact;
-import dev.allot.sim.membership.Agreement;
 import dev.allot.sim.pool.SimulatedPool;
-import dev.allot.sim.world.Machine;
-import dev.allot.sim.world.Observer;
-import dev.allot.sim.world.World;
+import dev.allot.testkit.Machine;
+import dev.allot.testkit.Observer;
+import dev.allot.testkit.World;
 import dev.allot.view.AgreedView;
 import dev.allot.view.ShardTable;
 import dev.allot.workload.format.Workload;

@@ -17,11 +17,11 @@ import dev.allot.shard.ShardFacts;
 import dev.allot.sim.check.AuditCheck;
 import dev.allot.sim.check.CommitCheck;
 import dev.allot.sim.check.ViewCheck;
-import dev.allot.sim.pool.Host;
+import dev.allot.sim.pool.SimulatedHost;
 import dev.allot.sim.pool.SimulatedPool;
-import dev.allot.sim.world.Machine;
-import dev.allot.sim.world.Observer;
-import dev.allot.sim.world.World;
+import dev.allot.testkit.Machine;
+import dev.allot.testkit.Observer;
+import dev.allot.testkit.World;
 import dev.allot.view.View;
 import dev.allot.workload.format.Workload;
 import java.util.ArrayList;
@@ -124,7 +124,8 @@ final class BusyPool implements Observer {
   }
 
   private <T> void send(BiConsumer<PoolApi, Reply<T>> call, List<T> answers) {
-    Host gateway = pool.hosts().stream().filter(Host::ready).findFirst().orElseThrow();
+    SimulatedHost gateway =
+        pool.hosts().stream().filter(SimulatedHost::ready).findFirst().orElseThrow();
     gateway.call(
         call,
         Reply.of(

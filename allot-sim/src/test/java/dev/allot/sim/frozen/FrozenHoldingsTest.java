@@ -44,7 +44,7 @@ class FrozenHoldingsTest {
             "void askIfLow(ShardLoad load) {",
             """
             void askIfLow(ShardLoad load) {
-              board.shards().forEach(posted -> heard.put(posted.load.shard(), posted.load));
+              loadTable.shards().forEach(posted -> heard.put(posted.load.shard(), posted.load));
             """,
             "reachable.stream().mapToLong(posted -> freeMs(posted.load, mint))",
             "heard.values().stream().mapToLong(load -> freeMs(load, mint))")),

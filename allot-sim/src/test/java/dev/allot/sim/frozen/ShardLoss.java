@@ -4,7 +4,7 @@ import dev.allot.api.LedgerReport;
 import dev.allot.ledger.Mint;
 import dev.allot.ledger.Purse;
 import dev.allot.sim.check.AuditCheck;
-import dev.allot.sim.pool.Host;
+import dev.allot.sim.pool.SimulatedHost;
 import dev.allot.view.ReplicaSet;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -53,7 +53,7 @@ public final class ShardLoss {
 
   private List<String> play() {
     busy.world.runForMs(30_000);
-    List<Host> victims = victims();
+    List<SimulatedHost> victims = victims();
     victims.forEach(host -> host.machine().powerOff());
 
     busy.world.runForMs(RECOVERY_MS - SHARE_WINDOW_MS);
@@ -73,15 +73,16 @@ public final class ShardLoss {
     return shortfalls;
   }
 
-  private List<Host> victims() {
+  private List<SimulatedHost> victims() {
     List<ReplicaSet> sets = busy.view().shards().sets();
-    Stream<Host> replicas = busy.pool.hosts().stream().filter(host -> sits(host, sets.get(shard)));
-    Stream<Host> workers =
+    Stream<SimulatedHost> replicas =
+        busy.pool.hosts().stream().filter(host -> sits(host, sets.get(shard)));
+    Stream<SimulatedHost> workers =
         busy.pool.hosts().stream().filter(host -> sets.stream().noneMatch(set -> sits(host, set)));
     return Stream.concat(replicas, workers.limit(LOST_WORKERS)).toList();
   }
 
-  private static boolean sits(Host host, ReplicaSet set) {
+  private static boolean sits(SimulatedHost host, ReplicaSet set) {
     return set.seats().stream().anyMatch(seat -> seat.address().equals(host.machine().address()));
   }
 

@@ -13,8 +13,8 @@ import dev.allot.api.LedgerReport;
 import dev.allot.api.Result;
 import dev.allot.api.Task;
 import dev.allot.gateway.PoolApi;
-import dev.allot.shard.Cancellations;
-import dev.allot.sim.pool.Host;
+import dev.allot.shard.claim.Cancellations;
+import dev.allot.sim.pool.SimulatedHost;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -26,7 +26,7 @@ class AllowanceStoriesTest {
   @Test
   void aPausedWorkerWakesAfterReclaimAndRecordsNothing() {
     Stage stage = new Stage(1, LANES, peers(6, 1));
-    Host sleeper = stage.plainWorkers().getLast();
+    SimulatedHost sleeper = stage.plainWorkers().getLast();
     String oldId = requireNonNull(sleeper.peer()).id().toString();
     stage.submit(6, sleep("a", 30_000));
     stage.world.runForMs(29_990);
@@ -55,7 +55,7 @@ class AllowanceStoriesTest {
     List<String> running =
         stage.submit(280, sleep("a", 200_000).toBuilder().suspend(false).build());
     // Most voters cannot store a vote, so no round is minted, and those in hand last 160 s.
-    List<Host> voters = stage.plainWorkers();
+    List<SimulatedHost> voters = stage.plainWorkers();
     voters.forEach(host -> host.machine().disk().setFull(true));
     stage.world.runForMs(210_000);
 
@@ -90,7 +90,7 @@ class AllowanceStoriesTest {
   void withoutAllowanceTasksAreSuspendedAndLaterGoOn() {
     Stage stage = new Stage(1, LANES, peers(9, 32));
     stage.submit(280, sleep("a", 200_000));
-    List<Host> voters = stage.plainWorkers();
+    List<SimulatedHost> voters = stage.plainWorkers();
     voters.forEach(host -> host.machine().disk().setFull(true));
     stage.world.runForMs(210_000);
 
@@ -107,7 +107,7 @@ class AllowanceStoriesTest {
   @Test
   void aCancelDoesNotWaitLongForAPausedWorker() {
     Stage stage = new Stage(1, LANES, peers(6, 1));
-    Host sleeper = stage.plainWorkers().getLast();
+    SimulatedHost sleeper = stage.plainWorkers().getLast();
     stage.submit(6, sleep("a", 600_000));
     stage.world.runForMs(5_000);
     String id = stage.runs(run -> run.machine().equals(sleeper.machine())).getFirst().id();

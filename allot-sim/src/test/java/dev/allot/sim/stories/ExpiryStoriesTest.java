@@ -16,7 +16,7 @@ import dev.allot.api.Submission;
 import dev.allot.api.Task;
 import dev.allot.api.TaskRequest;
 import dev.allot.env.Store;
-import dev.allot.sim.world.Machine;
+import dev.allot.testkit.Machine;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

@@ -10,9 +10,9 @@ import dev.allot.dispatch.DispatchMessage;
 import dev.allot.dispatch.ShardLoad;
 import dev.allot.env.Envelope;
 import dev.allot.env.PeerId;
-import dev.allot.scheduler.PartitionLoad;
-import dev.allot.sim.pool.Host;
-import dev.allot.sim.world.Observer;
+import dev.allot.scheduler.LanePartLoad;
+import dev.allot.sim.pool.SimulatedHost;
+import dev.allot.testkit.Observer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -38,7 +38,7 @@ class GossipStoriesTest {
     for (ShardLoad load : List.of(load(0, 1, Float.NaN), load(0, -1, 1), load(99, 1, 1))) {
       var report =
           new DispatchMessage.LoadReport(Long.MAX_VALUE, List.of(load), List.of(), List.of());
-      for (Host host : stage.pool.hosts()) {
+      for (SimulatedHost host : stage.pool.hosts()) {
         host.machine()
             .run(() -> host.peer().receive(new Envelope(sender, host.peer().id(), report)));
       }
@@ -52,7 +52,7 @@ class GossipStoriesTest {
 
   private static ShardLoad load(int shard, int lane, float serving) {
     var part =
-        new PartitionLoad(
+        new LanePartLoad(
             lane, serving, 1, 1, 0, -1, 0, 1, List.of(), 0, 0, false, false, null, List.of());
     return new ShardLoad(shard, 0, 0, 0, 1, List.of(part), List.of(), 1, 0);
   }

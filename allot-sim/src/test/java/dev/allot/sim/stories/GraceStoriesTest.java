@@ -9,7 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.allot.api.Job;
 import dev.allot.api.Task;
 import dev.allot.api.TaskRequest;
-import dev.allot.sim.pool.Host;
+import dev.allot.sim.pool.SimulatedHost;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -17,7 +17,7 @@ import org.junit.jupiter.api.Test;
 /** Cancels of tasks that use up their grace period. */
 class GraceStoriesTest {
   private final Stage stage = new Stage(1, Map.of("a", lane(1)), peers(7, 1));
-  private final Host worker = stage.plainWorkers().getLast();
+  private final SimulatedHost worker = stage.plainWorkers().getLast();
 
   @Test
   void aCancelWaitsOutTheDefaultGracePeriodAndTheTaskPaysForIt() {
@@ -31,7 +31,7 @@ class GraceStoriesTest {
   void aCancelThatWasAnsweredEarlyOutlivesTheShardsOwnerAndTheWorker() {
     String id = startOnWorker(120_000);
     assertThat(cancel(id).state()).isEqualTo(Task.State.RUNNING);
-    Host owner = owner();
+    SimulatedHost owner = owner();
     owner.machine().crash();
     stage.pool.start(owner);
     stage.world.runForMs(30_000);
@@ -70,7 +70,7 @@ class GraceStoriesTest {
     return stage.runs(run -> run.machine().equals(worker.machine())).getFirst().id();
   }
 
-  private Host owner() {
+  private SimulatedHost owner() {
     return stage.pool.hosts().stream()
         .filter(
             host -> requireNonNull(host.peer()).id().equals(stage.view().shards().set(0).owner()))

@@ -8,7 +8,7 @@ import dev.allot.api.Explanation;
 import dev.allot.api.Job;
 import dev.allot.api.TaskRequest;
 import dev.allot.gateway.PoolApi;
-import dev.allot.sim.pool.Host;
+import dev.allot.sim.pool.SimulatedHost;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -44,7 +44,7 @@ class JobLimitStoriesTest {
   @Test
   void itHoldsWhileEachOwnerCrashesInTurn() {
     stage.submit(300, limited(3, 2_000).build());
-    for (Host host : stage.pool.hosts()) {
+    for (SimulatedHost host : stage.pool.hosts()) {
       stage.world.runForMs(7_000);
       host.machine().crash();
       stage.world.runForMs(8_000);

@@ -19,8 +19,8 @@ import dev.allot.gateway.PoolApi;
 import dev.allot.lane.Lane;
 import dev.allot.shard.ShardFacts;
 import dev.allot.shard.ShardRecord;
-import dev.allot.sim.world.Machine;
-import dev.allot.sim.world.Observer;
+import dev.allot.testkit.Machine;
+import dev.allot.testkit.Observer;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -172,7 +172,7 @@ class LaneStoriesTest {
     assertThat(stage.view().charter().lanes().size()).isLessThanOrEqualTo(5);
     assertThat(snapshotsAfterARestart())
         .hasSize(8)
-        .allSatisfy(snapshot -> assertThat(snapshot.holders()).isEmpty())
+        .allSatisfy(snapshot -> assertThat(snapshot.laneParts()).isEmpty())
         .flatMap(ShardRecord::books)
         .flatMap(ShardRecord.Book::counters)
         .allMatch(

@@ -6,8 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.allot.api.Lanes;
 import dev.allot.api.Task;
 import dev.allot.api.TaskRequest;
-import dev.allot.sim.pool.Host;
-import dev.allot.sim.world.Machine;
+import dev.allot.sim.pool.SimulatedHost;
+import dev.allot.testkit.Machine;
 import dev.allot.view.AgreedView;
 import dev.allot.view.ShardTable;
 import java.time.Duration;
@@ -24,8 +24,8 @@ class LimitStoriesTest {
     Stage stage = new Stage(ShardTable.USUAL_COUNT, LANES, peers(220, 1));
     assertDutiesAreBounded(stage, 220);
 
-    List<Host> hosts = stage.pool.hosts();
-    for (Host victim : hosts.subList(210, 220)) {
+    List<SimulatedHost> hosts = stage.pool.hosts();
+    for (SimulatedHost victim : hosts.subList(210, 220)) {
       victim.machine().crash();
       stage.world.runForMs(500);
     }

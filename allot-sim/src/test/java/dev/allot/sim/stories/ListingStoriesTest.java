@@ -25,7 +25,7 @@ import dev.allot.api.TaskRequest;
 import dev.allot.api.Token;
 import dev.allot.env.PeerId;
 import dev.allot.gateway.PoolApi;
-import dev.allot.sim.pool.Host;
+import dev.allot.sim.pool.SimulatedHost;
 import dev.allot.task.TaskId;
 import java.util.ArrayList;
 import java.util.List;
@@ -273,7 +273,7 @@ class ListingStoriesTest {
   }
 
   /** One that holds some of these tasks, and is not the peer that the story asks. */
-  private Host ownerOf(List<String> ids) {
+  private SimulatedHost ownerOf(List<String> ids) {
     Set<PeerId> owners =
         ids.stream()
             .map(id -> stage.view().shards().set(requireNonNull(TaskId.parse(id)).shard()).owner())

@@ -7,7 +7,7 @@ import dev.allot.api.Submission;
 import dev.allot.api.TaskRequest;
 import dev.allot.env.PeerId;
 import dev.allot.lane.Lane;
-import dev.allot.sim.world.Machine;
+import dev.allot.testkit.Machine;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;

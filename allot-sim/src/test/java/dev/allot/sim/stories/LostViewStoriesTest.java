@@ -14,9 +14,9 @@ import dev.allot.api.Task;
 import dev.allot.api.TaskRequest;
 import dev.allot.gateway.PoolApi;
 import dev.allot.lane.Lane;
-import dev.allot.sim.pool.Host;
-import dev.allot.sim.world.Disk;
-import dev.allot.sim.world.Machine;
+import dev.allot.sim.pool.SimulatedHost;
+import dev.allot.testkit.Disk;
+import dev.allot.testkit.Machine;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -71,12 +71,12 @@ class LostViewStoriesTest {
 
   /** The shard's replicas and one more peer come back, and none of them had stored a later view. */
   private void forceBackTo(Map<Machine, Disk.Snapshot> before) {
-    List<Host> survivors =
+    List<SimulatedHost> survivors =
         stage.pool.hosts().stream()
             .filter(host -> host.equals(stage.pool.host(0)) || !stage.plainWorkers().contains(host))
             .toList();
     stage.world.machines().forEach(Machine::crash);
-    for (Host host : survivors) {
+    for (SimulatedHost host : survivors) {
       var rows = new DiskImage(new TreeMap<>(), DiskImage.of(host.machine()).rows());
       host.machine().disk().restore(requireNonNull(before.get(host.machine())));
       rows.writeTo(host.machine(), stage.world);

@@ -11,8 +11,8 @@ import dev.allot.api.LedgerReport;
 import dev.allot.gateway.PoolApi;
 import dev.allot.ledger.Mint;
 import dev.allot.ledger.Purse;
-import dev.allot.sim.pool.Host;
-import dev.allot.sim.world.Machine;
+import dev.allot.sim.pool.SimulatedHost;
+import dev.allot.testkit.Machine;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -74,7 +74,7 @@ public enum Means {
     void play() {
       Map<String, Lanes.Node> lanes = Map.of("heavy", lane(3), "light", lane(1));
       Stage stage = new Stage(1, lanes, peers(8, 2), peers(1, 2, "far"));
-      Host worker = stage.pool.host(8);
+      SimulatedHost worker = stage.pool.host(8);
       assertThat(stage.plainWorkers()).contains(worker);
       stage.submit(2, sleep("light", 600_000, 0, 1, "far"));
       stage.world.runForMs(2_000);
@@ -101,7 +101,7 @@ public enum Means {
     @Override
     void play() {
       Stage stage = new Stage(1, Map.of("a", lane(1)), peers(8, 1), peers(1, 8, "far"));
-      Host worker = stage.pool.host(8);
+      SimulatedHost worker = stage.pool.host(8);
       stage.submit(2_000, sleep("a", 23, 0, 1, "far"));
       stage.world.runForMs(2_000);
       cutFromOwners(stage, worker);
@@ -150,14 +150,14 @@ public enum Means {
     }
   }
 
-  private static void cutFromOwners(Stage stage, Host worker) {
+  private static void cutFromOwners(Stage stage, SimulatedHost worker) {
     List<Machine> owners =
         stage.pool.hosts().stream()
             .filter(
                 host ->
                     host.peer() != null
                         && host.peer().id().equals(stage.view().shards().set(0).owner()))
-            .map(Host::machine)
+            .map(SimulatedHost::machine)
             .toList();
     stage.world.network().cut(List.of(worker.machine()), owners);
   }

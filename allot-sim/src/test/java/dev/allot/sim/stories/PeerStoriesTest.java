@@ -12,11 +12,11 @@ import dev.allot.api.LedgerReport;
 import dev.allot.api.Peers;
 import dev.allot.api.PoolStatus;
 import dev.allot.api.Task;
-import dev.allot.gateway.PeerReadings;
 import dev.allot.gateway.PoolApi;
-import dev.allot.sim.pool.Host;
-import dev.allot.sim.world.Machine;
-import dev.allot.sim.world.World;
+import dev.allot.gateway.pool.PeerReadings;
+import dev.allot.sim.pool.SimulatedHost;
+import dev.allot.testkit.Machine;
+import dev.allot.testkit.World;
 import dev.allot.view.ShardTable;
 import java.util.List;
 import java.util.Map;
@@ -25,7 +25,7 @@ import org.junit.jupiter.api.Test;
 /** What an operator sees of five peers, and does to them. */
 class PeerStoriesTest {
   private final Stage stage = new Stage(8, Map.of("a", lane(1)), peers(5, 2));
-  private final Host last = stage.pool.host(4);
+  private final SimulatedHost last = stage.pool.host(4);
 
   @Test
   void aCordonedPeerFinishesItsTasksKeepsItsShardsAndStartsNothingNew() {
@@ -129,22 +129,22 @@ class PeerStoriesTest {
     return World.START_WALL_MICROS / 1000 + stage.world.nowMs();
   }
 
-  private void restartAfterMs(List<Host> hosts, long downMs) {
-    hosts.stream().map(Host::machine).filter(Machine::running).forEach(Machine::crash);
+  private void restartAfterMs(List<SimulatedHost> hosts, long downMs) {
+    hosts.stream().map(SimulatedHost::machine).filter(Machine::running).forEach(Machine::crash);
     stage.world.runForMs(downMs);
     hosts.forEach(stage.pool::start);
     stage.world.runForMs(10_000);
   }
 
-  private List<Peers.Peer> cordon(Host host, boolean on) {
+  private List<Peers.Peer> cordon(SimulatedHost host, boolean on) {
     return stage.call((api, reply) -> api.cordon(host.machine().address().host(), on, reply));
   }
 
-  private static String addressOf(Host host) {
+  private static String addressOf(SimulatedHost host) {
     return host.machine().address().toString();
   }
 
-  private int runsOn(Host host) {
+  private int runsOn(SimulatedHost host) {
     return stage.runs(run -> run.machine().equals(host.machine())).size();
   }
 }

@@ -10,7 +10,7 @@ import dev.allot.api.Explanation;
 import dev.allot.api.Lanes;
 import dev.allot.api.Task;
 import dev.allot.api.TaskRequest;
-import dev.allot.sim.world.Machine;
+import dev.allot.testkit.Machine;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

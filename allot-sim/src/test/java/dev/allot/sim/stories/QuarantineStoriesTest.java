@@ -11,24 +11,24 @@ import dev.allot.api.ResultPage;
 import dev.allot.api.Submission;
 import dev.allot.api.Task;
 import dev.allot.api.TaskRequest;
-import dev.allot.calls.CallMessage;
-import dev.allot.calls.Request;
 import dev.allot.env.Envelope;
 import dev.allot.env.PeerId;
-import dev.allot.gateway.MadeUpKeys;
 import dev.allot.gateway.PoolApi;
+import dev.allot.gateway.submit.MadeUpKeys;
 import dev.allot.lane.Lane;
 import dev.allot.lane.LaneTree;
 import dev.allot.membership.MembershipMessage;
 import dev.allot.membership.Petition;
 import dev.allot.peer.Peer;
-import dev.allot.shard.After;
-import dev.allot.shard.JobNotes;
-import dev.allot.shard.NewTask;
+import dev.allot.rpc.CallMessage;
+import dev.allot.rpc.Request;
 import dev.allot.shard.ShardFacts;
-import dev.allot.sim.pool.Host;
-import dev.allot.sim.world.Machine;
-import dev.allot.sim.world.Observer;
+import dev.allot.shard.job.After;
+import dev.allot.shard.job.JobNotes;
+import dev.allot.shard.queue.NewTask;
+import dev.allot.sim.pool.SimulatedHost;
+import dev.allot.testkit.Machine;
+import dev.allot.testkit.Observer;
 import dev.allot.view.CharterAmendment;
 import dev.allot.view.Revision;
 import java.io.UncheckedIOException;
@@ -130,7 +130,7 @@ class QuarantineStoriesTest {
     var harmful =
         new Petition.Amend(
             new CharterAmendment.Revised(stage.view().charter().revision(), 1, noRoot));
-    for (Host host : stage.pool.hosts()) {
+    for (SimulatedHost host : stage.pool.hosts()) {
       Peer peer = requireNonNull(host.peer());
       var petitions =
           new MembershipMessage.Petitions(
@@ -160,7 +160,7 @@ class QuarantineStoriesTest {
       List<TaskRequest> harmful =
           new ArrayList<>(Collections.nCopies(keyed, Stage.sleep("a", 1).withKey("k")));
       harmful.add(Stage.sleep("a", 1));
-      for (Host host : stage.pool.hosts()) {
+      for (SimulatedHost host : stage.pool.hosts()) {
         assertThat(stage.<List<Submission>>call(host, (api, reply) -> api.submit(harmful, reply)))
             .allMatch(answer -> answer.status() == Submission.Status.UNKNOWN)
             .allMatch(answer -> requireNonNull(answer.error()).message().contains("internal"));
@@ -182,7 +182,7 @@ class QuarantineStoriesTest {
 
     for (int shard = 0; shard < 4; shard++) {
       var call = new CallMessage.Call(shard - 4, stage.view().epoch(), shard, keyless);
-      for (Host host : stage.pool.hosts()) {
+      for (SimulatedHost host : stage.pool.hosts()) {
         Peer peer = requireNonNull(host.peer());
         host.machine().run(() -> peer.receive(new Envelope(peer.id(), peer.id(), call)));
       }

@@ -9,7 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.allot.api.Lanes;
 import dev.allot.api.Task;
 import dev.allot.gateway.PoolApi;
-import dev.allot.sim.pool.Host;
+import dev.allot.sim.pool.SimulatedHost;
 import dev.allot.view.ReplicaSet;
 import dev.allot.workload.format.Workload;
 import java.util.List;
@@ -23,7 +23,7 @@ class SlowPeerStoriesTest {
   @Test
   void itHoldsUpNoStartAfterFiveSecondsAndGetsShardsAgainOnceWell() {
     Stage stage = new Stage(16, LANES, peers(8, 4));
-    Host sick = stage.pool.host(3);
+    SimulatedHost sick = stage.pool.host(3);
     stage.submit(2_000, sleep("batch", 3_000));
     stage.world.runForMs(5_000);
 
@@ -57,10 +57,10 @@ class SlowPeerStoriesTest {
   void peersThatDrainHandTheirCopiesToItRatherThanTakeThemAway() {
     Stage stage = new Stage(4, LANES, peers(6, 4));
     List<String> ids = stage.submit(500, sleep("batch", 10, 0, 1, "gpu"));
-    List<Host> staying = List.copyOf(stage.pool.hosts().subList(0, 3));
-    List<Host> leaving = List.copyOf(stage.pool.hosts().subList(3, 6));
+    List<SimulatedHost> staying = List.copyOf(stage.pool.hosts().subList(0, 3));
+    List<SimulatedHost> leaving = List.copyOf(stage.pool.hosts().subList(3, 6));
     stage.world.network().setSlowSender(staying.getLast().machine(), 30, 0.1);
-    assertThat(stage.world.runUntil(() -> !stage.view().shards().benched().isEmpty(), 20_000))
+    assertThat(stage.world.runUntil(() -> !stage.view().shards().sidelined().isEmpty(), 20_000))
         .isTrue();
 
     leaving.forEach(host -> host.leave(() -> host.machine().disk().wipe()));
@@ -91,6 +91,6 @@ class SlowPeerStoriesTest {
     stage.world.network().setSlowSender(stage.pool.host(6).machine(), 30, 0);
     stage.world.runForMs(20_000);
 
-    assertThat(stage.view().shards().benched()).isEmpty();
+    assertThat(stage.view().shards().sidelined()).isEmpty();
   }
 }

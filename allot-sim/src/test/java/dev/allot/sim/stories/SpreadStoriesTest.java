@@ -13,9 +13,9 @@ import dev.allot.api.ResultPage;
 import dev.allot.api.Submission;
 import dev.allot.api.Task;
 import dev.allot.api.TaskRequest;
-import dev.allot.sim.pool.Host;
-import dev.allot.sim.world.Machine;
+import dev.allot.sim.pool.SimulatedHost;
 import dev.allot.task.TaskId;
+import dev.allot.testkit.Machine;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -104,7 +104,7 @@ class SpreadStoriesTest {
   @Test
   void aMadeUpKeyIsOneTaskAlsoThroughAPeerThatHasNotHeardOfTheSpread() {
     Stage stage = new Stage(16, Map.of("a", onShards(1)), peers(9, 8));
-    Host behind = spreadUnknownToTheFormerOwner(stage);
+    SimulatedHost behind = spreadUnknownToTheFormerOwner(stage);
     List<TaskRequest> keyless = Collections.nCopies(40, Stage.inJob("a", "job"));
     List<Submission> first = stage.call((api, reply) -> api.submit(keyless, reply));
     List<TaskRequest> resent =
@@ -122,7 +122,7 @@ class SpreadStoriesTest {
   @Test
   void aPeerThatHasNotHeardOfTheSpreadFindsConflictsOnTheNewShards() {
     Stage stage = new Stage(16, Map.of("a", onShards(1)), peers(9, 8));
-    Host behind = spreadUnknownToTheFormerOwner(stage);
+    SimulatedHost behind = spreadUnknownToTheFormerOwner(stage);
     List<TaskRequest> keyless = Collections.nCopies(40, Stage.inJob("a", "job"));
     List<TaskRequest> others =
         stage.<List<Submission>>call((api, reply) -> api.submit(keyless, reply)).stream()
@@ -135,7 +135,7 @@ class SpreadStoriesTest {
   }
 
   /** Spreads lane "a" to 2 shards. The owner of its first one hears of that a second late. */
-  private static Host spreadUnknownToTheFormerOwner(Stage stage) {
+  private static SimulatedHost spreadUnknownToTheFormerOwner(Stage stage) {
     int former = requireNonNull(stage.view().charter().lanes().open("a")).shards().getFirst();
     Machine owner =
         requireNonNull(
@@ -147,7 +147,7 @@ class SpreadStoriesTest {
 
   private static void sendThroughAll(
       Stage stage, List<TaskRequest> tasks, List<Submission> answers) {
-    for (Host host : stage.pool.hosts()) {
+    for (SimulatedHost host : stage.pool.hosts()) {
       host.<List<Submission>>call(
           (api, reply) -> api.submit(tasks, reply), Reply.of(answers::addAll, _ -> {}));
     }

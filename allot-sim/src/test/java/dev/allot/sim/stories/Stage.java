@@ -18,11 +18,11 @@ import dev.allot.api.Token;
 import dev.allot.env.PeerId;
 import dev.allot.gateway.PoolApi;
 import dev.allot.lane.Lane;
-import dev.allot.sim.pool.Host;
+import dev.allot.sim.pool.SimulatedHost;
 import dev.allot.sim.pool.SimulatedPool;
-import dev.allot.sim.world.Machine;
-import dev.allot.sim.world.Observer;
-import dev.allot.sim.world.World;
+import dev.allot.testkit.Machine;
+import dev.allot.testkit.Observer;
+import dev.allot.testkit.World;
 import dev.allot.view.View;
 import dev.allot.workload.format.Workload;
 import java.util.ArrayList;
@@ -62,7 +62,11 @@ final class Stage implements Observer {
     this(shards, lanes, _ -> {}, groups);
   }
 
-  Stage(int shards, Map<String, Lanes.Node> lanes, Consumer<Host> setUp, Workload.Group... groups) {
+  Stage(
+      int shards,
+      Map<String, Lanes.Node> lanes,
+      Consumer<SimulatedHost> setUp,
+      Workload.Group... groups) {
     world = new World(1);
     pool = new SimulatedPool(world);
     world.watch(this);
@@ -156,7 +160,7 @@ final class Stage implements Observer {
   }
 
   /** The hosts that hold no shard. */
-  List<Host> plainWorkers() {
+  List<SimulatedHost> plainWorkers() {
     return pool.hosts().stream()
         .filter(
             host ->
@@ -199,7 +203,7 @@ final class Stage implements Observer {
     return call(pool.host(0), call);
   }
 
-  <T> T call(Host host, BiConsumer<PoolApi, Reply<T>> call) {
+  <T> T call(SimulatedHost host, BiConsumer<PoolApi, Reply<T>> call) {
     List<T> answers = new ArrayList<>();
     List<ApiError> errors = new ArrayList<>();
     host.call(call, Reply.of(answers::add, errors::add));

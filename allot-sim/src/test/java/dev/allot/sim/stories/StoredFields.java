@@ -2,7 +2,7 @@ package dev.allot.sim.stories;
 
 import dev.allot.codec.Codec;
 import dev.allot.lane.LaneTree;
-import dev.allot.shard.ResultBlock;
+import dev.allot.shard.result.ResultBlock;
 import dev.allot.view.AgreedView;
 import java.lang.reflect.Method;
 import java.lang.reflect.RecordComponent;
@@ -24,19 +24,22 @@ final class StoredFields {
   /** By file name, or by the hex that follows the shard's number in a row's key. */
   private static final Map<String, String> TYPES =
       Map.ofEntries(
-          Map.entry("membership", "membership.VoterDisk$Stored"),
+          Map.entry("membership", "membership.consensus.VoterDisk$Stored"),
           Map.entry("view", "view.AgreedView"),
-          Map.entry("42", "shard.ChargeTally$Mark"),
-          Map.entry("43", "shard.LaneCharges"),
+          Map.entry("42", "shard.usage.ChargeTally$Mark"),
+          Map.entry("43", "shard.usage.LaneCharges"),
           Map.entry("4a", "shard.ShardRecord"),
-          Map.entry("4b", "shard.KeyRow"),
-          Map.entry("50", "shard.PermitReport"),
-          Map.entry("51", "shard.QueueRow"),
-          Map.entry("52", "shard.ResultBlock"),
-          Map.entry("54", "shard.TaskRow"),
-          Map.entry("55", "shard.UsageSample"),
-          Map.entry("ff00", "replication.Copy$Header"),
-          Map.entry("ff01", "replication.Footprint"));
+          Map.entry("4b", "shard.store.KeyRow"),
+          Map.entry("50", "shard.job.PermitReport"),
+          Map.entry("51", "shard.store.QueueRow"),
+          Map.entry("52", "shard.result.ResultBlock"),
+          Map.entry("54", "shard.store.TaskRow"),
+          Map.entry("55", "shard.usage.UsageSample"),
+          Map.entry("ff00", "replication.storage.Replica$Header"),
+          Map.entry("ff01", "replication.storage.UndoRecord"));
+
+  /** What the released samples call the components that have been renamed since. */
+  private static final Map<String, String> RELEASED_NAMES = Map.of("laneParts", "holders");
 
   private static final int SHARD_DIGITS = 4;
 
@@ -91,10 +94,10 @@ final class StoredFields {
           add(path + "[" + entry.getKey() + "]", component, entry.getValue());
         }
       }
-      case ResultBlock.LanePart part -> add(path, component, List.of(part.lane(), part.tasks()));
+      case ResultBlock.LaneResults part -> add(path, component, List.of(part.lane(), part.tasks()));
       case Record _ -> {
         for (RecordComponent part : value.getClass().getRecordComponents()) {
-          String name = "." + part.getName();
+          String name = "." + RELEASED_NAMES.getOrDefault(part.getName(), part.getName());
           add(path + name, component + name, call(part.getAccessor(), value));
         }
       }

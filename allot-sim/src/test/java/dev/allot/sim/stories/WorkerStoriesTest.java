@@ -10,8 +10,8 @@ import dev.allot.api.Lanes;
 import dev.allot.api.Result;
 import dev.allot.api.Task;
 import dev.allot.api.TaskRequest;
-import dev.allot.sim.pool.Host;
-import dev.allot.sim.world.Machine;
+import dev.allot.sim.pool.SimulatedHost;
+import dev.allot.testkit.Machine;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -51,7 +51,7 @@ class WorkerStoriesTest {
     String patient =
         stage.submit(1, command("600").toBuilder().graceMs(40_000L).build()).getFirst();
     stage.world.runForMs(1_000);
-    Host host = stage.pool.host(8);
+    SimulatedHost host = stage.pool.host(8);
     long stoppedAtMs = stage.world.nowMs();
 
     host.leave(() -> {});

@@ -9,32 +9,32 @@ import dev.allot.sim.patch.Patch;
  */
 enum PlantedBug {
   ACKNOWLEDGE_ON_TWO_DISKS(
-      "replication/OwnedLog",
+      "replication/log/OwnedLog",
       "synced = Math.min(synced, replicas.get(i).synced);",
       "synced = i < 2 ? Math.min(synced, replicas.get(i).synced) : synced;",
       Promise.DURABILITY),
   SKIP_A_SYNC(
-      "replication/Follower",
+      "replication/log/Follower",
       "term.afterSync(",
       "((java.util.function.Consumer<Runnable>) Runnable::run).accept(",
       Promise.DURABILITY),
   SKIP_THE_SEAL(
-      "replication/Recovery",
+      "replication/recovery/Recovery",
       "(!survey.unsealed().isEmpty() || survey.outdated())",
       "false",
       Promise.DURABILITY),
   TRUST_AN_OLD_DISK(
-      "replication/Survey",
+      "replication/recovery/Survey",
       "report.member().id().equals(seat.id())",
       "report.member().disk() == seat.disk()",
       Promise.DURABILITY),
-  MISSTATE_AN_OLD_ROW("shard/Results", "task.row(),", "null,", Promise.DURABILITY),
+  MISSTATE_AN_OLD_ROW("shard/result/Results", "task.row(),", "null,", Promise.DURABILITY),
   RECLAIM_FROM_A_SUSPECT(
-      "shard/Claims",
+      "shard/claim/Claims",
       "view.member(claim.worker()) == null",
       "(view.member(claim.worker()) == null || view.member(claim.worker()).state() == dev.allot.view.Member.State.SUSPECT)",
       Promise.ONE_RESULT),
-  NEVER_RECLAIM("shard/Claims", "orphans.forEach(this::reclaim);", "", Promise.RECOVERY),
+  NEVER_RECLAIM("shard/claim/Claims", "orphans.forEach(this::reclaim);", "", Promise.RECOVERY),
   START_A_REPEATED_ASSIGNMENT(
       "worker/ShardLink", "claim > highestClaim", "true", Promise.ONE_RESULT),
   CHARGE_TWICE(
@@ -48,7 +48,7 @@ enum PlantedBug {
       "flow.raise(counter.total());",
       Promise.CONSERVATION),
   DENY_A_LANE_ON_A_STALE_VIEW(
-      "gateway/Submitter",
+      "gateway/submit/Submitter",
       "fresh.then(reply, view -> sendUnlessInvalid(view.charter().lanes()));",
       "sendUnlessInvalid(lanes);",
       Promise.PROGRESS),
@@ -66,21 +66,24 @@ enum PlantedBug {
       Promise.CONSERVATION),
   SKIP_THE_MEMORY_CHECK("worker/RunQueue", "return Obstacle.MEMORY;", "", Promise.PLACEMENT),
   START_AFTER_A_PART_OF_A_JOB(
-      "shard/JobProgress", " && tasks >= notes.size()", "", Promise.JOB_ORDER),
+      "shard/job/JobProgress", " && tasks >= notes.size()", "", Promise.JOB_ORDER),
   FORGET_PERMITS_AT_A_TAKEOVER(
-      "shard/PermitIssuer",
+      "shard/job/PermitIssuer",
       "record(Codec.PLAIN.decode(row.value(), PermitReport.class));",
       "",
       Promise.JOB_LIMIT),
   FORGET_CHARGES_AT_A_TAKEOVER(
-      "shard/ChargeTally",
+      "shard/usage/ChargeTally",
       "mark == null ? state.nextBlock : mark.block()",
       "state.nextBlock",
       Promise.CONSERVATION),
   LIST_NO_CLAIMED_TASK(
-      "shard/TaskListing", "BY_PLACE.compare(task, first) >= 0", "false", Promise.DURABILITY),
+      "shard/result/TaskListing",
+      "BY_PLACE.compare(task, first) >= 0",
+      "false",
+      Promise.DURABILITY),
   DECIDE_ON_HALF_THE_VOTES(
-      "membership/Seats",
+      "membership/consensus/Quorums",
       "survivors >= majority(voters.size())",
       "survivors >= voters.size() / 2",
       Promise.AGREEMENT);

@@ -15,13 +15,13 @@ enum Defence {
   RECLAIM(
       Ordeal.STRANDED_BUDGET,
       Ordeal.STRANDED,
-      new Patch("shard/Claims", "orphans.forEach(this::reclaim);", "")),
+      new Patch("shard/claim/Claims", "orphans.forEach(this::reclaim);", "")),
   /** The shard still reclaims, but charges for the run when the removed worker reports it. */
   FENCE(
       Ordeal.STRANDED_BUDGET,
       "a lane spent more than its results were charged",
       new Patch(
-          "shard/Claims",
+          "shard/claim/Claims",
           ImmutableMap.of(
               "final class Claims {",
               "final class Claims { final java.util.Set<Long> taken = new java.util.HashSet<>();",
@@ -30,7 +30,7 @@ enum Defence {
               "boolean current =",
               """
               if (taken.remove(outcome.claim())) {
-                state.queueOf(outcome.task()).holder.purse().settle(0, outcome.meteredMs());
+                state.queueOf(outcome.task()).lanePart.purse().settle(0, outcome.meteredMs());
               }
               boolean current =
               """))),
@@ -41,9 +41,9 @@ enum Defence {
       Ordeal.CHURN,
       Ordeal.HOLLOW,
       new Patch(
-          "replication/Repair",
+          "replication/repair/Repair",
           "term.site().pacer().add(this);",
-          "copy.addHistory(List.of(), null);")),
+          "replica.addHistory(List.of(), null);")),
   /** A shard that has seen no decree for 90 s, which takes a split, mints a round for itself. */
   MINT_BY_DECREE(
       Ordeal.SPLIT,
@@ -64,7 +64,7 @@ enum Defence {
               public void tick() {
                 if (loop.nowMs() - decreeAtMs > 90_000) {
                   decreeAtMs = loop.nowMs();
-                  Ledger own = state.books.ledger(Currency.SLOT_TIME);
+                  Ledger own = state.ledgers.ledger(Currency.SLOT_TIME);
                   long total = own.counter(Account.MINT, Account.root(id)).total();
                   own.merge(new Counter(Account.MINT, Account.root(id), total + roundMs));
                   batch.use();
@@ -73,7 +73,7 @@ enum Defence {
   REPLACE_UNREACHABLE_REPLICAS(
       Ordeal.SPLIT,
       Ordeal.STALLED,
-      new Patch("replication/ShardPlanner", "drafts.forEach(placement::repair);", ""));
+      new Patch("view/plan/ShardPlanner", "drafts.forEach(placement::repair);", ""));
 
   final Ordeal ordeal;
   final String failure;

@@ -30,7 +30,7 @@ public enum Ordeal {
     Ordeal ordeal = valueOf(name);
     String file = name.toLowerCase(Locale.ROOT).replace('_', '-') + ".json";
     Simulation simulation = new Simulation(WorkloadFile.read(Path.of("../workloads", file)));
-    Replicas replicas = new Replicas(simulation.world());
+    HollowReplicas replicas = new HollowReplicas(simulation.world());
     Report report = simulation.run(_ -> {});
     List<String> shortfalls = ordeal.shortfalls(report);
     long hollow = report.accepted() - replicas.tasksOnEveryCopy();

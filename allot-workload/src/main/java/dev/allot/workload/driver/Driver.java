@@ -15,7 +15,7 @@ public interface Driver {
 
   void afterMicros(long delayMicros, Runnable action);
 
-  PeerCalls peer(int peer);
+  PeerEndpoint peer(int peer);
 
   /** The peer's listen address, as the list of members shows it. */
   String address(int peer);

@@ -46,7 +46,7 @@ public final class RunLog {
 
   private record Open(long idPrint, int peer, int attempt) {}
 
-  private final Names peers = new Names();
+  private final NameTable peers = new NameTable();
   private final Map<Open, Integer> open = new HashMap<>();
 
   private final LongArrayList idPrint = new LongArrayList();
@@ -146,7 +146,7 @@ public final class RunLog {
     if (number == loads.size()) {
       loads.add(new Load(peerId));
     }
-    return new Open(Names.fingerprint(taskId), number, attemptNumber);
+    return new Open(NameTable.fingerprint(taskId), number, attemptNumber);
   }
 
   private void endPause(int run, long micros) {

@@ -29,7 +29,7 @@ public final class TaskLog {
 
   private final String keyPrefix;
   private final Findings findings = new Findings();
-  private final Names peers = new Names();
+  private final NameTable peers = new NameTable();
   private final Map<Integer, Long> abandonedAt = new HashMap<>();
 
   private final Map<Integer, Long> reportedStartAt = new HashMap<>();
@@ -69,7 +69,7 @@ public final class TaskLog {
   /** A request sent at {@code sentAt} was answered with the task's id. True if that is news. */
   public boolean accept(int task, String id, long sentAt, long now) {
     storedAt.set(task, Math.min(sentAt, storedAt.getLong(task)));
-    long print = Names.fingerprint(id);
+    long print = NameTable.fingerprint(id);
     if (isAccepted(task)) {
       if (print != idPrint.getLong(task)) {
         findings.add(

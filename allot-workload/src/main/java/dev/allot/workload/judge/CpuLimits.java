@@ -38,14 +38,14 @@ final class CpuLimits {
   }
 
   private final Layout layout;
-  private final Shares shares;
+  private final ShareWalk shares;
   private final BitSet fullSeconds;
   private final double[] slotSecondsOfTask;
   private final double[] startsPerSlot;
   private final Map<Integer, List<Totals>> sums = new TreeMap<>();
 
   /** {@code slotSecondsOfTask} is the mean for each kind. */
-  CpuLimits(Layout layout, Shares shares, BitSet fullSeconds, double[] slotSecondsOfTask) {
+  CpuLimits(Layout layout, ShareWalk shares, BitSet fullSeconds, double[] slotSecondsOfTask) {
     this.layout = layout;
     this.shares = shares;
     this.fullSeconds = fullSeconds;
@@ -54,7 +54,7 @@ final class CpuLimits {
     fullSeconds.stream().forEach(this::take);
   }
 
-  static CpuLimits none(Layout layout, Shares shares) {
+  static CpuLimits none(Layout layout, ShareWalk shares) {
     return new CpuLimits(layout, shares, new BitSet(), new double[0]);
   }
 
@@ -62,7 +62,7 @@ final class CpuLimits {
     Span span = new Span(Workload.micros(second), Workload.micros(second + 1));
     double starts = shares.tallies().stream().mapToDouble(t -> t.meter.starts.over(span)).sum();
     startsPerSlot[second] = starts / Math.max(1, shares.capacity(span));
-    for (Shares.Tally tally : shares.tallies()) {
+    for (ShareWalk.Tally tally : shares.tallies()) {
       if (Arrays.stream(layout.kindsOf(tally.meter.node)).anyMatch(kind -> limit(kind, second))) {
         List<Totals> sources = List.of(tally.due, tally.got, tally.meter.starts);
         List<Totals> lane =

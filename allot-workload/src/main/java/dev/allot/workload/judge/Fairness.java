@@ -28,21 +28,21 @@ final class Fairness {
 
   private final History history;
   private final Layout layout;
-  private final Meter meter;
+  private final ServiceMeter meter;
   private final Service service;
   private final Snapshots snapshots;
-  private final SureShares sureShares;
-  private final Permits permits;
+  private final SureShareCheck sureShares;
+  private final PermitCheck permits;
   private final boolean undisturbed;
 
-  Fairness(History history, Meter meter, Service service) {
+  Fairness(History history, ServiceMeter meter, Service service) {
     this.history = history;
     this.meter = meter;
     this.service = service;
     layout = meter.layout;
     snapshots = new Snapshots(history, layout);
-    sureShares = new SureShares(layout);
-    permits = new Permits(history, layout);
+    sureShares = new SureShareCheck(layout);
+    permits = new PermitCheck(history, layout);
     undisturbed = history.undisturbed();
   }
 
@@ -74,7 +74,7 @@ final class Fairness {
   }
 
   Verdicts judge(RunLog runs, Findings findings) {
-    Shares shares = new Shares(meter);
+    ShareWalk shares = new ShareWalk(meter);
     CpuLimits cpu = new CpuLimits(layout, shares, fullSeconds(runs), slotSecondsOfTask());
     Debts debts = new Debts(layout);
     Excuses excuses = new Excuses(layout, snapshots, debts);

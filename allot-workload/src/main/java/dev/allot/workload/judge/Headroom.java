@@ -67,7 +67,7 @@ final class Headroom {
     return supply;
   }
 
-  private void add(Site site, TaskKind.Needs needs, boolean anyWaits) {
+  private void add(PeerState site, TaskKind.Needs needs, boolean anyWaits) {
     double slowedBy = 0;
     for (Occupant run : site.runs()) {
       slowedBy += run.lane == lane ? run.slots - run.given() : 0;
@@ -104,7 +104,7 @@ final class Headroom {
   }
 
   /** Lenders count for their memory limits, and borrowers for what they hold. */
-  private double startable(Site site, TaskKind.Needs needs, double slots) {
+  private double startable(PeerState site, TaskKind.Needs needs, double slots) {
     Group peer = site.group();
     double freeMb = (double) peer.memoryMbOrDefault();
     for (Occupant run : site.runs()) {

@@ -44,7 +44,7 @@ final class IdealScheduler {
 
   private final Layout layout;
   private final IdealOrder order;
-  private final Meter meter;
+  private final ServiceMeter meter;
   private final List<Arrivals> arrivals;
   private final int[] unfinished;
   private final List<Deque<Waiting>> queues = new ArrayList<>();
@@ -61,7 +61,7 @@ final class IdealScheduler {
 
   private IdealScheduler(Layout layout) {
     this.layout = layout;
-    meter = new Meter(layout);
+    meter = new ServiceMeter(layout);
     order = new IdealOrder(layout);
     arrivals = Arrivals.of(layout.workload);
     unfinished = new int[arrivals.size()];
@@ -93,7 +93,7 @@ final class IdealScheduler {
     Layout layout = Layout.withoutFaults(workload, reweights);
     IdealScheduler ideal = new IdealScheduler(layout);
     ideal.run();
-    Shares shares = new Shares(ideal.meter);
+    ShareWalk shares = new ShareWalk(ideal.meter);
     List<LaneWindow> lanes =
         LaneWindow.all(shares, (_, _) -> 0, CpuLimits.none(layout, shares), workload.window());
     return ideal.meter.figures(shares, LaneWindow.figures(layout, lanes));

@@ -75,7 +75,7 @@ final class IdleSlots {
             ofKind[kind] == Reason.UNEXPLAINED
                 ? Math.min(unplaced[kind], peersWanted(pool, kind))
                 : 0);
-    for (Site site : pool.sites) {
+    for (PeerState site : pool.sites) {
       requireNonNull(capacity.get(site.group())).add(pool.second, site.group().slots());
       if (site.idle() > PoolSnapshot.TRACE) {
         markIfGathering(pool, site, mayGather);
@@ -97,7 +97,7 @@ final class IdleSlots {
   }
 
   /** Each waiting task explains the slots of one peer, and is then taken off {@code unplaced}. */
-  private void explain(PoolSnapshot pool, Site site, Reason[] ofKind, double[] unplaced) {
+  private void explain(PoolSnapshot pool, PeerState site, Reason[] ofKind, double[] unplaced) {
     double idle = site.idle();
     double handedOver = Math.min(idle, site.aboutToStart());
     add(pool, site, Reason.HAND_OVER, handedOver);
@@ -138,7 +138,7 @@ final class IdleSlots {
   }
 
   /** Marks the peer if a task waits that is too wide for its idle slots. */
-  private void markIfGathering(PoolSnapshot pool, Site site, double[] mayGather) {
+  private void markIfGathering(PoolSnapshot pool, PeerState site, double[] mayGather) {
     for (int kind = 0; kind < mayGather.length; kind++) {
       TaskKind.Needs needs = layout.kinds.get(kind).needs();
       if (mayGather[kind] >= 1
@@ -151,7 +151,7 @@ final class IdleSlots {
     }
   }
 
-  private void add(PoolSnapshot pool, Site site, Reason reason, double slots) {
+  private void add(PoolSnapshot pool, PeerState site, Reason reason, double slots) {
     requireNonNull(byReason.get(reason)).add(pool.second, slots);
     if (reason == Reason.UNEXPLAINED && slots > PoolSnapshot.TRACE) {
       requireNonNull(unexplained.get(site.group())).add(pool.second, slots);

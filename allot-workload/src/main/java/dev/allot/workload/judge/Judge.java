@@ -29,7 +29,7 @@ public final class Judge {
   private final Findings findings;
   private final Removals removals;
   private final TaskChecks checks;
-  private final Meter meter;
+  private final ServiceMeter meter;
 
   private final Service service;
   private final Fairness fairness;
@@ -51,7 +51,7 @@ public final class Judge {
     findings = tasks.findings().copy();
     removals = new Removals(history);
     checks = new TaskChecks(history, removals, findings);
-    meter = new Meter(new Layout(workload, history.liveness(), history.weights()));
+    meter = new ServiceMeter(new Layout(workload, history.liveness(), history.weights()));
     service = new Service(history, removals, meter);
     fairness = new Fairness(history, meter, service);
     pauses = new Pauses(history, findings);

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param lentForCpu what the lanes that the CPU limited could not use
  */
 record LaneWindow(
-    Shares.Tally tally,
+    ShareWalk.Tally tally,
     Span span,
     double due,
     double got,
@@ -31,9 +31,9 @@ record LaneWindow(
     double of(int lane, Span span);
   }
 
-  static List<LaneWindow> all(Shares shares, Excused excuses, CpuLimits cpu, Span span) {
+  static List<LaneWindow> all(ShareWalk shares, Excused excuses, CpuLimits cpu, Span span) {
     Map<Integer, CpuLimits.Limited> limited = cpu.over(span);
-    List<Shares.Tally> tallies = shares.tallies();
+    List<ShareWalk.Tally> tallies = shares.tallies();
     double[] excused = new double[tallies.size()];
     double allDue = 0;
     double tolerated = 0;
@@ -55,7 +55,7 @@ record LaneWindow(
         Arrays.stream(excused).sum() + tolerated + Math.max(0, shares.service(span) - allDue);
     double lentForCpu = limited.values().stream().mapToDouble(CpuLimits.Limited::shortfall).sum();
     List<LaneWindow> lanes = new ArrayList<>();
-    for (Shares.Tally tally : tallies) {
+    for (ShareWalk.Tally tally : tallies) {
       CpuLimits.Limited limit = limited.get(tally.meter.node);
       // Only a lane that the CPU limited for most of its shortfall has its error in starts.
       double due = tally.due.over(span);
@@ -100,7 +100,7 @@ record LaneWindow(
   }
 
   private LaneShare figures(Layout layout, double creditPerService) {
-    Meter.Lane meter = tally.meter;
+    ServiceMeter.Lane meter = tally.meter;
     return new LaneShare(
         layout.tree.path(meter.node),
         due / span.lengthS(),

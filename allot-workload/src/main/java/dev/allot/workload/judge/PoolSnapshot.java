@@ -19,7 +19,7 @@ final class PoolSnapshot {
   final Layout layout;
   final Dues dues;
   final int second;
-  final Collection<Site> sites;
+  final Collection<PeerState> sites;
   final double[] due;
   final double[] demand;
 
@@ -52,7 +52,7 @@ final class PoolSnapshot {
       Layout layout,
       Dues dues,
       int second,
-      Map<String, Site> sites,
+      Map<String, PeerState> sites,
       List<Occupant> runs,
       int[] waiting,
       int[] overdue) {
@@ -75,7 +75,7 @@ final class PoolSnapshot {
     }
     due = dues.of(kindDemand);
     for (Occupant run : runs) {
-      Site site = sites.get(run.address);
+      PeerState site = sites.get(run.address);
       if (site != null) {
         place(run, site);
       }
@@ -91,7 +91,7 @@ final class PoolSnapshot {
     }
   }
 
-  private void place(Occupant run, Site site) {
+  private void place(Occupant run, PeerState site) {
     if (run.since == second) {
       started.add(run);
       run.heldAtStart = held[run.lane];
@@ -114,7 +114,7 @@ final class PoolSnapshot {
     return Math.max(0, got[lane] - due[lane]);
   }
 
-  String describe(Site site) {
+  String describe(PeerState site) {
     Map<String, Long> runs =
         site.runs().stream()
             .map(

@@ -16,7 +16,7 @@ final class Service {
   private final History history;
   private final TaskLog tasks;
   private final Removals removals;
-  private final Meter meter;
+  private final ServiceMeter meter;
   private final Layout layout;
   private final Span window;
 
@@ -25,7 +25,7 @@ final class Service {
 
   private long runsLostLater;
 
-  Service(History history, Removals removals, Meter meter) {
+  Service(History history, Removals removals, ServiceMeter meter) {
     this.history = history;
     this.tasks = history.tasks();
     this.removals = removals;
@@ -60,20 +60,20 @@ final class Service {
   }
 
   /** Null if no fault after the window threw a run of the window away. */
-  Report.@Nullable WithRunsLostLater withRunsLostLater(Shares shares) {
+  Report.@Nullable WithRunsLostLater withRunsLostLater(ShareWalk shares) {
     if (runsLostLater == 0) {
       return null;
     }
-    List<Shares.Tally> backlogged =
+    List<ShareWalk.Tally> backlogged =
         shares.tallies().stream().filter(lane -> lane.backlogged(window)).toList();
-    List<Shares.Tally> large =
+    List<ShareWalk.Tally> large =
         backlogged.stream().filter(lane -> lane.due.over(window) >= 20 * window.lengthS()).toList();
-    ToDoubleFunction<Shares.Tally> error =
+    ToDoubleFunction<ShareWalk.Tally> error =
         lane -> (lane.got.over(window) + lostLater[lane.meter.node]) / lane.due.over(window) - 1;
     return new Report.WithRunsLostLater(
         runsLostLater,
-        Meter.worst(backlogged, error),
-        Meter.worst(large, error),
+        ServiceMeter.worst(backlogged, error),
+        ServiceMeter.worst(large, error),
         shares.utilisation(window) + Arrays.stream(lostLater).sum() / shares.capacity(window));
   }
 

@@ -146,19 +146,19 @@ final class Snapshots {
     }
   }
 
-  private Map<String, Site> sites(LivePool pool, int second) {
+  private Map<String, PeerState> sites(LivePool pool, int second) {
     Set<String> sick =
         history.strikes().stream()
             .filter(strike -> sickens(strike, momentOf(second)))
             .map(History.Strike::address)
             .collect(Collectors.toSet());
-    Map<String, Site> sites = new LinkedHashMap<>();
+    Map<String, PeerState> sites = new LinkedHashMap<>();
     pool.peers()
         .forEach(
             (address, group) ->
                 sites.put(
                     address,
-                    new Site(
+                    new PeerState(
                         address,
                         group,
                         sick.contains(address),

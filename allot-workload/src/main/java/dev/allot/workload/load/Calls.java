@@ -4,7 +4,7 @@ import dev.allot.api.ApiError;
 import dev.allot.api.PoolStatus;
 import dev.allot.api.Reply;
 import dev.allot.workload.driver.Driver;
-import dev.allot.workload.driver.PeerCalls;
+import dev.allot.workload.driver.PeerEndpoint;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -19,10 +19,10 @@ final class Calls {
 
   private final Driver driver;
   private final Clock clock;
-  private final Targets targets;
+  private final CallTargets targets;
   private final Set<Pending<?>> pending = new LinkedHashSet<>();
 
-  Calls(Driver driver, Clock clock, Targets targets) {
+  Calls(Driver driver, Clock clock, CallTargets targets) {
     this.driver = driver;
     this.clock = clock;
     this.targets = targets;
@@ -31,7 +31,7 @@ final class Calls {
   <T> void call(
       int peer,
       long limitMs,
-      BiConsumer<PeerCalls, Reply<T>> call,
+      BiConsumer<PeerEndpoint, Reply<T>> call,
       Consumer<T> onValue,
       Consumer<ApiError> onError) {
     Pending<T> open = new Pending<>(peer, Reply.of(onValue, onError));
@@ -45,7 +45,7 @@ final class Calls {
     call(
         peer,
         USUAL_LIMIT_MS,
-        PeerCalls::status,
+        PeerEndpoint::status,
         (PoolStatus status) -> onAnswer.accept(status.ready()),
         _ -> onAnswer.accept(false));
   }

@@ -4,7 +4,7 @@ import dev.allot.api.ApiError;
 import dev.allot.api.Reply;
 import dev.allot.workload.driver.Driver;
 import dev.allot.workload.driver.Machines;
-import dev.allot.workload.driver.PeerCalls;
+import dev.allot.workload.driver.PeerEndpoint;
 import dev.allot.workload.format.Workload;
 import dev.allot.workload.history.History;
 import dev.allot.workload.history.TaskLog;
@@ -12,7 +12,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
 /** What the parts of a run share. */
-record Client(Driver driver, Clock clock, Targets targets, Calls calls, History history) {
+record Client(Driver driver, Clock clock, CallTargets targets, Calls calls, History history) {
   Workload workload() {
     return history.workload();
   }
@@ -28,7 +28,7 @@ record Client(Driver driver, Clock clock, Targets targets, Calls calls, History 
   /** Calls a peer with the usual time limit. */
   <T> void call(
       int peer,
-      BiConsumer<PeerCalls, Reply<T>> call,
+      BiConsumer<PeerEndpoint, Reply<T>> call,
       Consumer<T> onValue,
       Consumer<ApiError> onError) {
     calls.call(peer, Calls.USUAL_LIMIT_MS, call, onValue, onError);

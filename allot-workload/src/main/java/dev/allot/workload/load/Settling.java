@@ -3,7 +3,7 @@ package dev.allot.workload.load;
 import dev.allot.api.ApiError;
 import dev.allot.api.LedgerReport;
 import dev.allot.api.PoolStatus;
-import dev.allot.workload.driver.PeerCalls;
+import dev.allot.workload.driver.PeerEndpoint;
 import java.util.BitSet;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -44,7 +44,7 @@ final class Settling {
   }
 
   void poll() {
-    client.call(client.targets().any(), PeerCalls::status, this::take, this::failed);
+    client.call(client.targets().any(), PeerEndpoint::status, this::take, this::failed);
   }
 
   private void take(PoolStatus status) {
@@ -90,7 +90,7 @@ final class Settling {
   private void openLedger(int shards) {
     client.call(
         client.targets().any(),
-        PeerCalls::ledger,
+        PeerEndpoint::ledger,
         (LedgerReport audit) -> {
           if (audit.unreachableShards().isEmpty()) {
             client.history().audits().open(audit);

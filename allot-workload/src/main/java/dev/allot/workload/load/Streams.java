@@ -14,7 +14,7 @@ import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
 
 /** Makes each stream's tasks when they are due, and keeps count of the unfinished ones. */
-final class Streams implements Sender.Listener {
+final class Streams implements TaskSender.Listener {
   /** A burst or a closed loop waits for acknowledgements beyond this. A Poisson stream never. */
   private static final int MOST_UNACKNOWLEDGED = 20_000;
 
@@ -38,7 +38,7 @@ final class Streams implements Sender.Listener {
 
   private final Clock clock;
   private final TaskLog tasks;
-  private final Sender sender;
+  private final TaskSender sender;
   private final List<Source> sources = new ArrayList<>();
   private final Set<Source> toRefill = new LinkedHashSet<>();
 
@@ -53,7 +53,7 @@ final class Streams implements Sender.Listener {
   Streams(Client client, SplittableRandom random) {
     clock = client.clock();
     tasks = client.tasks();
-    sender = new Sender(client, random, this);
+    sender = new TaskSender(client, random, this);
     List<Arrivals> arrivals = Arrivals.of(client.workload());
     for (int i = 0; i < arrivals.size(); i++) {
       sources.add(new Source(i, client.workload().streams().get(i), arrivals.get(i)));

@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import dev.allot.api.LedgerReport;
 import dev.allot.api.Peers;
-import dev.allot.workload.driver.PeerCalls;
+import dev.allot.workload.driver.PeerEndpoint;
 import dev.allot.workload.format.Workload.Group;
 import dev.allot.workload.history.Audits;
 import dev.allot.workload.history.History;
@@ -51,7 +51,7 @@ final class Watcher {
     long askedAt = client.clock().now();
     client.call(
         client.targets().steady(),
-        PeerCalls::peers,
+        PeerEndpoint::peers,
         (Peers view) -> {
           take(view, askedAt);
           afterwards.run();
@@ -105,7 +105,7 @@ final class Watcher {
         };
     client.call(
         peer,
-        PeerCalls::ledger,
+        PeerEndpoint::ledger,
         (LedgerReport audit) -> onOutcome.accept(Optional.of(audit)),
         _ -> onOutcome.accept(Optional.empty()));
   }

@@ -14,7 +14,7 @@ import dev.allot.cli.output.LaneShares;
 import dev.allot.cli.output.Text;
 import dev.allot.client.AllotClient;
 import dev.allot.client.ClientConfig;
-import dev.allot.node.exec.Isolation;
+import dev.allot.exec.isolation.Isolation;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;

@@ -6,13 +6,13 @@ import dev.allot.api.PoolStatus;
 import dev.allot.api.Task;
 import dev.allot.api.TaskQuery;
 import dev.allot.cli.command.CommandException;
-import dev.allot.cli.command.Connection;
+import dev.allot.cli.command.ConnectionOptions;
 import dev.allot.cli.command.OperatorKey;
 import dev.allot.cli.command.Subcommand;
 import dev.allot.cli.output.TaskTable;
 import dev.allot.cli.output.Text;
 import dev.allot.client.AllotClient;
-import dev.allot.gateway.PeerNames;
+import dev.allot.gateway.pool.PeerNames;
 import java.io.IOException;
 import java.util.List;
 import java.util.Set;
@@ -32,7 +32,7 @@ public final class DrainCommand extends Subcommand {
           "Its host, id, address or URL, as `allot peers` shows. Default: the one at --url.")
   @Nullable String name;
 
-  @Mixin final Connection connection = new Connection();
+  @Mixin final ConnectionOptions connection = new ConnectionOptions();
   @Mixin final OperatorKey key = new OperatorKey();
 
   @Override

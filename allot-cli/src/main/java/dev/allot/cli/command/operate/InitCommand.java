@@ -1,7 +1,7 @@
 package dev.allot.cli.command.operate;
 
 import dev.allot.api.Lanes;
-import dev.allot.cli.command.Connection;
+import dev.allot.cli.command.ConnectionOptions;
 import dev.allot.cli.command.Subcommand;
 import dev.allot.cli.input.LaneFile;
 import java.io.IOException;
@@ -24,7 +24,7 @@ public final class InitCommand extends Subcommand {
       description = "The weight tree, in YAML or JSON.")
   Path lanesFile;
 
-  @Mixin final Connection connection = new Connection();
+  @Mixin final ConnectionOptions connection = new ConnectionOptions();
 
   @Override
   public Integer call() throws IOException {

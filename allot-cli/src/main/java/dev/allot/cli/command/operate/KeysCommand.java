@@ -6,7 +6,7 @@ import static java.util.stream.Collectors.joining;
 import dev.allot.api.ApiException;
 import dev.allot.api.Peers;
 import dev.allot.cli.command.CommandException;
-import dev.allot.cli.command.Connection;
+import dev.allot.cli.command.ConnectionOptions;
 import dev.allot.cli.command.OperatorKey;
 import dev.allot.cli.command.Subcommand;
 import dev.allot.cli.output.Table;
@@ -29,7 +29,7 @@ public final class KeysCommand extends Subcommand {
   private static final int PEERS_AT_ONCE = 32;
   private static final int MAX_NAMED = 5;
 
-  @Mixin final Connection connection = new Connection();
+  @Mixin final ConnectionOptions connection = new ConnectionOptions();
   @Mixin final OperatorKey key = new OperatorKey();
 
   /** The keys are empty if the peer did not say. */

@@ -1,7 +1,7 @@
 package dev.allot.cli.command.operate;
 
 import dev.allot.api.Peers;
-import dev.allot.cli.command.Connection;
+import dev.allot.cli.command.ConnectionOptions;
 import dev.allot.cli.command.OperatorKey;
 import dev.allot.cli.command.Subcommand;
 import dev.allot.cli.output.PeerText;
@@ -20,7 +20,7 @@ abstract class PeerChangeCommand extends Subcommand {
       description = "A host, or one peer's id, address or URL, as `allot peers` shows.")
   List<String> names = List.of();
 
-  @Mixin final Connection connection = new Connection();
+  @Mixin final ConnectionOptions connection = new ConnectionOptions();
   @Mixin final OperatorKey key = new OperatorKey();
 
   abstract List<Peers.Peer> change(PoolAdmin admin, String peer);

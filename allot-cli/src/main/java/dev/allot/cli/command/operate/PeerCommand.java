@@ -2,15 +2,15 @@ package dev.allot.cli.command.operate;
 
 import com.google.common.net.HostAndPort;
 import dev.allot.cli.command.Subcommand;
-import dev.allot.cli.input.Devices;
+import dev.allot.cli.input.DeviceOption;
 import dev.allot.cli.input.HostNames;
 import dev.allot.cli.input.Sizes;
 import dev.allot.env.Address;
+import dev.allot.exec.TaskLimits;
+import dev.allot.exec.account.TaskUsers;
 import dev.allot.node.MisconfiguredException;
 import dev.allot.node.Node;
 import dev.allot.node.NodeConfig;
-import dev.allot.node.exec.TaskLimits;
-import dev.allot.node.exec.TaskUsers;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -184,7 +184,7 @@ public class PeerCommand extends Subcommand {
     return OK;
   }
 
-  protected void run(NodeConfig config) throws IOException {
+  public void run(NodeConfig config) throws IOException {
     Node.run(config);
   }
 
@@ -211,7 +211,7 @@ public class PeerCommand extends Subcommand {
         join,
         slotCount,
         labels,
-        Devices.names(devices),
+        DeviceOption.names(devices),
         zone,
         grace,
         hide,

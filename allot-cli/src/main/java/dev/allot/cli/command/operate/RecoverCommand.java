@@ -3,7 +3,7 @@ package dev.allot.cli.command.operate;
 import dev.allot.api.ApiError;
 import dev.allot.api.ApiException;
 import dev.allot.api.PoolStatus;
-import dev.allot.cli.command.Connection;
+import dev.allot.cli.command.ConnectionOptions;
 import dev.allot.cli.command.OperatorKey;
 import dev.allot.cli.command.Subcommand;
 import dev.allot.cli.output.Text;
@@ -32,7 +32,7 @@ public final class RecoverCommand extends Subcommand {
   @Option(names = "--yes", description = "Act. Without this, only say what could be lost.")
   boolean confirmed;
 
-  @Mixin final Connection connection = new Connection();
+  @Mixin final ConnectionOptions connection = new ConnectionOptions();
   @Mixin final OperatorKey key = new OperatorKey();
 
   @Override

@@ -3,7 +3,7 @@ package dev.allot.cli.command.operate;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.allot.api.Token;
-import dev.allot.cli.command.Connection;
+import dev.allot.cli.command.ConnectionOptions;
 import dev.allot.cli.command.LocalPools;
 import dev.allot.cli.command.OperatorKey;
 import dev.allot.cli.command.ReportCommand;
@@ -39,7 +39,7 @@ public final class TokenCommand extends Subcommand {
     @Mixin final OperatorKey key = new OperatorKey();
 
     @Override
-    protected AllotClient connect() throws IOException {
+    public AllotClient connect() throws IOException {
       return connection.open(host(), key.file);
     }
   }
@@ -74,7 +74,7 @@ public final class TokenCommand extends Subcommand {
     @Nullable String account;
 
     @Override
-    protected Token fetch(AllotClient client) {
+    public Token fetch(AllotClient client) {
       if (lane == null && !readOnly) {
         throw usage("give --lane, or --read-only for a token that sees the whole pool");
       }
@@ -82,7 +82,7 @@ public final class TokenCommand extends Subcommand {
     }
 
     @Override
-    protected void print(Token token, AllotClient client) {
+    public void print(Token token, AllotClient client) {
       out().println(token.token());
     }
   }
@@ -90,12 +90,12 @@ public final class TokenCommand extends Subcommand {
   @Command(name = "list", description = "List the tokens, without their secrets.")
   static final class Listing extends AdminReport<List<Token>> {
     @Override
-    protected List<Token> fetch(AllotClient client) {
+    public List<Token> fetch(AllotClient client) {
       return client.admin().tokens();
     }
 
     @Override
-    protected void print(List<Token> tokens, AllotClient client) {
+    public void print(List<Token> tokens, AllotClient client) {
       var table = new Table("NAME", "LANE", "MAY", "EXPIRES", "ACCOUNT");
       tokens.forEach(
           token ->
@@ -114,7 +114,7 @@ public final class TokenCommand extends Subcommand {
     @Parameters(paramLabel = "NAME", description = "The token's name.")
     String name;
 
-    @Mixin final Connection connection = new Connection();
+    @Mixin final ConnectionOptions connection = new ConnectionOptions();
     @Mixin final OperatorKey key = new OperatorKey();
 
     @Override
@@ -129,7 +129,7 @@ public final class TokenCommand extends Subcommand {
       name = "replace-admin",
       description = "End the admin token, and print a new one. If it is lost, use --key.")
   static final class ReplaceAdmin extends Subcommand {
-    @Mixin final Connection connection = new Connection();
+    @Mixin final ConnectionOptions connection = new ConnectionOptions();
     @Mixin final OperatorKey key = new OperatorKey();
 
     @Override

@@ -1,7 +1,7 @@
 package dev.allot.cli.command.pool;
 
 import dev.allot.api.Lanes;
-import dev.allot.cli.command.Connection;
+import dev.allot.cli.command.ConnectionOptions;
 import dev.allot.cli.command.OperatorKey;
 import dev.allot.cli.command.Subcommand;
 import dev.allot.cli.input.LaneFile;
@@ -27,7 +27,7 @@ public final class LanesApplyCommand extends Subcommand {
   @Option(names = "--force", description = "Remove lanes even if they have tasks or tokens.")
   boolean force;
 
-  @Mixin final Connection connection = new Connection();
+  @Mixin final ConnectionOptions connection = new ConnectionOptions();
   @Mixin final OperatorKey key = new OperatorKey();
 
   @Override

@@ -17,12 +17,12 @@ import picocli.CommandLine.Command;
     subcommands = LanesApplyCommand.class)
 public final class LanesCommand extends ReportCommand<Lanes> {
   @Override
-  protected Lanes fetch(AllotClient client) {
+  public Lanes fetch(AllotClient client) {
     return client.lanes();
   }
 
   @Override
-  protected void print(Lanes lanes, AllotClient client) {
+  public void print(Lanes lanes, AllotClient client) {
     NavigableMap<String, PoolStatus.Lane> loads = new TreeMap<>();
     PoolStatus status = client.status();
     status.lanes().forEach(load -> loads.put(load.lane() + "/", load));

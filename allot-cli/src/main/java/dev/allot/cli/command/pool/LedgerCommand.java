@@ -9,12 +9,12 @@ import picocli.CommandLine.Command;
 @Command(name = "ledger", description = "Audit the ledger: what was minted, spent and is held.")
 public final class LedgerCommand extends ReportCommand<LedgerReport> {
   @Override
-  protected LedgerReport fetch(AllotClient client) {
+  public LedgerReport fetch(AllotClient client) {
     return client.ledger();
   }
 
   @Override
-  protected void print(LedgerReport ledger, AllotClient client) {
+  public void print(LedgerReport ledger, AllotClient client) {
     LedgerText.print(ledger, out());
   }
 }

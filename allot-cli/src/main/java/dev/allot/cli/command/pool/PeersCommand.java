@@ -15,12 +15,12 @@ import picocli.CommandLine.Command;
     description = "List the members of the pool, those that lately died, and those in trouble.")
 public final class PeersCommand extends ReportCommand<Peers> {
   @Override
-  protected Peers fetch(AllotClient client) {
+  public Peers fetch(AllotClient client) {
     return client.peers();
   }
 
   @Override
-  protected void print(Peers peers, AllotClient client) {
+  public void print(Peers peers, AllotClient client) {
     var table =
         new Table(
             "ID", "ADDRESS", "STATE", ">SLOTS", "HOST", "URL", "ZONE", "LABELS", "DEVICES",

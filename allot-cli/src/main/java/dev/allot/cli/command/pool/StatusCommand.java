@@ -28,17 +28,17 @@ public final class StatusCommand extends ReportCommand<PoolStatus> {
   @Mixin final OperatorKey key = new OperatorKey();
 
   @Override
-  protected AllotClient connect() throws IOException {
+  public AllotClient connect() throws IOException {
     return connection.open(host(), key.file);
   }
 
   @Override
-  protected PoolStatus fetch(AllotClient client) {
+  public PoolStatus fetch(AllotClient client) {
     return client.status();
   }
 
   @Override
-  protected void print(PoolStatus status, AllotClient client) {
+  public void print(PoolStatus status, AllotClient client) {
     var summary = Table.ofFields();
     summary.add("asked", status.peer() + (status.ready() ? ", ready" : ", not ready"));
     if (status.peers() > 0) {

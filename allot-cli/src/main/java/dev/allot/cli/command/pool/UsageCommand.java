@@ -5,7 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 import dev.allot.api.Charges;
 import dev.allot.api.Times;
 import dev.allot.api.Usage;
-import dev.allot.cli.command.Connection;
+import dev.allot.cli.command.ConnectionOptions;
 import dev.allot.cli.command.Subcommand;
 import dev.allot.cli.output.ChargesText;
 import dev.allot.cli.output.Text;
@@ -64,7 +64,7 @@ public final class UsageCommand extends Subcommand {
   @Option(names = "--json", description = "Print JSON, as the HTTP interface does.")
   boolean json;
 
-  @Mixin final Connection connection = new Connection();
+  @Mixin final ConnectionOptions connection = new ConnectionOptions();
 
   @Override
   public Integer call() throws IOException {

@@ -18,7 +18,7 @@ public final class CancelCommand extends ReportCommand<List<Task>> {
   List<String> ids;
 
   @Override
-  protected List<Task> fetch(AllotClient client) {
+  public List<Task> fetch(AllotClient client) {
     // One after another, each task would get SIGTERM only when the last had ended.
     try (var _ = new GraceNotice(err())) {
       Function<String, Task> cancel = id -> NamedTask.call(client, id, "cancel", client::cancel);
@@ -27,7 +27,7 @@ public final class CancelCommand extends ReportCommand<List<Task>> {
   }
 
   @Override
-  protected void print(List<Task> tasks, AllotClient client) {
+  public void print(List<Task> tasks, AllotClient client) {
     tasks.forEach(task -> out().println(TaskText.line(task)));
   }
 }

@@ -1,7 +1,7 @@
 package dev.allot.cli.command.task;
 
 import dev.allot.api.Job;
-import dev.allot.cli.command.Connection;
+import dev.allot.cli.command.ConnectionOptions;
 import dev.allot.cli.command.ReportCommand;
 import dev.allot.cli.command.Subcommand;
 import dev.allot.cli.job.JobWatcher;
@@ -48,12 +48,12 @@ public final class JobCommand extends Subcommand {
     @Nullable String lane;
 
     @Override
-    protected List<Job> fetch(AllotClient client) {
+    public List<Job> fetch(AllotClient client) {
       return name == null ? client.jobs(lane, null) : JobWatcher.find(client, lane, name);
     }
 
     @Override
-    protected void print(List<Job> jobs, AllotClient client) {
+    public void print(List<Job> jobs, AllotClient client) {
       JobText.print(jobs, out());
     }
   }
@@ -61,7 +61,7 @@ public final class JobCommand extends Subcommand {
   @Command(name = "wait", description = "Wait for a job to end. Fails unless every task succeeded.")
   static final class Wait extends Subcommand {
     @Mixin final NamedJob job = new NamedJob();
-    @Mixin final Connection connection = new Connection();
+    @Mixin final ConnectionOptions connection = new ConnectionOptions();
 
     @Override
     public Integer call() throws IOException {
@@ -75,7 +75,7 @@ public final class JobCommand extends Subcommand {
       description = "Print a job's counts whenever they change, until it ends. Fails as wait does.")
   static final class Watch extends Subcommand {
     @Mixin final NamedJob job = new NamedJob();
-    @Mixin final Connection connection = new Connection();
+    @Mixin final ConnectionOptions connection = new ConnectionOptions();
     private String shown = "";
 
     @Override
@@ -106,7 +106,7 @@ public final class JobCommand extends Subcommand {
     @Mixin final NamedJob job = new NamedJob();
 
     @Override
-    protected List<Job> fetch(AllotClient client) {
+    public List<Job> fetch(AllotClient client) {
       List<Job> parts;
       try (var _ = new GraceNotice(err())) {
         parts =
@@ -129,7 +129,7 @@ public final class JobCommand extends Subcommand {
     }
 
     @Override
-    protected void print(List<Job> jobs, AllotClient client) {
+    public void print(List<Job> jobs, AllotClient client) {
       JobText.print(jobs, out());
     }
   }

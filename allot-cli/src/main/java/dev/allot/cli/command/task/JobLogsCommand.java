@@ -7,7 +7,7 @@ import dev.allot.api.Output;
 import dev.allot.api.Result;
 import dev.allot.api.Task;
 import dev.allot.api.TaskQuery;
-import dev.allot.cli.command.Connection;
+import dev.allot.cli.command.ConnectionOptions;
 import dev.allot.cli.command.Subcommand;
 import dev.allot.cli.job.ItemOrder;
 import dev.allot.cli.job.JobWatcher;
@@ -43,7 +43,7 @@ final class JobLogsCommand extends Subcommand {
   @Option(names = "--headers", description = "Put a line with its name before each task's output.")
   boolean headers;
 
-  @Mixin final Connection connection = new Connection();
+  @Mixin final ConnectionOptions connection = new ConnectionOptions();
 
   private long bytesKept;
   private long unfinished;

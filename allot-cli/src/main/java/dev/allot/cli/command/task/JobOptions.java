@@ -3,7 +3,7 @@ package dev.allot.cli.command.task;
 import static java.util.Objects.requireNonNull;
 
 import dev.allot.api.TaskRequest;
-import dev.allot.cli.command.Host;
+import dev.allot.cli.command.CommandHost;
 import dev.allot.cli.job.ArraySource;
 import dev.allot.cli.job.JobSender;
 import dev.allot.cli.job.JobSource;
@@ -50,7 +50,7 @@ final class JobOptions {
     return Stream.of(array, eachLine, jsonLines).filter(Objects::nonNull).count();
   }
 
-  SentJob send(AllotClient client, TaskRequest template, Host host, PrintWriter err)
+  SentJob send(AllotClient client, TaskRequest template, CommandHost host, PrintWriter err)
       throws IOException {
     Templates.checkFilesDiffer(template);
     if (array != null) {

@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import dev.allot.api.Job;
 import dev.allot.api.Task;
-import dev.allot.cli.command.Connection;
+import dev.allot.cli.command.ConnectionOptions;
 import dev.allot.cli.command.Subcommand;
 import dev.allot.cli.job.JobSender;
 import dev.allot.cli.job.JobWatcher;
@@ -49,7 +49,7 @@ final class JobRerunCommand extends Subcommand {
   @Option(names = "--wait", description = "Wait for the new job to end.")
   boolean wait;
 
-  @Mixin final Connection connection = new Connection();
+  @Mixin final ConnectionOptions connection = new ConnectionOptions();
 
   @Override
   public Integer call() throws IOException {

@@ -5,11 +5,11 @@ import dev.allot.api.ApiException;
 import dev.allot.api.Peers;
 import dev.allot.api.Task;
 import dev.allot.api.TaskQuery;
-import dev.allot.cli.command.Connection;
+import dev.allot.cli.command.ConnectionOptions;
 import dev.allot.cli.command.Subcommand;
 import dev.allot.cli.output.TaskTable;
 import dev.allot.client.AllotClient;
-import dev.allot.gateway.PeerNames;
+import dev.allot.gateway.pool.PeerNames;
 import java.io.IOException;
 import java.util.EnumSet;
 import java.util.Iterator;
@@ -42,7 +42,7 @@ abstract class ListingCommand extends Subcommand {
   @Option(names = "--json", description = "Print each task as one line of JSON.")
   boolean json;
 
-  @Mixin final Connection connection = new Connection();
+  @Mixin final ConnectionOptions connection = new ConnectionOptions();
 
   /** {@code query} has the filters of these options. */
   abstract Iterator<Task> tasks(AllotClient client, TaskQuery query);

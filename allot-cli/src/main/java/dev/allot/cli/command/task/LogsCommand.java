@@ -2,7 +2,7 @@ package dev.allot.cli.command.task;
 
 import dev.allot.api.Task;
 import dev.allot.cli.command.CommandException;
-import dev.allot.cli.command.Connection;
+import dev.allot.cli.command.ConnectionOptions;
 import dev.allot.cli.command.Subcommand;
 import dev.allot.cli.output.StatusLine;
 import dev.allot.cli.output.Text;
@@ -33,7 +33,7 @@ public final class LogsCommand extends Subcommand {
       description = "Only this attempt, counted from 1. Default: the latest.")
   @Nullable Integer attempt;
 
-  @Mixin final Connection connection = new Connection();
+  @Mixin final ConnectionOptions connection = new ConnectionOptions();
 
   @Override
   public Integer call() throws IOException {

@@ -4,7 +4,7 @@ import dev.allot.api.Outage;
 import dev.allot.api.ResultPage;
 import dev.allot.api.Task;
 import dev.allot.cli.command.CommandException;
-import dev.allot.cli.command.Connection;
+import dev.allot.cli.command.ConnectionOptions;
 import dev.allot.cli.command.Subcommand;
 import dev.allot.cli.job.JobWatcher;
 import dev.allot.cli.output.StatusLine;
@@ -53,7 +53,7 @@ public final class ResultsCommand extends Subcommand {
   @Option(names = "--json", description = "Print each task as one line of JSON.")
   boolean json;
 
-  @Mixin final Connection connection = new Connection();
+  @Mixin final ConnectionOptions connection = new ConnectionOptions();
 
   @Override
   public Integer call() throws IOException {

@@ -5,7 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.allot.api.Submission;
 import dev.allot.api.TaskRequest;
 import dev.allot.cli.command.CommandException;
-import dev.allot.cli.command.Connection;
+import dev.allot.cli.command.ConnectionOptions;
 import dev.allot.cli.command.Subcommand;
 import dev.allot.cli.job.SentJob;
 import dev.allot.cli.job.Templates;
@@ -27,7 +27,7 @@ public final class SubmitCommand extends Subcommand {
       description = "Pass on the task's output and its exit code; for a job, wait for all.")
   boolean wait;
 
-  @Mixin final Connection connection = new Connection();
+  @Mixin final ConnectionOptions connection = new ConnectionOptions();
 
   @Override
   public Integer call() throws IOException {

@@ -17,18 +17,18 @@ public final class TaskCommand extends ReportCommand<Task> {
   boolean wait;
 
   @Override
-  protected Task fetch(AllotClient client) {
+  public Task fetch(AllotClient client) {
     Task task = NamedTask.call(client, id, "tasks", client::task);
     return wait && task.result() == null ? client.await(task.id()) : task;
   }
 
   @Override
-  protected void print(Task task, AllotClient client) {
+  public void print(Task task, AllotClient client) {
     TaskText.print(task, out());
   }
 
   @Override
-  protected int exitCode(Task task) {
+  public int exitCode(Task task) {
     return wait && task.state() != Task.State.SUCCEEDED ? FAILED : OK;
   }
 }

@@ -6,8 +6,8 @@ import static java.util.Objects.requireNonNullElse;
 import com.google.common.base.Utf8;
 import dev.allot.api.TaskRequest;
 import dev.allot.cli.command.CommandException;
-import dev.allot.cli.command.Host;
-import dev.allot.cli.input.Devices;
+import dev.allot.cli.command.CommandHost;
+import dev.allot.cli.input.DeviceOption;
 import dev.allot.cli.input.Sizes;
 import dev.allot.cli.input.SystemText;
 import dev.allot.cli.input.TimeLimits;
@@ -174,7 +174,7 @@ final class TaskOptions {
   List<String> command = new ArrayList<>();
 
   /** The task as far as the options describe it. Its lane is empty if they name none. */
-  TaskRequest template(Host host) throws IOException {
+  TaskRequest template(CommandHost host) throws IOException {
     byte[] stdin = stdinFile == null ? null : read("--stdin", stdinFile, host);
     String stdinText = stdin == null ? null : textOf(stdin);
     return TaskRequest.builder(requireNonNullElse(lane, ""))
@@ -194,7 +194,7 @@ final class TaskOptions {
         .near(near)
         .timeLimitMs(timeLimit.isZero() ? null : timeLimit.toMillis())
         .graceMs(grace == null ? null : grace.toMillis())
-        .devices(devices.isEmpty() ? null : Devices.counts(devices))
+        .devices(devices.isEmpty() ? null : DeviceOption.counts(devices))
         .priority(priority)
         .slots(slots)
         .needs(needs == null ? null : needs.stream().map(String::strip).toList())
@@ -206,7 +206,7 @@ final class TaskOptions {
         .build();
   }
 
-  private Map<String, String> environment(Host host) {
+  private Map<String, String> environment(CommandHost host) {
     var environment = new TreeMap<String, String>();
     for (String variable : variables) {
       String[] parts = variable.split("=", 2);
@@ -221,7 +221,7 @@ final class TaskOptions {
   }
 
   /** A script that was saved on Windows would otherwise name an interpreter that ends in CR. */
-  private static String readScript(Path file, Host host) throws IOException {
+  private static String readScript(Path file, CommandHost host) throws IOException {
     var reader = new YamlUnicodeReader(new ByteArrayInputStream(read("--script", file, host)));
     try {
       String script = reader.readAllAsString();
@@ -232,7 +232,7 @@ final class TaskOptions {
     }
   }
 
-  private static byte[] read(String option, Path file, Host host) throws IOException {
+  private static byte[] read(String option, Path file, CommandHost host) throws IOException {
     try (InputStream in = host.open(file)) {
       byte[] bytes = in.readNBytes(MAX_FILE_BYTES + 1);
       if (bytes.length > MAX_FILE_BYTES) {

@@ -13,12 +13,12 @@ public final class WhyCommand extends ReportCommand<Explanation> {
   String id;
 
   @Override
-  protected Explanation fetch(AllotClient client) {
+  public Explanation fetch(AllotClient client) {
     return NamedTask.call(client, id, "tasks", client::why);
   }
 
   @Override
-  protected void print(Explanation explanation, AllotClient client) {
+  public void print(Explanation explanation, AllotClient client) {
     out().println(Text.printable(explanation.message()));
   }
 }

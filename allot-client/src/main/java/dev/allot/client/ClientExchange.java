@@ -1,0 +1,117 @@
+package dev.allot.client;
+
+import com.fasterxml.jackson.core.JacksonException;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.MissingNode;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.InterruptedIOException;
+import java.net.HttpURLConnection;
+import java.net.URI;
+import java.time.Duration;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One request on its way. A write to a paused peer can block for good, and has no timeout, so it
+ * has a thread of its own. A virtual one would start the JDK's pollers, which delay the JVM's exit
+ * by 300 ms.
+ */
+final class ClientExchange implements AutoCloseable {
+  private static final Executor THREADS =
+      Executors.newCachedThreadPool(Thread.ofPlatform().name("allot-client").daemon().factory());
+
+  /** The request never left, so the peer surely did not act. */
+  static final class NotSentException extends IOException {
+    NotSentException(IOException cause) {
+      super(cause.getMessage(), cause);
+    }
+  }
+
+  private final URI peer;
+  private final HttpURLConnection connection;
+  private final byte @Nullable [] body;
+  private final FutureTask<PeerReply> outcome = new FutureTask<>(this::run);
+
+  private ClientExchange(URI peer, HttpURLConnection connection, byte @Nullable [] body) {
+    this.peer = peer;
+    this.connection = connection;
+    this.body = body;
+  }
+
+  static ClientExchange start(URI peer, HttpURLConnection connection, byte @Nullable [] body) {
+    var exchange = new ClientExchange(peer, connection, body);
+    THREADS.execute(exchange.outcome);
+    return exchange;
+  }
+
+  /** Null if the peer has not answered after this long. */
+  @Nullable PeerReply await(Duration limit) throws IOException {
+    try {
+      return outcome.get(limit.toNanos(), TimeUnit.NANOSECONDS);
+    } catch (TimeoutException e) {
+      return null;
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException("interrupted");
+    } catch (ExecutionException e) {
+      if (e.getCause() instanceof IOException failure) {
+        throw failure;
+      }
+      throw new IllegalStateException(e);
+    }
+  }
+
+  /** Gives the request up, if it is still open. */
+  @Override
+  public void close() {
+    if (outcome.cancel(false)) {
+      // Closing a TLS socket can block as well.
+      THREADS.execute(connection::disconnect);
+    }
+  }
+
+  private PeerReply run() throws IOException {
+    try {
+      connection.connect();
+    } catch (IOException e) {
+      throw new NotSentException(e);
+    }
+    if (outcome.isCancelled()) {
+      connection.disconnect();
+      throw new InterruptedIOException("given up while connecting");
+    }
+    if (body != null) {
+      try (var out = connection.getOutputStream()) {
+        out.write(body);
+      }
+    }
+    return read();
+  }
+
+  private PeerReply read() throws IOException {
+    int status = connection.getResponseCode();
+    boolean failed = status >= HttpURLConnection.HTTP_BAD_REQUEST;
+    JsonNode json = MissingNode.getInstance();
+    try (InputStream in = failed ? connection.getErrorStream() : connection.getInputStream()) {
+      if (in != null) {
+        json = PeerReply.JSON.readTree(in);
+      }
+    } catch (JacksonException e) {
+      if (!failed) {
+        throw new IOException("the reply is not JSON; is this a peer's --http address?", e);
+      }
+    }
+    return new PeerReply(
+        peer,
+        status,
+        json,
+        Duration.ofSeconds(connection.getHeaderFieldInt("Retry-After", 0)),
+        connection.getHeaderField("Allot-Slow") != null);
+  }
+}

@@ -1,0 +1,54 @@
+package dev.allot.client;
+
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.allot.api.ApiError;
+import dev.allot.api.ApiException;
+import dev.allot.api.Json;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.HttpURLConnection;
+import java.net.URI;
+import java.time.Duration;
+
+/**
+ * A peer's reply.
+ *
+ * @param slow the peer says that another would serve the next call sooner
+ */
+record PeerReply(URI peer, int status, JsonNode body, Duration retryAfter, boolean slow) {
+
+  /** Ignores unknown fields, so that an old client works with newer peers. */
+  static final ObjectMapper JSON =
+      Json.builder().disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES).build();
+
+  boolean isOk() {
+    return status / 100 == 2;
+  }
+
+  /** Whether another peer, or the same one later, may do better. */
+  boolean isTransient() {
+    return status >= HttpURLConnection.HTTP_INTERNAL_ERROR
+        || status == ApiError.Code.LANE_FULL.httpStatus();
+  }
+
+  <T> T as(Class<T> type) {
+    try {
+      return JSON.treeToValue(body, type);
+    } catch (IOException e) {
+      throw new UncheckedIOException(peer + " sent a reply that this client cannot read", e);
+    }
+  }
+
+  ApiException failure() {
+    ApiError.Code code =
+        ApiError.Code.ofHttpStatus(status)
+            .orElse(isTransient() ? ApiError.Code.UNAVAILABLE : ApiError.Code.INVALID);
+    String unexplained =
+        code == ApiError.Code.UNAUTHORIZED
+            ? "the token is missing or wrong"
+            : peer + " answered HTTP " + status;
+    return new ApiException(code, body.path("error").path("message").asText(unexplained));
+  }
+}

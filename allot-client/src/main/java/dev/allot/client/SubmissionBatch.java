@@ -1,0 +1,218 @@
+package dev.allot.client;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElseGet;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.allot.api.ApiError;
+import dev.allot.api.ApiException;
+import dev.allot.api.Submission;
+import dev.allot.api.Task;
+import dev.allot.api.TaskRequest;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Tasks that go out in one request, and again until each has a final status or patience ends. */
+final class SubmissionBatch {
+  private static final int MAX_TASKS = 10_000;
+
+  /** Far below a peer's limit on a request, so that one batch never holds a peer up for long. */
+  private static final int MAX_BYTES = 1 << 20;
+
+  private static final Pattern TASK_INDEX = Pattern.compile("^tasks\\[(\\d+)]");
+
+  private record Request(List<TaskRequest> tasks) {}
+
+  private record Reply(List<Submission> tasks) {}
+
+  private record Conflicts(List<Integer> conflicts) {}
+
+  private final int firstIndex;
+
+  /** As the caller gave them, so some have no key. */
+  private final List<TaskRequest> given;
+
+  /** As they are sent. */
+  private final List<TaskRequest> tasks;
+
+  private final List<Submission> outcomes = new ArrayList<>();
+
+  private SubmissionBatch(List<TaskRequest> callersList, int firstIndex, List<TaskRequest> tasks) {
+    this.firstIndex = firstIndex;
+    this.given = callersList.subList(firstIndex, firstIndex + tasks.size());
+    this.tasks = new ArrayList<>(tasks);
+    var unsent = new ApiError(ApiError.Code.UNAVAILABLE, "not sent");
+    tasks.forEach(task -> outcomes.add(withoutId(task, Submission.Status.REFUSED, unsent)));
+  }
+
+  /** Gives every task a key, and cuts the list into requests. */
+  static List<SubmissionBatch> split(List<TaskRequest> given) {
+    List<TaskRequest> tasks = withJobSizes(given);
+    var batches = new ArrayList<SubmissionBatch>();
+    var open = new ArrayList<TaskRequest>();
+    int openBytes = 0;
+    int firstIndex = 0;
+    for (TaskRequest task : tasks) {
+      TaskRequest keyed = keyed(task);
+      int bytes = sizeOf(keyed);
+      if (!open.isEmpty() && (open.size() == MAX_TASKS || openBytes + bytes > MAX_BYTES)) {
+        batches.add(new SubmissionBatch(tasks, firstIndex, open));
+        firstIndex += open.size();
+        open.clear();
+        openBytes = 0;
+      }
+      open.add(keyed);
+      openBytes += bytes;
+    }
+    if (!open.isEmpty()) {
+      batches.add(new SubmissionBatch(tasks, firstIndex, open));
+    }
+    return batches;
+  }
+
+  /** A job may take several requests, and nothing is to start after it before the last. */
+  private static List<TaskRequest> withJobSizes(List<TaskRequest> tasks) {
+    Map<List<String>, Set<Object>> members = new HashMap<>();
+    for (TaskRequest task : tasks) {
+      if (task.job() != null) {
+        members
+            .computeIfAbsent(Arrays.asList(task.lane(), task.job()), _ -> new HashSet<>())
+            .add(requireNonNullElseGet(task.key(), Object::new));
+      }
+    }
+    return tasks.stream()
+        .map(
+            task -> {
+              Set<Object> job = members.get(Arrays.asList(task.lane(), task.job()));
+              boolean asItIs = job == null || job.size() == 1 || task.jobSize() != null;
+              return asItIs ? task : task.toBuilder().jobSize(requireNonNull(job).size()).build();
+            })
+        .toList();
+  }
+
+  static void prepareJson() {
+    Stream.of(TaskRequest.class, Request.class).forEach(type -> PeerReply.JSON.writerFor(type));
+    Stream.of(JsonNode.class, Reply.class, Task.class)
+        .forEach(type -> PeerReply.JSON.readerFor(type));
+  }
+
+  List<Submission> outcomes() {
+    return outcomes;
+  }
+
+  /** The places, in the caller's list, of the tasks that would conflict. */
+  Stream<Integer> conflicts(Failover failover) {
+    try {
+      PeerReply response = failover.send(Call.idempotentPost("/v1/conflicts", new Request(tasks)));
+      return response.as(Conflicts.class).conflicts().stream().map(place -> firstIndex + place);
+    } catch (ApiException e) {
+      throw renumber(e, unsettled());
+    }
+  }
+
+  /** Returns whether every task got a final status. */
+  boolean send(Failover failover) {
+    Failover.Attempts attempts = failover.begin();
+    List<Integer> open = unsettled();
+    do {
+      var request = new Request(open.stream().map(tasks::get).toList());
+      PeerReply response = attempts.send(Call.idempotentPost("/v1/tasks", request));
+      if (response != null && response.body().path("tasks").size() == open.size()) {
+        List<Submission> replies = response.as(Reply.class).tasks();
+        for (int i = 0; i < open.size(); i++) {
+          record(open.get(i), replies.get(i));
+        }
+      } else if (response != null && !response.isTransient()) {
+        throw renumber(response.failure(), open);
+      } else {
+        // Only a status for each task says that a request which arrived stored nothing.
+        var status = attempts.lastWasSent() ? Submission.Status.UNKNOWN : Submission.Status.REFUSED;
+        ApiError cause = attempts.lastFailure().error();
+        open.forEach(index -> record(index, withoutId(tasks.get(index), status, cause)));
+      }
+      open = unsettled();
+      open.forEach(this::redrawKeyIfRefused);
+    } while (!open.isEmpty() && attempts.prepareNext());
+    return open.isEmpty();
+  }
+
+  /**
+   * A refusal speaks for one request only: an earlier one with a lost outcome may have stored it.
+   */
+  private void record(int index, Submission latest) {
+    boolean stillUnknown =
+        outcomes.get(index).status() == Submission.Status.UNKNOWN
+            && latest.status() == Submission.Status.REFUSED;
+    outcomes.set(
+        index,
+        stillUnknown
+            ? withoutId(tasks.get(index), Submission.Status.UNKNOWN, latest.error())
+            : latest);
+  }
+
+  /**
+   * A peer counts tasks from the start of its request, and the caller from the start of its list.
+   */
+  private ApiException renumber(ApiException failure, List<Integer> sent) {
+    String message =
+        TASK_INDEX
+            .matcher(failure.error().message())
+            .replaceFirst(
+                match ->
+                    "tasks[" + (firstIndex + sent.get(Integer.parseInt(match.group(1)))) + "]");
+    return new ApiException(failure.error().code(), message);
+  }
+
+  /**
+   * A key picks one of the lane's shards, and that one may be out of reach for long. A key that
+   * this client made up, and that nothing can have stored, is therefore replaced.
+   */
+  private void redrawKeyIfRefused(int index) {
+    if (outcomes.get(index).status() == Submission.Status.REFUSED) {
+      tasks.set(index, keyed(given.get(index)));
+    }
+  }
+
+  private static TaskRequest keyed(TaskRequest task) {
+    return task.key() == null ? task.withKey(UUID.randomUUID().toString()) : task;
+  }
+
+  private List<Integer> unsettled() {
+    return IntStream.range(0, tasks.size())
+        .filter(index -> !isFinal(outcomes.get(index)))
+        .boxed()
+        .toList();
+  }
+
+  private static boolean isFinal(Submission outcome) {
+    return switch (outcome.status()) {
+      case ACCEPTED, DUPLICATE, CONFLICT -> true;
+      case REFUSED, UNKNOWN -> false;
+    };
+  }
+
+  private static Submission withoutId(
+      TaskRequest task, Submission.Status status, @Nullable ApiError cause) {
+    return new Submission(null, task.key(), status, cause);
+  }
+
+  private static int sizeOf(TaskRequest task) {
+    try {
+      return PeerReply.JSON.writeValueAsBytes(task).length;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

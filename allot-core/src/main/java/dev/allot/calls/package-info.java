@@ -1,2 +1,0 @@
-/** Requests from the peer that a client reached to the peer that can answer, and their answers. */
-package dev.allot.calls;

@@ -1,6 +1,0 @@
-/**
- * Keeps each shard on three disks. {@link dev.allot.replication.ShardPlanner} decides in the view
- * who holds what, and {@link dev.allot.replication.Replicas} does one peer's part. See
- * docs/internals/replication.md.
- */
-package dev.allot.replication;

@@ -1,0 +1,27 @@
+package dev.allot.exec;
+
+import dev.allot.exec.account.TaskUsers;
+import java.nio.file.Path;
+import java.util.List;
+
+/**
+ * How a peer runs commands.
+ *
+ * @param folder holds tasks' output and scratch files; the runner creates it
+ * @param hidden files and folders that no task may read: the pool key, tokens, the peer's data
+ * @param slots the peer's slots, which divide the host's processes among tasks
+ * @param isolate false if the operator opted out of isolation
+ */
+public record ExecConfig(
+    Path folder,
+    List<Path> hidden,
+    int slots,
+    boolean isolate,
+    TaskUsers taskUsers,
+    TaskLimits limits) {
+
+  public ExecConfig {
+    folder = folder.toAbsolutePath();
+    hidden = List.copyOf(hidden);
+  }
+}

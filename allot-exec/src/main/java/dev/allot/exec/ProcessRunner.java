@@ -1,0 +1,269 @@
+package dev.allot.exec;
+
+import dev.allot.api.OutputQuery;
+import dev.allot.api.TaskRequest;
+import dev.allot.env.Runner;
+import dev.allot.exec.cell.CellMaker;
+import dev.allot.exec.cell.CellPool;
+import dev.allot.exec.isolation.HiddenPaths;
+import dev.allot.exec.isolation.Isolation;
+import dev.allot.exec.limit.Capacity;
+import dev.allot.exec.limit.Cgroups;
+import dev.allot.exec.limit.CpuPriority;
+import dev.allot.exec.limit.ScratchWatch;
+import dev.allot.exec.output.OutputStore;
+import dev.allot.exec.output.RunOutput;
+import dev.allot.exec.run.CommandRun;
+import dev.allot.log.Log;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.InstantSource;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs commands as isolated processes. Only {@link #close} blocks, and callbacks go through the
+ * loop.
+ */
+public final class ProcessRunner implements Runner, AutoCloseable {
+  private static final int REVIEW_PERIOD_SECONDS = 5;
+  private static final int REHEARSAL_MEMORY_MB = 64;
+
+  private final ExecConfig config;
+  private final IsolationSource isolation;
+  private final CpuPriority priority;
+  private final Cgroups cgroups;
+  private final Executor loop;
+  private final Log log;
+  private final HiddenPaths hidden;
+  private final OutputStore outputs;
+  private final long memoryMb;
+  private final long spareMb;
+  private final long lastResortMb;
+  private final Set<CommandRun> runs = ConcurrentHashMap.newKeySet();
+  private final AtomicBoolean everUsed = new AtomicBoolean();
+
+  /** One thread for each live command, so the worker bounds it. */
+  private final Executor background = Executors.newCachedThreadPool(threads("allot-task"));
+
+  /** Watches scratch space, leftovers and the list of secrets, and ends idle cells. */
+  private final ScheduledExecutorService timer =
+      Executors.newSingleThreadScheduledExecutor(threads("allot-cells"));
+
+  private volatile @Nullable Launcher launcher;
+  private boolean closed;
+
+  /** Asked at the first command, and again for as long as it fails. */
+  interface IsolationSource {
+    Isolation find() throws IOException;
+  }
+
+  private ProcessRunner(
+      ExecConfig config,
+      IsolationSource isolation,
+      boolean useCgroups,
+      Executor loop,
+      Log log,
+      HiddenPaths hidden) {
+    this.isolation = isolation;
+    priority = CpuPriority.find(log);
+    cgroups = useCgroups ? Cgroups.ofPeer(priority, log) : Cgroups.NONE;
+    this.log = log;
+    this.config = config;
+    this.loop = loop;
+    this.hidden = hidden;
+    Integer givenMb = config.limits().memoryMb();
+    long hostMb = Capacity.memoryMb(config.slots());
+    memoryMb = givenMb != null ? givenMb : hostMb;
+    spareMb = Capacity.lastResortMb(Math.max(memoryMb, hostMb), hostMb) - memoryMb;
+    lastResortMb = Capacity.lastResortMb(memoryMb, hostMb);
+    outputs =
+        new OutputStore(
+            config.folder().resolve("output"),
+            OutputStore.BUDGET_BYTES,
+            InstantSource.system(),
+            log);
+  }
+
+  /** Never fails for want of isolation: such a peer still runs synthetic tasks. */
+  public static ProcessRunner open(ExecConfig config, Executor loop, Log log) {
+    IsolationSource best = () -> config.isolate() ? Isolation.best() : Isolation.NONE;
+    return open(config, best, config.slots() > 0, loop, log);
+  }
+
+  static ProcessRunner open(
+      ExecConfig config, IsolationSource isolation, boolean useCgroups, Executor loop, Log log) {
+    List<Path> secrets = new ArrayList<>(config.hidden());
+    secrets.add(config.folder());
+    ProcessRunner runner =
+        new ProcessRunner(config, isolation, useCgroups, loop, log, new HiddenPaths(secrets));
+    try {
+      Folders.create(config.folder(), "rwx------");
+      runner.hidden.publish();
+    } catch (IOException e) {
+      log.say("other peers on this host cannot learn what to hide of this one: " + e);
+    }
+    for (String name : config.taskUsers().unknownAllowed()) {
+      log.say(
+          "--allow-account: this host does not know "
+              + name
+              + " yet; its tasks fail here until it does");
+    }
+    var _ =
+        runner.timer.scheduleWithFixedDelay(
+            runner.hidden::refresh, 0, REVIEW_PERIOD_SECONDS, TimeUnit.SECONDS);
+    var _ =
+        runner.timer.scheduleWithFixedDelay(
+            runner::review, REVIEW_PERIOD_SECONDS, REVIEW_PERIOD_SECONDS, TimeUnit.SECONDS);
+    return runner;
+  }
+
+  /** Runs a command in the background, so that the first real one finds cells and loaded code. */
+  public void prepare() {
+    TaskRequest request = TaskRequest.command("", null, List.of("true"));
+    Launch rehearsal = new Launch("rehearsal", 0, request, 0, null, REHEARSAL_MEMORY_MB, 1);
+    // If it fails, the first real command tries again, and reports the fault.
+    launch(rehearsal, _ -> {});
+  }
+
+  @Override
+  public Run start(Launch launch, Consumer<Exit> onExit) {
+    if (!everUsed.getAndSet(true)) {
+      // Left until now, so that a peer which runs no command stays where it was started.
+      background.execute(priority::admitPeer);
+    }
+    return launch(launch, onExit);
+  }
+
+  private CommandRun launch(Launch launch, Consumer<Exit> onExit) {
+    RunOutput output = outputs.begin(launch);
+    CommandRun run = new CommandRun(launch, output, this::answer);
+    runs.add(run);
+    background.execute(
+        () -> {
+          Exit exit = execute(run, true);
+          outputs.end(output, exit.code() == 0);
+          runs.remove(run);
+          answer(() -> onExit.accept(run.timed(exit)));
+        });
+    return run;
+  }
+
+  @Override
+  public boolean canSlow() {
+    return cgroups.cpu() != null;
+  }
+
+  @Override
+  public long lostMemoryMb() {
+    Launcher ready = launcher;
+    return ready == null ? 0 : Math.max(0, ready.cellMaker().leftovers().totalMb() - spareMb);
+  }
+
+  @Override
+  public long memoryMb() {
+    return memoryMb;
+  }
+
+  @Override
+  public void readOutput(String taskId, OutputQuery query, Consumer<@Nullable Output> onRead) {
+    outputs.read(taskId, query, output -> answer(() -> onRead.accept(output)));
+  }
+
+  private Exit execute(CommandRun run, boolean mayTryAgain) {
+    Launcher used = null;
+    try {
+      used = launcher();
+      return run.execute(used);
+    } catch (IOException | RuntimeException e) {
+      if (used != null && dropIfBroken(used) && mayTryAgain && !run.mayHaveRun()) {
+        return execute(run, false);
+      }
+      // The message of a file system's exception is often only a path.
+      String cause = e.getClass() == IOException.class ? e.getMessage() : e.toString();
+      String fault =
+          "this peer cannot run commands" + (config.isolate() ? " in isolation: " : ": ") + cause;
+      return Exit.ofPeerFault(fault, run.mayHaveRun());
+    }
+  }
+
+  private Launcher launcher() throws IOException {
+    Launcher ready = launcher;
+    return ready != null ? ready : createLauncher();
+  }
+
+  private synchronized Launcher createLauncher() throws IOException {
+    if (closed) {
+      throw new IOException("it is stopping");
+    }
+    Launcher ready = launcher;
+    if (ready == null) {
+      var means = new CellMaker.Means(isolation.find(), priority, cgroups);
+      CellMaker cellMaker = new CellMaker(config, memoryMb, lastResortMb, means, hidden, log);
+      ready =
+          new Launcher(
+              config.taskUsers(),
+              cellMaker,
+              new CellPool(cellMaker, config.slots(), background),
+              new ScratchWatch(cellMaker.cellsFolder(), config.limits().scratchMb(), timer));
+      launcher = ready;
+    }
+    return ready;
+  }
+
+  /** Returns whether the next command gets another launcher. */
+  private synchronized boolean dropIfBroken(Launcher used) {
+    if (used.equals(launcher) && used.cellMaker().isBroken()) {
+      log.say("the launcher's process or folder is gone; it starts again");
+      launcher = null;
+      used.close();
+    }
+    return !used.equals(launcher);
+  }
+
+  private void review() {
+    Launcher ready = launcher;
+    if (ready != null) {
+      ready.cells().expire();
+      ready.cellMaker().leftovers().review();
+    }
+  }
+
+  private void answer(Runnable callback) {
+    try {
+      loop.execute(callback);
+    } catch (RejectedExecutionException _) {
+      // The peer has stopped, so nobody waits.
+    }
+  }
+
+  /** Kills the running commands, and waits a few seconds at most for their cells to be removed. */
+  @Override
+  public synchronized void close() {
+    closed = true;
+    timer.shutdownNow();
+    hidden.close();
+    outputs.close();
+    runs.forEach(CommandRun::kill);
+    Launcher last = launcher;
+    launcher = null;
+    if (last != null) {
+      last.close();
+    }
+  }
+
+  private static ThreadFactory threads(String name) {
+    return Thread.ofPlatform().daemon().name(name + "-", 1).factory();
+  }
+}

@@ -1,0 +1,78 @@
+package dev.allot.exec.account;
+
+import dev.allot.api.Sender;
+import dev.allot.api.TaskRequest;
+import dev.allot.exec.Stamp;
+import dev.allot.exec.isolation.HiddenPaths;
+import dev.allot.exec.linux.FileStatus;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.InvalidPathException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The person who started a local pool, and holds its admin token. Their tasks run as them only
+ * where they must, so that lanes are kept apart there as on any pool.
+ */
+record PoolOwner(Path home) {
+  private static final int OTHERS_ENTER = 01;
+  private static final int OTHERS_WRITE = 02;
+
+  /**
+   * Whether they sent it, and the lane's identity could not write its folder or run its program.
+   */
+  boolean isNeededBy(TaskRequest request, int laneUid) {
+    List<String> words = request.script() == null ? request.command() : null;
+    return Sender.ADMIN.equals(request.sender())
+        && (isClosed(request.cwd(), laneUid, OTHERS_ENTER | OTHERS_WRITE)
+            || (words != null && isClosed(words.getFirst(), laneUid, OTHERS_ENTER)));
+  }
+
+  private static boolean isClosed(@Nullable String name, int uid, int rights) {
+    if (name == null || !name.startsWith("/")) {
+      return false;
+    }
+    try {
+      Path named = Path.of(name);
+      Path real = named.toRealPath();
+      return !allows(real, uid, rights)
+          || !Stream.of(named, real)
+              .flatMap(HiddenPaths::ancestors)
+              .allMatch(above -> allows(above, uid, OTHERS_ENTER));
+    } catch (IOException | InvalidPathException _) {
+      // The task fails on it in a moment, under any account.
+      return false;
+    }
+  }
+
+  private static boolean allows(Path path, int uid, int rights) {
+    FileStatus status = Stamp.of(path).status();
+    return status != null && (status.uid() == uid || (status.mode() & rights) == rights);
+  }
+
+  /** {@code HOME} stays the scratch folder, which scripts may fill or empty. */
+  Map<String, String> variables() {
+    Map<String, String> variables = new TreeMap<>();
+    // Under Landlock, a task could not make it.
+    var _ = home.resolve(".cache").toFile().mkdir();
+    Map.of(
+            "XDG_CACHE_HOME",
+            ".cache",
+            "XDG_CONFIG_HOME",
+            ".config",
+            "GIT_CONFIG_GLOBAL",
+            ".gitconfig")
+        .forEach(
+            (variable, name) -> {
+              if (Files.exists(home.resolve(name))) {
+                variables.put(variable, home.resolve(name).toString());
+              }
+            });
+    return variables;
+  }
+}

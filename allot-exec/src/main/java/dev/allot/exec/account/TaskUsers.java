@@ -1,0 +1,262 @@
+package dev.allot.exec.account;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.base.Splitter;
+import dev.allot.api.Sender;
+import dev.allot.env.Runner;
+import dev.allot.exec.account.TaskUser.Role;
+import dev.allot.exec.linux.UnixAccount;
+import dev.allot.exec.run.CannotRun;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides whom a task runs as. The first of these counts: its token's account, its lane's, the
+ * peer's {@code --task-user}, the {@link PoolOwner}, and the lane's own identity.
+ */
+public final class TaskUsers {
+  public static final TaskUsers DEFAULT = new TaskUsers(Map.of(), List.of(), null);
+
+  /** Above what systemd, SSSD and the ranges of containers take, and below 2^31. */
+  static final int FIRST_LANE_UID = 2_100_000_000;
+
+  /** For a container that has only 65,536 numbers. Its accounts begin at 1,000. */
+  private static final int FIRST_LANE_UID_IN_CONTAINER = 30_000;
+
+  private static final int LAST_LANE_UID_IN_CONTAINER = 59_999;
+  private static final String ALL_LANES = "";
+  private static final String GROUP_MARK = "@";
+  private static final UnixAccount PEER =
+      UnixAccount.of(System.getProperty("user.name"), TaskUser.PEER_UID);
+
+  /** The names of accounts, by the path of a lane or group. */
+  private final Map<String, String> bySubtree;
+
+  /** The accounts, and groups of accounts, that a token or the lane file may name. */
+  private final List<String> allowed;
+
+  private final @Nullable PoolOwner owner;
+  private final NameService names = new NameService();
+  private final Map<Integer, TaskUser> lanes = new ConcurrentHashMap<>();
+
+  private TaskUsers(
+      Map<String, String> bySubtree, List<String> allowed, @Nullable PoolOwner owner) {
+    this.bySubtree = bySubtree;
+    this.allowed = allowed;
+    this.owner = owner;
+  }
+
+  /**
+   * Throws {@link IllegalArgumentException} at a mistake.
+   *
+   * @param words of the form {@code NAME} or {@code LANE=NAME}; the last for a lane counts
+   * @param ownerHome the home of whoever started a local pool
+   * @throws IOException if an account in the words is unknown. A later start may find it, as a
+   *     directory that is down can look like one without it.
+   */
+  public static TaskUsers parse(List<String> words, List<String> allowed, @Nullable Path ownerHome)
+      throws IOException {
+    Map<String, String> bySubtree = new HashMap<>();
+    for (String word : words) {
+      int equals = word.indexOf('=');
+      String lane = word.substring(0, Math.max(0, equals));
+      String name = word.substring(equals + 1);
+      checkArgument(
+          !name.isEmpty() && !lane.startsWith("/") && !lane.endsWith("/"),
+          "--task-user: '%s' is not NAME or LANE=NAME",
+          word);
+      UnixAccount account = UnixAccount.named(name);
+      if (account == null) {
+        throw new IOException("--task-user: " + noAccount(name));
+      }
+      check("--task-user", account);
+      bySubtree.put(lane, name);
+    }
+    var users =
+        new TaskUsers(
+            bySubtree, List.copyOf(allowed), ownerHome == null ? null : new PoolOwner(ownerHome));
+    var _ = users.unknownAllowed();
+    return users;
+  }
+
+  /** What {@code --allow-account} names that the host does not know yet. */
+  public List<String> unknownAllowed() {
+    List<String> unknown = new ArrayList<>();
+    for (String name : allowed) {
+      try {
+        NameService.User user = name.startsWith(GROUP_MARK) ? null : names.user(name);
+        if (user != null) {
+          check("--allow-account", user.account());
+        } else if (groupOf(name) == null) {
+          unknown.add(name);
+        }
+      } catch (IOException _) {
+        unknown.add(name);
+      }
+    }
+    return unknown;
+  }
+
+  private static void check(String option, UnixAccount account) {
+    String problem = problemWith(account);
+    checkArgument(problem == null, "%s: %s", option, problem);
+  }
+
+  private static @Nullable String problemWith(UnixAccount account) {
+    if (account.uid() == TaskUser.ROOT_UID) {
+      return "tasks never run as root, which the account " + account.name() + " is";
+    }
+    return TaskUser.mayBe(account.uid()) ? null : onlyRootCan(account.name());
+  }
+
+  private static String onlyRootCan(String name) {
+    return "only a root peer can run tasks as " + name;
+  }
+
+  private static String noAccount(String name) {
+    return "this host has no account named " + name;
+  }
+
+  /** The lanes and groups that the operator named. */
+  public Set<String> subtrees() {
+    return Set.copyOf(bySubtree.keySet().stream().filter(lane -> !lane.equals(ALL_LANES)).toList());
+  }
+
+  public TaskUser of(Runner.Launch launch) throws IOException, CannotRun {
+    Sender sender = launch.request().sender();
+    if (sender != null && sender.account() != null) {
+      NameService.User person = requireAllowed("token", sender.account());
+      UnixAccount account = person.account();
+      String shell = account.shell().endsWith("sh") ? account.shell() : "/bin/sh";
+      return new TaskUser(
+          account,
+          Role.PERSON,
+          person.hasHome() ? Map.of("HOME", account.home(), "SHELL", shell) : Map.of(),
+          "");
+    }
+    if (launch.account() != null) {
+      return given(requireAllowed("lane", launch.account()).account(), Role.TEAM);
+    }
+    String subtree = nearest(launch.request().lane());
+    if (subtree != null) {
+      UnixAccount account = find(requireNonNull(bySubtree.get(subtree))).account();
+      return given(account, subtree.equals(ALL_LANES) ? Role.COMMON : Role.TEAM);
+    }
+    int uid = TaskUser.PEER_IS_ROOT ? laneUid(launch.laneId()) : -1;
+    if (owner != null && owner.isNeededBy(launch.request(), uid)) {
+      return new TaskUser(PEER, Role.OWNER, owner.variables(), "");
+    }
+    return TaskUser.PEER_IS_ROOT
+        ? lanes.computeIfAbsent(uid, _ -> laneIdentity(launch.laneId(), uid))
+        : given(PEER, Role.COMMON);
+  }
+
+  /** An account that is not the sender's own. */
+  private TaskUser given(UnixAccount account, Role role) {
+    String orFolder = owner != null && role == Role.LANE ? "give --cwd a folder of yours, or " : "";
+    String wayOut =
+        "; to run as yourself, %ssubmit with a token from `allot token create NAME --lane LANE --account USER`, to peers that have --allow-account USER"
+            .formatted(orFolder);
+    return new TaskUser(account, role, Map.of(), TaskUser.PEER_IS_ROOT ? wayOut : "");
+  }
+
+  private NameService.User requireAllowed(String namedBy, String name)
+      throws IOException, CannotRun {
+    if (isAllowed(name)) {
+      return find(name);
+    }
+    throw new CannotRun(
+        "its %s's account is %s, and %s"
+            .formatted(
+                namedBy,
+                name,
+                TaskUser.PEER_IS_ROOT
+                    ? "this peer has no --allow-account " + name
+                    : onlyRootCan(name) + ", with --allow-account " + name));
+  }
+
+  private boolean isAllowed(String name) throws IOException {
+    if (!TaskUser.PEER_IS_ROOT) {
+      return name.equals(PEER.name());
+    }
+    if (allowed.contains(name)) {
+      return true;
+    }
+    for (String entry : allowed) {
+      Integer group = groupOf(entry);
+      NameService.User user = group == null ? null : names.user(name);
+      if (user != null && user.account().groups().contains(group)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private @Nullable Integer groupOf(String entry) throws IOException {
+    return entry.startsWith(GROUP_MARK) ? names.group(entry.substring(1)) : null;
+  }
+
+  /** A missing account fails the task. As the peer's fault, it would hold up every lane. */
+  private NameService.User find(String name) throws IOException, CannotRun {
+    NameService.User user = names.user(name);
+    if (user == null) {
+      throw new CannotRun(noAccount(name) + "; add it there, or mend the host's directory service");
+    }
+    String problem = problemWith(user.account());
+    if (problem != null) {
+      throw new CannotRun(problem);
+    }
+    return user;
+  }
+
+  private @Nullable String nearest(String lane) {
+    if (bySubtree.containsKey(lane)) {
+      return lane;
+    }
+    return lane.equals(ALL_LANES)
+        ? null
+        : nearest(lane.substring(0, Math.max(0, lane.lastIndexOf('/'))));
+  }
+
+  private TaskUser laneIdentity(int laneId, int uid) {
+    UnixAccount account = UnixAccount.of("allot-" + laneId, uid);
+    LaneNames.tellHost(account);
+    return given(account, Role.LANE);
+  }
+
+  private static int laneUid(int laneId) throws IOException {
+    long uid = (long) laneId + (UidMap.FULL ? FIRST_LANE_UID : FIRST_LANE_UID_IN_CONTAINER);
+    if (laneId < 0 || uid > (UidMap.FULL ? Integer.MAX_VALUE : LAST_LANE_UID_IN_CONTAINER)) {
+      throw new IOException("it has no user number left for lane " + laneId + "; see --task-user");
+    }
+    return (int) uid;
+  }
+
+  /** Which user numbers exist where the peer runs. */
+  private static final class UidMap {
+    static final boolean FULL = reachesLanes();
+
+    private static boolean reachesLanes() {
+      try {
+        return Files.readAllLines(Path.of("/proc/self/uid_map")).stream()
+            .map(Splitter.on(' ').omitEmptyStrings()::splitToList)
+            .anyMatch(
+                range ->
+                    Long.parseLong(range.get(0)) + Long.parseLong(range.get(2)) > FIRST_LANE_UID);
+      } catch (IOException _) {
+        // The kernel has no user namespaces.
+        return true;
+      }
+    }
+  }
+}

@@ -1,0 +1,165 @@
+package dev.allot.exec.cell;
+
+import dev.allot.exec.Folders;
+import dev.allot.exec.Janitor;
+import dev.allot.exec.account.TaskUser;
+import dev.allot.exec.isolation.Confinement;
+import dev.allot.exec.isolation.FilePlan;
+import dev.allot.exec.isolation.Isolation;
+import dev.allot.exec.isolation.Namespaces;
+import dev.allot.exec.limit.CellGroups;
+import dev.allot.exec.limit.Cgroup;
+import dev.allot.exec.limit.Cgroups;
+import dev.allot.exec.limit.CpuPriority;
+import dev.allot.exec.linux.CallList;
+import dev.allot.exec.linux.Kernel;
+import dev.allot.exec.linux.Linux;
+import dev.allot.exec.linux.Proxy;
+import dev.allot.exec.linux.Syscall;
+import dev.allot.exec.run.CannotRun;
+import dev.allot.exec.run.Command;
+import dev.allot.exec.run.DeadMansSwitch;
+import dev.allot.exec.run.Spawn;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A place that runs one task at a time, apart from everything else on the host. Its first process
+ * is a {@link Proxy}, which keeps its privileges, forks each task and inherits its orphans.
+ */
+public final class Cell {
+  /** What the first process keeps open. The groups of cgroup v1 follow. */
+  public static final int RULES_DESCRIPTOR = CallList.CONNECTION + 1;
+
+  public static final int UNIFIED_DESCRIPTOR = RULES_DESCRIPTOR + 1;
+
+  private final Zygote zygote;
+  private final Proxy first;
+  private final FilePlan plan;
+  private final CellFiles files;
+  private final CellGroups groups;
+  private final Confinement confinement;
+  private final CellProcesses processes;
+  private final @Nullable DeadMansSwitch deadMansSwitch;
+
+  /** Forks the first process, and throws with the system's own words if that fails. */
+  Cell(
+      Zygote zygote,
+      Isolation isolation,
+      FilePlan plan,
+      CellFiles files,
+      Cgroups cgroups,
+      Confinement confinement)
+      throws IOException {
+    this.zygote = zygote;
+    this.plan = plan;
+    this.files = files;
+    this.confinement = confinement;
+    groups = new CellGroups(cgroups);
+    Cgroup freezer = cgroups.freezer();
+    deadMansSwitch =
+        freezer == null || groups.hasBrake() ? null : new DeadMansSwitch(zygote, freezer);
+    first = zygote.fork(isolation == Isolation.NAMESPACES ? Namespaces.CLONE_FLAGS : 0);
+    ProcessHandle handle = ProcessHandle.of(first.pid()).orElse(null);
+    if (handle == null
+        || !Files.exists(Path.of("/proc/%d/task/%<d/children".formatted(first.pid())))) {
+      first.close();
+      throw new IOException(
+          "/proc does not list a process's children, or is another PID namespace's");
+    }
+    processes = new CellProcesses(handle, groups);
+  }
+
+  /** If it throws, the cell must still be destroyed. */
+  void setUp() throws IOException {
+    // Never with its parents, which a stopping peer may have removed.
+    Folders.create(Files.createDirectory(files.onHost()), CellFiles.MODE);
+    CallList list = new CallList();
+    list.call(Syscall.SETSID).require("setsid");
+    list.call(Syscall.PRCTL, Linux.PR_SET_NAME, list.text("allot-cell"));
+    list.call(Syscall.PRCTL, Linux.PR_SET_CHILD_SUBREAPER, 1).require("subreaper");
+    list.call(Syscall.PRCTL, Linux.PR_SET_NO_NEW_PRIVS, 1).require("no_new_privs");
+    list.call(Syscall.RT_SIGACTION, Linux.SIGCHLD, list.words(0, 0, 0, 0), 0, Linux.SIGSET_BYTES)
+        .require("sigaction");
+    // When the machine runs out of memory, tasks die before the peer.
+    var _ = list.write(Path.of("/proc/self/oom_score_adj"), "500");
+    groups.create(list);
+    confinement.setUp(list);
+    list.end();
+    var _ = first.run(list);
+  }
+
+  boolean canServe(FilePlan currentPlan) {
+    return plan.equals(currentPlan) && confinement.holds() && files.holds() && !first.hasEnded();
+  }
+
+  /** Comes after a task that left the cell empty. Returns false if it must not serve another. */
+  boolean vacate() {
+    return confinement.vacate(first);
+  }
+
+  public CellFiles files() {
+    return files;
+  }
+
+  public CellGroups groups() {
+    return groups;
+  }
+
+  public CellProcesses processes() {
+    return processes;
+  }
+
+  /** Null where the kernel has a brake on memory, or no freezer. */
+  public @Nullable DeadMansSwitch deadMansSwitch() {
+    return deadMansSwitch;
+  }
+
+  public Proxy first() {
+    return first;
+  }
+
+  public Spawn prepare(Command command, TaskUser user, CpuPriority priority)
+      throws IOException, CannotRun {
+    confinement.prepare(first, user);
+    return new Spawn(
+        command,
+        groups.hasUnified(),
+        list -> {
+          // However the folder was lost, that is not the task's fault, and ends the cell.
+          list.call(Syscall.FACCESSAT, Linux.AT_FDCWD, list.path(files.scratchInside()))
+              .require("the cell has lost its scratch folder");
+          confinement.beforeFork(list);
+        },
+        list -> {
+          groups.join(list);
+          confinement.enter(list);
+          user.become(list);
+          priority.lower(list);
+        });
+  }
+
+  /** Returns when no process of the cell can run. */
+  void destroy() throws IOException {
+    ProcessHandle handle = processes.first();
+    if (handle.isAlive()) {
+      // The kernel kills a group all at once, and a PID namespace with its first process.
+      Kernel.signalGroup(handle.pid(), Linux.SIGKILL);
+    }
+    first.close();
+    if (deadMansSwitch != null) {
+      deadMansSwitch.close();
+    }
+    Janitor.killAll(
+        () ->
+            handle.isAlive()
+                ? Stream.concat(Stream.of(handle.pid()), zygote.strays().stream()).toList()
+                : zygote.strays(),
+        groups::remove);
+    confinement.close();
+    Folders.wipe(files.onHost());
+  }
+}

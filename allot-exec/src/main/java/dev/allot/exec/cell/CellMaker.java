@@ -1,0 +1,230 @@
+package dev.allot.exec.cell;
+
+import dev.allot.exec.ExecConfig;
+import dev.allot.exec.Folders;
+import dev.allot.exec.Janitor;
+import dev.allot.exec.account.NameKeeper;
+import dev.allot.exec.account.TaskUser;
+import dev.allot.exec.isolation.Confinement;
+import dev.allot.exec.isolation.FilePlan;
+import dev.allot.exec.isolation.HiddenPaths;
+import dev.allot.exec.isolation.Isolation;
+import dev.allot.exec.isolation.Keyrings;
+import dev.allot.exec.isolation.Landlock;
+import dev.allot.exec.isolation.MountPoint;
+import dev.allot.exec.isolation.Namespaces;
+import dev.allot.exec.limit.Capacity;
+import dev.allot.exec.limit.Cgroups;
+import dev.allot.exec.limit.CpuPriority;
+import dev.allot.exec.limit.Leftovers;
+import dev.allot.exec.linux.CallList;
+import dev.allot.exec.linux.Descriptor;
+import dev.allot.exec.linux.Kernel;
+import dev.allot.exec.linux.Linux;
+import dev.allot.exec.linux.Syscall;
+import dev.allot.log.Log;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.util.List;
+import java.util.UUID;
+
+/** Makes cells with what this host offers. */
+public final class CellMaker implements AutoCloseable {
+  private static final String CELLS_PREFIX = "allot-cells-";
+  private static final int USUAL_FILES = 65_536;
+
+  /** One folder for all of the account's peers, so that each hides its neighbours' cells too. */
+  private static final Path LANDLOCK_CELLS = Path.of(HiddenPaths.REGISTRY + "-cells");
+
+  /** What a host offers. */
+  public record Means(Isolation isolation, CpuPriority priority, Cgroups parents) {}
+
+  private final Isolation isolation;
+  private final HiddenPaths hidden;
+  private final Log log;
+  private final Path cells;
+  private final Descriptor cellsKept;
+  private final Path blank;
+  private final Cgroups groups;
+  private final CpuPriority priority;
+  private final Leftovers leftovers;
+  private final long marginBytes;
+  private final double coresPerSlot;
+  private final Janitor janitor;
+  private final Zygote zygote;
+  private final NameKeeper names;
+  private final long allProcesses;
+  private final long slotProcesses;
+
+  public CellMaker(
+      ExecConfig config, long memoryMb, long lastResortMb, Means means, HiddenPaths hidden, Log log)
+      throws IOException {
+    this.log = log;
+    this.hidden = hidden;
+    isolation = means.isolation();
+    Path folder = Folders.create(config.folder(), "rwx------").toRealPath();
+    if (isolation != Isolation.NONE) {
+      hidden.publish();
+    }
+    if (isolation == Isolation.NAMESPACES && Files.notExists(PidRange.CURSOR)) {
+      log.say(
+          "tasks that run together can have the same pids, as the kernel lacks " + PidRange.CURSOR);
+    }
+    allProcesses = Capacity.processes();
+    Integer processLimit = config.limits().processes();
+    slotProcesses =
+        processLimit != null ? processLimit : Capacity.slotProcesses(allProcesses, config.slots());
+    priority = means.priority();
+    coresPerSlot = Capacity.coresPerSlot(config.slots());
+    blank = Folders.replace(folder.resolve("blank"), "", "---------");
+    cells = Folders.create(createCellsFolder(folder, isolation), CellFiles.MODE);
+    String groupPrefix = groupPrefix(folder);
+    groups = means.parents().child(groupPrefix + UUID.randomUUID());
+    marginBytes = (lastResortMb - memoryMb) << 20;
+    leftovers = new Leftovers(groups, lastResortMb << 20);
+    janitor = new Janitor(cells, groups.folders());
+    try {
+      Janitor.removeAbandoned(groups.siblings(groupPrefix));
+      groups.createAsRoots(config.slots() * coresPerSlot);
+      leftovers.review();
+      groups.limitProcesses(allProcesses);
+      zygote = Zygote.start(janitor.command());
+    } catch (IOException e) {
+      janitor.clean(List::of);
+      throw e;
+    }
+    cellsKept = Folders.keep(cells);
+    names = new NameKeeper(zygote, log);
+    if (isolation == Isolation.NAMESPACES && TaskUser.PEER_IS_ROOT) {
+      names.start();
+    }
+    try {
+      zygote.run(inheritanceOfEveryCell());
+    } catch (IOException e) {
+      close();
+      throw e;
+    }
+  }
+
+  /**
+   * Only earlier starts on this very folder have it, and the folder's lock says that they ended.
+   */
+  private static String groupPrefix(Path folder) throws IOException {
+    Object inode = Files.readAttributes(folder, BasicFileAttributes.class).fileKey();
+    return "allot-" + HiddenPaths.nameOf(folder.resolve(inode.toString())).substring(0, 16) + "-";
+  }
+
+  private CallList inheritanceOfEveryCell() {
+    CallList list = new CallList();
+    priority.admitZygote(list);
+    Keyrings.leavePeers(list);
+    // The JVM raises its own to the hard limit, and some programs close every number up to it.
+    long files = Kernel.softLimit(Linux.RLIMIT_NOFILE);
+    list.call(
+        Syscall.PRLIMIT64, 0, Linux.RLIMIT_NOFILE, list.words(Math.min(files, USUAL_FILES), files));
+    if (groups.pids() == null) {
+      // Between two counts, this is all that keeps some processes for the peer.
+      int limit = list.words(allProcesses, allProcesses);
+      list.call(Syscall.PRLIMIT64, 0, Linux.RLIMIT_NPROC, limit).require("prlimit");
+    }
+    list.end();
+    return list;
+  }
+
+  /** Without mounts, tasks need a way to their folders that avoids the peer's data. */
+  private static Path createCellsFolder(Path own, Isolation isolation) throws IOException {
+    if (isolation == Isolation.NONE) {
+      return Files.createTempDirectory(CELLS_PREFIX).toRealPath();
+    }
+    boolean shared = isolation == Isolation.LANDLOCK;
+    Path parent = shared ? Folders.claim(LANDLOCK_CELLS, CellFiles.MODE) : own;
+    String prefix = shared ? HiddenPaths.nameOf(own) + "-" : CELLS_PREFIX;
+    // What a power cut left, or what the last start's janitor is still removing.
+    for (Path entry : Folders.list(parent)) {
+      if (entry.getFileName().toString().startsWith(prefix)) {
+        Folders.wipe(entry);
+      }
+    }
+    return Files.createTempDirectory(parent, prefix).toRealPath();
+  }
+
+  public Path cellsFolder() {
+    return cells;
+  }
+
+  public CpuPriority priority() {
+    return priority;
+  }
+
+  public Leftovers leftovers() {
+    return leftovers;
+  }
+
+  public long marginBytes() {
+    return marginBytes;
+  }
+
+  public double coresPerSlot() {
+    return coresPerSlot;
+  }
+
+  public long processLimit(int slots) {
+    return Math.min(slotProcesses * slots, allProcesses);
+  }
+
+  /** Someone killed the zygote or deleted the cells' folder, and the sandbox must be replaced. */
+  public boolean isBroken() {
+    return zygote.hasEnded() || Files.notExists(cells);
+  }
+
+  FilePlan currentPlan(boolean forRoot) throws IOException {
+    return isolation == Isolation.NONE ? FilePlan.NONE : FilePlan.of(hidden.current(), forRoot);
+  }
+
+  Cell createCell(FilePlan plan) throws IOException {
+    String name = UUID.randomUUID().toString();
+    Path onHost = cells.resolve(name);
+    CellFiles files =
+        new CellFiles(onHost, isolation == Isolation.NAMESPACES ? MountPoint.find() : onHost);
+    Confinement confinement =
+        switch (isolation) {
+          case NAMESPACES -> new Namespaces(plan, files, blank, names);
+          case LANDLOCK ->
+              new Landlock(plan, List.of(HiddenPaths.REGISTRY, LANDLOCK_CELLS), onHost);
+          case NONE -> Confinement.NONE;
+        };
+    Cell cell = new Cell(zygote, isolation, plan, files, groups.child(name), confinement);
+    try {
+      cell.setUp();
+      return cell;
+    } catch (IOException | RuntimeException e) {
+      destroy(cell);
+      throw e;
+    }
+  }
+
+  public void destroy(Cell cell) {
+    try {
+      cell.destroy();
+    } catch (IOException e) {
+      log.sayRarely("cell", "part of a task's cell stays until the peer stops: " + e);
+    }
+  }
+
+  /** Kills and removes every cell. Call it once. */
+  @Override
+  public void close() {
+    try (names;
+        cellsKept) {
+      zygote.stopForking();
+      janitor.clean(zygote::offspring);
+    } catch (IOException e) {
+      log.say("cannot clean up after commands: " + e);
+    } finally {
+      zygote.dismissJanitor();
+      zygote.close();
+    }
+  }
+}

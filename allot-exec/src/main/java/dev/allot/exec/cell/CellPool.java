@@ -1,0 +1,148 @@
+package dev.allot.exec.cell;
+
+import dev.allot.exec.account.TaskUser;
+import dev.allot.exec.isolation.FilePlan;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.Iterator;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps cells between tasks, since making one costs several times as much as a short task. A cell
+ * serves only the lane that first used it, so nothing that a task does to it reaches another team.
+ * A few unused cells stand by for the next new lanes.
+ */
+public final class CellPool implements AutoCloseable {
+  private static final int IDLE_CELLS_BEYOND_SLOTS = 128;
+  private static final int MOST_SPARES = 4;
+  private static final Duration IDLE_LIFE = Duration.ofMinutes(5);
+  private static final int MOST_TRIES = 3;
+
+  /** Whom a cell serves. A lane's name can pass to another team, but its id cannot. */
+  public record Tenant(int laneId, String lane, TaskUser user) {}
+
+  private record Idle(Cell cell, Tenant tenant, long sinceNanos) {}
+
+  private final CellMaker cellMaker;
+  private final Executor background;
+  private final int mostIdle;
+  private final int mostSpares;
+
+  /** The most recently used comes first. */
+  private final Deque<Idle> idle = new ArrayDeque<>();
+
+  private final Deque<Cell> spares = new ArrayDeque<>();
+  private boolean makingSpares;
+  private boolean closed;
+
+  public CellPool(CellMaker cellMaker, int slots, Executor background) {
+    this.cellMaker = cellMaker;
+    this.background = background;
+    mostIdle = slots + IDLE_CELLS_BEYOND_SLOTS;
+    mostSpares = Math.min(slots, MOST_SPARES);
+  }
+
+  public Cell take(Tenant tenant) throws IOException {
+    boolean forRoot = tenant.user().isRoot();
+    FilePlan plan = cellMaker.currentPlan(forRoot);
+    for (Cell ready = takeReady(tenant); ready != null; ready = takeReady(tenant)) {
+      if (ready.canServe(plan)) {
+        return ready;
+      }
+      discard(ready);
+    }
+    return create(plan, forRoot, MOST_TRIES);
+  }
+
+  public void giveBack(Cell cell, Tenant tenant) {
+    if (cell.vacate()) {
+      keep(cell, tenant);
+    } else {
+      // At once, so that the memory which its task left is free for the next.
+      cellMaker.destroy(cell);
+    }
+  }
+
+  private synchronized void keep(Cell cell, Tenant tenant) {
+    idle.addFirst(new Idle(cell, tenant, System.nanoTime()));
+    expire();
+  }
+
+  /** Destroys it in the background. */
+  void discard(Cell cell) {
+    background.execute(() -> cellMaker.destroy(cell));
+  }
+
+  public synchronized void expire() {
+    long now = System.nanoTime();
+    while (idle.size() > (closed ? 0 : mostIdle)
+        || (!idle.isEmpty() && now - idle.getLast().sinceNanos() > IDLE_LIFE.toNanos())) {
+      discard(idle.removeLast().cell());
+    }
+  }
+
+  private synchronized @Nullable Cell takeReady(Tenant tenant) {
+    for (Iterator<Idle> candidates = idle.iterator(); candidates.hasNext(); ) {
+      Idle candidate = candidates.next();
+      if (candidate.tenant().equals(tenant)) {
+        candidates.remove();
+        return candidate.cell();
+      }
+    }
+    if (!makingSpares) {
+      makingSpares = true;
+      background.execute(this::makeSpares);
+    }
+    return tenant.user().isRoot() ? null : spares.poll();
+  }
+
+  /** Tries again if the plan has changed meanwhile, as when a neighbour's data was deleted. */
+  private Cell create(FilePlan plan, boolean forRoot, int triesLeft) throws IOException {
+    try {
+      return cellMaker.createCell(plan);
+    } catch (IOException e) {
+      FilePlan now = cellMaker.currentPlan(forRoot);
+      if (triesLeft == 1 || now.equals(plan)) {
+        throw e;
+      }
+      return create(now, forRoot, triesLeft - 1);
+    }
+  }
+
+  private void makeSpares() {
+    try {
+      while (lacksSpares()) {
+        addSpare(cellMaker.createCell(cellMaker.currentPlan(false)));
+      }
+    } catch (IOException _) {
+      // The next task makes its own cell, and reports the fault if it lasts.
+    } finally {
+      synchronized (this) {
+        makingSpares = false;
+      }
+    }
+  }
+
+  private synchronized boolean lacksSpares() {
+    return !closed && spares.size() < mostSpares;
+  }
+
+  private synchronized void addSpare(Cell cell) {
+    if (closed) {
+      discard(cell);
+    } else {
+      spares.add(cell);
+    }
+  }
+
+  @Override
+  public synchronized void close() {
+    closed = true;
+    expire();
+    spares.forEach(this::discard);
+    spares.clear();
+  }
+}

@@ -1,0 +1,86 @@
+package dev.allot.exec.cell;
+
+import dev.allot.exec.limit.CellGroups;
+import dev.allot.exec.limit.Counters;
+import dev.allot.exec.linux.Kernel;
+import dev.allot.exec.linux.Linux;
+import java.io.IOException;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/** Signals and meters the processes of a cell's task, through its cgroups where it has them. */
+public record CellProcesses(ProcessHandle first, CellGroups groups) {
+  private static final int MOST_PASSES = 100;
+
+  /**
+   * What a task holds.
+   *
+   * @param threads 0 if a cgroup limits them
+   */
+  public record Sample(long memoryBytes, long threads) {}
+
+  public List<Long> list() {
+    return first.isAlive() ? ProcessTree.descendants(first.pid()) : List.of();
+  }
+
+  /** Returns false if the task has no process yet. */
+  public boolean signal(int signal) {
+    List<Long> all = list();
+    all.forEach(pid -> Kernel.signal(pid, signal));
+    return !all.isEmpty();
+  }
+
+  /** Returns false if it must be tried again. */
+  public boolean freeze() throws IOException {
+    if (groups.setFrozen(true)) {
+      return true;
+    }
+    // A process may fork before its turn comes.
+    Set<Long> stopped = new HashSet<>();
+    for (int pass = 0; pass < MOST_PASSES; pass++) {
+      List<Long> running = list().stream().filter(stopped::add).toList();
+      if (running.isEmpty()) {
+        return pass > 0;
+      }
+      running.forEach(pid -> Kernel.signal(pid, Linux.SIGSTOP));
+    }
+    return false;
+  }
+
+  /** Without a freezer, a SIGCONT may have woken some. */
+  public void keepFrozen() {
+    if (!groups.hasUnified()) {
+      var _ = signal(Linux.SIGSTOP);
+    }
+  }
+
+  public void thaw() throws IOException {
+    if (!groups.setFrozen(false)) {
+      // Children first, so that no shell sees one stopped.
+      list().reversed().forEach(pid -> Kernel.signal(pid, Linux.SIGCONT));
+    }
+  }
+
+  /** Under the freezer, none can fork, or take another's death for the end of its input. */
+  public void kill() throws IOException {
+    groups.setFrozen(true);
+    var _ = signal(Linux.SIGKILL);
+    groups.setFrozen(false);
+  }
+
+  public Sample sample() throws IOException {
+    long residentKb = 0;
+    long threads = 0;
+    if (!groups.countsMemory() || !groups.countsProcesses()) {
+      for (long pid : list()) {
+        Counters status = ProcessTree.status(pid);
+        residentKb += status.sum("RssAnon:", "RssShmem:", "VmPTE:");
+        threads += status.sum("Threads:");
+      }
+    }
+    return new Sample(
+        groups.countsMemory() ? groups.heldBytes() : residentKb << 10,
+        groups.countsProcesses() ? 0 : threads);
+  }
+}

@@ -1,0 +1,35 @@
+package dev.allot.exec.isolation;
+
+import dev.allot.exec.account.TaskUser;
+import dev.allot.exec.linux.CallList;
+import dev.allot.exec.linux.Proxy;
+import java.io.IOException;
+
+/** One cell's {@link Isolation}. */
+public interface Confinement {
+  Confinement NONE = new Confinement() {};
+
+  /** Adds the calls that the cell's first process makes once. */
+  default void setUp(CallList list) throws IOException {}
+
+  /** False if the host has changed so that the cell must be replaced. */
+  default boolean holds() {
+    return true;
+  }
+
+  /** Comes before each launch. */
+  default void prepare(Proxy first, TaskUser user) throws IOException {}
+
+  /** Adds the calls that the cell's first process makes for each task. */
+  default void beforeFork(CallList list) {}
+
+  /** Adds the calls that a task's process makes before it gives up its privileges. */
+  default void enter(CallList list) {}
+
+  /** Comes after a task. False if it left something, so that the cell must be replaced. */
+  default boolean vacate(Proxy first) {
+    return true;
+  }
+
+  default void close() {}
+}

@@ -1,0 +1,177 @@
+package dev.allot.exec.isolation;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.primitives.Longs;
+import dev.allot.exec.Stamp;
+import dev.allot.exec.account.LaneNames;
+import dev.allot.exec.account.NameKeeper;
+import dev.allot.exec.account.TaskUser;
+import dev.allot.exec.cell.Cell;
+import dev.allot.exec.cell.CellFiles;
+import dev.allot.exec.cell.PidRange;
+import dev.allot.exec.linux.CallList;
+import dev.allot.exec.linux.Kernel;
+import dev.allot.exec.linux.Linux;
+import dev.allot.exec.linux.Proxy;
+import dev.allot.exec.linux.Syscall;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Confines a cell by PID, mount and IPC namespaces. */
+public final class Namespaces implements Confinement {
+  private static final int CLONE_NEWNS = 0x20000;
+  private static final int CLONE_NEWIPC = 0x8000000;
+  private static final int CLONE_NEWUSER = 0x10000000;
+  private static final int CLONE_NEWPID = 0x20000000;
+  public static final int CLONE_FLAGS = CLONE_NEWPID | (TaskUser.PEER_IS_ROOT ? 0 : CLONE_NEWUSER);
+
+  private static final int INERT = Mounts.NOSUID_AND_NODEV | Mounts.NOEXEC;
+
+  /** The cell has no rules of Landlock to keep there. */
+  private static final int CURSOR_DESCRIPTOR = Cell.RULES_DESCRIPTOR;
+
+  private final FilePlan plan;
+  private final CellFiles files;
+  private final Path blank;
+  private final NameKeeper names;
+  private final SharedMemory sharedMemory = new SharedMemory();
+
+  /** The host's files that the cell's mounts lie on, and would be lost with. */
+  private final List<Stamp> beneath = new ArrayList<>();
+
+  /** Null until the first task. */
+  private @Nullable PidRange pids;
+
+  private long firstPid;
+
+  /**
+   * @param blank an unreadable file, to put over hidden files
+   */
+  public Namespaces(FilePlan plan, CellFiles files, Path blank, NameKeeper names) {
+    this.plan = plan;
+    this.files = files;
+    this.blank = blank;
+    this.names = names;
+    beneath.add(Stamp.of(files.inside()));
+  }
+
+  /** All that a host can refuse, for a process that was cloned with {@link #CLONE_FLAGS}. */
+  static void create(CallList list) {
+    if (!TaskUser.PEER_IS_ROOT) {
+      writeOwn(list, "setgroups", "deny");
+      writeOwn(list, "uid_map", TaskUser.PEER_UID + " " + TaskUser.PEER_UID + " 1");
+      writeOwn(list, "gid_map", Kernel.gid() + " " + Kernel.gid() + " 1");
+    }
+    list.call(Syscall.UNSHARE, CLONE_NEWNS | CLONE_NEWIPC).require("unshare");
+    Mounts.followHost(list);
+    Mounts.fresh(list, "proc", Path.of("/proc"), INERT).require("mount /proc");
+  }
+
+  private static void writeOwn(CallList list, String file, String text) {
+    list.write(Path.of("/proc/self", file), text).forEach(call -> call.require(file));
+  }
+
+  /** Folders are covered late, as they hold the other mounts' sources. */
+  @Override
+  public void setUp(CallList list) throws IOException {
+    create(list);
+    for (Path folder : pinned()) {
+      Mounts.bind(list, folder, folder);
+    }
+    for (Path path : plan.readOnly()) {
+      Mounts.makeReadOnly(list, path);
+    }
+    Mounts.bind(list, files.onHost(), files.inside());
+    for (FilePlan.Cover cover : plan.covers()) {
+      if (!cover.folder()) {
+        Mounts.bind(list, blank, cover.path());
+      }
+    }
+    for (FilePlan.Cover cover : plan.covers()) {
+      if (cover.folder() && !cover.path().equals(files.inside())) {
+        Mounts.cover(list, cover.path());
+      }
+    }
+    sharedMemory.mount(list);
+    // Where the host has this folder, it shows the host's queues.
+    var _ = Mounts.fresh(list, "mqueue", Path.of("/dev/mqueue"), INERT);
+  }
+
+  /**
+   * A task cannot rename a mount point, and so cannot move a secret out of the next cell's plan.
+   */
+  private List<Path> pinned() {
+    if (TaskUser.PEER_IS_ROOT) {
+      return List.of();
+    }
+    return Stream.concat(plan.covers().stream().map(FilePlan.Cover::path), plan.readOnly().stream())
+        .flatMap(HiddenPaths::ancestors)
+        .distinct()
+        .filter(folder -> folder.getParent() != null && Files.isWritable(folder.getParent()))
+        .sorted()
+        .toList();
+  }
+
+  @Override
+  public boolean holds() {
+    return beneath.stream().allMatch(Stamp::holds) && sharedMemory.holds();
+  }
+
+  @Override
+  public void prepare(Proxy first, TaskUser user) throws IOException {
+    if (user.role() == TaskUser.Role.LANE) {
+      names.add(files, first.pid(), user.account());
+    }
+    if (pids == null) {
+      pids = new PidRange(prepareForFirstTask(first, user));
+    }
+    firstPid = pids.take();
+  }
+
+  /** Returns the namespace's limit on pids. */
+  private long prepareForFirstTask(Proxy first, TaskUser user) throws IOException {
+    CallList list = new CallList();
+    if (user.role() == TaskUser.Role.LANE) {
+      beneath.addAll(LaneNames.tellCell(list, user.account(), files));
+    }
+    CallList.Label noCursor = new CallList.Label();
+    list.open(list.path(PidRange.CURSOR), Linux.O_WRONLY).ifLess(noCursor);
+    list.keepAs(CURSOR_DESCRIPTOR);
+    list.mark(noCursor);
+    int digits = list.output(Long.BYTES);
+    list.open(list.path(PidRange.LIMIT), Linux.O_RDONLY).require("pid_max");
+    list.call(Syscall.READ, CallList.FIRST_FREE, digits, Long.BYTES).require("pid_max");
+    list.call(Syscall.CLOSE, CallList.FIRST_FREE);
+    list.end();
+    byte[] text = Longs.toByteArray(Long.reverseBytes(first.run(list).at(digits)));
+    return Long.parseLong(new String(text, US_ASCII).trim());
+  }
+
+  @Override
+  public void beforeFork(CallList list) {
+    String last = Long.toString(firstPid - 1);
+    list.call(Syscall.PWRITE64, CURSOR_DESCRIPTOR, list.text(last), last.length());
+  }
+
+  @Override
+  public boolean vacate(Proxy first) {
+    names.remove(files);
+    requireNonNull(pids).release();
+    return sharedMemory.isClean(first.pid());
+  }
+
+  @Override
+  public void close() {
+    names.remove(files);
+    if (pids != null) {
+      pids.close();
+    }
+  }
+}

@@ -1,0 +1,222 @@
+package dev.allot.exec.limit;
+
+import dev.allot.exec.Janitor;
+import dev.allot.exec.cell.Cell;
+import dev.allot.exec.linux.CallList;
+import dev.allot.exec.linux.Descriptor;
+import dev.allot.exec.linux.Linux;
+import dev.allot.exec.linux.Syscall;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The cgroups of one cell's tasks. Its first process stays outside, so that it is never frozen or
+ * killed with them. The files that are read after every task are kept open.
+ */
+public final class CellGroups {
+  /** A smaller change of weight is not worth a write. */
+  private static final double LEAST_WEIGHT_CHANGE = 0.05;
+
+  private final Cgroups groups;
+  private final List<Cgroup> distinct;
+  private final List<Descriptor> opened = new ArrayList<>();
+  private @Nullable Descriptor memoryEvents;
+  private @Nullable Descriptor memoryStatistics;
+  private @Nullable Descriptor processEvents;
+  private @Nullable Descriptor ownShortages;
+  private @Nullable Descriptor widerShortages;
+  private @Nullable Cgroup spared;
+  private double weight;
+  private long brakeBytes = Long.MAX_VALUE;
+  private long memoryLimitBytes = Long.MAX_VALUE;
+  private long processLimit;
+
+  public CellGroups(Cgroups groups) {
+    this.groups = groups;
+    distinct = groups.distinct();
+  }
+
+  /** Makes the groups, and adds the calls by which the first process opens the ways into them. */
+  public void create(CallList list) throws IOException {
+    for (int index = 0; index < distinct.size(); index++) {
+      Cgroup group = distinct.get(index);
+      Files.createDirectory(group.folder());
+      CallList.Call open =
+          group.unified()
+              ? list.open(list.path(group.folder()), Linux.O_RDONLY)
+              : list.open(list.path(group.folder().resolve("tasks")), Linux.O_WRONLY);
+      open.require(group.folder().toString());
+      list.keepAs(descriptorOf(index));
+    }
+    Cgroup memory = groups.memory();
+    if (memory != null) {
+      memoryEvents = open(memory, memory.unified() ? "memory.events" : "memory.oom_control");
+      memoryStatistics = open(memory, "memory.stat");
+      if (memory.unified()) {
+        memory.write("memory.oom.group", "1");
+      } else {
+        ownShortages = countShortages(memory);
+        widerShortages = countShortages(memory.parent());
+      }
+    }
+    Cgroup pids = groups.pids();
+    processEvents = pids == null ? null : open(pids, "pids.events");
+  }
+
+  /** Counts the times that the group or one above it is out of memory, if the kernel can. */
+  private @Nullable Descriptor countShortages(Cgroup group) throws IOException {
+    Descriptor count = Descriptor.event();
+    opened.add(count);
+    try (Descriptor control = Descriptor.open(group.folder().resolve("memory.oom_control"))) {
+      group.write("cgroup.event_control", count.number() + " " + control.number());
+      return count;
+    } catch (IOException _) {
+      return null;
+    }
+  }
+
+  private Descriptor open(Cgroup group, String file) throws IOException {
+    opened.add(Descriptor.open(group.folder().resolve(file)));
+    return opened.getLast();
+  }
+
+  private int descriptorOf(int index) {
+    return distinct.get(index).unified()
+        ? Cell.UNIFIED_DESCRIPTOR
+        : Cell.UNIFIED_DESCRIPTOR + 1 + index;
+  }
+
+  /** Moving a process in version 2 takes milliseconds, so a task must be born there. */
+  public boolean hasUnified() {
+    return distinct.stream().anyMatch(Cgroup::unified);
+  }
+
+  /** Adds the calls by which a task's process joins the others, and loses the ways in. */
+  public void join(CallList list) {
+    for (int index = 0; index < distinct.size(); index++) {
+      if (!distinct.get(index).unified()) {
+        list.call(Syscall.WRITE, descriptorOf(index), list.text("0"), 1)
+            .require("cannot join a cgroup");
+      }
+      list.call(Syscall.CLOSE, descriptorOf(index));
+    }
+  }
+
+  public void limit(long memoryBytes, long processes) throws IOException {
+    brakeAt(Long.MAX_VALUE);
+    if (memoryBytes != memoryLimitBytes) {
+      groups.limitMemory(memoryBytes, memoryLimitBytes);
+      memoryLimitBytes = memoryBytes;
+    }
+    if (processes != processLimit) {
+      groups.limitProcesses(processes);
+      processLimit = processes;
+    }
+  }
+
+  public boolean hasBrake() {
+    Cgroup memory = groups.memory();
+    return memory != null && memory.unified();
+  }
+
+  /** In version 2, the kernel slows growth beyond this, even while the peer is stopped. */
+  void brakeAt(long bytes) throws IOException {
+    Cgroup memory = groups.memory();
+    if (memory != null && hasBrake() && bytes != brakeBytes) {
+      memory.write("memory.high", Long.toString(bytes));
+      brakeBytes = bytes;
+    }
+  }
+
+  boolean hasWeight() {
+    return groups.cpu() != null;
+  }
+
+  void setWeight(double shares) throws IOException {
+    Cgroup cpu = groups.cpu();
+    if (cpu != null && Math.abs(shares - weight) > LEAST_WEIGHT_CHANGE * weight) {
+      cpu.setWeight(shares);
+      weight = shares;
+    }
+  }
+
+  public boolean countsMemory() {
+    return groups.memory() != null;
+  }
+
+  public boolean countsProcesses() {
+    return groups.pids() != null;
+  }
+
+  /** Returns false if there is no freezer. */
+  public boolean setFrozen(boolean frozen) throws IOException {
+    Cgroup freezer = groups.freezer();
+    if (freezer != null) {
+      freezer.write("cgroup.freeze", frozen ? "1" : "0");
+    }
+    return freezer != null;
+  }
+
+  public boolean ranOutOfMemory() throws IOException {
+    return read(memoryEvents).sum("oom_kill") > 0;
+  }
+
+  /** Whether that was at its own limit, and not for a shortage all around. It answers once. */
+  public boolean ranOutAtOwnLimit() throws IOException {
+    if (ownShortages != null && widerShortages != null) {
+      return takeCount(ownShortages) > takeCount(widerShortages);
+    }
+    Cgroup memory = groups.memory();
+    return memory == null || !memory.unified() || read(memoryEvents).sum("oom") > 0;
+  }
+
+  private static long takeCount(Descriptor event) throws IOException {
+    ByteBuffer count = event.read();
+    return count != null && count.hasRemaining() ? count.getLong() : 0;
+  }
+
+  public boolean ranOutOfProcesses() throws IOException {
+    return read(processEvents).sum("max") > 0;
+  }
+
+  public boolean holdsSharedMemory() throws IOException {
+    return read(memoryStatistics).sum("shmem") >= Leftovers.LEAST_BYTES;
+  }
+
+  /** If the memory group holds shared memory, {@link #remove} leaves it to the caller. */
+  public @Nullable Cgroup spareIfSharing() {
+    try {
+      spared = holdsSharedMemory() ? groups.memory() : null;
+    } catch (IOException _) {
+      // The group is gone.
+    }
+    return spared;
+  }
+
+  /** All that the kernel cannot take back without swap. */
+  public long heldBytes() throws IOException {
+    Cgroup memory = groups.memory();
+    Counters statistics = read(memoryStatistics);
+    if (memory == null || memory.unified()) {
+      return statistics.sum(
+          "anon", "shmem", "kernel_stack", "pagetables", "sock", "slab_unreclaimable");
+    }
+    // Version 1 cannot tell the kernel's own memory from its caches, which can be far larger.
+    return statistics.sum("rss", "shmem");
+  }
+
+  private static Counters read(@Nullable Descriptor file) throws IOException {
+    return new Counters(file == null ? "" : file.reread());
+  }
+
+  /** Returns false while a group still has processes. */
+  public boolean remove() {
+    opened.forEach(Descriptor::close);
+    return Janitor.removeGroups(
+        distinct.stream().filter(group -> !group.equals(spared)).map(Cgroup::folder).toList());
+  }
+}

@@ -1,0 +1,73 @@
+package dev.allot.exec.limit;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.base.Splitter;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+
+/** A control group: of one controller in version 1, or of all in the unified version 2. */
+public record Cgroup(Path folder, boolean unified) {
+  /** In place of a controller, names version 2 even where version 1 is mounted beside it. */
+  public static final String UNIFIED = "unified";
+
+  private static final Path MOUNTS = Path.of("/sys/fs/cgroup");
+
+  public static Cgroup ofPeer(String controller) throws IOException {
+    return of(controller, Files.readAllLines(Path.of("/proc/self/cgroup")), MOUNTS);
+  }
+
+  /** Finds the group that a process's {@code cgroup} file names. */
+  public static Cgroup of(String controller, List<String> memberships, Path mounts) {
+    String unifiedPath = "/";
+    for (String line : memberships) {
+      List<String> fields = Splitter.on(':').limit(3).splitToList(line);
+      if (Splitter.on(',').splitToList(fields.get(1)).contains(controller)) {
+        return new Cgroup(Path.of(mounts.resolve(controller) + fields.get(2)), false);
+      }
+      if (fields.get(1).isEmpty()) {
+        unifiedPath = fields.get(2);
+      }
+    }
+    boolean beside =
+        Files.notExists(mounts.resolve("cgroup.procs")) && Files.exists(mounts.resolve(UNIFIED));
+    return new Cgroup(Path.of((beside ? mounts.resolve(UNIFIED) : mounts) + unifiedPath), true);
+  }
+
+  Cgroup parent() {
+    return new Cgroup(requireNonNull(folder.getParent()), unified);
+  }
+
+  /** Only names it. */
+  Cgroup child(String name) {
+    return new Cgroup(folder.resolve(name), unified);
+  }
+
+  Cgroup createChild(String name) throws IOException {
+    return new Cgroup(Files.createDirectories(folder.resolve(name)), unified);
+  }
+
+  /** In the shares of version 1, where a plain thread has 1,024. */
+  void setWeight(double shares) throws IOException {
+    if (unified) {
+      write("cpu.weight", Integer.toString(Math.clamp(Math.round(shares / 10.24), 1, 10_000)));
+    } else {
+      write("cpu.shares", Integer.toString(Math.clamp(Math.round(shares), 2, 1 << 18)));
+    }
+  }
+
+  public boolean has(String file) {
+    return Files.exists(folder.resolve(file));
+  }
+
+  public String read(String file) throws IOException {
+    return Files.readString(folder.resolve(file));
+  }
+
+  void write(String file, String value) throws IOException {
+    Files.writeString(folder.resolve(file), value, StandardOpenOption.WRITE);
+  }
+}

@@ -1,0 +1,175 @@
+package dev.allot.exec.limit;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.base.Splitter;
+import dev.allot.exec.Folders;
+import dev.allot.exec.linux.Kernel;
+import dev.allot.log.Log;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.UUID;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A group for each controller that the peer can use. In version 2, they are one and the same.
+ *
+ * @param freezer always of version 2, as what version 1 has frozen cannot be killed
+ */
+public record Cgroups(
+    @Nullable Cgroup memory,
+    @Nullable Cgroup pids,
+    @Nullable Cgroup cpu,
+    @Nullable Cgroup freezer) {
+  public static final Cgroups NONE = new Cgroups(null, null, null, null);
+  private static final String PEER_LEAF = "allot-peer";
+  private static final String SUBTREE = "cgroup.subtree_control";
+
+  /** An eighth of a plain thread's. With less, Linux no longer spreads the tasks over the cores. */
+  private static final int CORE_SHARES = 128;
+
+  /** The peer's own groups, as far as it can make children in them. */
+  public static Cgroups ofPeer(CpuPriority priority, Log log) {
+    return new Cgroups(
+        usable("memory", priority, "tasks get no memory limit", log),
+        usable("pids", priority, "tasks' processes are counted only now and then", log),
+        usable("cpu", priority, "tasks cannot be slowed, and share the CPU by their threads", log),
+        usable(Cgroup.UNIFIED, priority, "tasks are paused with SIGSTOP", log));
+  }
+
+  private static @Nullable Cgroup usable(
+      String controller, CpuPriority priority, String loss, Log log) {
+    try {
+      Cgroup own = own(controller.equals("cpu") ? priority.group() : Cgroup.ofPeer(controller));
+      if (own.unified() && !controller.equals(Cgroup.UNIFIED)) {
+        delegate(own, controller);
+      }
+      Files.delete(own.createChild("allot-trial-" + UUID.randomUUID()).folder());
+      return own;
+    } catch (IOException e) {
+      log.say(loss + ", as the peer cannot make a " + controller + " cgroup: " + e);
+      return null;
+    }
+  }
+
+  private static Cgroup own(Cgroup current) throws IOException {
+    if (!current.has("cgroup.procs")) {
+      throw new IOException(current.folder() + " is no cgroup");
+    }
+    if (current.unified() && !Kernel.clonesIntoCgroups()) {
+      throw new IOException("version 2 needs the clone3 of Linux 5.7");
+    }
+    boolean movedDown = current.unified() && current.folder().endsWith(PEER_LEAF);
+    return movedDown ? current.parent() : current;
+  }
+
+  /** Makes these groups, to hold the cells' groups, whose tasks may keep so many cores busy. */
+  public void createAsRoots(double cores) throws IOException {
+    for (Path folder : folders()) {
+      Files.createDirectory(folder);
+    }
+    enable(memory, "memory");
+    enable(pids, "pids");
+    enable(cpu, "cpu");
+    if (memory != null && !memory.unified()) {
+      // Cells inherit it. Where the host does not count swap, nothing else keeps them from it.
+      memory.write("memory.swappiness", "0");
+    }
+    if (cpu != null) {
+      cpu.setWeight(CORE_SHARES * cores);
+    }
+  }
+
+  private static void enable(@Nullable Cgroup group, String controller) throws IOException {
+    if (group != null && group.unified()) {
+      group.write(SUBTREE, "+" + controller);
+    }
+  }
+
+  /** Version 2 limits the children only of a group with no processes, so the peer moves down. */
+  private static void delegate(Cgroup own, String controller) throws IOException {
+    if (words(own, SUBTREE).contains(controller)) {
+      return;
+    }
+    if (!words(own, "cgroup.controllers").contains(controller)) {
+      throw new IOException(own.folder() + " has no such controller");
+    }
+    List<String> members = words(own, "cgroup.procs");
+    boolean isRootOfAll = !own.has("cgroup.type");
+    if (!isRootOfAll && !members.isEmpty()) {
+      String peerPid = Long.toString(ProcessHandle.current().pid());
+      if (!members.equals(List.of(peerPid))) {
+        throw new IOException("it shares " + own.folder() + " with other processes");
+      }
+      own.createChild(PEER_LEAF).write("cgroup.procs", peerPid);
+    }
+    own.write(SUBTREE, "+" + controller);
+  }
+
+  private static List<String> words(Cgroup group, String file) throws IOException {
+    return Splitter.onPattern("\\s").omitEmptyStrings().splitToList(group.read(file));
+  }
+
+  /** The groups beside these whose names begin so. */
+  public List<Path> siblings(String prefix) throws IOException {
+    List<Path> own = folders();
+    List<Path> found = new ArrayList<>();
+    for (Path folder : own) {
+      Folders.list(requireNonNull(folder.getParent())).stream()
+          .filter(
+              other -> other.getFileName().toString().startsWith(prefix) && !own.contains(other))
+          .forEach(found::add);
+    }
+    return found;
+  }
+
+  /** Only names the children. */
+  public Cgroups child(String name) {
+    return new Cgroups(
+        child(memory, name), child(pids, name), child(cpu, name), child(freezer, name));
+  }
+
+  private static @Nullable Cgroup child(@Nullable Cgroup parent, String name) {
+    return parent == null ? null : parent.child(name);
+  }
+
+  List<Cgroup> distinct() {
+    return Stream.of(memory, pids, cpu, freezer).filter(Objects::nonNull).distinct().toList();
+  }
+
+  public List<Path> folders() {
+    return distinct().stream().map(Cgroup::folder).toList();
+  }
+
+  /** Sets the limit, swap included. Version 1 wants that with swap never to be the lower. */
+  void limitMemory(long bytes, long formerBytes) throws IOException {
+    if (memory == null) {
+      return;
+    }
+    String limit = Long.toString(bytes);
+    if (memory.unified()) {
+      memory.write("memory.max", limit);
+      if (memory.has("memory.swap.max")) {
+        memory.write("memory.swap.max", "0");
+      }
+      return;
+    }
+    List<String> files = List.of("memory.limit_in_bytes", "memory.memsw.limit_in_bytes");
+    for (String file : bytes > formerBytes ? files.reversed() : files) {
+      if (memory.has(file)) {
+        memory.write(file, limit);
+      }
+    }
+  }
+
+  public void limitProcesses(long count) throws IOException {
+    if (pids != null) {
+      pids.write("pids.max", Long.toString(count));
+    }
+  }
+}

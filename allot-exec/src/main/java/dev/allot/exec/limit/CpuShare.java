@@ -1,0 +1,86 @@
+package dev.allot.exec.limit;
+
+/**
+ * Chooses a task's CPU weight from what it has had, and counts the time that it went without.
+ *
+ * <p>Linux honours weights only within a core, and leaves tasks on the cores where they landed. So
+ * a task at full speed is preferred many times over, for as long as it asks for no more than its
+ * slots. All others weigh their slots times their speed, more when behind and less when ahead. See
+ * journal/cpu-weights.md.
+ */
+public final class CpuShare {
+  /** In shares of cgroup v1. Version 2 then has room for a hundredth of it, and for 250 times. */
+  private static final double SLOT_WEIGHT = 400;
+
+  private static final double PREFERENCE = 32;
+  private static final double MOST_CORRECTION = 3;
+  private static final double MEMORY_SECONDS = 0.5;
+
+  /** The kernel shows CPU time in steps of 10 ms for each process. */
+  private static final double NOISE_SECONDS = 0.05;
+
+  private static final double TOLERANCE = 1.05;
+
+  private final int slots;
+  private final double cores;
+  private boolean preferred = true;
+  private double excessSeconds;
+
+  /** From -1, far ahead of its due, to 1. */
+  private double lag;
+
+  private double lostSeconds;
+  private double keptSeconds;
+
+  /**
+   * @param coresPerSlot at most 1
+   */
+  public CpuShare(int slots, double coresPerSlot) {
+    this.slots = slots;
+    cores = slots * coresPerSlot;
+  }
+
+  double weight(double speed) {
+    return SLOT_WEIGHT
+        * slots
+        * (speed == 1 && preferred ? PREFERENCE : speed * Math.pow(MOST_CORRECTION, lag));
+  }
+
+  /** For its birth and death, when it holds locks of the kernel that other launches wait for. */
+  double fullWeight() {
+    return SLOT_WEIGHT * slots * PREFERENCE;
+  }
+
+  /**
+   * Takes in what happened since the last call.
+   *
+   * @param runnable how many of its threads have or want a CPU now
+   */
+  void observe(double seconds, double cpuSeconds, int runnable, double speed) {
+    double excess = excessSeconds + cpuSeconds - TOLERANCE * cores * seconds;
+    excessSeconds = Math.clamp(excess, 0, MEMORY_SECONDS * slots);
+    preferred = excessSeconds <= NOISE_SECONDS * slots && runnable <= (preferred ? 2 : 1) * slots;
+
+    double dueCores = cores * speed;
+    double scaleSeconds = Math.max(NOISE_SECONDS, dueCores * MEMORY_SECONDS);
+    lag = Math.clamp(lag + (dueCores * seconds - cpuSeconds) / scaleSeconds, -1, 1);
+
+    if (speed < 1) {
+      // One glance stands for the whole span, so errors of both signs must be left to cancel.
+      double progress = cpuSeconds / Math.clamp(runnable, 1, slots);
+      double lost = (runnable > 0 ? seconds : 0) - Math.min(progress, seconds + NOISE_SECONDS);
+      lostSeconds = Math.max(lostSeconds + lost, keptSeconds - MEMORY_SECONDS);
+      keptSeconds = Math.max(keptSeconds, lostSeconds);
+    }
+  }
+
+  /** The last figures may be this much older than their span, so the next may cover more. */
+  void allowFor(double seconds) {
+    excessSeconds -= cores * seconds;
+  }
+
+  /** How much sooner it would have got this far, had its slots been whole. */
+  long keptFromCpuMs() {
+    return Math.round(keptSeconds * 1000);
+  }
+}

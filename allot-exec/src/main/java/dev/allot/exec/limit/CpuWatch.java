@@ -1,0 +1,87 @@
+package dev.allot.exec.limit;
+
+import dev.allot.exec.cell.Cell;
+import dev.allot.exec.cell.ProcessTree;
+import dev.allot.exec.run.Spawn;
+import java.io.IOException;
+import java.util.concurrent.TimeUnit;
+
+/** Looks at a task's use of the CPU now and then, and gives its cgroup the weight that follows. */
+public final class CpuWatch {
+  /** A task has its full weight this long. The period doubles, so brief tasks are seen too. */
+  private static final long FIRST_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+
+  private static final long USUAL_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+  private static final long LONGEST_PERIOD_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final int REST_PER_LOOK = 50;
+
+  private final Cell cell;
+  private final Spawn spawn;
+  private final CpuShare share;
+  private long lookedAtNanos;
+  private long periodNanos = FIRST_PERIOD_NANOS;
+  private long lastLookNanos;
+  private long cpuMs;
+  private int runnable;
+  private volatile long keptFromCpuMs;
+
+  public CpuWatch(Cell cell, Spawn spawn, CpuShare share) {
+    this.cell = cell;
+    this.spawn = spawn;
+    this.share = share;
+  }
+
+  public void begin() throws IOException {
+    hurry();
+    lookedAtNanos = System.nanoTime();
+  }
+
+  /** Returns how long it can be left alone. */
+  public long follow(double speed, boolean atOnce) throws IOException {
+    if (!cell.groups().hasWeight()) {
+      return Long.MAX_VALUE;
+    }
+    long now = System.nanoTime();
+    if (atOnce || now - lookedAtNanos >= periodNanos) {
+      ProcessTree.Load load = ProcessTree.load(cell.processes().list());
+      runnable = load.runnable();
+      long tookNanos = System.nanoTime() - now;
+      now += tookNanos;
+      observe(now, load.cpuMs() + spawn.cpuMs(), speed);
+      share.allowFor(tookNanos / 1e9);
+      // One slow look only shows that the peer was held up.
+      long restNanos =
+          Math.min(REST_PER_LOOK * Math.min(tookNanos, lastLookNanos), LONGEST_PERIOD_NANOS);
+      lastLookNanos = tookNanos;
+      periodNanos = Math.max(Math.min(2 * periodNanos, USUAL_PERIOD_NANOS), restNanos);
+    }
+    if (periodNanos > FIRST_PERIOD_NANOS) {
+      cell.groups().setWeight(share.weight(speed));
+    }
+    return lookedAtNanos + periodNanos - now;
+  }
+
+  public void hurry() throws IOException {
+    cell.groups().setWeight(share.fullWeight());
+  }
+
+  /** The last span is long only if the peer was stopped. It is taken to be like the one before. */
+  public void end(long endedAtNanos, double speed) {
+    if (endedAtNanos - lookedAtNanos > 0) {
+      observe(endedAtNanos, spawn.cpuMs(), speed);
+    }
+  }
+
+  private void observe(long atNanos, long totalCpuMs, double speed) {
+    share.observe(
+        (atNanos - lookedAtNanos) / 1e9, Math.max(0, totalCpuMs - cpuMs) / 1e3, runnable, speed);
+    lookedAtNanos = atNanos;
+    cpuMs = totalCpuMs;
+    keptFromCpuMs = share.keptFromCpuMs();
+  }
+
+  /** Any thread may ask. */
+  public long keptFromCpuMs() {
+    return keptFromCpuMs;
+  }
+}

@@ -1,0 +1,79 @@
+package dev.allot.exec.limit;
+
+import dev.allot.exec.cell.CellFiles;
+import dev.allot.exec.cell.ProcessTree;
+import dev.allot.exec.linux.FileStatus;
+import java.io.IOException;
+import java.nio.file.FileVisitResult;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.SimpleFileVisitor;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Measures a cell's folder while its task changes it. What vanishes meanwhile is left out. */
+public final class DiskUse extends SimpleFileVisitor<Path> {
+  private static final long BLOCK_BYTES = 4096;
+
+  private long bytes;
+
+  private DiskUse() {}
+
+  public static long of(CellFiles files, List<Long> processes) {
+    DiskUse use = new DiskUse();
+    try {
+      Files.walkFileTree(files.onHost(), use);
+    } catch (IOException _) {
+      // The cell is gone.
+    }
+    Set<Object> counted = new HashSet<>();
+    for (long pid : processes) {
+      ProcessTree.entries(pid, "fd")
+          .forEach(open -> use.addIfDeleted(open, files.inside(), counted));
+    }
+    return use.bytes;
+  }
+
+  /** Programs often delete a temporary file as soon as they have opened it. */
+  private void addIfDeleted(Path open, Path folder, Set<Object> counted) {
+    try {
+      Path target = Files.readSymbolicLink(open);
+      if (target.startsWith(folder)
+          && target.toString().endsWith(" (deleted)")
+          && counted.add(Files.readAttributes(open, BasicFileAttributes.class).fileKey())) {
+        bytes += allocatedBytes(open);
+      }
+    } catch (IOException _) {
+      // It was closed.
+    }
+  }
+
+  private static long allocatedBytes(Path file) throws IOException {
+    FileStatus status = FileStatus.of(file);
+    return status == null ? 0 : status.allocatedBytes();
+  }
+
+  @Override
+  public FileVisitResult visitFile(Path file, BasicFileAttributes attributes) {
+    try {
+      bytes += attributes.size() > BLOCK_BYTES ? allocatedBytes(file) : BLOCK_BYTES;
+    } catch (IOException _) {
+      // It was deleted.
+    }
+    return FileVisitResult.CONTINUE;
+  }
+
+  @Override
+  public FileVisitResult visitFileFailed(Path file, IOException failure) {
+    return FileVisitResult.CONTINUE;
+  }
+
+  @Override
+  public FileVisitResult postVisitDirectory(Path folder, @Nullable IOException failure) {
+    bytes += BLOCK_BYTES;
+    return FileVisitResult.CONTINUE;
+  }
+}

@@ -1,0 +1,129 @@
+package dev.allot.exec.limit;
+
+import dev.allot.exec.Janitor;
+import java.io.IOException;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * The memory of files that ended tasks left in a tmpfs. It stays charged to their cgroups, which
+ * are kept to measure it. It counts against the same lane's later tasks, and against no other's.
+ */
+public final class Leftovers {
+  /** Less than this is not worth a cgroup. */
+  static final long LEAST_BYTES = 1 << 20;
+
+  /** The kernel frees what was private to a cell a moment after the cell's end. */
+  static final long SETTLING_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  /** Enough to remove the files. */
+  private static final long LEAST_LIMIT_BYTES = 16 << 20;
+
+  /** A launch measures so many of its lane's groups anew, and trusts the review for the rest. */
+  private static final int MOST_MEASURED = 16;
+
+  private final Cgroups roots;
+  private final long allTasksBytes;
+  private final Map<Integer, Set<Left>> lanes = new ConcurrentHashMap<>();
+  private final Map<Integer, Long> borneBytes = new HashMap<>();
+  private long rootLimitBytes = Long.MAX_VALUE;
+  private volatile long totalBytes;
+
+  private static final class Left {
+    final Cgroup group;
+    final long sinceNanos = System.nanoTime();
+    volatile long bytes;
+
+    Left(Cgroup group) {
+      this.group = group;
+      measure();
+    }
+
+    long measure() {
+      bytes = bytesOf(group);
+      return bytes;
+    }
+  }
+
+  public Leftovers(Cgroups roots, long allTasksBytes) {
+    this.roots = roots;
+    this.allTasksBytes = allTasksBytes;
+  }
+
+  /** Takes over the memory group of a cell that has been destroyed. */
+  public void adopt(int laneId, Cgroup group) {
+    lanes.computeIfAbsent(laneId, _ -> ConcurrentHashMap.newKeySet()).add(new Left(group));
+    limitAllTasks();
+  }
+
+  /** Returns what a task must count as its own, of what no other task of its lane already does. */
+  public long bear(int laneId, long limitBytes) {
+    List<Map.Entry<Left, Long>> largestFirst =
+        lanes.getOrDefault(laneId, Set.of()).stream()
+            .filter(left -> System.nanoTime() - left.sinceNanos > SETTLING_NANOS)
+            .map(left -> Map.entry(left, left.bytes))
+            .sorted(Map.Entry.comparingByValue(Comparator.reverseOrder()))
+            .toList();
+    long leftBytes = 0;
+    for (int rank = 0; rank < largestFirst.size(); rank++) {
+      Left left = largestFirst.get(rank).getKey();
+      leftBytes += rank < MOST_MEASURED ? left.measure() : left.bytes;
+    }
+    synchronized (borneBytes) {
+      long unborneBytes = leftBytes - borneBytes.getOrDefault(laneId, 0L);
+      long bytes = Math.max(0, Math.min(unborneBytes, limitBytes - LEAST_LIMIT_BYTES));
+      release(laneId, -bytes);
+      return bytes;
+    }
+  }
+
+  public void release(int laneId, long bytes) {
+    synchronized (borneBytes) {
+      borneBytes.merge(laneId, -bytes, Long::sum);
+      borneBytes.remove(laneId, 0L);
+    }
+  }
+
+  /** Forgets the files that are gone. */
+  public void review() {
+    for (Set<Left> lane : lanes.values()) {
+      lane.removeIf(
+          left ->
+              left.measure() < LEAST_BYTES && Janitor.removeGroups(List.of(left.group.folder())));
+    }
+    limitAllTasks();
+  }
+
+  /** Keeps leftovers out of the limit for all tasks together. */
+  private synchronized void limitAllTasks() {
+    totalBytes = lanes.values().stream().flatMap(Set::stream).mapToLong(left -> left.bytes).sum();
+    Cgroup root = roots.memory();
+    // The root's count has the scraps too.
+    long limitBytes = allTasksBytes + (root == null ? 0 : Math.max(totalBytes, bytesOf(root)));
+    try {
+      if (limitBytes != rootLimitBytes) {
+        roots.limitMemory(limitBytes, rootLimitBytes);
+        rootLimitBytes = limitBytes;
+      }
+    } catch (IOException _) {
+      // Version 1 refuses a limit below what is in use. The next review tries again.
+    }
+  }
+
+  public long totalMb() {
+    return totalBytes >> 20;
+  }
+
+  private static long bytesOf(Cgroup group) {
+    try {
+      return new Counters(group.read("memory.stat")).sum(group.unified() ? "shmem" : "total_shmem");
+    } catch (IOException _) {
+      return 0;
+    }
+  }
+}

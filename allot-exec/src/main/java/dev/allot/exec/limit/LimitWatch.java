@@ -1,0 +1,142 @@
+package dev.allot.exec.limit;
+
+import dev.allot.exec.cell.Cell;
+import dev.allot.exec.cell.CellProcesses;
+import dev.allot.exec.run.CommandRun;
+import dev.allot.exec.run.DeadMansSwitch;
+import dev.allot.exec.run.Wishes;
+import java.io.IOException;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Looks at a task's memory and processes now and then, and more often near its memory ceiling.
+ * Neither version of cgroups can hold a task at a ceiling by itself; see journal/memory-ceiling.md.
+ */
+public final class LimitWatch {
+  public static final long NO_CEILING = Long.MAX_VALUE;
+
+  private static final long LEAST_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
+  private static final long USUAL_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+  private static final long LONGEST_PERIOD_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final int REST_PER_LOOK = 20;
+
+  /** About twice what one core can fill. */
+  private static final long BYTES_PER_NANO = 4;
+
+  /** The kernel's counts lag by this much, which must not pass for growth. */
+  private static final long LAG_BYTES = 8 << 20;
+
+  /** Less is only what it holds, rounded up. Woken for that, it would overshoot again and again. */
+  private static final long LEAST_GRANT_BYTES = 2 << 20;
+
+  /** Leaves the page cache some room, so that a task under its ceiling never meets the brake. */
+  private static final long CACHE_BYTES = 16 << 20;
+
+  private final Cell cell;
+  private final Wishes wishes;
+  private final long processLimit;
+  private final long patienceNanos;
+  private long wantedCeilingBytes = NO_CEILING;
+  private long ceilingBytes = NO_CEILING;
+  private long dueAtNanos = System.nanoTime() + USUAL_PERIOD_NANOS;
+  private long peakBytes;
+  private boolean tripped;
+  private volatile long heldBytes;
+  private volatile boolean atCeiling;
+
+  /**
+   * @param marginBytes how far tasks can pass their ceilings before the kernel kills one
+   */
+  public LimitWatch(Cell cell, Wishes wishes, long processLimit, long marginBytes) {
+    patienceNanos = Math.max(USUAL_PERIOD_NANOS, marginBytes / BYTES_PER_NANO);
+    this.cell = cell;
+    this.wishes = wishes;
+    this.processLimit = processLimit;
+  }
+
+  /** Returns how long it can be left alone. */
+  public long follow(boolean atOnce) throws IOException {
+    long now = System.nanoTime();
+    long wanted = wishes.ceilingBytes();
+    if (atOnce || wanted != wantedCeilingBytes || now - dueAtNanos >= 0) {
+      look();
+      if (wanted != wantedCeilingBytes) {
+        setCeiling(wanted);
+      }
+      atCeiling = heldBytes > ceilingBytes;
+      long end = System.nanoTime();
+      long roomNanos = atCeiling ? Long.MAX_VALUE : (ceilingBytes - heldBytes) / BYTES_PER_NANO;
+      long restNanos = Math.min(REST_PER_LOOK * (end - now), LONGEST_PERIOD_NANOS);
+      // One slow look, as when the peer waited for a CPU, must not leave a ceiling unwatched.
+      dueAtNanos =
+          end + Math.clamp(roomNanos, LEAST_PERIOD_NANOS, Math.max(USUAL_PERIOD_NANOS, restNanos));
+      guard(Math.max(dueAtNanos - end, atCeiling ? 0 : roomNanos));
+    }
+    return dueAtNanos - now;
+  }
+
+  /** Has the task frozen if the peer stays away until it could have used up the margin. */
+  private void guard(long safeNanos) throws IOException {
+    DeadMansSwitch guard = cell.deadMansSwitch();
+    if (guard != null) {
+      tripped |= guard.tripped();
+      if (ceilingBytes == NO_CEILING) {
+        guard.disarm();
+      } else {
+        guard.arm(safeNanos + patienceNanos);
+      }
+    }
+  }
+
+  /** Whether the task was frozen in the peer's absence. It answers once. */
+  public boolean takeTripped() {
+    boolean answer = tripped;
+    tripped = false;
+    return answer;
+  }
+
+  private void look() throws IOException {
+    CellProcesses.Sample sample = cell.processes().sample();
+    heldBytes = sample.memoryBytes();
+    peakBytes = Math.max(peakBytes, sample.memoryBytes());
+    if (sample.threads() > processLimit) {
+      wishes.fail(CommandRun.overProcesses(processLimit));
+    } else if (cell.groups().ranOutOfMemory() || cell.groups().ranOutOfProcesses()) {
+      // The rest of the task must not go on as if nothing had happened.
+      wishes.kill();
+    }
+  }
+
+  /** It may keep what it holds, but no series of low ceilings lets it creep upwards. */
+  private void setCeiling(long wantedBytes) throws IOException {
+    wantedCeilingBytes = wantedBytes;
+    if (heldBytes > ceilingBytes && wantedBytes - heldBytes < LEAST_GRANT_BYTES) {
+      return;
+    }
+    ceilingBytes = Math.max(wantedBytes, Math.min(ceilingBytes, heldBytes + LAG_BYTES));
+    cell.groups().brakeAt(ceilingBytes == NO_CEILING ? NO_CEILING : ceilingBytes + CACHE_BYTES);
+  }
+
+  public void end() throws IOException {
+    heldBytes = 0;
+    atCeiling = false;
+    if (ceilingBytes != NO_CEILING) {
+      ceilingBytes = NO_CEILING;
+      guard(0);
+    }
+  }
+
+  public long peakBytes() {
+    return peakBytes;
+  }
+
+  /** Any thread may ask. */
+  public long heldBytes() {
+    return heldBytes;
+  }
+
+  /** Any thread may ask. */
+  public boolean atCeiling() {
+    return atCeiling;
+  }
+}

@@ -1,0 +1,172 @@
+package dev.allot.exec.limit;
+
+import dev.allot.env.Room;
+import dev.allot.exec.linux.Kernel;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps tasks from filling the disk that their scratch folders are on. Together they may take all
+ * but a floor of the room that they found; beyond that, the largest fails. Free space is cheap to
+ * ask for, so it is watched closely, and the folders are measured only when it is low.
+ */
+public final class ScratchWatch {
+  private static final long FULL_BYTES = 256 * 1024;
+  private static final long LEAST_BLAMED_BYTES = 1 << 20;
+  private static final long ALWAYS_BLAMED_BYTES = 1 << 30;
+  private static final long MOST_FLOOR_BYTES = 4L << 30;
+  private static final int ROOM_PER_FLOOR = 4;
+
+  /** Twice what a machine can write, so half of the free space is left at the next look. */
+  private static final long BYTES_PER_MS = 8 << 20;
+
+  private static final long LEAST_PERIOD_MS = 2;
+  private static final long MOST_PERIOD_MS = 1000;
+  private static final int REST_PER_MEASURING = 10;
+
+  /** A disk may take this long to count a wiped folder as free. */
+  private static final long WIPE_DELAY_MS = 10_000;
+
+  /** A running task. */
+  public interface User {
+    int slots();
+
+    long scratchBytes();
+
+    /** Makes it fail. */
+    void exceeded(String reason);
+  }
+
+  private final Path folder;
+  private final @Nullable Integer slotLimitMb;
+  private final ScheduledExecutorService timer;
+
+  /** With the bytes that were free when each began. */
+  private final Map<User, Long> users = new ConcurrentHashMap<>();
+
+  private final AtomicBoolean watching = new AtomicBoolean();
+  private final long leastFloorBytes;
+  private long roomBytes;
+  private long wipedByMs = nowMs();
+  private long measureAtMs = nowMs();
+
+  public ScratchWatch(Path folder, @Nullable Integer slotLimitMb, ScheduledExecutorService timer) {
+    this.folder = folder;
+    this.slotLimitMb = slotLimitMb;
+    this.timer = timer;
+    // Or else a task within its limit could have the store refuse every team's new tasks.
+    leastFloorBytes = Room.mostMarginBytes(folder.toFile().getTotalSpace()) * 3 / 2;
+  }
+
+  /** Throws if the disk has no room for another task. */
+  public void add(User user) throws IOException {
+    long freeBytes = Kernel.freeBytes(folder);
+    if (freeBytes < FULL_BYTES) {
+      throw new IOException("the disk of " + folder + " is full");
+    }
+    users.put(user, freeBytes);
+    watch(freeBytes);
+  }
+
+  public void remove(User user) {
+    users.remove(user);
+  }
+
+  /** After a task failed, perhaps between two looks. If it filled the disk itself, it is told. */
+  public boolean isFull() throws IOException {
+    long freeBytes = Kernel.freeBytes(folder);
+    if (freeBytes < FULL_BYTES) {
+      review();
+    }
+    return freeBytes < FULL_BYTES;
+  }
+
+  private void watch(long freeBytes) {
+    if (!users.isEmpty() && !watching.getAndSet(true)) {
+      long periodMs = Math.clamp(freeBytes / BYTES_PER_MS, LEAST_PERIOD_MS, MOST_PERIOD_MS);
+      try {
+        var _ = timer.schedule(this::look, periodMs, TimeUnit.MILLISECONDS);
+      } catch (RejectedExecutionException _) {
+        // The peer is stopping.
+      }
+    }
+  }
+
+  private void look() {
+    long freeBytes = Long.MAX_VALUE;
+    try {
+      freeBytes = review();
+    } catch (IOException _) {
+      // The next launch reports it.
+    } finally {
+      watching.set(false);
+      watch(freeBytes);
+    }
+  }
+
+  /** Returns the free bytes. */
+  private synchronized long review() throws IOException {
+    long startMs = nowMs();
+    long freeBytes = Kernel.freeBytes(folder);
+    boolean matters = slotLimitMb != null || freeBytes < MOST_FLOOR_BYTES;
+    if (freeBytes < floorBytes() || (matters && startMs >= measureAtMs)) {
+      judge(freeBytes);
+      measureAtMs =
+          nowMs() + Math.max(MOST_PERIOD_MS / 2, REST_PER_MEASURING * (nowMs() - startMs));
+    }
+    return freeBytes;
+  }
+
+  private void judge(long freeBytesBefore) throws IOException {
+    Map<User, Long> sizes = new HashMap<>();
+    users.keySet().forEach(user -> sizes.put(user, user.scratchBytes()));
+    long usedBytes = sizes.values().stream().mapToLong(Long::longValue).sum();
+    // What is written meanwhile must not count as both free and used.
+    long room = Math.min(freeBytesBefore, Kernel.freeBytes(folder)) + usedBytes;
+    roomBytes = nowMs() < wipedByMs ? Math.max(room, roomBytes) : room;
+    long allowedBytes = Math.max(0, roomBytes - floorBytes());
+    List<Map.Entry<User, Long>> largestFirst =
+        sizes.entrySet().stream()
+            .sorted(Comparator.comparingLong(size -> -size.getValue() / size.getKey().slots()))
+            .toList();
+    for (Map.Entry<User, Long> size : largestFirst) {
+      User user = size.getKey();
+      long bytes = size.getValue();
+      long limitMb = slotLimitMb == null ? Long.MAX_VALUE : (long) slotLimitMb * user.slots();
+      if (bytes >> 20 > limitMb) {
+        user.exceeded("over its scratch space limit of " + limitMb + " MiB");
+        usedBytes -= bytes;
+      } else if (usedBytes > allowedBytes && isToBlame(user, bytes, sizes.size())) {
+        user.exceeded(
+            "out of scratch space: it had %d MiB, the most of any task, and the peer's disk has %d MiB for all"
+                .formatted(bytes >> 20, allowedBytes >> 20));
+        wipedByMs = nowMs() + WIPE_DELAY_MS;
+        usedBytes -= bytes;
+      }
+    }
+  }
+
+  /** When something else fills the disk, a modest task is the largest too. */
+  private boolean isToBlame(User user, long bytes, int userCount) {
+    long modestBytes = users.getOrDefault(user, 0L) / ROOM_PER_FLOOR / userCount;
+    return bytes >= Math.clamp(modestBytes, LEAST_BLAMED_BYTES, ALWAYS_BLAMED_BYTES);
+  }
+
+  private long floorBytes() {
+    return Math.clamp(roomBytes / ROOM_PER_FLOOR, leastFloorBytes, MOST_FLOOR_BYTES);
+  }
+
+  private static long nowMs() {
+    return TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
+  }
+}

@@ -1,0 +1,219 @@
+package dev.allot.exec.linux;
+
+import static dev.allot.exec.linux.Libc.check;
+import static dev.allot.exec.linux.Libc.syscall;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** An open file, pipe or socket of the peer. None passes to a program that the peer starts. */
+public final class Descriptor implements AutoCloseable {
+  private static final int AF_UNIX = 1;
+  private static final int SOCK_STREAM = 1;
+  private static final int SOL_SOCKET = 1;
+  private static final int SCM_RIGHTS = 1;
+  private static final int F_SETFL = 4;
+  private static final int F_OFD_GETLK = 36;
+  private static final int F_OFD_SETLK = 37;
+  private static final short F_RDLCK = 0;
+  private static final short F_WRLCK = 1;
+  private static final short F_UNLCK = 2;
+  private static final int LOCK_SH_AND_NB = 5;
+  private static final int F_ADD_SEALS = 1033;
+  private static final int NO_CHANGE_EVER = 0xF;
+  private static final int MFD_CLOEXEC_AND_SEALING = 3;
+  private static final short POLLIN = 1;
+  private static final int POLL_ENTRY_BYTES = 8;
+  private static final int CONTROL_HEADER_BYTES = 16;
+
+  /** The ends of a pipe or of a connection. */
+  public record Pair(Descriptor near, Descriptor far) {}
+
+  private volatile int number;
+
+  private Descriptor(long number) {
+    this.number = (int) number;
+  }
+
+  public static Descriptor open(Path path) throws IOException {
+    long name = Libc.inBuffer(FileNames.bytes(path));
+    return new Descriptor(
+        check(path.toString(), syscall(Syscall.OPENAT, Linux.AT_FDCWD, name, Linux.O_CLOEXEC)));
+  }
+
+  /** The near end reads, and never blocks. */
+  public static Pair pipe() throws IOException {
+    Pair pipe = pair("pipe", syscall(Syscall.PIPE2, Libc.bufferAddress(), Linux.O_CLOEXEC));
+    syscall(Syscall.FCNTL, pipe.near.number, F_SETFL, Linux.O_NONBLOCK);
+    return pipe;
+  }
+
+  static Pair connection() throws IOException {
+    int type = SOCK_STREAM | Linux.O_CLOEXEC;
+    return pair("socketpair", syscall(Syscall.SOCKETPAIR, AF_UNIX, type, 0, Libc.bufferAddress()));
+  }
+
+  private static Pair pair(String what, long result) throws IOException {
+    check(what, result);
+    ByteBuffer numbers = Libc.buffer();
+    return new Pair(new Descriptor(numbers.getInt()), new Descriptor(numbers.getInt()));
+  }
+
+  /** Is readable from a {@link #raise} until the next {@link #read}. */
+  public static Descriptor event() throws IOException {
+    return new Descriptor(
+        check("eventfd", syscall(Syscall.EVENTFD2, 0, Linux.O_CLOEXEC | Linux.O_NONBLOCK)));
+  }
+
+  /** A file in memory that nobody can change. */
+  public static Descriptor sealed(String name, byte[] content) throws IOException {
+    long text = Libc.inBuffer(name.getBytes(UTF_8));
+    Descriptor file =
+        new Descriptor(
+            check("memfd_create", syscall(Syscall.MEMFD_CREATE, text, MFD_CLOEXEC_AND_SEALING)));
+    try {
+      file.write(Syscall.PWRITE64, ByteBuffer.wrap(content));
+      check("seal", syscall(Syscall.FCNTL, file.number, F_ADD_SEALS, NO_CHANGE_EVER));
+      return file;
+    } catch (IOException e) {
+      file.close();
+      throw e;
+    }
+  }
+
+  /** Waits until some can be read, or have ended, and returns a bit for each. Nulls are skipped. */
+  public static int poll(long timeoutNanos, @Nullable Descriptor... all) throws IOException {
+    long second = TimeUnit.SECONDS.toNanos(1);
+    ByteBuffer buffer = Libc.buffer();
+    for (Descriptor one : all) {
+      buffer.putInt(one == null ? -1 : one.number).putShort(POLLIN).putShort((short) 0);
+    }
+    long entries = Libc.bufferAddress();
+    long timeout = entries + buffer.position();
+    buffer.putLong(timeoutNanos / second).putLong(timeoutNanos % second);
+    check("poll", syscall(Syscall.PPOLL, entries, all.length, timeout));
+    int ready = 0;
+    for (int i = 0; i < all.length; i++) {
+      ready |= buffer.getShort((i + 1) * POLL_ENTRY_BYTES - Short.BYTES) == 0 ? 0 : 1 << i;
+    }
+    return ready;
+  }
+
+  public int number() {
+    return number;
+  }
+
+  /**
+   * Returns what is there, which may be nothing, or null at the end. The bytes last until this
+   * thread's next system call.
+   */
+  public @Nullable ByteBuffer read() throws IOException {
+    return read(Libc.BUFFER_BYTES);
+  }
+
+  @Nullable ByteBuffer read(int most) throws IOException {
+    long count =
+        syscall(Syscall.READ, number, Libc.bufferAddress(), Math.min(most, Libc.BUFFER_BYTES));
+    if (count == 0 || count == -Linux.ECONNRESET) {
+      return null;
+    }
+    return Libc.buffer().limit(count == -Linux.EAGAIN ? 0 : (int) check("read", count));
+  }
+
+  /** The present text of one of the kernel's small files. */
+  public String reread() throws IOException {
+    long count = syscall(Syscall.PREAD64, number, Libc.bufferAddress(), Libc.BUFFER_BYTES, 0);
+    byte[] text = new byte[(int) check("read", count)];
+    Libc.buffer().get(text);
+    return new String(text, UTF_8);
+  }
+
+  void write(ByteBuffer bytes) throws IOException {
+    write(Syscall.WRITE, bytes);
+  }
+
+  private void write(Syscall call, ByteBuffer bytes) throws IOException {
+    for (int at = 0; at < bytes.limit(); ) {
+      int count = Math.min(bytes.limit() - at, Libc.BUFFER_BYTES);
+      Libc.buffer().put(0, bytes, at, count);
+      at += (int) check("write", syscall(call, number, Libc.bufferAddress(), count, at));
+    }
+  }
+
+  /** Sends one byte, and with it copies of the descriptors. */
+  void pass(List<Descriptor> others) throws IOException {
+    long vector = Libc.bufferAddress();
+    ByteBuffer buffer = Libc.buffer().putLong(vector).putLong(1);
+    long control = vector + buffer.position();
+    int controlBytes = controlBytes(others.size());
+    buffer.putLong(controlBytes).putInt(SOL_SOCKET).putInt(SCM_RIGHTS);
+    others.forEach(other -> buffer.putInt(other.number));
+    buffer.position(Math.ceilDiv(buffer.position(), Long.BYTES) * Long.BYTES);
+    long message = vector + buffer.position();
+    for (long field : messageHeader(vector, control, controlBytes)) {
+      buffer.putLong(field);
+    }
+    check("sendmsg", syscall(Syscall.SENDMSG, number, message, 0));
+  }
+
+  static int controlBytes(int descriptors) {
+    return CONTROL_HEADER_BYTES + descriptors * Integer.BYTES;
+  }
+
+  /** A {@code struct msghdr} with one vector and no address. */
+  static long[] messageHeader(long vector, long control, long controlBytes) {
+    return new long[] {0, 0, vector, 1, control, controlBytes, 0};
+  }
+
+  public void raise() {
+    Libc.buffer().putLong(1);
+    syscall(Syscall.WRITE, number, Libc.bufferAddress(), Long.BYTES);
+  }
+
+  /** Takes a shared {@code flock}, unless someone has the file locked for themselves. */
+  public void lockShared() {
+    syscall(Syscall.FLOCK, number, LOCK_SH_AND_NB);
+  }
+
+  /**
+   * Locks the bytes if no other descriptor has any of them. A folder takes only shared locks, so it
+   * asks afterwards, and two that come together may both give way.
+   */
+  public boolean lockAlone(long start, long length) {
+    if (lockBytes(F_OFD_SETLK, F_RDLCK, start, length) == F_RDLCK
+        && lockBytes(F_OFD_GETLK, F_WRLCK, start, length) == F_UNLCK) {
+      return true;
+    }
+    unlockBytes();
+    return false;
+  }
+
+  public void unlockBytes() {
+    var _ = lockBytes(F_OFD_SETLK, F_UNLCK, 0, 0);
+  }
+
+  /** Returns the type that the {@code struct flock} has afterwards, or an error. */
+  private long lockBytes(int command, short type, long start, long length) {
+    ByteBuffer lock = Libc.buffer().putLong(type).putLong(start).putLong(length).putLong(0);
+    long result = syscall(Syscall.FCNTL, number, command, Libc.bufferAddress());
+    return result < 0 ? result : lock.getShort(0);
+  }
+
+  public void setMode(int mode) throws IOException {
+    check("fchmod", syscall(Syscall.FCHMOD, number, mode));
+  }
+
+  @Override
+  public synchronized void close() {
+    if (number >= 0) {
+      int closing = number;
+      number = -1;
+      syscall(Syscall.CLOSE, closing);
+    }
+  }
+}

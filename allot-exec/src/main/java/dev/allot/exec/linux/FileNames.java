@@ -1,0 +1,21 @@
+package dev.allot.exec.linux;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import java.net.URLDecoder;
+import java.nio.file.Path;
+
+/** File names as the kernel has them. */
+final class FileNames {
+  private FileNames() {}
+
+  /** A name need not be text. Only a path's URI shows the bytes of one that is not. */
+  static byte[] bytes(Path path) {
+    String text = path.toString();
+    if (text.chars().anyMatch(character -> character > Byte.MAX_VALUE)) {
+      String escaped = path.toUri().getRawPath().replace("+", "%2B").replaceFirst("/$", "");
+      text = URLDecoder.decode(escaped, ISO_8859_1);
+    }
+    return text.getBytes(ISO_8859_1);
+  }
+}

@@ -1,0 +1,151 @@
+package dev.allot.exec.linux;
+
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A process of a few pages that makes the system calls which the peer sends it, and decides
+ * nothing. One thread at a time may use it.
+ */
+public final class Proxy implements AutoCloseable {
+  private static final int REPLY_LIMIT_SECONDS = 30;
+  private static final int FILE_ACTIONS_BYTES = 256;
+
+  private final Descriptor connection;
+  private final long pid;
+
+  private Proxy(Descriptor connection, long pid) {
+    this.connection = connection;
+    this.pid = pid;
+  }
+
+  /** Starts one as the peer's child. It has whatever else the JVM has left open. */
+  public static Proxy start(String name) throws IOException {
+    Descriptor.Pair ends = Descriptor.connection();
+    try (Descriptor far = ends.far();
+        Descriptor program = Descriptor.sealed(name, ProxyImage.build());
+        Arena arena = Arena.ofConfined()) {
+      String path = "/proc/" + ProcessHandle.current().pid() + "/fd/" + program.number();
+      MemorySegment pid = arena.allocate(JAVA_INT);
+      long words = arena.allocateFrom(JAVA_LONG, arena.allocateFrom(name).address(), 0).address();
+      long noVariables = words + Long.BYTES;
+      long actions = arena.allocate(FILE_ACTIONS_BYTES, Long.BYTES).address();
+      Libc.call("posix_spawn_file_actions_init", actions);
+      Libc.call("posix_spawn_file_actions_adddup2", actions, far.number(), CallList.CONNECTION);
+      long file = arena.allocateFrom(path).address();
+      long error = Libc.call("posix_spawn", pid.address(), file, actions, 0, words, noVariables);
+      Libc.call("posix_spawn_file_actions_destroy", actions);
+      Libc.check("cannot run a program from memory", -(int) error);
+      return new Proxy(ends.near(), pid.get(JAVA_INT, 0));
+    } catch (IOException e) {
+      ends.near().close();
+      throw e;
+    }
+  }
+
+  /** Makes a proxy that is this one's child, and is killed when this one ends. */
+  public Proxy fork(int cloneFlags) throws IOException {
+    CallList list = new CallList();
+    CallList.Label child = new CallList.Label();
+    CallList.Label parent = new CallList.Label();
+    list.failTo(parent);
+    list.receive(1);
+    CallList.Call clone =
+        list.call(Syscall.CLONE, cloneFlags | Linux.SIGCHLD).require("clone").ifEqual(child);
+    list.mark(parent);
+    list.call(Syscall.CLOSE, CallList.FIRST_FREE);
+    list.end().then(CallList.Label.IDLE);
+    list.mark(child);
+    list.call(Syscall.PRCTL, Linux.PR_SET_PDEATHSIG, Linux.SIGKILL);
+    list.keepAs(CallList.CONNECTION);
+
+    Descriptor.Pair ends = Descriptor.connection();
+    try (Descriptor far = ends.far()) {
+      return new Proxy(ends.near(), run(list, far).of(clone));
+    } catch (IOException e) {
+      ends.near().close();
+      throw e;
+    }
+  }
+
+  /** For a list that forked, and left the connection to the child. */
+  public Proxy succeededBy(long childPid) {
+    return new Proxy(connection, childPid);
+  }
+
+  public long pid() {
+    return pid;
+  }
+
+  /** Can be read when a reply has come, or the process has ended. */
+  public Descriptor connection() {
+    return connection;
+  }
+
+  /** Sends a list that replies once, and throws if a required call fails. */
+  public CallList.Reply run(CallList list, Descriptor... descriptors) throws IOException {
+    send(list, descriptors);
+    boolean replied =
+        Descriptor.poll(TimeUnit.SECONDS.toNanos(REPLY_LIMIT_SECONDS), connection) != 0;
+    CallList.Reply reply = replied ? receive(list) : null;
+    if (reply == null) {
+      // A late reply would be taken for the next list's.
+      close();
+      throw new IOException("a process of the launcher was killed or is stuck");
+    }
+    String failure = reply.failure();
+    if (failure != null) {
+      throw new IOException(failure);
+    }
+    return reply;
+  }
+
+  /** If it throws, the proxy has none of the descriptors. */
+  public void send(CallList list, Descriptor... descriptors) throws IOException {
+    if (!list.fits()) {
+      throw new IOException("too many system calls for one list");
+    }
+    ByteBuffer message = CallList.allocate(ProxyImage.HEADER_BYTES + list.size());
+    list.copyTo(message.putLong(list.start()).putLong(list.size()));
+    connection.write(message.flip());
+    if (descriptors.length > 0) {
+      connection.pass(List.of(descriptors));
+    }
+  }
+
+  /** Waits for the list's next reply. Returns null if the process has ended. */
+  public CallList.@Nullable Reply receive(CallList list) throws IOException {
+    ByteBuffer reply = CallList.allocate(list.replyBytes());
+    while (reply.hasRemaining()) {
+      ByteBuffer piece = connection.read(reply.remaining());
+      if (piece == null) {
+        return null;
+      }
+      reply.put(piece);
+    }
+    return list.new Reply(reply);
+  }
+
+  /** Between lists, it can have nothing else to say. */
+  public boolean hasEnded() {
+    try {
+      return connection.number() < 0 || Descriptor.poll(0, connection) != 0;
+    } catch (IOException _) {
+      return true;
+    }
+  }
+
+  /** The process ends when it next waits for a list. */
+  @Override
+  public void close() {
+    connection.close();
+  }
+}

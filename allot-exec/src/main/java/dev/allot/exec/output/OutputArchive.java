@@ -1,0 +1,174 @@
+package dev.allot.exec.output;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.hash.Hashing;
+import dev.allot.env.Runner;
+import dev.allot.exec.Folders;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.time.Duration;
+import java.time.InstantSource;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The output files of runs that have ended, in a folder for each lane. When they outgrow the
+ * budget, the lane that holds the most loses its oldest, so a lane within an equal part loses none.
+ */
+final class OutputArchive {
+  static final Duration LIFE = Duration.ofDays(7);
+
+  /** Counting each file as at least this bounds the number of files, and the index in memory. */
+  private static final long LEAST_FILE_BYTES = 16 << 10;
+
+  /** One folder's files. */
+  private static final class Shelf {
+    final Path folder;
+    final Deque<Kept> oldestFirst = new ArrayDeque<>();
+    long bytes;
+
+    Shelf(Path folder) {
+      this.folder = folder;
+    }
+  }
+
+  private static final class Kept {
+    final Shelf shelf;
+    final String name;
+    final long bytes;
+    final long endedAtMs;
+    volatile boolean knownSound;
+
+    Kept(Shelf shelf, String name, long size, long endedAtMs) {
+      this.shelf = shelf;
+      this.name = name;
+      this.bytes = Math.max(size, LEAST_FILE_BYTES);
+      this.endedAtMs = endedAtMs;
+    }
+
+    Path path() {
+      return shelf.folder.resolve(name);
+    }
+  }
+
+  private final Path folder;
+  private final long budgetBytes;
+  private final InstantSource clock;
+  private final Map<Path, Shelf> shelves = new HashMap<>();
+  private final Map<String, Kept> byName = new HashMap<>();
+  private long keptBytes;
+  private boolean loaded;
+
+  OutputArchive(Path folder, long budgetBytes, InstantSource clock) {
+    this.folder = folder;
+    this.budgetBytes = budgetBytes;
+    this.clock = clock;
+  }
+
+  /** Finds what earlier starts kept. */
+  synchronized void load() throws IOException {
+    if (!loaded && Files.exists(folder)) {
+      List<Kept> found = new ArrayList<>();
+      try (Stream<Path> files = Files.find(folder, 2, (_, file) -> file.isRegularFile())) {
+        for (Path file : files.toList()) {
+          var attributes = Files.readAttributes(file, BasicFileAttributes.class);
+          found.add(kept(file, attributes.size(), attributes.lastModifiedTime().toMillis()));
+        }
+      }
+      found.sort(Comparator.comparingLong(kept -> kept.endedAtMs));
+      found.forEach(this::remember);
+    }
+    loaded = true;
+  }
+
+  /** Makes the lane's folder, and returns the path of a new file in it. */
+  Path prepare(String lane, String name) throws IOException {
+    load();
+    Folders.create(folder, "rwx------");
+    return Folders.create(folderOf(lane), "rwx------").resolve(name);
+  }
+
+  synchronized void add(String lane, String name, long size) {
+    Kept added = kept(folderOf(lane).resolve(name), size, clock.millis());
+    added.knownSound = true;
+    remember(added);
+    trim();
+  }
+
+  /** Returns null if the file is gone or damaged. */
+  Runner.@Nullable Output read(String name, long offset) {
+    try {
+      Kept kept = find(name);
+      if (kept == null) {
+        return null;
+      }
+      try (OutputFile file = OutputFile.open(kept.path())) {
+        kept.knownSound = kept.knownSound || file.isSound();
+        return kept.knownSound ? file.read(offset) : null;
+      }
+    } catch (IOException _) {
+      return null;
+    }
+  }
+
+  synchronized void expire() {
+    long tooOldMs = clock.millis() - LIFE.toMillis();
+    for (Shelf shelf : List.copyOf(shelves.values())) {
+      while (!shelf.oldestFirst.isEmpty() && shelf.oldestFirst.getFirst().endedAtMs < tooOldMs) {
+        dropOldest(shelf);
+      }
+    }
+    trim();
+  }
+
+  private synchronized @Nullable Kept find(String name) throws IOException {
+    load();
+    return byName.get(name);
+  }
+
+  private void trim() {
+    while (keptBytes > budgetBytes) {
+      dropOldest(Collections.max(shelves.values(), Comparator.comparingLong(each -> each.bytes)));
+    }
+  }
+
+  private Kept kept(Path file, long size, long endedAtMs) {
+    Shelf shelf = shelves.computeIfAbsent(file.getParent(), Shelf::new);
+    return new Kept(shelf, file.getFileName().toString(), size, endedAtMs);
+  }
+
+  private void remember(Kept kept) {
+    byName.put(kept.name, kept);
+    kept.shelf.oldestFirst.addLast(kept);
+    kept.shelf.bytes += kept.bytes;
+    keptBytes += kept.bytes;
+  }
+
+  private void dropOldest(Shelf shelf) {
+    Kept oldest = shelf.oldestFirst.removeFirst();
+    shelf.bytes -= oldest.bytes;
+    keptBytes -= oldest.bytes;
+    if (shelf.oldestFirst.isEmpty()) {
+      shelves.remove(shelf.folder);
+    }
+    byName.remove(oldest.name);
+    // What cannot be deleted now is found again at the next start.
+    var _ = oldest.path().toFile().delete();
+  }
+
+  /** A lane's path may be too long for a file's name. */
+  private Path folderOf(String lane) {
+    return folder.resolve(Hashing.farmHashFingerprint64().hashString(lane, UTF_8).toString());
+  }
+}

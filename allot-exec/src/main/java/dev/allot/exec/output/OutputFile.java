@@ -1,0 +1,138 @@
+package dev.allot.exec.output;
+
+import dev.allot.env.Runner;
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One stream on disk: a header, the stream's start, and a ring of its latest bytes. The header has
+ * a checksum, the file's state and the count of bytes printed.
+ *
+ * <p>The file is never synced, so after a power cut only its checksum tells that it is sound.
+ */
+public final class OutputFile implements Closeable {
+  public static final int HEAD_BYTES = 1 << 20;
+  public static final int RING_BYTES = 7 << 20;
+  private static final int HEADER_BYTES = 2 * Integer.BYTES + Long.BYTES;
+  private static final int MOST_READ_BYTES = 256 << 10;
+
+  /** As data format 1 has it. */
+  private static final int ENDED_WITHOUT_CHECKSUM = 1;
+
+  private static final int OPEN = 2;
+  private static final int ENDED = 3;
+
+  private final RandomAccessFile file;
+  private int checksum;
+  private int state = OPEN;
+  private long totalBytes;
+
+  private OutputFile(RandomAccessFile file) {
+    this.file = file;
+  }
+
+  static OutputFile create(Path path) throws IOException {
+    return new OutputFile(new RandomAccessFile(path.toFile(), "rw"));
+  }
+
+  static OutputFile open(Path path) throws IOException {
+    var opened = new OutputFile(new RandomAccessFile(path.toFile(), "r"));
+    try {
+      opened.checksum = opened.file.readInt();
+      opened.state = opened.file.readInt();
+      opened.totalBytes = Math.max(0, opened.file.readLong());
+      return opened;
+    } catch (IOException e) {
+      opened.close();
+      throw e;
+    }
+  }
+
+  /** Takes all of the buffer. */
+  void append(ByteBuffer output) throws IOException {
+    FileChannel channel = file.getChannel();
+    while (output.hasRemaining()) {
+      int count = (int) Math.min(output.remaining(), contiguousBytes(totalBytes));
+      int written = channel.write(output.slice().limit(count), position(totalBytes));
+      output.position(output.position() + written);
+      totalBytes += written;
+    }
+    writeHeader();
+  }
+
+  /** Records that nothing follows. */
+  void end() throws IOException {
+    checksum = checksumOfContents();
+    state = ENDED;
+    writeHeader();
+  }
+
+  /** Reads the whole file. One that was never ended has nothing to check. */
+  boolean isSound() throws IOException {
+    return state == ENDED
+        ? checksum == checksumOfContents()
+        : state == OPEN || state == ENDED_WITHOUT_CHECKSUM;
+  }
+
+  /**
+   * Returns null at the last byte of a file that was never ended, as more may have been printed.
+   */
+  Runner.@Nullable Output read(long offset) throws IOException {
+    long start = Math.clamp(offset, 0, totalBytes);
+    if (start == totalBytes && state == OPEN) {
+      return null;
+    }
+    if (start >= HEAD_BYTES) {
+      start = Math.max(start, totalBytes - RING_BYTES);
+    }
+    long available = Math.min(totalBytes - start, contiguousBytes(start));
+    byte[] bytes = new byte[(int) Math.min(available, MOST_READ_BYTES)];
+    file.seek(position(start));
+    file.readFully(bytes);
+    return new Runner.Output(start, bytes, state != OPEN && start + bytes.length == totalBytes);
+  }
+
+  long size() {
+    return HEADER_BYTES + Math.min(totalBytes, HEAD_BYTES + RING_BYTES);
+  }
+
+  @Override
+  public void close() throws IOException {
+    file.close();
+  }
+
+  private void writeHeader() throws IOException {
+    ByteBuffer header = ByteBuffer.allocate(HEADER_BYTES);
+    file.getChannel().write(header.putInt(checksum).putInt(state).putLong(totalBytes).flip(), 0);
+  }
+
+  private int checksumOfContents() throws IOException {
+    var crc = new CRC32C();
+    byte[] buffer = new byte[(int) Math.min(size(), MOST_READ_BYTES)];
+    file.seek(HEADER_BYTES);
+    for (long left = size() - HEADER_BYTES; left > 0; left -= buffer.length) {
+      int count = (int) Math.min(left, buffer.length);
+      file.readFully(buffer, 0, count);
+      crc.update(buffer, 0, count);
+    }
+    return (int) crc.getValue();
+  }
+
+  private static long position(long offset) {
+    return HEADER_BYTES
+        + (offset < HEAD_BYTES ? offset : HEAD_BYTES + (offset - HEAD_BYTES) % RING_BYTES);
+  }
+
+  /** The bytes from {@code offset} to the end of the head or the ring. */
+  private static long contiguousBytes(long offset) {
+    return offset < HEAD_BYTES
+        ? HEAD_BYTES - offset
+        : RING_BYTES - (offset - HEAD_BYTES) % RING_BYTES;
+  }
+}

@@ -1,0 +1,198 @@
+package dev.allot.exec.output;
+
+import dev.allot.api.OutputQuery;
+import dev.allot.api.Tail;
+import dev.allot.env.Runner;
+import dev.allot.log.Log;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.InstantSource;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One stream of a running command. It is in memory while a result could hold it, and then in an
+ * {@link OutputFile}.
+ *
+ * <p>The file drops the middle of a long stream. A <em>reader</em> must lose nothing, so while
+ * there is one the command is held back as by a full pipe. A reader that stops asking is forgotten.
+ */
+public final class OutputLog {
+  /** Longer than a client's patience, so that a reader outlasts the loss of the peer it calls. */
+  static final Duration READER_LEASE = Duration.ofMinutes(1);
+
+  /** The rest of the ring takes what the pipe still holds when the command ends. */
+  static final int MOST_UNREAD_BYTES = OutputFile.RING_BYTES - (2 << 20);
+
+  private static final int MOST_WAITING_QUERIES = 16;
+
+  /** Where the stream's file goes, if it comes to one. */
+  interface Place {
+    Path prepare() throws IOException;
+  }
+
+  private record Waiting(long offset, long untilMs, Consumer<Runner.@Nullable Output> reply) {}
+
+  private final Place place;
+  private final InstantSource clock;
+  private final Executor callbacks;
+  private final Log log;
+  private final OutputTail tail = new OutputTail();
+  private final List<Waiting> waiting = new ArrayList<>(0);
+  private @Nullable OutputFile file;
+  private @Nullable Runnable onRoom;
+  private long readUpTo;
+  private long readerUntilMs;
+  private boolean released;
+  private boolean diskFailed;
+  private boolean ended;
+
+  OutputLog(Place place, boolean followed, InstantSource clock, Executor callbacks, Log log) {
+    this.place = place;
+    this.clock = clock;
+    this.callbacks = callbacks;
+    this.log = log;
+    readerUntilMs = followed ? clock.millis() + READER_LEASE.toMillis() : 0;
+  }
+
+  /**
+   * Takes all of the buffer. Returns false if the caller should read no more of the command's pipe
+   * until {@link #whenRoom}. If the disk fails, the log ends there and the task goes on.
+   */
+  synchronized boolean append(ByteBuffer output) {
+    if (tail.totalBytes() + output.remaining() > Tail.MAX_BYTES) {
+      moveToDisk();
+    }
+    tail.append(output);
+    if (file != null && !diskFailed) {
+      try {
+        file.append(output);
+      } catch (IOException e) {
+        failed(e);
+      }
+    }
+    output.position(output.limit());
+    wake();
+    return hasRoom();
+  }
+
+  /** Runs the action once, on a thread of the store. */
+  synchronized void whenRoom(Runnable action) {
+    onRoom = action;
+    wake();
+  }
+
+  /** The text of the result's {@link Tail}. */
+  public synchronized String tail() {
+    return tail.text();
+  }
+
+  /** From now on the command is not held back. */
+  synchronized void release() {
+    released = true;
+    wake();
+  }
+
+  /** Returns false, with no reply, if the stream has ended and must be read from the store. */
+  synchronized boolean read(OutputQuery query, Consumer<Runner.@Nullable Output> reply) {
+    if (ended) {
+      return false;
+    }
+    long nowMs = clock.millis();
+    if (query.reader()) {
+      readUpTo = Math.max(readUpTo, query.offset());
+      readerUntilMs = nowMs + READER_LEASE.toMillis();
+    }
+    long waitMs = waiting.size() < MOST_WAITING_QUERIES ? query.waitMs() : 0;
+    waiting.add(new Waiting(query.offset(), nowMs + waitMs, reply));
+    wake();
+    return true;
+  }
+
+  /**
+   * Answers whoever need wait no longer. Time alone can be the cause, so it is also called idly.
+   */
+  synchronized void wake() {
+    if (onRoom != null && hasRoom()) {
+      callbacks.execute(onRoom);
+      onRoom = null;
+    }
+    waiting.removeIf(this::answerIfDue);
+  }
+
+  /**
+   * Returns the bytes that the log takes on disk, or 0 if it has no file.
+   *
+   * @param inResult the run's result will hold the tail
+   */
+  synchronized long end(boolean inResult) {
+    if (!inResult || !Tail.isWhole(tail.text())) {
+      moveToDisk();
+    }
+    ended = true;
+    released = true;
+    try (OutputFile written = file) {
+      if (written != null && !diskFailed) {
+        written.end();
+      }
+      wake();
+    } catch (IOException e) {
+      failed(e);
+      wake();
+    }
+    return file == null ? 0 : file.size();
+  }
+
+  private boolean answerIfDue(Waiting query) {
+    boolean due = ended || query.offset() < tail.totalBytes() || clock.millis() >= query.untilMs();
+    if (due) {
+      Runner.Output piece = piece(query.offset());
+      callbacks.execute(() -> query.reply().accept(piece));
+    }
+    return due;
+  }
+
+  private Runner.@Nullable Output piece(long offset) {
+    byte[] latest = tail.bytes();
+    long latestFrom = tail.totalBytes() - latest.length;
+    if (offset >= latestFrom) {
+      int from = (int) Math.min(offset - latestFrom, latest.length);
+      byte[] rest = Arrays.copyOfRange(latest, from, latest.length);
+      return new Runner.Output(latestFrom + from, rest, ended);
+    }
+    try {
+      return file == null ? null : file.read(offset);
+    } catch (IOException _) {
+      return null;
+    }
+  }
+
+  private boolean hasRoom() {
+    long unread = tail.totalBytes() - Math.max(readUpTo, OutputFile.HEAD_BYTES);
+    return unread < MOST_UNREAD_BYTES || released || clock.millis() >= readerUntilMs;
+  }
+
+  /** Must come while the tail still has the whole stream. */
+  private void moveToDisk() {
+    if (file == null && !diskFailed) {
+      try {
+        file = OutputFile.create(place.prepare());
+        file.append(ByteBuffer.wrap(tail.bytes()));
+      } catch (IOException e) {
+        failed(e);
+      }
+    }
+  }
+
+  private void failed(IOException cause) {
+    diskFailed = true;
+    released = true;
+    log.sayRarely("output", "the rest of a task's output is not kept: " + cause);
+  }
+}

@@ -1,0 +1,132 @@
+package dev.allot.exec.output;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import dev.allot.api.Output;
+import dev.allot.api.OutputQuery;
+import dev.allot.env.Runner;
+import dev.allot.log.Log;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.URLEncoder;
+import java.nio.file.Path;
+import java.time.InstantSource;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The output of this peer's runs, while they run and after. Output that fits in a result is served
+ * from there once the run has ended, and never has a file.
+ */
+public final class OutputStore implements AutoCloseable {
+  public static final long BUDGET_BYTES = 1L << 30;
+
+  private static final int THREADS = 2;
+  private static final long WAKE_PERIOD_MS = 1_000;
+  private static final long EXPIRY_PERIOD_MS = 60_000;
+
+  private record Attempt(String taskId, int number) {
+    static Attempt of(Runner.Launch launch) {
+      return new Attempt(launch.taskId(), launch.attempt());
+    }
+
+    /** The id may come from a request, so it is encoded to stay one file name. */
+    String fileName(Output.Stream stream) {
+      String suffix = stream == Output.Stream.STDOUT ? ".out" : ".err";
+      return URLEncoder.encode(taskId, UTF_8) + "." + number + suffix;
+    }
+  }
+
+  private final OutputArchive archive;
+  private final InstantSource clock;
+  private final Log log;
+  private final Map<Attempt, RunOutput> running = new ConcurrentHashMap<>();
+  private final ScheduledExecutorService keeper =
+      new ScheduledThreadPoolExecutor(
+          THREADS,
+          Thread.ofPlatform().daemon().name("allot-output-", 1).factory(),
+          new ThreadPoolExecutor.DiscardPolicy());
+
+  public OutputStore(Path folder, long budgetBytes, InstantSource clock, Log log) {
+    this.clock = clock;
+    this.log = log;
+    archive = new OutputArchive(folder, budgetBytes, clock);
+    var _ = keeper.scheduleWithFixedDelay(this::wake, WAKE_PERIOD_MS, WAKE_PERIOD_MS, MILLISECONDS);
+    var _ = keeper.scheduleWithFixedDelay(this::expire, 0, EXPIRY_PERIOD_MS, MILLISECONDS);
+  }
+
+  /** Touches no disk. */
+  public RunOutput begin(Runner.Launch launch) {
+    var output =
+        new RunOutput(
+            launch, logOf(launch, Output.Stream.STDOUT), logOf(launch, Output.Stream.STDERR));
+    running.put(Attempt.of(launch), output);
+    return output;
+  }
+
+  /** May write to the disk. */
+  public void end(RunOutput output, boolean succeeded) {
+    Runner.Launch launch = output.launch();
+    boolean mayBeRetried = !succeeded && launch.request().hasRetries();
+    for (Output.Stream stream : Output.Stream.values()) {
+      OutputLog ending = output.of(stream);
+      // A read that finds the log ended must find its file in the archive.
+      synchronized (ending) {
+        long size = ending.end(!mayBeRetried);
+        if (size > 0) {
+          archive.add(launch.request().lane(), Attempt.of(launch).fileName(stream), size);
+        }
+      }
+    }
+    running.remove(Attempt.of(launch));
+  }
+
+  /** Does not block. The reply comes on a thread of the store's, with null if nothing is kept. */
+  public void read(String taskId, OutputQuery query, Consumer<Runner.@Nullable Output> reply) {
+    var attempt = new Attempt(taskId, requireNonNull(query.attempt()));
+    keeper.execute(
+        () -> {
+          RunOutput output = running.get(attempt);
+          if (output == null || !output.of(query.stream()).read(query, reply)) {
+            reply.accept(archive.read(attempt.fileName(query.stream()), query.offset()));
+          }
+        });
+  }
+
+  void expire() {
+    try {
+      archive.load();
+      archive.expire();
+    } catch (IOException | UncheckedIOException e) {
+      log.say("cannot expire old output: " + e);
+    }
+  }
+
+  @Override
+  public void close() {
+    keeper.shutdown();
+  }
+
+  private void wake() {
+    for (RunOutput output : running.values()) {
+      output.stdout().wake();
+      output.stderr().wake();
+    }
+  }
+
+  private OutputLog logOf(Runner.Launch launch, Output.Stream stream) {
+    return new OutputLog(
+        () -> archive.prepare(launch.request().lane(), Attempt.of(launch).fileName(stream)),
+        Boolean.TRUE.equals(launch.request().followed()),
+        clock,
+        keeper,
+        log);
+  }
+}

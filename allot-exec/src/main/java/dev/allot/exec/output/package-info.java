@@ -1,0 +1,2 @@
+/** Keeps what tasks print, while they run and after. */
+package dev.allot.exec.output;

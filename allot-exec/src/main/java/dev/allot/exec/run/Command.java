@@ -1,0 +1,201 @@
+package dev.allot.exec.run;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
+import com.google.common.base.Splitter;
+import dev.allot.api.TaskRequest;
+import dev.allot.env.Runner;
+import dev.allot.exec.account.TaskUser;
+import dev.allot.exec.cell.CellFiles;
+import dev.allot.exec.linux.CallList;
+import dev.allot.exec.linux.Libc;
+import dev.allot.exec.linux.Linux;
+import dev.allot.exec.linux.Syscall;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The calls that use a task's own words: its folder, its output files and its exec. They are made
+ * after all privilege is given up, and their failure is the task's.
+ */
+public final class Command {
+  private static final String SHELL = "/bin/sh";
+
+  private record Step(CallList.Call call, String purpose) {}
+
+  /** A file that may be the program. */
+  private record Candidate(CallList.Call exists, CallList.Call exec) {}
+
+  private final TaskRequest request;
+  private final TaskUser user;
+  private final String account;
+  private final String folder;
+  private final List<String> words = new ArrayList<>();
+  private final Map<String, String> environment = new TreeMap<>();
+  private final List<Step> steps = new ArrayList<>();
+  private final List<Candidate> candidates = new ArrayList<>();
+
+  Command(Runner.Launch launch, TaskUser user, CellFiles files) throws CannotRun {
+    request = launch.request();
+    this.user = user;
+    account = user.account().name();
+    String scratch = files.scratchInside().toString();
+    folder = absolute(scratch, requireNonNullElse(request.cwd(), ""));
+    if (request.script() != null) {
+      words.addAll(Script.of(request.script()).interpreter());
+      words.add(files.scriptInside().toString());
+    }
+    words.addAll(requireNonNullElse(request.command(), List.of()));
+
+    environment.put("PATH", "/usr/local/bin:/usr/bin:/bin");
+    environment.put("HOME", scratch);
+    environment.put("TMPDIR", scratch);
+    environment.put("USER", account);
+    environment.put("LOGNAME", account);
+    environment.put("PWD", folder);
+    // It sorts as no locale does, on every peer, and lets programs read names that are not ASCII.
+    environment.put("LANG", "C.UTF-8");
+    environment.putAll(user.variables());
+    environment.putAll(requireNonNullElse(request.env(), Map.<String, String>of()));
+    environment.put("ALLOT_TASK_ID", launch.taskId());
+    environment.put("ALLOT_TASK_KEY", requireNonNullElse(request.key(), ""));
+    environment.put("ALLOT_LANE", request.lane());
+    environment.put("ALLOT_ATTEMPT", Integer.toString(launch.attempt()));
+    environment.put("ALLOT_SLOTS", Integer.toString(request.slotsOrDefault()));
+    check();
+  }
+
+  private void check() throws CannotRun {
+    for (String word : words) {
+      checkText("an argument", word);
+    }
+    for (Map.Entry<String, String> variable : environment.entrySet()) {
+      if (variable.getKey().isEmpty() || variable.getKey().contains("=")) {
+        throw new CannotRun("a variable's name is empty or has an = in it");
+      }
+      checkText("a variable's name", variable.getKey());
+      checkText("a variable", variable.getValue());
+    }
+    checkText("the working folder", folder);
+    checkText("an output file's name", request.stdout() + " " + request.stderr());
+  }
+
+  /** What would not arrive as it was sent is refused. */
+  private static void checkText(String what, String text) throws CannotRun {
+    if (text.indexOf(0) >= 0 || !new String(text.getBytes(UTF_8), UTF_8).equals(text)) {
+      throw new CannotRun(what + " has a NUL in it, or is not Unicode");
+    }
+  }
+
+  private static String absolute(String base, String path) {
+    return path.isEmpty() ? base : path.startsWith("/") ? path : base + "/" + path;
+  }
+
+  void addFileCalls(CallList list, CallList.Label failed) {
+    CallList.Call enter = list.call(Syscall.CHDIR, list.text(folder)).ifLess(failed);
+    steps.add(
+        new Step(enter, "the account " + account + " cannot enter the working folder " + folder));
+    String stdout = request.stdout();
+    String stderr = request.stderr();
+    if (stdout != null) {
+      redirect(list, 1, stdout, failed);
+    }
+    if (stderr != null && stdout != null && partsOf(stderr).equals(partsOf(stdout))) {
+      list.call(Syscall.DUP3, 1, 2);
+    } else if (stderr != null) {
+      redirect(list, 2, stderr, failed);
+    }
+  }
+
+  private List<String> partsOf(String path) {
+    return Splitter.on('/')
+        .omitEmptyStrings()
+        .splitToStream(absolute(folder, path))
+        .filter(part -> !part.equals("."))
+        .toList();
+  }
+
+  private void redirect(CallList list, int stream, String path, CallList.Label failed) {
+    int flags = Linux.O_WRONLY | Linux.O_CREAT | Linux.O_TRUNC | Linux.O_NOCTTY | Linux.O_CLOEXEC;
+    CallList.Call open = list.open(list.text(path), flags).ifLess(failed);
+    steps.add(new Step(open, "the account " + account + " cannot write " + absolute(folder, path)));
+    list.call(Syscall.DUP3, 0, stream).argumentFrom(0, open.result()).require("dup3");
+  }
+
+  /**
+   * Runs the first file of that name on the path. As in a shell, one with no header is a script. If
+   * none runs, the list goes on.
+   */
+  void addExec(CallList list, CallList.Label failed) {
+    List<String> variables = new ArrayList<>();
+    environment.forEach((name, value) -> variables.add(name + "=" + value));
+    int variablesAt = list.texts(variables);
+    long[] pointers = new long[words.size() + 2];
+    pointers[0] = list.text(SHELL);
+    for (int i = 0; i < words.size(); i++) {
+      pointers[i + 1] = list.text(words.get(i));
+    }
+    int arguments = list.words(pointers) + Long.BYTES;
+    int noHeader = list.words(-Linux.ENOEXEC);
+    for (String file : files()) {
+      CallList.Label next = new CallList.Label();
+      pointers[1] = list.text(file);
+      CallList.Call exists = list.call(Syscall.FACCESSAT, Linux.AT_FDCWD, pointers[1]).ifLess(next);
+      CallList.Call exec = list.call(Syscall.EXECVE, pointers[1], arguments, variablesAt);
+      exec.comparedWith(noHeader).ifLess(next).ifGreater(next);
+      candidates.add(new Candidate(exists, exec));
+      CallList.Call shell =
+          list.call(Syscall.EXECVE, pointers[0], list.words(pointers), variablesAt);
+      shell.then(failed);
+      steps.add(new Step(shell, "cannot run " + file + " with " + SHELL));
+      list.mark(next);
+    }
+  }
+
+  private List<String> files() {
+    String program = words.getFirst();
+    if (program.contains("/") || program.isEmpty()) {
+      return List.of(program);
+    }
+    return Splitter.on(':')
+        .splitToStream(requireNonNull(environment.get("PATH")))
+        .map(entry -> (entry.isEmpty() ? "." : entry) + "/" + program)
+        .toList();
+  }
+
+  /** Why the command never began, or null if nothing here failed. */
+  @Nullable CannotRun failure(CallList.Reply reply, boolean gaveUp) {
+    for (Step step : steps) {
+      if (reply.of(step.call()) < 0) {
+        return new CannotRun(step.purpose() + ": " + describe(reply.of(step.call())));
+      }
+    }
+    return gaveUp ? notRun(reply) : null;
+  }
+
+  private String describe(long error) {
+    return Libc.describe(error) + (error == -Linux.EACCES ? user.wayOut() : "");
+  }
+
+  private CannotRun notRun(CallList.Reply reply) {
+    String program = words.getFirst();
+    String refusal = "the account " + account + " cannot run " + program + ": ";
+    for (Candidate candidate : candidates) {
+      long exec = reply.of(candidate.exec());
+      if (exec < 0) {
+        return new CannotRun(
+            refusal + (exec == -Linux.ENOENT ? "its interpreter is missing" : describe(exec)));
+      }
+    }
+    long exists = reply.of(candidates.getFirst().exists());
+    if (program.contains("/") && exists != -Linux.ENOENT && exists != -Linux.ENOTDIR) {
+      return new CannotRun(refusal + describe(exists));
+    }
+    return new CannotRun(CannotRun.NOT_FOUND_CODE, "command not found: " + program);
+  }
+}

@@ -1,0 +1,279 @@
+package dev.allot.exec.run;
+
+import dev.allot.env.Runner;
+import dev.allot.exec.Launcher;
+import dev.allot.exec.account.TaskUser;
+import dev.allot.exec.cell.Cell;
+import dev.allot.exec.cell.CellPool;
+import dev.allot.exec.limit.CellGroups;
+import dev.allot.exec.limit.Cgroup;
+import dev.allot.exec.limit.CpuShare;
+import dev.allot.exec.limit.DiskUse;
+import dev.allot.exec.limit.Leftovers;
+import dev.allot.exec.limit.LimitWatch;
+import dev.allot.exec.limit.ScratchWatch;
+import dev.allot.exec.output.RunOutput;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+
+/** One attempt at a command: it finds a cell, runs there, and says truly how that ended. */
+public final class CommandRun implements Runner.Run {
+  private final Runner.Launch launch;
+  private final RunOutput output;
+  private final Executor loop;
+  private final Wishes wishes;
+  private final RunTimes times = new RunTimes();
+  private volatile @Nullable Supervision supervision;
+  private long leftoverBytes;
+  private boolean refusedByCell;
+
+  public CommandRun(Runner.Launch launch, RunOutput output, Executor loop) {
+    this.launch = launch;
+    this.output = output;
+    this.loop = loop;
+    wishes = new Wishes(launch.speed());
+  }
+
+  @Override
+  public void kill() {
+    wishes.kill();
+  }
+
+  @Override
+  public void terminate() {
+    wishes.setTerminate(true);
+  }
+
+  @Override
+  public void freeze() {
+    wishes.setFreeze(true);
+  }
+
+  @Override
+  public void thaw() {
+    wishes.setFreeze(false);
+  }
+
+  @Override
+  public void setSpeed(double speed) {
+    wishes.setSpeed(speed);
+  }
+
+  @Override
+  public void setMemoryCeilingMb(long ceilingMb) {
+    wishes.setCeiling(ceilingMb < launch.memoryMb() ? ceilingMb << 20 : LimitWatch.NO_CEILING);
+  }
+
+  @Override
+  public void measure(Runnable onMeasured) {
+    wishes.measure(() -> loop.execute(onMeasured));
+  }
+
+  @Override
+  public long memoryMb() {
+    Supervision seen = supervision;
+    return seen == null ? 0 : megabytes(seen.limits().heldBytes());
+  }
+
+  @Override
+  public boolean atCeiling() {
+    Supervision seen = supervision;
+    return seen != null && seen.limits().atCeiling();
+  }
+
+  @Override
+  public long keptFromCpuMs() {
+    Supervision seen = supervision;
+    return seen == null ? 0 : seen.cpu().keptFromCpuMs();
+  }
+
+  @Override
+  public long heldUpMicros() {
+    return times.heldUpMicros();
+  }
+
+  /** False if the command surely never began. */
+  public boolean mayHaveRun() {
+    Supervision seen = supervision;
+    return seen != null && seen.started() && !refusedByCell;
+  }
+
+  /** Blocks until no process of the run is left. Throws if the peer, not the task, is at fault. */
+  public Runner.Exit execute(Launcher launcher) throws IOException {
+    try {
+      long waitingSince = System.nanoTime();
+      boolean wanted = wishes.awaitStart();
+      times.postpone(System.nanoTime() - waitingSince);
+      if (!wanted) {
+        return new Runner.Exit(Spawn.KILLED, "", "", null, 0, 0, null, true, true, 0, 0, 0);
+      }
+      var tenant =
+          new CellPool.Tenant(
+              launch.laneId(), launch.request().lane(), launcher.users().of(launch));
+      return executeFor(tenant, launcher);
+    } catch (CannotRun e) {
+      return new Runner.Exit(e.code(), "", "", e.getMessage(), 0, 0, null, true, false, 0, 0, 0);
+    } catch (InterruptedException _) {
+      throw new InterruptedIOException();
+    }
+  }
+
+  private Runner.Exit executeFor(CellPool.Tenant tenant, Launcher launcher)
+      throws IOException, CannotRun {
+    Cell cell = launcher.cells().take(tenant);
+    ScratchWatch.User scratch = new Scratch(cell);
+    Leftovers leftovers = launcher.cellMaker().leftovers();
+    leftoverBytes = leftovers.bear(launch.laneId(), launch.memoryMb() << 20);
+    boolean reusable = false;
+    try {
+      launcher.scratch().add(scratch);
+      long processLimit = launcher.cellMaker().processLimit(scratch.slots());
+      Command command = new Command(launch, tenant.user(), cell.files());
+      cell.groups().limit((launch.memoryMb() << 20) - leftoverBytes, processLimit);
+      cell.files().prepare(tenant.user().account(), launch.request().script());
+      Spawn spawn = cell.prepare(command, tenant.user(), launcher.cellMaker().priority());
+      CpuShare share = new CpuShare(scratch.slots(), launcher.cellMaker().coresPerSlot());
+      var limits = new LimitWatch(cell, wishes, processLimit, launcher.cellMaker().marginBytes());
+      Supervision begun = new Supervision(cell, spawn, wishes, times, share, limits);
+      supervision = begun;
+      begun.run(launch.request().stdinBytes(), output);
+      if (spawn.peerFault() != null) {
+        refusedByCell = true;
+        throw new IOException(spawn.peerFault());
+      }
+      boolean diskFull = spawn.code() != 0 && launcher.scratch().isFull();
+      String breach = breach(cell.groups(), processLimit);
+      reusable = spawn.cellEmpty() && breach == null && clear(cell);
+      return exit(spawn, tenant.user(), breach, diskFull, begun);
+    } finally {
+      launcher.scratch().remove(scratch);
+      leftovers.release(launch.laneId(), leftoverBytes);
+      if (reusable) {
+        launcher.cells().giveBack(cell, tenant);
+      } else {
+        Cgroup sharing = cell.groups().spareIfSharing();
+        launcher.cellMaker().destroy(cell);
+        if (sharing != null) {
+          leftovers.adopt(launch.laneId(), sharing);
+        }
+      }
+    }
+  }
+
+  /** The limit that the run went over, whatever its main process made of that. */
+  private @Nullable String breach(CellGroups groups, long processLimit) throws IOException {
+    if (groups.ranOutOfMemory()) {
+      return outOfMemory(groups.ranOutAtOwnLimit());
+    }
+    return groups.ranOutOfProcesses() ? overProcesses(processLimit) : wishes.breach();
+  }
+
+  private String outOfMemory(boolean atOwnLimit) {
+    String limit = launch.memoryMb() + " MiB";
+    if (!atOwnLimit) {
+      return "killed because its peer ran out of memory, though it was within its limit of "
+          + limit;
+    }
+    return "killed for lack of memory; its limit is "
+        + limit
+        + (leftoverBytes == 0
+            ? ""
+            : ", and files that its lane's earlier tasks left in this peer's memory, as in a tmpfs, take %d of those"
+                .formatted(megabytes(leftoverBytes)));
+  }
+
+  public static String overProcesses(long limit) {
+    return "over its limit of " + limit + " processes and threads";
+  }
+
+  /** A task can make this fail, which must not count against the peer. */
+  private static boolean clear(Cell emptied) {
+    try {
+      emptied.files().clear();
+      return !emptied.groups().holdsSharedMemory();
+    } catch (IOException _) {
+      return false;
+    }
+  }
+
+  private Runner.Exit exit(
+      Spawn spawn, TaskUser user, @Nullable String breach, boolean diskFull, Supervision seen) {
+    boolean told = wishes.killWanted() || seen.terminated();
+    CannotRun refusal = spawn.refusal();
+    int code = spawn.code();
+    String reason = null;
+    if (breach != null) {
+      code = Spawn.KILLED;
+      reason = breach;
+    } else if (refusal != null) {
+      code = refusal.code();
+      reason = refusal.getMessage();
+    } else if (!wishes.killWanted() && !spawn.mainEnded()) {
+      reason = "its cell's first process was killed";
+    } else if (!told && diskFull) {
+      // Nothing tells whether it would have failed anyway, so it must not run again unasked.
+      reason = "its peer's disk was full, which may be the cause";
+    } else if (!told && code != 0) {
+      reason = user.blame(output.stderr().tail());
+    }
+    return new Runner.Exit(
+        code,
+        output.stdout().tail(),
+        output.stderr().tail(),
+        reason,
+        spawn.cpuMs(),
+        megabytes(Math.max(seen.limits().peakBytes(), spawn.largestProcessBytes())),
+        null,
+        true,
+        breach == null && (seen.terminated() || (told && code == Spawn.KILLED)),
+        0,
+        0,
+        0);
+  }
+
+  /** Adds the times, as they are at this moment. */
+  public Runner.Exit timed(Runner.Exit exit) {
+    return new Runner.Exit(
+        exit.code(),
+        exit.output(),
+        exit.errors(),
+        exit.reason(),
+        exit.cpuMs(),
+        exit.peakMemoryMb(),
+        exit.peerFault(),
+        exit.mayHaveRun(),
+        exit.killed(),
+        keptFromCpuMs(),
+        heldUpMicros(),
+        times.endedAgoMicros());
+  }
+
+  private static long megabytes(long bytes) {
+    return Math.ceilDiv(bytes, 1 << 20);
+  }
+
+  private final class Scratch implements ScratchWatch.User {
+    private final Cell cell;
+
+    Scratch(Cell cell) {
+      this.cell = cell;
+    }
+
+    @Override
+    public int slots() {
+      return launch.request().slotsOrDefault();
+    }
+
+    @Override
+    public long scratchBytes() {
+      return DiskUse.of(cell.files(), cell.processes().list());
+    }
+
+    @Override
+    public void exceeded(String reason) {
+      wishes.fail(reason);
+    }
+  }
+}

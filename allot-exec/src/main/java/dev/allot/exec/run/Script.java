@@ -1,0 +1,34 @@
+package dev.allot.exec.run;
+
+import com.google.common.base.CharMatcher;
+import com.google.common.base.Splitter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+
+/** A task's script, with any marks of a Windows editor taken out. */
+public record Script(String text) {
+  private static final String DEFAULT_SHELL =
+      Files.isExecutable(Path.of("/bin/bash")) ? "/bin/bash" : "/bin/sh";
+
+  public static Script of(String sent) {
+    String text = sent.startsWith("\uFEFF") ? sent.substring(1) : sent;
+    boolean windowsLines = text.startsWith("\r\n", text.indexOf('\n') - 1);
+    return new Script(windowsLines ? text.replace("\r\n", "\n") : text);
+  }
+
+  /**
+   * The words before the script's path. They are read here as the kernel would, which runs no file
+   * from a disk that is mounted {@code noexec}.
+   */
+  List<String> interpreter() {
+    String line = text.lines().findFirst().orElse("");
+    List<String> words =
+        Splitter.on(CharMatcher.anyOf(" \t"))
+            .omitEmptyStrings()
+            .trimResults()
+            .limit(2)
+            .splitToList(line.startsWith("#!") ? line.substring(2) : "");
+    return words.isEmpty() ? List.of(DEFAULT_SHELL) : words;
+  }
+}

@@ -1,0 +1,216 @@
+package dev.allot.exec.run;
+
+import dev.allot.exec.account.TaskUser;
+import dev.allot.exec.cell.Cell;
+import dev.allot.exec.linux.CallList;
+import dev.allot.exec.linux.Descriptor;
+import dev.allot.exec.linux.Linux;
+import dev.allot.exec.linux.Proxy;
+import dev.allot.exec.linux.Syscall;
+import java.io.IOException;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One task's processes, as its cell's first process sees them. That forks the main one, and replies
+ * for each that ends, orphans included, until it has no child left.
+ */
+public final class Spawn {
+  static final int KILLED = 128 + Linux.SIGKILL;
+  private static final int STREAMS = 3;
+
+  private static final int CLONE_VM = 0x100;
+  private static final int CLONE_PARENT_SETTID = 0x100000;
+  private static final int ANY_CHILD = 0x40000000;
+
+  /** WEXITED, WNOHANG and WNOWAIT: only asks whether there is a child. */
+  private static final int PEEK = 0x1000005;
+
+  private static final int USAGE_BYTES = 144;
+  private static final int SIGNAL_INFO_BYTES = 128;
+  private static final int CLOCK_MONOTONIC = 1;
+  private static final int STOPPED = 0x7f;
+
+  private final CallList list = new CallList();
+  private final Command command;
+  private final int mainPid = list.output(Long.BYTES);
+  private final int status = list.output(Long.BYTES);
+  private final int usage = list.output(USAGE_BYTES);
+  private final int forkedAt = list.output(2 * Long.BYTES);
+  private final int reapedAt = list.output(2 * Long.BYTES);
+  private final CallList.Call reaped;
+  private final CallList.Call anyLeft;
+  private final CallList.Call gaveUp;
+
+  private int code = KILLED;
+  private boolean mainEnded;
+  private boolean cellEmpty;
+  private long lifeNanos;
+  private long wholeLifeNanos;
+  private long cpuMicros;
+  private long largestProcessKb;
+  private @Nullable CannotRun refusal;
+  private @Nullable String peerFault;
+
+  /**
+   * @param beforeFork adds the calls that the first process makes for this task
+   * @param confine adds the calls that put the process in its cell, under its account
+   */
+  public Spawn(
+      Command command,
+      boolean intoCgroup,
+      Consumer<CallList> beforeFork,
+      Consumer<CallList> confine)
+      throws CannotRun {
+    this.command = command;
+    CallList.Label child = new CallList.Label();
+    CallList.Label waiting = new CallList.Label();
+    CallList.Label empty = new CallList.Label();
+    list.failTo(empty);
+    list.receive(STREAMS);
+    beforeFork.accept(list);
+    list.call(Syscall.CLOCK_GETTIME, CLOCK_MONOTONIC, forkedAt);
+    fork(intoCgroup).require("fork").ifEqual(child);
+    list.mark(waiting);
+    reaped = list.call(Syscall.WAIT4, -1, status, ANY_CHILD, usage);
+    list.call(Syscall.CLOCK_GETTIME, CLOCK_MONOTONIC, reapedAt);
+    int unused = list.words(new long[SIGNAL_INFO_BYTES / Long.BYTES]);
+    anyLeft = list.call(Syscall.WAITID, 0, 0, unused, PEEK | ANY_CHILD).ifLess(empty);
+    list.reply().then(waiting);
+    list.mark(empty);
+    // The pipes end only after the reply, so that the peer is woken once.
+    list.reply();
+    list.call(Syscall.CLOSE, 0);
+    list.call(Syscall.CLOSE, 1);
+    list.call(Syscall.CLOSE, 2).then(CallList.Label.IDLE);
+
+    list.mark(child);
+    gaveUp = addChild(confine);
+    if (!list.fits()) {
+      throw new CannotRun("its arguments and environment are too long");
+    }
+  }
+
+  /** The child shares its parent's memory, which is cheaper, and shows its results in the reply. */
+  private CallList.Call fork(boolean intoCgroup) {
+    int flags = CLONE_VM | CLONE_PARENT_SETTID;
+    if (!intoCgroup) {
+      return list.call(Syscall.CLONE, flags | Linux.SIGCHLD, 0, mainPid);
+    }
+    int arguments =
+        list.words(
+            flags | Linux.CLONE_INTO_CGROUP,
+            0,
+            0,
+            mainPid,
+            Linux.SIGCHLD,
+            0,
+            0,
+            0,
+            0,
+            0,
+            Cell.UNIFIED_DESCRIPTOR);
+    return list.call(Syscall.CLONE3, arguments, Linux.CLONE_ARGUMENTS_BYTES);
+  }
+
+  /** Returns a call whose result is positive only if the child ran no program. */
+  private CallList.Call addChild(Consumer<CallList> confine) {
+    CallList.Label failed = new CallList.Label();
+    list.failTo(failed);
+    list.call(Syscall.CLOSE, CallList.CONNECTION);
+    confine.accept(list);
+    // A change of account clears this.
+    list.call(Syscall.PRCTL, Linux.PR_SET_PDEATHSIG, Linux.SIGKILL);
+    // Or else an output file of /proc/self/mem would open the parent's memory to the task.
+    list.call(Syscall.PRCTL, Linux.PR_SET_DUMPABLE, 0).require("prctl");
+    command.addFileCalls(list, failed);
+    if (!TaskUser.PEER_IS_ROOT) {
+      // Where /proc has hidepid, the peer could no longer see the parent.
+      list.call(Syscall.PRCTL, Linux.PR_SET_DUMPABLE, 1);
+    }
+    list.call(Syscall.RT_SIGPROCMASK, Linux.SIG_SETMASK, list.words(0), 0, Linux.SIGSET_BYTES);
+    command.addExec(list, failed);
+    list.mark(failed);
+    CallList.Call reached = list.call(Syscall.GETPID);
+    list.call(Syscall.EXIT_GROUP, CannotRun.CODE);
+    return reached;
+  }
+
+  /** If it throws, nothing was started. */
+  void start(Proxy first, Descriptor stdin, Descriptor stdout, Descriptor stderr)
+      throws IOException {
+    first.send(list, stdin, stdout, stderr);
+  }
+
+  /** Takes one reply. Returns false if the first process has ended instead. */
+  boolean receive(Proxy first) throws IOException {
+    CallList.Reply reply = first.receive(list);
+    if (reply == null) {
+      return false;
+    }
+    peerFault = reply.failure();
+    cellEmpty = peerFault != null || reply.of(anyLeft) < 0;
+    int signal = (int) reply.at(status) & 0x7f;
+    // A task can make its parent its tracer, and then its stops are reported too.
+    if (peerFault != null || signal == STOPPED) {
+      return true;
+    }
+    cpuMicros += micros(reply, usage) + micros(reply, usage + 2 * Long.BYTES);
+    largestProcessKb = Math.max(largestProcessKb, reply.at(usage + 4 * Long.BYTES));
+    wholeLifeNanos = nanos(reply, reapedAt) - nanos(reply, forkedAt);
+    if (!mainEnded && reply.of(reaped) == reply.at(mainPid)) {
+      mainEnded = true;
+      lifeNanos = wholeLifeNanos;
+      code = signal != 0 ? 128 + signal : (int) (reply.at(status) >> 8) & 0xff;
+      refusal = command.failure(reply, reply.of(gaveUp) > 0);
+    }
+    return true;
+  }
+
+  private static long micros(CallList.Reply reply, int time) {
+    return reply.at(time) * 1_000_000 + reply.at(time + Long.BYTES);
+  }
+
+  private static long nanos(CallList.Reply reply, int time) {
+    return reply.at(time) * 1_000_000_000 + reply.at(time + Long.BYTES);
+  }
+
+  /** Of the main process, however late the peer learns of its end. */
+  long lifeNanos() {
+    return lifeNanos;
+  }
+
+  /** Until the end of the last process that has ended. */
+  long wholeLifeNanos() {
+    return wholeLifeNanos;
+  }
+
+  boolean mainEnded() {
+    return mainEnded;
+  }
+
+  boolean cellEmpty() {
+    return cellEmpty;
+  }
+
+  int code() {
+    return code;
+  }
+
+  public long cpuMs() {
+    return Math.round(cpuMicros / 1000.0);
+  }
+
+  long largestProcessBytes() {
+    return largestProcessKb << 10;
+  }
+
+  @Nullable CannotRun refusal() {
+    return refusal;
+  }
+
+  /** Why the peer could not start the command. */
+  @Nullable String peerFault() {
+    return peerFault;
+  }
+}

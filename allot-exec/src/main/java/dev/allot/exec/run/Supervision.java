@@ -1,0 +1,185 @@
+package dev.allot.exec.run;
+
+import dev.allot.exec.cell.Cell;
+import dev.allot.exec.cell.CellProcesses;
+import dev.allot.exec.limit.CpuShare;
+import dev.allot.exec.limit.CpuWatch;
+import dev.allot.exec.limit.LimitWatch;
+import dev.allot.exec.linux.Descriptor;
+import dev.allot.exec.linux.Linux;
+import dev.allot.exec.output.OutputPipe;
+import dev.allot.exec.output.RunOutput;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+
+/** Stays with a task's processes from their start until none is left, on one thread. */
+final class Supervision {
+  private static final long RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+  private static final long KILL_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+
+  /** After this, the whole cell is killed: sure, but the task's CPU time is lost. */
+  private static final long KILL_PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+  private static final Path NO_INPUT = Path.of("/dev/null");
+
+  private final Cell cell;
+  private final Spawn spawn;
+  private final Wishes wishes;
+  private final RunTimes times;
+  private final CpuWatch cpu;
+  private final LimitWatch limits;
+  private final List<Runnable> askers = new ArrayList<>();
+  private boolean started;
+  private boolean frozen;
+  private boolean whollyFrozen;
+  private boolean frozenInAbsence;
+  private boolean terminated;
+  private boolean killing;
+  private long giveUpAtNanos;
+  private long killAtNanos;
+
+  Supervision(
+      Cell cell, Spawn spawn, Wishes wishes, RunTimes times, CpuShare share, LimitWatch limits) {
+    this.cell = cell;
+    this.spawn = spawn;
+    this.wishes = wishes;
+    this.times = times;
+    cpu = new CpuWatch(cell, spawn, share);
+    this.limits = limits;
+  }
+
+  /** False if the command surely never began. */
+  boolean started() {
+    return started;
+  }
+
+  /** Whether SIGTERM was sent while the main process lived. */
+  boolean terminated() {
+    return terminated;
+  }
+
+  CpuWatch cpu() {
+    return cpu;
+  }
+
+  LimitWatch limits() {
+    return limits;
+  }
+
+  /** Returns when the cell is empty, or must be destroyed to be sure of it. */
+  void run(byte[] input, RunOutput output) throws IOException {
+    try (OutputPipe stdout = new OutputPipe(output.stdout(), wishes::wake);
+        OutputPipe stderr = new OutputPipe(output.stderr(), wishes::wake);
+        Descriptor stdin =
+            input.length == 0 ? Descriptor.open(NO_INPUT) : Descriptor.sealed("stdin", input);
+        Descriptor alarm = Descriptor.event()) {
+      cpu.begin();
+      spawn.start(cell.first(), stdin, stdout.tasksEnd(), stderr.tasksEnd());
+      started = true;
+      times.begin();
+      wishes.setAlarm(alarm);
+      try {
+        follow(stdout, stderr, alarm);
+      } finally {
+        wishes.setAlarm(null);
+        limits.end();
+      }
+      if (spawn.mainEnded()) {
+        cpu.end(times.end(terminated ? spawn.wholeLifeNanos() : spawn.lifeNanos()), wishes.speed());
+      }
+      if (limits.takeTripped() || frozen) {
+        // It ended as it was frozen, and the next task must not be.
+        cell.processes().thaw();
+      }
+      output.release();
+      stdout.drain();
+      stderr.drain();
+    }
+  }
+
+  private void follow(OutputPipe stdout, OutputPipe stderr, Descriptor alarm) throws IOException {
+    while (!spawn.cellEmpty() && !(killing && System.nanoTime() - giveUpAtNanos > 0)) {
+      // SIGTERM ends a shell at once, while the program that it runs still saves its work.
+      boolean ending = (spawn.mainEnded() && !terminated) || wishes.killWanted();
+      long waitNanos = ending ? kill() : steer();
+      boolean answering = !ending && !askers.isEmpty();
+      int ready =
+          Descriptor.poll(
+              answering ? 0 : waitNanos,
+              cell.first().connection(),
+              stdout.toWatch(),
+              stderr.toWatch(),
+              alarm);
+      if ((ready & 1) != 0 && !spawn.receive(cell.first())) {
+        return;
+      }
+      int copied =
+          Math.max((ready & 2) != 0 ? stdout.copy() : 0, (ready & 4) != 0 ? stderr.copy() : 0);
+      boolean behindPipe = copied >= OutputPipe.FULL_BYTES && !frozen && !spawn.mainEnded();
+      times.look(waitNanos, behindPipe || frozenInAbsence);
+      frozenInAbsence = false;
+      if ((ready & 8) != 0) {
+        var _ = alarm.read();
+      }
+      // A reply that is still unread may tell of the end.
+      if (answering && (ready & 1) == 0) {
+        askers.forEach(Runnable::run);
+        askers.clear();
+      }
+    }
+  }
+
+  /** Repeats, as a process may be born after the kill. Returns how long to wait. */
+  private long kill() throws IOException {
+    long now = System.nanoTime();
+    if (!killing) {
+      killing = true;
+      giveUpAtNanos = now + KILL_PATIENCE_NANOS;
+      killAtNanos = now;
+      cpu.hurry();
+    }
+    if (now - killAtNanos >= 0) {
+      cell.processes().kill();
+      frozen = false;
+      killAtNanos = System.nanoTime() + KILL_PERIOD_NANOS;
+    }
+    return KILL_PERIOD_NANOS;
+  }
+
+  /** Returns how long to wait. */
+  private long steer() throws IOException {
+    CellProcesses processes = cell.processes();
+    if (wishes.terminateWanted()) {
+      // An unread reply may tell that it has ended by itself.
+      if (Descriptor.poll(0, cell.first().connection()) != 0 || !processes.signal(Linux.SIGTERM)) {
+        return RETRY_NANOS;
+      }
+      terminated = true;
+      wishes.setTerminate(false);
+    }
+    boolean asked = askers.addAll(wishes.takeAskers());
+    long waitNanos = Math.min(cpu.follow(wishes.speed(), asked), limits.follow(asked));
+    if (limits.takeTripped()) {
+      frozenInAbsence = !frozen;
+      frozen = true;
+    }
+    boolean freezeWanted = wishes.freezeWanted() || limits.atCeiling();
+    if (freezeWanted && !whollyFrozen) {
+      frozen = true;
+      whollyFrozen = processes.freeze();
+      // What it holds from here on decides how many more tasks the peer can take.
+      return whollyFrozen ? Math.min(waitNanos, limits.follow(true)) : RETRY_NANOS;
+    }
+    if (freezeWanted) {
+      processes.keepFrozen();
+    } else if (frozen) {
+      processes.thaw();
+      frozen = false;
+      whollyFrozen = false;
+    }
+    return waitNanos;
+  }
+}

@@ -1,0 +1,2 @@
+/** One attempt at a command, from its start until none of its processes is left. */
+package dev.allot.exec.run;

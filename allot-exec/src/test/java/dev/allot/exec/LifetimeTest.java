@@ -1,0 +1,267 @@
+package dev.allot.exec;
+
+import static dev.allot.exec.TestRunner.assertEnded;
+import static dev.allot.exec.TestRunner.assertKilled;
+import static dev.allot.exec.TestRunner.await;
+import static dev.allot.exec.TestRunner.shell;
+import static dev.allot.exec.TestRunner.sleepers;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import dev.allot.exec.isolation.Isolation;
+import dev.allot.exec.limit.Cgroup;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+
+public class LifetimeTest extends RunnerCase {
+  private final String seconds = TestRunner.uniqueSeconds();
+
+  @Test
+  void nothingOutlivesAKill() throws InterruptedException {
+    TestRunner.Started task = peer.start(shell("a", STUBBORN + "wait", seconds));
+    await(() -> sleepers(seconds).size() == 3);
+    task.run().kill();
+
+    assertThat(task.exit().join().code()).isEqualTo(137);
+    assertThat(sleepers(seconds)).isEmpty();
+  }
+
+  @Test
+  void nothingOutlivesTheMainProcess() {
+    assertThat(peer.sh(STUBBORN + "sleep 0.2; exit 5", seconds).code()).isEqualTo(5);
+    assertThat(sleepers(seconds)).isEmpty();
+  }
+
+  @Test
+  void aKillAtAnyMomentEndsOnlyItsOwnRun() throws InterruptedException {
+    for (int micros = 0; micros < 6000; micros += 300) {
+      assertThat(peer.sh("true").code()).isZero();
+      TestRunner.Started task = peer.start(shell("a", "sleep $1", seconds));
+      TimeUnit.MICROSECONDS.sleep(micros);
+      task.run().kill();
+      assertKilled(task.exit().join());
+    }
+  }
+
+  @Test
+  void freezeStopsTheWholeTreeUntilThaw() throws InterruptedException {
+    TestRunner.Started task = peer.start(shell("a", STUBBORN + "wait", seconds));
+    await(() -> sleepers(seconds).size() == 3);
+
+    task.run().freeze();
+    await(() -> stoppedSleepers() == 3);
+    task.run().thaw();
+    await(() -> stoppedSleepers() == 0);
+    assertThat(sleepers(seconds)).hasSize(3);
+
+    task.run().freeze();
+    await(() -> stoppedSleepers() == 3);
+    task.run().kill();
+    assertKilled(task.exit().join());
+    assertEnded(peer.sh("printf next"), 0, "next");
+  }
+
+  @Test
+  void aFreezeAtAnyMomentHoldsUntilThaw() throws InterruptedException {
+    for (int micros = 0; micros < 3000; micros += 500) {
+      assertThat(peer.sh("true").code()).isZero();
+      TestRunner.Started task = peer.start(shell("a", "exec sleep $1", seconds));
+      TimeUnit.MICROSECONDS.sleep(micros);
+      task.run().freeze();
+      // Time for a freeze that was lost to show as a sleeper that never stops.
+      Thread.sleep(100);
+      await(() -> sleepers(seconds).size() == stoppedSleepers());
+      task.run().thaw();
+      await(() -> sleepers(seconds).size() == 1 && stoppedSleepers() == 0);
+      task.run().kill();
+      assertKilled(task.exit().join());
+    }
+  }
+
+  @Test
+  void aFreezeThatMeetsATasksEndNeverHoldsTheNext() throws InterruptedException {
+    for (int micros = 0; micros < 4000; micros += 100) {
+      TestRunner.Started task = peer.start(shell("a", "true"));
+      TimeUnit.MICROSECONDS.sleep(micros);
+      task.run().freeze();
+      Thread.sleep(2);
+      task.run().thaw();
+      assertEnded(task.exit().join(), 0, "");
+    }
+  }
+
+  @Test
+  void aSignalCannotUndoTheFreezer() throws IOException, InterruptedException {
+    assumeCgroup(Cgroup.UNIFIED);
+    TestRunner.Started task = peer.start(shell("a", "sleep $1", seconds));
+    await(() -> sleepers(seconds).size() == 1);
+    task.run().freeze();
+    await(() -> stoppedSleepers() == 1);
+
+    TestRunner.onHost("kill -CONT $1", sleepers(seconds).getFirst().pid());
+    assertThat(stoppedSleepers()).isOne();
+  }
+
+  @Test
+  void terminateLetsATaskFinishItsOwnWay() throws InterruptedException {
+    TestRunner.Started task =
+        peer.start(shell("a", "trap 'printf saved; exit 7' TERM; sleep $1 & wait", seconds));
+    await(() -> sleepers(seconds).size() == 1);
+    task.run().terminate();
+    assertThat(task.exit().join())
+        .extracting("code", "killed", "output", "errors", "reason")
+        .containsExactly(7, true, "saved", "", null);
+
+    TestRunner.Started unborn = peer.start(shell("a", "exec sleep $1", seconds));
+    unborn.run().terminate();
+    assertThat(unborn.exit().join())
+        .extracting("code", "killed", "output", "errors", "reason")
+        .containsExactly(143, true, "", "", null);
+  }
+
+  @Test
+  void terminateReachesEveryProcessButNotWhatATrapStarts() throws InterruptedException {
+    String script =
+        """
+        setsid sleep $1 & (sleep $1 &)
+        trap 'sleep 0.2 && printf saved' TERM
+        sleep $1 & wait
+        exec sleep 300
+        """;
+    TestRunner.Started task = peer.start(shell("a", script, seconds));
+    await(() -> sleepers(seconds).size() == 3);
+    task.run().terminate();
+
+    await(() -> sleepers(seconds).isEmpty() && peer.printed(task).equals("saved"));
+    assertThat(task.exit()).isNotDone();
+  }
+
+  @Test
+  void afterTerminateAProgramOutlivesTheShellThatRanIt() throws InterruptedException {
+    String program = "trap 'sleep 0.3; printf saved; exit' TERM; sleep $1 & wait";
+    TestRunner.Started task =
+        peer.start(shell("a", "sh -c \"$2\" sh $1; echo on", seconds, program));
+    await(() -> sleepers(seconds).size() == 1);
+    task.run().terminate();
+
+    assertThat(task.exit().join())
+        .extracting("code", "killed", "output")
+        .containsExactly(143, true, "saved");
+  }
+
+  private long stoppedSleepers() {
+    return sleepers(seconds).stream().filter(LifetimeTest::isStopped).count();
+  }
+
+  private static boolean isStopped(ProcessHandle process) {
+    try {
+      Path entry = Path.of("/proc/" + process.pid());
+      Cgroup group =
+          Cgroup.of(
+              Cgroup.UNIFIED,
+              Files.readAllLines(entry.resolve("cgroup")),
+              Path.of("/sys/fs/cgroup"));
+      return Files.readString(entry.resolve("status")).contains("State:\tT")
+          || (group.has("cgroup.events") && group.read("cgroup.events").contains("frozen 1"));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  @Test
+  void aKilledLauncherTakesItsTasksAlongAndIsReplaced() throws InterruptedException {
+    TestRunner.Started task = peer.start(shell("a", STUBBORN + "wait", seconds));
+    await(() -> sleepers(seconds).size() == 3);
+    ProcessHandle zygote = sleepers(seconds).getFirst();
+    while (!zygote
+        .parent()
+        .flatMap(ProcessHandle::parent)
+        .orElseThrow()
+        .equals(ProcessHandle.current())) {
+      zygote = zygote.parent().orElseThrow();
+    }
+    zygote.destroyForcibly();
+
+    assertThat(task.exit().join().code()).isNotZero();
+    await(() -> sleepers(seconds).isEmpty());
+    assertEnded(peer.sh("printf next"), 0, "next");
+  }
+
+  @Test
+  void evenFrozenNothingOutlivesAKilledPeer() throws Exception {
+    Path data = folder.resolve("doomed");
+    Process doomed = startDoomed(data);
+    try {
+      await(() -> sleepers(seconds).size() == 3 && stoppedSleepers() == 3);
+    } finally {
+      doomed.destroyForcibly();
+    }
+    await(() -> sleepers(seconds).isEmpty());
+    await(
+        () ->
+            Arrays.stream(data.resolve("data/tasks").toFile().list())
+                .noneMatch(name -> name.contains("cells")));
+  }
+
+  @Test
+  void nothingFrozenOutlivesAPeerThatIsKilledWithItsLaunchers() throws Exception {
+    assumeTrue(isolation() == Isolation.NAMESPACES, "only a namespace ends with its first process");
+    assumeCgroup("pids");
+    Path data = folder.resolve("doomed");
+    Process doomed = startDoomed(data);
+    Path group;
+    try {
+      await(() -> sleepers(seconds).size() == 3 && stoppedSleepers() == 3);
+      Path memberships = Path.of("/proc/" + sleepers(seconds).getFirst().pid(), "cgroup");
+      group =
+          Cgroup.of("pids", Files.readAllLines(memberships), Path.of("/sys/fs/cgroup")).folder();
+      doomed.children().forEach(ProcessHandle::destroyForcibly);
+    } finally {
+      doomed.destroyForcibly().waitFor();
+    }
+    await(() -> sleepers(seconds).isEmpty());
+    assertThat(group).exists();
+
+    try (TestRunner next = new TestRunner(data, means())) {
+      assertEnded(next.sh("true"), 0, "");
+      assertThat(group).as("after the next start").doesNotExist();
+    }
+  }
+
+  private Process startDoomed(Path data) throws IOException {
+    return TestRunner.startJava(DoomedPeer.class, data, seconds, isolation(), means().cgroups());
+  }
+
+  static final class DoomedPeer {
+    private DoomedPeer() {}
+
+    public static void main(String[] arguments) throws IOException, InterruptedException {
+      var means =
+          new TestRunner.Means(Isolation.valueOf(arguments[2]), Boolean.parseBoolean(arguments[3]));
+      TestRunner.Started task =
+          new TestRunner(Path.of(arguments[0]), means)
+              .start(shell("a", STUBBORN + "wait", arguments[1]));
+      await(() -> sleepers(arguments[1]).size() == 3);
+      task.run().freeze();
+      task.exit().join();
+    }
+  }
+
+  @Test
+  void withoutIsolationATaskIsStillUnprivilegedAndKillable() throws Exception {
+    try (TestRunner open = new TestRunner(folder.resolve("open"), Isolation.NONE)) {
+      assertEnded(open.sh("touch file && [ $(id -u) != 0 ] && printf ok"), 0, "ok");
+      TestRunner.Started task = open.start(shell("a", STUBBORN + "wait", seconds));
+      await(() -> sleepers(seconds).size() == 3);
+      task.run().kill();
+
+      assertThat(task.exit().join().code()).isEqualTo(137);
+      assertThat(sleepers(seconds)).isEmpty();
+    }
+  }
+}

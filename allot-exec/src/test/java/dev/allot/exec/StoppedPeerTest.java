@@ -1,0 +1,145 @@
+package dev.allot.exec;
+
+import static dev.allot.exec.TestRunner.await;
+import static dev.allot.exec.TestRunner.onHost;
+import static dev.allot.exec.TestRunner.shell;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.base.Splitter;
+import dev.allot.env.Runner;
+import dev.allot.exec.account.TaskUsers;
+import dev.allot.exec.isolation.Isolation;
+import dev.allot.exec.limit.Cgroup;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+
+/** A runner in a JVM of its own gets SIGSTOP, while its tasks go on. */
+class StoppedPeerTest extends RunnerCase {
+  private static final long STOP_MS = 2000;
+
+  private static final String UNTIL_STOPPED =
+      "printf .; until [ -e $1/stopped ]; do sleep 0.05; done; ";
+
+  private record End(int code, boolean killed, long ownMs) {
+    static End parse(String line) {
+      List<String> words = Splitter.on(' ').splitToList(line);
+      return new End(
+          Integer.parseInt(words.get(0)),
+          Boolean.parseBoolean(words.get(1)),
+          Long.parseLong(words.get(2)));
+    }
+  }
+
+  @Test
+  void noOutcomeOrTimeDependsOnWhenThePeerLooks() throws Exception {
+    Path signs = Folders.create(folder.resolve("signs"), "rwxrwxrwx");
+    Process child = TestRunner.startJava(Peer.class, folder.resolve("stopped"), signs);
+    try (BufferedReader lines = child.inputReader()) {
+      assertThat(lines.readLine()).isEqualTo("running");
+      onHost("kill -STOP $1", child.pid());
+      Files.createFile(signs.resolve("stopped"));
+      await(() -> Files.exists(signs.resolve("ended")));
+      TimeUnit.MILLISECONDS.sleep(STOP_MS);
+      onHost("kill -CONT $1", child.pid());
+      child.getOutputStream().close();
+
+      End ended = End.parse(lines.readLine());
+      End blocked = End.parse(lines.readLine());
+      End running = End.parse(lines.readLine());
+      assertThat(running.code()).isEqualTo(137);
+      assertThat(running.killed()).isTrue();
+      assertThat(running.ownMs()).isGreaterThan(STOP_MS);
+      assertThat(ended.code()).isEqualTo(3);
+      assertThat(ended.killed()).isFalse();
+      assertThat(ended.ownMs()).isBetween(200L, running.ownMs() - STOP_MS / 2);
+      assertThat(blocked.ownMs()).isLessThan(running.ownMs() - STOP_MS / 2);
+    } finally {
+      child.destroyForcibly();
+    }
+  }
+
+  @Test
+  void aCeilingHoldsWhileThePeerIsStopped() throws Exception {
+    assumeCgroup("memory");
+    assumeCgroup(Cgroup.UNIFIED);
+    Path signs = Folders.create(folder.resolve("signs"), "rwxrwxrwx");
+    Process child = TestRunner.startJava(Squeezer.class, folder.resolve("stopped"), signs);
+    try (BufferedReader lines = child.inputReader()) {
+      assertThat(lines.readLine()).isEqualTo("running");
+      onHost("kill -STOP $1", child.pid());
+      Files.createFile(signs.resolve("stopped"));
+      TimeUnit.MILLISECONDS.sleep(STOP_MS * 2);
+      onHost("kill -CONT $1", child.pid());
+      child.getOutputStream().close();
+
+      assertThat(Integer.parseInt(lines.readLine())).as("MiB held").isLessThan(150);
+      assertThat(lines.readLine()).isEqualTo("0");
+    } finally {
+      child.destroyForcibly();
+    }
+  }
+
+  /** Its task would take 200 MiB in two seconds. */
+  static final class Squeezer {
+    private static final String GROW =
+        "exec perl -e 'for (1 .. 200) { $x[$_] = 1; $x[$_] x= 1e6; select undef, undef, undef, 0.01 }'";
+
+    private Squeezer() {}
+
+    public static void main(String[] arguments) throws IOException, InterruptedException {
+      var means = new TestRunner.Means(Isolation.NAMESPACES, true);
+      var limits = new TaskLimits(100, null, null);
+      try (var peer = new TestRunner(Path.of(arguments[0]), means, TaskUsers.DEFAULT, limits)) {
+        TestRunner.Started task = peer.start(shell("a", UNTIL_STOPPED + GROW, arguments[1]));
+        task.run().setMemoryCeilingMb(30);
+        task.measure();
+        System.out.println("running");
+        System.in.read();
+        task.measure();
+        System.out.println(task.exit().isDone() ? 200 : task.run().memoryMb());
+        task.run().setMemoryCeilingMb(1024);
+        System.out.println(task.exit().join().code());
+      }
+    }
+  }
+
+  static final class Peer {
+    private Peer() {}
+
+    public static void main(String[] arguments) throws IOException, InterruptedException {
+      try (TestRunner peer = new TestRunner(Path.of(arguments[0]), Isolation.NAMESPACES)) {
+        long start = System.nanoTime();
+        List<TestRunner.Started> tasks =
+            List.of(
+                    "sleep 0.2; : >$1/ended; exit 3",
+                    "head -c 1M /dev/zero; sleep 300",
+                    "sleep 300")
+                .stream()
+                .map(rest -> peer.start(shell("a", UNTIL_STOPPED + rest, arguments[1])))
+                .toList();
+        List<CompletableFuture<String>> ends =
+            tasks.stream().map(task -> task.exit().thenApply(e -> describe(e, start))).toList();
+        await(() -> tasks.stream().noneMatch(task -> peer.printed(task).isEmpty()));
+        System.out.println("running");
+        System.in.read();
+        // The first is killed blindly, and the others as a worker does at a time limit.
+        tasks.getFirst().run().terminate();
+        tasks.getFirst().run().kill();
+        tasks.forEach(task -> task.run().measure(task.run()::kill));
+        ends.forEach(end -> System.out.println(end.join()));
+      }
+    }
+
+    private static String describe(Runner.Exit exit, long start) {
+      long micros = (System.nanoTime() - start) / 1000;
+      long ownMs = (micros - exit.endedAgoMicros() - exit.heldUpMicros()) / 1000;
+      return exit.code() + " " + exit.killed() + " " + ownMs;
+    }
+  }
+}

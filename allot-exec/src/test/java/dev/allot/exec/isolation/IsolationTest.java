@@ -1,0 +1,177 @@
+package dev.allot.exec.isolation;
+
+import static dev.allot.exec.TestRunner.await;
+import static dev.allot.exec.TestRunner.shell;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import dev.allot.env.Runner;
+import dev.allot.exec.Folders;
+import dev.allot.exec.RunnerCase;
+import dev.allot.exec.TestRunner;
+import dev.allot.exec.account.TaskUser;
+import java.io.IOException;
+import java.net.StandardProtocolFamily;
+import java.net.UnixDomainSocketAddress;
+import java.nio.channels.ServerSocketChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.PosixFilePermissions;
+import org.junit.jupiter.api.Test;
+
+class IsolationTest extends RunnerCase {
+  @Test
+  void aTaskHasNoPrivilege() {
+    assertThat(peer.sh("id -u; id -G").output().split("\\s")).doesNotContain("0");
+    assertThat(peer.sh("cat /proc/self/status").output())
+        .contains("CapPrm:\t0000000000000000", "CapAmb:\t0000000000000000", "NoNewPrivs:\t1");
+  }
+
+  @Test
+  void secretsAreHiddenAndOrdinaryFilesAreNot() throws IOException {
+    Path ordinary = Folders.replace(peer.key.resolveSibling("notes"), "ordinary", "rw-r--r--");
+    String script = "umount \"$1\" \"$2\"; cat \"$1\" \"$2/store\" \"/proc/1/root$1\" \"$3\"";
+
+    assertThat(peer.said(script, peer.key, peer.data, ordinary))
+        .doesNotContain("SECRET")
+        .endsWith("ordinary");
+  }
+
+  @Test
+  void namespacesOfItsOwnUncoverNothing() {
+    String inner = "umount -l \"$1\" \"$2\"; cat \"$1\" \"$2/store\"";
+    String script = "unshare --map-root-user --mount sh -c \"$1\" sh \"$2\" \"$3\"";
+    Runner.Exit exit = peer.sh(script, inner, peer.key, peer.data);
+
+    assertThat(exit.code()).isNotZero();
+    assertThat(exit.output() + exit.errors()).doesNotContain("SECRET");
+  }
+
+  @Test
+  void aNeighbourThatStartsLaterIsHiddenToo() throws IOException {
+    peer.sh("true");
+    try (TestRunner neighbour = new TestRunner(folder.resolve("neighbour"), isolation())) {
+      assertThat(peer.said("cat \"$1\" \"$2/store\"", neighbour.key, neighbour.data))
+          .doesNotContain("SECRET")
+          .contains("Permission denied");
+    }
+  }
+
+  @Test
+  void aWipedFolderStaysHiddenThoughItsInodeIsReused() throws IOException {
+    try (TestRunner neighbour = new TestRunner(folder.resolve("neighbour"), isolation())) {
+      peer.sh("true");
+      Folders.wipe(neighbour.data);
+      Folders.create(neighbour.data, "rwxr-xr-x");
+      Folders.replace(neighbour.data.resolve("store"), "SECRET", "rw-r--r--");
+
+      assertThat(peer.said("cat \"$1/store\"", neighbour.data)).contains("Permission denied");
+    }
+  }
+
+  @Test
+  void aNeighboursKeyStaysHiddenThoughItWasGoneForAMoment() throws IOException {
+    try (TestRunner neighbour = new TestRunner(folder.resolve("neighbour"), isolation())) {
+      Files.delete(neighbour.key);
+      peer.sh("true");
+      Folders.replace(neighbour.key, "SECRET", "rw-r--r--");
+
+      assertThat(peer.said("cat \"$1\"", neighbour.key)).contains("Permission denied");
+    }
+  }
+
+  @Test
+  void aReplacedKeyStaysHidden() throws IOException {
+    peer.sh("true");
+    Path next = Folders.replace(folder.resolve("next"), "SECRET", "rw-r--r--");
+    Files.move(next, peer.key, StandardCopyOption.ATOMIC_MOVE);
+    assertThat(peer.said("cat \"$1\"", peer.key)).contains("Permission denied");
+  }
+
+  @Test
+  void aTaskCannotMoveSecretsOutOfHiding() {
+    assertThat(peer.sh("mv \"$1\" \"$1.moved\"", folder.resolve("pool")).code()).isNotZero();
+    assertThat(peer.key).exists();
+  }
+
+  @Test
+  void aTaskReachesNeitherThePeerNorAnotherTeam() throws IOException, InterruptedException {
+    String seconds = TestRunner.uniqueSeconds();
+    TestRunner.Started other =
+        peer.start(shell("b", "pwd; echo SECRET | tee file; sleep $1", seconds));
+    await(() -> !TestRunner.sleepers(seconds).isEmpty() && peer.printed(other).contains("SECRET"));
+    long otherPid = TestRunner.sleepers(seconds).getFirst().pid();
+
+    assertThat(peer.sh("kill -0 $1", ProcessHandle.current().pid()).code()).isNotZero();
+    assertThat(peer.sh("kill -0 $1", otherPid).code()).isNotZero();
+    assertThat(peer.sh("prlimit --pid $1 --core=0", otherPid).code()).isNotZero();
+    String scratch = peer.printed(other).lines().findFirst().orElseThrow();
+    String everyWay = "cat \"$2/file\" /proc/$1/cwd/file /proc/$1/environ \"$3\"/tasks/output/*";
+    assertThat(peer.said(everyWay, otherPid, scratch, peer.data))
+        .doesNotContain("SECRET", "ALLOT_LANE=b");
+    if (isolation() == Isolation.NAMESPACES) {
+      assertThat(peer.said("kill -0 $1 || kill -0 $2", ProcessHandle.current().pid(), otherPid))
+          .containsSubsequence("No such process", "No such process");
+      assertThat(peer.sh("cat /proc/[0-9]*/cmdline").output()).doesNotContain(seconds);
+    }
+    assertThat(other.exit()).isNotDone();
+  }
+
+  @Test
+  void aSocketInAHiddenFolderCannotBeReached() throws IOException {
+    assumeTrue(
+        isolation() == Isolation.NAMESPACES || Landlock.version() >= Landlock.SOCKETS_VERSION);
+    String connect =
+        "perl -MSocket -e 'socket(S, AF_UNIX, SOCK_STREAM, 0); exit !connect(S, sockaddr_un(shift))' $1";
+    Path open = Folders.create(folder.resolve("open"), "rwxr-xr-x").resolve("s");
+    Path hidden = peer.data.resolve("s");
+    try (var _ = listen(open);
+        var _ = listen(hidden)) {
+      assertThat(peer.sh(connect, open).code()).isZero();
+      assertThat(peer.sh(connect, hidden).code()).isOne();
+    }
+  }
+
+  private static ServerSocketChannel listen(Path path) throws IOException {
+    var server = ServerSocketChannel.open(StandardProtocolFamily.UNIX);
+    server.bind(UnixDomainSocketAddress.of(path));
+    Files.setPosixFilePermissions(path, PosixFilePermissions.fromString("rwxrwxrwx"));
+    return server;
+  }
+
+  @Test
+  void aFileThatAppearsBesideASecretCanBeRead() throws IOException {
+    peer.sh("true");
+    Path late = Folders.replace(peer.key.resolveSibling("läte"), "ordinary", "rw-r--r--");
+    assertThat(peer.said("cat \"$1\"", late)).isEqualTo("ordinary");
+  }
+
+  @Test
+  void theRunningBuildIsReadOnly() throws IOException {
+    Path build = Path.of(System.getProperty("java.class.path").split(":", 2)[0]);
+    assertThat(peer.sh("touch \"$1\"/written", build).code()).isOne();
+    assertThat(Files.deleteIfExists(build.resolve("written"))).isFalse();
+  }
+
+  @Test
+  void lanesKeepTheirFilesFromEachOtherWithNoSetUp() throws IOException {
+    assumeTrue(TaskUser.PEER_IS_ROOT);
+    Path file = Folders.create(folder.resolve("shared"), "rwxrwxrwx").resolve("results");
+    peer.sh("echo SECRET >\"$1\"", file);
+
+    Runner.Exit other = peer.run(shell("b", "cat \"$1\" || echo more >>\"$1\"", file));
+    assertThat(other.errors().lines()).hasSize(2).allMatch(line -> line.endsWith("denied"));
+    try (TestRunner second = new TestRunner(folder.resolve("pool/second"), isolation())) {
+      assertThat(second.said("cat \"$1\"", file)).isEqualTo("SECRET\n");
+    }
+    var successor = new Runner.Launch("id", 1, shell("a", "cat \"$1\"", file), 5000, null, 100, 1);
+    assertThat(peer.start(successor).exit().join().errors()).contains("Permission denied");
+  }
+
+  @Test
+  void aLanesOwnIdentityHasAName() {
+    assumeTrue(TaskUser.PEER_IS_ROOT && isolation() == Isolation.NAMESPACES);
+    assertThat(peer.said("id -un; id -gn; echo $USER")).isEqualTo("allot-97\n".repeat(3));
+  }
+}

@@ -1,0 +1,178 @@
+package dev.allot.exec.limit;
+
+import static dev.allot.exec.TestRunner.assertEnded;
+import static dev.allot.exec.TestRunner.await;
+import static dev.allot.exec.TestRunner.onHost;
+import static dev.allot.exec.TestRunner.shell;
+import static dev.allot.exec.TestRunner.sleepers;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import dev.allot.api.TaskRequest;
+import dev.allot.env.Runner;
+import dev.allot.exec.Folders;
+import dev.allot.exec.RunnerCase;
+import dev.allot.exec.TaskLimits;
+import dev.allot.exec.TestRunner;
+import dev.allot.exec.account.TaskUsers;
+import dev.allot.exec.isolation.Isolation;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+
+public class LimitsTest extends RunnerCase {
+  private final String seconds = TestRunner.uniqueSeconds();
+
+  private Runner.Exit within(int memoryMb, String script, Object... arguments) {
+    return peer.run(limited("a", memoryMb, script, arguments));
+  }
+
+  private static TaskRequest limited(String lane, int memoryMb, String script, Object... words) {
+    return shell(lane, script, words).toBuilder().memoryMb(memoryMb).build();
+  }
+
+  private static String taking(int megabytes) {
+    return "dd if=/dev/zero of=/dev/null count=1 status=none bs=" + megabytes + "M";
+  }
+
+  @Test
+  void aTaskFailsIfAnyOfItsProcessesIsKilledForMemory() throws IOException {
+    assumeCgroup("memory");
+    for (String rest : new String[] {"", " | wc -c", "; sleep 300"}) {
+      Runner.Exit exit = within(64, taking(200) + rest);
+
+      assertThat(exit.code()).isEqualTo(137);
+      assertThat(exit.reason()).isEqualTo("killed for lack of memory; its limit is 64 MiB");
+    }
+  }
+
+  @Test
+  void eachTaskOfACellHasItsOwnMemoryLimit() throws IOException {
+    assumeCgroup("memory");
+    assertEnded(within(64, taking(20)), 0, "");
+    assertEnded(within(300, taking(200)), 0, "");
+    assertThat(within(64, taking(200)).code()).isEqualTo(137);
+  }
+
+  @Test
+  void filesLeftInMemoryCountAgainstTheirLaneAndNoOther() throws IOException, InterruptedException {
+    assumeCgroup("memory");
+    Path memory = Folders.create(folder.resolve("memory"), "rwxr-xr-x");
+    assumeTrue(onHost("mount -t tmpfs left $1", memory).isEmpty(), "it cannot mount");
+    try (TestRunner small = open(folder, new TaskLimits(24, null, null))) {
+      assertEnded(small.run(limited("a", 200, "head -c 180M /dev/zero >$1/a", memory)), 0, "");
+      assertEnded(small.run(limited("b", 200, taking(180))), 0, "");
+      TimeUnit.NANOSECONDS.sleep(Leftovers.SETTLING_NANOS);
+      assertThat(small.run(limited("a", 200, taking(40))).reason())
+          .matches(
+              "killed for lack of memory; its limit is 200 MiB, and files that its lane's earlier"
+                  + " tasks left in this peer's memory, as in a tmpfs, take 1[78]. of those");
+
+      assertEnded(small.run(limited("a", 64, "rm $1/a", memory)), 0, "");
+      assertEnded(small.run(limited("a", 200, taking(180))), 0, "");
+    } finally {
+      onHost("umount --lazy $1", memory);
+    }
+  }
+
+  @Test
+  void aTaskThatDiesWithinItsLimitIsToldThatThePeerRanOut() throws IOException {
+    assumeCgroup("memory");
+    try (TestRunner small = open(folder, new TaskLimits(32, null, null))) {
+      assertThat(small.run(limited("a", 1000, taking(300))).reason())
+          .isEqualTo(
+              "killed because its peer ran out of memory, though it was within its limit of 1000 MiB");
+    }
+  }
+
+  @Test
+  void cachedNamesAreNotHeldMemory() {
+    String lookUps = "perl -e '-e for 1 .. 200000'; sleep 0.3";
+    assertThat(peer.sh(lookUps).peakMemoryMb()).isLessThan(20);
+  }
+
+  @Test
+  void aTaskIsKeptFromSwap() throws IOException, InterruptedException {
+    assumeCgroup("memory");
+    peer.start(shell("a", "sleep $1", seconds));
+    await(() -> sleepers(seconds).size() == 1);
+    Path memberships = Path.of("/proc/" + sleepers(seconds).getFirst().pid(), "cgroup");
+    Cgroup group = Cgroup.of("memory", Files.readAllLines(memberships), Path.of("/sys/fs/cgroup"));
+
+    assertThat(group.read(group.unified() ? "memory.swap.max" : "memory.swappiness"))
+        .isEqualTo("0\n");
+  }
+
+  @Test
+  void aTaskFailsAloneAtItsLimitOfProcesses() throws IOException, InterruptedException {
+    try (TestRunner tight = open(folder, new TaskLimits(null, null, 20))) {
+      TestRunner.Started neighbour = tight.start(shell("a", "sleep $1", seconds));
+      await(() -> sleepers(seconds).size() == 1);
+      Runner.Exit exit = tight.sh("for i in $(seq 40); do sleep $1 & done; wait", seconds);
+
+      assertThat(exit.code()).isEqualTo(137);
+      assertThat(exit.reason()).isEqualTo("over its limit of 20 processes and threads");
+      assertThat(sleepers(seconds)).hasSize(1);
+      assertThat(neighbour.exit()).isNotDone();
+      assertEnded(tight.sh("for i in $(seq 100); do (true &); sleep 0.001; done"), 0, "");
+    }
+  }
+
+  @Test
+  void aTaskFailsAtItsLimitOfScratchSpace() throws IOException {
+    try (TestRunner tight = open(folder, new TaskLimits(null, 4, null))) {
+      TestRunner.Started sparse = tight.start(shell("a", "truncate -s 1G holes; sleep 300"));
+      Runner.Exit exit = tight.sh("head -c 8M /dev/zero >a; sleep 300");
+
+      assertThat(exit.reason()).isEqualTo("over its scratch space limit of 4 MiB");
+      assertThat(sparse.exit()).isNotDone();
+    }
+  }
+
+  @Test
+  void aDeletedFileThatIsStillOpenCountsAsScratch() throws IOException, InterruptedException {
+    peer.start(shell("a", "sleep $1", seconds));
+    await(() -> sleepers(seconds).size() == 1);
+    assumeTrue(sleepers(seconds).getFirst().info().command().isPresent(), "it may not trace tasks");
+    try (TestRunner tight = open(folder, new TaskLimits(null, 4, null))) {
+      assertThat(tight.sh("exec >a; rm a; head -c 8M /dev/zero; sleep 300").reason())
+          .isEqualTo("over its scratch space limit of 4 MiB");
+    }
+  }
+
+  @Test
+  void theTaskThatFillsTheDiskFailsAlone() throws IOException, InterruptedException {
+    assumeTrue(isolation() == Isolation.NAMESPACES, "scratch folders are on another disk");
+    Path disk = Folders.create(folder.resolve("disk"), "rwxr-xr-x");
+    assumeTrue(onHost("mount -t tmpfs -o size=200m small $1", disk).isEmpty(), "it cannot mount");
+    try (TestRunner small = open(disk, TaskLimits.DEFAULT)) {
+      TestRunner.Started modest =
+          small.start(shell("b", "head -c 5M /dev/zero >a; sleep $1", seconds));
+      await(() -> sleepers(seconds).size() == 1);
+      for (String rest : new String[] {"", "; sleep 300"}) {
+        assertThat(small.sh("head -c 300M /dev/zero >a" + rest).reason())
+            .startsWith("out of scratch space");
+      }
+      assertThat(small.sh("head -c 130M /dev/zero >a; sleep 300").reason())
+          .as("it leaves the store only its margin")
+          .startsWith("out of scratch space");
+      assertEnded(small.sh("head -c 80M /dev/zero >a; sleep 0.6"), 0, "");
+      assertThat(modest.exit()).isNotDone();
+
+      Path filler = Folders.create(disk.resolve("open"), "rwxrwxrwx").resolve("filler");
+      assertThat(small.sh("cat /dev/zero >$1; exit 3", filler))
+          .extracting(Runner.Exit::code, Runner.Exit::reason, Runner.Exit::peerFault)
+          .containsExactly(3, "its peer's disk was full, which may be the cause", null);
+      assertThat(small.sh("true"))
+          .matches(exit -> !exit.mayHaveRun() && exit.peerFault().endsWith("is full"));
+    } finally {
+      onHost("umount --lazy $1", disk);
+    }
+  }
+
+  private TestRunner open(Path parent, TaskLimits limits) throws IOException {
+    return new TestRunner(parent.resolve("limited"), means(), TaskUsers.DEFAULT, limits);
+  }
+}

@@ -1,0 +1,128 @@
+package dev.allot.exec.limit;
+
+import static dev.allot.exec.TestRunner.assertEnded;
+import static dev.allot.exec.TestRunner.await;
+import static dev.allot.exec.TestRunner.shell;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.allot.env.Runner;
+import dev.allot.exec.RunnerCase;
+import dev.allot.exec.TestRunner;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.regex.Pattern;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** The tasks share one core, and are compared only with each other, so other load does no harm. */
+class SpeedTest extends RunnerCase {
+  private static final String ON_ONE_CORE =
+      "taskset -pc $(awk '/Cpus_allowed_list/ { print $2 + 0 }' /proc/self/status) $$ >/dev/null; ";
+
+  /** Ends after half a second on a CPU, and the spinning with it. */
+  private static final String WORK =
+      "perl -e '1 while (times)[0] + (times)[1] < 0.5'; echo >$1.done";
+
+  private static final String SPIN = "until [ -s $1.done ]; do :; done";
+
+  /** Two tasks begin together at a named pipe, however long either took to launch. */
+  private static final String FIRST = "times; : <$1; ";
+
+  private static final String SECOND = "times; : >$1; ";
+
+  private static final String WIDE =
+      "all=$(seq 16); " + FIRST + "for i in $all; do " + SPIN + " & done; wait";
+
+  @Override
+  public int slots() {
+    return 1;
+  }
+
+  @BeforeEach
+  void requireWeights() throws IOException {
+    assumeCgroup("cpu");
+    assertThat(peer.runner.canSlow()).isTrue();
+    TestRunner.onHost("mkfifo -m 666 $1; install -m 666 /dev/null $1.done", folder.resolve("gate"));
+  }
+
+  private TestRunner.Started start(String script, double speed) {
+    return peer.start(shell("a", ON_ONE_CORE + script, folder.resolve("gate")), speed);
+  }
+
+  /** Leaves out what it printed with {@code times} before the gate. */
+  private static long workMs(Runner.Exit exit) {
+    return exit.cpuMs()
+        - Pattern.compile("m([0-9.]+)s")
+            .matcher(exit.output())
+            .results()
+            .mapToLong(time -> Math.round(Double.parseDouble(time.group(1)) * 1000))
+            .sum();
+  }
+
+  private static Runner.Exit stop(TestRunner.Started task) {
+    task.run().kill();
+    return task.exit().join();
+  }
+
+  @Test
+  void aTaskAtFullSpeedComesBeforeOneThatIsSlowedLater() {
+    TestRunner.Started borrower =
+        start(FIRST + "for i in 1 2 3 4; do " + SPIN + " & done; wait", 1);
+    borrower.run().setSpeed(0.2);
+    Runner.Exit lender = start(SECOND + WORK, 1).exit().join();
+    Runner.Exit slowed = stop(borrower);
+
+    assertThat(workMs(slowed)).isLessThan(workMs(lender) / 5);
+    assertThat(slowed.keptFromCpuMs()).isGreaterThan(workMs(lender) / 2);
+    assertThat(lender.keptFromCpuMs()).isZero();
+  }
+
+  @Test
+  void slowedTasksShareBySpeedAndNotByProcesses() {
+    TestRunner.Started many = start(WIDE, 0.25);
+    Runner.Exit single = start(SECOND + WORK, 0.75).exit().join();
+
+    assertThat(workMs(stop(many))).isBetween(workMs(single) / 6, workMs(single) * 2 / 3);
+  }
+
+  @Test
+  void aTaskOfManyProcessesAtFullSpeedDoesNotStarveASlowedOne() {
+    TestRunner.Started many = start(WIDE, 1);
+    Runner.Exit slowed = start(SECOND + WORK, 0.9).exit().join();
+
+    assertThat(workMs(stop(many))).isLessThan(workMs(slowed) * 3);
+  }
+
+  @Test
+  void theWaitOfBriefProcessesCountsToo() {
+    TestRunner.Started borrower = start(FIRST + "while :; do /bin/true; done", 0.1);
+    Runner.Exit lender = start(SECOND + WORK, 1).exit().join();
+
+    assertThat(stop(borrower).keptFromCpuMs()).isGreaterThan(workMs(lender) / 2);
+  }
+
+  @Test
+  void aSlowedSleeperLosesNoTimeAndIsNotInterrupted() throws InterruptedException {
+    String script =
+        "exec perl -e '$| = 1; $SIG{CONT} = sub {}; print 0; print scalar select(undef, undef, undef, 1)'";
+    TestRunner.Started task = start(script, 1);
+    await(() -> !peer.printed(task).isEmpty());
+    for (double speed : List.of(0.1, 1.0, 0.01)) {
+      task.run().setSpeed(speed);
+      TimeUnit.MILLISECONDS.sleep(150);
+    }
+    Runner.Exit exit = task.exit().join();
+
+    assertEnded(exit, 0, "00");
+    assertThat(exit.keptFromCpuMs()).isLessThan(500);
+  }
+
+  @Test
+  void aPeerWithoutCgroupsSaysThatItCannotSlow() throws IOException {
+    try (var bare =
+        new TestRunner(folder.resolve("bare"), new TestRunner.Means(isolation(), false))) {
+      assertThat(bare.runner.canSlow()).isFalse();
+    }
+  }
+}

@@ -1,0 +1,257 @@
+package dev.allot.exec.output;
+
+import static dev.allot.api.Output.Stream.STDERR;
+import static dev.allot.api.Output.Stream.STDOUT;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.allot.api.OutputQuery;
+import dev.allot.api.Tail;
+import dev.allot.api.TaskRequest;
+import dev.allot.env.Runner;
+import dev.allot.log.Log;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class OutputTest {
+  private static final int PIPE_BYTES = 64 << 10;
+
+  @TempDir Path folder;
+  private final List<OutputStore> opened = new ArrayList<>();
+  private volatile Instant now = Instant.now();
+
+  @AfterEach
+  void close() {
+    opened.forEach(OutputStore::close);
+  }
+
+  @Test
+  void theTailStartsAtAWholeCharacter() {
+    OutputTail tail = new OutputTail();
+    for (int i = 0; i < 2000; i++) {
+      tail.append(UTF_8.encode("日"));
+    }
+    assertThat(tail.text())
+        .isEqualTo("[allot: the first 1905 bytes were cut]\n" + "日".repeat(1365));
+    assertThat(Tail.parse(tail.text()).offset()).isEqualTo(1905);
+    assertThat(Tail.isWhole("[allot: the first 7 bytes were cut]\nas the command said")).isTrue();
+  }
+
+  @Test
+  void onlyWhatNoResultCanHoldGetsAFile() throws IOException {
+    OutputStore store = open();
+    keep(store, "a", "silent", new byte[0]);
+    keep(store, "a", "text", "x".repeat(Tail.MAX_BYTES).getBytes(UTF_8));
+    assertThat(folder).isEmptyDirectory();
+
+    keep(store, "a", "binary", new byte[] {-1});
+    RunOutput retried = store.begin(launch("retried", TaskRequest.builder("a").retries(1)));
+    retried.stderr().append(UTF_8.encode("why"));
+    store.end(retried, false);
+
+    assertThat(read(store, "binary", 0).bytes()).containsExactly(-1);
+    assertThat(ask(store, "retried", OutputQuery.of(1, STDERR, 0)).join().bytes())
+        .asString()
+        .isEqualTo("why");
+    assertThat(read(store, "retried", 0).bytes()).isEmpty();
+  }
+
+  @Test
+  void aLongLogKeepsItsStartAndEndAcrossARestart() {
+    byte[] printed = noise(20_000_003);
+    keep(open(), "a", "task", printed);
+
+    OutputStore restarted = open();
+    long keptBytes = 0;
+    int next = 0;
+    Runner.Output piece;
+    do {
+      piece = read(restarted, "task", next);
+      next = (int) piece.offset() + piece.bytes().length;
+      assertThat(piece.bytes()).isEqualTo(Arrays.copyOfRange(printed, (int) piece.offset(), next));
+      keptBytes += piece.bytes().length;
+    } while (!piece.ended());
+    assertThat(next).isEqualTo(printed.length);
+    assertThat(keptBytes).isEqualTo(OutputFile.HEAD_BYTES + OutputFile.RING_BYTES);
+    assertThat(ask(restarted, "task", OutputQuery.of(2, STDOUT, 0)).join()).isNull();
+    assertThat(read(restarted, "../" + folder.getFileName() + "/task", 0)).isNull();
+  }
+
+  @Test
+  void aReaderGetsEveryByteFromABoundedFile() throws IOException {
+    byte[] printed = noise(30_000_001);
+    OutputStore store = open();
+    RunOutput run = store.begin(launch("task", TaskRequest.builder("a").followed(true)));
+    var got = new ByteArrayOutputStream();
+
+    // The reader is as slow as can be: it reads only while the command is held back.
+    for (int at = 0; at < printed.length; at += PIPE_BYTES) {
+      int count = Math.min(PIPE_BYTES, printed.length - at);
+      boolean room = run.stdout().append(ByteBuffer.wrap(printed, at, count));
+      while (!room) {
+        var _ = readOn(store, got);
+        room = run.stdout().append(ByteBuffer.allocate(0));
+      }
+    }
+    store.end(run, true);
+    while (!readOn(store, got)) {}
+
+    assertThat(Arrays.mismatch(got.toByteArray(), printed)).isEqualTo(-1);
+    assertThat(Files.size(onlyFile())).isLessThan(9 << 20);
+  }
+
+  @Test
+  void aReaderThatHasGoneHoldsTheCommandOnlyForItsLease() {
+    RunOutput run = open().begin(launch("task", TaskRequest.builder("a").followed(true)));
+    assertThat(run.stdout().append(ByteBuffer.allocate(OutputFile.RING_BYTES))).isFalse();
+    var room = new CompletableFuture<Boolean>();
+    run.stdout().whenRoom(() -> room.complete(true));
+    assertThat(room).isNotDone();
+
+    now = now.plus(OutputLog.READER_LEASE);
+
+    assertThat(room.join()).isTrue();
+    assertThat(run.stdout().append(ByteBuffer.allocate(OutputFile.RING_BYTES))).isTrue();
+  }
+
+  @Test
+  void aHeldQueryIsAnsweredByNewBytesOrByTheEnd() {
+    OutputStore store = open();
+    RunOutput run = store.begin(launch("task", TaskRequest.builder("a")));
+    var out = new CompletableFuture<Runner.Output>();
+    var err = new CompletableFuture<Runner.Output>();
+    run.stdout().read(new OutputQuery(1, STDOUT, 0, 5_000, false), out::complete);
+    run.stderr().read(new OutputQuery(1, STDERR, 0, 5_000, false), err::complete);
+
+    run.stdout().append(UTF_8.encode("now"));
+    assertThat(out.join().bytes()).asString().isEqualTo("now");
+    assertThat(err).isNotDone();
+    store.end(run, true);
+    assertThat(err.join().ended()).isTrue();
+  }
+
+  @Test
+  void aFileThatACrashCutShortNeverSeemsWhole() {
+    RunOutput run = open().begin(launch("task", TaskRequest.builder("a")));
+    run.stdout().append(ByteBuffer.wrap(noise(10_000)));
+
+    OutputStore restarted = open();
+    assertThat(read(restarted, "task", 0).bytes()).hasSize(10_000);
+    assertThat(read(restarted, "task", 0).ended()).isFalse();
+    assertThat(read(restarted, "task", 10_000)).isNull();
+  }
+
+  @Test
+  void aFileThatLostAPageIsGone() throws IOException {
+    keep(open(), "a", "task", noise(10_000));
+    try (var file = new RandomAccessFile(onlyFile().toFile(), "rw")) {
+      file.seek(4096);
+      file.write(new byte[4096]);
+    }
+
+    assertThat(read(open(), "task", 0)).isNull();
+  }
+
+  @Test
+  void aFileOfTheFirstFormatIsRead() throws IOException {
+    byte[] file = ByteBuffer.allocate(18).putLong(1).putLong(2).put("hi".getBytes(UTF_8)).array();
+    Files.write(folder.resolve("7-0-0.1.out"), file);
+
+    Runner.Output piece = read(open(), "7-0-0", 0);
+    assertThat(piece.bytes()).asString().isEqualTo("hi");
+    assertThat(piece.ended()).isTrue();
+  }
+
+  @Test
+  void aLaneThatFloodsTheStoreLosesOnlyItsOwnOutputAndAllGoesWithAge() throws IOException {
+    OutputStore store = open(350_000);
+    keep(store, "quiet", "oldest", new byte[100_000]);
+    for (int i = 0; i < 100; i++) {
+      keep(store, "loud", "flood" + i, new byte[] {-1});
+    }
+    store = open(350_000);
+    keep(store, "loud", "newest", new byte[100_000]);
+
+    assertThat(read(store, "oldest", 0)).isNotNull();
+    assertThat(read(store, "newest", 0)).isNotNull();
+    assertThat(read(store, "flood0", 0)).isNull();
+
+    now = now.plus(OutputArchive.LIFE).plus(Duration.ofHours(1));
+    store.expire();
+    assertThat(files()).isEmpty();
+  }
+
+  private OutputStore open() {
+    return open(OutputStore.BUDGET_BYTES);
+  }
+
+  private OutputStore open(long budgetBytes) {
+    opened.add(new OutputStore(folder, budgetBytes, () -> now, new Log(System.err::println)));
+    opened.getLast().expire();
+    return opened.getLast();
+  }
+
+  private List<Path> files() throws IOException {
+    try (Stream<Path> all = Files.walk(folder)) {
+      return all.filter(Files::isRegularFile).toList();
+    }
+  }
+
+  private Path onlyFile() throws IOException {
+    assertThat(files()).hasSize(1);
+    return files().getFirst();
+  }
+
+  private static Runner.Launch launch(String id, TaskRequest.Builder task) {
+    return new Runner.Launch(id, 1, task.build(), 0, null, 64, 1);
+  }
+
+  private static void keep(OutputStore store, String lane, String id, byte[] printed) {
+    RunOutput run = store.begin(launch(id, TaskRequest.builder(lane)));
+    assertThat(run.stdout().append(ByteBuffer.wrap(printed))).isTrue();
+    store.end(run, true);
+  }
+
+  private static CompletableFuture<Runner.Output> ask(
+      OutputStore store, String id, OutputQuery query) {
+    var piece = new CompletableFuture<Runner.Output>();
+    store.read(id, query, piece::complete);
+    return piece;
+  }
+
+  private static Runner.Output read(OutputStore store, String id, long offset) {
+    return ask(store, id, OutputQuery.of(1, STDOUT, offset)).join();
+  }
+
+  /** Returns whether that was the end. */
+  private static boolean readOn(OutputStore store, ByteArrayOutputStream got) {
+    Runner.Output piece =
+        ask(store, "task", new OutputQuery(1, STDOUT, got.size(), 0, true)).join();
+    assertThat(piece.offset()).isEqualTo(got.size());
+    got.writeBytes(piece.bytes());
+    return piece.ended();
+  }
+
+  private static byte[] noise(int count) {
+    byte[] bytes = new byte[count];
+    new SplittableRandom(1).nextBytes(bytes);
+    return bytes;
+  }
+}

@@ -1,0 +1,91 @@
+package dev.allot.membership;
+
+import dev.allot.env.PeerId;
+import dev.allot.membership.MembershipMessage.Beat;
+import dev.allot.membership.MembershipMessage.Beckon;
+import dev.allot.membership.MembershipMessage.Decided;
+import dev.allot.membership.MembershipMessage.Dismissed;
+import dev.allot.membership.MembershipMessage.FetchView;
+import dev.allot.membership.MembershipMessage.Invitation;
+import dev.allot.membership.MembershipMessage.Knock;
+import dev.allot.membership.MembershipMessage.Latest;
+import dev.allot.membership.MembershipMessage.NewerView;
+import dev.allot.membership.MembershipMessage.Outbid;
+import dev.allot.membership.MembershipMessage.PetitionReceipt;
+import dev.allot.membership.MembershipMessage.Petitions;
+import dev.allot.membership.MembershipMessage.Present;
+import dev.allot.membership.MembershipMessage.Promised;
+import dev.allot.membership.MembershipMessage.Proposal;
+import dev.allot.membership.MembershipMessage.Referral;
+import dev.allot.membership.MembershipMessage.RollCall;
+import dev.allot.membership.MembershipMessage.Voted;
+import dev.allot.membership.MembershipMessage.WholeView;
+import dev.allot.membership.spread.ViewInstaller;
+
+/** Hands each message to its part, and follows up any sign in it of a later view. */
+final class Inbox {
+  private final Self self;
+  private final Parts parts;
+  private final ViewInstaller installer;
+
+  Inbox(Self self, Parts parts, ViewInstaller installer) {
+    this.self = self;
+    this.parts = parts;
+    this.installer = installer;
+  }
+
+  void receive(PeerId from, MembershipMessage message) {
+    if (self.ended()) {
+      return;
+    }
+    parts.operator.overhear(from, message);
+    switch (message) {
+      case Beat beat -> beat(from, beat);
+      case Petitions batch -> {
+        parts.forwarder.receive(from, batch, self.admitted() || parts.joiner.recovering());
+        parts.feed.heardOf(batch.epoch(), batch.replyTo());
+      }
+      case PetitionReceipt receipt -> parts.forwarder.receive(receipt);
+      case Latest latest -> {
+        parts.refresher.receive(latest);
+        parts.feed.heardOf(latest.epoch(), latest.holder());
+      }
+      case Proposal proposal -> parts.acceptor.receive(proposal);
+      case Promised _, Voted _, Outbid _ -> parts.proposer.receive(from, message);
+      case RollCall call -> parts.acceptor.receive(from, call);
+      case Present present -> present(from, present);
+      case Decided decided -> parts.feed.receive(decided);
+      case WholeView whole -> parts.feed.receive(whole);
+      case NewerView newer -> parts.feed.heardOf(newer.epoch(), newer.holder());
+      case FetchView fetch -> parts.feed.receive(from, fetch);
+      case Dismissed _ -> installer.end("the pool has removed this incarnation");
+      case Knock knock -> knock(knock);
+      case Invitation invitation -> parts.joiner.receive(invitation);
+      case Referral referral -> parts.joiner.receive(referral);
+      case Beckon beckon -> parts.joiner.receive(beckon);
+    }
+  }
+
+  private void beat(PeerId from, Beat beat) {
+    parts.heartbeats.receive(from, beat);
+    if (!self.admitted() && beat.replyTo() == null) {
+      parts.joiner.heardFrom(from);
+    } else if (beat.replyTo() != null) {
+      parts.feed.heardOf(beat.epoch(), beat.replyTo());
+    } else {
+      parts.feed.heardOfSoon(beat.epoch(), from);
+    }
+  }
+
+  private void knock(Knock knock) {
+    parts.sponsor.receive(knock);
+    if (self.hasView() && knock.pool() == self.pool()) {
+      parts.feed.heardOf(knock.epoch(), knock.peer().address());
+    }
+  }
+
+  private void present(PeerId from, Present present) {
+    parts.proposer.receive(from, present);
+    parts.feed.heardOf(present.epoch(), present.peer().address());
+  }
+}

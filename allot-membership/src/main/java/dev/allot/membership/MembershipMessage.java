@@ -1,0 +1,120 @@
+package dev.allot.membership;
+
+import dev.allot.env.Address;
+import dev.allot.env.Message;
+import dev.allot.env.PeerId;
+import dev.allot.membership.Petition.Application;
+import dev.allot.membership.consensus.Ballot;
+import dev.allot.membership.consensus.Vote;
+import dev.allot.membership.detector.Sluggishness;
+import dev.allot.membership.detector.VoterLiveness;
+import dev.allot.view.AgreedView;
+import dev.allot.view.Decree;
+import dev.allot.view.Member;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The messages of membership. An {@code epoch} is that of the sender's view, or zero. */
+public sealed interface MembershipMessage extends Message {
+
+  /**
+   * A sign of life between neighbours.
+   *
+   * @param sentAtMs by the sender's clock, for the receiver to echo
+   * @param nextInMs when to expect the next one
+   * @param echoMs the {@code sentAtMs} of the receiver's last beat
+   * @param heldMs how long ago that one came, or -1 if none has
+   * @param voterAges see {@link VoterLiveness}
+   * @param roundTripMs see {@link Sluggishness#ownMs}
+   * @param replyTo set if it wants an answer at once
+   */
+  @SuppressWarnings("ArrayRecordComponent") // Never compared, and sent too often to box.
+  record Beat(
+      long epoch,
+      long sentAtMs,
+      long nextInMs,
+      long echoMs,
+      long heldMs,
+      byte[] voterAges,
+      long roundTripMs,
+      @Nullable Address replyTo)
+      implements MembershipMessage {}
+
+  /** Petitions on their way to a proposer. With none, it only asks for a receipt. */
+  record Petitions(long epoch, Address replyTo, long sentAtMs, List<Petition> petitions)
+      implements MembershipMessage {}
+
+  /** The voter on this disk has the petitions, or, if not {@code taken}, cannot help. */
+  record PetitionReceipt(long disk, long sentAtMs, boolean taken) implements MembershipMessage {}
+
+  /** The answer to an inquiry: no later epoch had been decided when it was made. */
+  record Latest(long nonce, long epoch, Address holder) implements MembershipMessage {}
+
+  /** Paxos, on the view that follows {@code viewId}: phase 1, or phase 2 if there is a decree. */
+  record Proposal(long epoch, long viewId, Ballot ballot, @Nullable Decree decree, Address replyTo)
+      implements MembershipMessage {}
+
+  /** A durable answer to phase 1. A voter that is not a member also applies to become one. */
+  record Promised(long viewId, long disk, Vote vote, @Nullable Application application)
+      implements MembershipMessage {}
+
+  /** A durable answer to phase 2. */
+  record Voted(long viewId, long disk, Ballot ballot) implements MembershipMessage {}
+
+  /** The voter has promised this higher ballot. */
+  record Outbid(long viewId, Ballot promised) implements MembershipMessage {}
+
+  /** Asks how a peer stands, and binds it to nothing. */
+  record RollCall(long epoch, long nonce, Address replyTo) implements MembershipMessage {}
+
+  /** The answer to a roll call. */
+  record Present(
+      long nonce, long pool, long epoch, long viewId, Member peer, boolean admitted, Vote vote)
+      implements MembershipMessage {}
+
+  /** Decided steps, in order. */
+  record Decided(List<Decree> decrees, Address holder)
+      implements MembershipMessage, Message.ViewNews {}
+
+  /** A view for a peer that is too far behind for decrees. */
+  record WholeView(AgreedView view) implements MembershipMessage, Message.ViewNews {}
+
+  /** The holder has reached this epoch, and can be asked for it. */
+  record NewerView(long epoch, Address holder) implements MembershipMessage {}
+
+  /** Asks for whatever follows this view. */
+  record FetchView(long pool, long epoch, long viewId, boolean admitted, Address replyTo)
+      implements MembershipMessage {}
+
+  /** The receiving incarnation is not a member, and never will be again. */
+  record Dismissed() implements MembershipMessage {}
+
+  /**
+   * A peer that is not a member looks for the pool.
+   *
+   * @param pool the pool that its disk belongs to, or zero
+   * @param application set once it has been invited
+   */
+  record Knock(Member peer, long pool, long epoch, @Nullable Application application)
+      implements MembershipMessage {}
+
+  /**
+   * A member will sponsor the peer that knocked.
+   *
+   * @param witnesses the neighbours that it must first show it can reach
+   */
+  record Invitation(long epoch, List<PeerId> incumbents, List<Member> witnesses, Address sponsor)
+      implements MembershipMessage {}
+
+  /**
+   * The peer that knocked should wait, and then try {@code next} or another of its contacts.
+   *
+   * @param restarted voters' disks that have knocked too, with their present addresses
+   * @param reason for an operator
+   */
+  record Referral(@Nullable Address next, long waitMs, List<Member> restarted, String reason)
+      implements MembershipMessage {}
+
+  /** Tells a seed that is missing from the pool where to knock. */
+  record Beckon(Address member) implements MembershipMessage {}
+}

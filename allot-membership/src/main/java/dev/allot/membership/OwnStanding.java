@@ -1,0 +1,178 @@
+package dev.allot.membership;
+
+import com.google.common.collect.Maps;
+import dev.allot.env.PeerId;
+import dev.allot.membership.Petition.Plea;
+import dev.allot.membership.Petition.Resignation;
+import dev.allot.membership.consensus.PetitionForwarder;
+import dev.allot.membership.detector.Heartbeats;
+import dev.allot.membership.detector.LocalHealth;
+import dev.allot.membership.detector.VoterLiveness;
+import dev.allot.membership.spread.ViewFeed;
+import dev.allot.view.Member.State;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** This member's own place in the pool: whether it is in touch, and what it asks for itself. */
+public final class OwnStanding {
+  private static final long OUT_OF_TOUCH_MS = 10_000;
+
+  /** Gossip brings a majority's news in 1 to 3 s. Older than this, something is wrong. */
+  private static final long ADRIFT_MS = 6000;
+
+  private static final long FIRST_HOLD_MS = 250;
+  private static final long MAX_HOLD_MS = 3000;
+  private static final long FORGIVE_AFTER_MS = 60_000;
+  private static final long ASK_EVERY_MS = 500;
+
+  /** Each search may open a link, which a starved pool can ill afford, and its seeds least. */
+  private static final long SEARCH_EVERY_MS = 2500;
+
+  private static final int SEED_ONE_IN = 16;
+
+  private final Self self;
+  private final LocalHealth health;
+  private final Heartbeats heartbeats;
+  private final VoterLiveness liveness;
+  private final PetitionForwarder forwarder;
+  private final ViewFeed feed;
+  private boolean draining;
+  private boolean leaving;
+  private boolean suspect;
+  private long inTouchAtMs;
+  private long unsteadyAtMs;
+  private long suspectedAtMs = -FORGIVE_AFTER_MS;
+  private long nextAskAtMs;
+  private long nextSearchAtMs;
+
+  /** How long its links must hold before it asks to be restored. It grows if the peer flaps. */
+  private long holdMs;
+
+  OwnStanding(
+      Self self,
+      LocalHealth health,
+      Heartbeats heartbeats,
+      VoterLiveness liveness,
+      PetitionForwarder forwarder,
+      ViewFeed feed) {
+    this.self = self;
+    this.health = health;
+    this.heartbeats = heartbeats;
+    this.liveness = liveness;
+    this.forwarder = forwarder;
+    this.feed = feed;
+  }
+
+  void drain() {
+    draining = true;
+    askNow();
+  }
+
+  void leave() {
+    leaving = true;
+    askNow();
+  }
+
+  private void askNow() {
+    if (self.admitted()) {
+      ask();
+    }
+  }
+
+  public void viewChanged() {
+    long now = self.nowMs();
+    if (self.is(State.SUSPECT) && !suspect) {
+      boolean again = now - suspectedAtMs < FORGIVE_AFTER_MS;
+      holdMs = again ? Math.min(3 * holdMs, MAX_HOLD_MS) : FIRST_HOLD_MS;
+      suspectedAtMs = now;
+      unsteadyAtMs = now;
+      self.log("the pool suspects this peer since epoch " + self.epoch());
+    }
+    suspect = self.is(State.SUSPECT);
+    noteTouch();
+  }
+
+  /** A suspect is on its way to removal however well it hears, so for it the time stands still. */
+  private void noteTouch() {
+    if (!suspect) {
+      inTouchAtMs = liveness.majorityAtMs();
+    }
+  }
+
+  void tick() {
+    noteTouch();
+    if (suspect && !heartbeats.steady()) {
+      unsteadyAtMs = self.nowMs();
+    }
+    if (self.nowMs() >= nextAskAtMs) {
+      ask();
+    }
+  }
+
+  private void ask() {
+    long now = self.nowMs();
+    nextAskAtMs = now + ASK_EVERY_MS;
+    if (leaving) {
+      forwarder.submit(new Resignation(self.id()));
+    }
+    State wanted = draining ? State.DRAINING : State.UP;
+    if (suspect || (draining && !self.is(wanted))) {
+      boolean steady = now - unsteadyAtMs >= holdMs;
+      forwarder.submit(
+          new Plea(
+              self.id(),
+              self.epoch(),
+              wanted,
+              steady,
+              heartbeats.heardByMost(),
+              health.starved(now)));
+    }
+    if (adrift() && now >= nextSearchAtMs) {
+      nextSearchAtMs = now + SEARCH_EVERY_MS;
+      // Its neighbours may all be gone, and with them the news that it was removed.
+      boolean askSeed = !self.seeds().isEmpty() && self.random().nextInt(SEED_ONE_IN) == 0;
+      feed.fetchFrom(
+          askSeed ? self.anyOf(self.seeds()) : self.anyOf(self.view().voters()).address());
+    }
+  }
+
+  /** True if it has not heard a majority lately. */
+  boolean adrift() {
+    return self.nowMs() - liveness.majorityAtMs() > ADRIFT_MS;
+  }
+
+  Membership.@Nullable Outlook outlookIfCutOff() {
+    if (!adrift()) {
+      return null;
+    }
+    Map<PeerId, Long> silences = liveness.silencesMs();
+    silences.put(self.id(), 0L);
+    return new Membership.Outlook(
+        silences.keySet(), Maps.filterValues(silences, silentMs -> silentMs > ADRIFT_MS));
+  }
+
+  boolean inTouch() {
+    return self.admitted() && self.nowMs() - inTouchAtMs < OUT_OF_TOUCH_MS;
+  }
+
+  List<String> waitingFor() {
+    List<String> reasons = new ArrayList<>();
+    if (adrift()) {
+      reasons.add(
+          ("This peer has been cut off from most of the pool for %d s. Start the peers that are down,"
+                  + " or check the network between them; `allot peers` lists them.")
+              .formatted((self.nowMs() - liveness.majorityAtMs()) / 1000));
+    }
+    if (suspect) {
+      reasons.add(
+          "Other peers lost touch with this one, so it gets no work until its links are steady. If this lasts, check its network and its load.");
+    }
+    if (leaving) {
+      reasons.add(
+          "This peer has asked to leave, and can once most of the other peers run. If this lasts, start them, or add a peer.");
+    }
+    return reasons;
+  }
+}

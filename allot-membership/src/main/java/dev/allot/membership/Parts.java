@@ -1,0 +1,73 @@
+package dev.allot.membership;
+
+import dev.allot.env.Loop;
+import dev.allot.membership.consensus.Acceptor;
+import dev.allot.membership.consensus.PetitionForwarder;
+import dev.allot.membership.consensus.Proposer;
+import dev.allot.membership.detector.Crowding;
+import dev.allot.membership.detector.Heartbeats;
+import dev.allot.membership.detector.LocalHealth;
+import dev.allot.membership.detector.RemovalPolicy;
+import dev.allot.membership.detector.Sluggishness;
+import dev.allot.membership.detector.SuspicionPolicy;
+import dev.allot.membership.detector.VoterLiveness;
+import dev.allot.membership.detector.Witnesses;
+import dev.allot.membership.join.JoinSponsor;
+import dev.allot.membership.join.Joiner;
+import dev.allot.membership.join.Originals;
+import dev.allot.membership.spread.ViewFeed;
+import dev.allot.membership.spread.ViewRefresher;
+import dev.allot.view.AgreedView;
+import dev.allot.view.Decree;
+import java.util.List;
+import java.util.function.BiConsumer;
+
+/** The parts of one incarnation's membership, wired together. */
+public final class Parts {
+  final LocalHealth health = new LocalHealth();
+  public final VoterLiveness liveness;
+  public final Witnesses witnesses;
+  final Sluggishness sluggishness;
+  public final Heartbeats heartbeats;
+  final ViewFeed feed;
+  public final Joiner joiner;
+  public final Acceptor acceptor;
+  public final RemovalPolicy removalPolicy;
+  public final Proposer proposer;
+  final PetitionForwarder forwarder;
+  public final JoinSponsor sponsor;
+  public final OwnStanding standing;
+  public final ViewRefresher refresher;
+  public final OperatorRequests operator;
+
+  Parts(Self self, Loop loop, BiConsumer<AgreedView, List<Decree>> install) {
+    liveness = new VoterLiveness(self);
+    witnesses = new Witnesses(self);
+    sluggishness = new Sluggishness(loop);
+    heartbeats = new Heartbeats(self, health, liveness, witnesses, sluggishness, this::submit);
+    feed = new ViewFeed(self, heartbeats::neighbours, install);
+    joiner = new Joiner(self, health);
+    acceptor = new Acceptor(self, feed, joiner);
+    Crowding crowding = new Crowding(self);
+    removalPolicy = new RemovalPolicy(self, health, crowding);
+    SuspicionPolicy suspicionPolicy = new SuspicionPolicy(self, witnesses, removalPolicy);
+    proposer =
+        new Proposer(
+            self,
+            suspicionPolicy,
+            removalPolicy,
+            crowding,
+            feed,
+            joiner,
+            new Originals(self, health));
+    forwarder = new PetitionForwarder(self, proposer, health, liveness);
+    sponsor = new JoinSponsor(self, joiner, forwarder::submit, proposer::waitingFor);
+    standing = new OwnStanding(self, health, heartbeats, liveness, forwarder, feed);
+    refresher = new ViewRefresher(self, forwarder);
+    operator = new OperatorRequests(self, feed, joiner);
+  }
+
+  private void submit(Petition petition) {
+    forwarder.submit(petition);
+  }
+}

@@ -1,0 +1,218 @@
+package dev.allot.membership;
+
+import dev.allot.api.ApiError;
+import dev.allot.api.Lanes;
+import dev.allot.api.Reply;
+import dev.allot.env.Address;
+import dev.allot.env.Context;
+import dev.allot.env.PeerConfig;
+import dev.allot.env.PeerId;
+import dev.allot.membership.Petition.Amend;
+import dev.allot.membership.consensus.VoterDisk;
+import dev.allot.membership.detector.Heartbeats;
+import dev.allot.membership.spread.ViewInstaller;
+import dev.allot.view.AgreedView;
+import dev.allot.view.Amendment;
+import dev.allot.view.Decree;
+import dev.allot.view.ShardAmendment;
+import dev.allot.view.ShardTable;
+import dev.allot.view.View;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One incarnation's membership: it keeps time for the parts, and takes the peer's requests. */
+public final class ViewKeeper implements Membership {
+  private static final int CHORE_TICKS = 20;
+
+  /** Only the proposer knows which suspects are excused, so the other voters seldom remind it. */
+  private static final int REMINDER_TICKS = 8;
+
+  private static final int STEP_ASIDE_TICKS = 4;
+
+  /** Where more are slow, the machines are crowded, and moving shards would only add work. */
+  private static final int MOST_STEPPING_ASIDE = 4;
+
+  private final Self self;
+  private final Parts parts;
+  private final ViewInstaller installer;
+  private final Inbox inbox;
+  private long tickedAtMs;
+  private long ticks;
+  private boolean wasSlow;
+
+  public ViewKeeper(Context context, PeerConfig config, long memoryMb, Listener listener) {
+    self =
+        new Self(
+            context, config, memoryMb, new VoterDisk(context), own -> receive(context.self(), own));
+    parts = new Parts(self, context.loop(), this::install);
+    installer = new ViewInstaller(self, parts, listener);
+    inbox = new Inbox(self, parts, installer);
+  }
+
+  private void install(AgreedView next, List<Decree> steps) {
+    installer.install(next, steps);
+  }
+
+  @Override
+  public void start() {
+    self.disk().load();
+    AgreedView stored = self.disk().view();
+    if (stored != null) {
+      self.hold(stored);
+      parts.removalPolicy.viewChanged();
+    }
+    parts.joiner.start();
+    tickedAtMs = self.nowMs();
+    self.afterMs(self.random().nextLong(Heartbeats.TICK_MS), this::tick);
+  }
+
+  private void tick() {
+    long elapsedMs = self.nowMs() - tickedAtMs;
+    tickedAtMs = self.nowMs();
+    self.afterMs(Heartbeats.TICK_MS, this::tick);
+    parts.health.ticked(tickedAtMs, elapsedMs - Heartbeats.TICK_MS);
+    parts.refresher.tick();
+    if (!self.admitted()) {
+      if (parts.joiner.recovering()) {
+        self.disk().whenDurable(() -> parts.forwarder.submit(parts.joiner.application()));
+      }
+      return;
+    }
+    parts.liveness.tick();
+    parts.heartbeats.tick();
+    parts.standing.tick();
+    ticks++;
+    watchSuspects(elapsedMs);
+    stepAsideIfSlow();
+    if (ticks % CHORE_TICKS == 0 && parts.proposer.warm()) {
+      parts.sponsor.beckonMissingSeeds();
+    }
+  }
+
+  private void stepAsideIfSlow() {
+    parts.sluggishness.judge(parts.heartbeats.reportedRoundTripsMs());
+    if (slow() != wasSlow) {
+      self.log(
+          wasSlow
+              ? "this peer answers as quickly as its neighbours again"
+              : "this peer's round trips take %d ms, far longer than its neighbours'; look at its network and CPU"
+                  .formatted(parts.sluggishness.ownMs()));
+    }
+    ShardTable shards = self.view().shards();
+    if (slow()
+        && (!wasSlow || ticks % STEP_ASIDE_TICKS == 0)
+        && shards.sidelined().size()
+            < Math.min(MOST_STEPPING_ASIDE, ShardTable.mostSidelined(self.view().members().size()))
+        && !shards.sidelined().contains(self.id())) {
+      propose(new ShardAmendment.Sideline(0, shards.set(0).term(), self.id(), false));
+    }
+    wasSlow = slow();
+  }
+
+  @Override
+  public boolean slow() {
+    return parts.sluggishness.slow();
+  }
+
+  private void watchSuspects(long elapsedMs) {
+    if (!parts.standing.adrift()) {
+      parts.removalPolicy.advanceClock(Math.min(elapsedMs, 2 * Heartbeats.TICK_MS));
+    }
+    if (self.firstVoter()) {
+      parts.removalPolicy.probeSilent();
+    }
+    if ((self.firstVoter() || ticks % REMINDER_TICKS == 0) && parts.removalPolicy.anyOverdue()) {
+      parts.forwarder.hail();
+    }
+  }
+
+  @Override
+  public void receive(PeerId from, MembershipMessage message) {
+    inbox.receive(from, message);
+  }
+
+  @Override
+  public void refused(Address address) {
+    if (self.ended()) {
+      return;
+    }
+    if (self.hasView()) {
+      parts.forwarder.refused(address);
+    }
+    if (self.admitted()) {
+      parts.heartbeats.refused(address);
+    } else {
+      parts.joiner.refused(address);
+    }
+  }
+
+  @Override
+  public void need(PeerId member) {
+    parts.heartbeats.need(member);
+  }
+
+  @Override
+  public void heardOf(long epoch, PeerId member) {
+    parts.feed.heardOfSoon(epoch, member);
+  }
+
+  @Override
+  public void found(Lanes lanes, String adminTokenHash, int shards, Reply<View> reply) {
+    parts.operator.found(lanes, adminTokenHash, shards, reply);
+  }
+
+  @Override
+  public void propose(Amendment amendment) {
+    if (self.admitted()) {
+      parts.forwarder.submit(new Amend(amendment));
+    }
+  }
+
+  @Override
+  public void refresh(Reply<View> reply) {
+    if (self.admitted() && !self.ended()) {
+      parts.refresher.refresh(reply);
+    } else {
+      reply.fail(new ApiError(ApiError.Code.UNAVAILABLE, parts.joiner.waitingFor()));
+    }
+  }
+
+  @Override
+  public void drain() {
+    parts.standing.drain();
+  }
+
+  @Override
+  public void leave() {
+    parts.standing.leave();
+  }
+
+  @Override
+  public boolean inTouch() {
+    return !self.ended() && parts.standing.inTouch();
+  }
+
+  @Override
+  public @Nullable Outlook outlookIfCutOff() {
+    return parts.standing.outlookIfCutOff();
+  }
+
+  @Override
+  public List<String> waitingFor() {
+    List<String> reasons =
+        new ArrayList<>(
+            self.admitted() ? parts.standing.waitingFor() : List.of(parts.joiner.waitingFor()));
+    parts.proposer.waitingFor().ifPresent(reasons::add);
+    if (self.disk().stalled()) {
+      reasons.add(
+          "This peer cannot write its membership state, so it cannot agree to changes of the pool. Free some space on its disk; its log has the error.");
+    }
+    return List.copyOf(reasons);
+  }
+
+  @Override
+  public void forceRecovery(boolean confirmed, Reply<String> whatCouldBeLost) {
+    parts.operator.forceRecovery(confirmed, whatCouldBeLost);
+  }
+}

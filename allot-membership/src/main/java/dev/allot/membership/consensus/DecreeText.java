@@ -1,0 +1,53 @@
+package dev.allot.membership.consensus;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.allot.env.Address;
+import dev.allot.env.PeerId;
+import dev.allot.view.AgreedView;
+import dev.allot.view.Decree;
+import dev.allot.view.Member;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/** A decree in words, for the log of the peer that proposed it. */
+final class DecreeText {
+  private static final int MAX_NAMED = 8;
+
+  private DecreeText() {}
+
+  /** Empty if the members stay as they are. */
+  static Optional<String> describe(Decree decree, AgreedView before) {
+    Map<String, List<Address>> byVerb = new LinkedHashMap<>();
+    for (PeerId id : decree.removed()) {
+      Address address = requireNonNull(before.member(id)).address();
+      byVerb.computeIfAbsent("removes", _ -> new ArrayList<>()).add(address);
+    }
+    for (Member member : decree.members()) {
+      byVerb.computeIfAbsent(verb(member, before), _ -> new ArrayList<>()).add(member.address());
+    }
+    return byVerb.entrySet().stream()
+        .map(change -> change.getKey() + " " + name(change.getValue()))
+        .reduce((first, second) -> first + " and " + second)
+        .map(changes -> "epoch " + decree.epoch() + " " + changes);
+  }
+
+  private static String verb(Member member, AgreedView before) {
+    Member earlier = before.member(member.id());
+    if (earlier != null && earlier.state() == member.state()) {
+      return member.cordoned() ? "cordons" : "uncordons";
+    }
+    return switch (member.state()) {
+      case UP -> earlier == null ? "admits" : "restores";
+      case SUSPECT -> "suspects";
+      case DRAINING -> "drains";
+    };
+  }
+
+  private static String name(List<Address> peers) {
+    return peers.size() > MAX_NAMED ? peers.size() + " peers" : peers.toString();
+  }
+}

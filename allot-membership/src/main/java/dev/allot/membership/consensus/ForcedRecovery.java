@@ -1,0 +1,175 @@
+package dev.allot.membership.consensus;
+
+import dev.allot.api.ApiError;
+import dev.allot.api.Reply;
+import dev.allot.env.Address;
+import dev.allot.env.PeerId;
+import dev.allot.membership.MembershipFact.RecoveryForced;
+import dev.allot.membership.MembershipMessage.Present;
+import dev.allot.membership.MembershipMessage.RollCall;
+import dev.allot.membership.MembershipMessage.WholeView;
+import dev.allot.membership.Petition.Application;
+import dev.allot.membership.Self;
+import dev.allot.view.AgreedView;
+import dev.allot.view.CharterAmendment;
+import dev.allot.view.Decree;
+import dev.allot.view.Member;
+import dev.allot.view.Member.State;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One forced recovery: the only way to a view without a quorum. It takes the latest that the
+ * answering peers know, makes them the voters, and marks everyone else as suspect.
+ */
+public final class ForcedRecovery {
+  private static final long LISTEN_MS = 2500;
+  private static final long REPEAT_MS = 500;
+
+  /** The lost disks may have seen later epochs, and no epoch may be used twice. */
+  private static final long EPOCH_LEAP = 1_000_000;
+
+  /**
+   * Nor may a lane's serial, which its tasks' user number is made of. This covers the largest lane
+   * file, and is small because a container has few such numbers.
+   */
+  private static final int SERIAL_LEAP = 5_000;
+
+  private final Self self;
+  private final Supplier<Stream<Member>> waitingPeers;
+  private final boolean confirmed;
+  private final Reply<String> reply;
+  private final long nonce;
+  private final long deadlineMs;
+  private final Map<Long, Present> byDisk = new LinkedHashMap<>();
+  private boolean done;
+
+  public ForcedRecovery(
+      Self self, Supplier<Stream<Member>> waitingPeers, boolean confirmed, Reply<String> reply) {
+    this.self = self;
+    this.waitingPeers = waitingPeers;
+    this.confirmed = confirmed;
+    this.reply = reply;
+    nonce = self.random().nextLong();
+    deadlineMs = self.nowMs() + LISTEN_MS;
+  }
+
+  public boolean done() {
+    return done;
+  }
+
+  public void start() {
+    if (self.nowMs() >= deadlineMs) {
+      conclude();
+      return;
+    }
+    Set<Address> everyone = new LinkedHashSet<>(self.seeds());
+    everyone.add(self.address());
+    waitingPeers.get().forEach(peer -> everyone.add(peer.address()));
+    if (self.hasView()) {
+      self.view().voters().forEach(voter -> everyone.add(voter.address()));
+    }
+    everyone.forEach(to -> self.send(to, new RollCall(self.epoch(), nonce, self.address())));
+    self.afterMs(REPEAT_MS, this::start);
+  }
+
+  public void receive(Present present) {
+    if (present.nonce() == nonce) {
+      byDisk.put(present.peer().disk(), present);
+    }
+  }
+
+  private void conclude() {
+    byDisk.values().removeIf(peer -> peer.pool() != 0 && peer.pool() != self.pool());
+    if (!self.hasView()) {
+      fail(
+          ApiError.Code.UNAVAILABLE,
+          "no peer that answers remembers the pool; start more of its peers on their data folders");
+      return;
+    }
+    if (byDisk.values().stream().anyMatch(peer -> peer.epoch() > self.epoch())) {
+      fail(ApiError.Code.UNAVAILABLE, "this peer is still catching up; try again");
+      return;
+    }
+    Map<Long, PeerId> answers = new HashMap<>();
+    byDisk.forEach((disk, present) -> answers.put(disk, present.peer().id()));
+    if (Quorums.isQuorum(self.view().voters(), answers)) {
+      succeed("Nothing to force: enough peers answer for the pool to agree by itself.");
+      return;
+    }
+    AgreedView base = latestPossible();
+    Decree decree = draft(base);
+    if (decree == null) {
+      fail(
+          ApiError.Code.UNAVAILABLE, "recovery needs two running peers, even if one disk is empty");
+      return;
+    }
+    String risk = describeRisk(answers);
+    if (confirmed) {
+      AgreedView view = base.next(decree);
+      self.log("an operator forced recovery. " + risk);
+      self.observe(new RecoveryForced(view));
+      byDisk.values().forEach(peer -> self.send(peer.peer().address(), new WholeView(view)));
+    }
+    succeed(risk);
+  }
+
+  /** A decree that was accepted may have been chosen, so it is kept. */
+  private AgreedView latestPossible() {
+    Decree accepted =
+        byDisk.values().stream()
+            .filter(peer -> peer.viewId() == self.viewId())
+            .map(Present::vote)
+            .reduce(Vote.NONE, Vote::orLater)
+            .accepted();
+    return accepted == null ? self.view() : self.view().next(accepted);
+  }
+
+  private @Nullable Decree draft(AgreedView base) {
+    ViewDraft draft = new ViewDraft(base, self.wallMs());
+    base.members().forEach(member -> draft.mark(member.id(), State.SUSPECT));
+    int heard = 0;
+    for (Present present : byDisk.values()) {
+      Member peer = present.peer();
+      if (!present.admitted()) {
+        List<PeerId> incumbents = base.roster().incumbentIds(peer);
+        draft.admit(new Application(peer, base.epoch(), incumbents, false));
+      }
+      draft.mark(peer.id(), State.UP);
+      heard += draft.member(peer.id()) == null ? 0 : 1;
+    }
+    // Drawn at random, in case an earlier forced view was itself lost.
+    long epoch = base.epoch() + self.random().nextLong(EPOCH_LEAP, 2 * EPOCH_LEAP);
+    draft.amend(new CharterAmendment.Leap(self.random().nextInt(SERIAL_LEAP, 2 * SERIAL_LEAP)));
+    return heard < 2 ? null : draft.finish(self.random().nextLong(), epoch, List.of());
+  }
+
+  private String describeRisk(Map<Long, PeerId> answers) {
+    List<Member> voters = self.view().voters();
+    List<Address> missing =
+        voters.stream().filter(v -> !answers.containsKey(v.disk())).map(Member::address).toList();
+    return ("Recovery goes on from epoch %d with %d of its %d voters' disks; those at %s are missing."
+            + " Whatever only they knew is lost: later changes of lanes, tokens and cordons, the"
+            + " tasks and results of lanes that were made since, minted allowance, and where"
+            + " shards were moved to, with the tasks stored there since. If they are in fact running"
+            + " and only cut off, there will be two pools.")
+        .formatted(self.epoch(), voters.size() - missing.size(), voters.size(), missing);
+  }
+
+  private void succeed(String outcome) {
+    done = true;
+    reply.ok(outcome);
+  }
+
+  public void fail(ApiError.Code code, String message) {
+    done = true;
+    reply.fail(new ApiError(code, message));
+  }
+}

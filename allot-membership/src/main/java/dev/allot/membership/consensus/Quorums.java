@@ -1,0 +1,90 @@
+package dev.allot.membership.consensus;
+
+import dev.allot.env.PeerId;
+import dev.allot.view.Member;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+
+/** Who votes, and how many votes are enough. */
+public final class Quorums {
+  public static final int MAX = 63;
+
+  /** A pool with fewer members leaves seats vacant, so that one peer never decides alone. */
+  public static final int MIN = 3;
+
+  private static final Comparator<Member> BY_LOT =
+      Comparator.comparingLong(Member::disk).thenComparing(Member::id);
+
+  private Quorums() {}
+
+  public static int majority(int voters) {
+    return Math.max(MIN, voters) / 2 + 1;
+  }
+
+  /** How many voters must answer if restarted ones are among them. */
+  static int recoveryQuorum(int voters) {
+    return Math.max(majority(voters), Math.ceilDiv(3 * voters, 4));
+  }
+
+  /**
+   * Whether these answers settle a phase of a ballot: a majority of the very incarnations that the
+   * view names, whose memory cannot be old, or else three quarters of the voters' disks. Any two
+   * such quorums share a voter that has forgotten nothing, while under a quarter of disks are old.
+   *
+   * @param answers the incarnation that answered for each disk
+   */
+  static boolean isQuorum(List<Member> voters, Map<Long, PeerId> answers) {
+    int disks = 0;
+    int survivors = 0;
+    for (Member voter : voters) {
+      PeerId answered = answers.get(voter.disk());
+      disks += answered == null ? 0 : 1;
+      survivors += voter.id().equals(answered) ? 1 : 0;
+    }
+    return survivors >= majority(voters.size()) || disks >= recoveryQuorum(voters.size());
+  }
+
+  /**
+   * Draws the voters. The lot is the disk's random id, so a restart keeps its seat. A suspect gets
+   * no new seat, and keeps its own only if nobody else is left to take it.
+   */
+  static List<PeerId> draw(List<Member> members, List<PeerId> previous) {
+    Map<PeerId, Integer> seniority = new HashMap<>();
+    previous.forEach(voter -> seniority.put(voter, seniority.size()));
+    // The longest-serving come first, and so propose: they are warm and know the suspects' ages.
+    Comparator<PeerId> bySeniority = Comparator.comparing(id -> seniority.getOrDefault(id, MAX));
+
+    List<PeerId> voters = new ArrayList<>();
+    for (Member.State state :
+        List.of(Member.State.UP, Member.State.DRAINING, Member.State.SUSPECT)) {
+      List<Member> eligible =
+          members.stream()
+              .filter(member -> member.state() == state)
+              .filter(member -> state != Member.State.SUSPECT || seniority.containsKey(member.id()))
+              .toList();
+      voters.addAll(
+          acrossZones(eligible, MAX - voters.size()).stream().sorted(bySeniority).toList());
+    }
+    return List.copyOf(voters);
+  }
+
+  /** Takes one from each zone in turn, the larger zones first. */
+  private static List<PeerId> acrossZones(List<Member> eligible, int wanted) {
+    Map<String, List<Member>> byZone = new LinkedHashMap<>();
+    for (Member member : eligible.stream().sorted(BY_LOT).toList()) {
+      byZone.computeIfAbsent(member.zone(), _ -> new ArrayList<>()).add(member);
+    }
+    List<List<Member>> zones = new ArrayList<>(byZone.values());
+    zones.sort(Comparator.comparingInt(zone -> -zone.size()));
+    return IntStream.range(0, wanted)
+        .boxed()
+        .flatMap(turn -> zones.stream().filter(z -> turn < z.size()).map(z -> z.get(turn).id()))
+        .limit(wanted)
+        .toList();
+  }
+}

@@ -1,0 +1,243 @@
+package dev.allot.membership.consensus;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.allot.codec.Codec;
+import dev.allot.env.Address;
+import dev.allot.env.Context;
+import dev.allot.env.DiskException;
+import dev.allot.membership.MembershipFact;
+import dev.allot.view.AgreedView;
+import dev.allot.view.Decree;
+import java.io.UncheckedIOException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Membership's two state files. The small one names the disk and its pool, and on a voter holds the
+ * vote and the latest decrees. The large one holds the view that those decrees follow, so a vote
+ * costs the same in a pool of any size. The small one is never written ahead of the large.
+ *
+ * <p>A peer that loses its seat keeps the view that took it away. Recovery from an earlier epoch
+ * must still find, on a quorum of that epoch's disks, that the pool moved on.
+ */
+public final class VoterDisk {
+  private static final String STATE_FILE = "membership";
+  private static final String VIEW_FILE = "view";
+  private static final int MAX_TAIL_WEIGHT = 200;
+  private static final int MAX_WAITERS = 256;
+  private static final long REWRITE_AFTER_MS = 3000;
+
+  /** The small file. {@code viewId} names the view that the vote follows, or is zero. */
+  record Stored(
+      long disk,
+      long pool,
+      List<Address> contacts,
+      long epoch,
+      long viewId,
+      List<Decree> tail,
+      Vote vote) {}
+
+  private record Waiter(long changes, Runnable action) {}
+
+  private final Context context;
+  private final Deque<Waiter> waiting = new ArrayDeque<>();
+  private final List<Decree> tail = new ArrayList<>();
+  private long id;
+  private long pool;
+  private List<Address> contacts = List.of();
+  private @Nullable AgreedView view;
+  private Vote vote = Vote.NONE;
+  private boolean viewFileBehind;
+  private long changes;
+  private long durableChanges;
+  private boolean writing;
+  private boolean stalled;
+
+  public VoterDisk(Context context) {
+    this.context = context;
+  }
+
+  /** Reads the files. A disk that cannot account for its votes must not pass for the same disk. */
+  public void load() {
+    try {
+      byte[] bytes = context.stateFile().read(STATE_FILE);
+      if (bytes != null) {
+        restore(Codec.PLAIN.decode(bytes, Stored.class));
+        return;
+      }
+    } catch (DiskException | UncheckedIOException e) {
+      context
+          .trace()
+          .log("membership state is unreadable, so this disk counts as empty: " + e.getMessage());
+    }
+    id = context.random().nextLong();
+    changed();
+  }
+
+  private void restore(Stored stored) {
+    if (stored.viewId() != 0) {
+      view = replay(stored);
+    }
+    id = stored.disk();
+    pool = stored.pool();
+    contacts = stored.contacts();
+    vote = view == null || view.id() == stored.viewId() ? stored.vote() : Vote.NONE;
+  }
+
+  private AgreedView replay(Stored stored) {
+    byte[] bytes = context.stateFile().read(VIEW_FILE);
+    if (bytes == null) {
+      throw new DiskException("the file '" + VIEW_FILE + "' is missing", true, null);
+    }
+    AgreedView replayed = Codec.PLAIN.decode(bytes, AgreedView.class);
+    for (Decree decree : stored.tail()) {
+      if (decree.parent() == replayed.id()) {
+        replayed = replayed.next(decree);
+      }
+    }
+    if (replayed.id() != stored.viewId() && replayed.epoch() <= stored.epoch()) {
+      throw new DiskException("the file '" + VIEW_FILE + "' is older than the vote", true, null);
+    }
+    // An earlier incarnation in this process may still have had a write on its way.
+    viewFileBehind = true;
+    return replayed;
+  }
+
+  public long id() {
+    return id;
+  }
+
+  public long pool() {
+    return pool;
+  }
+
+  /** Where to look for the pool besides the join list. */
+  public List<Address> contacts() {
+    return contacts;
+  }
+
+  public @Nullable AgreedView view() {
+    return view;
+  }
+
+  public Vote vote() {
+    return vote;
+  }
+
+  void setVote(Vote next) {
+    if (!next.equals(vote)) {
+      vote = next;
+      changed();
+    }
+  }
+
+  public void setPool(long newPool, List<Address> newContacts) {
+    pool = newPool;
+    contacts = newContacts;
+    changed();
+  }
+
+  /** Stores a later view, which ends the vote. The steps are those that led to it, if known. */
+  public void setView(AgreedView next, List<Decree> steps) {
+    boolean follows = view != null && !steps.isEmpty() && steps.getFirst().parent() == view.id();
+    tail.addAll(steps);
+    if (!follows || tail.stream().mapToInt(Decree::weight).sum() > MAX_TAIL_WEIGHT) {
+      viewFileBehind = true;
+      tail.clear();
+    }
+    view = next;
+    pool = next.pool();
+    vote = Vote.NONE;
+    changed();
+  }
+
+  /** Runs the action once everything set so far is durable: at once, later, or never. */
+  public void whenDurable(Runnable action) {
+    if (durableChanges == changes) {
+      action.run();
+    } else if (waiting.size() < MAX_WAITERS) {
+      waiting.add(new Waiter(changes, action));
+    }
+  }
+
+  /** True if a write has been outstanding for seconds. */
+  public boolean stalled() {
+    return stalled;
+  }
+
+  private void changed() {
+    changes++;
+    if (!writing) {
+      writing = true;
+      // Not in this turn: the decision that caused it should be on its way to others first.
+      context.loop().afterMs(0, this::write);
+    }
+  }
+
+  private void write() {
+    long covered = changes;
+    if (viewFileBehind) {
+      tail.clear();
+    }
+    long epoch = view == null ? 0 : view.epoch();
+    long viewId = view == null ? 0 : view.id();
+    Stored stored = new Stored(id, pool, contacts, epoch, viewId, tail, vote);
+    Write state = new Write(STATE_FILE, stored, () -> written(covered, epoch));
+    if (viewFileBehind) {
+      viewFileBehind = false;
+      new Write(VIEW_FILE, requireNonNull(view), state::attempt).attempt();
+    } else {
+      state.attempt();
+    }
+  }
+
+  private void written(long covered, long epoch) {
+    context.trace().observe(context.self(), new MembershipFact.ViewStored(epoch));
+    durableChanges = covered;
+    stalled = false;
+    writing = changes > covered;
+    if (writing) {
+      write();
+    }
+    while (!waiting.isEmpty() && waiting.element().changes() <= covered) {
+      waiting.remove().action().run();
+    }
+  }
+
+  /** A write that is repeated until it lands, since one that fails never calls back. */
+  private final class Write {
+    private final String file;
+    private final byte[] content;
+    private final Runnable onDurable;
+    private boolean done;
+
+    Write(String file, Object value, Runnable onDurable) {
+      this.file = file;
+      this.content = Codec.PLAIN.encode(value);
+      this.onDurable = onDurable;
+    }
+
+    void attempt() {
+      context.stateFile().write(file, content, this::landed);
+      context.loop().afterMs(REWRITE_AFTER_MS, this::repeatIfNeeded);
+    }
+
+    private void repeatIfNeeded() {
+      if (!done) {
+        stalled = true;
+        attempt();
+      }
+    }
+
+    private void landed() {
+      if (!done) {
+        done = true;
+        onDurable.run();
+      }
+    }
+  }
+}

@@ -1,0 +1,98 @@
+package dev.allot.membership.detector;
+
+import dev.allot.env.Loop;
+import java.util.Arrays;
+
+/**
+ * Tells a peer that it is the slow one. A bad link, or too little CPU, lengthens all of its round
+ * trips, but only one of each neighbour's. So it compares its own with those that they report.
+ */
+public final class Sluggishness {
+  public static final long UNKNOWN = -1;
+
+  /** Two seconds of beats. */
+  private static final int SAMPLES = 16;
+
+  private static final int TIMES_USUAL = 3;
+  private static final long MARGIN_MS = 10;
+
+  /** The beats that waited out a pause are forgotten sooner than this. */
+  private static final long CONFIRM_MICROS = 1_000_000;
+
+  /** A peer that works more than this is late from its duties, as its successor would be. */
+  private static final double MOST_BUSY = 0.25;
+
+  private static final double LEAST_CPU_SHARE = 0.2;
+  private static final long TRIAL_EVERY_MS = 5_000;
+
+  private static final long NEVER = Long.MIN_VALUE;
+
+  private final Loop loop;
+  private final long[] roundTripsMs = new long[SAMPLES];
+  private int next;
+  private long ownMs = UNKNOWN;
+  private long lateSinceMicros = NEVER;
+  private long cpuThenMicros;
+  private long nextTrialMs = NEVER;
+  private boolean slow;
+
+  public Sluggishness(Loop loop) {
+    this.loop = loop;
+    Arrays.fill(roundTripsMs, UNKNOWN);
+  }
+
+  /** Only within a zone, as distance is no fault. */
+  void add(long roundTripMs) {
+    roundTripsMs[next] = Math.max(0, roundTripMs);
+    next = (next + 1) % SAMPLES;
+  }
+
+  /** The lower quartile, which a few slow neighbours do not move. */
+  public long ownMs() {
+    return ownMs;
+  }
+
+  public boolean slow() {
+    return slow;
+  }
+
+  /** Takes what the neighbours in its zone last gave as their {@link #ownMs}. */
+  public void judge(long... neighboursMs) {
+    long[] own = roundTripsMs.clone();
+    Arrays.sort(own);
+    ownMs = own[0] == UNKNOWN ? UNKNOWN : own[SAMPLES / 4];
+    long[] others = Arrays.stream(neighboursMs).filter(ms -> ms != UNKNOWN).sorted().toArray();
+    if (others.length < 2) {
+      clear();
+      return;
+    }
+    // It recovers only well below the limit, so that it does not come and go.
+    long limitMs = TIMES_USUAL * others[others.length / 2] + (slow ? MARGIN_MS / 2 : MARGIN_MS);
+    if (ownMs <= limitMs) {
+      clear();
+    } else if (!slow) {
+      confirm();
+    }
+  }
+
+  /** A starved peer is quick again as soon as it has no duties, so it must show that it has CPU. */
+  private void clear() {
+    lateSinceMicros = NEVER;
+    if (slow && loop.nowMs() >= nextTrialMs) {
+      nextTrialMs = loop.nowMs() + TRIAL_EVERY_MS;
+      loop.tryCpu(share -> slow &= share < LEAST_CPU_SHARE);
+    }
+  }
+
+  private void confirm() {
+    long nowMicros = loop.nowMicros();
+    if (lateSinceMicros == NEVER || nowMicros - lateSinceMicros >= CONFIRM_MICROS) {
+      long cpuMicros = loop.cpuMicros();
+      slow =
+          lateSinceMicros != NEVER
+              && cpuMicros - cpuThenMicros < MOST_BUSY * (nowMicros - lateSinceMicros);
+      lateSinceMicros = nowMicros;
+      cpuThenMicros = cpuMicros;
+    }
+  }
+}

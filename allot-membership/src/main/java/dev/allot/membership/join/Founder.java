@@ -1,0 +1,159 @@
+package dev.allot.membership.join;
+
+import dev.allot.api.ApiError;
+import dev.allot.api.Lanes;
+import dev.allot.api.Reply;
+import dev.allot.env.Address;
+import dev.allot.env.PeerId;
+import dev.allot.membership.Alarm;
+import dev.allot.membership.MembershipMessage;
+import dev.allot.membership.MembershipMessage.Invitation;
+import dev.allot.membership.MembershipMessage.NewerView;
+import dev.allot.membership.Petition.Application;
+import dev.allot.membership.Self;
+import dev.allot.membership.consensus.PaxosRound;
+import dev.allot.membership.consensus.Quorums;
+import dev.allot.membership.consensus.ViewDraft;
+import dev.allot.membership.spread.ViewFeed;
+import dev.allot.view.AgreedView;
+import dev.allot.view.Decree;
+import dev.allot.view.Member;
+import dev.allot.view.View;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One attempt to found the pool. It is Paxos among the peers in the join list, so two attempts at
+ * once, or one after another that failed halfway, still make a single pool.
+ */
+public final class Founder implements PaxosRound.Question {
+  /** How long a majority waits for the rest, and for any sign that a pool exists. */
+  private static final long GATHER_MS = 1000;
+
+  private static final long TIMEOUT_MS = 8000;
+
+  private final Self self;
+  private final ViewFeed feed;
+  private final Lanes lanes;
+  private final String adminTokenHash;
+  private final int shards;
+  private final Reply<View> reply;
+  private final Set<Address> named;
+  private final Set<Address> electorate;
+  private final PaxosRound round;
+  private final Alarm timeout;
+  private boolean done;
+
+  public Founder(
+      Self self, ViewFeed feed, Lanes lanes, String adminTokenHash, int shards, Reply<View> reply) {
+    this.self = self;
+    this.feed = feed;
+    this.lanes = lanes;
+    this.adminTokenHash = adminTokenHash;
+    this.shards = shards;
+    this.reply = reply;
+    named = new LinkedHashSet<>(self.seeds());
+    electorate = new LinkedHashSet<>(named);
+    electorate.add(self.address());
+    round = new PaxosRound(self, this);
+    timeout = new Alarm(self, this::giveUp);
+  }
+
+  public void start() {
+    if (self.pool() != 0) {
+      failAsFounded();
+    } else if (electorate.size() < Quorums.MIN) {
+      fail(ApiError.Code.INVALID, "a pool needs 3 peers or more, and --join names only " + named);
+    } else {
+      timeout.setInMs(TIMEOUT_MS);
+      round.start();
+    }
+  }
+
+  public boolean done() {
+    return done;
+  }
+
+  public void receive(PeerId from, MembershipMessage message) {
+    if (message instanceof NewerView || message instanceof Invitation) {
+      failAsFounded();
+    } else {
+      round.receive(from, message);
+    }
+  }
+
+  @Override
+  public Collection<Address> unanswered(Map<Long, PeerId> answers) {
+    return electorate;
+  }
+
+  @Override
+  public boolean isQuorum(Map<Long, PeerId> answers) {
+    int ofNamed = answers.size();
+    if (!named.contains(self.address()) && answers.containsKey(self.disk().id())) {
+      ofNamed--;
+    }
+    return answers.size() >= Quorums.MIN
+        && 2 * ofNamed > named.size()
+        && (answers.size() == electorate.size() || round.ageMs() >= GATHER_MS);
+  }
+
+  @Override
+  public @Nullable Decree propose(List<Application> fromVoters) {
+    Map<Address, Member> founders = new LinkedHashMap<>();
+    fromVoters.forEach(
+        application -> founders.put(application.member().address(), application.member()));
+    if (founders.size() < Quorums.MIN) {
+      return null;
+    }
+    return ViewDraft.founding(
+        self.random().nextLong(), List.copyOf(founders.values()), lanes, adminTokenHash, shards);
+  }
+
+  @Override
+  public void closed(@Nullable Decree chosen) {
+    if (chosen == null) {
+      fail(ApiError.Code.INVALID, "a pool needs 3 peers or more, each with a --listen of its own");
+    } else {
+      feed.announce(chosen, electorate);
+    }
+  }
+
+  public void viewChanged() {
+    AgreedView view = self.view();
+    if (view.charter().adminTokenHash().equals(adminTokenHash)) {
+      finish();
+      self.disk().whenDurable(() -> reply.ok(view));
+    } else {
+      failAsFounded();
+    }
+  }
+
+  private void giveUp() {
+    int needed = Math.max(Quorums.MIN, named.size() / 2 + 1);
+    fail(
+        ApiError.Code.UNAVAILABLE,
+        "founding needs %d of the peers at %s to be running, and %d answered"
+            .formatted(needed, electorate, round.answers().size()));
+  }
+
+  private void failAsFounded() {
+    fail(ApiError.Code.CONFLICT, "the pool has been founded already");
+  }
+
+  private void fail(ApiError.Code code, String message) {
+    finish();
+    reply.fail(new ApiError(code, message));
+  }
+
+  private void finish() {
+    done = true;
+    round.cancel();
+    timeout.cancel();
+  }
+}

@@ -1,0 +1,175 @@
+package dev.allot.membership.join;
+
+import dev.allot.env.Address;
+import dev.allot.env.PeerId;
+import dev.allot.membership.Expiring;
+import dev.allot.membership.MembershipMessage;
+import dev.allot.membership.MembershipMessage.Beckon;
+import dev.allot.membership.MembershipMessage.Dismissed;
+import dev.allot.membership.MembershipMessage.Invitation;
+import dev.allot.membership.MembershipMessage.Knock;
+import dev.allot.membership.MembershipMessage.NewerView;
+import dev.allot.membership.MembershipMessage.Referral;
+import dev.allot.membership.Petition;
+import dev.allot.membership.Petition.Application;
+import dev.allot.membership.Self;
+import dev.allot.view.AgreedView;
+import dev.allot.view.Member;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/**
+ * Answers knocks. A member sponsors a few joiners at a time and sends the rest on to other members,
+ * so a crowd that names the same seeds is served by a pool that grows as it is let in.
+ */
+public final class JoinSponsor {
+  private static final int MAX_GUESTS = 8;
+  private static final long GUEST_LIFE_MS = 2000;
+  private static final long MIN_WAIT_MS = 200;
+  private static final long MAX_WAIT_MS = 10_000;
+
+  /** Those turned away are spread out to come back at this interval. */
+  private static final long RETURN_SPACING_MS = 3;
+
+  private static final int CROWD_MOVES_ONE_IN = 8;
+
+  private static final int SENT_ON_PER_MEMBER = 3;
+  private static final long RATION_PERIOD_MS = 10_000;
+
+  private final Self self;
+  private final Joiner joiner;
+  private final Consumer<Petition> submit;
+  private final Supplier<Optional<String>> stuckBecause;
+  private final Expiring<PeerId, Member> guests;
+  private long nextReturnAtMs;
+  private long rationEndsAtMs;
+  private int sentOn;
+
+  public JoinSponsor(
+      Self self,
+      Joiner joiner,
+      Consumer<Petition> submit,
+      Supplier<Optional<String>> stuckBecause) {
+    this.self = self;
+    this.joiner = joiner;
+    this.submit = submit;
+    this.stuckBecause = stuckBecause;
+    guests = new Expiring<>(self, MAX_GUESTS);
+  }
+
+  public void receive(Knock knock) {
+    Member peer = knock.peer();
+    if (knock.pool() != 0 && self.pool() != 0 && knock.pool() != self.pool()) {
+      String reason =
+          "Its data folder belongs to another pool than the one at " + self.address() + ".";
+      reply(peer, new Referral(null, MAX_WAIT_MS, List.of(), reason));
+      return;
+    }
+    boolean behind = knock.epoch() != 0 && knock.epoch() < self.epoch();
+    if (self.hasView() && (self.view().member(peer.id()) != null || (behind && !self.admitted()))) {
+      reply(peer, new NewerView(self.epoch(), self.address()));
+    }
+    // A member too: if most voters have moved, it needs their votes to suspect their old selves.
+    if (knock.epoch() != 0) {
+      joiner.sighted(peer);
+    }
+    if (self.admitted()) {
+      sponsor(knock);
+      return;
+    }
+    String reason =
+        self.pool() == 0
+            ? "No pool is known at " + self.address() + ". If there is none yet, run `allot init`."
+            : stuckBecause
+                .get()
+                .orElse("The peer at " + self.address() + " is not a member either.");
+    List<Member> restarted = knock.epoch() == 0 ? List.of() : joiner.restartedVoters();
+    long waitMs = waitMs();
+    // A crowd that went round the seeds would cost each of them a new link for every peer in it.
+    boolean stay = waitMs > MIN_WAIT_MS && self.random().nextInt(CROWD_MOVES_ONE_IN) > 0;
+    reply(peer, new Referral(stay ? self.address() : null, waitMs, restarted, reason));
+  }
+
+  private void sponsor(Knock knock) {
+    Member peer = knock.peer();
+    AgreedView view = self.view();
+    Application application = knock.application();
+    if (view.member(peer.id()) != null) {
+      return;
+    }
+    if (application != null && view.mayHaveRemoved(peer.id(), application.sinceEpoch())) {
+      reply(peer, new Dismissed());
+      return;
+    }
+    if (view.roster().incumbents(peer).stream().anyMatch(other -> isOriginalOf(peer, other))) {
+      String reason =
+          "A running member has the same data folder, or the one that it was copied from.";
+      reply(peer, new Referral(null, waitMs(), joiner.restartedVoters(), reason));
+      return;
+    }
+    if (!guests.put(peer.id(), peer, GUEST_LIFE_MS)) {
+      reply(peer, new Referral(nextDoor(), waitMs(), List.of(), "Many peers are joining at once."));
+      return;
+    }
+    if (application != null) {
+      submit.accept(application);
+    }
+    List<PeerId> incumbents = view.roster().incumbentIds(peer);
+    // A peer that was removed may sit behind a partial cut, and would only be removed again.
+    boolean wasRemoved = knock.pool() != 0 && incumbents.isEmpty();
+    List<Member> witnesses = wasRemoved ? view.roster().neighbours(peer.id()) : List.of();
+    reply(peer, new Invitation(view.epoch(), incumbents, witnesses, self.address()));
+  }
+
+  /**
+   * Where a joiner should try next. A few cold members would drown in a crowd's handshakes, so
+   * those sent on are rationed by the pool's size, and the rest come back here, where they have a
+   * link.
+   */
+  private Address nextDoor() {
+    if (self.nowMs() >= rationEndsAtMs) {
+      rationEndsAtMs = self.nowMs() + RATION_PERIOD_MS;
+      sentOn = 0;
+    }
+    List<Member> members = self.view().members();
+    if (members.size() < MAX_GUESTS || sentOn >= SENT_ON_PER_MEMBER * members.size()) {
+      return self.address();
+    }
+    sentOn++;
+    return self.anyOf(members).address();
+  }
+
+  private boolean isOriginalOf(Member applicant, Member member) {
+    return !member.address().equals(applicant.address()) && self.view().trusts(member.id());
+  }
+
+  private long waitMs() {
+    long now = self.nowMs();
+    nextReturnAtMs = Math.clamp(nextReturnAtMs + RETURN_SPACING_MS, now, now + MAX_WAIT_MS);
+    return Math.max(MIN_WAIT_MS, nextReturnAtMs - now);
+  }
+
+  private void reply(Member peer, MembershipMessage message) {
+    self.send(peer.address(), peer.id(), message);
+  }
+
+  public void viewChanged() {
+    for (Member guest : guests.values()) {
+      if (self.view().member(guest.id()) != null) {
+        guests.remove(guest.id());
+        reply(guest, new NewerView(self.epoch(), self.address()));
+      }
+    }
+  }
+
+  /** A seed that comes back with an empty disk may know no address but its own. */
+  public void beckonMissingSeeds() {
+    for (Address seed : self.seeds()) {
+      if (self.view().roster().at(seed) == null) {
+        self.send(seed, new Beckon(self.address()));
+      }
+    }
+  }
+}

@@ -1,0 +1,249 @@
+package dev.allot.membership.join;
+
+import dev.allot.env.Address;
+import dev.allot.env.PeerId;
+import dev.allot.membership.Alarm;
+import dev.allot.membership.Expiring;
+import dev.allot.membership.MembershipMessage.Beat;
+import dev.allot.membership.MembershipMessage.Beckon;
+import dev.allot.membership.MembershipMessage.Invitation;
+import dev.allot.membership.MembershipMessage.Knock;
+import dev.allot.membership.MembershipMessage.Referral;
+import dev.allot.membership.Petition.Application;
+import dev.allot.membership.Self;
+import dev.allot.membership.consensus.Quorums;
+import dev.allot.membership.detector.Heartbeats;
+import dev.allot.membership.detector.LocalHealth;
+import dev.allot.membership.detector.Sluggishness;
+import dev.allot.view.Member;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gets this incarnation admitted. It knocks at one contact at a time until a member sponsors it. If
+ * none does and its disk holds a seat, the whole pool may have restarted, so it petitions the other
+ * seats' disks itself.
+ */
+public final class Joiner {
+  private static final long KNOCK_EVERY_MS = 500;
+  private static final long MIN_WAIT_MS = 20;
+  private static final long MAX_REFUSED_WAIT_MS = 500;
+  private static final long MAX_WAIT_MS = 4000;
+
+  /** A sponsor that gets nowhere in this time may be cut off itself. */
+  private static final long SPONSOR_PATIENCE_MS = 5000;
+
+  private static final long RECOVER_AFTER_MS = 500;
+  private static final long SIGHTING_LIFE_MS = 10_000;
+
+  private static final long EXPLAIN_AFTER_MS = 10_000;
+  private static final int CONTACTS = 8;
+
+  private final Self self;
+  private final LocalHealth health;
+  private final Alarm nextKnock;
+  private final Expiring<Long, Member> restarted;
+  private final Set<PeerId> predecessors = new LinkedHashSet<>();
+  private final Set<PeerId> witnessesHeard = new HashSet<>();
+  private final long startedAtMs;
+  private @Nullable Invitation invitation;
+  private @Nullable Address contact;
+  private @Nullable Address beckoner;
+  private long contactUntilMs;
+  private boolean answered;
+  private int failures;
+  private int turn;
+
+  /** Negative until it first applies. */
+  private long sinceEpoch = -1;
+
+  private String lastReason = "";
+
+  public Joiner(Self self, LocalHealth health) {
+    this.self = self;
+    this.health = health;
+    nextKnock = new Alarm(self, this::knock);
+    restarted = new Expiring<>(self, 2 * Quorums.MAX);
+    startedAtMs = self.nowMs();
+  }
+
+  public void start() {
+    turn = self.random().nextInt(1 << 16);
+    answered = true;
+    // The disk's id must be durable before any view names it.
+    self.disk().whenDurable(this::knock);
+    self.afterMs(EXPLAIN_AFTER_MS, this::explainWait);
+  }
+
+  private void explainWait() {
+    if (!self.admitted()) {
+      self.log(waitingFor());
+    }
+  }
+
+  /** What the disk remembers may all be stale, and silent, so it gets only every other turn. */
+  private @Nullable Address nextContact() {
+    Set<Address> told = new LinkedHashSet<>(self.seeds());
+    restartedVoters().forEach(voter -> told.add(voter.address()));
+    if (beckoner != null) {
+      told.add(beckoner);
+    }
+    Set<Address> remembered = new LinkedHashSet<>(self.disk().contacts());
+    if (self.hasView()) {
+      remembered.add(self.anyOf(self.view().voters()).address());
+    }
+    List<List<Address>> kinds =
+        Stream.of(told, remembered)
+            .map(kind -> kind.stream().filter(other -> !other.equals(self.address())).toList())
+            .filter(kind -> !kind.isEmpty())
+            .toList();
+    if (kinds.isEmpty()) {
+      return null;
+    }
+    List<Address> kind = kinds.get(turn % kinds.size());
+    return kind.get(turn++ / kinds.size() % kind.size());
+  }
+
+  private void knock() {
+    if (self.admitted()) {
+      return;
+    }
+    failures += answered ? 0 : 1;
+    if (contact == null || self.nowMs() > contactUntilMs) {
+      contact = nextContact();
+      contactUntilMs = 0;
+    }
+    answered = contact == null;
+    if (contact != null) {
+      Application application = invitation != null && vouchedFor(invitation) ? application() : null;
+      self.send(contact, new Knock(self.description(), self.pool(), self.epoch(), application));
+    }
+    nextKnock.setInMs(jittered(Math.min(KNOCK_EVERY_MS * (1 + failures), MAX_WAIT_MS)));
+  }
+
+  private long jittered(long waitMs) {
+    return waitMs + self.random().nextLong(waitMs / 4 + 1);
+  }
+
+  private void stayWith(Address next) {
+    if (!next.equals(contact) || contactUntilMs == 0) {
+      contact = next;
+      contactUntilMs = self.nowMs() + SPONSOR_PATIENCE_MS;
+    }
+  }
+
+  public void receive(Invitation offer) {
+    boolean couldApply = invitation != null && vouchedFor(invitation);
+    boolean news = predecessors.addAll(offer.incumbents()) || !couldApply;
+    answered = true;
+    failures = 0;
+    invitation = offer;
+    stayWith(offer.sponsor());
+    if (vouchedFor(offer)) {
+      lastReason = "It has applied through " + offer.sponsor() + ".";
+      nextKnock.setWithinMs(news ? 0 : KNOCK_EVERY_MS);
+      return;
+    }
+    List<Member> unheard =
+        offer.witnesses().stream().filter(w -> !witnessesHeard.contains(w.id())).toList();
+    lastReason = "It cannot reach " + unheard.stream().map(Member::address).toList() + ".";
+    Beat ping =
+        new Beat(0, self.nowMs(), 0, 0, -1, new byte[0], Sluggishness.UNKNOWN, self.address());
+    unheard.forEach(witness -> self.send(witness.address(), witness.id(), ping));
+  }
+
+  public void heardFrom(PeerId member) {
+    if (invitation != null
+        && !vouchedFor(invitation)
+        && witnessesHeard.add(member)
+        && vouchedFor(invitation)) {
+      nextKnock.setWithinMs(0);
+    }
+  }
+
+  private boolean vouchedFor(Invitation offer) {
+    long heard = offer.witnesses().stream().filter(w -> witnessesHeard.contains(w.id())).count();
+    return Heartbeats.enough(heard, offer.witnesses().size());
+  }
+
+  public void receive(Referral referral) {
+    answered = true;
+    failures = 0;
+    lastReason = referral.reason();
+    referral.restarted().forEach(this::sighted);
+    contact = null;
+    if (referral.next() != null) {
+      // Should that one not answer, the next knock goes elsewhere.
+      contact = referral.next();
+      contactUntilMs = self.nowMs() + 2 * referral.waitMs() + MIN_WAIT_MS;
+    }
+    nextKnock.setInMs(jittered(referral.waitMs()));
+  }
+
+  public void receive(Beckon beckon) {
+    beckoner = beckon.member();
+  }
+
+  public void refused(Address address) {
+    if (address.equals(contact)) {
+      contact = null;
+      answered = false;
+      nextKnock.setWithinMs(Math.min(MIN_WAIT_MS * (1 + failures), MAX_REFUSED_WAIT_MS));
+    }
+  }
+
+  /** Notes where a voter's disk is now, which may not be where the view has it. */
+  void sighted(Member peer) {
+    if (!self.hasView() || self.view().voterOn(peer.disk()) != null) {
+      restarted.put(peer.disk(), peer, SIGHTING_LIFE_MS);
+    }
+  }
+
+  public List<Member> restartedVoters() {
+    return restarted.values();
+  }
+
+  /** True if it is time for this disk to use its seat. */
+  public boolean recovering() {
+    return self.seated() && !self.admitted() && self.nowMs() - startedAtMs >= RECOVER_AFTER_MS;
+  }
+
+  /** True if no view can admit this incarnation any more. */
+  public boolean hopeless() {
+    return sinceEpoch >= 0 && self.view().mayHaveRemoved(self.id(), sinceEpoch);
+  }
+
+  public Application application() {
+    if (sinceEpoch < 0) {
+      sinceEpoch = Math.max(self.epoch(), invitation == null ? 0 : invitation.epoch());
+    }
+    if (self.hasView()) {
+      predecessors.addAll(self.view().roster().incumbentIds(self.description()));
+    }
+    return new Application(
+        self.description(), sinceEpoch, List.copyOf(predecessors), health.starved(self.nowMs()));
+  }
+
+  public String waitingFor() {
+    String why =
+        failures > 0 || lastReason.isEmpty()
+            ? "No member answers at "
+                + self.seeds()
+                + ". Start one, or check --join and the firewall. A new pool needs `allot init`."
+            : lastReason;
+    return "This peer is not a member yet. " + why;
+  }
+
+  /** Lets a restart find the pool even if its seeds are gone. Rewritten once half have left. */
+  public void rememberContacts() {
+    List<Address> voters = self.view().voters().stream().map(Member::address).toList();
+    long current = self.disk().contacts().stream().filter(voters::contains).count();
+    if (2 * current <= Math.min(CONTACTS, voters.size())) {
+      self.disk().setPool(self.pool(), voters.stream().limit(CONTACTS).toList());
+    }
+  }
+}

@@ -1,0 +1,81 @@
+package dev.allot.membership.spread;
+
+import dev.allot.membership.Membership;
+import dev.allot.membership.MembershipFact.ViewInstalled;
+import dev.allot.membership.Parts;
+import dev.allot.membership.Self;
+import dev.allot.view.AgreedView;
+import dev.allot.view.Decree;
+import java.util.List;
+
+/** The one place where this peer's view moves on, and where its incarnation ends. */
+public final class ViewInstaller {
+  private final Self self;
+  private final Parts parts;
+  private final Membership.Listener listener;
+
+  public ViewInstaller(Self self, Parts parts, Membership.Listener listener) {
+    this.self = self;
+    this.parts = parts;
+    this.listener = listener;
+  }
+
+  public void install(AgreedView next, List<Decree> steps) {
+    boolean wasAdmitted = self.admitted();
+    boolean wasSeated = self.seated();
+    boolean sameMembers = wasAdmitted && self.view().roster().equals(next.roster());
+    if (wasAdmitted) {
+      parts.heartbeats.noteArrivals(self.view(), steps);
+    }
+    self.hold(next);
+    self.observe(new ViewInstalled(next));
+    if (wasSeated || self.seated()) {
+      self.disk().setView(next, steps);
+    }
+    parts.operator.viewChanged();
+    parts.removalPolicy.viewChanged();
+    parts.proposer.viewChanged();
+    if (wasAdmitted && !self.admitted()) {
+      end("epoch " + next.epoch() + " leaves this incarnation out");
+      return;
+    }
+    if (!self.admitted() && parts.joiner.hopeless()) {
+      // The next incarnation starts from the disk, and must not find the same stale view there.
+      self.disk().whenDurable(() -> end("this incarnation's request to join has lapsed"));
+      return;
+    }
+    parts.acceptor.viewChanged();
+    if (self.admitted()) {
+      if (!wasAdmitted) {
+        parts.heartbeats.admitted();
+        self.log("admitted as " + self.id() + " by epoch " + next.epoch());
+      }
+      if (!sameMembers) {
+        membersChanged();
+      }
+      parts.standing.viewChanged();
+      listener.viewChanged(next);
+      parts.refresher.answer();
+    }
+  }
+
+  private void membersChanged() {
+    parts.liveness.viewChanged();
+    parts.witnesses.membersChanged();
+    parts.heartbeats.membersChanged();
+    parts.sponsor.viewChanged();
+    parts.proposer.membersChanged();
+    parts.joiner.rememberContacts();
+  }
+
+  public void end(String why) {
+    if (self.ended()) {
+      return;
+    }
+    self.log(why);
+    self.end();
+    parts.refresher.failDueBy(Long.MAX_VALUE);
+    parts.operator.incarnationEnded(why);
+    listener.removed();
+  }
+}

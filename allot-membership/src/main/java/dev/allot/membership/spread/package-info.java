@@ -1,0 +1,2 @@
+/** Brings decided views to every peer, and installs them. */
+package dev.allot.membership.spread;

@@ -1,0 +1,188 @@
+package dev.allot.membership;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.allot.api.ApiError;
+import dev.allot.env.Address;
+import dev.allot.env.Envelope;
+import dev.allot.env.PeerId;
+import dev.allot.membership.MembershipMessage.Knock;
+import dev.allot.testkit.Machine;
+import dev.allot.testkit.Observer;
+import dev.allot.view.Member;
+import dev.allot.view.ShardAmendment;
+import dev.allot.view.ShardTable;
+import dev.allot.view.View;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Founding, joining, leaving and the other routine changes. */
+class JoinAndLeaveTest {
+  @Test
+  void peersWaitUntilAnOperatorFoundsThePoolOnce() {
+    MembershipPool pool = new MembershipPool(1, 5);
+    pool.world.network().encodeWith(MembershipPool.CODEC);
+    pool.startAllStopped();
+    pool.world.runForMs(30_000);
+    assertThat(pool.latest()).isNull();
+    assertThat(pool.host(pool.machine(4)).keeper().waitingFor().getFirst()).contains("allot init");
+
+    assertThat(found(pool, 0, "first").value.members()).hasSize(3);
+    pool.settlesWithinMs(1000);
+    assertThat(found(pool, 1, "second").error.code()).isEqualTo(ApiError.Code.CONFLICT);
+  }
+
+  private static Answer<View> found(MembershipPool pool, int machine, String tokenHash) {
+    return pool.call(
+        pool.machine(machine),
+        (keeper, reply) ->
+            keeper.found(MembershipPool.LANES, tokenHash, ShardTable.USUAL_COUNT, reply));
+  }
+
+  @Test
+  void foundingNeedsThreePeers() {
+    MembershipPool pool = new MembershipPool(2, 3);
+    pool.start(pool.machine(0));
+    pool.start(pool.machine(1));
+    assertThat(found(pool, 0, "early").error.message()).contains("needs 3", "2 answered");
+
+    pool.start(pool.machine(2));
+    assertThat(found(pool, 0, "again").value.charter().adminTokenHash()).isEqualTo("again");
+  }
+
+  @Test
+  void ofTwoFoundersAtOnceExactlyOneSucceeds() {
+    for (int seed = 0; seed < 30; seed++) {
+      MembershipPool pool = new MembershipPool(seed, 4);
+      pool.startAllStopped();
+      Answer<View> one =
+          pool.begin(
+              pool.machine(0),
+              (k, reply) -> k.found(MembershipPool.LANES, "one", ShardTable.USUAL_COUNT, reply));
+      pool.world.runForMs(seed / 2);
+      Answer<View> two = found(pool, 1 + seed % 3, "two");
+      pool.settlesWithinMs(5000);
+      pool.withinMs(100, one::arrived);
+      assertThat(Stream.of(one, two).filter(answer -> answer.error == null)).hasSize(1);
+    }
+  }
+
+  @Test
+  void anIdlePoolDecidesAndWritesNothing() {
+    MembershipPool pool = MembershipPool.running(3, 10);
+    long epoch = pool.latest().epoch();
+    long syncs = pool.voter(0).disk().syncs();
+    pool.voter(3)
+        .run(() -> pool.host(pool.voter(3)).keeper().propose(new ShardAmendment.Whole(0, -1)));
+    pool.world.runForMs(120_000);
+
+    assertThat(pool.latest().epoch()).isEqualTo(epoch);
+    assertThat(pool.voter(0).disk().syncs()).isEqualTo(syncs);
+  }
+
+  @Test
+  void churnGetsNobodyElseSuspected() {
+    MembershipPool pool = MembershipPool.running(4, 80);
+    List<Machine> leavers = pool.pick(50);
+    List<PeerId> leaverIds = pool.ids(leavers);
+    for (Machine leaver : leavers) {
+      pool.start(pool.world.addMachine());
+      leaver.run(pool.host(leaver)::leave);
+      pool.withinMs(200, pool.host(leaver)::left);
+      leaver.crash();
+      pool.world.runForMs(1000);
+    }
+    pool.startAllStopped();
+
+    pool.settlesWithinMs(15_000);
+    assertThat(pool.agreement.suspicions()).isZero();
+    assertThat(pool.agreement.removed()).containsExactlyInAnyOrderElementsOf(leaverIds);
+  }
+
+  @Test
+  void aRepeatedRequestNeitherRevivesAnIncarnationNorOustsItsSuccessor() {
+    MembershipPool pool = new MembershipPool(5, 5);
+    Machine restarted = pool.machine(4);
+    Map<Envelope, Address> requests = new LinkedHashMap<>();
+    pool.world.watch(
+        new Observer() {
+          @Override
+          public void sent(Machine from, Address to, Envelope envelope) {
+            if (from.equals(restarted) && envelope.body() instanceof Knock) {
+              requests.put(envelope, to);
+            }
+          }
+        });
+    pool.startAndFound();
+    for (int i = 0; i < 3; i++) {
+      restarted.crash();
+      pool.start(restarted);
+      pool.settlesWithinMs(2000);
+    }
+    long epoch = pool.latest().epoch();
+
+    new LinkedHashMap<>(requests)
+        .forEach(
+            (request, to) -> {
+              Machine sponsor = pool.world.machineAt(to);
+              sponsor.run(() -> pool.host(sponsor).receive(request));
+            });
+    pool.world.runForMs(5000);
+    assertThat(pool.latest().epoch()).isEqualTo(epoch);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"5, 3", "5, 0", "4, 0", "3, 0"})
+  void aCopiedDataFolderDoesNotOustTheOriginal(int size, int place) {
+    MembershipPool pool = MembershipPool.running(6, size);
+    Machine copy = pool.world.addMachine();
+    copy.disk().restore(pool.voter(place).disk().snapshot());
+    pool.start(copy);
+    pool.world.runForMs(20_000);
+    assertThat(pool.agreement.removed()).isEmpty();
+    assertThat(pool.host(copy).keeper().waitingFor()).anyMatch(why -> why.contains("copied from"));
+
+    pool.voter(place).crash();
+    pool.settlesWithinMs(2000);
+  }
+
+  @Test
+  void seedsThatComeBackEmptyAreFound() {
+    MembershipPool pool = MembershipPool.running(7, 9);
+    for (int i = 0; i < 3; i++) {
+      pool.machine(i).crash();
+      pool.machine(i).disk().wipe();
+    }
+    pool.startAllStopped();
+    pool.settlesWithinMs(25_000);
+  }
+
+  @Test
+  void votersAreSpreadOverZones() {
+    MembershipPool pool =
+        new MembershipPool(8, 120).inZones(index -> index < 70 ? "a" : index < 95 ? "b" : "c");
+    pool.startAndFound();
+    assertThat(
+            pool.latest().voters().stream()
+                .collect(Collectors.groupingBy(Member::zone, Collectors.counting())))
+        .isEqualTo(Map.of("a", 21L, "b", 21L, "c", 21L));
+  }
+
+  @Test
+  void aRefreshFailsOnTheSmallerSide() {
+    MembershipPool pool = MembershipPool.running(9, 5);
+    List<Machine> minority = List.of(pool.voter(0), pool.voter(1));
+    Machine other = pool.voter(4);
+    pool.world.network().split(minority);
+
+    assertThat(pool.<View>call(minority.getLast(), Membership::refresh).error).isNotNull();
+    long epoch = pool.latest().epoch();
+    assertThat(pool.<View>call(other, Membership::refresh).value.epoch()).isEqualTo(epoch);
+  }
+}

@@ -1,0 +1,78 @@
+package dev.allot.membership.detector;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.allot.testkit.ManualLoop;
+import org.junit.jupiter.api.Test;
+
+class SluggishnessTest {
+  private final ManualLoop loop = new ManualLoop();
+  private final Sluggishness own = new Sluggishness(loop);
+  private long[] neighboursMs = {2, 3, 3, 40};
+  private long cpuMsPerTick;
+
+  @Test
+  void aPeerIsSlowWithinFourSecondsAndUntilItsRoundTripsAreShortAgain() {
+    beat(10_000, 3, 3);
+    beat(4_000, 33, 233);
+    assertThat(own.slow()).isTrue();
+
+    beat(2_000, 3, 3);
+    assertThat(own.slow()).isFalse();
+  }
+
+  @Test
+  void aStarvedPeerStaysSlowWhileItIsIdle() {
+    loop.cpuShare = 0.05;
+    beat(4_000, 200, 900);
+    beat(60_000, 3, 3);
+    assertThat(own.slow()).isTrue();
+
+    loop.cpuShare = 0.9;
+    beat(6_000, 3, 3);
+    assertThat(own.slow()).isFalse();
+  }
+
+  @Test
+  void slowNeighboursDoNotMakeItSlow() {
+    beat(10_000, 3, 500);
+    assertThat(own.slow()).isFalse();
+  }
+
+  @Test
+  void aPoolThatIsSlowAllOverHasNoSlowPeer() {
+    neighboursMs = new long[] {25, 30, 30, 35};
+    beat(10_000, 60, 60);
+    assertThat(own.slow()).isFalse();
+  }
+
+  @Test
+  void aPeerThatIsLateFromItsOwnWorkIsNotSlow() {
+    cpuMsPerTick = Heartbeats.TICK_MS / 2;
+    beat(10_000, 60, 60);
+    assertThat(own.slow()).isFalse();
+  }
+
+  @Test
+  void theBeatsThatWaitedOutAPauseDoNotMakeItSlow() {
+    beat(10_000, 3, 3);
+    for (int held = 0; held < 40; held++) {
+      own.add(5_000);
+    }
+    for (int tick = 0; tick < 20; tick++) {
+      own.judge(neighboursMs);
+      assertThat(own.slow()).isFalse();
+      beat(Heartbeats.TICK_MS, 3, 3);
+    }
+  }
+
+  private void beat(long forMs, long oneMs, long otherMs) {
+    for (long ms = 0; ms < forMs; ms += Heartbeats.TICK_MS) {
+      loop.runForMs(Heartbeats.TICK_MS);
+      loop.spendCpuMs(cpuMsPerTick);
+      own.add(oneMs);
+      own.add(otherMs);
+      own.judge(neighboursMs);
+    }
+  }
+}

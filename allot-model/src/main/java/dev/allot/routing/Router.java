@@ -1,0 +1,150 @@
+package dev.allot.routing;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.hash.Hashing;
+import dev.allot.env.Address;
+import dev.allot.env.Context;
+import dev.allot.env.Message;
+import dev.allot.env.PeerId;
+import dev.allot.env.StandingLinks;
+import dev.allot.view.Member;
+import dev.allot.view.ReplicaSet;
+import dev.allot.view.View;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.BiConsumer;
+
+/**
+ * Shard owners talk to each other directly. In a large pool every other peer talks through its
+ * home, an owner that consistent hashing picks. So the links that a task's start needs are always
+ * open already.
+ */
+public final class Router {
+  /**
+   * Peers whose views differ may disagree about homes; after this many hops a message goes direct.
+   */
+  private static final int MAX_HOPS = 2;
+
+  /**
+   * In the largest pool an owner has about this many links for each shard anyway: one to its owner,
+   * and one to a peer that it is home to.
+   */
+  private static final int DIRECT_PEERS_PER_SHARD = 2;
+
+  private final Context context;
+  private final BiConsumer<PeerId, Message> local;
+  private final Set<PeerId> owners = new LinkedHashSet<>();
+  private final StandingLinks links;
+  private View view;
+
+  public Router(Context context, View view, BiConsumer<PeerId, Message> local) {
+    this.context = context;
+    this.local = local;
+    this.view = view;
+    links = new StandingLinks(context);
+    findOwners();
+    links.keep(nextHopsToOwners());
+  }
+
+  public void viewChanged(View next) {
+    boolean moved = !next.shards().equals(view.shards());
+    view = next;
+    if (moved) {
+      findOwners();
+    }
+    links.keep(nextHopsToOwners());
+  }
+
+  public View view() {
+    return view;
+  }
+
+  public Set<PeerId> owners() {
+    return owners;
+  }
+
+  public PeerId ownerOf(int shard) {
+    return view.shards().set(shard).owner();
+  }
+
+  /** The owner that relays for a peer and is first offered its slots. An owner is its own home. */
+  public PeerId homeOf(PeerId peer) {
+    if (owners.contains(peer)) {
+      return peer;
+    }
+    int count = view.shards().count();
+    int first = Hashing.consistentHash(peer.bits(), count);
+    for (int step = 0; step < count; step++) {
+      PeerId owner = ownerOf((first + step) % count);
+      if (answers(owner)) {
+        return owner;
+      }
+    }
+    return ownerOf(first);
+  }
+
+  /** Whether the peer is a member that nobody suspects. */
+  public boolean answers(PeerId peer) {
+    return view.trusts(peer);
+  }
+
+  /**
+   * False while the view shows that the shard lacks an owner, waits for disks or is quarantined.
+   */
+  public boolean inReach(int shard) {
+    ReplicaSet set = view.shards().set(shard);
+    return answers(set.owner()) && set.waiting() == null && set.quarantine() == null;
+  }
+
+  public void send(PeerId to, Message message) {
+    if (to.equals(context.self())) {
+      context.loop().atEndOfTurn(() -> local.accept(to, message));
+      return;
+    }
+    PeerId next = nextHop(to);
+    sendDirect(
+        next, next.equals(to) ? message : new RoutingMessage.Relay(context.self(), to, 1, message));
+  }
+
+  public void receive(RoutingMessage.Relay relay) {
+    if (relay.to().equals(context.self())) {
+      local.accept(relay.from(), relay.body());
+      return;
+    }
+    PeerId next = relay.hops() < MAX_HOPS ? nextHop(relay.to()) : relay.to();
+    sendDirect(
+        next, new RoutingMessage.Relay(relay.from(), relay.to(), relay.hops() + 1, relay.body()));
+  }
+
+  public PeerId nextHop(PeerId to) {
+    if (view.members().size() <= DIRECT_PEERS_PER_SHARD * view.shards().count()) {
+      return to;
+    }
+    PeerId self = context.self();
+    PeerId next = homeOf(owners.contains(self) ? to : self);
+    return next.equals(self) ? to : next;
+  }
+
+  private void sendDirect(PeerId to, Message message) {
+    Member member = view.member(to);
+    if (member != null) {
+      context.send(member.address(), to, message);
+    }
+  }
+
+  private List<Address> nextHopsToOwners() {
+    return owners.stream()
+        .map(this::nextHop)
+        .distinct()
+        .filter(peer -> !peer.equals(context.self()) && answers(peer))
+        .map(peer -> requireNonNull(view.member(peer)).address())
+        .toList();
+  }
+
+  private void findOwners() {
+    owners.clear();
+    view.shards().sets().forEach(set -> owners.add(set.owner()));
+  }
+}

@@ -1,0 +1,248 @@
+package dev.allot.view;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
+import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonValue;
+import com.google.common.base.Suppliers;
+import dev.allot.env.PeerId;
+import java.lang.ref.WeakReference;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** A view as membership holds it: immutable, and sharing what it can with the one before. */
+public final class AgreedView implements View {
+  /** For how many epochs a view remembers who was removed. */
+  public static final long MEMORY_EPOCHS = 256;
+
+  /** Enough for some racks. Every member holds the list, and every newcomer is sent it. */
+  public static final int MOST_GONE_LISTED = 256;
+
+  private final long pool;
+  private final long id;
+  private final long epoch;
+  private final Roster roster;
+  private final List<Member> voters;
+  private final List<Removal> removals;
+  private final ShardTable shards;
+  private final Charter charter;
+  private final List<Member> gone;
+  private final Supplier<Set<PeerId>> removedIds;
+
+  /** Only a cache. It lets the thousands of peers of a simulation share one object for an epoch. */
+  private WeakReference<@Nullable AgreedView> successor = new WeakReference<>(null);
+
+  /** An incarnation that the view of this epoch was the first to leave out. */
+  public record Removal(PeerId id, long epoch) {}
+
+  /** A view as it is stored and sent. */
+  public record Image(
+      long pool,
+      long id,
+      long epoch,
+      List<Member> members,
+      List<PeerId> voters,
+      List<Removal> removals,
+      ShardTable shards,
+      Charter charter,
+      List<Member> gone) {
+    /** Data format 2 lists no peers that are gone. */
+    public Image {
+      gone = requireNonNullElse(gone, List.of());
+    }
+  }
+
+  @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
+  public AgreedView(Image image) {
+    this(image, Roster.EMPTY.with(image.members(), List.of()));
+  }
+
+  private AgreedView(Image image, Roster roster) {
+    this.roster = roster;
+    pool = image.pool();
+    id = image.id();
+    epoch = image.epoch();
+    voters = image.voters().stream().map(voter -> requireNonNull(roster.get(voter))).toList();
+    removals = image.removals();
+    shards = image.shards();
+    charter = image.charter();
+    gone = image.gone();
+    removedIds =
+        Suppliers.memoize(
+            () -> image.removals().stream().map(Removal::id).collect(Collectors.toSet()));
+  }
+
+  /** The first view of a pool. */
+  public static AgreedView founded(Decree decree) {
+    List<ReplicaSet> sets = decree.shards().stream().map(Decree.ShardChange::set).toList();
+    return new AgreedView(
+        new Image(
+            decree.id(),
+            decree.id(),
+            decree.epoch(),
+            decree.members(),
+            decree.voters(),
+            List.of(),
+            new ShardTable(sets, decree.sidelined()),
+            requireNonNull(decree.charter()),
+            List.of()));
+  }
+
+  public AgreedView next(Decree decree) {
+    checkArgument(decree.parent() == id, "epoch %s does not follow this view", decree.epoch());
+    AgreedView next = successor.get();
+    if (next == null || next.id != decree.id()) {
+      next = apply(decree);
+      successor = new WeakReference<>(next);
+    }
+    return next;
+  }
+
+  private AgreedView apply(Decree decree) {
+    Roster members = roster.with(decree.members(), decree.removed());
+    Charter amended = charter;
+    for (CharterAmendment amendment : decree.amendments()) {
+      amended = amended.amend(amendment, members.slots());
+    }
+    Image image =
+        new Image(
+            pool,
+            decree.id(),
+            decree.epoch(),
+            members.all(),
+            decree.voters().isEmpty() ? voterIds() : decree.voters(),
+            removalsAfter(decree),
+            shardsAfter(decree),
+            amended,
+            goneAfter(decree));
+    return new AgreedView(image, members);
+  }
+
+  private List<Removal> removalsAfter(Decree decree) {
+    return Stream.concat(
+            removals.stream().filter(old -> decree.epoch() - old.epoch() <= MEMORY_EPOCHS),
+            decree.removed().stream().map(removed -> new Removal(removed, decree.epoch())))
+        .toList();
+  }
+
+  /** Peers that applied a decree of data format 2 listed nobody for it. */
+  private List<Member> goneAfter(Decree decree) {
+    Stream<Member> going =
+        decree.removed().stream()
+            .filter(_ -> decree.wallMs() != 0)
+            .map(removed -> asGone(requireNonNull(roster.get(removed)), decree.wallMs()));
+    List<Member> admitted =
+        decree.members().stream().filter(member -> roster.get(member.id()) == null).toList();
+    return Stream.concat(going, gone.stream())
+        .filter(member -> admitted.stream().noneMatch(member::samePeerAs))
+        .limit(MOST_GONE_LISTED)
+        .toList();
+  }
+
+  private static Member asGone(Member member, long wallMs) {
+    return member.state() == Member.State.SUSPECT
+        ? member.in(Member.State.SUSPECT, member.sinceMs() == 0 ? wallMs : member.sinceMs())
+        : member.in(Member.State.DRAINING, wallMs);
+  }
+
+  private ShardTable shardsAfter(Decree decree) {
+    if (decree.shards().isEmpty()
+        && decree.sidelined().equals(shards.sidelined())
+        && decree.tightDisks().equals(shards.tightDisks())) {
+      return shards;
+    }
+    List<ReplicaSet> sets = new ArrayList<>(shards.sets());
+    decree.shards().forEach(change -> sets.set(change.shard(), change.set()));
+    return new ShardTable(List.copyOf(sets), decree.sidelined(), decree.tightDisks());
+  }
+
+  @JsonValue
+  public Image image() {
+    return new Image(pool, id, epoch, roster.all(), voterIds(), removals, shards, charter, gone);
+  }
+
+  /** The id of the pool's first view. */
+  public long pool() {
+    return pool;
+  }
+
+  /** Tells this view from every other, even from one of the same epoch in another pool. */
+  public long id() {
+    return id;
+  }
+
+  public Roster roster() {
+    return roster;
+  }
+
+  /** The members that decide the next view, in the order in which they offer to propose it. */
+  public List<Member> voters() {
+    return voters;
+  }
+
+  public List<PeerId> voterIds() {
+    return voters.stream().map(Member::id).toList();
+  }
+
+  /** The voter on this disk, whether or not that incarnation still lives. */
+  public @Nullable Member voterOn(long disk) {
+    for (Member voter : voters) {
+      if (voter.disk() == disk) {
+        return voter;
+      }
+    }
+    return null;
+  }
+
+  /** Whether an incarnation that was not yet a member in that epoch may since have been removed. */
+  public boolean mayHaveRemoved(PeerId incarnation, long sinceEpoch) {
+    return epoch - sinceEpoch > MEMORY_EPOCHS || removedIds.get().contains(incarnation);
+  }
+
+  @Override
+  public long epoch() {
+    return epoch;
+  }
+
+  @Override
+  public @Nullable Member member(PeerId id) {
+    return roster.get(id);
+  }
+
+  @Override
+  public List<Member> members() {
+    return roster.all();
+  }
+
+  @Override
+  public int slots() {
+    return roster.slots();
+  }
+
+  @Override
+  public ShardTable shards() {
+    return shards;
+  }
+
+  @Override
+  public Charter charter() {
+    return charter;
+  }
+
+  @Override
+  public List<Member> gone() {
+    return gone;
+  }
+
+  @Override
+  public String toString() {
+    return "view " + epoch + " of " + roster.size() + " members";
+  }
+}

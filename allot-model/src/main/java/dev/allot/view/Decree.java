@@ -1,0 +1,49 @@
+package dev.allot.view;
+
+import static java.util.Objects.requireNonNullElse;
+
+import dev.allot.env.PeerId;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The step from one view to the next: what the voters agree on, and what peers pass along.
+ *
+ * @param id random; also the id of the view that it makes
+ * @param parent the id of the view that it follows, or zero at founding
+ * @param members those admitted, and those whose state changes
+ * @param voters all the voters, or none if they stay as they are
+ * @param charter the first charter, at founding only
+ * @param wallMs by its proposer's clock, only for people to read; 0 at founding and in data format
+ *     2
+ */
+public record Decree(
+    long id,
+    long parent,
+    long epoch,
+    List<Member> members,
+    List<PeerId> removed,
+    List<PeerId> voters,
+    List<ShardChange> shards,
+    List<PeerId> sidelined,
+    List<CharterAmendment> amendments,
+    @Nullable Charter charter,
+    List<ShardTable.TightDisk> tightDisks,
+    long wallMs) {
+
+  public Decree {
+    tightDisks = requireNonNullElse(tightDisks, List.of());
+  }
+
+  /** A shard's new replicas. */
+  public record ShardChange(int shard, ReplicaSet set) {}
+
+  /** A rough measure of its size, in members. */
+  public int weight() {
+    return 1
+        + members.size()
+        + removed.size()
+        + shards.size()
+        + amendments.stream().mapToInt(CharterAmendment::weight).sum();
+  }
+}

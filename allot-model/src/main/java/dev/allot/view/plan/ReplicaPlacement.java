@@ -1,0 +1,309 @@
+package dev.allot.view.plan;
+
+import dev.allot.env.PeerId;
+import dev.allot.env.Room;
+import dev.allot.view.Member;
+import dev.allot.view.ReplicaSet;
+import dev.allot.view.Seat;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Chooses replicas by rendezvous hashing with bounded load: of the peers that share the fewest
+ * machines and zones with the rest of the set, and among those carry the least, and least nearby,
+ * the one whose disk hashes highest with the shard.
+ */
+public final class ReplicaPlacement {
+  private static final int SAME_MACHINE = ReplicaSet.COPIES;
+  private static final int SAME_ZONE = 1;
+
+  private final Map<PeerId, Node> nodes = new HashMap<>();
+  private final List<Node> fit = new ArrayList<>();
+
+  /** Those that stay, and have room. One that is slow keeps a copy better than one that leaves. */
+  private final List<Node> heirs = new ArrayList<>();
+
+  private final List<Node> reachable = new ArrayList<>();
+  private final int shardCount;
+  private final int machineCount;
+  private final int zoneCount;
+  private final int leastMachineLoad;
+
+  /** The replicas on one machine. */
+  private static final class Machine {
+    int load;
+  }
+
+  /** A member that is not suspect, and the replicas on it. */
+  private static final class Node {
+    final Member member;
+    final Machine machine;
+    final int zone;
+    final boolean fit;
+    int load;
+
+    /** The part of its load whose history it has yet to copy. */
+    int copying;
+
+    final BitSet shards = new BitSet();
+
+    Node(Member member, Machine machine, int zone, boolean fit) {
+      this.member = member;
+      this.machine = machine;
+      this.zone = zone;
+      this.fit = fit;
+    }
+  }
+
+  ReplicaPlacement(
+      Collection<Member> members,
+      Set<PeerId> sidelined,
+      Map<PeerId, Room> rooms,
+      List<SetDraft> drafts) {
+    Map<String, Machine> machines = new HashMap<>();
+    Map<String, Integer> zones = new HashMap<>();
+    for (Member member : members) {
+      if (member.state() == Member.State.SUSPECT) {
+        continue;
+      }
+      Machine machine = machines.computeIfAbsent(member.address().host(), _ -> new Machine());
+      zones.putIfAbsent(member.zone(), zones.size());
+      boolean isFit = member.state() == Member.State.UP && !sidelined.contains(member.id());
+      Node node = new Node(member, machine, zones.getOrDefault(member.zone(), 0), isFit);
+      nodes.put(member.id(), node);
+      reachable.add(node);
+      if (isFit) {
+        fit.add(node);
+      }
+      if (mayInherit(member, rooms.getOrDefault(member.id(), Room.AMPLE))) {
+        heirs.add(node);
+      }
+    }
+    drafts.forEach(draft -> count(draft, 1));
+    shardCount = drafts.size();
+    machineCount = machines.size();
+    zoneCount = zones.size();
+    leastMachineLoad = fit.stream().mapToInt(node -> node.machine.load).min().orElse(0);
+  }
+
+  public static boolean mayInherit(Member member, Room room) {
+    return member.state() != Member.State.DRAINING && room.atLeast(Room.LOW);
+  }
+
+  boolean allFit(SetDraft draft) {
+    return nodesOf(draft).stream().filter(node -> node.fit).count() == ReplicaSet.COPIES;
+  }
+
+  void found(SetDraft draft) {
+    seat(draft, fill(draft, new ArrayList<>()));
+  }
+
+  /** Replaces the replicas that cannot serve. A set that cannot be filled stays as it is. */
+  void repair(SetDraft draft) {
+    if (allFit(draft) || reachable.size() < ReplicaSet.COPIES) {
+      return;
+    }
+    List<Node> kept = nodesOf(draft);
+    if (kept.size() == ReplicaSet.COPIES) {
+      dropOneUnfit(draft, kept);
+    }
+    seat(draft, fill(draft, kept));
+  }
+
+  /** Swaps one replica of a new pool, which has no history and no work to hold up. */
+  boolean improveAtOnce(SetDraft draft) {
+    return improve(draft, _ -> true);
+  }
+
+  /**
+   * Swaps one replica of a running pool. A peer's seats at most double in one step, because its
+   * first ones run cold code, and every shard that it has by then waits for that.
+   */
+  void improveGently(SetDraft draft) {
+    improve(draft, taker -> taker.copying < Math.max(1, taker.load - taker.copying));
+  }
+
+  /** Swaps one replica, if that spreads the duties better. The owner goes last. */
+  private boolean improve(SetDraft draft, Predicate<Node> ready) {
+    List<Node> seated = nodesOf(draft);
+    for (Node leaving : seated.reversed()) {
+      List<Node> rest = new ArrayList<>(seated);
+      rest.remove(leaving);
+      add(leaving, -1);
+      Node best = unbeatable(leaving, rest) ? null : best(fit, draft.shard(), rest);
+      boolean better = best != null && compare(best, leaving, rest) < 0;
+      add(leaving, 1);
+      if (better && ready.test(best)) {
+        rest.add(best);
+        seat(draft, rest);
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Spares a large pool, where this holds for nearly every seat, a search of all its members. */
+  private boolean unbeatable(Node node, List<Node> rest) {
+    int leastCrowding =
+        SAME_MACHINE * leastShared(machineCount, rest.get(0).machine == rest.get(1).machine)
+            + SAME_ZONE * leastShared(zoneCount, rest.get(0).zone == rest.get(1).zone);
+    return node.load == 0
+        && node.machine.load <= leastMachineLoad
+        && crowding(node, rest) <= leastCrowding;
+  }
+
+  /** With how many of the other two replicas a third must share one of so many places. */
+  private static int leastShared(int places, boolean othersTogether) {
+    if (places == 1) {
+      return 2;
+    }
+    return places == 2 && !othersTogether ? 1 : 0;
+  }
+
+  /** A draining or sidelined replica still works, so it stays while the set needs its history. */
+  private void dropOneUnfit(SetDraft draft, List<Node> kept) {
+    for (Node node : kept.reversed()) {
+      boolean mustGo =
+          node.member.state() == Member.State.UP
+              ? !kept.containsAll(fit)
+              : draft.base().whole() && !(kept.containsAll(fit) && kept.containsAll(heirs));
+      if (!node.fit && mustGo) {
+        kept.remove(node);
+        return;
+      }
+    }
+  }
+
+  private List<Node> fill(SetDraft draft, List<Node> chosen) {
+    List<Node> returned = fit.stream().filter(node -> heldWhole(draft, node)).toList();
+    for (List<Node> candidates : List.of(returned, fit, heirs, reachable)) {
+      while (chosen.size() < ReplicaSet.COPIES) {
+        Node best = best(candidates, draft.shard(), chosen);
+        if (best == null) {
+          break;
+        }
+        chosen.add(best);
+      }
+    }
+    return chosen;
+  }
+
+  private static boolean heldWhole(SetDraft draft, Node node) {
+    long disk = node.member.disk();
+    for (Seat seat : draft.base().seats()) {
+      if (seat.disk() == disk) {
+        return seat.whole();
+      }
+    }
+    for (ReplicaSet.Earlier set : draft.base().earlier().reversed()) {
+      for (Seat seat : set.seats()) {
+        if (seat.disk() == disk) {
+          return seat.whole();
+        }
+      }
+    }
+    return false;
+  }
+
+  private @Nullable Node best(List<Node> candidates, int shard, List<Node> rest) {
+    Node best = null;
+    long bestRank = 0;
+    for (Node node : candidates) {
+      int order = best == null ? -1 : compare(node, best, rest);
+      if (best != null && order == 0) {
+        order = Integer.compare(seatsNear(node, shard), seatsNear(best, shard));
+      }
+      if (order > 0 || rest.contains(node)) {
+        continue;
+      }
+      long rank = rank(node, shard);
+      if (order < 0 || rank > bestRank) {
+        best = node;
+        bestRank = rank;
+      }
+    }
+    return best;
+  }
+
+  /** A peer that holds several of one lane's shards would stop them all when it fails. */
+  private int seatsNear(Node node, int shard) {
+    int seats = 0;
+    for (int offset = -Ownership.LANE_REACH; offset <= Ownership.LANE_REACH; offset++) {
+      seats += node.shards.get(Math.floorMod(shard + offset, shardCount)) ? 1 : 0;
+    }
+    return seats;
+  }
+
+  /** A hash of disk and shard. The factor keeps one disk's shards apart from the next disk's. */
+  private static long rank(Node node, int shard) {
+    return new SplittableRandom(node.member.disk() * 8191 + shard).nextLong();
+  }
+
+  private static int compare(Node one, Node other, List<Node> rest) {
+    int order = Integer.compare(crowding(one, rest), crowding(other, rest));
+    if (order == 0) {
+      order = Integer.compare(one.load, other.load);
+    }
+    return order != 0 ? order : Integer.compare(one.machine.load, other.machine.load);
+  }
+
+  private static int crowding(Node node, List<Node> rest) {
+    int crowding = 0;
+    for (int i = 0; i < rest.size(); i++) {
+      crowding += rest.get(i).machine == node.machine ? SAME_MACHINE : 0;
+      crowding += rest.get(i).zone == node.zone ? SAME_ZONE : 0;
+    }
+    return crowding;
+  }
+
+  private void seat(SetDraft draft, List<Node> chosen) {
+    List<Seat> seats = chosen.stream().map(node -> seatOf(draft, node)).toList();
+    count(draft, -1);
+    draft.reseat(seats);
+    count(draft, 1);
+  }
+
+  private static Seat seatOf(SetDraft draft, Node node) {
+    Member member = node.member;
+    return draft.seats().stream()
+        .filter(seat -> seat.id().equals(member.id()))
+        .findFirst()
+        .orElseGet(
+            () -> new Seat(member.id(), member.disk(), member.address(), heldWhole(draft, node)));
+  }
+
+  private List<Node> nodesOf(SetDraft draft) {
+    List<Node> seated = new ArrayList<>();
+    for (Seat seat : draft.seats()) {
+      Node node = nodes.get(seat.id());
+      if (node != null) {
+        seated.add(node);
+      }
+    }
+    return seated;
+  }
+
+  private void count(SetDraft draft, int change) {
+    for (Seat seat : draft.seats()) {
+      Node node = nodes.get(seat.id());
+      if (node != null) {
+        add(node, change);
+        node.copying += seat.whole() ? 0 : change;
+        node.shards.set(draft.shard(), change > 0);
+      }
+    }
+  }
+
+  private static void add(Node node, int change) {
+    node.load += change;
+    node.machine.load += change;
+  }
+}

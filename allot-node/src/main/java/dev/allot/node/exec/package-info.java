@@ -1,9 +1,0 @@
-/**
- * Runs tasks' commands.
- *
- * <p>{@code ProcessRunner} gives each {@code CommandRun} a thread and a {@code Cell}. {@code
- * Sandbox} makes cells with the best {@code Isolation} that the host has, by forking the {@code
- * Zygote}. A cell runs one lane's tasks one after another, each with one fork and one exec, which
- * {@code Spawn} and {@code Command} spell out. {@code OutputStore} keeps what they print.
- */
-package dev.allot.node.exec;

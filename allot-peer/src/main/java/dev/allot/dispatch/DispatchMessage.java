@@ -1,0 +1,45 @@
+package dev.allot.dispatch;
+
+import dev.allot.env.Message;
+import dev.allot.env.PeerId;
+import dev.allot.ledger.Counter;
+import dev.allot.ledger.Currency;
+import dev.allot.scheduler.LanePartLoad;
+import dev.allot.scheduler.Vacancy;
+import java.util.List;
+
+/** What shard owners tell each other. */
+public sealed interface DispatchMessage extends Message {
+  /**
+   * An owner's load, sent to the relays a few times a second.
+   *
+   * @param vacancies of the workers whose home it is
+   */
+  record LoadReport(
+      long sequence, List<ShardLoad> shards, List<Vacancy> vacancies, List<Trouble> troubles)
+      implements DispatchMessage, Message.Gossip {}
+
+  /** Asks a relay for the latest reports that it has heard. */
+  record AskForReports() implements DispatchMessage {}
+
+  /** A relay's answer. A workload's {@code gossip_lag} has delayed each report on its way there. */
+  record Reports(List<Heard> reports) implements DispatchMessage {
+    /** One owner's report, and how long the relay has had it. */
+    public record Heard(PeerId owner, long ageMs, LoadReport report) {}
+  }
+
+  /** Asks a shard that reported a surplus for slot-time. */
+  record AskForFunds(int donor, int shard, long units) implements DispatchMessage {}
+
+  /** What a shard lacks for a lane that is under its share, and should not wait for gossip. */
+  record AskForPermits(int shard, ShardLoad.PermitWant want) implements DispatchMessage {}
+
+  /** The same for slots, memory and devices. */
+  record AskForOffers(int shard, LanePartLoad.Want want) implements DispatchMessage {}
+
+  /** A committed counter from one shard's root to another's. */
+  record Transfer(Currency currency, Counter counter) implements DispatchMessage {}
+
+  /** The receiving shard has committed that counter, so it need not be sent again. */
+  record TransferMerged(Currency currency, Counter counter) implements DispatchMessage {}
+}

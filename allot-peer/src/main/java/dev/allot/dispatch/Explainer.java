@@ -1,0 +1,254 @@
+package dev.allot.dispatch;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
+import com.google.errorprone.annotations.FormatMethod;
+import dev.allot.api.Explanation;
+import dev.allot.api.Explanation.Cause;
+import dev.allot.api.Task;
+import dev.allot.lane.Lane;
+import dev.allot.scheduler.Deadlines;
+import dev.allot.scheduler.PoolLoad;
+import dev.allot.scheduler.Ring;
+import dev.allot.scheduler.ScheduledPart;
+import dev.allot.scheduler.Scheduler;
+import dev.allot.shard.LanePart;
+import dev.allot.shard.queue.TaskQueue;
+import dev.allot.task.Obstacle;
+import dev.allot.task.Shape;
+import dev.allot.task.TaskRef;
+import dev.allot.view.View;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+
+/** Says why a task is in its state. */
+final class Explainer {
+  private static final int LANES_NAMED = 3;
+
+  private final OwnedShard owned;
+  private final Scheduler scheduler;
+  private final PoolLoad load;
+  private final Permits permits;
+  private final View view;
+
+  Explainer(OwnedShard owned, Scheduler scheduler, Permits permits, View view) {
+    this.owned = owned;
+    this.scheduler = scheduler;
+    this.permits = permits;
+    this.view = view;
+    load = scheduler.load();
+  }
+
+  Explanation explain(Task task, TaskRef ref) {
+    if (task.result() != null) {
+      return say(
+          Cause.FINISHED, "It has finished: %s.", task.state().name().toLowerCase(Locale.ROOT));
+    }
+    TaskQueue queue = owned.shard.tasks().queueOf(ref);
+    Lane lane = view.charter().lanes().get(queue.key().lane());
+    if (task.state() == Task.State.WAITING) {
+      return explainWait(queue, lane, owned.shard.tasks().tasksAhead(ref) * lane.shards().size());
+    }
+    String peer = requireNonNullElse(task.host(), requireNonNull(task.peers()).getLast());
+    if (Boolean.TRUE.equals(task.suspended())) {
+      return say(
+          Cause.SUSPENDED,
+          "It is suspended on %s, where it waits for memory or for word from the pool. It will go on"
+              + " by itself.",
+          peer);
+    }
+    Double speed = task.speed();
+    if (speed != null && speed < 1) {
+      List<String> lenders = load.lenders(lane.id()).stream().map(Lane::path).toList();
+      return say(
+          Cause.RUNNING,
+          "It is running on %s, on attempt %d, slowed to %.0f%% of its slots%s. Lane %s %s.",
+          peer,
+          task.attempts(),
+          100 * speed,
+          lenders.isEmpty() ? "" : " for " + String.join(", ", lenders),
+          lane.path(),
+          use(lane));
+    }
+    return say(Cause.RUNNING, "It is running on %s, on attempt %d.", peer, task.attempts());
+  }
+
+  private Explanation explainWait(TaskQueue queue, Lane lane, long ahead) {
+    LanePart lanePart = queue.lanePart();
+    Shape shape = queue.key().shape();
+    if (view.charter().lanes().lineage(lane.id()).stream().anyMatch(Lane::paused)) {
+      return say(Cause.PAUSED, "Lane %s is paused.", lane.path());
+    }
+    Ring.Fit fit = scheduler.ring().fit(shape);
+    if (fit.peers() == 0) {
+      return view.members().stream().anyMatch(peer -> peer.slots() > 0 && shape.fits(peer))
+          ? say(
+              Cause.NO_ELIGIBLE_PEER,
+              "Every peer that has %s is cordoned, draining or not answering.",
+              describe(shape))
+          : say(
+              Cause.NO_ELIGIBLE_PEER,
+              "None of the %d peers has %s.",
+              view.members().size(),
+              describe(shape));
+    }
+    Limit limit = permits.blocking(owned, lane.id(), shape, fit.width());
+    if (limit != null && limit.currency().pinned()) {
+      return say(
+          Cause.OVER_SHARE,
+          "It may not be slowed, and such tasks may fill only the sure share of lane %s, which is"
+              + " %s. It starts when one of them ends.%s",
+          lane.path(),
+          count(scheduler.sureShares().pinnedSlots(lane.id()), "slot"),
+          behind(ahead));
+    }
+    if (limit != null) {
+      return say(
+          Cause.CAPPED,
+          "Lane %s is capped at %s, and this task needs %d. Lane %s %s.%s",
+          limit.lane().path(),
+          count(limit.lane().cap(), "slot"),
+          fit.width(),
+          lane.path(),
+          use(lane),
+          behind(ahead));
+    }
+    if (!owned.shard.backlogOf(lanePart).canFund(fit.width())) {
+      return say(
+          Cause.NO_ALLOWANCE,
+          "Shard %d has spent its allowance, and waits for the pool to mint more.",
+          owned.shard.id());
+    }
+    Explanation obstacle = explainObstacle(lane, ahead);
+    return obstacle != null
+        ? obstacle
+        : explainPlaceInLine(
+            requireNonNull(owned.scheduledParts.get(lanePart)), lane, ahead, shape);
+  }
+
+  private @Nullable Explanation explainObstacle(Lane lane, long ahead) {
+    Obstacle obstacle = load.obstacle(lane.id());
+    if (obstacle == null || obstacle == Obstacle.CAP) {
+      return null;
+    }
+    String what =
+        switch (obstacle) {
+          case MEMORY -> "running tasks hold the memory that it needs";
+          case STARTS -> "the peers have no CPU to start its tasks any faster";
+          case DEVICE -> "running tasks hold the devices that it needs";
+          default -> "the slots are with tasks that cannot be slowed";
+        };
+    return say(
+        Cause.NO_ROOM,
+        "Lane %s %s, but %s.%s%s",
+        lane.path(),
+        use(lane),
+        what,
+        behind(ahead),
+        borrowers());
+  }
+
+  private Explanation explainPlaceInLine(
+      ScheduledPart scheduledPart, Lane lane, long ahead, Shape shape) {
+    if (load.barred(lane.id())) {
+      return say(
+          Cause.OVER_SHARE,
+          "Lane %s may not borrow for now. It has kept other lanes waiting with tasks that could not"
+              + " be slowed or made to fit, and repays that by leaving them room.%s",
+          lane.path(),
+          behind(ahead));
+    }
+    if (shape.holdsDevices()) {
+      return say(
+          Cause.NO_ROOM,
+          "It needs %s, and waits for running tasks to free them. Lane %s %s.%s%s",
+          describe(shape),
+          lane.path(),
+          use(lane),
+          behind(ahead),
+          borrowers());
+    }
+    if (!Deadlines.pays(scheduledPart.deadlineMs()) && excess(lane) > 0) {
+      return say(
+          Cause.OVER_SHARE,
+          "Lane %s %s its share: it %s.%s",
+          lane.path(),
+          excess(lane) < 1 ? "has" : "is over",
+          use(lane),
+          behind(ahead));
+    }
+    String others = Deadlines.calls(scheduledPart.deadlineMs()) ? borrowers() : "";
+    if (ahead > 0) {
+      return say(
+          Cause.BEHIND_OTHERS,
+          "It is behind about %s of lane %s, which %s.%s",
+          count(ahead, "task"),
+          lane.path(),
+          use(lane),
+          others);
+    }
+    return say(
+        Cause.NEXT_IN_LINE,
+        "It is next in lane %s, which %s. It waits for room on the %s that it fits.%s",
+        lane.path(),
+        use(lane),
+        count(scheduler.ring().fit(shape).peers(), "peer"),
+        others);
+  }
+
+  /** Names who holds the slots that a lane is owed and could not take back. */
+  private String borrowers() {
+    List<String> over =
+        view.charter().lanes().leavesWithin("").stream()
+            .filter(lane -> excess(lane) >= 1)
+            .sorted(Comparator.comparingDouble(this::excess).reversed())
+            .limit(LANES_NAMED)
+            .map(lane -> "lane " + lane.path() + " " + use(lane))
+            .toList();
+    return over.isEmpty() ? "" : " Over their shares: " + String.join("; ", over) + ".";
+  }
+
+  private double excess(Lane lane) {
+    return load.running(lane.id()) - load.due(lane.id());
+  }
+
+  private String use(Lane lane) {
+    return String.format(
+        Locale.ROOT,
+        "uses %s and is due %.1f",
+        count(Math.round(load.running(lane.id())), "slot"),
+        load.due(lane.id()));
+  }
+
+  private static String behind(long ahead) {
+    return ahead == 0 ? "" : " It is behind about " + count(ahead, "task") + ".";
+  }
+
+  private static String describe(Shape shape) {
+    List<String> needs = new ArrayList<>();
+    needs.add(count(shape.slots(), "slot"));
+    int memoryMb = shape.memoryMb();
+    if (memoryMb > 0) {
+      needs.add(
+          (memoryMb % 1024 == 0 ? memoryMb / 1024 + " GiB" : memoryMb + " MiB") + " for tasks");
+    }
+    if (!shape.labels().isEmpty()) {
+      needs.add("the labels " + shape.labels());
+    }
+    shape.devices().forEach((kind, number) -> needs.add(count(number, kind + " device")));
+    return String.join(" and ", needs);
+  }
+
+  private static String count(long number, String thing) {
+    return number + " " + thing + (number == 1 ? "" : "s");
+  }
+
+  @FormatMethod
+  private static Explanation say(Cause cause, String format, Object... values) {
+    return new Explanation(cause, String.format(Locale.ROOT, format, values));
+  }
+}

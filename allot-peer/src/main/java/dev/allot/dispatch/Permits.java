@@ -1,0 +1,307 @@
+package dev.allot.dispatch;
+
+import dev.allot.env.Loop;
+import dev.allot.lane.Lane;
+import dev.allot.lane.LaneTree;
+import dev.allot.ledger.Currency;
+import dev.allot.routing.Router;
+import dev.allot.scheduler.Deadlines;
+import dev.allot.scheduler.ScheduledPart;
+import dev.allot.scheduler.Scheduler;
+import dev.allot.shard.LanePart;
+import dev.allot.task.Shape;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Holds lanes to their {@link Limit}s. Permits are minted once and moved between shards through the
+ * ledger, and a shard claims no more than it has permits for. A slowed task keeps all of its own.
+ * As permits come free they go to the earliest deadline that wants them.
+ */
+final class Permits {
+  /** After a limit is lowered, permits first cover the tasks that already run. */
+  private static final float OVERDRAWN = -Float.MAX_VALUE;
+
+  private static final Comparator<Lack> EARLIEST_FIRST =
+      Comparator.<Lack>comparingDouble(lack -> lack.deadlineMs)
+          .thenComparingInt(lack -> lack.shard);
+
+  private final Loop loop;
+  private final PermitAsks asks;
+  private final LoadTable loadTable;
+  private final Transfers transfers;
+  private final Scheduler scheduler;
+  private final Set<Currency> settled = new HashSet<>();
+  private final Map<Integer, List<Limit>> capsByLane = new HashMap<>();
+
+  /** What shards lack, the earliest first. */
+  private final Map<Currency, List<Lack>> lacks = new LinkedHashMap<>();
+
+  private LaneTree tree;
+  private boolean anyCap;
+
+  /** Its count goes down as this owner sends it permits. */
+  private static final class Lack {
+    final int shard;
+    final float deadlineMs;
+    final long keptUntilMs;
+    long count;
+
+    Lack(int shard, ShardLoad.PermitWant want, long keptUntilMs) {
+      this.keptUntilMs = keptUntilMs;
+      this.shard = shard;
+      deadlineMs = want.deadlineMs();
+      count = want.count();
+    }
+  }
+
+  Permits(
+      Loop loop,
+      Router router,
+      LoadTable loadTable,
+      Transfers transfers,
+      Scheduler scheduler,
+      Runnable again) {
+    this.loop = loop;
+    asks = new PermitAsks(loop, router, again);
+    this.loadTable = loadTable;
+    this.transfers = transfers;
+    this.scheduler = scheduler;
+    tree = router.view().charter().lanes();
+    follow(tree);
+  }
+
+  void follow(LaneTree next) {
+    tree = next;
+    capsByLane.clear();
+    anyCap = tree.all().stream().anyMatch(lane -> lane.cap() != Lane.NO_CAP);
+    settled.removeIf(currency -> limitOf(currency) == null);
+  }
+
+  /** Reads what the shards lack from the latest gossip. */
+  void hear() {
+    lacks.values().forEach(all -> all.removeIf(lack -> lack.keptUntilMs < loop.nowMs()));
+    lacks.values().removeIf(List::isEmpty);
+    for (LoadTable.Posted posted : loadTable.shards()) {
+      for (ShardLoad.PermitWant want : posted.load.permitWants()) {
+        List<Lack> all = lacks.computeIfAbsent(want.currency(), _ -> new ArrayList<>());
+        if (all.stream().noneMatch(lack -> lack.shard == posted.load.shard())) {
+          all.add(new Lack(posted.load.shard(), want, Long.MIN_VALUE));
+        }
+      }
+    }
+    lacks.values().forEach(all -> all.sort(EARLIEST_FIRST));
+  }
+
+  void receive(DispatchMessage.AskForPermits request) {
+    List<Lack> all = lacks.computeIfAbsent(request.want().currency(), _ -> new ArrayList<>());
+    all.removeIf(lack -> lack.shard == request.shard());
+    all.add(new Lack(request.shard(), request.want(), loop.nowMs() + PermitAsks.GOSSIP_TELLS_MS));
+    all.sort(EARLIEST_FIRST);
+  }
+
+  /** Asks the shards that may hold the permits for which a modest lane waits. */
+  void askIfPressed(OwnedShard owned) {
+    asks.forget(owned.shard.id(), currency -> met(owned, currency));
+    for (ScheduledPart scheduledPart : owned.scheduledParts.values()) {
+      if (!scheduledPart.modest() || scheduledPart.widestSlots(_ -> true) == 0) {
+        continue;
+      }
+      for (Limit limit :
+          limitsOn(scheduledPart.lane(), scheduledPart.widestSlots(Shape::pinned) > 0)) {
+        ShardLoad.PermitWant want = want(owned, limit);
+        if (want != null) {
+          asks.ask(owned.shard.id(), limit, want);
+        }
+      }
+    }
+  }
+
+  private boolean met(OwnedShard owned, Currency currency) {
+    Limit limit = limitOf(currency);
+    return limit == null || want(owned, limit) == null;
+  }
+
+  /** The limit that keeps such a task from starting here now. */
+  @Nullable Limit blocking(OwnedShard owned, int lane, Shape shape, int slots) {
+    return limitsOn(lane, shape.pinned()).stream()
+        .filter(limit -> limit.slotsFor(usable(owned, limit)) < slots)
+        .findFirst()
+        .orElse(null);
+  }
+
+  /** The most slots that a lane part may start now. It leaves permits to earlier deadlines. */
+  long headroom(OwnedShard owned, ScheduledPart scheduledPart, Shape shape) {
+    long slots = Long.MAX_VALUE;
+    for (Limit limit : limitsOn(scheduledPart.lane(), shape.pinned())) {
+      boolean leaves = firstBefore(owned, limit, scheduledPart) != null;
+      slots = Math.min(slots, leaves ? 0 : limit.slotsFor(usable(owned, limit)));
+    }
+    return slots;
+  }
+
+  List<ShardLoad.PermitWant> wants(OwnedShard owned) {
+    Set<Limit> limits = new LinkedHashSet<>();
+    owned.scheduledParts.forEach(
+        (lanePart, scheduledPart) ->
+            limits.addAll(
+                limitsOn(
+                    lanePart.lane(),
+                    lanePart.meter().pinnedSlots() + scheduledPart.widestSlots(Shape::pinned)
+                        > 0)));
+    return limits.stream().map(limit -> want(owned, limit)).filter(Objects::nonNull).toList();
+  }
+
+  private ShardLoad.@Nullable PermitWant want(OwnedShard owned, Limit limit) {
+    long unused = unused(owned, limit);
+    if (unused < 0) {
+      return new ShardLoad.PermitWant(limit.currency(), OVERDRAWN, -unused);
+    }
+    ScheduledPart first = firstInLine(owned, limit);
+    long needed = needed(limit, first);
+    return first != null && needed > unused
+        ? new ShardLoad.PermitWant(limit.currency(), first.deadlineMs(), needed - unused)
+        : null;
+  }
+
+  private static long needed(Limit limit, @Nullable ScheduledPart first) {
+    return first == null ? 0 : limit.price(first.wantedSlots(limit::covers));
+  }
+
+  /** Passes unused permits to shards whose tasks stand ahead of this one's. */
+  void passOn(OwnedShard owned) {
+    for (Currency currency : lacks.keySet()) {
+      Limit limit = limitOf(currency);
+      while (limit != null && owned.shard.writable() && unused(owned, limit) > 0) {
+        ScheduledPart local = firstInLine(owned, limit);
+        long surplus = unused(owned, limit) - needed(limit, local);
+        Lack lack = firstBefore(owned, limit, surplus > 0 ? null : local);
+        if (lack == null) {
+          break;
+        }
+        long count = Math.min(surplus > 0 ? surplus : unused(owned, limit), lack.count);
+        lack.count -= count;
+        transfers.pay(owned.shard, currency, lack.shard, count);
+      }
+    }
+  }
+
+  /** The first other shard that should have a permit before this lane part does. */
+  private @Nullable Lack firstBefore(OwnedShard owned, Limit limit, @Nullable ScheduledPart local) {
+    List<Lack> all = lacks.getOrDefault(limit.currency(), List.of());
+    int shard = owned.shard.id();
+    boolean tooFew =
+        local != null
+            && !all.isEmpty()
+            && limit.slotsFor(unused(owned, limit)) < local.widestSlots(limit::covers);
+    for (Lack lack : all) {
+      if (lack.shard == shard) {
+        // Shards that each hold too few for a task give them to the first, by the same gossip.
+        if (tooFew) {
+          return null;
+        }
+      } else if (lack.count > 0) {
+        return local == null || tooFew || lack.deadlineMs < toBeat(local) ? lack : null;
+      }
+    }
+    return null;
+  }
+
+  /** A permit that moves lies idle for a while, so one that is likely to be used here stays. */
+  private static float toBeat(ScheduledPart local) {
+    if (local.modest()) {
+      return Math.nextUp(OVERDRAWN);
+    }
+    return local.runs() ? Deadlines.toBeat(local.deadlineMs()) : local.deadlineMs();
+  }
+
+  private List<Limit> limitsOn(int lane, boolean pinned) {
+    List<Limit> caps =
+        !anyCap
+            ? List.of()
+            : capsByLane.computeIfAbsent(
+                lane,
+                _ ->
+                    tree.lineage(lane).stream()
+                        .filter(node -> node.cap() != Lane.NO_CAP)
+                        .map(Limit::capOf)
+                        .toList());
+    if (!pinned || !tree.maySlow(lane)) {
+      return caps;
+    }
+    List<Limit> all = new ArrayList<>(caps);
+    all.add(pinnedLimit(lane));
+    return all;
+  }
+
+  private Limit pinnedLimit(int lane) {
+    return Limit.pinnedOf(tree.get(lane), scheduler.sureShares().pinnedSlots(lane));
+  }
+
+  /** Null if the currency is not that of a limit in this owner's tree. */
+  private @Nullable Limit limitOf(Currency currency) {
+    int lane = currency.cappedLane();
+    if (!tree.has(lane)) {
+      return null;
+    }
+    Limit limit = currency.pinned() ? pinnedLimit(lane) : Limit.capOf(tree.get(lane));
+    return limit.currency().equals(currency) ? limit : null;
+  }
+
+  /**
+   * A changed cap's permits start nothing until every shard in reach has covered its running tasks.
+   */
+  private long usable(OwnedShard owned, Limit limit) {
+    Currency currency = limit.currency();
+    if (!currency.pinned()
+        && !settled.contains(currency)
+        && loadTable.shards().stream().allMatch(posted -> covered(posted.load, currency))) {
+      settled.add(currency);
+    }
+    return currency.pinned() || settled.contains(currency) ? Math.max(0, unused(owned, limit)) : 0;
+  }
+
+  private static boolean covered(ShardLoad load, Currency currency) {
+    return load.lanesVersion() >= currency.capVersion()
+        && load.permitWants().stream()
+            .noneMatch(want -> want.currency().equals(currency) && want.deadlineMs() == OVERDRAWN);
+  }
+
+  private @Nullable ScheduledPart firstInLine(OwnedShard owned, Limit limit) {
+    ScheduledPart first = null;
+    for (ScheduledPart scheduledPart : owned.scheduledParts.values()) {
+      if (under(scheduledPart.lane(), limit)
+          && scheduledPart.widestSlots(limit::covers) > 0
+          && (first == null || scheduledPart.deadlineMs() < first.deadlineMs())) {
+        first = scheduledPart;
+      }
+    }
+    return first;
+  }
+
+  private long unused(OwnedShard owned, Limit limit) {
+    if (limit.currency().pinned()) {
+      owned.shard.ledgers().mintPinnedPermits(limit.lane());
+    }
+    long permits = owned.shard.ledgers().balance(limit.currency());
+    for (LanePart lanePart : owned.shard.laneParts()) {
+      permits -= under(lanePart.lane(), limit) ? limit.usedBy(lanePart.meter()) : 0;
+    }
+    return permits;
+  }
+
+  private boolean under(int lane, Limit limit) {
+    return limit.currency().pinned()
+        ? lane == limit.lane().id()
+        : limitsOn(lane, false).contains(limit);
+  }
+}

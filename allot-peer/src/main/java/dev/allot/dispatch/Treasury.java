@@ -1,0 +1,142 @@
+package dev.allot.dispatch;
+
+import dev.allot.env.Loop;
+import dev.allot.ledger.Currency;
+import dev.allot.ledger.Mint;
+import dev.allot.ledger.Purse;
+import dev.allot.routing.Router;
+import dev.allot.shard.Shard;
+import dev.allot.view.Amendment;
+import dev.allot.view.CharterAmendment;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.IntPredicate;
+
+/**
+ * Keeps each shard's root in slot-time: from richer shards at once, and from the mint by rounds.
+ */
+final class Treasury {
+  // How long a shard's undelegated units would pay for the slots that it needs.
+  private static final long ASK_BELOW_MS = 20_000;
+  private static final long DONOR_KEEPS_MS = 30_000;
+  private static final long ASK_UP_TO_MS = 45_000;
+
+  private static final long ASK_EVERY_MS = 200;
+
+  /** A new owner hears the others for this long before it judges that the pool is short. */
+  private static final long LISTEN_FIRST_MS = 3_000;
+
+  private final Loop loop;
+  private final Router router;
+  private final LoadTable loadTable;
+  private final Transfers transfers;
+  private final Consumer<Amendment> propose;
+  private final Map<Integer, Long> askedAtMs = new HashMap<>();
+  private long listeningSinceMs;
+  private long lookedAtMs;
+
+  Treasury(
+      Loop loop,
+      Router router,
+      LoadTable loadTable,
+      Transfers transfers,
+      Consumer<Amendment> propose) {
+    this.loop = loop;
+    this.router = router;
+    this.loadTable = loadTable;
+    this.transfers = transfers;
+    this.propose = propose;
+    listeningSinceMs = loop.nowMs();
+    lookedAtMs = loop.nowMs();
+  }
+
+  void askIfLow(ShardLoad load) {
+    int shard = load.shard();
+    long freeMs = load.freeMs();
+    long neededSlots = load.neededSlots();
+    Long lastMs = askedAtMs.get(shard);
+    if (freeMs >= ASK_BELOW_MS * (neededSlots + 1)
+        || (lastMs != null && loop.nowMs() - lastMs < ASK_EVERY_MS)) {
+      return;
+    }
+    askedAtMs.put(shard, loop.nowMs());
+    long lacking = ASK_UP_TO_MS * (neededSlots + 1) - freeMs;
+    List<LoadTable.Posted> donors = loadTable.shards();
+    donors.sort(Comparator.<LoadTable.Posted>comparingLong(Treasury::surplus).reversed());
+    for (LoadTable.Posted donor : donors) {
+      long units = Math.min(lacking, surplus(donor));
+      if (units >= Purse.DEPOSIT_MS && donor.load.shard() != shard) {
+        router.send(
+            router.ownerOf(donor.load.shard()),
+            new DispatchMessage.AskForFunds(donor.load.shard(), shard, units));
+        donor.freeMs -= units;
+        lacking -= units;
+      }
+    }
+  }
+
+  void give(Shard donor, long neededSlots, DispatchMessage.AskForFunds request) {
+    long units = Math.min(request.units(), surplus(donor.freeMs(), neededSlots));
+    if (units > 0 && donor.writable()) {
+      transfers.pay(donor, Currency.SLOT_TIME, request.shard(), units);
+    }
+  }
+
+  /**
+   * Proposes a round when the shards in reach have spent one. Units that are only delegated still
+   * count, so demand cannot enlarge the budget. Those of a shard that is out of reach do not, and
+   * so are minted again for the rest. Only the first owner proposes, to save duplicates.
+   */
+  void mintIfLow(IntPredicate owns) {
+    List<LoadTable.Posted> reachable = loadTable.shards();
+    if (!hasListened() || reachable.isEmpty() || !owns.test(reachable.getFirst().load.shard())) {
+      return;
+    }
+    Mint mint = router.view().charter().mint();
+    long roundMs = Mint.roundMs(router.view().slots());
+    long freeMs = reachable.stream().mapToLong(posted -> freeMs(posted.load, mint)).sum();
+    long floatsMs = reachable.stream().mapToLong(posted -> posted.load.floatsMs()).sum();
+    if (freeMs + floatsMs >= Mint.ROUNDS_AHEAD * roundMs) {
+      return;
+    }
+    double allSlots =
+        reachable.stream().mapToDouble(posted -> (double) (posted.load.neededSlots() + 1)).sum();
+    List<Long> needs = new ArrayList<>(Collections.nCopies(mint.mintedMs().size(), 0L));
+    for (LoadTable.Posted posted : reachable) {
+      long fairMs = (long) ((freeMs + roundMs) * ((posted.load.neededSlots() + 1) / allSlots));
+      needs.set(posted.load.shard(), Math.max(0, fairMs - freeMs(posted.load, mint)));
+    }
+    propose.accept(new CharterAmendment.Minted(mint.nextRound(needs, router.view().slots())));
+  }
+
+  /** A peer that owned nothing, or was paused, has heard no reports meanwhile. */
+  private boolean hasListened() {
+    long nowMs = loop.nowMs();
+    if (nowMs - lookedAtMs > LISTEN_FIRST_MS) {
+      listeningSinceMs = nowMs;
+    }
+    lookedAtMs = nowMs;
+    return nowMs - listeningSinceMs >= LISTEN_FIRST_MS;
+  }
+
+  /**
+   * Counts what was minted after the report, or late gossip would mint the same round's worth
+   * twice.
+   */
+  private static long freeMs(ShardLoad load, Mint mint) {
+    return load.freeMs() + mint.mintedMs().get(load.shard()) - load.mintedMs();
+  }
+
+  private static long surplus(LoadTable.Posted posted) {
+    return surplus(posted.freeMs, posted.load.neededSlots());
+  }
+
+  private static long surplus(long freeMs, long neededSlots) {
+    return freeMs - DONOR_KEEPS_MS * (neededSlots + 1);
+  }
+}

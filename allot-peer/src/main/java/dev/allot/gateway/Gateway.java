@@ -1,0 +1,222 @@
+package dev.allot.gateway;
+
+import dev.allot.api.ApiException;
+import dev.allot.api.Charges;
+import dev.allot.api.Explanation;
+import dev.allot.api.Job;
+import dev.allot.api.Lanes;
+import dev.allot.api.LedgerReport;
+import dev.allot.api.Output;
+import dev.allot.api.OutputQuery;
+import dev.allot.api.Peers;
+import dev.allot.api.PoolStatus;
+import dev.allot.api.Reply;
+import dev.allot.api.ResultPage;
+import dev.allot.api.Submission;
+import dev.allot.api.Task;
+import dev.allot.api.TaskPage;
+import dev.allot.api.TaskQuery;
+import dev.allot.api.TaskRequest;
+import dev.allot.api.Token;
+import dev.allot.api.Usage;
+import dev.allot.api.Waits;
+import dev.allot.env.Context;
+import dev.allot.gateway.job.JobCalls;
+import dev.allot.gateway.job.JobPlanner;
+import dev.allot.gateway.job.ProgressReader;
+import dev.allot.gateway.lane.CharterEditor;
+import dev.allot.gateway.lane.LaneCalls;
+import dev.allot.gateway.lane.LaneReaper;
+import dev.allot.gateway.lane.LaneSpreader;
+import dev.allot.gateway.lane.TokenCalls;
+import dev.allot.gateway.pool.Auditor;
+import dev.allot.gateway.pool.ChargeReader;
+import dev.allot.gateway.pool.PeerCalls;
+import dev.allot.gateway.pool.StatusReader;
+import dev.allot.gateway.pool.UsageReader;
+import dev.allot.gateway.pool.WaitsReader;
+import dev.allot.gateway.submit.KeyConflicts;
+import dev.allot.gateway.submit.Submitter;
+import dev.allot.gateway.task.FeedReader;
+import dev.allot.gateway.task.OutputReader;
+import dev.allot.gateway.task.TaskCalls;
+import dev.allot.gateway.task.TaskLister;
+import dev.allot.membership.Membership;
+import dev.allot.routing.Router;
+import dev.allot.rpc.RpcClient;
+import dev.allot.shard.Shard;
+import dev.allot.view.View;
+import java.util.List;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The calls of one admitted incarnation. A method may throw an {@link ApiException} in place of
+ * failing its reply.
+ */
+public final class Gateway {
+  private final FreshViews fresh;
+  private final Submitter submitter;
+  private final KeyConflicts conflicts;
+  private final TaskCalls tasks;
+  private final FeedReader feed;
+  private final OutputReader output;
+  private final TaskLister lister;
+  private final ChargeReader charges;
+  private final JobCalls jobs;
+  private final Auditor auditor;
+  private final UsageReader usage;
+  private final WaitsReader waits;
+  private final StatusReader status;
+  private final PeerCalls peers;
+  private final CharterEditor editor;
+  private final LaneReaper reaper;
+  private final LaneSpreader spreader;
+  private final LaneCalls lanes;
+  private final TokenCalls tokens;
+
+  public Gateway(
+      Context context,
+      Router router,
+      RpcClient rpc,
+      Membership membership,
+      IntFunction<@Nullable Shard> ownShards) {
+    fresh = new FreshViews(context.loop(), router, membership);
+    conflicts = new KeyConflicts(rpc, fresh);
+    tasks = new TaskCalls(context.loop(), router, rpc);
+    feed = new FeedReader(context.loop(), router, rpc);
+    output = new OutputReader(router, rpc, tasks);
+    lister = new TaskLister(context.loop(), router, rpc, fresh);
+    charges = new ChargeReader(context.loop(), router, rpc, fresh);
+    jobs = new JobCalls(context.loop(), rpc, fresh);
+    ProgressReader progress = new ProgressReader(rpc, fresh);
+    submitter =
+        new Submitter(context, router, rpc, fresh, new JobPlanner(router, rpc, progress, jobs));
+    auditor = new Auditor(context.loop(), router, rpc, fresh);
+    usage = new UsageReader(context.loop(), router, rpc);
+    waits = new WaitsReader(context.loop(), router, rpc);
+    editor = new CharterEditor(context, membership, fresh, router.view());
+    peers = new PeerCalls(context.loop(), router, membership, editor);
+    status = new StatusReader(context.self(), router, rpc, peers);
+    reaper = new LaneReaper(context, router, rpc, editor);
+    spreader = new LaneSpreader(context, router, ownShards, editor);
+    lanes = new LaneCalls(rpc, fresh, editor);
+    tokens = new TokenCalls(context.loop(), router, fresh, editor);
+  }
+
+  public void viewChanged(View view) {
+    editor.viewChanged(view);
+    reaper.viewChanged();
+    spreader.viewChanged();
+  }
+
+  public void submit(List<TaskRequest> requests, Reply<List<Submission>> reply) {
+    submitter.submit(requests, reply);
+  }
+
+  public void conflicts(List<TaskRequest> tasks, Reply<List<Integer>> reply) {
+    conflicts.find(tasks, reply);
+  }
+
+  public void task(String id, long waitMs, Reply<Task> reply) {
+    tasks.read(id, waitMs, reply);
+  }
+
+  public void laneOf(Task task, Reply<String> reply) {
+    tasks.laneOf(task, reply);
+  }
+
+  public void cancel(String id, Reply<Task> reply) {
+    tasks.cancel(id, reply);
+  }
+
+  public void why(String id, Reply<Explanation> reply) {
+    tasks.why(id, reply);
+  }
+
+  public void output(String id, OutputQuery query, Reply<Output> reply) {
+    output.read(id, query, reply);
+  }
+
+  public void results(
+      String lane,
+      @Nullable String job,
+      @Nullable String after,
+      long waitMs,
+      Reply<ResultPage> reply) {
+    fresh.withLeaves(lane, reply, _ -> feed.read(lane, job, after, waitMs, reply));
+  }
+
+  public void tasks(TaskQuery query, @Nullable String after, int limit, Reply<TaskPage> reply) {
+    lister.list(query, after, limit, reply);
+  }
+
+  public void charges(
+      String lane, Charges.By by, long sinceMs, long untilMs, Reply<Charges> reply) {
+    charges.read(lane, by, sinceMs, untilMs, reply);
+  }
+
+  public void jobs(String lane, @Nullable String job, Reply<List<Job>> reply) {
+    jobs.count(lane, job, reply);
+  }
+
+  public void cancelJob(String lane, String job, Reply<List<Job>> reply) {
+    jobs.cancel(lane, job, reply);
+  }
+
+  public void ledger(Reply<LedgerReport> reply) {
+    auditor.audit(reply);
+  }
+
+  public void usage(long sinceMs, int steps, Reply<Usage> reply) {
+    usage.read(sinceMs, steps, reply);
+  }
+
+  public void waits(Reply<Waits> reply) {
+    waits.read(reply);
+  }
+
+  public void lanes(Reply<Lanes> reply) {
+    lanes.read(reply);
+  }
+
+  public void setLanes(Lanes wanted, boolean force, Reply<Lanes> reply) {
+    lanes.set(wanted, force, reply);
+  }
+
+  public void previewLanes(Lanes wanted, boolean force, Reply<Lanes> reply) {
+    lanes.preview(wanted, force, reply);
+  }
+
+  public void tokens(Reply<List<Token>> reply) {
+    tokens.list(reply);
+  }
+
+  public void addToken(Token wanted, String hash, Reply<Token> reply) {
+    tokens.add(wanted, hash, reply);
+  }
+
+  public void revokeToken(String name, Reply<List<Token>> reply) {
+    tokens.revoke(name, reply);
+  }
+
+  public void replaceAdminToken(String hash, Reply<Boolean> reply) {
+    tokens.replaceAdmin(hash, reply);
+  }
+
+  public void admit(String tokenHash, PoolApi pool, Reply<PoolApi> reply) {
+    tokens.admit(tokenHash, pool, reply);
+  }
+
+  public void status(boolean ready, List<String> waitingFor, Reply<PoolStatus> reply) {
+    status.status(ready, waitingFor, reply);
+  }
+
+  public void peers(Reply<Peers> reply) {
+    reply.ok(peers.list().peers());
+  }
+
+  public void cordon(String peer, boolean on, Reply<List<Peers.Peer>> reply) {
+    peers.cordon(peer, on, reply);
+  }
+}

@@ -1,0 +1,126 @@
+package dev.allot.gateway;
+
+import dev.allot.api.Charges;
+import dev.allot.api.Explanation;
+import dev.allot.api.Job;
+import dev.allot.api.Lanes;
+import dev.allot.api.LedgerReport;
+import dev.allot.api.Output;
+import dev.allot.api.OutputQuery;
+import dev.allot.api.Peers;
+import dev.allot.api.PoolStatus;
+import dev.allot.api.Reply;
+import dev.allot.api.ResultPage;
+import dev.allot.api.Submission;
+import dev.allot.api.Task;
+import dev.allot.api.TaskPage;
+import dev.allot.api.TaskQuery;
+import dev.allot.api.TaskRequest;
+import dev.allot.api.Token;
+import dev.allot.api.Usage;
+import dev.allot.api.Waits;
+import dev.allot.gateway.pool.PeerReadings;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The calls that any peer answers, below HTTP and tokens. Call it on the peer's loop. Every call
+ * ends in bounded time. A reply may come inside the call.
+ */
+public interface PoolApi {
+  void found(Lanes lanes, String adminTokenHash, int shards, Reply<Peers> reply);
+
+  /** Fails as a whole, storing nothing, if any task is invalid. */
+  void submit(List<TaskRequest> tasks, Reply<List<Submission>> reply);
+
+  /** The places of the tasks whose keys belong to different tasks. It stores nothing. */
+  void conflicts(List<TaskRequest> tasks, Reply<List<Integer>> reply);
+
+  void task(String id, long waitMs, Reply<Task> reply);
+
+  /** The path that a task's lane has now. It differs once a new lane has taken the name. */
+  void laneOf(Task task, Reply<String> reply);
+
+  void cancel(String id, Reply<Task> reply);
+
+  void why(String id, Reply<Explanation> reply);
+
+  /** A piece of what an attempt printed. */
+  void output(String id, OutputQuery query, Reply<Output> reply);
+
+  void results(
+      @Nullable String lane,
+      @Nullable String job,
+      @Nullable String after,
+      long waitMs,
+      Reply<ResultPage> reply);
+
+  default void results(
+      @Nullable String lane, @Nullable String after, long waitMs, Reply<ResultPage> reply) {
+    results(lane, null, after, waitMs, reply);
+  }
+
+  /** A page of tasks in any state. {@code after} is the last page's cursor, for the same query. */
+  void tasks(TaskQuery query, @Nullable String after, int limit, Reply<TaskPage> reply);
+
+  /** What tasks were charged, from the day of one moment through that of another. */
+  void charges(
+      @Nullable String lane, Charges.By by, long sinceMs, long untilMs, Reply<Charges> reply);
+
+  /** Counts the tasks of one job, or of every job, in a lane and the lanes under it. */
+  void jobs(@Nullable String lane, @Nullable String job, Reply<List<Job>> reply);
+
+  /**
+   * Cancels what is unfinished of a job, and answers with its counts; with none if it has no tasks.
+   */
+  void cancelJob(String lane, String job, Reply<List<Job>> reply);
+
+  void usage(long sinceMs, int steps, Reply<Usage> reply);
+
+  void waits(Reply<Waits> reply);
+
+  /** Sends no message, so that every peer of a large pool can be asked often. */
+  void readings(Reply<PeerReadings> reply);
+
+  void tokens(Reply<List<Token>> reply);
+
+  /** The caller makes the secret, and gives only its hex SHA-256. */
+  void addToken(Token wanted, String hash, Reply<Token> reply);
+
+  /** Answers with the tokens that are left. */
+  void revokeToken(String name, Reply<List<Token>> reply);
+
+  /** Ends the admin token, and puts the one with this hash in its place. */
+  void replaceAdminToken(String hash, Reply<Boolean> reply);
+
+  /** Answers with these calls as far as a token allows them, or fails as unauthorized. */
+  void forTeam(String tokenHash, Reply<PoolApi> reply);
+
+  void lanes(Reply<Lanes> reply);
+
+  /** Unless forced, fails as a conflict if it would remove a lane that has tasks or tokens. */
+  void setLanes(Lanes lanes, boolean force, Reply<Lanes> reply);
+
+  default void setLanes(Lanes lanes, Reply<Lanes> reply) {
+    setLanes(lanes, false, reply);
+  }
+
+  /** Answers as {@link #setLanes} would, and changes nothing. */
+  void previewLanes(Lanes lanes, boolean force, Reply<Lanes> reply);
+
+  void peers(Reply<Peers> reply);
+
+  /** Keeps new tasks from a peer or a host's peers, or lets them in again. Answers with them. */
+  void cordon(String peer, boolean on, Reply<List<Peers.Peer>> reply);
+
+  void ledger(Reply<LedgerReport> reply);
+
+  /** Answers even when the peer is not ready, to say what it waits for. */
+  void status(Reply<PoolStatus> reply);
+
+  /**
+   * The operator's word, for one shard or, if it is null, for membership. Answers with what could
+   * be lost, and acts only if confirmed.
+   */
+  void forceRecovery(@Nullable Integer shard, boolean confirmed, Reply<String> reply);
+}

@@ -1,0 +1,291 @@
+package dev.allot.gateway.job;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.LinkedHashMultimap;
+import com.google.common.collect.SetMultimap;
+import dev.allot.api.ApiError;
+import dev.allot.api.Job;
+import dev.allot.api.Reply;
+import dev.allot.api.Sender;
+import dev.allot.api.TaskRequest;
+import dev.allot.lane.Lane;
+import dev.allot.lane.LaneTree;
+import dev.allot.shard.job.After;
+import dev.allot.shard.job.JobProgress;
+import dev.allot.shard.job.JobRef;
+import dev.allot.view.Charter;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the jobs that one request's tasks name in {@code after}. A name means the job in the task's
+ * own lane. If there is none, or it says that it spans lanes, it means the jobs of that name in all
+ * lanes that the sender's token can see.
+ */
+final class AfterResolver {
+  private static final int MAX_NAMES = 1_000;
+
+  private final List<TaskRequest> tasks;
+  private final LaneTree lanes;
+  private final String visible;
+  private final ProgressReader reader;
+  private final JobCalls jobs;
+  private final Reply<Resolved> reply;
+  private final RequestJobs sent;
+
+  /** What each name, taken in a task's own lane, turns out to mean. */
+  private final Map<JobRef, List<JobRef>> meanings = new LinkedHashMap<>();
+
+  private final Map<JobRef, JobProgress> known = new LinkedHashMap<>();
+  private final Map<List<JobRef>, After> afters = new HashMap<>();
+  private final Set<JobRef> done = new HashSet<>();
+  private final Set<JobRef> missing = new HashSet<>();
+
+  /**
+   * @param afters what each task waits for
+   * @param problems by their places, what is wrong with tasks unless they are stored already
+   */
+  record Resolved(List<After> afters, SortedMap<Integer, String> problems) {}
+
+  /** The reply fails only if the pool cannot tell now, or there are too many names. */
+  AfterResolver(
+      RequestJobs sent,
+      Charter charter,
+      ProgressReader reader,
+      JobCalls jobs,
+      Reply<Resolved> reply) {
+    this.sent = sent;
+    tasks = sent.tasks();
+    lanes = sent.lanes();
+    this.reader = reader;
+    this.jobs = jobs;
+    this.reply = reply;
+    visible = visibleTo(tasks.getFirst(), charter);
+  }
+
+  private static String visibleTo(TaskRequest task, Charter charter) {
+    Sender sender = task.sender();
+    if (sender == null || sender.equals(Sender.ADMIN)) {
+      return "";
+    }
+    return charter.tokens().stream()
+        .filter(token -> token.name().equals(sender.name()))
+        .map(Charter.TeamToken::lane)
+        .filter(lane -> Lane.within(task.lane(), lane))
+        .findFirst()
+        .orElse(task.lane());
+  }
+
+  void start() {
+    Set<JobRef> wanted = new LinkedHashSet<>();
+    for (TaskRequest task : tasks) {
+      for (JobRef name : namesOf(task)) {
+        meanings.put(name, List.of(name));
+        wanted.add(name);
+        if (task.job() != null) {
+          wanted.add(sent.jobOf(task));
+        }
+      }
+    }
+    if (meanings.size() > MAX_NAMES) {
+      reply.fail(
+          new ApiError(
+              ApiError.Code.INVALID,
+              "tasks: one request names at most " + MAX_NAMES + " jobs in after"));
+      return;
+    }
+    learn(wanted, () -> searchOtherLanes(List.copyOf(meanings.keySet()).iterator()));
+  }
+
+  private List<JobRef> namesOf(TaskRequest task) {
+    Lane lane = requireNonNull(lanes.leaf(task.lane()));
+    return task.afterOrDefault().stream().map(name -> JobRef.of(lane, name)).toList();
+  }
+
+  /** Reads the jobs that are not known yet, and then those that are complete once more. */
+  private void learn(Collection<JobRef> some, Runnable then) {
+    List<JobRef> unknown = some.stream().filter(job -> !known.containsKey(job)).toList();
+    reader.read(
+        unknown,
+        0,
+        pass -> {
+          unknown.forEach(job -> known.put(job, pass.of(job)));
+          // A job that some shard knows of can be waited for, whatever the others would say.
+          if (pass.gap() != null && unknown.stream().anyMatch(this::isNamedButUnseen)) {
+            reply.fail(pass.gap());
+            return;
+          }
+          List<JobRef> complete =
+              unknown.stream().filter(job -> pass.of(job).complete() && !sent.has(job)).toList();
+          reader.read(
+              pass.gap() == null ? complete : List.of(),
+              0,
+              again -> {
+                complete.stream().filter(job -> again.confirms(pass, job)).forEach(done::add);
+                then.run();
+              });
+        });
+  }
+
+  private boolean isNamedButUnseen(JobRef job) {
+    return meanings.containsKey(job) && !exists(job);
+  }
+
+  private boolean exists(JobRef job) {
+    return sent.has(job) || progress(job).tasks() > 0;
+  }
+
+  private JobProgress progress(JobRef job) {
+    return known.getOrDefault(job, JobProgress.NONE);
+  }
+
+  private int lanesSpanned(JobRef job) {
+    return Math.max(progress(job).notes().lanes(), sent.notesOf(job).lanes());
+  }
+
+  private void searchOtherLanes(Iterator<JobRef> names) {
+    while (names.hasNext()) {
+      JobRef name = names.next();
+      if (!exists(name) || lanesSpanned(name) > 1) {
+        jobs.count(
+            visible,
+            name.job(),
+            Reply.of(found -> settle(name, found, () -> searchOtherLanes(names)), reply::fail));
+        return;
+      }
+    }
+    followWaits(edges());
+  }
+
+  private void settle(JobRef name, List<Job> counted, Runnable then) {
+    Set<JobRef> parts = new LinkedHashSet<>(sent.named(name.job()));
+    for (Job job : counted) {
+      Lane lane = lanes.leaf(job.lane());
+      if (lane == null) {
+        reply.fail(new ApiError(ApiError.Code.UNAVAILABLE, "the lanes have just changed"));
+        return;
+      }
+      parts.add(JobRef.of(lane, name.job()));
+    }
+    learn(
+        parts,
+        () -> {
+          parts.removeIf(part -> exists(name) && lanesSpanned(part) <= 1);
+          int spanned = parts.stream().mapToInt(this::lanesSpanned).max().orElse(0);
+          if (parts.size() < spanned) {
+            reply.fail(
+                new ApiError(
+                    ApiError.Code.UNAVAILABLE,
+                    ("after: job '%s' spans %d lanes, and this token sees it in %d; it is still"
+                            + " being sent, or the rest is in other teams' lanes")
+                        .formatted(name.job(), spanned, parts.size())));
+            return;
+          }
+          if (parts.isEmpty()) {
+            missing.add(name);
+          } else {
+            meanings.put(name, parts.stream().sorted(JobRef.ORDER).toList());
+          }
+          then.run();
+        });
+  }
+
+  private List<JobRef> awaitedBy(TaskRequest task) {
+    return namesOf(task).stream()
+        .flatMap(name -> requireNonNull(meanings.get(name)).stream())
+        .filter(job -> !done.contains(job))
+        .distinct()
+        .sorted(JobRef.ORDER)
+        .toList();
+  }
+
+  /** Which of the request's jobs would wait for which others. */
+  private SetMultimap<JobRef, JobRef> edges() {
+    SetMultimap<JobRef, JobRef> edges = LinkedHashMultimap.create();
+    for (TaskRequest task : tasks) {
+      if (task.job() != null) {
+        edges.putAll(sent.jobOf(task), afterOf(task).jobs());
+      }
+    }
+    return edges;
+  }
+
+  /**
+   * Nothing waits yet for a job that is new. Only a new wait of an older job can close a cycle
+   * through the pool, so only then are the waits of other jobs followed.
+   */
+  private void followWaits(SetMultimap<JobRef, JobRef> edges) {
+    known.forEach((job, progress) -> edges.putAll(job, progress.awaited()));
+    List<JobRef> unknown = edges.values().stream().filter(job -> !known.containsKey(job)).toList();
+    if (unknown.isEmpty() || edges.entries().stream().noneMatch(this::isNewWaitOfOldJob)) {
+      finish(edges);
+    } else {
+      learn(new LinkedHashSet<>(unknown), () -> followWaits(edges));
+    }
+  }
+
+  private boolean isNewWaitOfOldJob(Map.Entry<JobRef, JobRef> edge) {
+    JobProgress waiter = progress(edge.getKey());
+    return waiter.tasks() > 0 && !waiter.awaited().contains(edge.getValue());
+  }
+
+  private void finish(SetMultimap<JobRef, JobRef> edges) {
+    Set<JobRef> stuck = stuckIn(edges);
+    SortedMap<Integer, String> problems = new TreeMap<>();
+    for (int i = 0; i < tasks.size(); i++) {
+      String problem = problemOf(tasks.get(i), stuck);
+      if (problem != null) {
+        problems.put(i, problem);
+      }
+    }
+    reply.ok(new Resolved(tasks.stream().map(this::afterOf).toList(), problems));
+  }
+
+  /** The jobs that are in a cycle of waits, or behind one. */
+  private static Set<JobRef> stuckIn(SetMultimap<JobRef, JobRef> edges) {
+    Set<JobRef> stuck = new LinkedHashSet<>(edges.keySet());
+    for (boolean freed = true; freed; ) {
+      freed = stuck.removeIf(job -> Collections.disjoint(stuck, edges.get(job)));
+    }
+    return stuck;
+  }
+
+  private @Nullable String problemOf(TaskRequest task, Set<JobRef> stuck) {
+    for (JobRef name : namesOf(task)) {
+      if (missing.contains(name)) {
+        return "after: there is no job '%s', or its results have expired; send that job first"
+            .formatted(name.job());
+      }
+    }
+    return afterOf(task).jobs().stream()
+        .filter(stuck::contains)
+        .map(
+            job ->
+                "after: job '%s' would never end, as jobs would wait for each other in a cycle"
+                    .formatted(job.job()))
+        .findFirst()
+        .orElse(null);
+  }
+
+  /** A request's tasks mostly name the same jobs. */
+  private After afterOf(TaskRequest task) {
+    return afters.computeIfAbsent(
+        namesOf(task),
+        _ -> {
+          List<JobRef> awaited = awaitedBy(task);
+          return new After(awaited, awaited.stream().mapToLong(job -> progress(job).tasks()).sum());
+        });
+  }
+}

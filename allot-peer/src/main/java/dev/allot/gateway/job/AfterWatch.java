@@ -1,0 +1,112 @@
+package dev.allot.gateway.job;
+
+import dev.allot.env.Scope;
+import dev.allot.routing.Router;
+import dev.allot.shard.Shard;
+import dev.allot.shard.job.Gates;
+import dev.allot.shard.job.JobProgress;
+import dev.allot.shard.job.JobRef;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Follows the jobs that some of a shard's tasks wait for, until it can let those start or must
+ * cancel them. It keeps nothing: the shard's next owner starts a watch of its own.
+ */
+final class AfterWatch {
+  private static final long HOLD_MS = 20_000;
+  private static final long FIRST_PAUSE_MS = 50;
+  private static final long LONGEST_PAUSE_MS = 2_000;
+
+  private final Shard shard;
+  private final Gates.Waiters waiters;
+  private final ProgressReader reader;
+  private final Router router;
+  private final Scope loop;
+  private long pauseMs = FIRST_PAUSE_MS;
+
+  AfterWatch(Shard shard, Gates.Waiters waiters, ProgressReader reader, Router router, Scope loop) {
+    this.shard = shard;
+    this.waiters = waiters;
+    this.reader = reader;
+    this.router = router;
+    this.loop = loop;
+  }
+
+  void start() {
+    loop.afterMicros(0, () -> shard.guarded(() -> look(null)));
+  }
+
+  /** Given a pass in which every job was complete, this one only confirms it. */
+  private void look(ProgressReader.@Nullable Pass complete) {
+    if (waiters.remain()) {
+      long arrivals = waiters.arrivals();
+      reader.read(
+          waiters.jobs(),
+          complete == null ? HOLD_MS : 0,
+          pass -> loop.guard(() -> shard.guarded(() -> judge(pass, complete, arrivals))).run());
+    }
+  }
+
+  private void judge(
+      ProgressReader.Pass pass, ProgressReader.@Nullable Pass earlier, long arrivals) {
+    // A task that came during the pass may have been sent after tasks that the pass missed.
+    boolean coversAll = arrivals == waiters.arrivals();
+    String failure = failureIn(pass);
+    if (failure == null && coversAll) {
+      failure = lossIn(pass);
+    }
+    if (failure != null) {
+      waiters.decide(failure);
+    } else if (pass.gap() != null
+        || !waiters.jobs().stream().allMatch(j -> pass.of(j).complete())) {
+      waiters.note(obstacleIn(pass));
+      loop.afterMs(pauseMs, () -> shard.guarded(() -> look(null)));
+      pauseMs = Math.min(2 * pauseMs, LONGEST_PAUSE_MS);
+    } else if (earlier != null
+        && coversAll
+        && waiters.jobs().stream().allMatch(job -> pass.confirms(earlier, job))) {
+      waiters.decide(null);
+    } else {
+      look(pass);
+    }
+  }
+
+  private @Nullable String failureIn(ProgressReader.Pass pass) {
+    return waiters.jobs().stream()
+        .filter(job -> pass.of(job).unsuccessful() > 0)
+        .map(job -> "it was to run after " + describe(job) + ", a task of which did not succeed")
+        .findFirst()
+        .orElse(null);
+  }
+
+  /** Tasks that the pool has forgotten may have failed. */
+  private @Nullable String lossIn(ProgressReader.Pass pass) {
+    long tasks = pass.jobs().values().stream().mapToLong(JobProgress::tasks).sum();
+    boolean lost =
+        tasks < waiters.tasksAwaited()
+            || waiters.jobs().stream().anyMatch(job -> pass.of(job).tasks() == 0);
+    return pass.gap() == null && lost
+        ? "it was to run after %s, but the pool no longer knows how all of that ended"
+            .formatted(String.join(" and ", waiters.jobs().stream().map(this::describe).toList()))
+        : null;
+  }
+
+  private String obstacleIn(ProgressReader.Pass pass) {
+    if (pass.gap() != null) {
+      return "That cannot be checked now: " + pass.gap().message() + ".";
+    }
+    for (JobRef job : waiters.jobs()) {
+      JobProgress progress = pass.of(job);
+      if (progress.tasks() < progress.notes().size()) {
+        return ("The pool has %d of the %d tasks of job %s. If its sender has stopped, send the job"
+                + " again under that name.")
+            .formatted(progress.tasks(), progress.notes().size(), job.job());
+      }
+    }
+    return "";
+  }
+
+  private String describe(JobRef job) {
+    return job.describe(router.view().charter().lanes());
+  }
+}

@@ -1,0 +1,60 @@
+package dev.allot.gateway.job;
+
+import dev.allot.api.ApiError;
+import dev.allot.api.Reply;
+import dev.allot.api.TaskRequest;
+import dev.allot.gateway.submit.Admissibility;
+import dev.allot.lane.LaneTree;
+import dev.allot.routing.Router;
+import dev.allot.rpc.RpcClient;
+import dev.allot.shard.job.After;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+
+/** Makes the {@link JobPlan} of a request. That takes no call unless some task waits for a job. */
+public final class JobPlanner {
+  private final Router router;
+  private final RpcClient rpc;
+  private final ProgressReader progress;
+  private final JobCalls jobs;
+
+  public JobPlanner(Router router, RpcClient rpc, ProgressReader progress, JobCalls jobs) {
+    this.router = router;
+    this.rpc = rpc;
+    this.progress = progress;
+    this.jobs = jobs;
+  }
+
+  public void plan(List<TaskRequest> tasks, LaneTree lanes, Reply<JobPlan> reply) {
+    RequestJobs sent = new RequestJobs(tasks, lanes);
+    if (tasks.stream().allMatch(task -> task.afterOrDefault().isEmpty())) {
+      List<Integer> all = IntStream.range(0, tasks.size()).boxed().toList();
+      List<After> none = Collections.nCopies(tasks.size(), After.NOTHING);
+      reply.ok(new JobPlan(sent::notesOf, none, List.of(all)));
+      return;
+    }
+    Reply<AfterResolver.Resolved> next =
+        Reply.of(resolved -> planUnlessInvalid(sent, resolved, reply), reply::fail);
+    new AfterResolver(sent, router.view().charter(), progress, jobs, next).start();
+  }
+
+  /** A resend must get its id, even if the job that it waited for has expired since. */
+  private void planUnlessInvalid(
+      RequestJobs sent, AfterResolver.Resolved resolved, Reply<JobPlan> reply) {
+    Map.Entry<Integer, String> problem = resolved.problems().firstEntry();
+    Admissibility.mayHoldAny(
+        rpc,
+        sent.lanes(),
+        resolved.problems().keySet().stream().map(sent.tasks()::get).toList(),
+        resent -> {
+          if (problem == null || resent) {
+            reply.ok(new JobPlan(sent::notesOf, resolved.afters(), sent.stages(resolved.afters())));
+          } else {
+            String cause = "tasks[" + problem.getKey() + "]." + problem.getValue();
+            reply.fail(new ApiError(ApiError.Code.INVALID, cause));
+          }
+        });
+  }
+}

@@ -1,0 +1,96 @@
+package dev.allot.gateway.job;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
+import dev.allot.api.TaskRequest;
+import dev.allot.lane.LaneTree;
+import dev.allot.shard.job.After;
+import dev.allot.shard.job.JobNotes;
+import dev.allot.shard.job.JobRef;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/** The jobs that one request has tasks of. Its tasks' lanes must all be leaves. */
+final class RequestJobs {
+  private final List<TaskRequest> tasks;
+  private final LaneTree lanes;
+  private final Map<JobRef, Part> parts = new LinkedHashMap<>();
+
+  private static final class Part {
+    final Set<String> keys = new HashSet<>();
+    int count;
+    int size;
+    int lanes;
+  }
+
+  RequestJobs(List<TaskRequest> tasks, LaneTree lanes) {
+    this.tasks = tasks;
+    this.lanes = lanes;
+    for (TaskRequest task : tasks) {
+      if (task.job() != null) {
+        Part part = parts.computeIfAbsent(jobOf(task), _ -> new Part());
+        part.count += task.key() == null || part.keys.add(task.key()) ? 1 : 0;
+        part.size = Math.max(part.size, requireNonNullElse(task.jobSize(), 0));
+        part.lanes = Math.max(part.lanes, requireNonNullElse(task.jobLanes(), 0));
+      }
+    }
+  }
+
+  List<TaskRequest> tasks() {
+    return tasks;
+  }
+
+  LaneTree lanes() {
+    return lanes;
+  }
+
+  JobRef jobOf(TaskRequest task) {
+    return JobRef.of(requireNonNull(lanes.leaf(task.lane())), requireNonNullElse(task.job(), ""));
+  }
+
+  boolean has(JobRef job) {
+    return parts.containsKey(job);
+  }
+
+  List<JobRef> named(String name) {
+    return parts.keySet().stream().filter(job -> job.job().equals(name)).toList();
+  }
+
+  /** A job has at least the tasks of this request, which reach their shards one by one. */
+  JobNotes notesOf(JobRef job) {
+    Part part = parts.get(job);
+    return part == null
+        ? JobNotes.NONE
+        : new JobNotes(Math.max(part.count, part.size), part.lanes, 0);
+  }
+
+  /**
+   * The tasks' places, in groups to send one after another: a task that waits for a job must not be
+   * stored before what this request adds to that job.
+   */
+  List<List<Integer>> stages(List<After> afters) {
+    List<List<Integer>> stages = new ArrayList<>();
+    List<Integer> left = IntStream.range(0, tasks.size()).boxed().toList();
+    List<JobRef> jobs = tasks.stream().map(this::jobOf).toList();
+    while (!left.isEmpty()) {
+      Set<JobRef> unsent = left.stream().map(jobs::get).collect(Collectors.toSet());
+      Map<Boolean, List<Integer>> byWait =
+          left.stream()
+              .collect(
+                  Collectors.partitioningBy(
+                      place -> afters.get(place).jobs().stream().anyMatch(unsent::contains)));
+      List<Integer> free = requireNonNull(byWait.get(false));
+      // Only a resend gets here with a cycle.
+      stages.add(free.isEmpty() ? left : free);
+      left = free.isEmpty() ? List.of() : requireNonNull(byWait.get(true));
+    }
+    return stages;
+  }
+}

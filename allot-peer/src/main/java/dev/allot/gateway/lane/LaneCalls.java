@@ -1,0 +1,64 @@
+package dev.allot.gateway.lane;
+
+import dev.allot.api.ApiError;
+import dev.allot.api.Lanes;
+import dev.allot.api.Reply;
+import dev.allot.gateway.FreshViews;
+import dev.allot.lane.LaneTree;
+import dev.allot.rpc.RpcClient;
+import dev.allot.view.Charter;
+import dev.allot.view.Revision;
+
+/** Reads and replaces the lane file that is in force. */
+public final class LaneCalls {
+  private final RpcClient rpc;
+  private final FreshViews fresh;
+  private final CharterEditor editor;
+
+  public LaneCalls(RpcClient rpc, FreshViews fresh, CharterEditor editor) {
+    this.rpc = rpc;
+    this.fresh = fresh;
+    this.editor = editor;
+  }
+
+  public void read(Reply<Lanes> reply) {
+    fresh.then(reply, view -> reply.ok(view.charter().toLanes()));
+  }
+
+  public void set(Lanes lanes, boolean force, Reply<Lanes> reply) {
+    LaneTree.validate(lanes);
+    editor.change(
+        (charter, revision) -> draft(charter, lanes, force, revision),
+        reply.mapping(Charter::toLanes));
+  }
+
+  public void preview(Lanes lanes, boolean force, Reply<Lanes> reply) {
+    LaneTree.validate(lanes);
+    fresh.then(
+        reply,
+        view ->
+            draft(
+                view.charter(),
+                lanes,
+                force,
+                reply.mapping(parts -> view.charter().revise(0, parts).toLanes())));
+  }
+
+  private void draft(Charter charter, Lanes lanes, boolean force, Reply<Revision> reply) {
+    Revision parts = charter.revisionTo(lanes);
+    if (force) {
+      reply.ok(parts);
+      return;
+    }
+    new LanesInUse(charter, charter.revise(0, parts))
+        .describe(
+            rpc,
+            inUse -> {
+              if (inUse == null) {
+                reply.ok(parts);
+              } else {
+                reply.fail(new ApiError(ApiError.Code.CONFLICT, inUse));
+              }
+            });
+  }
+}

@@ -1,0 +1,154 @@
+package dev.allot.gateway.lane;
+
+import dev.allot.api.ApiError;
+import dev.allot.api.ApiException;
+import dev.allot.api.Reply;
+import dev.allot.api.Sender;
+import dev.allot.api.Token;
+import dev.allot.env.Loop;
+import dev.allot.gateway.FreshViews;
+import dev.allot.gateway.PoolApi;
+import dev.allot.gateway.TeamApi;
+import dev.allot.lane.LaneRules;
+import dev.allot.routing.Router;
+import dev.allot.task.TaskRules;
+import dev.allot.view.Charter;
+import dev.allot.view.Revision;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Makes, lists, revokes and recognises tokens. */
+public final class TokenCalls {
+  private static final int MAX_TOKENS = 5_000;
+
+  private final Loop loop;
+  private final Router router;
+  private final FreshViews fresh;
+  private final CharterEditor editor;
+
+  public TokenCalls(Loop loop, Router router, FreshViews fresh, CharterEditor editor) {
+    this.loop = loop;
+    this.router = router;
+    this.fresh = fresh;
+    this.editor = editor;
+  }
+
+  public void list(Reply<List<Token>> reply) {
+    fresh.then(reply, view -> reply.ok(tokensOf(view.charter())));
+  }
+
+  public void add(Token wanted, String hash, Reply<Token> reply) {
+    String problem = TaskRules.nameProblem("name", wanted.name());
+    if (problem != null) {
+      throw ApiException.invalid(problem);
+    }
+    boolean readOnly = Boolean.TRUE.equals(wanted.readOnly());
+    if (wanted.lane().isEmpty() && !readOnly) {
+      throw ApiException.invalid("lane: missing; only a read-only token can be for the whole pool");
+    }
+    if (wanted.name().equals(Sender.ADMIN.name())) {
+      throw ApiException.invalid("name: '" + wanted.name() + "' stands for the admin token");
+    }
+    checkAccount(wanted.account(), readOnly);
+    var token =
+        new Charter.TeamToken(
+            wanted.name(), wanted.lane(), hash, readOnly, wanted.expiresAtMs(), wanted.account());
+    editor.change(
+        CharterEditor.Edit.of(charter -> withToken(charter, token)),
+        reply.mapping(_ -> describe(token)));
+  }
+
+  private static void checkAccount(@Nullable String account, boolean readOnly) {
+    if (account == null) {
+      return;
+    }
+    if (!LaneRules.isAccountName(account) || account.equals("root")) {
+      throw ApiException.invalid("account: must be the name of a Unix account other than root");
+    }
+    if (readOnly) {
+      throw ApiException.invalid("account: a read-only token has no tasks to run under one");
+    }
+  }
+
+  private static Revision withToken(Charter charter, Charter.TeamToken token) {
+    if (!token.lane().isEmpty() && charter.lanes().open(token.lane()) == null) {
+      throw ApiException.invalid("lane: there is no lane '" + token.lane() + "'");
+    }
+    if (charter.tokens().stream().anyMatch(other -> other.name().equals(token.name()))) {
+      throw new ApiException(
+          ApiError.Code.CONFLICT, "name: there is a token named '" + token.name() + "' already");
+    }
+    if (charter.tokens().size() >= MAX_TOKENS) {
+      throw ApiException.invalid("name: a pool has at most " + MAX_TOKENS + " tokens");
+    }
+    return Revision.ofTokens(Stream.concat(charter.tokens().stream(), Stream.of(token)).toList());
+  }
+
+  public void revoke(String name, Reply<List<Token>> reply) {
+    editor.change(
+        CharterEditor.Edit.of(charter -> without(charter, name)),
+        reply.mapping(TokenCalls::tokensOf));
+  }
+
+  private static Revision without(Charter charter, String name) {
+    List<Charter.TeamToken> rest =
+        charter.tokens().stream().filter(token -> !token.name().equals(name)).toList();
+    if (rest.size() == charter.tokens().size()) {
+      String hint =
+          name.equals("admin") ? "; `allot token replace-admin` ends the admin token" : "";
+      throw new ApiException(
+          ApiError.Code.NOT_FOUND, "name: there is no token named '" + name + "'" + hint);
+    }
+    return Revision.ofTokens(rest);
+  }
+
+  public void replaceAdmin(String hash, Reply<Boolean> reply) {
+    editor.change(
+        CharterEditor.Edit.of(_ -> Revision.ofAdminToken(hash)), reply.mapping(_ -> true));
+  }
+
+  /** Answers with the part of the pool that a token allows. One made a moment ago works too. */
+  public void admit(String hash, PoolApi pool, Reply<PoolApi> reply) {
+    Charter known = router.view().charter();
+    if (known.token(hash) != null) {
+      reply.ok(allowed(known, hash, pool));
+    } else {
+      // If the voters cannot be asked, this fails as unavailable, so the client tries another peer.
+      fresh.then(reply, view -> reply.ok(allowed(view.charter(), hash, pool)));
+    }
+  }
+
+  private PoolApi allowed(Charter charter, String hash, PoolApi pool) {
+    if (charter.adminTokenHash().equals(hash)) {
+      return pool;
+    }
+    Charter.TeamToken token = charter.token(hash);
+    if (token == null) {
+      throw new ApiException(
+          ApiError.Code.UNAUTHORIZED,
+          "Authorization: the token is wrong, or was revoked or replaced, or its lane was removed");
+    }
+    if (token.expiresAtMs() != null && loop.wallMs() >= token.expiresAtMs()) {
+      throw new ApiException(
+          ApiError.Code.UNAUTHORIZED,
+          "Authorization: the token '" + token.name() + "' has expired");
+    }
+    return new TeamApi(
+        pool, token.lane(), token.readOnly(), new Sender(token.name(), token.account()));
+  }
+
+  private static List<Token> tokensOf(Charter charter) {
+    return charter.tokens().stream().map(TokenCalls::describe).toList();
+  }
+
+  private static Token describe(Charter.TeamToken token) {
+    return new Token(
+        token.name(),
+        token.lane(),
+        null,
+        token.readOnly() ? true : null,
+        token.expiresAtMs(),
+        token.account());
+  }
+}

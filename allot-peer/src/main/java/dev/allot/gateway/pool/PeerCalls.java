@@ -1,0 +1,83 @@
+package dev.allot.gateway.pool;
+
+import dev.allot.api.Peers;
+import dev.allot.api.Reply;
+import dev.allot.env.Loop;
+import dev.allot.gateway.lane.CharterEditor;
+import dev.allot.membership.Membership;
+import dev.allot.routing.Router;
+import dev.allot.view.Charter;
+import dev.allot.view.Member;
+import dev.allot.view.Revision;
+import dev.allot.view.View;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** Lists peers, and cordons them. */
+public final class PeerCalls {
+  private final Loop loop;
+  private final Router router;
+  private final Membership membership;
+  private final CharterEditor editor;
+
+  public PeerCalls(Loop loop, Router router, Membership membership, CharterEditor editor) {
+    this.loop = loop;
+    this.router = router;
+    this.membership = membership;
+    this.editor = editor;
+  }
+
+  public PeerList list() {
+    return new PeerList(router.view(), membership.outlookIfCutOff(), loop.wallMs());
+  }
+
+  /** A peer that is down can be cordoned too, so that it takes no work when it comes back. */
+  public void cordon(String name, boolean on, Reply<List<Peers.Peer>> reply) {
+    List<Member> named = new ArrayList<>();
+    editor.change(
+        CharterEditor.Edit.of(
+            charter -> {
+              named.clear();
+              named.addAll(find(name));
+              return revision(charter, named, on);
+            }),
+        reply.mapping(_ -> describe(named)));
+  }
+
+  private List<Member> find(String name) {
+    Set<String> ids =
+        PeerNames.onOneHost(name, list().peers().withGone()).stream()
+            .map(Peers.Peer::id)
+            .collect(Collectors.toSet());
+    return known().filter(peer -> ids.contains(peer.id().toString())).toList();
+  }
+
+  private Stream<Member> known() {
+    View view = router.view();
+    return Stream.of(view.members(), view.gone(), view.charter().cordons())
+        .flatMap(peers -> peers.stream());
+  }
+
+  private static Revision revision(Charter charter, List<Member> named, boolean on) {
+    List<Member> cordons = new ArrayList<>(charter.cordons());
+    for (Member peer : named) {
+      cordons.removeIf(peer::samePeerAs);
+      if (on) {
+        cordons.add(peer);
+      }
+    }
+    return Revision.ofCordons(cordons);
+  }
+
+  private List<Peers.Peer> describe(List<Member> named) {
+    Set<String> ids =
+        known()
+            .filter(peer -> named.stream().anyMatch(peer::samePeerAs))
+            .map(peer -> peer.id().toString())
+            .collect(Collectors.toSet());
+    return list().peers().withGone().stream().filter(peer -> ids.contains(peer.id())).toList();
+  }
+}

@@ -1,0 +1,109 @@
+package dev.allot.gateway.pool;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.allot.api.PoolStatus;
+import dev.allot.api.Reply;
+import dev.allot.env.PeerId;
+import dev.allot.env.Room;
+import dev.allot.lane.Lane;
+import dev.allot.routing.Router;
+import dev.allot.rpc.CallMessage;
+import dev.allot.rpc.Response;
+import dev.allot.rpc.RpcClient;
+import dev.allot.view.View;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/** Describes the pool from this peer's view, and from the load that its home owner has heard. */
+public final class StatusReader {
+  private static final long LOAD_TIMEOUT_MS = 1_000;
+
+  private final PeerId self;
+  private final Router router;
+  private final RpcClient rpc;
+  private final PeerCalls peers;
+
+  public StatusReader(PeerId self, Router router, RpcClient rpc, PeerCalls peers) {
+    this.peers = peers;
+    this.self = self;
+    this.router = router;
+    this.rpc = rpc;
+  }
+
+  public void status(boolean ready, List<String> waitingFor, Reply<PoolStatus> reply) {
+    rpc.ask(
+        router.homeOf(self),
+        CallMessage.ReadLoad::new,
+        LOAD_TIMEOUT_MS,
+        response -> {
+          Response.Loads loads =
+              response instanceof Response.Loads heard
+                  ? heard
+                  : new Response.Loads(List.of(), List.of(), List.of());
+          View view = router.view();
+          PeerList list = peers.list();
+          Set<Integer> serving = Set.copyOf(loads.serving());
+          List<PoolStatus.Lane> lanes = lanesOf(view, loads.lanes(), serving);
+          PoolStatus.Lane all = PoolStatus.Lane.sum("", lanes);
+          reply.ok(
+              new PoolStatus(
+                  self.toString(),
+                  ready,
+                  view.epoch(),
+                  view.members().size(),
+                  view.slots(),
+                  all.running(),
+                  lanes,
+                  shardsOf(view, serving),
+                  waitingFor,
+                  all.suspended(),
+                  PoolStatus.Borrower.among(lanes),
+                  Stream.concat(loads.troubles().stream(), slowPeers(view)).toList(),
+                  list.slotsOpen(),
+                  list.unavailable()));
+        });
+  }
+
+  /** Those that gave up their shards for a full disk are among what is stuck. */
+  private static Stream<PoolStatus.Trouble> slowPeers(View view) {
+    return view.shards().sidelined().stream()
+        .filter(peer -> view.shards().room(peer) == Room.AMPLE)
+        .map(
+            peer ->
+                new PoolStatus.Trouble(
+                    peer.toString(),
+                    requireNonNull(view.member(peer)).host(),
+                    "was slow, so other peers keep its part of the task store for a while. If this repeats, check its disk, network and CPU"));
+  }
+
+  /** A removed lane is unknown too, as a silent shard may still hold tasks of it. */
+  private static List<PoolStatus.Lane> lanesOf(
+      View view, List<PoolStatus.Lane> heard, Set<Integer> serving) {
+    Map<String, PoolStatus.Lane> byPath = new LinkedHashMap<>();
+    for (PoolStatus.Lane load : heard) {
+      byPath.merge(
+          load.lane(), load, (one, other) -> PoolStatus.Lane.sum(one.lane(), List.of(one, other)));
+    }
+    for (Lane leaf : view.charter().lanes().leavesWithin("")) {
+      if (!serving.containsAll(leaf.shards())) {
+        byPath.put(leaf.path(), PoolStatus.Lane.unknown(leaf.path()));
+      }
+    }
+    return List.copyOf(byPath.values());
+  }
+
+  private static List<PoolStatus.Shard> shardsOf(View view, Set<Integer> serving) {
+    List<PoolStatus.Shard> shards = new ArrayList<>();
+    for (int shard = 0; shard < view.shards().count(); shard++) {
+      List<String> replicas =
+          view.shards().set(shard).replicas().stream().map(PeerId::toString).toList();
+      shards.add(new PoolStatus.Shard(shard, replicas, serving.contains(shard)));
+    }
+    return shards;
+  }
+}

@@ -1,0 +1,2 @@
+/** Reports on the whole pool: its status, peers, usage and ledger. */
+package dev.allot.gateway.pool;

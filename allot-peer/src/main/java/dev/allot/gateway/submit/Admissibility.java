@@ -1,0 +1,90 @@
+package dev.allot.gateway.submit;
+
+import dev.allot.api.ApiError;
+import dev.allot.api.Reply;
+import dev.allot.api.TaskRequest;
+import dev.allot.api.Times;
+import dev.allot.gateway.Gather;
+import dev.allot.lane.Lane;
+import dev.allot.lane.LaneTree;
+import dev.allot.rpc.Request;
+import dev.allot.rpc.Response;
+import dev.allot.rpc.RpcClient;
+import dev.allot.shard.store.LaneKey;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Whether tasks' lanes take them. A task that was sent before its lane was removed, or its time
+ * limit lowered, may be stored and run. So a resend must get its id, and only a new task is
+ * invalid.
+ */
+public final class Admissibility {
+  private Admissibility() {}
+
+  /** Why the task's lane takes no such task now, starting with the field at fault, or null. */
+  static @Nullable String problem(TaskRequest task, LaneTree lanes) {
+    Lane lane = lanes.open(task.lane());
+    if (lane == null) {
+      return "lane: there is no lane '" + task.lane() + "'";
+    }
+    if (!lane.leaf()) {
+      return "lane: '" + task.lane() + "' is a group; tasks go to a lane under it";
+    }
+    Long limitMs = lanes.timeLimitMsOf(lane.id());
+    if (limitMs != null && task.timeLimitMs() != null && task.timeLimitMs() > limitMs) {
+      return "time_limit_ms: %s is more than the %s that lane '%s' allows"
+          .formatted(Times.format(task.timeLimitMs()), Times.format(limitMs), task.lane());
+    }
+    return null;
+  }
+
+  /** Fails the reply, or runs {@code send} if the tasks are admissible or may be a resend. */
+  static void check(
+      RpcClient rpc, LaneTree lanes, List<TaskRequest> tasks, Reply<?> reply, Runnable send) {
+    mayHoldAny(
+        rpc,
+        lanes,
+        tasks.stream().filter(task -> problem(task, lanes) != null).toList(),
+        resent -> {
+          for (int i = 0; i < tasks.size(); i++) {
+            String problem = problem(tasks.get(i), lanes);
+            if (problem != null && (!resent || lanes.leaf(tasks.get(i).lane()) == null)) {
+              reply.fail(new ApiError(ApiError.Code.INVALID, "tasks[" + i + "]." + problem));
+              return;
+            }
+          }
+          send.run();
+        });
+  }
+
+  /** Answers false only if the lanes surely hold none of these tasks, and never will. */
+  public static void mayHoldAny(
+      RpcClient rpc, LaneTree lanes, List<TaskRequest> tasks, Consumer<Boolean> answer) {
+    Map<Integer, List<LaneKey>> keysByShard = new TreeMap<>();
+    for (TaskRequest task : tasks) {
+      Lane lane = lanes.leaf(task.lane());
+      if (lane != null && task.key() != null) {
+        for (int shard : lane.shardsOf(task.key())) {
+          keysByShard
+              .computeIfAbsent(shard, _ -> new ArrayList<>())
+              .add(new LaneKey(lane.id(), task.key()));
+        }
+      }
+    }
+    List<Gather.Question> questions = new ArrayList<>();
+    keysByShard.forEach(
+        (shard, keys) ->
+            questions.add(new Gather.Question(shard, new Request.FindKeys(lanes.version(), keys))));
+    List<Boolean> found = new ArrayList<>();
+    new Gather<>(rpc, Response.KeysFound.class, keys -> found.add(!keys.places().isEmpty()))
+        .atOnce(
+            questions,
+            0,
+            unreachable -> answer.accept(found.contains(true) || !unreachable.isEmpty()));
+  }
+}

@@ -1,0 +1,150 @@
+package dev.allot.gateway.task;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
+import dev.allot.api.ApiError;
+import dev.allot.api.Output;
+import dev.allot.api.OutputQuery;
+import dev.allot.api.Reply;
+import dev.allot.api.Result;
+import dev.allot.api.Task;
+import dev.allot.env.PeerId;
+import dev.allot.env.Runner;
+import dev.allot.routing.Router;
+import dev.allot.rpc.CallMessage;
+import dev.allot.rpc.Response;
+import dev.allot.rpc.RpcClient;
+import dev.allot.view.Member;
+import java.util.HexFormat;
+import org.jspecify.annotations.Nullable;
+
+/** Fetches what an attempt printed: from its result if that has it all, or else from its peer. */
+public final class OutputReader {
+  private static final long TIMEOUT_MS = 5_000;
+  private static final long SILENT_PEER_TIMEOUT_MS = 1_000;
+  private static final long MAX_HOLD_MS = 5_000;
+
+  private final Router router;
+  private final RpcClient rpc;
+  private final TaskCalls tasks;
+
+  public OutputReader(Router router, RpcClient rpc, TaskCalls tasks) {
+    this.router = router;
+    this.rpc = rpc;
+    this.tasks = tasks;
+  }
+
+  public void read(String text, OutputQuery query, Reply<Output> reply) {
+    tasks.read(
+        text,
+        0,
+        Reply.of(
+            task -> {
+              int wanted = requireNonNullElse(query.attempt(), task.attempts());
+              if (wanted < 1 || wanted > task.attempts()) {
+                reply.fail(
+                    new ApiError(
+                        ApiError.Code.NOT_FOUND,
+                        "attempt: task " + text + " has had " + task.attempts() + " attempts"));
+              } else {
+                String file =
+                    query.stream() == Output.Stream.STDOUT ? task.stdoutFile() : task.stderrFile();
+                fetch(
+                    task,
+                    wanted,
+                    query,
+                    reply.mapping(
+                        piece ->
+                            new Output(
+                                piece.attempt(),
+                                piece.offset(),
+                                piece.bytes(),
+                                piece.ended(),
+                                file)));
+              }
+            },
+            reply::fail));
+  }
+
+  private void fetch(Task task, int attempt, OutputQuery query, Reply<Output> reply) {
+    Output recorded = fromResult(task, attempt, query);
+    // In older data, a result with no exit code may be the owner's and not say that output is lost.
+    if (recorded != null
+        && recorded.offset() <= query.offset()
+        && requireNonNull(task.result()).exitCode() != null) {
+      reply.ok(recorded);
+      return;
+    }
+    String ranOn =
+        task.peers() != null
+            ? task.peers().get(attempt - 1)
+            : requireNonNull(requireNonNull(task.result()).peer());
+    PeerId worker = presentLifeOf(new PeerId(HexFormat.fromHexDigitsToLong(ranOn)));
+    if (worker == null) {
+      answerWithoutWorker(task, attempt, query, reply);
+      return;
+    }
+    // A silent peer is likely dead, and the reader should soon hear of the next attempt.
+    boolean answers = router.answers(worker);
+    long holdMs = answers ? Math.min(query.waitMs(), MAX_HOLD_MS) : 0;
+    var exact = new OutputQuery(attempt, query.stream(), query.offset(), holdMs, query.reader());
+    rpc.ask(
+        worker,
+        id -> new CallMessage.ReadOutput(id, task.id(), exact),
+        answers ? holdMs + TIMEOUT_MS : SILENT_PEER_TIMEOUT_MS,
+        response -> {
+          if (!(response instanceof Response.Printed printed)) {
+            reply.fail(
+                new ApiError(
+                    ApiError.Code.UNAVAILABLE,
+                    "peer " + worker + ", which has the output, did not answer"));
+          } else if (printed.output() != null) {
+            Runner.Output piece = printed.output();
+            reply.ok(new Output(attempt, piece.offset(), piece.bytes(), piece.ended()));
+          } else {
+            answerWithoutWorker(task, attempt, query, reply);
+          }
+        });
+  }
+
+  /** A restarted peer has a new id, and the output that it kept before. */
+  private @Nullable PeerId presentLifeOf(PeerId worker) {
+    if (router.answers(worker)) {
+      return worker;
+    }
+    return router.view().members().stream()
+        .map(Member::id)
+        .filter(id -> id.mayShareDiskWith(worker) && router.answers(id))
+        .findFirst()
+        .orElse(router.view().member(worker) == null ? null : worker);
+  }
+
+  /** The result's tail is all that is left once the worker's copy is gone. */
+  private static void answerWithoutWorker(
+      Task task, int attempt, OutputQuery query, Reply<Output> reply) {
+    Output recorded = fromResult(task, attempt, query);
+    if (recorded != null) {
+      reply.ok(recorded);
+    } else if (attempt == task.attempts() && task.state() == Task.State.RUNNING) {
+      reply.ok(new Output(attempt, query.offset(), new byte[0], false));
+    } else {
+      reply.fail(
+          new ApiError(
+              ApiError.Code.NOT_FOUND,
+              "the output of attempt " + attempt + " has expired, or is gone with its peer"));
+    }
+  }
+
+  /** The bytes that the result has from the query's offset on; null unless they are exact. */
+  private static @Nullable Output fromResult(Task task, int attempt, OutputQuery query) {
+    Result result = task.result();
+    if (result == null
+        || attempt != task.attempts()
+        || task.state() == Task.State.LOST
+        || Boolean.TRUE.equals(result.outputLost())) {
+      return null;
+    }
+    return result.output(query.stream(), query.offset());
+  }
+}

@@ -1,0 +1,170 @@
+package dev.allot.gateway.task;
+
+import dev.allot.api.ApiError;
+import dev.allot.api.ApiException;
+import dev.allot.api.Explanation;
+import dev.allot.api.Reply;
+import dev.allot.api.Task;
+import dev.allot.env.Loop;
+import dev.allot.gateway.OwnerGates;
+import dev.allot.lane.LaneTree;
+import dev.allot.routing.Router;
+import dev.allot.rpc.Request;
+import dev.allot.rpc.Response;
+import dev.allot.rpc.RpcClient;
+import dev.allot.shard.claim.Cancellations;
+import dev.allot.task.TaskId;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** The calls about one task. */
+public final class TaskCalls {
+  /** A long wait is made of several calls, so that an owner that is gone is noticed. */
+  private static final long MAX_HOLD_MS = 5_000;
+
+  private static final int MAX_BYTES_OF_TASK = 256 << 10;
+
+  private final Loop loop;
+  private final Router router;
+  private final RpcClient rpc;
+  private final OwnerGates gates;
+
+  public TaskCalls(Loop loop, Router router, RpcClient rpc) {
+    this.loop = loop;
+    this.router = router;
+    this.rpc = rpc;
+    gates = new OwnerGates(router);
+  }
+
+  public void read(String text, long waitMs, Reply<Task> reply) {
+    TaskId id = parse(text);
+    long untilMs = loop.nowMs() + waitMs;
+    // A result is dear to read, and a wait is not, so only this first look takes room at a gate.
+    gates
+        .of(router.ownerOf(id.shard()))
+        .pass(
+            List.of(id.shard(), id.ref().queue()),
+            MAX_BYTES_OF_TASK,
+            release -> look(id, 0, untilMs, release, reply));
+  }
+
+  private void look(TaskId id, long holdMs, long untilMs, Runnable onAnswer, Reply<Task> reply) {
+    find(
+        id,
+        new Request.Read(id.ref(), holdMs),
+        holdMs,
+        Reply.of(
+            task -> {
+              onAnswer.run();
+              long leftMs = untilMs - loop.nowMs();
+              if (task.result() == null && leftMs > 0) {
+                look(id, Math.min(leftMs, MAX_HOLD_MS), untilMs, () -> {}, reply);
+              } else {
+                reply.ok(task);
+              }
+            },
+            error -> {
+              onAnswer.run();
+              reply.fail(error);
+            }));
+  }
+
+  /** Answers with the result, unless a long grace period keeps the task running. */
+  public void cancel(String text, Reply<Task> reply) {
+    TaskId id = parse(text);
+    long untilMs = loop.nowMs() + Cancellations.ANSWER_UNSTOPPED_MS;
+    Consumer<Task> awaitEnd =
+        task -> {
+          if (task.result() != null) {
+            reply.ok(task);
+          } else {
+            look(id, 0, untilMs, () -> {}, reply);
+          }
+        };
+    find(
+        id,
+        new Request.Cancel(id.ref()),
+        Cancellations.WORKER_PATIENCE_MS,
+        Reply.of(awaitEnd, reply::fail));
+  }
+
+  public void laneOf(Task task, Reply<String> reply) {
+    if (!router.view().charter().lanes().passedOn(task.lane())) {
+      reply.ok(task.lane());
+      return;
+    }
+    TaskId id = parse(task.id());
+    rpc.call(
+        id.shard(),
+        new Request.FindLane(id.ref()),
+        0,
+        Response.LaneFound.class,
+        found -> {
+          LaneTree lanes = router.view().charter().lanes();
+          if (found.lane() == null) {
+            reply.fail(notFound(task.id()));
+          } else if (lanes.has(found.lane())) {
+            reply.ok(lanes.get(found.lane()).path());
+          } else {
+            reply.fail(
+                new ApiError(
+                    ApiError.Code.UNAVAILABLE, "this peer has not heard of the task's lane yet"));
+          }
+        },
+        failure -> reply.fail(failure.toError()));
+  }
+
+  public void why(String text, Reply<Explanation> reply) {
+    TaskId id = parse(text);
+    rpc.call(
+        id.shard(),
+        new Request.Why(id.ref()),
+        0,
+        Response.Explained.class,
+        answer -> {
+          if (answer.explanation() == null) {
+            reply.fail(notFound(text));
+          } else {
+            reply.ok(answer.explanation());
+          }
+        },
+        failure ->
+            reply.ok(
+                new Explanation(
+                    Explanation.Cause.SHARD_UNREACHABLE,
+                    "Its shard, "
+                        + id.shard()
+                        + ", is out of reach: "
+                        + failure.reason()
+                        + ". If this lasts, see `allot status`.")));
+  }
+
+  private static ApiError notFound(String id) {
+    return new ApiError(
+        ApiError.Code.NOT_FOUND, "id: there is no task '" + id + "', or its result has expired");
+  }
+
+  private void find(TaskId id, Request request, long holdMs, Reply<Task> reply) {
+    rpc.call(
+        id.shard(),
+        request,
+        holdMs,
+        Response.Found.class,
+        found -> {
+          if (found.task() == null) {
+            reply.fail(notFound(id.toString()));
+          } else {
+            reply.ok(found.task());
+          }
+        },
+        failure -> reply.fail(failure.toError()));
+  }
+
+  private TaskId parse(String text) {
+    TaskId id = TaskId.parse(text);
+    if (id == null || id.shard() >= router.view().shards().count()) {
+      throw new ApiException(notFound(text));
+    }
+    return id;
+  }
+}

@@ -1,0 +1,123 @@
+package dev.allot.peer;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.allot.dispatch.DispatchMessage;
+import dev.allot.dispatch.Dispatcher;
+import dev.allot.env.Context;
+import dev.allot.env.Message;
+import dev.allot.env.PeerConfig;
+import dev.allot.env.PeerId;
+import dev.allot.env.Runner;
+import dev.allot.gateway.pool.PeerList;
+import dev.allot.gateway.pool.PeerReadings;
+import dev.allot.membership.Membership;
+import dev.allot.replication.ShardLog;
+import dev.allot.routing.Router;
+import dev.allot.routing.RoutingMessage;
+import dev.allot.rpc.CallMessage;
+import dev.allot.rpc.RpcServer;
+import dev.allot.shard.ShardReadings;
+import dev.allot.task.OwnerMessage;
+import dev.allot.task.WorkerMessage;
+import dev.allot.view.View;
+import dev.allot.worker.Worker;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.IntStream;
+
+/** What an incarnation does once a view has admitted it: work, own shards, and answer calls. */
+final class Duties {
+  private final Context context;
+  final Router router;
+  final Worker worker;
+  final Dispatcher dispatcher;
+  final GatewayKeeper keeper;
+
+  private final Membership membership;
+
+  private final RpcServer rpcServer;
+
+  Duties(
+      Context context,
+      Runner runner,
+      Membership membership,
+      View view,
+      PeerConfig config,
+      OpenReplies replies) {
+    this.membership = membership;
+    this.context = context;
+    router = new Router(context, view, this::receive);
+    worker = new Worker(context, runner, router, membership::inTouch, config);
+    dispatcher = new Dispatcher(context, router, membership::propose);
+    rpcServer = new RpcServer(context.loop(), router, dispatcher, runner);
+    keeper = new GatewayKeeper(context, router, membership, dispatcher::shard, replies);
+  }
+
+  void open(int shard, ShardLog log) {
+    dispatcher.open(shard, log);
+    keeper.opened(requireNonNull(dispatcher.shard(shard)));
+  }
+
+  void viewChanged(View view) {
+
+    dispatcher.viewChanged(view);
+    rpcServer.viewChanged(view);
+    worker.viewChanged();
+    keeper.viewChanged(view);
+  }
+
+  PeerReadings readings(int waitingFor) {
+    View view = router.view();
+    List<ShardReadings> owned =
+        IntStream.range(0, view.shards().count())
+            .mapToObj(dispatcher::shard)
+            .filter(Objects::nonNull)
+            .map(shard -> shard.unlessStopped(() -> shard.metrics().read(view)))
+            .filter(Objects::nonNull)
+            .toList();
+    return new PeerReadings(
+        membership.inTouch(),
+        waitingFor,
+        PeerReadings.Pool.of(
+            new PeerList(view, membership.outlookIfCutOff(), context.loop().wallMs()),
+            context.self()),
+        owned,
+        rpcServer.intakeTasks(),
+        rpcServer.loads().partOf(context.self()));
+  }
+
+  void receive(PeerId from, Message message) {
+    switch (message) {
+      case RoutingMessage.Relay relay -> router.receive(relay);
+      case OwnerMessage news -> dispatcher.receive(from, news);
+      case DispatchMessage news -> dispatcher.receive(from, news);
+      case WorkerMessage.Orders orders -> worker.receive(orders);
+      case WorkerMessage.Declined declined -> worker.receive(declined);
+      case CallMessage.Answer answer -> keeper.receive(from, answer);
+      case CallMessage.ReadFeed read -> answer(() -> rpcServer.receive(from, read));
+      case CallMessage.ReadOutput read -> answer(() -> rpcServer.receive(from, read));
+      case CallMessage.FindCall find -> answer(() -> rpcServer.receive(from, find));
+      case CallMessage.ReadLoad read -> answer(() -> rpcServer.receive(from, read));
+      case CallMessage.Call call -> {
+        if (call.epoch() > router.view().epoch()) {
+          membership.heardOf(call.epoch(), from);
+        }
+        answer(() -> rpcServer.receive(from, call));
+      }
+      default -> throw new IllegalArgumentException("no part takes " + message.getClass());
+    }
+  }
+
+  /**
+   * A call that stopped this peer would follow its shard to the next. The RPC server changes a
+   * shard only under that shard's own guard, so nothing is left half done.
+   */
+  private void answer(Runnable call) {
+    try {
+      call.run();
+    } catch (RuntimeException defect) {
+      context.trace().bug("a call from another peer was dropped after an internal error", defect);
+    }
+  }
+}

@@ -1,0 +1,112 @@
+package dev.allot.peer;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.allot.env.Address;
+import dev.allot.env.Context;
+import dev.allot.env.Envelope;
+import dev.allot.env.Environment;
+import dev.allot.env.PeerConfig;
+import dev.allot.env.PeerId;
+import dev.allot.env.Runner;
+import dev.allot.env.Scope;
+import dev.allot.membership.Membership;
+import dev.allot.membership.MembershipMessage;
+import dev.allot.membership.ViewKeeper;
+import dev.allot.replication.ReplicaManager;
+import dev.allot.replication.Replication;
+import dev.allot.replication.ReplicationMessage;
+import dev.allot.replication.ShardLog;
+import dev.allot.view.View;
+import org.jspecify.annotations.Nullable;
+
+/** One life of a peer, from its request to join until it is removed. */
+final class Incarnation implements Membership.Listener, ShardLog.Listener {
+  final Context context;
+  final Membership membership;
+  final Replication replication;
+  final OpenReplies replies = new OpenReplies();
+
+  private final PeerConfig config;
+  private final Runner runner;
+  private final Scope scope;
+  private final Runnable onEnd;
+  private @Nullable Duties duties;
+
+  Incarnation(PeerConfig config, Environment world, Runnable onEnd) {
+    this.config = config;
+    this.onEnd = onEnd;
+    runner = world.runner();
+    scope = new Scope(world.loop());
+    ScopedDisk disk = new ScopedDisk(world.store(), world.stateFile(), scope);
+    PeerId id = PeerId.draw(world.random(), config.listen());
+    context = new Context(id, scope, world.network(), disk, disk, world.random(), world.trace());
+    membership = new ViewKeeper(context, config, runner.memoryMb(), this);
+    replication = new ReplicaManager(context, membership, this);
+  }
+
+  /** Null until a view admits it. */
+  @Nullable Duties duties() {
+    return duties;
+  }
+
+  void receive(Envelope envelope) {
+    boolean forThis = envelope.to().equals(context.self());
+    if (scope.closed() || !(forThis || envelope.to().equals(PeerId.ANY))) {
+      return;
+    }
+    switch (envelope.body()) {
+      case MembershipMessage message -> membership.receive(envelope.from(), message);
+      case ReplicationMessage message -> replication.receive(envelope.from(), message);
+      default -> {
+        if (duties != null) {
+          duties.receive(envelope.from(), envelope.body());
+        }
+      }
+    }
+  }
+
+  void refused(Address address) {
+    if (!scope.closed()) {
+      replication.refused(address);
+      membership.refused(address);
+    }
+  }
+
+  @Override
+  public void viewChanged(View view) {
+    if (duties == null) {
+      duties = new Duties(context, runner, membership, view, config, replies);
+    }
+    // Shards that this view takes away are closed before anything acts on it.
+    duties.router.viewChanged(view);
+    replication.viewChanged(view);
+    duties.viewChanged(view);
+  }
+
+  @Override
+  public void removed() {
+    if (scope.closed()) {
+      return;
+    }
+    scope.close();
+    if (duties != null) {
+      duties.worker.abandonTasks(0);
+      duties = null;
+    }
+    onEnd.run();
+    replies.abandon(PeerApi.NOT_READY);
+  }
+
+  @Override
+  public void opened(int shard, ShardLog log) {
+    requireNonNull(duties).open(shard, log);
+  }
+
+  @Override
+  public void closed(int shard) {
+    if (duties != null) {
+      duties.dispatcher.close(shard);
+    }
+  }
+}

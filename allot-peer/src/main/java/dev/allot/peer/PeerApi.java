@@ -1,0 +1,270 @@
+package dev.allot.peer;
+
+import static java.util.Objects.requireNonNullElse;
+
+import dev.allot.api.ApiError;
+import dev.allot.api.Charges;
+import dev.allot.api.Explanation;
+import dev.allot.api.Job;
+import dev.allot.api.Lanes;
+import dev.allot.api.LedgerReport;
+import dev.allot.api.Output;
+import dev.allot.api.OutputQuery;
+import dev.allot.api.Peers;
+import dev.allot.api.PoolStatus;
+import dev.allot.api.Reply;
+import dev.allot.api.ResultPage;
+import dev.allot.api.Submission;
+import dev.allot.api.Task;
+import dev.allot.api.TaskPage;
+import dev.allot.api.TaskQuery;
+import dev.allot.api.TaskRequest;
+import dev.allot.api.Token;
+import dev.allot.api.Usage;
+import dev.allot.api.Waits;
+import dev.allot.gateway.Gateway;
+import dev.allot.gateway.PoolApi;
+import dev.allot.gateway.pool.PeerList;
+import dev.allot.gateway.pool.PeerReadings;
+import dev.allot.lane.LaneTree;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Hands each call to the present incarnation, or says why it cannot be served. */
+final class PeerApi implements PoolApi {
+  static final ApiError NOT_READY =
+      new ApiError(
+          ApiError.Code.UNAVAILABLE,
+          "this peer is not a member of a pool now; try another, or see what it waits for with `allot status`");
+
+  private final Supplier<Incarnation> present;
+
+  PeerApi(Supplier<Incarnation> present) {
+    this.present = present;
+  }
+
+  @Override
+  public void found(Lanes lanes, String adminTokenHash, int shards, Reply<Peers> reply) {
+    run(
+        reply,
+        once -> {
+          LaneTree.validate(lanes);
+          present
+              .get()
+              .membership
+              .found(
+                  lanes,
+                  adminTokenHash,
+                  shards,
+                  Reply.of(view -> once.ok(new PeerList(view, null, 0).peers()), once::fail));
+        });
+  }
+
+  @Override
+  public void submit(List<TaskRequest> tasks, Reply<List<Submission>> reply) {
+    Duties duties = present.get().duties();
+    if (duties == null) {
+      reply.ok(all(tasks, Submission.Status.REFUSED, NOT_READY));
+    } else {
+      duties.keeper.guarded(
+          () ->
+              present
+                  .get()
+                  .replies
+                  .run(
+                      reply,
+                      why -> reply.ok(all(tasks, Submission.Status.UNKNOWN, why)),
+                      once -> duties.keeper.gateway().submit(tasks, once)));
+    }
+  }
+
+  @Override
+  public void task(String id, long waitMs, Reply<Task> reply) {
+    serve(reply, (gateway, once) -> gateway.task(id, waitMs, once));
+  }
+
+  @Override
+  public void laneOf(Task task, Reply<String> reply) {
+    serve(reply, (gateway, once) -> gateway.laneOf(task, once));
+  }
+
+  @Override
+  public void cancel(String id, Reply<Task> reply) {
+    serve(reply, (gateway, once) -> gateway.cancel(id, once));
+  }
+
+  @Override
+  public void why(String id, Reply<Explanation> reply) {
+    serve(reply, (gateway, once) -> gateway.why(id, once));
+  }
+
+  @Override
+  public void conflicts(List<TaskRequest> tasks, Reply<List<Integer>> reply) {
+    serve(reply, (gateway, once) -> gateway.conflicts(tasks, once));
+  }
+
+  @Override
+  public void output(String id, OutputQuery query, Reply<Output> reply) {
+    serve(reply, (gateway, once) -> gateway.output(id, query, once));
+  }
+
+  @Override
+  public void results(
+      @Nullable String lane,
+      @Nullable String job,
+      @Nullable String after,
+      long waitMs,
+      Reply<ResultPage> reply) {
+    serve(
+        reply,
+        (gateway, once) -> gateway.results(requireNonNullElse(lane, ""), job, after, waitMs, once));
+  }
+
+  @Override
+  public void tasks(TaskQuery query, @Nullable String after, int limit, Reply<TaskPage> reply) {
+    serve(reply, (gateway, once) -> gateway.tasks(query, after, limit, once));
+  }
+
+  @Override
+  public void charges(
+      @Nullable String lane, Charges.By by, long sinceMs, long untilMs, Reply<Charges> reply) {
+    serve(
+        reply,
+        (gateway, once) ->
+            gateway.charges(requireNonNullElse(lane, ""), by, sinceMs, untilMs, once));
+  }
+
+  @Override
+  public void jobs(@Nullable String lane, @Nullable String job, Reply<List<Job>> reply) {
+    serve(reply, (gateway, once) -> gateway.jobs(requireNonNullElse(lane, ""), job, once));
+  }
+
+  @Override
+  public void cancelJob(String lane, String job, Reply<List<Job>> reply) {
+    serve(reply, (gateway, once) -> gateway.cancelJob(lane, job, once));
+  }
+
+  @Override
+  public void lanes(Reply<Lanes> reply) {
+    serve(reply, Gateway::lanes);
+  }
+
+  @Override
+  public void setLanes(Lanes lanes, boolean force, Reply<Lanes> reply) {
+    serve(reply, (gateway, once) -> gateway.setLanes(lanes, force, once));
+  }
+
+  @Override
+  public void previewLanes(Lanes lanes, boolean force, Reply<Lanes> reply) {
+    serve(reply, (gateway, once) -> gateway.previewLanes(lanes, force, once));
+  }
+
+  @Override
+  public void peers(Reply<Peers> reply) {
+    serve(reply, Gateway::peers);
+  }
+
+  @Override
+  public void cordon(String peer, boolean on, Reply<List<Peers.Peer>> reply) {
+    serve(reply, (gateway, once) -> gateway.cordon(peer, on, once));
+  }
+
+  @Override
+  public void ledger(Reply<LedgerReport> reply) {
+    serve(reply, Gateway::ledger);
+  }
+
+  @Override
+  public void usage(long sinceMs, int steps, Reply<Usage> reply) {
+    serve(reply, (gateway, once) -> gateway.usage(sinceMs, steps, once));
+  }
+
+  @Override
+  public void waits(Reply<Waits> reply) {
+    serve(reply, Gateway::waits);
+  }
+
+  @Override
+  public void readings(Reply<PeerReadings> reply) {
+    Incarnation life = present.get();
+    Duties duties = life.duties();
+    int waitingFor = life.membership.waitingFor().size() + life.replication.waitingFor().size();
+    if (duties == null) {
+      reply.ok(PeerReadings.outside(waitingFor));
+    } else {
+      serve(reply, (_, once) -> once.ok(duties.readings(waitingFor)));
+    }
+  }
+
+  @Override
+  public void tokens(Reply<List<Token>> reply) {
+    serve(reply, Gateway::tokens);
+  }
+
+  @Override
+  public void addToken(Token wanted, String hash, Reply<Token> reply) {
+    serve(reply, (gateway, once) -> gateway.addToken(wanted, hash, once));
+  }
+
+  @Override
+  public void revokeToken(String name, Reply<List<Token>> reply) {
+    serve(reply, (gateway, once) -> gateway.revokeToken(name, once));
+  }
+
+  @Override
+  public void replaceAdminToken(String hash, Reply<Boolean> reply) {
+    serve(reply, (gateway, once) -> gateway.replaceAdminToken(hash, once));
+  }
+
+  @Override
+  public void forTeam(String tokenHash, Reply<PoolApi> reply) {
+    serve(reply, (gateway, once) -> gateway.admit(tokenHash, this, once));
+  }
+
+  @Override
+  public void status(Reply<PoolStatus> reply) {
+    Incarnation life = present.get();
+    List<String> waitingFor =
+        Stream.concat(life.membership.waitingFor().stream(), life.replication.waitingFor().stream())
+            .toList();
+    if (life.duties() == null) {
+      reply.ok(
+          new PoolStatus(
+              life.context.self().toString(), false, 0, 0, 0, List.of(), List.of(), waitingFor));
+    } else {
+      serve(reply, (gateway, once) -> gateway.status(life.membership.inTouch(), waitingFor, once));
+    }
+  }
+
+  @Override
+  public void forceRecovery(@Nullable Integer shard, boolean confirmed, Reply<String> reply) {
+    Incarnation life = present.get();
+    if (shard == null) {
+      run(reply, once -> life.membership.forceRecovery(confirmed, once));
+    } else {
+      run(reply, once -> life.replication.forceRecovery(shard, confirmed, once));
+    }
+  }
+
+  private <T> void serve(Reply<T> reply, BiConsumer<Gateway, Reply<T>> call) {
+    Duties duties = present.get().duties();
+    if (duties == null) {
+      reply.fail(NOT_READY);
+    } else {
+      duties.keeper.guarded(() -> run(reply, once -> call.accept(duties.keeper.gateway(), once)));
+    }
+  }
+
+  private <T> void run(Reply<T> reply, Consumer<Reply<T>> call) {
+    present.get().replies.run(reply, reply::fail, call);
+  }
+
+  private static List<Submission> all(
+      List<TaskRequest> tasks, Submission.Status status, ApiError why) {
+    return tasks.stream().map(task -> new Submission(null, task.key(), status, why)).toList();
+  }
+}

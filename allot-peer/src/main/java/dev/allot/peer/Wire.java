@@ -1,0 +1,32 @@
+package dev.allot.peer;
+
+import dev.allot.codec.Codec;
+import dev.allot.dispatch.DispatchMessage;
+import dev.allot.membership.MembershipMessage;
+import dev.allot.replication.ReplicationMessage;
+import dev.allot.routing.RoutingMessage;
+import dev.allot.rpc.CallMessage;
+import dev.allot.task.OwnerMessage;
+import dev.allot.task.WorkerMessage;
+import java.util.List;
+
+/** Every family of messages that peers exchange. */
+public final class Wire {
+  /** Opens every link. Raise it when an older release could misread a message. */
+  public static final int VERSION = 4;
+
+  public static final List<Class<?>> FAMILIES =
+      List.of(
+          MembershipMessage.class,
+          ReplicationMessage.class,
+          RoutingMessage.class,
+          CallMessage.class,
+          DispatchMessage.class,
+          OwnerMessage.class,
+          WorkerMessage.class);
+
+  /** Encodes an {@link dev.allot.env.Envelope}. */
+  public static final Codec CODEC = new Codec(FAMILIES);
+
+  private Wire() {}
+}

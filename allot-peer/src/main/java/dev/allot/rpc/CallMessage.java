@@ -1,0 +1,40 @@
+package dev.allot.rpc;
+
+import dev.allot.api.OutputQuery;
+import dev.allot.env.Message;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The messages of calls. */
+public sealed interface CallMessage extends Message {
+  /** One attempt at a request. A sender's ids grow, and each retry has a new one. */
+  record Call(long id, long epoch, int shard, Request request) implements CallMessage {}
+
+  /** Asks after a submission, as sending it again would add to the load that delays it. */
+  record FindCall(long id, int shard, long call) implements CallMessage {}
+
+  /**
+   * Reads on in the results of all the shards that one owner has. An owner with an older tree does
+   * not, as it may take the path for that of an earlier lane.
+   */
+  record ReadFeed(
+      long id,
+      long laneVersion,
+      String lane,
+      @Nullable String job,
+      List<FeedPosition> positions,
+      int maxBytesEach)
+      implements CallMessage {}
+
+  /** Asks a worker for a piece of an attempt's output. */
+  record ReadOutput(long id, String taskId, OutputQuery query) implements CallMessage {}
+
+  /** Asks an owner for the pool's load, as only owners hear the gossip. */
+  record ReadLoad(long id) implements CallMessage {}
+
+  /** Answers the message with this id. */
+  record Answer(long id, Response response) implements CallMessage {}
+
+  /** The next block to read in one shard. */
+  record FeedPosition(int shard, long block) {}
+}

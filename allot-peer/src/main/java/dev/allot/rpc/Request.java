@@ -1,0 +1,80 @@
+package dev.allot.rpc;
+
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import dev.allot.api.TaskQuery;
+import dev.allot.shard.job.JobRef;
+import dev.allot.shard.job.PermitReport;
+import dev.allot.shard.queue.NewTask;
+import dev.allot.shard.result.Bookmark;
+import dev.allot.shard.store.LaneKey;
+import dev.allot.shard.usage.ChargeHistory;
+import dev.allot.task.TaskRef;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** What can be asked of a shard. Each is harmless to repeat. */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, include = JsonTypeInfo.As.WRAPPER_ARRAY)
+public sealed interface Request {
+  /** Answered with {@link Response.Admissions}. */
+  record Submit(List<NewTask> tasks) implements Request {}
+
+  /** Answered with {@link Response.KeysFound}, by an owner that knows this version of the tree. */
+  record FindKeys(long laneVersion, List<LaneKey> keys) implements Request {}
+
+  /** Each key comes with a task's digest. Answered with {@link Response.Conflicts}. */
+  record CompareKeys(List<LaneKey> keys, List<Long> digests) implements Request {}
+
+  /** Answered with {@link Response.Found}. */
+  record Read(TaskRef task, long waitMs) implements Request {}
+
+  /** Answered with {@link Response.Found}. */
+  record Cancel(TaskRef task) implements Request {}
+
+  /** Answered with {@link Response.Explained}. */
+  record Why(TaskRef task) implements Request {}
+
+  /**
+   * Answered with {@link Response.Listed}, by one that is the owner in this view or a later one.
+   */
+  record ListTasks(long epoch, TaskQuery query, Bookmark from, int limit) implements Request {}
+
+  /** Answered with {@link Response.Charged}, by an owner that knows this version of the tree. */
+  record ReadCharges(long laneVersion, ChargeHistory.Query query) implements Request {}
+
+  /** Answered with {@link Response.Jobs}. */
+  record CountJobs(List<Integer> lanes, @Nullable String job) implements Request {}
+
+  /** Answered with {@link Response.Jobs}. */
+  record CancelJob(int lane, String job) implements Request {}
+
+  /**
+   * Answered with {@link Response.JobsProgress}, by an owner that knows this version of the tree.
+   */
+  record AwaitJobs(long laneVersion, List<JobRef> jobs, long holdMs) implements Request {}
+
+  /** Answered with {@link Response.Permits}. */
+  record ReportPermits(PermitReport report) implements Request {}
+
+  /** Asks for a {@link ReportPermits} to this shard. Answered with {@link Response.Reminded}. */
+  record RemindOfPermits(int issuer) implements Request {}
+
+  /** Answered with {@link Response.Counted}. */
+  record CountUnfinished(List<Integer> lanes) implements Request {}
+
+  /** Answered with {@link Response.Retired}, by an owner that knows this version of the tree. */
+  record Retire(long laneVersion, List<Integer> lanes) implements Request {}
+
+  /** Answered with {@link Response.LaneFound}. */
+  record FindLane(TaskRef task) implements Request {}
+
+  /** Answered with {@link Response.Audited}. */
+  record Audit() implements Request {}
+
+  /** The steps from each of these times to the next. Answered with {@link Response.Used}. */
+  record UsageBetween(int firstStep, List<Long> wallMs) implements Request {
+    public static final long NOW = Long.MAX_VALUE;
+  }
+
+  /** Answered with {@link Response.Waited}. */
+  record RecentWaits() implements Request {}
+}

@@ -1,0 +1,101 @@
+package dev.allot.rpc;
+
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import dev.allot.api.Charges;
+import dev.allot.api.Explanation;
+import dev.allot.api.PoolStatus;
+import dev.allot.api.Task;
+import dev.allot.dispatch.SilentShard;
+import dev.allot.env.Runner;
+import dev.allot.shard.ShardAudit;
+import dev.allot.shard.job.JobPart;
+import dev.allot.shard.job.JobProgress;
+import dev.allot.shard.queue.Admitted;
+import dev.allot.shard.queue.Unfinished;
+import dev.allot.shard.result.FeedPart;
+import dev.allot.shard.result.ListedPart;
+import dev.allot.shard.usage.LaneUsage;
+import dev.allot.shard.usage.LaneWaits;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The answers to calls. */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, include = JsonTypeInfo.As.WRAPPER_ARRAY)
+public sealed interface Response {
+  /** This attempt did nothing, and never will. */
+  record NotServed(String reason) implements Response {
+    static NotServed tooFewReplicas(int shard) {
+      return new NotServed(
+          "fewer than 3 replicas of shard "
+              + shard
+              + " are reachable, so the task store cannot keep 3 copies");
+    }
+  }
+
+  /** As {@link NotServed}, but another attempt now would only add to the load. */
+  record Overloaded() implements Response {}
+
+  /** Whether the owner has the call that was asked about, and has yet to answer it. */
+  record CallKnown(boolean pending) implements Response {}
+
+  /** In the order of the tasks. */
+  record Admissions(List<Admitted> tasks) implements Response {}
+
+  /** The places of the keys that the shard may have accepted. */
+  record KeysFound(List<Integer> places) implements Response {}
+
+  /** The places of the keys that were accepted with another digest. */
+  record Conflicts(List<Integer> places) implements Response {}
+
+  /** Null if the task surely does not exist. */
+  record Found(@Nullable Task task) implements Response {}
+
+  /** Null if the task does not exist. */
+  record Explained(@Nullable Explanation explanation) implements Response {}
+
+  /** One step of a listing. */
+  record Listed(ListedPart part) implements Response {}
+
+  /** The shard's part of each row. */
+  record Charged(List<Charges.Row> rows) implements Response {}
+
+  /** One entry for each queue, so a job may have several. */
+  record Jobs(List<JobPart> jobs) implements Response {}
+
+  /** In the order of the jobs asked about. */
+  record JobsProgress(List<JobProgress> jobs) implements Response {}
+
+  /** For each part of the report, the permits that are added to those that it keeps. */
+  record Permits(List<Integer> more) implements Response {}
+
+  record Reminded() implements Response {}
+
+  /** Leaves out lanes that have no unfinished task. */
+  record Counted(List<Unfinished> lanes) implements Response {}
+
+  /** The removed lanes of which the shard holds nothing any more. */
+  record Retired(List<Integer> lanes) implements Response {}
+
+  /** The id of the task's lane, or null if the task does not exist. */
+  record LaneFound(@Nullable Integer lane) implements Response {}
+
+  /** The shard's committed ledger, and what its owner last heard of shards that are lost. */
+  record Audited(ShardAudit audit, @Nullable List<SilentShard> silent) implements Response {}
+
+  /** Leaves out lanes that were neither due nor given anything. */
+  record Used(int firstStep, List<LaneUsage> lanes) implements Response {}
+
+  /** Leaves out lanes in which nothing has lately started. */
+  record Waited(List<LaneWaits> lanes) implements Response {}
+
+  /** Shards that are in neither list have nothing new. */
+  record Feed(List<FeedPart> parts, List<Integer> notOwned) implements Response {}
+
+  /** Each leaf's load, and the shards that some owner serves. */
+  record Loads(
+      List<PoolStatus.Lane> lanes, List<Integer> serving, List<PoolStatus.Trouble> troubles)
+      implements Response {}
+
+  /** Null if the worker has no such output. */
+  record Printed(Runner.@Nullable Output output) implements Response {}
+}

@@ -1,0 +1,156 @@
+package dev.allot.shard;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.allot.api.Task;
+import dev.allot.env.Loop;
+import dev.allot.env.PeerId;
+import dev.allot.lane.LaneTree;
+import dev.allot.ledger.Purse;
+import dev.allot.scheduler.Backlog.Refusal;
+import dev.allot.scheduler.Meter;
+import dev.allot.scheduler.Run;
+import dev.allot.shard.claim.Claim;
+import dev.allot.shard.queue.LaneQueues;
+import dev.allot.shard.queue.TaskQueue;
+import dev.allot.shard.usage.StartWaits;
+import dev.allot.task.Assignment;
+import dev.allot.task.Outcome;
+import dev.allot.task.Shape;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** One lane on one shard: its queues, its allowance, and the meter of its running tasks. */
+public final class LanePart {
+  /** A peer that failed what others ran is shown to operators for this long. */
+  private static final long SHOW_FAILING_MS = 600_000;
+
+  private static final int MAX_FAILING_SHOWN = 4;
+
+  private final int lane;
+  private final Purse purse;
+  private final Meter meter;
+  private final LaneQueues queues = new LaneQueues();
+  private final Map<PeerId, Failing> failing = new LinkedHashMap<>();
+  private Assignment.Team team;
+  public final StartWaits waits = new StartWaits();
+
+  /** Workers that gave claims back, until the scheduler has heard. */
+  public final List<Refusal> refusals = new ArrayList<>();
+
+  public double dueMs;
+
+  /** Of the lane whose rows it stands for, which may not be the one that has its id now. */
+  public long serial;
+
+  /** A peer that fails a job's tasks, which run well elsewhere. */
+  public record Failing(PeerId worker, String job, long atMs) {}
+
+  LanePart(int lane, LaneTree lanes, Purse purse, Meter meter) {
+    this.lane = lane;
+    this.purse = purse;
+    this.meter = meter;
+    serial = lanes.get(lane).serial();
+    team = teamIn(lanes);
+    purse.follow(lanes.lineage(lane));
+  }
+
+  public int lane() {
+    return lane;
+  }
+
+  public Purse purse() {
+    return purse;
+  }
+
+  public Meter meter() {
+    return meter;
+  }
+
+  public LaneQueues waiting() {
+    return queues;
+  }
+
+  public long waitingTasks() {
+    return queues.waitingTasks();
+  }
+
+  /** Slot-time charged, plus what open runs have used. */
+  public long serviceMs() {
+    return purse.spentMs() + meter.usedMs();
+  }
+
+  public List<Failing> failing(long nowMs) {
+    failing.values().removeIf(each -> nowMs - each.atMs() > SHOW_FAILING_MS);
+    return List.copyOf(failing.values());
+  }
+
+  public Assignment.Team team() {
+    return team;
+  }
+
+  void follow(LaneTree lanes) {
+    team = teamIn(lanes);
+    purse.follow(lanes.lineage(lane));
+  }
+
+  /** Keeps the meter in step with a change of a claim. */
+  void follow(@Nullable Claim before, @Nullable Claim after, Shape shape, Loop loop) {
+    boolean same = before != null && after != null && before.number() == after.number();
+    if (before != null && before.worker() != null && !same) {
+      meter.close(before.number());
+    }
+    if (after == null || after.worker() == null) {
+      return;
+    }
+    if (same) {
+      meter.toppedUp(after.number(), after.allowanceMs());
+    } else {
+      meter.open(
+          new Run(after.task(), after.number(), after.worker(), after.slots(), shape, loop.nowMs()),
+          after.allowanceMs(),
+          loop.wallMs() - after.grantedAtMs());
+    }
+    if (after.stopping()) {
+      meter.silence(after.number(), true);
+    }
+  }
+
+  /** Learns what it can from an outcome, before the claim is closed. */
+  public void ended(TaskQueue queue, Claim claim, Outcome outcome, long nowMs) {
+    PeerId worker = requireNonNull(claim.worker());
+    if (outcome.kind() == Outcome.Kind.GIVEN_BACK) {
+      refusals.add(new Refusal(worker, outcome.obstacle()));
+      if (Outcome.FAILS_HERE.equals(outcome.reason())) {
+        queue.failingPeers().warned(worker, nowMs);
+      }
+      return;
+    }
+    meter.ended(outcome);
+    if (outcome.kind() == Outcome.Kind.RAN && outcome.ending() == Task.State.FAILED) {
+      queue.failingPeers().failed(worker, nowMs);
+    } else if (outcome.ending() == Task.State.SUCCEEDED && queue.failing != null) {
+      queue.failing.succeeded(worker, nowMs);
+      failing.remove(worker);
+      for (PeerId suspect : queue.failing.standingOut(MAX_FAILING_SHOWN - failing.size())) {
+        failing.putIfAbsent(suspect, new Failing(suspect, queue.key().job(), nowMs));
+      }
+    }
+  }
+
+  ShardRecord.LanePartRow row() {
+    return new ShardRecord.LanePartRow(lane, 0, (long) dueMs, purse.floatMs(), serial);
+  }
+
+  private Assignment.Team teamIn(LaneTree lanes) {
+    return new Assignment.Team(
+        lane,
+        lanes.get(lane).serial(),
+        lanes.accountOf(lane),
+        lanes.timeLimitMsOf(lane),
+        lanes.maySlow(lane));
+  }
+}

@@ -1,0 +1,325 @@
+package dev.allot.shard;
+
+import dev.allot.api.Task;
+import dev.allot.env.Context;
+import dev.allot.env.PeerId;
+import dev.allot.env.Room;
+import dev.allot.env.Scope;
+import dev.allot.ledger.Account;
+import dev.allot.ledger.Counter;
+import dev.allot.ledger.Currency;
+import dev.allot.ledger.Ledger;
+import dev.allot.replication.ShardLog;
+import dev.allot.routing.Router;
+import dev.allot.shard.claim.Claims;
+import dev.allot.shard.claim.WorkerOrders;
+import dev.allot.shard.cleanup.DeadLanes;
+import dev.allot.shard.cleanup.Expiry;
+import dev.allot.shard.cleanup.Pace;
+import dev.allot.shard.job.AwaitedJobs;
+import dev.allot.shard.job.JobLimits;
+import dev.allot.shard.job.JobRows;
+import dev.allot.shard.job.PermitIssuer;
+import dev.allot.shard.queue.LaneBacklog;
+import dev.allot.shard.queue.ShardBacklog;
+import dev.allot.shard.queue.TaskCache;
+import dev.allot.shard.result.FeedPart;
+import dev.allot.shard.result.Results;
+import dev.allot.shard.result.TaskListing;
+import dev.allot.shard.store.Journal;
+import dev.allot.shard.store.ShardBatch;
+import dev.allot.shard.usage.ChargeHistory;
+import dev.allot.shard.usage.ChargeTally;
+import dev.allot.shard.usage.LaneUsage;
+import dev.allot.shard.usage.UsageHistory;
+import dev.allot.task.OwnerMessage;
+import dev.allot.view.View;
+import java.util.Collection;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A shard that this peer owns, for one term. Changes take effect in memory at once and go into one
+ * atomic batch; whatever tells the world of them waits until that batch is on three disks.
+ */
+public final class Shard {
+  /** An idle shard still saves its age this often, or restarts would put off expiry for good. */
+  private static final long SAVE_AGE_MS = 600_000;
+
+  private final int id;
+  private final Context context;
+  private final Router router;
+  private final Scope loop;
+  private final ShardLog log;
+  private final ShardBatch batch;
+  private final Journal journal;
+  private final ShardState state;
+  private final ShardBacklog backlog;
+  private final Results results;
+  private final WorkerOrders outbox;
+  private final Claims claims;
+  private final Tasks tasks;
+  private final TaskListing listing;
+  private final ChargeTally tally;
+  private final ChargeHistory charges;
+  private final UsageHistory history;
+  private final Expiry expiry;
+  private final DeadLanes deadLanes;
+  private final ShardMetrics metrics;
+  private final AwaitedJobs awaited;
+  private final PermitIssuer issuer;
+  private long tickedAtMs;
+  private long sampledAtAgeMs;
+  private long savedAtAgeMs;
+  private long savedFirstBlock;
+
+  /** Loads the shard from its log. {@code onChange} asks for a {@link #flushIfDue} in this turn. */
+  public Shard(int id, ShardLog log, Context context, Router router, Pace pace, Runnable onChange) {
+    this.id = id;
+    this.log = log;
+    this.context = context;
+    this.router = router;
+    loop = new Scope(context.loop());
+    batch = new ShardBatch(log, onChange);
+    journal = new Journal(batch);
+    state =
+        new ShardState(
+            id,
+            log.term(),
+            router.view().charter().lanes(),
+            new TaskCache(batch),
+            loop,
+            journal.read());
+    JobRows jobs = new JobRows(state, batch, this::flush);
+    backlog = new ShardBacklog(state, batch, jobs);
+    tally = new ChargeTally(state, batch, loop);
+    charges = new ChargeHistory(state, batch, tally, this::flush, loop);
+    results = new Results(state, batch, jobs, tally, loop);
+    outbox = new WorkerOrders(id, batch, router, onChange, loop);
+    claims = new Claims(state, backlog, results, outbox, router, onChange, loop);
+    tasks = new Tasks(state, batch, backlog, jobs, claims, results, pace, loop);
+    listing = new TaskListing(state, batch, jobs, tasks, results, this::flush);
+    history = new UsageHistory(state, batch, loop.wallMs());
+    expiry = new Expiry(state, batch, results, jobs, pace);
+    deadLanes = new DeadLanes(state, batch, jobs, tasks, results);
+    metrics = new ShardMetrics(state, this::writable, loop);
+    awaited = new AwaitedJobs(state, batch, jobs, loop);
+    issuer = new PermitIssuer(batch, loop);
+    tickedAtMs = loop.nowMs();
+    sampledAtAgeMs = state.ageMs;
+    savedAtAgeMs = state.ageMs;
+    // If the disk failed under the reading, this state is not the shard's, and it closes first.
+    ShardFacts.Opened opened = new ShardFacts.Opened(id, log.term(), state.snapshot(0));
+    loop.atEndOfTurn(() -> context.trace().observe(context.self(), opened));
+    viewChanged(router.view());
+    claims.checkAll();
+    state.queues.values().forEach(backlog::skipCancelled);
+    tasks.resumeCancels();
+  }
+
+  public int id() {
+    return id;
+  }
+
+  public Tasks tasks() {
+    return tasks;
+  }
+
+  public TaskListing listing() {
+    return listing;
+  }
+
+  public ChargeHistory charges() {
+    return charges;
+  }
+
+  public ShardMetrics metrics() {
+    return metrics;
+  }
+
+  public AwaitedJobs awaited() {
+    return awaited;
+  }
+
+  public JobLimits limits() {
+    return state.limits;
+  }
+
+  public PermitIssuer issuer() {
+    return issuer;
+  }
+
+  /** It closes with the shard. */
+  public Scope scope() {
+    return loop;
+  }
+
+  public ShardLedgers ledgers() {
+    return state.ledgers;
+  }
+
+  public Collection<LanePart> laneParts() {
+    return deadLanes.living();
+  }
+
+  /** Differs whenever {@link #laneParts} do. */
+  public long lanePartsVersion() {
+    return state.lanePartsVersion;
+  }
+
+  /** Whether a new task could be stored on three disks now. */
+  public boolean writable() {
+    return batch.writable();
+  }
+
+  /**
+   * Runs any work on this shard. A failed disk cuts it short, and an error quarantines the shard.
+   */
+  public void guarded(Runnable action) {
+    batch.guarded(action);
+  }
+
+  /** As {@link #guarded}, for work that has an answer. Null if the shard has stopped. */
+  public <T> @Nullable T unlessStopped(Supplier<@Nullable T> work) {
+    return batch.unlessLost(work);
+  }
+
+  public void close() {
+    loop.close();
+  }
+
+  public void viewChanged(View view) {
+    batch.guarded(
+        () -> {
+          state.follow(view.charter());
+          deadLanes.find();
+          state.suspectAllBut(router::answers);
+          if (claims.fence(view)) {
+            batch.use();
+          }
+        });
+  }
+
+  /** A lane's tasks here, as the scheduler sees them. */
+  public LaneBacklog backlogOf(LanePart lanePart) {
+    return new LaneBacklog(state, batch, log, claims, lanePart, loop);
+  }
+
+  /** The root's slot-time, less what waiting results will be charged. */
+  public long freeMs() {
+    return state.ledgers.balance(Currency.SLOT_TIME) - claims.arrearsMs();
+  }
+
+  public void receive(PeerId worker, OwnerMessage.Report report) {
+    batch.guarded(() -> claims.receive(worker, report));
+  }
+
+  /** Moves units to another shard's root, and gives the counter to send once that is committed. */
+  public void transfer(Currency currency, int toShard, long units, Consumer<Counter> onCommitted) {
+    Ledger ledger = state.ledgers.ledger(currency);
+    ledger.move(Account.root(id), Account.root(toShard), units);
+    Counter counter = ledger.counter(Account.root(id), Account.root(toShard));
+    batch.afterCommit(() -> onCommitted.accept(counter));
+  }
+
+  /** Takes in another shard's committed counter. */
+  public void receiveTransfer(Currency currency, Counter counter, Runnable onCommitted) {
+    batch.guarded(
+        () -> {
+          state.ledgers.ledger(currency).merge(counter);
+          claims.payArrears();
+          batch.afterCommit(onCommitted);
+        });
+  }
+
+  /** Every transfer that this shard has made. All are committed if it has just opened. */
+  public List<ShardRecord.Book> transfersOut() {
+    return state.ledgers.transfersOut();
+  }
+
+  /** Null if the shard cannot answer now. */
+  public @Nullable FeedPart readFeed(
+      long fromBlock, String subtree, @Nullable String job, int maxBytes) {
+    return batch.withheld()
+        ? null
+        : batch.unlessLost(() -> results.read(fromBlock, subtree, job, maxBytes));
+  }
+
+  public List<LaneUsage> usageBetween(List<Long> wallMs) {
+    return history.usageBetween(wallMs, loop.wallMs());
+  }
+
+  public void audit(Consumer<ShardAudit> reply) {
+    ShardAudit audit = metrics.audit(context.self());
+    batch.afterCommit(() -> reply.accept(audit));
+  }
+
+  /** Does the chores. */
+  public void tick() {
+    batch.guarded(this::doChores);
+  }
+
+  private void doChores() {
+    long elapsedMs = loop.nowMs() - tickedAtMs;
+    tickedAtMs += elapsedMs;
+    state.ageMs += elapsedMs;
+    flush();
+    // A deletion takes room before it gives any back, and the reserve is for cancels.
+    boolean roomForChores = log.room().atLeast(Room.SHORT);
+    if (roomForChores) {
+      long retentionMs = router.view().charter().retentionMs();
+      charges.sweep();
+      history.expire(loop.wallMs(), retentionMs);
+      if (!batch.withheld()) {
+        expiry.tick(retentionMs);
+      } else if (!expiry.stepping()) {
+        deadLanes.tick();
+      }
+      tally.tick(retentionMs);
+    }
+    batch.guarded(claims::payArrears);
+    if (log.writable()) {
+      claims.checkOverdue();
+    }
+    if (roomForChores && state.ageMs - sampledAtAgeMs >= UsageHistory.USAGE_SAMPLE_MS) {
+      sampledAtAgeMs = state.ageMs;
+      history.sampleUsage(loop.wallMs());
+    }
+    awaited.tick();
+    state.limits.tick();
+    issuer.tick();
+    backlog.shelveIdleQueues();
+    if (ageUnsaved()) {
+      batch.use();
+    }
+  }
+
+  /** Appends the open batch, unless it had better wait for an earlier one to commit. */
+  public void flushIfDue() {
+    if (batch.due()) {
+      batch.guarded(this::flush);
+    }
+  }
+
+  private void flush() {
+    if (!batch.used() || batch.lost()) {
+      return;
+    }
+    List<Task> finished = results.seal();
+    if (state.hasChanges() || state.firstBlock != savedFirstBlock || ageUnsaved()) {
+      ShardFacts.Committed fact =
+          new ShardFacts.Committed(id, log.term(), journal.write(state), finished);
+      batch.firstAfterCommit(() -> context.trace().observe(context.self(), fact));
+      savedAtAgeMs = state.ageMs;
+      savedFirstBlock = state.firstBlock;
+    }
+    outbox.seal();
+    batch.append();
+  }
+
+  private boolean ageUnsaved() {
+    return state.firstBlock < state.nextBlock && state.ageMs - savedAtAgeMs > SAVE_AGE_MS;
+  }
+}

@@ -1,0 +1,125 @@
+package dev.allot.shard;
+
+import dev.allot.lane.Lane;
+import dev.allot.lane.LaneTree;
+import dev.allot.ledger.Account;
+import dev.allot.ledger.Counter;
+import dev.allot.ledger.Currency;
+import dev.allot.ledger.Ledger;
+import dev.allot.view.Charter;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+
+/** A shard's ledgers: one of slot-time, and one of permits for each limit. */
+public final class ShardLedgers {
+  private final int shard;
+  private final Map<Currency, Ledger> ledgers = new LinkedHashMap<>();
+
+  ShardLedgers(int shard) {
+    this.shard = shard;
+  }
+
+  Ledger ledger(Currency currency) {
+    return ledgers.computeIfAbsent(currency, _ -> new Ledger());
+  }
+
+  /** The units at the shard's root. */
+  public long balance(Currency currency) {
+    return ledger(currency).balance(Account.root(shard));
+  }
+
+  /**
+   * Takes in what the charter has minted for this shard, and drops the permits of outdated caps.
+   */
+  void follow(Charter charter) {
+    LaneTree tree = charter.lanes();
+    ledger(Currency.SLOT_TIME).merge(charter.mint().counter(shard));
+    ledgers
+        .keySet()
+        .removeIf(
+            currency ->
+                currency.cappedLane() < tree.size()
+                    && currency.outdatedBy(tree.get(currency.cappedLane())));
+    int shardCount = charter.mint().mintedMs().size();
+    for (int id = shard; id < tree.size(); id += shardCount) {
+      Lane lane = tree.get(id);
+      if (lane.cap() != Lane.NO_CAP) {
+        ledger(Currency.permitsOf(lane))
+            .merge(new Counter(Account.MINT, Account.root(shard), lane.cap()));
+      }
+    }
+  }
+
+  /**
+   * A lane's first shard has all its pinned permits from the start. Most lanes never use them, so
+   * they are entered only when needed, which may be done any number of times.
+   */
+  public void mintPinnedPermits(Lane lane) {
+    if (!lane.shards().isEmpty() && lane.shards().getFirst() == shard) {
+      ledger(Currency.pinnedPermitsOf(lane))
+          .merge(new Counter(Account.MINT, Account.root(shard), Currency.PINNED_PARTS));
+    }
+  }
+
+  public long spentByDeadMs() {
+    return ledger(Currency.SLOT_TIME).balance(Account.spentByDead(shard));
+  }
+
+  /** Closes these lanes' accounts, and answers whether there were any. No unit is made or lost. */
+  boolean retire(Set<Integer> lanes) {
+    Ledger ledger = ledger(Currency.SLOT_TIME);
+    boolean any = ledger.accounts().stream().anyMatch(account -> lanes.contains(account.lane()));
+    if (any) {
+      ledger.fold(account -> lanes.contains(account.lane()) ? account.heir() : account);
+    }
+    return any;
+  }
+
+  /** All that this shard ever sent to others. */
+  List<ShardRecord.Book> transfersOut() {
+    return books(
+        ledger ->
+            ledger.counters().stream()
+                .filter(
+                    counter ->
+                        counter.from().equals(Account.root(shard)) && counter.to().shard() != shard)
+                .toList());
+  }
+
+  boolean hasChanges() {
+    for (Ledger ledger : ledgers.values()) {
+      if (ledger.hasChanges()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  List<ShardRecord.Book> takeChanges() {
+    return books(Ledger::takeChanges);
+  }
+
+  List<ShardRecord.Book> all() {
+    return books(Ledger::counters);
+  }
+
+  void merge(ShardRecord.Book book) {
+    book.counters().forEach(ledger(book.currency())::merge);
+  }
+
+  private List<ShardRecord.Book> books(Function<Ledger, List<Counter>> which) {
+    List<ShardRecord.Book> books = new ArrayList<>();
+    ledgers.forEach(
+        (currency, ledger) -> {
+          List<Counter> counters = which.apply(ledger);
+          if (!counters.isEmpty()) {
+            books.add(new ShardRecord.Book(currency, counters));
+          }
+        });
+    return books;
+  }
+}

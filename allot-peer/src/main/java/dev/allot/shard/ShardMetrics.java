@@ -1,0 +1,135 @@
+package dev.allot.shard;
+
+import dev.allot.env.Loop;
+import dev.allot.env.PeerId;
+import dev.allot.ledger.Account;
+import dev.allot.ledger.Counter;
+import dev.allot.ledger.Currency;
+import dev.allot.ledger.Ledger;
+import dev.allot.shard.claim.Claim;
+import dev.allot.shard.usage.LaneWaits;
+import dev.allot.shard.usage.StartWaits;
+import dev.allot.view.View;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BooleanSupplier;
+
+/** Reads a shard's state for monitoring. It changes nothing that the protocol depends on. */
+public final class ShardMetrics {
+  private final ShardState state;
+  private final BooleanSupplier serving;
+  private final long inheritedTasks;
+
+  ShardMetrics(ShardState state, BooleanSupplier serving, Loop loop) {
+    this.state = state;
+    this.serving = serving;
+    inheritedTasks = unfinishedTasks();
+    loop.everyMs(
+        StartWaits.PERIOD_MS,
+        () -> state.laneParts.values().forEach(lanePart -> lanePart.waits.beginPeriod()));
+  }
+
+  /** Leaves out lanes in which nothing started. */
+  public List<LaneWaits> recentWaits() {
+    return state.laneParts.values().stream()
+        .map(lanePart -> new LaneWaits(lanePart.lane(), lanePart.waits.recent()))
+        .filter(lane -> lane.waits().count() > 0)
+        .toList();
+  }
+
+  /** How many tasks of each lane, by id, have started under this owner. */
+  public Map<Integer, Long> starts() {
+    Map<Integer, Long> starts = new LinkedHashMap<>();
+    state.laneParts.forEach((lane, lanePart) -> starts.put(lane, lanePart.waits.total().count()));
+    return starts;
+  }
+
+  public ShardReadings read(View view) {
+    long heldMs = undelegatedAndLaneMs();
+    long heldByRemovedMs = 0;
+    for (Claim claim : state.claims.values()) {
+      if (claim.worker() != null) {
+        long escrowMs = claim.allowanceMs();
+        heldMs += escrowMs;
+        heldByRemovedMs += view.member(claim.worker()) == null ? escrowMs : 0;
+      }
+    }
+    return new ShardReadings(
+        state.shard,
+        serving.getAsBoolean(),
+        view.shards().set(state.shard).whole(),
+        state.fencedEpoch,
+        heldMs,
+        heldByRemovedMs,
+        new ShardReadings.TaskCounts(
+            inheritedTasks,
+            state.acceptedInTerm,
+            state.resultsInTerm,
+            unfinishedTasks(),
+            state.reclaimedInTerm),
+        state.laneParts.values().stream().map(this::read).toList());
+  }
+
+  ShardAudit audit(PeerId owner) {
+    Map<PeerId, Long> heldByWorker = new LinkedHashMap<>();
+    for (Claim claim : state.claims.values()) {
+      if (claim.worker() != null) {
+        heldByWorker.merge(claim.worker(), claim.allowanceMs(), Long::sum);
+      }
+    }
+    List<ShardAudit.Escrow> escrows = new ArrayList<>();
+    heldByWorker.forEach((worker, ms) -> escrows.add(new ShardAudit.Escrow(worker, ms)));
+    return new ShardAudit(state.shard, owner, foldedCounters(), escrows);
+  }
+
+  private List<Counter> foldedCounters() {
+    Ledger ledger = state.ledgers.ledger(Currency.SLOT_TIME);
+    List<Counter> folded = new ArrayList<>();
+    for (Counter counter : ledger.counters()) {
+      if (counter.from().equals(Account.MINT) || counter.from().shard() != counter.to().shard()) {
+        folded.add(counter);
+      }
+    }
+    for (Account account : ledger.accounts()) {
+      boolean leftOwner =
+          account.kind() == Account.Kind.SPENT || account.kind() == Account.Kind.ESCROW;
+      if (leftOwner && ledger.balance(account) > 0) {
+        folded.add(new Counter(Account.root(state.shard), account, ledger.balance(account)));
+      }
+    }
+    return folded;
+  }
+
+  private ShardReadings.LanePart read(LanePart lanePart) {
+    return new ShardReadings.LanePart(
+        state.lanes.get(lanePart.lane()).path(),
+        lanePart.meter().slowedSlots(),
+        lanePart.meter().suspendedSlots(),
+        lanePart.waitingTasks(),
+        (long) lanePart.dueMs,
+        lanePart.serviceMs(),
+        lanePart.purse().spentMs(),
+        lanePart.waits.total());
+  }
+
+  private long undelegatedAndLaneMs() {
+    Ledger ledger = state.ledgers.ledger(Currency.SLOT_TIME);
+    return ledger.accounts().stream()
+        .filter(account -> account.shard() == state.shard)
+        .filter(
+            account -> account.kind() == Account.Kind.LANE || account.kind() == Account.Kind.LOAN)
+        .mapToLong(ledger::balance)
+        .sum();
+  }
+
+  private long unfinishedTasks() {
+    long waiting = state.laneParts.values().stream().mapToLong(LanePart::waitingTasks).sum();
+    long running =
+        state.claims.values().stream()
+            .filter(claim -> claim.worker() != null && !claim.stopping())
+            .count();
+    return waiting + running;
+  }
+}

@@ -1,0 +1,52 @@
+package dev.allot.shard;
+
+import static java.util.Objects.requireNonNullElse;
+
+import dev.allot.ledger.Counter;
+import dev.allot.ledger.Currency;
+import dev.allot.shard.claim.Claim;
+import dev.allot.shard.store.QueueRow;
+import dev.allot.task.TaskRef;
+import java.util.List;
+
+/**
+ * One journal entry: the new value of everything that changed. A snapshot has the same shape and
+ * lists everything, so recovery is one loop, and counters recover by the ledger's own merge.
+ *
+ * @param ageMs how long the shard has been served, by monotonic clocks; results expire by it
+ * @param fencedEpoch peers that this view lacks hold no claims
+ * @param retiredLanes lanes whose accounts were folded away before these changes. Such an entry is
+ *     stored as a snapshot.
+ */
+public record ShardRecord(
+    long sequence,
+    long ageMs,
+    long fencedEpoch,
+    long nextClaim,
+    long nextQueue,
+    long firstBlock,
+    long nextBlock,
+    List<QueueRow> queues,
+    List<Long> shelvedQueues,
+    List<Claim> claims,
+    List<TaskRef> closedClaims,
+    List<LanePartRow> laneParts,
+    List<Book> books,
+    List<Integer> retiredLanes) {
+
+  /** Data format 1 has no retired lanes. */
+  public ShardRecord {
+    retiredLanes = requireNonNullElse(retiredLanes, List.of());
+  }
+
+  /**
+   * A lane's cumulative due on this shard, and its float.
+   *
+   * @param meterMs only in data format 1, where a claim's escrow is reckoned from it
+   * @param serial its lane's; absent in data format 1, where that is the lane's id
+   */
+  public record LanePartRow(int lane, long meterMs, long dueMs, long floatMs, long serial) {}
+
+  /** Counters of one currency. */
+  public record Book(Currency currency, List<Counter> counters) {}
+}

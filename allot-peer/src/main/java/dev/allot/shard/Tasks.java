@@ -1,0 +1,329 @@
+package dev.allot.shard;
+
+import static java.util.Objects.requireNonNullElse;
+
+import dev.allot.api.Explanation;
+import dev.allot.api.Task;
+import dev.allot.codec.Codec;
+import dev.allot.env.Loop;
+import dev.allot.shard.claim.Cancellations;
+import dev.allot.shard.claim.Claim;
+import dev.allot.shard.claim.Claims;
+import dev.allot.shard.cleanup.Pace;
+import dev.allot.shard.cleanup.Retirement;
+import dev.allot.shard.job.Gates;
+import dev.allot.shard.job.JobCounts;
+import dev.allot.shard.job.JobPart;
+import dev.allot.shard.job.JobRows;
+import dev.allot.shard.queue.Admitted;
+import dev.allot.shard.queue.NewTask;
+import dev.allot.shard.queue.OpenTask;
+import dev.allot.shard.queue.QueueKey;
+import dev.allot.shard.queue.ShardBacklog;
+import dev.allot.shard.queue.TaskQueue;
+import dev.allot.shard.queue.Unfinished;
+import dev.allot.shard.result.Results;
+import dev.allot.shard.store.CommitWindow;
+import dev.allot.shard.store.KeyRow;
+import dev.allot.shard.store.LaneKey;
+import dev.allot.shard.store.RowKeys;
+import dev.allot.shard.store.ShardBatch;
+import dev.allot.shard.store.TaskRow;
+import dev.allot.task.TaskRef;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Looks tasks up and cancels them, one at a time or by job. Answers come once they are committed.
+ */
+public final class Tasks {
+  /** A shard's list of all jobs is whole only if it is no longer than this. */
+  public static final int MAX_JOBS_LISTED = 10_000;
+
+  private final ShardState state;
+  private final ShardBatch batch;
+  private final ShardBacklog backlog;
+  private final CommitWindow window;
+  private final JobCounts jobCounts;
+  private final Cancellations cancellations;
+  private final Retirement retirement;
+  private final Gates gates;
+  private final Results results;
+  private final Loop loop;
+  private long committedUnderLaneVersion = -1;
+
+  Tasks(
+      ShardState state,
+      ShardBatch batch,
+      ShardBacklog backlog,
+      JobRows jobs,
+      Claims claims,
+      Results results,
+      Pace pace,
+      Loop loop) {
+    this.state = state;
+    this.batch = batch;
+    this.backlog = backlog;
+    window = new CommitWindow(batch);
+    jobCounts = new JobCounts(state, batch, jobs, results, loop);
+    cancellations = new Cancellations(state, batch, backlog, claims, results, pace, loop);
+    gates = new Gates(state, batch, cancellations);
+    retirement = new Retirement(state, batch, jobs, cancellations);
+    this.results = results;
+    this.loop = loop;
+  }
+
+  public Gates gates() {
+    return gates;
+  }
+
+  public CommitWindow window() {
+    return window;
+  }
+
+  public long waitingIn(int lane) {
+    LanePart lanePart = state.laneParts.get(lane);
+    return lanePart == null ? 0 : lanePart.waiting().waitingTasks();
+  }
+
+  public long resultsInTerm() {
+    return state.resultsInTerm;
+  }
+
+  /** Puts the tasks in the open batch, whether or not the {@link #window} has room. */
+  public void submit(List<NewTask> tasks, int cost, Consumer<List<Admitted>> reply) {
+    batch.guarded(
+        () -> {
+          long beganMicros = loop.nowMicros();
+          long wallMs = loop.wallMs();
+          boolean light = window.begin(cost);
+          List<Admitted> answers = tasks.stream().map(task -> admit(task, wallMs)).toList();
+          batch.afterCommit(
+              () -> {
+                window.end(cost, light, (loop.nowMicros() - beganMicros) / 1e3);
+                reply.accept(answers);
+              });
+        });
+  }
+
+  private Admitted admit(NewTask task, long wallMs) {
+    Admitted admitted = backlog.admit(task, wallMs);
+    TaskQueue queue =
+        task.after().jobs().isEmpty() ? null : state.queuesByKey.get(QueueKey.of(task));
+    if (queue != null) {
+      gates.arrived(queue);
+    }
+    return admitted;
+  }
+
+  /** Answers when the task has a result or the wait is over; with null if there is no such task. */
+  public void read(TaskRef ref, long waitMs, Consumer<@Nullable Task> reply) {
+    Task task = find(ref);
+    if (task == null || task.result() != null || waitMs == 0) {
+      batch.afterCommit(() -> reply.accept(task));
+      return;
+    }
+    new Watcher(ref, waitMs, reply).watch();
+  }
+
+  /**
+   * Answers once the task has a result, or else once it is sure to get one and has had a moment.
+   */
+  public void cancel(TaskRef ref, Consumer<@Nullable Task> reply) {
+    Task task = find(ref);
+    if (task != null && task.result() == null) {
+      new Watcher(ref, Cancellations.WORKER_PATIENCE_MS, reply).watch();
+      cancellations.cancel(backlog.load(ref));
+    } else {
+      batch.afterCommit(() -> reply.accept(task));
+    }
+  }
+
+  /**
+   * Answers with the places of the keys that may have been accepted. Of the others, it never takes
+   * one that its present tree of lanes refuses or sends elsewhere.
+   */
+  public void findKeys(List<LaneKey> keys, Consumer<List<Integer>> reply) {
+    List<Integer> places =
+        IntStream.range(0, keys.size())
+            .filter(i -> batch.read(RowKeys.key(keys.get(i).lane(), keys.get(i).key())) != null)
+            .boxed()
+            .toList();
+    long version = state.lanes.version();
+    // One commit under this tree fences earlier owners, and later ones have a later view.
+    if (version == committedUnderLaneVersion && batch.writable()) {
+      reply.accept(places);
+      return;
+    }
+    batch.afterCommit(
+        () -> {
+          committedUnderLaneVersion = version;
+          reply.accept(places);
+        });
+  }
+
+  /** Answers with the places of the keys that were accepted with other digests than these. */
+  public void compareKeys(List<LaneKey> keys, List<Long> digests, Consumer<List<Integer>> reply) {
+    List<Integer> places = new ArrayList<>();
+    for (int i = 0; i < keys.size(); i++) {
+      KeyRow known = batch.get(RowKeys.key(keys.get(i).lane(), keys.get(i).key()), KeyRow.class);
+      if (known != null && known.digest() != digests.get(i)) {
+        places.add(i);
+      }
+    }
+    batch.afterCommit(() -> reply.accept(places));
+  }
+
+  /** Counts one job of these lanes, or each of their jobs if {@code job} is null. */
+  public void countJobs(List<Integer> lanes, @Nullable String job, Consumer<List<JobPart>> reply) {
+    jobCounts.count(lanes, job, reply);
+  }
+
+  public void cancelJob(int lane, String job, Consumer<List<JobPart>> reply) {
+    Runnable count = () -> countJobs(List.of(lane), job, reply);
+    // A sweep would give a retired lane a part here again.
+    if (state.laneParts.containsKey(lane)) {
+      cancellations.cancelJob(lane, job, count);
+    } else {
+      count.run();
+    }
+  }
+
+  void resumeCancels() {
+    cancellations.resume();
+  }
+
+  /** See {@link Retirement#retire}. */
+  public void retire(List<Integer> lanes, Consumer<List<Integer>> reply) {
+    retirement.retire(lanes, reply);
+  }
+
+  public void countUnfinished(List<Integer> lanes, Consumer<List<Unfinished>> reply) {
+    List<Unfinished> counts =
+        lanes.stream()
+            .map(state.laneParts::get)
+            .filter(Objects::nonNull)
+            .map(Unfinished::of)
+            .filter(count -> count.waiting() + count.running() > 0)
+            .toList();
+    batch.afterCommit(() -> reply.accept(counts));
+  }
+
+  /** Answers with the id of the task's lane, or with null if there is no such task. */
+  public void findLane(TaskRef ref, Consumer<@Nullable Integer> reply) {
+    byte[] row = batch.read(RowKeys.task(ref));
+    Integer lane = row == null ? null : laneOf(ref, row);
+    batch.afterCommit(() -> reply.accept(lane));
+  }
+
+  private int laneOf(TaskRef ref, byte[] row) {
+    return OpenTask.read(ref, row) != null
+        ? state.queueOf(ref).key().lane()
+        : results.laneOf(ref, Codec.PLAIN.decode(row, TaskRow.class).resultBlock());
+  }
+
+  /** The queue of a task that waits. */
+  public TaskQueue queueOf(TaskRef task) {
+    return state.queueOf(task);
+  }
+
+  /**
+   * Gives the scheduler's reason, unless a cancel or the task's job has the last word. What must be
+   * mended for it ever to start comes before its job's limit.
+   */
+  public Explanation explainUnfinished(TaskRef task, Explanation scheduled) {
+    Claim claim = state.claims.get(task);
+    if (claim != null && claim.worker() != null) {
+      return !claim.stopAsked()
+          ? scheduled
+          : new Explanation(
+              Explanation.Cause.RUNNING,
+              "It has been cancelled, and ends within its grace period.");
+    }
+    TaskQueue queue = state.queueOf(task);
+    if (queue.awaitsJobs()) {
+      return new Explanation(Explanation.Cause.AFTER_JOB, gates.explain(queue));
+    }
+    if (queue.gate.failure() != null) {
+      return new Explanation(
+          Explanation.Cause.AFTER_JOB, "It is being cancelled: " + queue.gate.failure() + ".");
+    }
+    if (queue.limit == null
+        || queue.limit.spare() > 0
+        || scheduled.cause() == Explanation.Cause.PAUSED
+        || scheduled.cause() == Explanation.Cause.NO_ELIGIBLE_PEER) {
+      return scheduled;
+    }
+    return new Explanation(
+        Explanation.Cause.JOB_LIMIT,
+        "Job %s runs at most %d tasks at once, and others of its tasks have those places."
+            .formatted(queue.key().job(), queue.key().maxRunning()));
+  }
+
+  /** About how many of its lane's tasks on this shard start before a task that waits. */
+  public long tasksAhead(TaskRef task) {
+    TaskQueue queue = state.queueOf(task);
+    long ahead = Math.clamp(task.index() - queue.head(), 0, queue.waiting() - 1);
+    long turns = ahead;
+    for (TaskQueue other : queue.lanePart.waiting().all()) {
+      if (other.key().priority() > queue.key().priority()) {
+        ahead += other.startableTasks();
+      } else if (other.key().priority() == queue.key().priority() && !other.equals(queue)) {
+        ahead += Math.min(other.startableTasks(), turns + (other.before(queue) ? 1 : 0));
+      }
+    }
+    return ahead;
+  }
+
+  /** What the shard knows of a task now, committed or not. */
+  public @Nullable Task find(TaskRef ref) {
+    byte[] row = batch.read(RowKeys.task(ref));
+    return row == null ? null : describe(ref, row);
+  }
+
+  public Task describe(TaskRef ref, byte[] row) {
+    OpenTask open = OpenTask.read(ref, row);
+    if (open == null) {
+      return results.find(ref, Codec.PLAIN.decode(row, TaskRow.class).resultBlock());
+    }
+    Claim claim = requireNonNullElse(state.claims.get(ref), Claim.first(ref));
+    Task.State taskState = claim.worker() == null ? Task.State.WAITING : Task.State.RUNNING;
+    return results.describe(open, taskState, claim, null);
+  }
+
+  /** Waits for one task's result, for a limited time. */
+  private final class Watcher implements Consumer<Task> {
+    private final TaskRef task;
+    private final Consumer<@Nullable Task> reply;
+    private final Loop.Timer timeout;
+    private boolean answered;
+
+    Watcher(TaskRef task, long waitMs, Consumer<@Nullable Task> reply) {
+      this.task = task;
+      this.reply = reply;
+      timeout = loop.afterMs(waitMs, () -> batch.guarded(this::giveUp));
+    }
+
+    void watch() {
+      results.watch(task, this);
+    }
+
+    @Override
+    public void accept(Task finished) {
+      timeout.cancel();
+      if (!answered) {
+        reply.accept(finished);
+      }
+    }
+
+    private void giveUp() {
+      answered = true;
+      results.unwatch(task, this);
+      read(task, 0, reply);
+    }
+  }
+}

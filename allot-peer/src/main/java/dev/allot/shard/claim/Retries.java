@@ -1,0 +1,68 @@
+package dev.allot.shard.claim;
+
+import static java.util.Objects.requireNonNullElse;
+
+import dev.allot.api.Task;
+import dev.allot.api.TaskRequest;
+import dev.allot.env.PeerId;
+import dev.allot.task.Outcome;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Decides whether a task waits for another attempt, by whose fault the last one ended. */
+public final class Retries {
+  private static final int MAX_PEER_FAULTS = 3;
+
+  /**
+   * On a full pool a broken peer has the only free slots, and draws the same task again and again.
+   * That counts as one fault, up to this many attempts, which take it three hours.
+   */
+  private static final int MAX_LAUNCHES = 200;
+
+  private static final long FIRST_PAUSE_MS = 250;
+  private static final long MAX_PAUSE_MS = 30_000;
+
+  /** A task that no other peer has taken for this long may go back. */
+  private static final long ELSEWHERE_MS = 10_000;
+
+  private Retries() {}
+
+  /** The claim as it waits again, or null if this outcome is the task's result. */
+  static @Nullable Claim after(Claim claim, Outcome outcome, TaskRequest request) {
+    return switch (outcome.kind()) {
+      case GIVEN_BACK -> claim.givenBack();
+      case RAN -> {
+        boolean retriesLeft = claim.failures() < requireNonNullElse(request.retries(), 0);
+        boolean failed = outcome.ending() == Task.State.FAILED;
+        yield failed && retriesLeft ? claim.failed(outcome.meteredMs()) : null;
+      }
+      case PEER_FAULT -> atMostOnce(request) ? null : afterPeerFault(claim);
+      case NOT_LAUNCHED -> {
+        boolean sameFault = claim.workerTriedBefore() && claim.attempts().size() < MAX_LAUNCHES;
+        yield sameFault ? claim.blameless() : afterPeerFault(claim);
+      }
+    };
+  }
+
+  /** It doubles with each failure, so that a few retries outlast a passing fault. */
+  static long pauseMs(Claim failed) {
+    return Math.min(
+        MAX_PAUSE_MS, (long) Math.scalb((double) FIRST_PAUSE_MS, failed.failures() - 1));
+  }
+
+  /** Whether a task that waits again should not go back to this peer. */
+  public static boolean shuns(Claim waiting, PeerId worker, int fittingPeers, long nowMs) {
+    List<PeerId> tried = waiting.attempts();
+    List<PeerId> latest = tried.subList(Math.max(0, tried.size() - fittingPeers + 1), tried.size());
+    return latest.contains(worker)
+        && Math.abs(nowMs - waiting.grantedAtMs()) < pauseMs(waiting) + ELSEWHERE_MS;
+  }
+
+  static boolean atMostOnce(TaskRequest request) {
+    return Boolean.TRUE.equals(request.atMostOnce());
+  }
+
+  private static @Nullable Claim afterPeerFault(Claim claim) {
+    return claim.peerFaults() + 1 < MAX_PEER_FAULTS ? claim.peerFault() : null;
+  }
+}

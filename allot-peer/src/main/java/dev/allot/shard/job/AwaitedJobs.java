@@ -1,0 +1,88 @@
+package dev.allot.shard.job;
+
+import dev.allot.env.Loop;
+import dev.allot.shard.ShardState;
+import dev.allot.shard.store.ShardBatch;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/**
+ * Tells those who wait for jobs how far this shard's parts of them have got. A job that is asked
+ * about keeps its counts, or one that outlasts the retention would lose its first tasks' outcomes.
+ */
+public final class AwaitedJobs {
+  private final ShardState state;
+  private final ShardBatch batch;
+  private final JobRows rows;
+  private final Loop loop;
+  private final Set<Question> held = new LinkedHashSet<>();
+
+  private final class Question {
+    final List<JobRef> jobs;
+    final Consumer<List<JobProgress>> reply;
+    final long untilMs;
+
+    Question(List<JobRef> jobs, long holdMs, Consumer<List<JobProgress>> reply) {
+      this.jobs = jobs;
+      this.reply = reply;
+      untilMs = loop.nowMs() + holdMs;
+    }
+
+    /** Only a job with open queues is held for, so this need not read the shelf. */
+    boolean due() {
+      List<JobProgress> open =
+          jobs.stream()
+              .flatMap(job -> rows.openQueuesOf(job.lane(), job.job()).stream())
+              .map(queue -> JobProgress.of(queue.row()))
+              .toList();
+      return loop.nowMs() >= untilMs || settled(open);
+    }
+  }
+
+  public AwaitedJobs(ShardState state, ShardBatch batch, JobRows rows, Loop loop) {
+    this.state = state;
+    this.batch = batch;
+    this.rows = rows;
+    this.loop = loop;
+  }
+
+  /** Answers once nothing of the jobs is unfinished here, or a task has failed, or in time. */
+  public void ask(List<JobRef> jobs, long holdMs, Consumer<List<JobProgress>> reply) {
+    List<JobProgress> progress = read(jobs);
+    if (holdMs == 0 || settled(progress)) {
+      batch.afterCommit(() -> reply.accept(progress));
+    } else {
+      held.add(new Question(jobs, holdMs, reply));
+    }
+  }
+
+  public void tick() {
+    for (Question question : held.stream().filter(Question::due).toList()) {
+      held.remove(question);
+      ask(question.jobs, 0, question.reply);
+    }
+  }
+
+  private static boolean settled(List<JobProgress> parts) {
+    return parts.stream().anyMatch(part -> part.unsuccessful() > 0)
+        || parts.stream().allMatch(part -> part.succeeded() == part.tasks());
+  }
+
+  private List<JobProgress> read(List<JobRef> jobs) {
+    List<JobProgress> progress = new ArrayList<>();
+    for (JobRef job : jobs) {
+      JobProgress sum = JobProgress.NONE;
+      if (state.lanes.get(job.lane()).serial() == job.serial()) {
+        for (JobRows.Cursor queues = rows.of(List.of(job.lane()), job.job()); !queues.done(); ) {
+          sum = queues.nextPage().stream().map(JobProgress::of).reduce(sum, JobProgress::plus);
+        }
+        rows.noteAwaited(job.lane(), job.job());
+      }
+      progress.add(sum);
+    }
+    return progress;
+  }
+}

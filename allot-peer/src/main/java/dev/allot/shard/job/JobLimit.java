@@ -1,0 +1,66 @@
+package dev.allot.shard.job;
+
+import dev.allot.shard.queue.TaskQueue;
+import java.util.LinkedHashSet;
+import java.util.Set;
+
+/**
+ * A shard's part of a job that may run only so many tasks at once. It has no more tasks with
+ * workers than it has permits, and a new owner begins with none to spare.
+ */
+public final class JobLimit {
+  /** After this long a shard gives each permit back as it comes free, so that others get a turn. */
+  static final long TURN_MS = 10_000;
+
+  final JobRef job;
+
+  /** The shard that issues the job's permits. */
+  final int home;
+
+  final Set<TaskQueue> queues = new LinkedHashSet<>();
+
+  /** Its tasks that are with workers, even if they have been given up as cancelled. */
+  public int inUse;
+
+  private int permits;
+  private long turnEndsAtMs = Long.MIN_VALUE;
+
+  JobLimit(JobRef job, int home) {
+    this.job = job;
+    this.home = home;
+  }
+
+  public int spare() {
+    return Math.max(0, permits - inUse);
+  }
+
+  /** Stops counting on the permits that it has no use for, or no turn. */
+  void trim(long nowMs) {
+    permits = Math.min(permits, nowMs < turnEndsAtMs ? wanted() : inUse);
+  }
+
+  /** Takes the answer to a report, which covers those that the report kept. */
+  void granted(int more, long nowMs) {
+    if (more > 0) {
+      permits = Math.max(permits, inUse) + more;
+      turnEndsAtMs = nowMs + TURN_MS;
+    }
+  }
+
+  PermitReport.Part report() {
+    return new PermitReport.Part(job, limit(), Math.max(permits, inUse), wanted());
+  }
+
+  private int wanted() {
+    long ready = queues.stream().mapToLong(TaskQueue::ready).sum();
+    return Math.clamp(inUse + ready, inUse, Math.max(inUse, limit()));
+  }
+
+  private int limit() {
+    return queues.stream()
+        .filter(queue -> queue.ready() > 0)
+        .mapToInt(queue -> queue.key().maxRunning())
+        .min()
+        .orElse(0);
+  }
+}

@@ -1,0 +1,226 @@
+package dev.allot.shard.job;
+
+import static java.util.Objects.requireNonNullElse;
+
+import dev.allot.codec.Codec;
+import dev.allot.env.Store;
+import dev.allot.lane.Lane;
+import dev.allot.shard.LanePart;
+import dev.allot.shard.ShardState;
+import dev.allot.shard.queue.TaskQueue;
+import dev.allot.shard.result.FeedPart;
+import dev.allot.shard.store.QueueRow;
+import dev.allot.shard.store.RowKeys;
+import dev.allot.shard.store.ShardBatch;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the counts of jobs: in their open queues, and on the shelf, where all the queues that a job
+ * has emptied are added up in one row. Data of format 1 may have a row for each.
+ */
+public final class JobRows {
+  private static final int ROWS_PER_PAGE = 500;
+
+  /** Looking at a lane costs about as much as reading this many rows. */
+  private static final int ROWS_PER_LANE = 8;
+
+  private static final long LEAST_KEEP_AWAITED_MS = 600_000;
+  private static final long NOTE_EVERY_MS = 120_000;
+
+  private final ShardState state;
+  private final ShardBatch batch;
+  private final Runnable flush;
+
+  /** The pool's, as of the last tick. */
+  public long retentionMs = Long.MAX_VALUE;
+
+  /** Whether the shelf may have counts that were kept past their results, and are yet to go. */
+  public boolean anyOutlastResults;
+
+  /**
+   * Where a job's results are: from one block up to another, in some lanes.
+   *
+   * @param unreadLane it may leave out the results of this lane and later ones
+   */
+  public record Span(
+      long fromBlock, long toBlock, Set<Integer> lanes, @Nullable Integer unreadLane) {}
+
+  /** {@code flush} appends the open batch, so that a scan sees its rows. */
+  public JobRows(ShardState state, ShardBatch batch, Runnable flush) {
+    this.state = state;
+    this.batch = batch;
+    this.flush = flush;
+  }
+
+  /** Moves an idle queue out of memory for good. Later tasks of its kind get a new one. */
+  public void shelve(TaskQueue queue) {
+    byte[] key = shelfOf(queue.key().lane(), queue.key().job());
+    QueueRow earlier = batch.get(key, QueueRow.class);
+    // Under a short retention its results may be gone already, and the sweep with them.
+    if (!expired(queue.row())) {
+      batch.put(key, earlier == null ? queue.row() : earlier.plus(queue.row()));
+      anyOutlastResults |= queue.row().lastBlock() < state.firstBlock;
+    }
+    state.removeQueue(queue);
+  }
+
+  /** Notes that a task waits for the job, which keeps its counts. It writes only now and then. */
+  void noteAwaited(int lane, String job) {
+    JobNotes now = new JobNotes(0, 0, state.ageMs + 1);
+    for (TaskQueue queue : openQueuesOf(lane, job)) {
+      if (!awaitedWithin(NOTE_EVERY_MS, queue.notes)) {
+        queue.notes = queue.notes.merge(now);
+        state.changed(queue);
+      }
+    }
+    QueueRow shelved = batch.get(shelfOf(lane, job), QueueRow.class);
+    if (shelved != null && !awaitedWithin(NOTE_EVERY_MS, shelved.notes())) {
+      batch.put(shelfOf(lane, job), shelved.noting(now));
+    }
+  }
+
+  /** Whether counts may go: their results have, and no task has waited for their job for long. */
+  public boolean expired(QueueRow counts) {
+    return counts.lastBlock() < state.firstBlock
+        && !awaitedWithin(Math.max(LEAST_KEEP_AWAITED_MS, retentionMs), counts.notes());
+  }
+
+  private boolean awaitedWithin(long ms, JobNotes notes) {
+    return notes.awaitedAtAgeMs() > 0 && state.ageMs - notes.awaitedAtAgeMs() < ms;
+  }
+
+  /** Those of one job, or of all if it is null. */
+  Collection<TaskQueue> openQueuesOf(int lane, @Nullable String job) {
+    LanePart lanePart = state.laneParts.get(lane);
+    if (lanePart == null) {
+      return List.of();
+    }
+    return job == null ? lanePart.waiting().all() : lanePart.waiting().ofJob(job);
+  }
+
+  /** The queues of one job, or of all if it is null, in lanes that are given in rising order. */
+  public Cursor of(List<Integer> lanes, @Nullable String job) {
+    return new Cursor(lanes, job);
+  }
+
+  /** Whether the lane has a queue, open or shelved. */
+  public boolean anyIn(int lane) {
+    LanePart lanePart = state.laneParts.get(lane);
+    flush.run();
+    return (lanePart != null && !lanePart.waiting().all().isEmpty())
+        || firstShelvedLaneFrom(lane) == lane;
+  }
+
+  /** Deletes a page of the lane's counts. */
+  public void dropSome(int lane) {
+    flush.run();
+    batch
+        .scan(shelfOf(lane, ""), RowKeys.afterQueuesOf(lane), ROWS_PER_PAGE, Integer.MAX_VALUE)
+        .forEach(batch::delete);
+  }
+
+  /** Null if that is too long to find, or the disk may have failed, as it then reads as empty. */
+  public @Nullable Span spanOf(String subtree, @Nullable String job) {
+    Span span = spanFrom(0, subtree, job, _ -> true);
+    return span.unreadLane() == null && batch.writable() ? span : null;
+  }
+
+  /** That of the queues that count, in one page of the lanes from this one on. */
+  public Span spanFrom(
+      long firstLane, String subtree, @Nullable String job, Predicate<QueueRow> counts) {
+    List<Integer> lanes =
+        state.lanes.leavesWithin(subtree).stream()
+            .filter(lane -> lane.id() >= firstLane && lane.shards().contains(state.shard))
+            .map(Lane::id)
+            .toList();
+    long fromBlock = Long.MAX_VALUE;
+    long toBlock = 0;
+    Set<Integer> withResults = new HashSet<>();
+    Cursor queues = of(lanes, job);
+    for (QueueRow queue : queues.nextPage()) {
+      if (queue.lastBlock() > 0 && counts.test(queue)) {
+        fromBlock = Math.min(fromBlock, requireNonNullElse(queue.firstBlock(), FeedPart.OLDEST));
+        toBlock = Math.max(toBlock, queue.lastBlock() + 1);
+        withResults.add(queue.key().lane());
+      }
+    }
+    return new Span(
+        fromBlock, toBlock, withResults, queues.done() ? null : lanes.get(queues.laneIndex));
+  }
+
+  private static byte[] shelfOf(int lane, String job) {
+    return RowKeys.queue(lane, job, 0);
+  }
+
+  /**
+   * Reads in pages, between which the shard may change. An open queue is read in the same page as
+   * the row that it would be shelved in, so none is missed or counted twice.
+   */
+  public final class Cursor {
+    private final List<Integer> lanes;
+    private final @Nullable String job;
+    private int laneIndex;
+    private byte @Nullable [] resumeAt;
+
+    private Cursor(List<Integer> lanes, @Nullable String job) {
+      this.lanes = lanes;
+      this.job = job;
+    }
+
+    public boolean done() {
+      return laneIndex == lanes.size();
+    }
+
+    public List<QueueRow> nextPage() {
+      flush.run();
+      List<QueueRow> page = new ArrayList<>();
+      int nextShelvedLane = -1;
+      for (int cost = 0; !done() && cost + page.size() < ROWS_PER_PAGE; ) {
+        int lane = lanes.get(laneIndex);
+        // Most lanes of a large tree have nothing, and one look at the disk passes over them all.
+        if (nextShelvedLane < lane) {
+          nextShelvedLane = firstShelvedLaneFrom(lane);
+          cost += ROWS_PER_LANE;
+        }
+        readOn(lane, nextShelvedLane == lane, page);
+      }
+      return page;
+    }
+
+    private void readOn(int lane, boolean anyShelved, List<QueueRow> page) {
+      byte[] from = resumeAt != null ? resumeAt : shelfOf(lane, requireNonNullElse(job, ""));
+      byte[] to =
+          job == null ? RowKeys.afterQueuesOf(lane) : RowKeys.queue(lane, job, Integer.MAX_VALUE);
+      List<Store.Row> rows =
+          anyShelved ? batch.scan(from, to, ROWS_PER_PAGE + 1, Integer.MAX_VALUE) : List.of();
+      resumeAt = rows.size() > ROWS_PER_PAGE ? rows.getLast().key() : null;
+      laneIndex += resumeAt == null ? 1 : 0;
+      rows.stream().limit(ROWS_PER_PAGE).map(JobRows::decode).forEach(page::add);
+      for (TaskQueue queue : openQueuesOf(lane, job)) {
+        byte[] shelf = shelfOf(lane, queue.key().job());
+        if (Arrays.compareUnsigned(from, shelf) <= 0
+            && (resumeAt == null || Arrays.compareUnsigned(shelf, resumeAt) < 0)) {
+          page.add(queue.row());
+        }
+      }
+    }
+  }
+
+  /** The first lane from this one on that has a shelved queue, or else the largest int. */
+  private int firstShelvedLaneFrom(int lane) {
+    List<Store.Row> rows =
+        batch.scan(shelfOf(lane, ""), RowKeys.afterQueuesOf(Integer.MAX_VALUE), 1, 1);
+    return rows.isEmpty() ? Integer.MAX_VALUE : decode(rows.getFirst()).key().lane();
+  }
+
+  private static QueueRow decode(Store.Row row) {
+    return Codec.PLAIN.decode(row.value(), QueueRow.class);
+  }
+}

@@ -1,0 +1,159 @@
+package dev.allot.shard.queue;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
+import dev.allot.env.Loop;
+import dev.allot.env.PeerId;
+import dev.allot.env.Room;
+import dev.allot.ledger.Purse;
+import dev.allot.replication.ShardLog;
+import dev.allot.scheduler.Backlog;
+import dev.allot.scheduler.Ring;
+import dev.allot.scheduler.Run;
+import dev.allot.shard.LanePart;
+import dev.allot.shard.ShardState;
+import dev.allot.shard.claim.Claims;
+import dev.allot.shard.claim.Retries;
+import dev.allot.shard.store.ShardBatch;
+import dev.allot.task.Shape;
+import dev.allot.task.Standing;
+import dev.allot.task.Urgency;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Shows the scheduler one lane's tasks on a shard, and carries out its orders. */
+public final class LaneBacklog implements Backlog {
+  private static final Comparator<Line> ORDER =
+      Comparator.comparing(line -> ((Head) line).queue, TaskQueue.ORDER);
+
+  private final ShardState state;
+  private final ShardBatch batch;
+  private final ShardLog log;
+  private final Claims claims;
+  private final LanePart lanePart;
+  private final Loop loop;
+
+  public LaneBacklog(
+      ShardState state,
+      ShardBatch batch,
+      ShardLog log,
+      Claims claims,
+      LanePart lanePart,
+      Loop loop) {
+    this.state = state;
+    this.batch = batch;
+    this.log = log;
+    this.claims = claims;
+    this.lanePart = lanePart;
+    this.loop = loop;
+  }
+
+  @Override
+  public List<Line> lines() {
+    List<Line> lines = new ArrayList<>(1);
+    for (LaneQueues.OfShape group : lanePart.waiting().shapes()) {
+      TaskQueue first = group.first();
+      if (first != null) {
+        lines.add(new Head(first, group.startableTasks()));
+      }
+    }
+    lines.sort(ORDER);
+    return lines;
+  }
+
+  @Override
+  public long waitingTasks() {
+    return lanePart.waitingTasks();
+  }
+
+  @Override
+  public boolean canFund(int slots) {
+    return batch.writable()
+        && log.room().atLeast(Room.LOW)
+        && claims.mayGrant()
+        && lanePart.purse().canRaise(slots * Purse.FIRST_ALLOWANCE_MS);
+  }
+
+  @Override
+  public void renew(Run run, Standing standing, long topUpMs) {
+    if (batch.writable() && log.room().atLeast(Room.RESERVE)) {
+      claims.renew(run, standing, topUpMs);
+    }
+  }
+
+  @Override
+  public void accrueDue(double ms) {
+    lanePart.dueMs += ms;
+    state.changed(lanePart);
+  }
+
+  @Override
+  public List<Refusal> takeRefusals() {
+    List<Refusal> refusals = List.copyOf(lanePart.refusals);
+    lanePart.refusals.clear();
+    return refusals;
+  }
+
+  private final class Head implements Line {
+    private final TaskQueue queue;
+    private final long tasks;
+    private @Nullable OpenTask task;
+
+    Head(TaskQueue queue, long tasks) {
+      this.queue = queue;
+      this.tasks = tasks;
+    }
+
+    @Override
+    public Shape shape() {
+      return queue.key().shape();
+    }
+
+    @Override
+    public long tasks() {
+      return tasks;
+    }
+
+    @Override
+    public long point() {
+      OpenTask first = first();
+      return first == null
+          ? 0
+          : Ring.pointOf(requireNonNullElse(first.request().near(), first.request().key()));
+    }
+
+    @Override
+    public boolean near() {
+      OpenTask first = first();
+      return first != null && first.request().near() != null;
+    }
+
+    @Override
+    public boolean shuns(PeerId worker, int fittingPeers) {
+      if (queue.failing != null
+          && queue.failing.avoids(worker, fittingPeers, queue.running, loop.nowMs())) {
+        return true;
+      }
+      return !queue.returned.isEmpty()
+          && Retries.shuns(
+              requireNonNull(state.claims.get(queue.returned.iterator().next())),
+              worker,
+              fittingPeers,
+              loop.wallMs());
+    }
+
+    @Override
+    public void grant(PeerId worker, int slots, Standing standing, Urgency urgency, long offer) {
+      batch.guarded(() -> claims.grant(queue, worker, slots, standing, urgency, offer));
+      state.changed(lanePart);
+    }
+
+    private @Nullable OpenTask first() {
+      task = task == null ? queue.peek() : task;
+      return task;
+    }
+  }
+}

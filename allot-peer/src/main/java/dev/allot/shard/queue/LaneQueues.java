@@ -1,0 +1,190 @@
+package dev.allot.shard.queue;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.LinkedHashMultimap;
+import com.google.common.collect.SetMultimap;
+import dev.allot.task.Shape;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.SequencedSet;
+import java.util.Set;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A lane's open queues on one shard, indexed so that neither a start nor an admission scans them.
+ */
+public final class LaneQueues {
+  private final SetMultimap<String, TaskQueue> byJob = LinkedHashMultimap.create(1, 1);
+  private final Map<Shape, OfShape> byShape = new LinkedHashMap<>();
+
+  /** Those with no open task, the longest unused first. */
+  private final SequencedSet<TaskQueue> idle = new LinkedHashSet<>();
+
+  private long waitingTasks;
+  private long waitingSlots;
+  private long waitingBytes;
+  private long awaitingJobs;
+  private long heapBytes;
+  private long nextTurn;
+
+  /** The waiting tasks that need the same of a peer. */
+  public static final class OfShape {
+    private final Shape shape;
+    private final NavigableSet<TaskQueue> startable = new TreeSet<>(TaskQueue.ORDER);
+    private long waitingTasks;
+    private long startableTasks;
+
+    private OfShape(Shape shape) {
+      this.shape = shape;
+    }
+
+    public Shape shape() {
+      return shape;
+    }
+
+    public long waitingTasks() {
+      return waitingTasks;
+    }
+
+    public long waitingSlots() {
+      return waitingTasks * shape.slots();
+    }
+
+    /** Leaves out those that are held back, or wait for other jobs or for their own job's limit. */
+    public long startableTasks() {
+      return startableTasks;
+    }
+
+    /** The queue whose turn it is; null if all are held back. */
+    public @Nullable TaskQueue first() {
+      return startable.isEmpty() ? null : startable.first();
+    }
+  }
+
+  /** What the index last knew of a queue. */
+  static final class Entry {
+    private long waitingTasks;
+    private long waitingBytes;
+    private long startableTasks;
+    private long awaitingJobs;
+    private boolean idle;
+    private long turn;
+
+    long turn() {
+      return turn;
+    }
+  }
+
+  public long waitingTasks() {
+    return waitingTasks;
+  }
+
+  public long waitingSlots() {
+    return waitingSlots;
+  }
+
+  /** The shapes of which some task waits. It is a live view, which a grant may change. */
+  public Collection<OfShape> shapes() {
+    return byShape.values();
+  }
+
+  /** Null if no task of this shape waits. */
+  public @Nullable OfShape of(Shape shape) {
+    return byShape.get(shape);
+  }
+
+  public Collection<TaskQueue> all() {
+    return byJob.values();
+  }
+
+  public Set<TaskQueue> ofJob(String job) {
+    return byJob.get(job);
+  }
+
+  /** How many of its waiting tasks wait for other jobs. */
+  long awaitingJobs() {
+    return awaitingJobs;
+  }
+
+  /** The stored size of the tasks that were never claimed. */
+  long waitingBytes() {
+    return waitingBytes;
+  }
+
+  /** What the queues themselves take, without their tasks. */
+  long heapBytes() {
+    return heapBytes;
+  }
+
+  @Nullable TaskQueue longestIdle() {
+    return idle.isEmpty() ? null : idle.getFirst();
+  }
+
+  /** The caller then calls {@link #update}. */
+  public void add(TaskQueue queue) {
+    byJob.put(queue.key().job(), queue);
+    heapBytes += queue.key().heapBytes();
+  }
+
+  /** The queue must be idle. */
+  public void remove(TaskQueue queue) {
+    byJob.remove(queue.key().job(), queue);
+    idle.remove(queue);
+    heapBytes -= queue.key().heapBytes();
+  }
+
+  /** Call it whenever a queue has changed. */
+  public void update(TaskQueue queue) {
+    Entry entry = queue.entry;
+    if (entry.waitingTasks != queue.waiting() || entry.startableTasks != queue.startableTasks()) {
+      updateShape(queue, entry);
+    }
+    long awaiting = queue.awaitsJobs() ? queue.waiting() : 0;
+    awaitingJobs += awaiting - entry.awaitingJobs;
+    entry.awaitingJobs = awaiting;
+    waitingBytes += queue.waitingBytes() - entry.waitingBytes;
+    entry.waitingBytes = queue.waitingBytes();
+    if (queue.idle()) {
+      idle.addLast(queue);
+    } else if (entry.idle) {
+      idle.remove(queue);
+    }
+    entry.idle = queue.idle();
+  }
+
+  /** Sends a queue that has had its turn behind the others of its priority. */
+  void served(TaskQueue queue) {
+    if (queue.entry.startableTasks > 0) {
+      NavigableSet<TaskQueue> startable = requireNonNull(of(queue.key().shape())).startable;
+      startable.remove(queue);
+      queue.entry.turn = nextTurn++;
+      startable.add(queue);
+    }
+  }
+
+  private void updateShape(TaskQueue queue, Entry entry) {
+    OfShape group = byShape.computeIfAbsent(queue.key().shape(), OfShape::new);
+    long more = queue.waiting() - entry.waitingTasks;
+    waitingTasks += more;
+    waitingSlots += more * group.shape.slots();
+    group.waitingTasks += more;
+    long startable = queue.startableTasks();
+    group.startableTasks += startable - entry.startableTasks;
+    if (startable > 0 && entry.startableTasks == 0) {
+      entry.turn = nextTurn++;
+      group.startable.add(queue);
+    } else if (startable == 0 && entry.startableTasks > 0) {
+      group.startable.remove(queue);
+    }
+    entry.waitingTasks = queue.waiting();
+    entry.startableTasks = startable;
+    if (group.waitingTasks == 0) {
+      byShape.remove(group.shape);
+    }
+  }
+}

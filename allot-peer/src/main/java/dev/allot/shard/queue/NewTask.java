@@ -1,0 +1,26 @@
+package dev.allot.shard.queue;
+
+import dev.allot.api.TaskRequest;
+import dev.allot.shard.job.After;
+import dev.allot.shard.job.JobNotes;
+import dev.allot.task.TaskRules;
+import java.util.List;
+
+/**
+ * A valid task, with a key, on its way to its shard.
+ *
+ * @param origin is the same in every retry of one submission
+ * @param notes what its sender says of its job
+ */
+public record NewTask(int lane, long origin, TaskRequest request, JobNotes notes, After after) {
+  private static final int CHARS_PER_UNIT = 1_024;
+
+  /** The work of storing a task, in units of a small one's. */
+  public static int cost(TaskRequest task) {
+    return 1 + TaskRules.size(task) / CHARS_PER_UNIT;
+  }
+
+  public static int cost(List<NewTask> tasks) {
+    return tasks.stream().mapToInt(task -> cost(task.request())).sum();
+  }
+}

@@ -1,0 +1,28 @@
+package dev.allot.shard.queue;
+
+/**
+ * When a queue's tasks came and went, and what the finished ones took.
+ *
+ * @param acceptedAtMs of its first task; 0 if that came before data format 3
+ * @param finishedAtMs of its latest result
+ * @param workMs how long those that succeeded or failed would have been with workers at full speed
+ */
+public record QueueTimes(long acceptedAtMs, long finishedAtMs, long chargedMs, long workMs) {
+  public static final QueueTimes NONE = new QueueTimes(0, 0, 0, 0);
+
+  static QueueTimes beginning(long nowMs) {
+    return new QueueTimes(nowMs, 0, 0, 0);
+  }
+
+  public QueueTimes finished(long atMs, long chargeMs, long moreWorkMs) {
+    return plus(new QueueTimes(acceptedAtMs, atMs, chargeMs, moreWorkMs));
+  }
+
+  public QueueTimes plus(QueueTimes other) {
+    return new QueueTimes(
+        Math.min(acceptedAtMs, other.acceptedAtMs),
+        Math.max(finishedAtMs, other.finishedAtMs),
+        chargedMs + other.chargedMs,
+        workMs + other.workMs);
+  }
+}

@@ -1,0 +1,178 @@
+package dev.allot.shard.queue;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.math.LongMath;
+import dev.allot.api.Submission;
+import dev.allot.api.TaskRequest;
+import dev.allot.lane.Lane;
+import dev.allot.shard.LanePart;
+import dev.allot.shard.ShardState;
+import dev.allot.shard.job.JobRows;
+import dev.allot.shard.store.KeyRow;
+import dev.allot.shard.store.QueueRow;
+import dev.allot.shard.store.RowKeys;
+import dev.allot.shard.store.ShardBatch;
+import dev.allot.task.TaskRef;
+import dev.allot.task.TaskRules;
+import org.jspecify.annotations.Nullable;
+
+/** Takes tasks in, once for each key, and keeps the queues that hold them. */
+public final class ShardBacklog {
+  private static final int MAX_QUEUES_PER_LANE = 1_000;
+
+  /** Each shape that waits is looked at for every start. */
+  private static final int MAX_SHAPES_PER_LANE = 100;
+
+  // A lane's limit on waiting tasks is also one on their size.
+  private static final long BYTES_PER_WAITING_TASK = 1 << 10;
+  private static final long LEAST_WAITING_BYTES = 1 << 30;
+
+  private static final long SHELVE_AFTER_MS = 30_000;
+  private static final int MAX_SHELVED_PER_TICK = 200;
+
+  private final ShardState state;
+  private final ShardBatch batch;
+  private final JobRows jobs;
+
+  public ShardBacklog(ShardState state, ShardBatch batch, JobRows jobs) {
+    this.state = state;
+    this.batch = batch;
+    this.jobs = jobs;
+  }
+
+  public Admitted admit(NewTask task, long nowMs) {
+    TaskRequest request = task.request();
+    byte[] keyRow = RowKeys.key(task.lane(), requireNonNull(request.key()));
+    long digest = TaskRules.digest(request);
+    KeyRow known = batch.get(keyRow, KeyRow.class);
+    if (known != null) {
+      return new Admitted(statusOfRepeat(known, digest, task.origin()), known.task(), null);
+    }
+    Lane lane = state.lanes.get(task.lane());
+    if (lane.open() && lane.shardOf(request.key()) != state.shard) {
+      return Admitted.MOVED;
+    }
+    QueueKey key = QueueKey.of(task);
+    TaskQueue queue = state.queuesByKey.get(key);
+    String refusal = refusal(key, queue);
+    if (refusal != null) {
+      return new Admitted(Submission.Status.REFUSED, null, refusal);
+    }
+    if (queue == null) {
+      queue = state.addQueue(QueueRow.empty(state.nextQueue++, key));
+    }
+    TaskRef ref = queue.append(request, nowMs);
+    batch.insert(keyRow, new KeyRow(ref, digest, task.origin()));
+    queue.notes = queue.notes.merge(task.notes());
+    queue.gate = queue.gate.awaiting(task.after().tasks());
+    state.changed(queue);
+    state.acceptedInTerm++;
+    return new Admitted(Submission.Status.ACCEPTED, ref, null);
+  }
+
+  /** Reads a task that must have no result yet. */
+  public OpenTask load(TaskRef task) {
+    return OpenTask.load(task, batch);
+  }
+
+  /** Takes the next task of a startable queue, which has then had its turn. */
+  public OpenTask take(TaskQueue queue) {
+    OpenTask task = queue.take();
+    queue.lanePart.waiting().served(queue);
+    skipCancelled(queue);
+    return task;
+  }
+
+  /** Holds a queue back for as many batches as it takes to find its next task. */
+  public void skipCancelled(TaskQueue queue) {
+    if (queue.skipping || queue.seek()) {
+      return;
+    }
+    queue.skipping = true;
+    state.hold(queue, 1);
+    batch.afterCommit(
+        () -> {
+          queue.skipping = false;
+          state.hold(queue, -1);
+          state.changed(queue);
+          batch.use();
+          skipCancelled(queue);
+        });
+  }
+
+  /** Moves some of the queues that have long been empty out of memory. */
+  public void shelveIdleQueues() {
+    int left = MAX_SHELVED_PER_TICK;
+    for (LanePart lanePart : state.laneParts.values()) {
+      while (left > 0 && shelveOne(lanePart.waiting(), SHELVE_AFTER_MS)) {
+        left--;
+      }
+    }
+  }
+
+  private boolean shelveOne(LaneQueues queues, long idleMs) {
+    TaskQueue queue = queues.longestIdle();
+    if (queue == null || state.ageMs - queue.usedAtMs < idleMs) {
+      return false;
+    }
+    jobs.shelve(queue);
+    return true;
+  }
+
+  private static Submission.Status statusOfRepeat(KeyRow known, long digest, long origin) {
+    if (known.digest() != digest) {
+      return Submission.Status.CONFLICT;
+    }
+    return known.origin() == origin ? Submission.Status.ACCEPTED : Submission.Status.DUPLICATE;
+  }
+
+  private @Nullable String refusal(QueueKey key, @Nullable TaskQueue queue) {
+    Lane lane = state.lanes.get(key.lane());
+    if (!lane.open()) {
+      return "lane " + lane.path() + " was removed, and takes no new tasks";
+    }
+    String fullDisk = batch.fullDisk();
+    if (fullDisk != null) {
+      return fullDisk + ", so it takes no new tasks";
+    }
+    if (queue != null && queue.cancelling) {
+      return "job " + key.job() + " is still being cancelled; wait, or use another name";
+    }
+    String limit = limitReached(lane, key, queue);
+    return limit == null || mustMakeRoom(key)
+        ? null
+        : "lane " + lane.path() + " is at its limit of " + limit;
+  }
+
+  /** A lane that is full of tasks that wait for a job must still take the rest of that job. */
+  private boolean mustMakeRoom(QueueKey key) {
+    LaneQueues queues = state.lanePart(key.lane()).waiting();
+    return key.after().isEmpty()
+        && queues.waitingTasks() > 0
+        && queues.waitingTasks() == queues.awaitingJobs();
+  }
+
+  private @Nullable String limitReached(Lane lane, QueueKey key, @Nullable TaskQueue queue) {
+    LaneQueues queues = state.lanePart(key.lane()).waiting();
+    if (queues.waitingTasks() >= lane.maxWaitingOn(state.shard)) {
+      return lane.maxWaiting() + " waiting tasks";
+    }
+    long maxBytes =
+        Math.max(
+            LEAST_WAITING_BYTES,
+            LongMath.saturatedMultiply(lane.maxWaiting(), BYTES_PER_WAITING_TASK));
+    if (queues.waitingBytes() >= maxBytes / lane.widthWith(state.shard)) {
+      return (maxBytes >> 20) + " MiB of waiting tasks, which follows from its max_waiting";
+    }
+    if (queues.shapes().size() >= MAX_SHAPES_PER_LANE && queues.of(key.shape()) == null) {
+      return MAX_SHAPES_PER_LANE + " different sizes and needs among its waiting tasks";
+    }
+    int open = queues.all().size();
+    boolean full = open >= MAX_QUEUES_PER_LANE || !state.queueSpace.admits(queues.heapBytes());
+    if (queue == null && full && !shelveOne(queues, 0)) {
+      return open + " unfinished combinations of job, priority, size, needs and after";
+    }
+    return null;
+  }
+}

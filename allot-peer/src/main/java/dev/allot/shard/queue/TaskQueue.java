@@ -1,0 +1,230 @@
+package dev.allot.shard.queue;
+
+import dev.allot.api.Task;
+import dev.allot.api.TaskRequest;
+import dev.allot.shard.LanePart;
+import dev.allot.shard.ShardState;
+import dev.allot.shard.claim.FailingPeers;
+import dev.allot.shard.job.Gate;
+import dev.allot.shard.job.JobLimit;
+import dev.allot.shard.job.JobNotes;
+import dev.allot.shard.store.QueueRow;
+import dev.allot.shard.store.ShardBatch;
+import dev.allot.task.TaskRef;
+import java.util.Comparator;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Tasks of one {@link QueueKey}, in order of arrival. Only its first few are ever on the heap. */
+public final class TaskQueue {
+  /** Within a lane, higher priorities go first, and equal ones take turns. */
+  static final Comparator<TaskQueue> ORDER =
+      Comparator.comparingLong((TaskQueue queue) -> -(long) queue.key.priority())
+          .thenComparingLong(queue -> queue.entry.turn());
+
+  /** One step passes over about this many tasks that were cancelled in their places. */
+  private static final int MAX_SKIPPED = 500;
+
+  /** Each is in the journal's snapshot, so a job that fails fast must not make ever more. */
+  private static final int MAX_PAUSING = 1_000;
+
+  public final long id;
+  final LaneQueues.Entry entry = new LaneQueues.Entry();
+  public final LanePart lanePart;
+
+  /** Tasks that were claimed once and wait again. They go first. */
+  public final Set<TaskRef> returned = new LinkedHashSet<>();
+
+  /** Tasks that failed, and are not yet due to be tried again. */
+  public final Set<TaskRef> pausing = new LinkedHashSet<>();
+
+  /** Null until a task of it fails. */
+  public @Nullable FailingPeers failing;
+
+  /** While positive, nothing in it starts. Change it through {@link ShardState#hold}. */
+  public int holds;
+
+  /** Whether it is held until its head has passed a long run of cancelled tasks. */
+  public boolean skipping;
+
+  /** See {@link QueueRow#cancelling}. */
+  public boolean cancelling;
+
+  public JobNotes notes;
+
+  /** Change it through {@link ShardState#decide}, but for the tasks awaited. */
+  public Gate gate;
+
+  /** Null unless its tasks have a {@code max_running}. */
+  public @Nullable JobLimit limit;
+
+  public int claims;
+  public long running;
+  public long usedAtMs;
+  public QueueTimes times;
+
+  private final QueueKey key;
+  private final ShardBatch batch;
+  private final QueueFront front;
+  private long waitingBytes;
+  private long succeeded;
+  private long failed;
+  private long cancelled;
+  private long lost;
+  private long lastBlock;
+  private @Nullable Long firstBlock;
+
+  /** Its running count is left for the claims to restore. */
+  public TaskQueue(QueueRow row, LanePart lanePart, TaskCache cache) {
+    this.lanePart = lanePart;
+    id = row.id();
+    key = row.key();
+    batch = cache.batch;
+    front = new QueueFront(row, cache);
+    waitingBytes = row.waitingBytes();
+    succeeded = row.succeeded();
+    failed = row.failed();
+    cancelled = row.cancelled();
+    lost = row.lost();
+    lastBlock = row.lastBlock();
+    firstBlock = row.firstBlock();
+    cancelling = row.cancelling();
+    times = row.times();
+    notes = row.notes();
+    gate = row.gate();
+  }
+
+  public LanePart lanePart() {
+    return lanePart;
+  }
+
+  public QueueKey key() {
+    return key;
+  }
+
+  public long waiting() {
+    return front.tail() - running - succeeded - failed - cancelled - lost;
+  }
+
+  public boolean startable() {
+    return startableTasks() > 0;
+  }
+
+  /** How many of its tasks could start now, given slots. */
+  public long startableTasks() {
+    return limit == null ? ready() : Math.min(ready(), limit.spare());
+  }
+
+  /** How many could, but for their job's limit. */
+  public long ready() {
+    boolean mayStart = key.after().isEmpty() || gate.open();
+    boolean anyDue = waiting() > pausing.size() && pausing.size() < MAX_PAUSING;
+    return holds == 0 && mayStart && anyDue ? waiting() - pausing.size() : 0;
+  }
+
+  public boolean awaitsJobs() {
+    return !key.after().isEmpty() && !gate.decided();
+  }
+
+  /** Whether it goes before another startable queue of its lane. */
+  public boolean before(TaskQueue other) {
+    return ORDER.compare(this, other) < 0;
+  }
+
+  /** The task that a grant would take. The queue must be startable. Null if the disk has failed. */
+  public @Nullable OpenTask peek() {
+    return batch.unlessLost(this::next);
+  }
+
+  public FailingPeers failingPeers() {
+    failing = failing == null ? new FailingPeers() : failing;
+    return failing;
+  }
+
+  public long head() {
+    return front.head();
+  }
+
+  public long waitingBytes() {
+    return waitingBytes;
+  }
+
+  public boolean idle() {
+    return waiting() == 0 && claims == 0 && holds == 0;
+  }
+
+  public QueueRow row() {
+    return new QueueRow(
+        id,
+        key,
+        head(),
+        front.tail(),
+        running,
+        succeeded,
+        failed,
+        cancelled,
+        lost,
+        lastBlock,
+        firstBlock,
+        waitingBytes,
+        cancelling,
+        times,
+        notes,
+        gate);
+  }
+
+  TaskRef append(TaskRequest request, long nowMs) {
+    if (front.tail() == 0) {
+      times = QueueTimes.beginning(nowMs);
+    }
+    OpenTask task = front.append(request, nowMs);
+    waitingBytes += task.row().length;
+    return task.ref();
+  }
+
+  /** There must be a waiting task. One that was returned stays so until its claim changes. */
+  OpenTask take() {
+    if (!returned.isEmpty() || waiting() == pausing.size()) {
+      return next();
+    }
+    OpenTask task = front.removeFirst();
+    leave(task);
+    return task;
+  }
+
+  /** Stops counting the bytes of a task that was never claimed. Format 1 did not count them in. */
+  public void leave(OpenTask task) {
+    waitingBytes = Math.max(0, waitingBytes - task.row().length);
+  }
+
+  /** Forgets a task that was cancelled in its place. */
+  public void drop(TaskRef task) {
+    front.drop(task);
+  }
+
+  /** Does a bounded part of finding the next task, and answers whether the rest is quick. */
+  boolean seek() {
+    long cancelledInPlace = front.tail() - head() - (waiting() - returned.size() - pausing.size());
+    return cancelledInPlace <= MAX_SKIPPED || front.skipCancelled(MAX_SKIPPED);
+  }
+
+  public void finished(Task.State state, long block) {
+    switch (state) {
+      case SUCCEEDED -> succeeded++;
+      case FAILED -> failed++;
+      case CANCELLED -> cancelled++;
+      case LOST -> lost++;
+      case WAITING, RUNNING -> throw new IllegalArgumentException(state + " is not final");
+    }
+    if (lastBlock == 0) {
+      firstBlock = block;
+    }
+    lastBlock = block;
+  }
+
+  private OpenTask next() {
+    Set<TaskRef> first = returned.isEmpty() && waiting() == pausing.size() ? pausing : returned;
+    return first.isEmpty() ? front.first() : OpenTask.load(first.iterator().next(), batch);
+  }
+}

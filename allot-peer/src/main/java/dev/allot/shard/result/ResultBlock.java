@@ -1,0 +1,50 @@
+package dev.allot.shard.result;
+
+import dev.allot.api.Task;
+import dev.allot.codec.Codec;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * Results that were recorded together. A shard's blocks are numbered in order, and form its feed.
+ */
+public record ResultBlock(long ageMs, List<LaneResults> lanes) {
+
+  public int bytes() {
+    return lanes.stream().mapToInt(part -> part.encoded().length).sum();
+  }
+
+  /**
+   * One lane's results. They stay encoded, so that an owner can pass them on unread.
+   *
+   * @param states a bit for each state among them; 0 before data format 3
+   */
+  @SuppressWarnings("ArrayRecordComponent") // Never compared.
+  public record LaneResults(int lane, byte[] encoded, int states) {
+    static LaneResults of(int lane, List<Task> tasks) {
+      int states = 0;
+      for (Task task : tasks) {
+        states |= bitOf(task.state());
+      }
+      return new LaneResults(lane, Codec.PLAIN.encode(tasks.toArray(Task[]::new)), states);
+    }
+
+    boolean mayHave(Task.State state) {
+      return states == 0 || (states & bitOf(state)) != 0;
+    }
+
+    private static int bitOf(Task.State state) {
+      return switch (state) {
+        case SUCCEEDED -> 1;
+        case FAILED -> 2;
+        case CANCELLED -> 4;
+        case LOST -> 8;
+        case WAITING, RUNNING -> 0;
+      };
+    }
+
+    public List<Task> tasks() {
+      return Arrays.asList(Codec.PLAIN.decode(encoded, Task[].class));
+    }
+  }
+}

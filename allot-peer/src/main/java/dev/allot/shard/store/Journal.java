@@ -1,0 +1,81 @@
+package dev.allot.shard.store;
+
+import dev.allot.codec.Codec;
+import dev.allot.env.Store;
+import dev.allot.shard.ShardRecord;
+import dev.allot.shard.ShardState;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Stores a shard's in-memory state as a snapshot and the records since. A new snapshot starts over
+ * at the first row, so nothing is ever deleted, and a takeover reads an amount that the backlog
+ * does not change.
+ */
+public final class Journal {
+  private static final int MIN_BYTES_BETWEEN_SNAPSHOTS = 32 << 10;
+  private static final int SNAPSHOTS_WORTH_BETWEEN = 4;
+  private static final int ROWS_PER_READ = 512;
+
+  private final ShardBatch batch;
+
+  /** The rows written in this term, by place, which saves reading them to overwrite them. */
+  private final List<byte[]> written = new ArrayList<>();
+
+  private long sequence;
+  private int place;
+  private long bytesUntilSnapshot;
+
+  public Journal(ShardBatch batch) {
+    this.batch = batch;
+  }
+
+  /** Rows past the last record are from before the snapshot, which their sequence gives away. */
+  public List<ShardRecord> read() {
+    List<ShardRecord> records = new ArrayList<>();
+    while (true) {
+      List<Store.Row> rows =
+          batch.scan(
+              RowKeys.journal(records.size()),
+              RowKeys.journal(Long.MAX_VALUE),
+              ROWS_PER_READ,
+              MIN_BYTES_BETWEEN_SNAPSHOTS);
+      for (Store.Row row : rows) {
+        ShardRecord entry = Codec.PLAIN.decode(row.value(), ShardRecord.class);
+        if (!records.isEmpty() && entry.sequence() != sequence + 1) {
+          return records;
+        }
+        sequence = entry.sequence();
+        records.add(entry);
+      }
+      if (rows.isEmpty()) {
+        return records;
+      }
+    }
+  }
+
+  /**
+   * Puts the state's changes in the batch, and returns them. A term's first record is a snapshot.
+   */
+  public ShardRecord write(ShardState state) {
+    ShardRecord changes = state.takeChanges(++sequence);
+    if (bytesUntilSnapshot > 0 && changes.retiredLanes().isEmpty()) {
+      bytesUntilSnapshot -= store(++place, changes);
+      return changes;
+    }
+    place = 0;
+    long bytes = store(place, state.snapshot(sequence));
+    bytesUntilSnapshot = Math.max(MIN_BYTES_BETWEEN_SNAPSHOTS, SNAPSHOTS_WORTH_BETWEEN * bytes);
+    return changes;
+  }
+
+  private int store(int at, ShardRecord entry) {
+    byte[] key = RowKeys.journal(at);
+    if (at == written.size()) {
+      written.add(batch.replace(key, batch.read(key), entry));
+    } else {
+      written.set(at, batch.replace(key, written.get(at), entry));
+    }
+    return written.get(at).length;
+  }
+}

@@ -1,0 +1,243 @@
+package dev.allot.shard.store;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import dev.allot.codec.Codec;
+import dev.allot.env.Room;
+import dev.allot.env.Store;
+import dev.allot.replication.Change;
+import dev.allot.replication.ShardLog;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** The writes that the shard will append next, and what must wait until they are committed. */
+public final class ShardBatch {
+  /** Past this many, work gathers in the open batch. Only a shard that is busy gets that far. */
+  private static final int MAX_UNCOMMITTED = 2;
+
+  private static final int MAX_GATHERED_BYTES = 256 << 10;
+
+  private final ShardLog log;
+  private final Runnable onDue;
+  private final Map<ByteBuffer, Change> latest = new HashMap<>();
+  private List<Change> changes = new ArrayList<>();
+  private List<Runnable> onCommit = new ArrayList<>();
+  private long number;
+  private int bytes;
+  private int uncommitted;
+  private long appendedBytes;
+  private boolean used;
+  private boolean lost;
+  private boolean withheld;
+
+  private static final class LogLost extends RuntimeException {}
+
+  /** {@code onDue} is told when the batch may have become {@link #due}. */
+  public ShardBatch(ShardLog log, Runnable onDue) {
+    this.log = log;
+    this.onDue = onDue;
+  }
+
+  public <T> @Nullable T get(byte[] key, Class<T> type) {
+    byte[] value = read(key);
+    return value == null ? null : Codec.PLAIN.decode(value, type);
+  }
+
+  /** Reads a row that the shard's state says is there. */
+  public byte[] require(byte[] key) {
+    byte[] value = read(key);
+    if (value == null) {
+      throw rowMissing();
+    }
+    return value;
+  }
+
+  /** A log whose disk has failed reads as empty until it closes. On any other, this is a bug. */
+  public RuntimeException rowMissing() {
+    checkState(!log.live(), "a row that the shard counts on is missing");
+    return new LogLost();
+  }
+
+  /**
+   * Runs some of the shard's work. If the disk fails under it, or it throws, the state in memory
+   * may be half changed, and the shard does nothing more.
+   */
+  public void guarded(Runnable action) {
+    try {
+      if (!lost) {
+        action.run();
+      }
+    } catch (RuntimeException e) {
+      stop(e);
+    }
+  }
+
+  /** As {@link #guarded}, for a read. Null if the disk has failed. */
+  public <T> @Nullable T unlessLost(Supplier<@Nullable T> read) {
+    try {
+      return lost ? null : read.get();
+    } catch (RuntimeException e) {
+      stop(e);
+      return null;
+    }
+  }
+
+  private void stop(RuntimeException cause) {
+    lost = true;
+    if (!(cause instanceof LogLost)) {
+      log.quarantine(cause);
+    }
+  }
+
+  public Room room() {
+    return log.room();
+  }
+
+  /** See {@link ShardLog#fullDisk}. */
+  public @Nullable String fullDisk() {
+    return log.fullDisk();
+  }
+
+  /** Reads rows that the open batch has not written, and that nothing writes meanwhile. */
+  public void fetch(List<byte[]> keys, Consumer<List<Store.Row>> onFound) {
+    log.fetch(keys, rows -> guarded(() -> onFound.accept(rows)));
+  }
+
+  /** Changes whenever the open batch is appended. */
+  public long number() {
+    return number;
+  }
+
+  public boolean writable() {
+    return log.writable() && !lost && !withheld;
+  }
+
+  /** Keeps the shard from taking, starting or showing tasks, while its own writes go on. */
+  public void withhold(boolean now) {
+    withheld = now;
+  }
+
+  public boolean withheld() {
+    return withheld;
+  }
+
+  public boolean lost() {
+    return lost;
+  }
+
+  /** Sees only what has been appended. */
+  public List<Store.Row> scan(byte[] from, byte[] to, int maxRows, int maxBytes) {
+    return log.scan(from, to, maxRows, maxBytes);
+  }
+
+  /** What a row that a scan found holds after the open batch. */
+  public byte @Nullable [] latest(Store.Row row) {
+    Change pending = latest.get(ByteBuffer.wrap(row.key()));
+    return pending == null ? row.value() : pending.after();
+  }
+
+  /** It costs a read, of what it overwrites. */
+  public void put(byte[] key, Object value) {
+    replace(key, read(key), value);
+  }
+
+  /** As {@link #put}, without the read, for a key that has no row. Returns what is stored. */
+  public byte[] insert(byte[] key, Object value) {
+    return replace(key, null, value);
+  }
+
+  /** As {@link #insert}, for a row that holds {@code before}. */
+  public byte[] replace(byte[] key, byte @Nullable [] before, Object value) {
+    byte[] after = Codec.PLAIN.encode(value);
+    add(new Change(key, before, after));
+    return after;
+  }
+
+  public void delete(byte[] key) {
+    add(new Change(key, read(key), null));
+  }
+
+  /** Deletes a row that was read as it is now, without reading it again. */
+  public void delete(Store.Row row) {
+    add(new Change(row.key(), row.value(), null));
+  }
+
+  /** Runs once all that the shard now knows is on three disks, and it is still the owner. */
+  public void afterCommit(Runnable action) {
+    onCommit.add(action);
+    use();
+  }
+
+  /** As {@link #afterCommit}, but ahead of the batch's other actions. */
+  public void firstAfterCommit(Runnable action) {
+    onCommit.addFirst(action);
+  }
+
+  /** Makes sure that the batch is appended, for changes that only the journal will carry. */
+  public void use() {
+    used = true;
+    if (due()) {
+      onDue.run();
+    }
+  }
+
+  long uncommittedBytes() {
+    return appendedBytes + bytes;
+  }
+
+  public boolean used() {
+    return used;
+  }
+
+  /** Whether all that was ever put in it is on three disks. */
+  public boolean allCommitted() {
+    return !used && uncommitted == 0;
+  }
+
+  /** Whether it should be appended in this turn. */
+  public boolean due() {
+    return used && (uncommitted < MAX_UNCOMMITTED || bytes >= MAX_GATHERED_BYTES);
+  }
+
+  public void append() {
+    List<Change> writes = changes;
+    List<Runnable> actions = onCommit;
+    changes = new ArrayList<>();
+    onCommit = new ArrayList<>();
+    latest.clear();
+    int size = bytes;
+    appendedBytes += size;
+    bytes = 0;
+    used = false;
+    number++;
+    uncommitted++;
+    log.append(writes, () -> committed(actions, size));
+  }
+
+  private void committed(List<Runnable> actions, int size) {
+    appendedBytes -= size;
+    uncommitted--;
+    actions.forEach(this::guarded);
+    if (due()) {
+      onDue.run();
+    }
+  }
+
+  public byte @Nullable [] read(byte[] key) {
+    Change pending = latest.get(ByteBuffer.wrap(key));
+    return pending == null ? log.get(key) : pending.after();
+  }
+
+  private void add(Change change) {
+    changes.add(change);
+    bytes += change.bytes();
+    latest.put(ByteBuffer.wrap(change.key()), change);
+    use();
+  }
+}

@@ -1,0 +1,31 @@
+package dev.allot.shard.usage;
+
+import com.google.common.collect.Maps;
+import java.util.List;
+import java.util.Map;
+
+/** Each lane's cumulative due and service on one shard, at one moment. */
+public record UsageSample(List<Total> lanes) {
+  /** Slot-milliseconds since the lane first used the shard. It goes by its serial, not its id. */
+  public record Total(long lane, long dueMs, long serviceMs) {}
+
+  /** The totals this far along a straight line to a later sample, which may have more lanes. */
+  UsageSample towards(UsageSample later, long elapsedMs, long betweenMs) {
+    if (elapsedMs <= 0) {
+      return this;
+    }
+    double part = (double) elapsedMs / Math.max(elapsedMs, betweenMs);
+    Map<Long, Total> earlier = Maps.uniqueIndex(lanes, Total::lane);
+    return new UsageSample(
+        later.lanes.stream()
+            .map(
+                to -> {
+                  Total from = earlier.getOrDefault(to.lane, new Total(to.lane, 0, 0));
+                  return new Total(
+                      to.lane,
+                      from.dueMs + Math.round(part * (double) (to.dueMs - from.dueMs)),
+                      from.serviceMs + Math.round(part * (double) (to.serviceMs - from.serviceMs)));
+                })
+            .toList());
+  }
+}

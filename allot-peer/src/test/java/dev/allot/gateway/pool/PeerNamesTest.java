@@ -1,0 +1,63 @@
+package dev.allot.gateway.pool;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.allot.api.Peers;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class PeerNamesTest {
+  private static final Peers POOL =
+      new Peers(
+          1,
+          List.of(
+              peer("a1", "node1.east.example", "10.0.0.1:7400", "https://p1.example:7401"),
+              peer("b2", "node10", "[fd00::2]:7400", "https://[fd00::2]:7401"),
+              peer("c3", "twin", "10.0.0.3:7400", "https://10.0.0.3:7401"),
+              peer("d4", "twin", "10.0.0.3:7500", "")));
+
+  private static Peers.Peer peer(String id, String host, String address, String url) {
+    return new Peers.Peer(id, address, 1, "up", List.of(), "", host, url, Map.of(), false, null);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "a1, a1",
+    "NODE1, a1",
+    "node1.east.example., a1",
+    "10.0.0.1, a1",
+    "p1.example, a1",
+    "https://p1.example:7401/, a1",
+    "node10, b2",
+    "fd00::2, b2",
+    "10.0.0.3:7500, d4"
+  })
+  void anyNameThatPeersShowsFindsIt(String name, String id) {
+    assertThat(PeerNames.only(name, POOL).id()).isEqualTo(id);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "twin, '10.0.0.3:7400 (c3), 10.0.0.3:7500 (d4)'",
+    "node, no peer",
+    "10, no peer",
+    "'', no peer"
+  })
+  void aNameMustStandForExactlyOne(String name, String cause) {
+    assertThatThrownBy(() -> PeerNames.only(name, POOL)).hasMessageContaining(cause);
+  }
+
+  @Test
+  void aHostStandsForAllItsPeersButAShortNameNeverForTwoHosts() {
+    List<Peers.Peer> peers = new ArrayList<>(POOL.peers());
+    peers.add(peer("e5", "node1.west.example", "10.0.1.1:7400", ""));
+
+    assertThat(PeerNames.onOneHost("twin", peers)).map(Peers.Peer::id).containsExactly("c3", "d4");
+    assertThatThrownBy(() -> PeerNames.onOneHost("node1", peers)).hasMessageContaining("2 peers");
+  }
+}

@@ -1,0 +1,241 @@
+package dev.allot.replication;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.allot.api.ApiError;
+import dev.allot.api.Reply;
+import dev.allot.env.Address;
+import dev.allot.env.Context;
+import dev.allot.env.DiskException;
+import dev.allot.env.PeerId;
+import dev.allot.env.Room;
+import dev.allot.env.StandingLinks;
+import dev.allot.membership.Membership;
+import dev.allot.replication.log.Patience;
+import dev.allot.replication.log.Quarantines;
+import dev.allot.replication.repair.HistoryPacer;
+import dev.allot.replication.storage.DiskHealth;
+import dev.allot.replication.storage.GroupCommit;
+import dev.allot.view.Member;
+import dev.allot.view.ReplicaSet;
+import dev.allot.view.Seat;
+import dev.allot.view.ShardAmendment;
+import dev.allot.view.View;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Routes views, messages and disk faults to this incarnation's shards. */
+public final class ReplicaManager implements Replication {
+  private static final int PROPOSAL_TICKS = 500 / Term.TICK_MS;
+
+  private final Context context;
+  private final Membership membership;
+  private final DiskHealth diskHealth;
+  private final GroupCommit disk;
+  private final Site site;
+  private final StandingLinks links;
+  private final List<ReplicaHost> holdings = new ArrayList<>();
+  private @Nullable View view;
+  private boolean ticking;
+  private long ticks;
+  private long tickDueMs;
+
+  public ReplicaManager(Context context, Membership membership, ShardLog.Listener listener) {
+    this.context = context;
+    this.membership = membership;
+    this.disk = new GroupCommit(context, this::diskFaulted);
+    this.diskHealth = new DiskHealth(context, disk);
+    this.links = new StandingLinks(context);
+    Outbox outbox = new Outbox(context);
+    HistoryPacer pacer = new HistoryPacer(context.loop());
+    this.site =
+        new Site(
+            context,
+            membership,
+            listener,
+            disk,
+            outbox,
+            pacer,
+            diskHealth,
+            new Patience(),
+            new Quarantines(context.loop()));
+  }
+
+  @Override
+  public void viewChanged(View later) {
+    if (view == null) {
+      // What failed earlier is thrown at the store's first use.
+      context.store().onFailure(disk::fault);
+      context.store().onRoomChanged(this::roomChanged);
+    }
+    view = later;
+    while (holdings.size() < later.shards().count()) {
+      holdings.add(new ReplicaHost(site, holdings.size()));
+    }
+    diskHealth.setSidelined(later.shards().sidelined().contains(context.self()));
+    holdings.forEach(host -> host.setView(later));
+    advance();
+    links.keep(new ShardOverview(later).setMates(context.self()));
+  }
+
+  @Override
+  public void receive(PeerId from, ReplicationMessage message) {
+    List<ShardMessage> messages =
+        switch (message) {
+          case ReplicationMessage.Parcel parcel -> parcel.messages();
+        };
+    disk.guard(() -> deliver(from, messages));
+    keepTicking();
+  }
+
+  private void deliver(PeerId from, List<ShardMessage> messages) {
+    for (int i = 0; i < messages.size() && !disk.faulted(); i++) {
+      ShardMessage message = messages.get(i);
+      if (message.shard() >= 0 && message.shard() < holdings.size()) {
+        holdings.get(message.shard()).receive(from, message);
+      } else {
+        membership.heardOf(message.term(), from);
+      }
+    }
+  }
+
+  @Override
+  public void refused(Address address) {
+    for (int shard = 0; shard < holdings.size(); shard++) {
+      for (Seat seat : requireNonNull(view).shards().set(shard).seats()) {
+        if (seat.address().equals(address)) {
+          holdings.get(shard).refused(seat.id());
+        }
+      }
+    }
+  }
+
+  @Override
+  public boolean handedOver() {
+    return view == null || new ShardOverview(view).handedOver(context.self());
+  }
+
+  @Override
+  public void forceRecovery(int shard, boolean confirmed, Reply<String> whatCouldBeLost) {
+    if (view == null) {
+      whatCouldBeLost.fail(
+          new ApiError(ApiError.Code.UNAVAILABLE, "this peer is not a member of a pool yet"));
+    } else if (shard < 0 || shard >= view.shards().count()) {
+      whatCouldBeLost.fail(new ApiError(ApiError.Code.NOT_FOUND, "there is no shard " + shard));
+    } else if (view.shards().set(shard).waiting() == null) {
+      whatCouldBeLost.fail(
+          new ApiError(
+              ApiError.Code.CONFLICT, "shard " + shard + " is not waiting for an operator"));
+    } else {
+      ReplicaSet set = view.shards().set(shard);
+      if (confirmed) {
+        context.trace().log("an operator forces the recovery of shard " + shard);
+        insist(new ShardAmendment.Force(shard, set.term()));
+      }
+      whatCouldBeLost.ok("Shard " + shard + " " + set.waiting() + ".");
+    }
+  }
+
+  @Override
+  public List<String> waitingFor() {
+    List<String> sentences = diskHealth.complaints();
+    if (view != null) {
+      sentences.addAll(new ShardOverview(view).waitingFor());
+    }
+    return sentences;
+  }
+
+  /** Repeats the operator's word for as long as the wait that it was given for lasts. */
+  private void insist(ShardAmendment.Force force) {
+    ReplicaSet set = requireNonNull(view).shards().set(force.shard());
+    if (set.term() == force.term() && set.waiting() != null) {
+      membership.propose(force);
+      context.loop().afterMs((long) PROPOSAL_TICKS * Term.TICK_MS, () -> insist(force));
+    }
+  }
+
+  private void advance() {
+    View current = requireNonNull(view);
+    Member self = requireNonNull(current.member(context.self()));
+    holdings.forEach(host -> disk.guard(() -> host.advance(self)));
+    disk.guard(() -> diskHealth.followHealing(new ShardOverview(current), self));
+    keepTicking();
+  }
+
+  private void diskFaulted(DiskException cause) {
+    boolean wasFailing = diskHealth.failing();
+    holdings.forEach(ReplicaHost::diskLost);
+    diskHealth.faulted(cause, requireNonNull(view).epoch());
+    if (!wasFailing) {
+      proposeAboutOwnDisk();
+    }
+    keepTicking();
+  }
+
+  private void roomChanged() {
+    proposeAboutOwnDisk();
+    keepTicking();
+  }
+
+  private boolean roomUntold() {
+    return requireNonNull(view).shards().room(context.self()) != diskHealth.room();
+  }
+
+  private void proposeAboutOwnDisk() {
+    long term = requireNonNull(view).shards().set(0).term();
+    if (roomUntold()) {
+      membership.propose(new ShardAmendment.DiskRoom(0, term, context.self(), diskHealth.room()));
+    }
+    if (diskHealth.mayReturn() && !membership.slow()) {
+      membership.propose(new ShardAmendment.Reinstate(0, term, context.self()));
+    }
+    if (!diskHealth.failing()) {
+      holdings.forEach(ReplicaHost::renewIfVacant);
+    }
+    if (diskHealth.room() != Room.AMPLE && !diskHealth.sidelined()) {
+      membership.propose(new ShardAmendment.Sideline(0, term, context.self(), true));
+    }
+  }
+
+  private void makeRoom() {
+    View current = requireNonNull(view);
+    Member self = requireNonNull(current.member(context.self()));
+    if (diskHealth.failing()
+        && new ShardOverview(current).unneeded(self)
+        && diskHealth.makeRoom()) {
+      holdings.forEach(ReplicaHost::diskLost);
+    }
+  }
+
+  /** A peer that holds nothing needs no ticks. */
+  private void keepTicking() {
+    if (!ticking
+        && view != null
+        && (diskHealth.room() != Room.AMPLE
+            || roomUntold()
+            || diskHealth.sidelined()
+            || holdings.stream().anyMatch(ReplicaHost::busy))) {
+      ticking = true;
+      tickDueMs = context.loop().nowMs() + Term.TICK_MS;
+      context.loop().afterMs(Term.TICK_MS, this::tick);
+    }
+  }
+
+  private void tick() {
+    ticking = false;
+    ticks++;
+    site.patience().tick(context.loop().nowMs() - tickDueMs);
+    disk.guard(
+        () -> {
+          holdings.forEach(ReplicaHost::tick);
+          long epoch = requireNonNull(view).epoch();
+          diskHealth.probe(epoch, () -> holdings.forEach(ReplicaHost::diskLost), this::advance);
+        });
+    if (ticks % PROPOSAL_TICKS == 0) {
+      proposeAboutOwnDisk();
+      makeRoom();
+    }
+    keepTicking();
+  }
+}

@@ -1,0 +1,74 @@
+package dev.allot.replication;
+
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import dev.allot.env.Mutation;
+import dev.allot.env.PeerId;
+import dev.allot.replication.storage.Lapses;
+import dev.allot.replication.storage.Position;
+import dev.allot.replication.storage.ReplicaState;
+import dev.allot.replication.storage.RowBytes;
+import dev.allot.replication.storage.UndoRecord;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A message about one shard. It counts only while the receiver's view is at the same term. */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, include = JsonTypeInfo.As.WRAPPER_ARRAY)
+@SuppressWarnings("ArrayRecordComponent") // Never compared.
+public sealed interface ShardMessage {
+  int shard();
+
+  long term();
+
+  /** The new owner asks what a disk holds. */
+  record Seal(int shard, long term) implements ShardMessage {}
+
+  /** The answer. Its sender has seen this term, and so takes nothing more from earlier ones. */
+  record Sealed(int shard, long term, ReplicaState copy, Lapses lapses) implements ShardMessage {}
+
+  /** The owner tells a disk to bring its copy to the source's state. */
+  record CatchUp(int shard, long term, PeerId source, ReplicaState target)
+      implements ShardMessage {}
+
+  /** Asks a source that is at {@code to} for what changed after {@code from}. */
+  record FetchPatch(int shard, long term, long request, long from, Position to)
+      implements ShardMessage {
+    boolean empty() {
+      return from == to.index();
+    }
+  }
+
+  /** The undo records of the next batches, and the source's present rows for their keys. */
+  record Patch(
+      int shard, long term, long request, List<UndoRecord> undoRecords, List<Mutation> rows)
+      implements ShardMessage {
+    public long bytes() {
+      return RowBytes.of(rows)
+          + undoRecords.stream().mapToLong(each -> RowBytes.of(each.overwritten())).sum();
+    }
+  }
+
+  /** Asks a whole copy for the next piece of history. */
+  record FetchHistory(int shard, long term, byte[] from) implements ShardMessage {}
+
+  /** The rows from a key on, as they were at a position. {@code next} is null after the last. */
+  record History(
+      int shard, long term, Position at, byte[] from, byte @Nullable [] next, List<Mutation> rows)
+      implements ShardMessage {}
+
+  /** One batch, with keys as they are stored. */
+  record Append(int shard, long term, long index, long committed, List<Change> batch)
+      implements ShardMessage {}
+
+  /** Asks a replica whether it is still in the term, and has been sent all up to {@code last}. */
+  record Confirm(int shard, long term, long round, long last) implements ShardMessage {}
+
+  /** What a replica has on its disk, and the last round that it has confirmed. */
+  record Synced(int shard, long term, long index, long round, boolean whole)
+      implements ShardMessage {}
+
+  /** Asks for the batches from an index on again. */
+  record Missing(int shard, long term, long from) implements ShardMessage {}
+
+  /** Tells a peer that the shard has moved on to this term. */
+  record Outdated(int shard, long term) implements ShardMessage {}
+}

@@ -1,0 +1,158 @@
+package dev.allot.replication;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.allot.api.Outage;
+import dev.allot.env.Address;
+import dev.allot.env.PeerId;
+import dev.allot.view.Member;
+import dev.allot.view.ReplicaSet;
+import dev.allot.view.Seat;
+import dev.allot.view.ShardTable;
+import dev.allot.view.View;
+import dev.allot.view.plan.ReplicaPlacement;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** What a view says about the shards as a whole, and about one peer's place among them. */
+public record ShardOverview(View view) {
+  /**
+   * A peer may go with a copy only if the set is whole and nobody is left to hand it to. Its disk
+   * then keeps its data. A suspect may yet be restored, so it is waited for.
+   */
+  boolean handedOver(PeerId peer) {
+    Member self = requireNonNull(view.member(peer));
+    List<Member> heirs =
+        view.members().stream()
+            .filter(member -> !member.id().equals(peer))
+            .filter(member -> ReplicaPlacement.mayInherit(member, view.shards().room(member.id())))
+            .limit(ReplicaSet.COPIES)
+            .toList();
+    return sets()
+        .filter(set -> set.lists(self))
+        .allMatch(set -> set.whole() && heirs.stream().allMatch(heir -> set.seated(heir.id())));
+  }
+
+  /** Whether every shard is whole without the peer's disk. */
+  boolean unneeded(Member peer) {
+    return sets().allMatch(set -> set.whole() && !set.lists(peer));
+  }
+
+  /** Whether every shard is whole without what the peer's disk held in that epoch. */
+  public boolean wholeSince(long epoch, Member peer) {
+    return sets().allMatch(set -> set.whole() && (set.term() > epoch || !set.lists(peer)));
+  }
+
+  public boolean anyForced() {
+    return sets().anyMatch(ReplicaSet::forced);
+  }
+
+  /** The replica with the least room, or null if all have enough. */
+  public ShardTable.@Nullable TightDisk tightest(ReplicaSet set) {
+    return view.shards().tightDisks().stream()
+        .filter(disk -> set.seated(disk.member()))
+        .max(Comparator.comparing(ShardTable.TightDisk::room))
+        .orElse(null);
+  }
+
+  public String describe(ShardTable.TightDisk disk) {
+    String state =
+        switch (disk.room()) {
+          case AMPLE, LOW -> "is nearly full";
+          case SHORT, SCARCE, RESERVE, LAST_OF_RESERVE -> "is full";
+          case NONE -> "is full or failing, and cannot be written";
+        };
+    return "disk of " + requireNonNull(view.member(disk.member())).name() + " " + state;
+  }
+
+  List<Address> setMates(PeerId peer) {
+    return sets()
+        .filter(set -> set.seated(peer))
+        .flatMap(set -> set.seats().stream())
+        .filter(seat -> !seat.id().equals(peer) && view.member(seat.id()) != null)
+        .map(Seat::address)
+        .distinct()
+        .toList();
+  }
+
+  /** One sentence for each cause, however many shards share it. */
+  List<String> waitingFor() {
+    Map<String, List<String>> shardsByCause = new LinkedHashMap<>();
+    for (int shard = 0; shard < view.shards().count(); shard++) {
+      String cause = cause(view.shards().set(shard));
+      if (cause != null) {
+        shardsByCause.computeIfAbsent(cause, _ -> new ArrayList<>()).add(String.valueOf(shard));
+      }
+    }
+    List<String> sentences = new ArrayList<>();
+    for (ShardTable.TightDisk disk : view.shards().tightDisks()) {
+      sentences.add("The " + describe(disk) + ". " + effectOf(disk));
+    }
+    copiesMissing().ifPresent(sentences::add);
+    shardsByCause.forEach(
+        (cause, shards) -> {
+          String subject = shards.size() == 1 ? "Shard " : "Each of shards ";
+          sentences.add(subject + String.join(", ", shards) + " " + cause + ".");
+        });
+    return sentences;
+  }
+
+  private String effectOf(ShardTable.TightDisk disk) {
+    long held = sets().filter(set -> set.seated(disk.member())).count();
+    if (held == 0) {
+      return "Other peers hold its shards of the task store until it has room. Free some space there.";
+    }
+    String effect =
+        switch (disk.room()) {
+          case AMPLE, LOW -> "refuse new tasks";
+          case SHORT, SCARCE, RESERVE ->
+              "take and start no tasks. Running tasks finish and cancels work, but a large job's results are recorded only as room comes";
+          case LAST_OF_RESERVE ->
+              "take and start no tasks, and their running tasks are paused. Cancels work";
+          case NONE -> "cannot serve";
+        };
+    return "Its %d shards of the task store %s. Free some space, add a peer, or shorten the retention."
+        .formatted(held, effect);
+  }
+
+  private Optional<String> copiesMissing() {
+    List<Integer> stopped =
+        IntStream.range(0, view.shards().count())
+            .filter(shard -> absentFrom(view.shards().set(shard)).findAny().isPresent())
+            .boxed()
+            .toList();
+    if (stopped.isEmpty()) {
+      return Optional.empty();
+    }
+    List<String> absent =
+        sets().flatMap(this::absentFrom).map(view::nameOf).distinct().sorted().toList();
+    return Optional.of(
+        "Each shard needs 3 copies, and those on %s do not answer, so %s. Start what is down, or add a peer."
+            .formatted(String.join(", ", absent), Outage.describe(stopped)));
+  }
+
+  private Stream<Seat> absentFrom(ReplicaSet set) {
+    return set.seats().stream().filter(seat -> !view.trusts(seat.id()));
+  }
+
+  private @Nullable String cause(ReplicaSet set) {
+    if (set.quarantine() != null) {
+      return "is quarantined after an internal error (%s), and is tried again now and then. Its tasks are kept. Report the error, with the log of %s"
+          .formatted(set.quarantine(), view.nameOf(set.seats().getFirst()));
+    }
+    return set.waiting() == null || absentFrom(set).findAny().isPresent()
+        ? null
+        : set.waiting() + ". To force it, see `allot recover --all-shards`";
+  }
+
+  private Stream<ReplicaSet> sets() {
+    return view.shards().sets().stream();
+  }
+}

@@ -1,0 +1,77 @@
+package dev.allot.replication.log;
+
+import dev.allot.env.PeerId;
+import dev.allot.replication.ShardMessage;
+import dev.allot.replication.Term;
+import dev.allot.replication.storage.Replica;
+
+/** A replica that is not the owner. It takes batches in order, once it has been patched. */
+public final class Follower {
+  private final Term term;
+  private final Replica replica;
+  private final PeerId owner;
+  private long synced;
+  private boolean syncedWhole;
+  private long round;
+  private long askedFor;
+
+  public Follower(Term term, Replica replica) {
+    this.term = term;
+    this.replica = replica;
+    this.owner = term.set().owner();
+  }
+
+  public void handle(ShardMessage.Append append) {
+    if (!inStep()) {
+      return;
+    }
+    if (append.index() == replica.last() + 1) {
+      replica.append(term.number(), append.committed(), append.batch());
+      if (term.set().whole()) {
+        replica.trim();
+      }
+      acknowledgeOnceSynced();
+    } else if (append.index() > replica.last() && askedFor != replica.last() + 1) {
+      askAgain();
+    }
+  }
+
+  public void handle(ShardMessage.Confirm confirm) {
+    if (inStep()) {
+      round = Math.max(round, confirm.round());
+      acknowledge();
+      if (confirm.last() > replica.last()) {
+        askAgain();
+      }
+    }
+  }
+
+  public void acknowledgeOnceSynced() {
+    if (!inStep()) {
+      return;
+    }
+    long index = replica.last();
+    boolean whole = replica.whole();
+    term.afterSync(
+        () -> {
+          synced = index;
+          syncedWhole = whole;
+          acknowledge();
+        });
+  }
+
+  /** The term's first batch is the last of the patch, so a copy that has it is exact. */
+  private boolean inStep() {
+    return replica.term() == term.number();
+  }
+
+  private void acknowledge() {
+    term.send(
+        owner, new ShardMessage.Synced(term.shard(), term.number(), synced, round, syncedWhole));
+  }
+
+  private void askAgain() {
+    askedFor = replica.last() + 1;
+    term.send(owner, new ShardMessage.Missing(term.shard(), term.number(), askedFor));
+  }
+}

@@ -1,0 +1,366 @@
+package dev.allot.replication.log;
+
+import dev.allot.env.Context;
+import dev.allot.env.DiskException;
+import dev.allot.env.PeerId;
+import dev.allot.env.Room;
+import dev.allot.env.Store;
+import dev.allot.replication.Change;
+import dev.allot.replication.ShardFact;
+import dev.allot.replication.ShardLog;
+import dev.allot.replication.ShardMessage;
+import dev.allot.replication.ShardOverview;
+import dev.allot.replication.Term;
+import dev.allot.replication.storage.GroupCommit;
+import dev.allot.replication.storage.Replica;
+import dev.allot.replication.storage.StoreKeys;
+import dev.allot.view.ShardAmendment;
+import dev.allot.view.ShardTable;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The owner's side of a term. It begins with an empty batch, and opens when that is on all three
+ * disks, which commits all before it. Batches go to the replicas and to this disk at the same time,
+ * and none waits for the one before.
+ */
+public final class OwnedLog implements ShardLog {
+  /** New work is refused past this much that is not yet committed. */
+  public static final long WINDOW_BYTES = 16 << 20;
+
+  private static final int RESENT_BYTES = 2 << 20;
+
+  private final Term term;
+  private final Replica local;
+  private final GroupCommit disk;
+  private final ReplicaProgress own;
+  private final List<ReplicaProgress> followers = new ArrayList<>();
+  private final List<ReplicaProgress> replicas = new ArrayList<>();
+  private final Deque<Pending> pending = new ArrayDeque<>();
+  private final ReplicaWatch watch;
+  private final long firstIndex;
+  private long committed;
+  private long round;
+  private long pendingBytes;
+  private boolean confirmScheduled;
+  private boolean open;
+  private boolean served;
+  private ShardTable.@Nullable TightDisk tightest;
+  private @Nullable Quarantine quarantine;
+
+  private record Quarantine(String error, long untilMs) {}
+
+  /** Waits for an index to be synced, and for a round to be confirmed if it has no batch. */
+  private record Pending(
+      long index,
+      long round,
+      ShardMessage.@Nullable Append append,
+      int bytes,
+      Runnable onCommitted) {}
+
+  public OwnedLog(Term term, Replica local) {
+    this.term = term;
+    this.local = local;
+    this.disk = term.site().disk();
+    term.set().replicas().forEach(peer -> replicas.add(new ReplicaProgress(peer)));
+    own = replicas.getFirst();
+    followers.addAll(replicas.subList(1, replicas.size()));
+    watch = new ReplicaWatch(term, replicas);
+    committed = local.state().committed();
+    firstIndex = local.last() + 1;
+  }
+
+  public void start() {
+    term.observe(
+        new ShardFact.TermStarted(
+            term.shard(), term.number(), local.position(), term.set().forced()));
+    local.append(term.number(), committed, List.of());
+    pending.add(new Pending(firstIndex, 0, null, 0, this::open));
+    followers.forEach(this::prompt);
+    syncOwnDisk();
+    viewChanged();
+  }
+
+  private void open() {
+    open = true;
+    term.observe(new ShardFact.LogOpened(term.shard(), term.number(), firstIndex));
+    served = true;
+    term.site().listener().opened(term.shard(), this);
+  }
+
+  public void close() {
+    pending.clear();
+    open = false;
+    stopServing();
+  }
+
+  private void stopServing() {
+    if (served) {
+      served = false;
+      term.site().listener().closed(term.shard());
+    }
+  }
+
+  /** Runs the shard's own code. */
+  private void confine(Runnable action) {
+    try {
+      if (live()) {
+        action.run();
+      }
+    } catch (RuntimeException e) {
+      quarantine(e);
+    }
+  }
+
+  @Override
+  public void quarantine(RuntimeException error) {
+    if (quarantine != null) {
+      return;
+    }
+    // Every team sees this, and the error's message may quote one team's task.
+    String name = error.getClass().getSimpleName();
+    quarantine = new Quarantine(name, term.site().quarantines().begin(term.shard()));
+    Context context = term.site().context();
+    context
+        .loop()
+        .atEndOfTurn(
+            () -> {
+              context.trace().bug("shard " + term.shard() + " is quarantined", error);
+              stopServing();
+            });
+  }
+
+  @Override
+  public boolean live() {
+    return term.live() && quarantine == null;
+  }
+
+  @Override
+  public Room room() {
+    return tightest == null ? Room.AMPLE : tightest.room();
+  }
+
+  @Override
+  public @Nullable String fullDisk() {
+    return tightest == null ? null : "the " + new ShardOverview(term.view()).describe(tightest);
+  }
+
+  @Override
+  public long term() {
+    return term.number();
+  }
+
+  @Override
+  public byte @Nullable [] get(byte[] key) {
+    try {
+      return live() ? disk.get(local.keys().stored(key)) : null;
+    } catch (DiskException e) {
+      disk.fault(e);
+      return null;
+    }
+  }
+
+  @Override
+  public List<Store.Row> scan(byte[] from, byte[] to, int maxRows, int maxBytes) {
+    if (!live()) {
+      return List.of();
+    }
+    try {
+      return StoreKeys.plain(
+          disk.scan(local.keys().stored(from), local.keys().stored(to), maxRows, maxBytes));
+    } catch (DiskException e) {
+      disk.fault(e);
+      return List.of();
+    }
+  }
+
+  @Override
+  public void fetch(List<byte[]> keys, Consumer<List<Store.Row>> onFound) {
+    if (live()) {
+      List<byte[]> stored = keys.stream().map(local.keys()::stored).toList();
+      disk.guard(
+          () -> disk.fetch(stored, rows -> confine(() -> onFound.accept(StoreKeys.plain(rows)))));
+    }
+  }
+
+  @Override
+  public void append(List<Change> batch, Runnable onCommitted) {
+    if (!live()) {
+      return;
+    }
+    if (batch.isEmpty()) {
+      confirm(onCommitted);
+      return;
+    }
+    List<Change> stored = new ArrayList<>(batch.size());
+    int bytes = 0;
+    for (Change change : batch) {
+      stored.add(local.keys().stored(change));
+      bytes += stored.getLast().bytes();
+    }
+    ShardMessage.Append append =
+        new ShardMessage.Append(term.shard(), term.number(), local.last() + 1, committed, stored);
+    for (ReplicaProgress follower : followers) {
+      term.send(follower.peer, append, bytes);
+    }
+    local.append(term.number(), committed, stored);
+    if (term.set().whole()) {
+      local.trim();
+    }
+    pending.add(new Pending(append.index(), 0, append, bytes, onCommitted));
+    pendingBytes += bytes;
+    syncOwnDisk();
+  }
+
+  @Override
+  public boolean writable() {
+    boolean writable = live() && pendingBytes < WINDOW_BYTES;
+    for (int i = 0; i < replicas.size(); i++) {
+      writable &= replicas.get(i).keepingUp();
+    }
+    return writable;
+  }
+
+  public void handle(PeerId from, ShardMessage.Synced synced) {
+    ReplicaProgress follower = progressOf(from);
+    if (follower != null) {
+      follower.advance(synced.index(), synced.round(), synced.whole(), local.last());
+      commit();
+    }
+  }
+
+  public void handle(PeerId from, ShardMessage.Missing missing) {
+    int bytes = 0;
+    for (Pending next : pending) {
+      if (next.append() != null && next.index() >= missing.from() && bytes < RESENT_BYTES) {
+        term.send(from, next.append(), next.bytes());
+        bytes += next.bytes();
+      }
+    }
+  }
+
+  /** A replica that is still fetching its patch is not stalled. */
+  public void askedForPatch(PeerId from, long index) {
+    ReplicaProgress follower = progressOf(from);
+    if (follower != null && index > follower.patchedTo) {
+      follower.patchedTo = index;
+      follower.stalledTicks = 0;
+    }
+  }
+
+  public void refused(PeerId peer) {
+    ReplicaProgress follower = progressOf(peer);
+    if (follower != null) {
+      follower.refused = true;
+    }
+  }
+
+  public void viewChanged() {
+    followers.forEach(follower -> follower.absent = !term.present(follower.peer));
+    tightest = new ShardOverview(term.view()).tightest(term.set());
+  }
+
+  public void tick() {
+    if (watch.tick(local.last(), round, open)) {
+      confirm(() -> {});
+    }
+    for (ReplicaProgress follower : followers) {
+      if (follower.stalledTicks > 1 || follower.refused || !follower.whole) {
+        prompt(follower);
+      }
+    }
+    reportIfWhole();
+    if (quarantine != null) {
+      followUp(quarantine);
+    }
+  }
+
+  private void followUp(Quarantine stop) {
+    if (term.set().quarantine() == null) {
+      term.propose(new ShardAmendment.Quarantine(term.shard(), term.number(), stop.error()));
+    } else if (term.site().context().loop().nowMs() >= stop.untilMs()) {
+      term.propose(new ShardAmendment.Lacks(term.shard(), term.number(), PeerId.ANY));
+    }
+  }
+
+  private void prompt(ReplicaProgress follower) {
+    if (follower.synced < firstIndex) {
+      term.send(
+          follower.peer,
+          new ShardMessage.CatchUp(term.shard(), term.number(), term.self(), local.state()));
+    } else {
+      askToConfirm(follower);
+    }
+  }
+
+  private void askToConfirm(ReplicaProgress follower) {
+    term.send(
+        follower.peer, new ShardMessage.Confirm(term.shard(), term.number(), round, local.last()));
+  }
+
+  /** One round serves all the empty batches of a turn, as it leaves only after them. */
+  private void confirm(Runnable onConfirmed) {
+    if (!confirmScheduled) {
+      confirmScheduled = true;
+      own.round = ++round;
+      term.site().context().loop().atEndOfTurn(this::sendRound);
+    }
+    pending.add(new Pending(local.last(), round, null, 0, onConfirmed));
+  }
+
+  private void sendRound() {
+    confirmScheduled = false;
+    followers.forEach(this::askToConfirm);
+  }
+
+  private void syncOwnDisk() {
+    long index = local.last();
+    term.afterSync(
+        () -> {
+          own.advance(index, 0, true, local.last());
+          commit();
+        });
+  }
+
+  private void commit() {
+    long synced = Long.MAX_VALUE;
+    long confirmed = Long.MAX_VALUE;
+    for (int i = 0; i < replicas.size(); i++) {
+      synced = Math.min(synced, replicas.get(i).synced);
+      confirmed = Math.min(confirmed, replicas.get(i).round);
+    }
+    if (synced > committed) {
+      committed = synced;
+      term.observe(new ShardFact.Committed(term.shard(), term.number(), committed));
+    }
+    while (term.live() && !pending.isEmpty()) {
+      Pending next = pending.getFirst();
+      if (next.index() > synced || next.round() > confirmed) {
+        break;
+      }
+      pending.removeFirst();
+      pendingBytes -= next.bytes();
+      confine(next.onCommitted());
+    }
+    reportIfWhole();
+  }
+
+  private void reportIfWhole() {
+    if (open && !term.set().whole() && replicas.stream().allMatch(replica -> replica.whole)) {
+      term.propose(new ShardAmendment.Whole(term.shard(), term.number()));
+    }
+  }
+
+  private @Nullable ReplicaProgress progressOf(PeerId peer) {
+    for (ReplicaProgress follower : followers) {
+      if (follower.peer.equals(peer)) {
+        return follower;
+      }
+    }
+    return null;
+  }
+}

@@ -1,0 +1,5 @@
+/**
+ * An open term: the owner appends batches, and they commit when all three replicas have synced
+ * them.
+ */
+package dev.allot.replication.log;

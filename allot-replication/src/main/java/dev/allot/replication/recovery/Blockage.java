@@ -1,0 +1,53 @@
+package dev.allot.replication.recovery;
+
+import dev.allot.replication.storage.Position;
+import dev.allot.view.Seat;
+import java.util.List;
+import java.util.stream.Collectors;
+
+/** Tells an operator why a shard cannot open, and what going on without it would lose. */
+final class Blockage {
+  private Blockage() {}
+
+  static String ofUnheardDisks(Survey survey) {
+    List<Seat> seats = survey.unsealed().stream().flatMap(old -> old.seats().stream()).toList();
+    String unheard = unheard(survey, seats);
+    String cause =
+        unheard.isEmpty()
+            ? "finds all its disks empty, damaged or old, and waits for a good one"
+            : "waits for the disks at " + unheard + ", as those it has heard may be old";
+    return cause + ". " + lossByForce(survey);
+  }
+
+  static String ofMissingHistory(Survey survey) {
+    String unheard = unheard(survey, survey.set().everySeat());
+    return "has its newest writes but not all its history, and waits for a whole copy"
+        + (unheard.isEmpty() ? "" : " from the disks at " + unheard)
+        + ". "
+        + lossByForce(survey);
+  }
+
+  private static String lossByForce(Survey survey) {
+    if (survey.merge().isPresent()) {
+      return "Forcing it joins an older copy to the newer writes, and loses any task, result or"
+          + " charge that only unheard disks hold";
+    }
+    return survey
+        .bestWhole()
+        .map(report -> report.copy().position())
+        .filter(position -> !position.equals(Position.ZERO))
+        .map(
+            position ->
+                "Forcing it loses any task, result or charge stored after write %d of term %d"
+                    .formatted(position.index(), position.term()))
+        .orElse("Forcing it starts it empty, and loses every task, result and charge on it");
+  }
+
+  private static String unheard(Survey survey, List<Seat> seats) {
+    return seats.stream()
+        .filter(seat -> !survey.heard(seat))
+        .map(seat -> seat.address().toString())
+        .distinct()
+        .collect(Collectors.joining(", "));
+  }
+}

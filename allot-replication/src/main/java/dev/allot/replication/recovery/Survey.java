@@ -1,0 +1,124 @@
+package dev.allot.replication.recovery;
+
+import dev.allot.env.PeerId;
+import dev.allot.replication.storage.Lapses;
+import dev.allot.replication.storage.Position;
+import dev.allot.replication.storage.ReplicaState;
+import dev.allot.view.Member;
+import dev.allot.view.ReplicaSet;
+import dev.allot.view.Seat;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * What a new owner can conclude from the disks that have answered it.
+ *
+ * <p>A batch commits only on all three replicas, so any one of them that still has all it synced
+ * both ends its term and holds every committed batch. That is certain only of the very incarnation
+ * that was seated. After a restart a disk may be an old one, so all three must be heard.
+ */
+record Survey(ReplicaSet set, List<Report> reports) {
+  /** One disk's answer. */
+  record Report(Member member, ReplicaState copy, Lapses lapses) {
+    /** A folder whose other files were damaged has a new id, but its store shows what it is. */
+    boolean hasDiskOf(Seat seat, long term) {
+      return member.disk() == seat.disk()
+          || (seat.answeredBy(member) && copy.vouched().term() >= term);
+    }
+  }
+
+  /** A whole copy that another can bring forward. */
+  record Merge(Report history, Report news) {}
+
+  /** The state that holds every committed batch, once no set is left unsealed. */
+  Position highest() {
+    return reports.stream()
+        .map(report -> report.copy().vouched())
+        .max(Comparator.naturalOrder())
+        .orElse(Position.ZERO);
+  }
+
+  /** Whoever wrote in a term had sealed all before it, so those sets need not be heard. */
+  List<ReplicaSet.Earlier> unsealed() {
+    long from = highest().term();
+    return set.earlier().stream().filter(old -> old.term() >= from && !sealed(old)).toList();
+  }
+
+  /** Whether the disks are all older than a term that is known to have written. */
+  boolean outdated() {
+    return highest().term() < set.wholeTerm();
+  }
+
+  /** Whether no incarnation of any earlier set has answered. */
+  boolean onlyRestarted() {
+    Set<PeerId> answered =
+        reports.stream().map(report -> report.member().id()).collect(Collectors.toSet());
+    return !set.earlier().isEmpty()
+        && set.earlier().stream()
+            .flatMap(old -> old.seats().stream())
+            .noneMatch(seat -> answered.contains(seat.id()));
+  }
+
+  boolean heard(Seat seat) {
+    return reports.stream().anyMatch(report -> seat.answeredBy(report.member()));
+  }
+
+  /** The whole copy that is furthest on. */
+  Optional<Report> bestWhole() {
+    return furthestFirst()
+        .filter(report -> report.copy().whole() && report.copy().exact())
+        .findFirst();
+  }
+
+  /** A step towards a whole copy of the newest writes, when only partial copies have them. */
+  Optional<Merge> merge() {
+    return furthestFirst()
+        .filter(news -> news.copy().exact() && !news.copy().whole())
+        .flatMap(news -> furthestFirst().map(history -> new Merge(history, news)))
+        .filter(merge -> possible(merge.history().copy(), merge.news().copy()))
+        .findFirst();
+  }
+
+  /**
+   * A step that brings a replica's old but whole copy nearer to the best one. Without it that copy
+   * would be discarded, and the history would for a while lie on one disk fewer.
+   */
+  Optional<Merge> rescue(Report best) {
+    return reports.stream()
+        .filter(history -> set.seated(history.member().id()))
+        .filter(history -> history.copy().patchableFrom(best.copy()) == null)
+        .flatMap(history -> furthestFirst().map(news -> new Merge(history, news)))
+        .filter(merge -> merge.news().copy().exact())
+        .filter(merge -> possible(merge.history().copy(), merge.news().copy()))
+        .findFirst();
+  }
+
+  private static boolean possible(ReplicaState history, ReplicaState news) {
+    return history.whole()
+        && news.position().after(history.vouched())
+        && history.patchableFrom(news) != null;
+  }
+
+  private Stream<Report> furthestFirst() {
+    return reports.stream()
+        .sorted(Comparator.comparing((Report report) -> report.copy().position()).reversed());
+  }
+
+  private boolean sealed(ReplicaSet.Earlier old) {
+    boolean someDiskIntact = false;
+    for (Seat seat : old.seats()) {
+      for (Report report : reports) {
+        Lapses lapses = report.lapses();
+        if (lapses.unbrokenSince(old.term()) && report.member().id().equals(seat.id())) {
+          return true;
+        }
+        someDiskIntact |= lapses.sameDiskSince(old.term()) && report.hasDiskOf(seat, old.term());
+      }
+    }
+    return someDiskIntact && old.seats().stream().allMatch(this::heard);
+  }
+}

@@ -1,0 +1,208 @@
+package dev.allot.replication.repair;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.allot.env.PeerId;
+import dev.allot.env.Room;
+import dev.allot.replication.ShardFact;
+import dev.allot.replication.ShardMessage;
+import dev.allot.replication.Term;
+import dev.allot.replication.log.OwnedLog;
+import dev.allot.replication.storage.Position;
+import dev.allot.replication.storage.Replica;
+import dev.allot.replication.storage.ReplicaState;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Brings this disk's copy to a source's state: first a patch, after which it can take new batches,
+ * and then whatever history it lacks.
+ *
+ * <p>A copy that shares a recent state with the source undoes its own batches back to there, and is
+ * patched. Any other starts again at the source's committed index, which every earlier replica has
+ * reached. Its undo records can then bring one of their disks forward, should the source die before
+ * the history is across.
+ */
+final class Repair {
+  private static final int TICKS_BETWEEN_PROBES = 4;
+
+  /**
+   * A half-patched copy is no use if its source dies, so pages are held back and written as one.
+   * The limit is beyond what an owner has in flight: only a copy that is out of date anyway passes
+   * it.
+   */
+  private static final long ATOMIC_BYTES = 3 * OwnedLog.WINDOW_BYTES;
+
+  private final Term term;
+  private final Replica replica;
+  private final PeerId source;
+  private final ReplicaState target;
+  private final Runnable onProgress;
+  private final List<ShardMessage.Patch> held = new ArrayList<>();
+
+  private ShardMessage.@Nullable FetchPatch request;
+  private long probeId;
+  private long heldFrom;
+  private long heldBytes;
+  private boolean restart;
+  private int silentTicks;
+  private boolean cancelled;
+
+  Repair(Term term, Replica replica, PeerId source, ReplicaState target, Runnable onProgress) {
+    this.term = term;
+    this.replica = replica;
+    this.source = source;
+    this.target = target;
+    this.onProgress = onProgress;
+  }
+
+  void start() {
+    ReplicaState own = replica.state();
+    if (own.exact() && own.position().equals(target.position())) {
+      patched();
+      return;
+    }
+    Position fork = own.patchableFrom(target);
+    if (fork == null && target.whole()) {
+      restart = true;
+      heldFrom = target.committed();
+      ask(heldFrom);
+    } else if (fork != null) {
+      heldFrom = fork.index();
+      ask(heldFrom);
+    }
+  }
+
+  void cancel() {
+    cancelled = true;
+  }
+
+  PeerId source() {
+    return source;
+  }
+
+  boolean wholeSource() {
+    return target.whole();
+  }
+
+  Position goal() {
+    return target.position();
+  }
+
+  /** Whether an owner cannot open its log until this history has arrived. */
+  boolean urgent() {
+    return term.set().owner().equals(term.self());
+  }
+
+  boolean needsHistory() {
+    return !cancelled && term.live() && !replica.whole();
+  }
+
+  /**
+   * An answer is more often late than lost, and a busy source that read the patch again for each
+   * repeat would only fall further behind. So what is repeated is a probe: a request for an empty
+   * patch. Links keep order, so if its answer comes first, the real one is lost.
+   */
+  void tick() {
+    if (request != null && ++silentTicks % TICKS_BETWEEN_PROBES == 0) {
+      term.send(source, fetch(probeId, goal().index()));
+      doubtSource();
+    }
+  }
+
+  void doubtSource() {
+    term.site().membership().need(source);
+  }
+
+  void handle(ShardMessage.Patch page) {
+    if (request == null) {
+      return;
+    }
+    if (page.request() == request.request()) {
+      take(request, page);
+    } else if (page.request() == probeId) {
+      send(request);
+    }
+  }
+
+  private void take(ShardMessage.FetchPatch answered, ShardMessage.Patch page) {
+    request = null;
+    held.add(page);
+    heldBytes += page.bytes();
+    long reached = answered.from() + page.undoRecords().size();
+    boolean complete = reached == goal().index();
+    if (complete || heldBytes > ATOMIC_BYTES) {
+      writeHeld();
+    }
+    if (complete) {
+      patched();
+    } else {
+      ask(reached);
+    }
+  }
+
+  private void writeHeld() {
+    if (restart) {
+      term.observe(new ShardFact.CopyStarted(term.shard(), term.number(), replica.position()));
+      replica.restartAt(target.lineage().at(heldFrom));
+      restart = false;
+    }
+    for (ShardMessage.Patch page : held) {
+      replica.patch(heldFrom, target, page);
+      heldFrom = replica.last();
+    }
+    held.clear();
+    heldBytes = 0;
+  }
+
+  void fetchHistory() {
+    if (!urgent() && !term.site().diskHealth().room().atLeast(Room.LOW)) {
+      return; // It would use up the room that is kept for cancels.
+    }
+    byte[] from = requireNonNull(replica.cursor());
+    term.send(source, new ShardMessage.FetchHistory(term.shard(), term.number(), from));
+  }
+
+  /** A piece travels in order with the batches, so it normally finds the copy at its position. */
+  void handle(ShardMessage.History piece) {
+    if (request != null || !Arrays.equals(piece.from(), replica.cursor())) {
+      return;
+    }
+    if (piece.at().equals(replica.position()) && replica.state().exact()) {
+      replica.addHistory(piece.rows(), piece.next());
+      if (replica.whole()) {
+        onProgress.run();
+      }
+    }
+    term.afterSync(() -> term.site().pacer().answered(this));
+  }
+
+  private void ask(long from) {
+    request = fetch(drawId(), from);
+    send(request);
+  }
+
+  /** Probes that went ahead of this request say nothing of it, so the next ones get a new id. */
+  private void send(ShardMessage.FetchPatch fetch) {
+    probeId = drawId();
+    silentTicks = 0;
+    term.send(source, fetch);
+  }
+
+  private ShardMessage.FetchPatch fetch(long id, long from) {
+    return new ShardMessage.FetchPatch(term.shard(), term.number(), id, from, goal());
+  }
+
+  private long drawId() {
+    return term.site().context().random().nextLong();
+  }
+
+  private void patched() {
+    if (!replica.whole() && target.whole()) {
+      term.site().pacer().add(this);
+    }
+    onProgress.run();
+  }
+}

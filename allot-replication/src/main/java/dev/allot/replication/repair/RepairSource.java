@@ -1,0 +1,90 @@
+package dev.allot.replication.repair;
+
+import dev.allot.env.Mutation;
+import dev.allot.env.PeerId;
+import dev.allot.env.Store;
+import dev.allot.replication.ShardMessage;
+import dev.allot.replication.Term;
+import dev.allot.replication.storage.Replica;
+import dev.allot.replication.storage.ReplicaState;
+import dev.allot.replication.storage.RowBytes;
+import dev.allot.replication.storage.StoreKeys;
+import dev.allot.replication.storage.UndoRecord;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/** Answers other disks' requests from this one's copy. It keeps no state between them. */
+public final class RepairSource {
+  private static final int PATCH_BYTES = 1 << 20;
+
+  /** Small enough that reading or writing one piece delays live batches by well under 1 ms. */
+  private static final int HISTORY_BYTES = 128 << 10;
+
+  private static final int HISTORY_ROWS = 512;
+
+  /** An owner's shard is closed until it has the history, so it gets more for each round trip. */
+  private static final int TIMES_MORE_FOR_OWNER = 4;
+
+  private RepairSource() {}
+
+  public static boolean canPatch(Replica replica, ShardMessage.FetchPatch request) {
+    ReplicaState state = replica.state();
+    boolean stillThere = state.exact() && state.position().equals(request.to());
+    return stillThere && request.from() >= state.lineage().floor().index();
+  }
+
+  public static void sendPatch(
+      Term term, Replica replica, PeerId asker, ShardMessage.FetchPatch request) {
+    List<UndoRecord> undoRecords = new ArrayList<>();
+    List<Mutation> rows = new ArrayList<>();
+    Set<ByteBuffer> read = new HashSet<>();
+    int bytes = 0;
+    for (long index = request.from() + 1; index <= replica.last(); index++) {
+      UndoRecord undoRecord = replica.undoRecord(index);
+      undoRecords.add(undoRecord);
+      bytes += Long.BYTES + readRows(term, undoRecord, read, rows);
+      if (bytes > PATCH_BYTES) {
+        break;
+      }
+    }
+    term.send(
+        asker,
+        new ShardMessage.Patch(term.shard(), term.number(), request.request(), undoRecords, rows),
+        bytes);
+  }
+
+  private static int readRows(
+      Term term, UndoRecord undoRecord, Set<ByteBuffer> read, List<Mutation> rows) {
+    int bytes = RowBytes.of(undoRecord.overwritten());
+    for (Mutation touched : undoRecord.overwritten()) {
+      byte[] key = touched.key();
+      if (read.add(ByteBuffer.wrap(key))) {
+        byte[] value = term.site().disk().get(key);
+        rows.add(new Mutation(key, value, null));
+        bytes += key.length + (value == null ? 0 : value.length);
+      }
+    }
+    return bytes;
+  }
+
+  public static void sendHistory(
+      Term term, Replica replica, PeerId asker, ShardMessage.FetchHistory request) {
+    if (!replica.whole() || !replica.state().exact()) {
+      return;
+    }
+    byte[] end = replica.keys().endOfRows();
+    int times = term.set().owner().equals(asker) ? TIMES_MORE_FOR_OWNER : 1;
+    List<Store.Row> found =
+        term.site().disk().scan(request.from(), end, times * HISTORY_ROWS, times * HISTORY_BYTES);
+    List<Mutation> rows = found.stream().map(row -> Mutation.put(row.key(), row.value())).toList();
+    byte[] next = found.isEmpty() ? null : StoreKeys.following(found.getLast().key());
+    term.send(
+        asker,
+        new ShardMessage.History(
+            term.shard(), term.number(), replica.position(), request.from(), next, rows),
+        RowBytes.of(rows));
+  }
+}

@@ -1,0 +1,135 @@
+package dev.allot.replication.storage;
+
+import dev.allot.env.Context;
+import dev.allot.env.DiskException;
+import dev.allot.env.Mutation;
+import dev.allot.env.Store;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The store as all of a peer's shards share it: one write and one sync for each turn.
+ *
+ * <p>Reads may throw {@link DiskException}, so every way into replication passes {@link #guard}.
+ * From a fault until the end of that turn nothing is written and no sync calls back. Then the
+ * listener discards all that was remembered of the disk.
+ */
+public final class GroupCommit {
+  private final Context context;
+  private final Store store;
+  private final Consumer<DiskException> onFault;
+  private List<Mutation> unwritten = new ArrayList<>();
+  private List<Runnable> awaitingSync = new ArrayList<>();
+  private boolean scheduled;
+  private boolean faulted;
+  private int faults;
+
+  public GroupCommit(Context context, Consumer<DiskException> onFault) {
+    this.context = context;
+    this.store = context.store();
+    this.onFault = onFault;
+  }
+
+  public boolean faulted() {
+    return faulted;
+  }
+
+  /** Whether there can be anything to read. Asking does not open the store. */
+  boolean exists() {
+    return !unwritten.isEmpty() || store.exists();
+  }
+
+  public byte @Nullable [] get(byte[] key) {
+    write();
+    return store.get(key);
+  }
+
+  public List<Store.Row> scan(byte[] from, byte[] to, int maxRows, int maxBytes) {
+    write();
+    return store.scan(from, to, maxRows, maxBytes);
+  }
+
+  public void fetch(List<byte[]> keys, Consumer<List<Store.Row>> onFound) {
+    write();
+    store.fetch(keys, rows -> guard(() -> onFound.accept(rows)));
+  }
+
+  /** What is added between two reads is atomic. */
+  void add(Mutation mutation) {
+    unwritten.add(mutation);
+    schedule();
+  }
+
+  void addAll(List<Mutation> mutations) {
+    unwritten.addAll(mutations);
+    schedule();
+  }
+
+  public void afterSync(Runnable action) {
+    awaitingSync.add(action);
+    schedule();
+  }
+
+  public void guard(Runnable action) {
+    if (faulted) {
+      return;
+    }
+    try {
+      action.run();
+    } catch (DiskException e) {
+      fault(e);
+    }
+  }
+
+  public void fault(DiskException cause) {
+    if (faulted) {
+      return;
+    }
+    faulted = true;
+    faults++;
+    context
+        .loop()
+        .atEndOfTurn(
+            () -> {
+              unwritten = new ArrayList<>();
+              awaitingSync = new ArrayList<>();
+              scheduled = false;
+              faulted = false;
+              onFault.accept(cause);
+            });
+  }
+
+  private void schedule() {
+    if (!scheduled) {
+      scheduled = true;
+      context.loop().atEndOfTurn(() -> guard(this::commit));
+    }
+  }
+
+  private void write() {
+    if (!unwritten.isEmpty() && !faulted) {
+      List<Mutation> mutations = unwritten;
+      unwritten = new ArrayList<>(mutations.size());
+      store.write(mutations);
+    }
+  }
+
+  private void commit() {
+    scheduled = false;
+    write();
+    if (awaitingSync.isEmpty()) {
+      return;
+    }
+    List<Runnable> actions = awaitingSync;
+    awaitingSync = new ArrayList<>();
+    int faultsBefore = faults;
+    store.sync(
+        () -> {
+          for (int i = 0; i < actions.size() && faults == faultsBefore; i++) {
+            guard(actions.get(i));
+          }
+        });
+  }
+}

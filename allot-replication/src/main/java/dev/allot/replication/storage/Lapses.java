@@ -1,0 +1,17 @@
+package dev.allot.replication.storage;
+
+/**
+ * When this store last failed to keep what it may have synced. Zero means never.
+ *
+ * @param damagedEpoch it was damaged, and what is left of it vouches for no earlier term
+ * @param reopenedEpoch it was opened again after a failure, and is now as good as a restarted one
+ */
+public record Lapses(long damagedEpoch, long reopenedEpoch) {
+  public boolean sameDiskSince(long term) {
+    return damagedEpoch < term;
+  }
+
+  public boolean unbrokenSince(long term) {
+    return sameDiskSince(term) && reopenedEpoch < term;
+  }
+}

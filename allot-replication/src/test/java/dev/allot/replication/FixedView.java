@@ -1,0 +1,33 @@
+package dev.allot.replication;
+
+import dev.allot.env.PeerId;
+import dev.allot.view.Charter;
+import dev.allot.view.Member;
+import dev.allot.view.ShardTable;
+import dev.allot.view.View;
+import java.util.Collection;
+import java.util.SortedMap;
+import org.jspecify.annotations.Nullable;
+
+/** A view with only what replication reads. */
+record FixedView(long epoch, SortedMap<PeerId, Member> byId, ShardTable shards) implements View {
+  @Override
+  public @Nullable Member member(PeerId id) {
+    return byId.get(id);
+  }
+
+  @Override
+  public Collection<Member> members() {
+    return byId.values();
+  }
+
+  @Override
+  public int slots() {
+    return byId.size();
+  }
+
+  @Override
+  public Charter charter() {
+    throw new UnsupportedOperationException("replication has no use for the charter");
+  }
+}

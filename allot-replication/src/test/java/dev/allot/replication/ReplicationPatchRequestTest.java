@@ -1,0 +1,100 @@
+package dev.allot.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.allot.env.Address;
+import dev.allot.env.Envelope;
+import dev.allot.testkit.Disk;
+import dev.allot.testkit.Fabric;
+import dev.allot.testkit.Machine;
+import dev.allot.testkit.Observer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BiConsumer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A patch that is late is not read twice, and one that is lost soon comes again. */
+class ReplicationPatchRequestTest {
+  private static final long REPAIRED_WITHIN_MS = 250;
+
+  @Test
+  void aSourceThatIsSecondsBehindReadsEachPatchOnce() {
+    ReplicationRig rig = ReplicationRig.founded(3, 64);
+    List<Long> answered = new ArrayList<>();
+    onSent(
+        rig,
+        ShardMessage.Patch.class,
+        (source, patch) -> {
+          if (!patch.undoRecords().isEmpty()) {
+            answered.add(patch.request());
+            source.occupyMicros(100_000);
+          }
+        });
+
+    restartOnAnOldDisk(rig);
+    rig.awaitHealthy(30_000);
+
+    assertThat(answered).hasSizeGreaterThanOrEqualTo(64).doesNotHaveDuplicates();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 1000, 3500})
+  void aLostRequestIsRepeatedSoonAfterTheLinkIsBack(long cutMs) {
+    assertRepairedAfterCut(ShardMessage.FetchPatch.class, cutMs);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 1000, 3500})
+  void aLostAnswerIsSentAgainSoonAfterTheLinkIsBack(long cutMs) {
+    assertRepairedAfterCut(ShardMessage.Patch.class, cutMs);
+  }
+
+  private static void assertRepairedAfterCut(Class<? extends ShardMessage> lost, long cutMs) {
+    ReplicationRig rig = ReplicationRig.founded(3, 1);
+    long term = rig.set(0).term();
+    List<Fabric.Split> cuts = new ArrayList<>();
+    onSent(
+        rig,
+        lost,
+        (sender, _) -> {
+          if (cuts.isEmpty()) {
+            cuts.add(rig.world().network().split(List.of(sender)));
+          }
+        });
+    restartOnAnOldDisk(rig);
+    assertThat(rig.world().runUntil(() -> !cuts.isEmpty(), 1000)).isTrue();
+
+    rig.world().runForMs(cutMs);
+    assertThat(rig.history(0).openedTerm()).isEqualTo(term);
+    cuts.getFirst().heal();
+    rig.world().runForMs(REPAIRED_WITHIN_MS);
+
+    assertThat(rig.history(0).openedTerm()).isGreaterThan(term);
+  }
+
+  private static void restartOnAnOldDisk(ReplicationRig rig) {
+    rig.loadForMs(20);
+    Machine behind = rig.machinesOf(0).get(1);
+    Disk.Snapshot old = behind.disk().snapshot();
+    rig.loadForMs(20);
+    behind.crash();
+    behind.disk().restore(old);
+    rig.start(behind);
+  }
+
+  private static <M> void onSent(ReplicationRig rig, Class<M> type, BiConsumer<Machine, M> action) {
+    rig.world()
+        .watch(
+            new Observer() {
+              @Override
+              public void sent(Machine from, Address to, Envelope envelope) {
+                ((ReplicationMessage.Parcel) envelope.body())
+                    .messages().stream()
+                        .filter(type::isInstance)
+                        .forEach(message -> action.accept(from, type.cast(message)));
+              }
+            });
+  }
+}

@@ -1,0 +1,70 @@
+package dev.allot.scheduler;
+
+import dev.allot.task.Obstacle;
+import dev.allot.task.Shape;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/** One lane's load, summed over its parts. {@link LanePartLoad} explains the figures. */
+final class LaneLoad {
+  static final LaneLoad NONE = new LaneLoad();
+
+  double serving;
+  double held;
+  double sureUse;
+  double slowed;
+  final Set<Integer> lenders = new TreeSet<>();
+  long suspended;
+  long demand;
+  long waitingTasks;
+  long lagMs;
+  boolean holdsFast;
+  boolean debtor;
+  @Nullable Obstacle obstacle;
+  Map<Shape, LanePartLoad.Demand> special = Map.of();
+
+  /** What it serves, as a mean over a few reports. */
+  double steadyServing;
+
+  /** The wall time since which some of its tasks have been slowed. */
+  long slowedSinceMs;
+
+  void add(LanePartLoad load) {
+    serving += load.serving();
+    steadyServing = serving;
+    held += load.held();
+    sureUse += load.sureUse();
+    slowed += load.slowed();
+    if (load.lender() >= 0 && load.slowed() > Shares.ROUNDING) {
+      lenders.add(load.lender());
+    }
+    suspended += load.suspended();
+    demand += load.demand();
+    waitingTasks += load.waitingTasks();
+    lagMs += load.lagMs();
+    holdsFast |= load.holdsFast();
+    debtor |= load.debtor();
+    obstacle = obstacle == null ? load.obstacle() : obstacle;
+    for (LanePartLoad.Demand part : load.special()) {
+      special = special.isEmpty() ? new LinkedHashMap<>() : special;
+      special.merge(part.shape(), part, LanePartLoad.Demand::plus);
+    }
+  }
+
+  /** Tasks that are never slowed are demand only as far as they fit in this many slots. */
+  double demandWithin(long pinnedSlots, Ring ring) {
+    long pinned = 0;
+    int width = Integer.MAX_VALUE;
+    for (LanePartLoad.Demand part : special.values()) {
+      if (part.shape().pinned()) {
+        pinned += part.slots();
+        width = Math.min(width, ring.fit(part.shape()).width());
+      }
+    }
+    long most = pinned == 0 ? 0 : Math.max(1, pinnedSlots / width) * width;
+    return (double) (demand - Math.max(0, pinned - most));
+  }
+}

@@ -1,0 +1,67 @@
+package dev.allot.scheduler;
+
+import dev.allot.task.Obstacle;
+import dev.allot.task.Shape;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What an owner gossips about one lane part. Counts are of slots, unless named otherwise.
+ *
+ * @param serving those that its tasks were given, as a mean over the last tick
+ * @param held those that its tasks would take at full speed
+ * @param sureUse the same, counted as {@link Ring.Fit#scarcity} says
+ * @param slowed those that its running tasks have given up to others
+ * @param lender the lane for which one of them was last slowed, or a negative number
+ * @param demand those that it could use, the claimed ones included
+ * @param special the parts of that demand that not every slot can meet
+ * @param lagMs how far its balance is above its float
+ * @param holdsFast it has tasks that a lender cannot squeeze
+ * @param debtor it has yet to repay loans that could not be called
+ * @param obstacle null unless its next task is due, and cannot start
+ * @param wants the offers that it would take
+ */
+public record LanePartLoad(
+    int lane,
+    float serving,
+    float held,
+    float sureUse,
+    float slowed,
+    int lender,
+    long suspended,
+    long demand,
+    List<Demand> special,
+    long waitingTasks,
+    long lagMs,
+    boolean holdsFast,
+    boolean debtor,
+    @Nullable Obstacle obstacle,
+    List<Want> wants) {
+
+  /** Every owner reckons with every report, so one with nonsense in it could stop them all. */
+  public boolean sound() {
+    boolean sound = lane > 0 && serving >= 0 && held >= 0 && sureUse >= 0 && demand >= 0;
+    for (Demand part : special) {
+      sound &= part.slots >= 0 && part.shape.slots() > 0;
+    }
+    for (Want want : wants) {
+      sound &= want.slots > 0 && !Float.isNaN(want.deadlineMs);
+    }
+    return sound && Float.isFinite(serving + held + sureUse + slowed);
+  }
+
+  /** The slots that it could use with tasks of one shape, and those of them that it holds. */
+  public record Demand(Shape shape, long slots, long held) {
+    Demand plus(Demand other) {
+      return new Demand(shape, slots + other.slots, held + other.held);
+    }
+  }
+
+  /**
+   * The slots that it would take for tasks of one shape.
+   *
+   * @param deadlineMs that of its next task; see {@link Deadlines}
+   * @param shape null if it is plain
+   */
+  public record Want(float deadlineMs, int slots, @Nullable Shape shape) {}
+}

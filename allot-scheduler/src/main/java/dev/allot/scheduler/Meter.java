@@ -1,0 +1,275 @@
+package dev.allot.scheduler;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.LinkedHashMultiset;
+import com.google.common.collect.Multiset;
+import dev.allot.env.Loop;
+import dev.allot.env.PeerId;
+import dev.allot.ledger.Purse;
+import dev.allot.task.Outcome;
+import dev.allot.task.OwnerMessage;
+import dev.allot.task.Shape;
+import dev.allot.task.Standing;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One lane part's runs, and how much of their allowance they have used. The owner's clock and their
+ * last known speeds give an estimate, which each word from a worker corrects.
+ */
+public final class Meter {
+  private final Loop loop;
+  private final Map<Long, Run> runs = new LinkedHashMap<>();
+  private final Multiset<PeerId> slotsByWorker = HashMultiset.create();
+  private final Multiset<Shape> activeByShape = LinkedHashMultiset.create();
+  private final Transit transit = new Transit();
+
+  /** The slots at full speed at each worker, of all the lane parts that share the count. */
+  private Multiset<PeerId> ownersSlots = HashMultiset.create();
+
+  private long runningSlots;
+  private long suspendedSlots;
+  private long pinnedSlots;
+  private long runsInTheWay;
+  private int lender = -1;
+  private double givenSlots;
+  private long allowanceMs;
+  private double usedMs;
+  private long meteredAtMs;
+  private double servedInTickMs;
+  private double meanServingSlots;
+
+  public Meter(Loop loop) {
+    this.loop = loop;
+    meteredAtMs = loop.nowMs();
+  }
+
+  /** A new owner inherits runs that are older than its meter, and guesses until it hears. */
+  public void open(Run run, long givenMs, long ageMs) {
+    run.allowanceMs = givenMs;
+    run.usedMs =
+        (double)
+            Math.clamp(ageMs * run.slots, 0, Math.max(0, givenMs - run.slots * Purse.DEPOSIT_MS));
+    runs.put(run.claim, run);
+    slotsByWorker.add(run.worker, run.slots);
+    count(run, 1);
+  }
+
+  public void close(long claim) {
+    Run run = requireNonNull(runs.remove(claim));
+    slotsByWorker.remove(run.worker, run.slots);
+    count(run, -1);
+    // Rounding must not add up over the years.
+    givenSlots = runningSlots == 0 ? 0 : givenSlots;
+    usedMs = runs.isEmpty() ? 0 : usedMs;
+  }
+
+  public void told(long claim, Standing standing) {
+    run(claim).told = standing;
+  }
+
+  public void toppedUp(long claim, long givenMs) {
+    Run run = run(claim);
+    allowanceMs += givenMs - run.allowanceMs;
+    run.allowanceMs = givenMs;
+  }
+
+  /** Takes a worker's own count, and answers the run. */
+  public Run progress(OwnerMessage.Progress news) {
+    Run run = run(news.claim());
+    run.missedTopUp = news.spent();
+    if (run.state != Run.State.SILENT) {
+      count(run, -1);
+      run.speed = news.speed();
+      lender = news.lender() < 0 ? lender : news.lender();
+      run.inTheWay = news.inTheWay();
+      enter(
+          run, news.suspended() ? Run.State.SUSPENDED : Run.State.RUNNING, (double) news.usedMs());
+    }
+    return run;
+  }
+
+  public void silence(long claim, boolean silent) {
+    Run run = run(claim);
+    if (silent != (run.state == Run.State.SILENT)) {
+      double ranMs = run.usedMs(loop.nowMs());
+      count(run, -1);
+      run.told = null;
+      enter(run, silent ? Run.State.SILENT : Run.State.RUNNING, ranMs);
+    }
+  }
+
+  /** Call it before the run is closed. */
+  public void ended(Outcome outcome) {
+    Run run = run(outcome.claim());
+    Outcome.Slowing slowing = outcome.slowing();
+    long atWorkMs =
+        outcome.meteredMs()
+            + (slowing == null ? 0 : slowing.lostMs())
+            + outcome.suspendedMs() * run.slots;
+    long claimedMs = (loop.nowMs() - run.openedAtMs) * run.slots;
+    transit.ended(run.slots, (double) Math.max(0, claimedMs - atWorkMs));
+    servedInTickMs += Math.min(0, outcome.meteredMs() - run.usedMs(loop.nowMs()));
+  }
+
+  public boolean suspended(long claim) {
+    return run(claim).state == Run.State.SUSPENDED;
+  }
+
+  /** The part of its slots that a run is given, as last heard. */
+  public double speed(long claim) {
+    return run(claim).speed;
+  }
+
+  /** What a run's worker was last told; null if that is not known. */
+  public @Nullable Standing standing(long claim) {
+    return run(claim).told;
+  }
+
+  /** The slots of all claims that are with workers. */
+  public long claimedSlots() {
+    return slotsByWorker.size();
+  }
+
+  public long suspendedSlots() {
+    return suspendedSlots;
+  }
+
+  public long pinnedSlots() {
+    return pinnedSlots;
+  }
+
+  /** The slots that its tasks would take at full speed, leaving out claims in transit. */
+  public double heldSlots() {
+    return runningSlots * transit.efficiency() + suspendedSlots;
+  }
+
+  /** What open runs have used, and will be charged if they end in a result. */
+  public long usedMs() {
+    advance();
+    return Math.round(usedMs);
+  }
+
+  /** What workers still hold. */
+  public long unspentMs() {
+    return allowanceMs - usedMs();
+  }
+
+  /** The oldest first. */
+  Collection<Run> runs() {
+    return runs.values();
+  }
+
+  /** Moves its runs into another count of the slots at each worker. */
+  void countIn(Multiset<PeerId> slots) {
+    for (Run run : runs.values()) {
+      if (run.atFullSpeed()) {
+        ownersSlots.remove(run.worker, run.slots);
+        slots.add(run.worker, run.slots);
+      }
+    }
+    ownersSlots = slots;
+  }
+
+  int ownersSlotsAt(PeerId worker) {
+    return ownersSlots.count(worker);
+  }
+
+  int slotsAt(PeerId worker) {
+    return slotsByWorker.count(worker);
+  }
+
+  /** The part of its running tasks' slots that they are not given. */
+  public double slowedSlots() {
+    return Math.max(0, runningSlots - givenSlots);
+  }
+
+  /** The lane for which one of its tasks was last slowed, or a negative number. */
+  int lender() {
+    return lender;
+  }
+
+  boolean inTheWay() {
+    return runsInTheWay > 0;
+  }
+
+  /** The slots that were really given, as a mean over the last tick. */
+  double meanServingSlots() {
+    return meanServingSlots;
+  }
+
+  double efficiency() {
+    return transit.efficiency();
+  }
+
+  boolean congested() {
+    return transit.congested();
+  }
+
+  boolean windowFull() {
+    return transit.windowFull(runningSlots);
+  }
+
+  /** The slots of the claims that are not silent. */
+  Multiset<Shape> activeSlots() {
+    return activeByShape;
+  }
+
+  void tick(long elapsedMs) {
+    advance();
+    transit.tick(elapsedMs, runningSlots > 0);
+    if (elapsedMs > 0) {
+      // More transit may come to light in a tick than was metered in it, and is carried over.
+      meanServingSlots = Math.max(0, servedInTickMs) / elapsedMs;
+      servedInTickMs = runningSlots > 0 ? Math.min(0, servedInTickMs) : 0;
+    } else {
+      meanServingSlots = Math.max(0, givenSlots);
+    }
+  }
+
+  private Run run(long claim) {
+    return requireNonNull(runs.get(claim));
+  }
+
+  private void enter(Run run, Run.State state, double ranMs) {
+    run.usedMs = ranMs;
+    run.sinceMs = meteredAtMs;
+    run.state = state;
+    count(run, 1);
+  }
+
+  private void count(Run run, int sign) {
+    advance();
+    int slots = sign * run.slots;
+    allowanceMs += sign * run.allowanceMs;
+    pinnedSlots += run.shape.pinned() ? slots : 0;
+    if (run.state == Run.State.SILENT) {
+      return;
+    }
+    activeByShape.setCount(run.shape, activeByShape.count(run.shape) + slots);
+    usedMs += sign * run.usedMs(meteredAtMs);
+    givenSlots += sign * run.givenSlots();
+    runsInTheWay += run.inTheWay ? sign : 0;
+    if (run.state == Run.State.SUSPENDED) {
+      suspendedSlots += slots;
+      return;
+    }
+    runningSlots += slots;
+    if (run.atFullSpeed()) {
+      ownersSlots.setCount(run.worker, ownersSlots.count(run.worker) + slots);
+    }
+  }
+
+  private void advance() {
+    long nowMs = loop.nowMs();
+    long passedMs = nowMs - meteredAtMs;
+    usedMs += givenSlots * passedMs;
+    servedInTickMs += givenSlots * passedMs;
+    transit.claimed((double) (runningSlots * passedMs));
+    meteredAtMs = nowMs;
+  }
+}

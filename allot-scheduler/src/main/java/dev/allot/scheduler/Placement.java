@@ -1,0 +1,130 @@
+package dev.allot.scheduler;
+
+import dev.allot.env.PeerId;
+import dev.allot.task.Shape;
+import dev.allot.view.Member;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Picks the peer for a task that waits for no offer: the first along the ring that has room, by
+ * consistent hashing with bounded loads (Mirrokni, Thorup and Zadimoghaddam).
+ */
+final class Placement {
+  /** A lane part puts at most this much more than its mean on any peer, rounded up. */
+  private static final double LOAD_BOUND = 1.25;
+
+  /** After this many vacancies that it would rather not take, a task takes the first of them. */
+  private static final int MAX_PASSED_OVER = 32;
+
+  private final Ring ring;
+  private final Scarcity.Division dues;
+  private final int[] free;
+  private final BitSet vacant = new BitSet();
+
+  Placement(Ring ring, List<Vacancy> vacancies, Scarcity.Division dues) {
+    this.ring = ring;
+    this.dues = dues;
+    free = new int[ring.size()];
+    vacancies.forEach(vacancy -> set(vacancy.worker(), vacancy.slots()));
+  }
+
+  /** No lane wanted these slots, so they are free. */
+  void declined(PeerId worker, int slots) {
+    int place = ring.placeOf(worker);
+    if (place >= 0) {
+      set(worker, Math.max(free[place], slots));
+    }
+  }
+
+  /** A peer whose slots are said to be free, which then count as taken. */
+  @Nullable Member vacancyFor(ScheduledPart lanePart, Backlog.Line line) {
+    if (vacant.isEmpty()) {
+      return null;
+    }
+    Shape shape = line.shape();
+    Predicate<Member> hasRoom = roomFor(lanePart, line);
+    Member found = null;
+    int passedOver = 0;
+    int place = ring.after(line.point());
+    for (int left = vacant.cardinality(); left > 0 && passedOver < MAX_PASSED_OVER; left--) {
+      place = vacant.nextSetBit(place) < 0 ? vacant.nextSetBit(0) : vacant.nextSetBit(place);
+      Member peer = ring.at(place);
+      if (shape.fits(peer)
+          && shape.slotsOn(peer) <= free[place]
+          && !ring.passesOver(peer, shape)
+          && lanePart.tries(line, peer)) {
+        // A labelled peer is kept for those who need it.
+        if (hasRoom.test(peer) && (peer.labels().isEmpty() || !shape.labels().isEmpty())) {
+          found = peer;
+          break;
+        }
+        boolean better = found == null || (peer.labels().isEmpty() && !found.labels().isEmpty());
+        found = better ? peer : found;
+        passedOver++;
+      }
+      place++;
+    }
+    if (found != null) {
+      set(found.id(), free[ring.placeOf(found.id())] - shape.slotsOn(found));
+    }
+    return found;
+  }
+
+  /** A peer at which to start beside other tasks. */
+  @Nullable Member peerFor(ScheduledPart lanePart, Backlog.Line line) {
+    Shape shape = line.shape();
+    // A task that every peer has lately refused looks somewhere else each time.
+    int first = ring.after(line.point()) + lanePart.refusals.blockedTicks();
+    Predicate<Member> quick = each -> !ring.passesOver(each, shape);
+    Member peer = walk(first, lanePart, line, roomFor(lanePart, line).and(quick));
+    Predicate<Member> couldHold =
+        each -> lanePart.meter.slotsAt(each.id()) + shape.slotsOn(each) <= each.slots();
+    peer = peer != null ? peer : walk(first, lanePart, line, couldHold.and(quick));
+    peer = peer != null ? peer : walk(first, lanePart, line, couldHold);
+    if (peer == null && lanePart.refusals.beginInsisting()) {
+      peer = walk(first, lanePart, line, couldHold);
+    }
+    return peer;
+  }
+
+  private @Nullable Member walk(
+      int first, ScheduledPart lanePart, Backlog.Line line, Predicate<Member> hasRoom) {
+    BitSet fitting = ring.fit(line.shape()).places();
+    for (int step = 0; step < ring.size(); step++) {
+      int place = (first + step) % ring.size();
+      if (fitting.get(place)
+          && hasRoom.test(ring.at(place))
+          && (lanePart.refusals.insisting() || !dues.excludes(line.shape(), place))
+          && lanePart.tries(line, ring.at(place))) {
+        return ring.at(place);
+      }
+    }
+    return null;
+  }
+
+  /**
+   * A lane's parts cannot see each other's tasks, so each spreads its own evenly, and then they
+   * seldom overfill a peer together. Tasks that ask to be near each other may fill one.
+   */
+  private Predicate<Member> roomFor(ScheduledPart lanePart, Backlog.Line line) {
+    Shape shape = line.shape();
+    double part =
+        LOAD_BOUND * (lanePart.meter.claimedSlots() + 1) / ring.fit(shape).slots()
+            + (line.near() ? 1.0 / lanePart.siblings() : 0);
+    return peer -> {
+      int has = lanePart.meter.slotsAt(peer.id());
+      return has < part * peer.slots() && has + shape.slotsOn(peer) <= peer.slots();
+    };
+  }
+
+  private void set(PeerId worker, int slots) {
+    int place = ring.placeOf(worker);
+    if (place >= 0) {
+      free[place] = slots;
+      vacant.set(place, slots > 0);
+    }
+  }
+}

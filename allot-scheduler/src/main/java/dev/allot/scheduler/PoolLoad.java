@@ -1,0 +1,301 @@
+package dev.allot.scheduler;
+
+import dev.allot.lane.Lane;
+import dev.allot.lane.LaneTree;
+import dev.allot.task.Obstacle;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The whole pool's load as gossip last told it, and the shares that follow. An owner's own reports
+ * count as they came back from a relay, so that every owner divides the same sum, however late.
+ *
+ * <p>A lane's <em>due</em> is its share of the live slots. Its <em>share</em>, at which it earns
+ * allowance, is that of the service that is really given, among the lanes that can use more.
+ */
+public final class PoolLoad {
+  /** Lag that all lanes have in common is taken out in this time. */
+  private static final double DRIFT_FADES_MS = 20_000;
+
+  /** A lane is over or under its due if it is off by this part. */
+  private static final double OFF = 0.1;
+
+  private static final double STEADIED = 0.7;
+
+  private final LaneTree tree;
+  private final Map<Integer, List<LanePartLoad>> shards;
+  private final LaneLoad[] lanes;
+  private final Scarcity.Division dues;
+  private final Shares given;
+  private final double[] shares;
+  private final double[] entitlements;
+  private final BitSet stuck = new BitSet();
+  private final BitSet barred = new BitSet();
+  private final boolean full;
+  private final boolean anyOverDue;
+  private double steadyPart;
+
+  /** {@code vacant} counts the slots that are known to be free. */
+  PoolLoad(
+      LaneTree tree,
+      Map<Integer, List<LanePartLoad>> shards,
+      Ring ring,
+      SureShares sure,
+      long vacant,
+      LaneHistory history,
+      long nowMs) {
+    this.tree = tree;
+    this.shards = shards;
+    lanes = sum(shards, tree.size());
+    double[] demand = new double[lanes.length];
+    Map<Integer, Collection<LanePartLoad.Demand>> special = new LinkedHashMap<>();
+    for (int lane = 0; lane < lanes.length; lane++) {
+      demand[lane] = lanes[lane].demandWithin(sure.pinnedSlots(lane), ring);
+      if (!lanes[lane].special.isEmpty()) {
+        special.put(lane, lanes[lane].special.values());
+      }
+    }
+    Scarcity scarcity = new Scarcity(ring, special);
+    double slots = (double) ring.slots();
+    dues = scarcity.divide(tree, demand, slots);
+    double[] allowed = allowed(scarcity, demand, slots, history, nowMs);
+
+    boolean anyBlocked = false;
+    for (int lane = 0; lane < lanes.length; lane++) {
+      anyBlocked |= blocked(lane);
+      if (blocked(lane) || due(lane) < demand[lane] * (1 - OFF)) {
+        history.waited(lane, demand[lane], nowMs);
+      }
+    }
+    // A lane that is far behind or far ahead for reasons of its own must not move the others.
+    BitSet apart = new BitSet();
+    double[] asked = demand.clone();
+    int[] caps = bindingCaps();
+    double[] withheldInCap = new double[lanes.length];
+    double serving = 0;
+    double[] withheld = new double[lanes.length];
+    for (int lane = 0; lane < lanes.length; lane++) {
+      LaneLoad load = lanes[lane];
+      boolean atBound = load.demand > 0 && Allowance.nearBound((double) load.lagMs, due(lane));
+      boolean starved = history.starved(lane, atBound, nowMs);
+      stuck.set(lane, anyBlocked && load.holdsFast && overDue(lane));
+      apart.set(lane, atBound || stuck.get(lane));
+      asked[lane] = starved ? Math.min(asked[lane], Math.ceil(load.serving) + 1) : asked[lane];
+      asked[lane] = barred.get(lane) ? Math.min(asked[lane], allowed[lane]) : asked[lane];
+      serving += load.serving;
+      if (caps[lane] != Lane.ROOT) {
+        withheldInCap[caps[lane]] += load.lagMs / DRIFT_FADES_MS;
+      } else if (!apart.get(lane)) {
+        withheld[lane] = load.lagMs / DRIFT_FADES_MS;
+      }
+    }
+    // Virtual time advances with service, so that lanes earn in all what they are given in all.
+    double capacity = Math.min(slots, serving + vacant);
+    double earned = Scarcity.lowered(capacity, Arrays.stream(withheld).sum());
+    given = scarcity.divide(tree, asked, Math.max(1, earned), withheld).shares;
+    full = given.usable(Lane.ROOT) >= capacity;
+    anyOverDue = IntStream.range(0, lanes.length).anyMatch(this::overDue);
+    shares = new double[lanes.length];
+    Arrays.setAll(shares, lane -> apart.get(lane) ? allowed[lane] : given.share(lane));
+    for (int lane = 0; lane < lanes.length; lane++) {
+      // Credit that all the lanes under a cap have, none of them can ever spend.
+      if (caps[lane] != Lane.ROOT && withheldInCap[caps[lane]] > 0 && due(lane) > 0) {
+        double cap = tree.get(caps[lane]).cap();
+        shares[lane] *= Scarcity.lowered(cap, withheldInCap[caps[lane]]) / cap;
+      }
+    }
+    entitlements = new double[lanes.length];
+    Arrays.fill(entitlements, Double.NaN);
+  }
+
+  private static LaneLoad[] sum(Map<Integer, List<LanePartLoad>> shards, int laneCount) {
+    LaneLoad[] lanes = new LaneLoad[laneCount];
+    Arrays.fill(lanes, LaneLoad.NONE);
+    for (List<LanePartLoad> loads : shards.values()) {
+      for (LanePartLoad load : loads) {
+        if (load.lane() < laneCount) {
+          if (lanes[load.lane()] == LaneLoad.NONE) {
+            lanes[load.lane()] = new LaneLoad();
+          }
+          lanes[load.lane()].add(load);
+        }
+      }
+    }
+    return lanes;
+  }
+
+  /** Each lane's due, but a debtor's as if the lanes that have lately waited were all back. */
+  private double[] allowed(
+      Scarcity scarcity, double[] demand, double slots, LaneHistory history, long nowMs) {
+    double[] allowed = new double[lanes.length];
+    Arrays.setAll(allowed, this::due);
+    if (Arrays.stream(lanes).anyMatch(load -> load.debtor)) {
+      double[] back = new double[lanes.length];
+      Arrays.setAll(back, lane -> Math.max(demand[lane], history.recentDemand(lane, nowMs)));
+      Shares contested = scarcity.divide(tree, back, slots).shares;
+      for (int lane = 0; lane < lanes.length; lane++) {
+        if (lanes[lane].debtor && contested.share(lane) < due(lane) * (1 - OFF)) {
+          allowed[lane] = contested.share(lane);
+          barred.set(lane);
+        }
+      }
+    }
+    return allowed;
+  }
+
+  /** For each lane with a backlog, the nearest node at or above it that is due all of its cap. */
+  private int[] bindingCaps() {
+    int[] caps = new int[lanes.length];
+    for (int lane = 0; lane < lanes.length; lane++) {
+      int node = due(lane) < lanes[lane].demand ? lane : Lane.ROOT;
+      while (node != Lane.ROOT && due(node) < tree.get(node).cap() - Shares.ROUNDING) {
+        node = tree.get(node).parent();
+      }
+      caps[lane] = node;
+    }
+    return caps;
+  }
+
+  private boolean overDue(int lane) {
+    return lanes[lane].serving > due(lane) * (1 + OFF) + 1;
+  }
+
+  private boolean blocked(int lane) {
+    Obstacle obstacle = lanes[lane].obstacle;
+    return obstacle != null
+        && obstacle != Obstacle.STARTS
+        && lanes[lane].serving < due(lane) * (1 - OFF);
+  }
+
+  /** The slots that the lane's tasks are given. */
+  public double running(int lane) {
+    // That a task was slowed is reported later than the start that caused it.
+    return of(lane).steadyServing / Math.max(1, steadyPart);
+  }
+
+  /**
+   * Each owner counts over a tick of its own, so while slots change hands between them, one sum is
+   * off either way. Users read a mean over a few.
+   */
+  void steadyWith(PoolLoad previous, long slots, long wallMs) {
+    double sum = 0;
+    for (int lane = 0; lane < lanes.length; lane++) {
+      LaneLoad load = lanes[lane];
+      if (load.waitingTasks > 0) {
+        load.steadyServing += STEADIED * (previous.of(lane).steadyServing - load.serving);
+      }
+      if (slowed(lane) > 0) {
+        load.slowedSinceMs = previous.slowed(lane) > 0 ? previous.slowedSinceMs(lane) : wallMs;
+      }
+      sum += load.steadyServing;
+    }
+    steadyPart = sum / Math.max(1, (double) slots);
+  }
+
+  /** The slots that its running tasks have given up to others. */
+  public long slowed(int lane) {
+    return Math.round(of(lane).slowed);
+  }
+
+  public long slowedSinceMs(int lane) {
+    return of(lane).slowedSinceMs;
+  }
+
+  /** Some of the lanes for which its tasks are slowed. */
+  public List<Lane> lenders(int lane) {
+    return of(lane).lenders.stream().filter(tree::has).map(tree::get).toList();
+  }
+
+  public long suspended(int lane) {
+    return of(lane).suspended;
+  }
+
+  public long waitingTasks(int lane) {
+    return of(lane).waitingTasks;
+  }
+
+  /** Its weighted max-min part of the live slots, among the peers that it fits, within its caps. */
+  public double due(int lane) {
+    return lane < lanes.length ? dues.shares.share(lane) : 0;
+  }
+
+  /** What keeps the lane under its due, if that is known. */
+  public @Nullable Obstacle obstacle(int lane) {
+    return running(lane) < due(lane) * (1 - OFF) ? of(lane).obstacle : null;
+  }
+
+  /** Whether it is over its due with tasks that cannot be squeezed, while another lane waits. */
+  public boolean stuck(int lane) {
+    return stuck.get(lane);
+  }
+
+  /** Whether it may not borrow now, as it has yet to repay. */
+  public boolean barred(int lane) {
+    return barred.get(lane);
+  }
+
+  public boolean idle() {
+    return dues.shares.usable(Lane.ROOT) == 0;
+  }
+
+  /** The rate at which allowance is delegated to the lane. */
+  double share(int lane) {
+    return lane < lanes.length ? shares[lane] : 0;
+  }
+
+  /** The share that it would have if it asked for everything. */
+  double entitlement(int lane) {
+    if (lane >= lanes.length || backlogged(lane)) {
+      return share(lane);
+    }
+    if (Double.isNaN(entitlements[lane])) {
+      entitlements[lane] = given.entitlement(lane);
+    }
+    return entitlements[lane];
+  }
+
+  boolean backlogged(int lane) {
+    return Math.max(share(lane), barred(lane) ? 0 : due(lane))
+        < of(lane).demand * (1 - Scarcity.PRECISION);
+  }
+
+  boolean anyOverDue() {
+    return anyOverDue;
+  }
+
+  boolean full() {
+    return full;
+  }
+
+  Scarcity.Division dues() {
+    return dues;
+  }
+
+  LaneTree tree() {
+    return tree;
+  }
+
+  Map<Integer, List<LanePartLoad>> shards() {
+    return shards;
+  }
+
+  /** A lane that is newer than this load has none. */
+  LaneLoad of(int lane) {
+    return lane < lanes.length ? lanes[lane] : LaneLoad.NONE;
+  }
+
+  @Nullable LanePartLoad of(int shard, int lane) {
+    for (LanePartLoad load : shards.getOrDefault(shard, List.of())) {
+      if (load.lane() == lane) {
+        return load;
+      }
+    }
+    return null;
+  }
+}

@@ -1,0 +1,145 @@
+package dev.allot.scheduler;
+
+import com.google.common.hash.Hashing;
+import dev.allot.env.PeerId;
+import dev.allot.task.Shape;
+import dev.allot.view.Member;
+import dev.allot.view.ShardTable;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * The peers that take tasks, on a ring of consistent hashing. A peer's point comes from its
+ * address, so it keeps its tasks, and their warm caches, when it restarts.
+ */
+public final class Ring {
+  private static final int MAX_SHAPES_REMEMBERED = 1_000;
+
+  private static final int PROBES = 12;
+
+  private final long[] points;
+  private final Member[] peers;
+  private final long slots;
+  private final Set<PeerId> slow;
+  private final Map<PeerId, Integer> places = new HashMap<>();
+  private final Map<Shape, Fit> fits = new HashMap<>();
+
+  /**
+   * The peers that a shape fits.
+   *
+   * @param slots all of theirs
+   * @param width the fewest slots that it takes on any of them
+   * @param scarce it does not fit them all, or needs devices
+   * @param scarcity how many times over each of its slots counts toward its lane's sure share, so
+   *     that all lanes' sure tasks of this kind would fit these peers
+   */
+  public record Fit(
+      BitSet places, int peers, long slots, int width, boolean scarce, double scarcity) {
+    boolean within(BitSet others) {
+      BitSet outside = (BitSet) places.clone();
+      outside.andNot(others);
+      return outside.isEmpty();
+    }
+  }
+
+  private record Placed(long point, Member peer) {}
+
+  Ring(Collection<Member> members, Collection<PeerId> sidelined) {
+    List<Placed> sorted =
+        members.stream()
+            .filter(member -> member.takesTasks() && member.slots() > 0)
+            .map(member -> new Placed(pointOf(member.address().toString()), member))
+            .sorted(Comparator.comparingLong(Placed::point))
+            .toList();
+    points = sorted.stream().mapToLong(Placed::point).toArray();
+    peers = sorted.stream().map(Placed::peer).toArray(Member[]::new);
+    for (int place = 0; place < peers.length; place++) {
+      places.put(peers[place].id(), place);
+    }
+    slots = Arrays.stream(peers).mapToLong(Member::slots).sum();
+    slow =
+        sidelined.size() <= ShardTable.mostSidelined(peers.length)
+            ? Set.copyOf(sidelined)
+            : Set.of();
+  }
+
+  public static long pointOf(String text) {
+    return Hashing.murmur3_128().hashUnencodedChars(text).asLong();
+  }
+
+  long slots() {
+    return slots;
+  }
+
+  int size() {
+    return peers.length;
+  }
+
+  Member at(int place) {
+    return peers[place];
+  }
+
+  /** Negative if the peer takes no tasks. */
+  int placeOf(PeerId peer) {
+    return places.getOrDefault(peer, -1);
+  }
+
+  /**
+   * The place of the peer that a point belongs to. One point for each peer leaves very uneven gaps,
+   * so a key is hashed several times, and the probe that lands closest before a peer wins (Appleton
+   * and O'Reilly). The ring must not be empty.
+   */
+  int after(long key) {
+    int best = 0;
+    long closest = -1;
+    for (int probe = 0; probe < PROBES; probe++) {
+      long point = Hashing.murmur3_128().hashLong(key + probe).asLong();
+      int found = Arrays.binarySearch(points, point);
+      int place = (found < 0 ? -found - 1 : found) % points.length;
+      if (Long.compareUnsigned(points[place] - point, closest) <= 0) {
+        closest = points[place] - point;
+        best = place;
+      }
+    }
+    return best;
+  }
+
+  /** A slow peer is the last to be sent a task unasked, unless few others fit it. */
+  boolean passesOver(Member peer, Shape shape) {
+    return slow.contains(peer.id()) && fit(shape).peers() > 2 * slow.size();
+  }
+
+  public Fit fit(Shape shape) {
+    if (fits.size() > MAX_SHAPES_REMEMBERED) {
+      fits.clear();
+    }
+    return fits.computeIfAbsent(shape, this::measure);
+  }
+
+  private Fit measure(Shape shape) {
+    BitSet fitting = new BitSet();
+    long fittingSlots = 0;
+    int width = Integer.MAX_VALUE;
+    for (int place = 0; place < peers.length; place++) {
+      if (shape.fits(peers[place])) {
+        fitting.set(place);
+        fittingSlots += peers[place].slots();
+        width = Math.min(width, shape.slotsOn(peers[place]));
+      }
+    }
+    int count = fitting.cardinality();
+    return new Fit(
+        fitting,
+        count,
+        fittingSlots,
+        count == 0 ? shape.slots() : width,
+        count < peers.length || !shape.devices().isEmpty(),
+        count == 0 ? 1 : (double) slots / fittingSlots);
+  }
+}

@@ -1,0 +1,257 @@
+package dev.allot.scheduler;
+
+import dev.allot.lane.LaneTree;
+import dev.allot.task.Shape;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.DoubleBinaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Shares when some tasks fit only some peers: constrained max-min fairness, by progressive filling.
+ *
+ * <p>Each set of peers to which some tasks are confined is a limit, and so are its devices of each
+ * kind. All shares grow by weight until a limit is reached. The lanes that it binds stop there, and
+ * the others grow on.
+ */
+final class Scarcity {
+  /** More limits are left out, and the lanes that they would bind are found to be starved. */
+  private static final int MAX_LIMITS = 16;
+
+  /** A share that a limit binds may be this much under its exact value. */
+  static final double PRECISION = 1e-3;
+
+  private static final int HALVINGS = 24;
+
+  private final Ring ring;
+  private final List<Limit> limits = new ArrayList<>();
+
+  /** The slots of some peers, or their devices of one kind. */
+  private record Resource(BitSet places, @Nullable String device) {}
+
+  /** One lane's demand that is confined to a resource, and how much of it each slot takes. */
+  private record Confined(int lane, double slots, double held, double cost) {}
+
+  private record Limit(Resource resource, double capacity, Map<Integer, Confined> lanes) {}
+
+  /** Shares, and the limits that they reach. */
+  final class Division {
+    final Shares shares;
+    private final List<Limit> reached;
+
+    private final double[] demand;
+    private final Map<Resource, Double> spares = new HashMap<>();
+
+    private Division(Shares shares, List<Limit> reached, double[] demand) {
+      this.demand = demand;
+      this.shares = shares;
+      this.reached = reached;
+    }
+
+    /**
+     * The further slots for such tasks that a lane with other tasks too is due of scarce things.
+     */
+    double roomFor(int lane, Shape shape) {
+      return least(lane, shape, (due, held) -> due - held);
+    }
+
+    /** The part of what such a lane holds of scarce things that it is due. */
+    double paidPart(int lane, Shape shape) {
+      return least(lane, shape, (due, held) -> (due + 1) / Math.max(1, held));
+    }
+
+    private double least(int lane, Shape shape, DoubleBinaryOperator ofDueAndHeld) {
+      double least = Double.POSITIVE_INFINITY;
+      for (Limit limit : limits) {
+        Confined confined = limit.lanes.get(lane);
+        double elsewhere = confined == null ? 0 : demand[lane] - confined.slots;
+        if (confined != null && elsewhere > 0 && cost(shape, limit.resource) > 0) {
+          double spare = spares.computeIfAbsent(limit.resource, _ -> spareForEach(limit));
+          double due = Math.max(0, shares.share(lane) - elsewhere) + spare / confined.cost;
+          least = Math.min(least, ofDueAndHeld.applyAsDouble(due, confined.held));
+        }
+      }
+      return least;
+    }
+
+    /** What no lane needs is there for those that could do without. */
+    private double spareForEach(Limit limit) {
+      long mixed =
+          limit.lanes.values().stream().filter(each -> demand[each.lane] > each.slots).count();
+      return Math.max(0, limit.capacity - used(limit, shares, demand)) / mixed;
+    }
+
+    /** Whether this peer has something that is scarce. */
+    boolean contested(int place) {
+      return !reached.isEmpty()
+          && reached.stream().anyMatch(limit -> limit.resource.places.get(place));
+    }
+
+    /** Whether such a task is one of those that a scarce thing on this peer is for. */
+    boolean prefers(Shape shape, int place) {
+      for (Limit limit : reached) {
+        if (limit.resource.places.get(place) && cost(shape, limit.resource) > 0) {
+          return true;
+        }
+      }
+      return false;
+    }
+
+    /** Whether all of this peer's slots are due to tasks that have fewer peers to choose from. */
+    boolean excludes(Shape shape, int place) {
+      for (Limit limit : reached) {
+        Resource resource = limit.resource;
+        if (place >= 0
+            && resource.device == null
+            && resource.places.get(place)
+            && cost(shape, resource) == 0) {
+          return true;
+        }
+      }
+      return false;
+    }
+  }
+
+  /** Takes, by lane, the demand of each shape that may be confined. */
+  Scarcity(Ring ring, Map<Integer, Collection<LanePartLoad.Demand>> demand) {
+    this.ring = ring;
+    Set<Resource> resources = new LinkedHashSet<>();
+    for (Collection<LanePartLoad.Demand> parts : demand.values()) {
+      for (LanePartLoad.Demand part : parts) {
+        Shape shape = part.shape();
+        BitSet places = ring.fit(shape).places();
+        resources.add(new Resource(places, null));
+        shape.devices().keySet().forEach(kind -> resources.add(new Resource(places, kind)));
+      }
+    }
+    resources.removeIf(resource -> !scarce(resource));
+    // Lanes whose sets overlap can together run short, though neither does alone.
+    for (Resource one : resources.stream().limit(MAX_LIMITS).toList()) {
+      for (Resource other : resources.stream().limit(MAX_LIMITS).toList()) {
+        if (Objects.equals(one.device, other.device) && one.places.intersects(other.places)) {
+          BitSet union = (BitSet) one.places.clone();
+          union.or(other.places);
+          resources.add(new Resource(union, one.device));
+        }
+      }
+    }
+    resources.stream()
+        .filter(this::scarce)
+        .limit(MAX_LIMITS)
+        .forEach(resource -> limits.add(limitOf(resource, demand)));
+  }
+
+  /** Takes the slots that each leaf could use in all, by lane id. */
+  Division divide(LaneTree tree, double[] demand, double capacity) {
+    return divide(tree, demand, capacity, new double[demand.length]);
+  }
+
+  /** The same, with each limit lowered by what is {@code withheld} for the lanes that it binds. */
+  Division divide(LaneTree tree, double[] demand, double capacity, double[] withheld) {
+    double[] asked = limits.isEmpty() ? demand : demand.clone();
+    List<Limit> open = new ArrayList<>();
+    for (Limit limit : limits) {
+      double less =
+          limit.lanes.values().stream().mapToDouble(each -> each.cost * withheld[each.lane]).sum();
+      open.add(new Limit(limit.resource, lowered(limit.capacity, less), limit.lanes));
+    }
+    List<Limit> reached = new ArrayList<>();
+    while (true) {
+      Shares shares = new Shares(tree, asked, capacity);
+      Limit first = passed(open, shares, demand);
+      if (first == null) {
+        return new Division(shares, reached, demand);
+      }
+      double low = 0;
+      double high = capacity;
+      for (int step = 0; step < HALVINGS; step++) {
+        double middle = (low + high) / 2;
+        Limit passed = passed(open, new Shares(tree, asked, middle), demand);
+        first = passed == null ? first : passed;
+        low = passed == null ? middle : low;
+        high = passed == null ? high : middle;
+      }
+      Shares atLimit = new Shares(tree, asked, low);
+      for (Confined each : first.lanes.values()) {
+        double most = Math.max(atLimit.share(each.lane), demand[each.lane] - each.slots);
+        asked[each.lane] = Math.min(asked[each.lane], most);
+      }
+      open.remove(first);
+      reached.add(first);
+    }
+  }
+
+  static double lowered(double capacity, double less) {
+    return Math.clamp(capacity - less, capacity / 2, 2 * capacity);
+  }
+
+  private static @Nullable Limit passed(List<Limit> open, Shares shares, double[] demand) {
+    for (Limit limit : open) {
+      if (used(limit, shares, demand) > limit.capacity + Shares.ROUNDING) {
+        return limit;
+      }
+    }
+    return null;
+  }
+
+  /** A lane uses a scarce thing only for the part of its share that its other tasks cannot fill. */
+  private static double used(Limit limit, Shares shares, double[] demand) {
+    double used = 0;
+    for (Confined each : limit.lanes.values()) {
+      double elsewhere = Math.max(0, demand[each.lane] - each.slots);
+      used += each.cost * Math.max(0, shares.share(each.lane) - elsewhere);
+    }
+    return used;
+  }
+
+  private boolean scarce(Resource resource) {
+    int peers = resource.places.cardinality();
+    return peers > 0 && (resource.device != null || peers < ring.size());
+  }
+
+  private Limit limitOf(Resource resource, Map<Integer, Collection<LanePartLoad.Demand>> demand) {
+    Map<Integer, Confined> lanes = new LinkedHashMap<>();
+    demand.forEach(
+        (lane, parts) -> {
+          double slots = 0;
+          double held = 0;
+          double use = 0;
+          for (LanePartLoad.Demand part : parts) {
+            double cost = cost(part.shape(), resource);
+            slots += cost > 0 ? (double) part.slots() : 0;
+            held += cost > 0 ? (double) part.held() : 0;
+            use += cost * part.slots();
+          }
+          if (slots > 0) {
+            lanes.put(lane, new Confined(lane, slots, held, use / slots));
+          }
+        });
+    String device = resource.device;
+    long capacity =
+        resource.places.stream()
+            .mapToObj(ring::at)
+            .mapToLong(
+                peer -> device == null ? peer.slots() : peer.devices().getOrDefault(device, 0))
+            .sum();
+    return new Limit(resource, (double) capacity, lanes);
+  }
+
+  /** What each slot of such a task takes of the resource; 0 if the task can do without. */
+  private double cost(Shape shape, Resource resource) {
+    Ring.Fit fit = ring.fit(shape);
+    if (fit.peers() == 0 || !fit.within(resource.places)) {
+      return 0;
+    }
+    return resource.device == null
+        ? 1
+        : (double) shape.devices().getOrDefault(resource.device, 0) / fit.width();
+  }
+}

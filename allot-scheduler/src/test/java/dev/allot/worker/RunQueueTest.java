@@ -1,0 +1,242 @@
+package dev.allot.worker;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import dev.allot.task.Obstacle;
+import dev.allot.task.Standing;
+import dev.allot.task.Urgency;
+import dev.allot.testkit.ManualLoop;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.stream.Stream;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import org.junit.jupiter.api.Test;
+
+/** A peer of 4 slots, 4,000 MB and two GPUs. */
+class RunQueueTest {
+  private static final int SLOTS = 4;
+  private static final long MEMORY_MB = 4_000;
+  private static final Standing SURE = new Standing(Standing.OWED_IN_FULL, true, true);
+
+  private final ManualLoop loop = new ManualLoop();
+  private final Devices devices = devices();
+  private final RunQueue queue = new RunQueue(loop, SLOTS, () -> MEMORY_MB, devices);
+
+  @Test
+  void aLenderStartsAtFullSpeedAndTheBorrowersShareWhatIsLeft() {
+    List<FakeTenant> borrowers = fill(10);
+    FakeTenant lender = lender();
+
+    assertThat(queue.admit(lender)).isNull();
+
+    assertThat(lender.speed).isEqualTo(1);
+    assertThat(borrowers).allSatisfy(each -> assertThat(each.speed).isCloseTo(0.75, within(1e-4)));
+    queue.remove(lender);
+    queue.rebalance();
+    assertThat(borrowers).allMatch(each -> each.speed == 1);
+  }
+
+  @Test
+  void borrowersShareByWeightAboveTheirFloor() {
+    List<FakeTenant> borrowers = fill(10);
+    borrowers.get(0).standing = borrowing(0.8f);
+    borrowers.get(1).standing = borrowing(0.4f);
+    borrowers.get(2).standing = borrowing(0.1f);
+    borrowers.get(3).standing = borrowing(0.01f);
+    Stream.generate(() -> lender()).limit(3).forEach(queue::admit);
+
+    assertThat(borrowers.stream().mapToDouble(FakeTenant::speed).toArray())
+        .containsExactly(new double[] {0.5933, 0.2967, 0.1, 0.01}, within(1e-3));
+  }
+
+  @Test
+  void lendersFillAPeerOnlyIfTheyInsist() {
+    fill(10);
+    Stream.generate(() -> lender()).limit(3).forEach(queue::admit);
+    FakeTenant last = lender();
+
+    assertThat(queue.admit(last)).isEqualTo(Obstacle.SLOTS);
+    last.urgency = Urgency.INSISTS;
+    assertThat(queue.admit(last)).isNull();
+  }
+
+  @Test
+  void lendersThatFillAPeerForLongLetTheBorrowersMove() {
+    List<FakeTenant> borrowers = fill(10);
+    List<FakeTenant> lenders = Stream.generate(() -> lender()).limit(SLOTS).toList();
+    lenders.forEach(each -> each.urgency = Urgency.INSISTS);
+    lenders.forEach(queue::admit);
+
+    for (int second = 1; second <= 30; second++) {
+      assertThat(lenders).allMatch(each -> each.speed == 1);
+      loop.runForMs(1_000);
+      queue.rebalance();
+    }
+
+    assertThat(lenders).allSatisfy(each -> assertThat(each.speed).isCloseTo(0.92, within(1e-6)));
+    assertThat(borrowers).allSatisfy(each -> assertThat(each.speed).isCloseTo(0.08, within(1e-6)));
+  }
+
+  @Test
+  void aLaneDoesNotSlowItself() {
+    fill(10);
+
+    assertThat(queue.admit(new FakeTenant(1, 1, 750, SURE, Urgency.INSISTS)))
+        .isEqualTo(Obstacle.SLOTS);
+  }
+
+  @Test
+  void lendersCountForTheirLimitsAndBorrowersForWhatTheyHold() {
+    fill(500);
+
+    assertThat(queue.admit(lender())).isNull();
+    assertThat(queue.admit(lender())).isNull();
+    assertThat(queue.admit(lender())).isEqualTo(Obstacle.MEMORY);
+  }
+
+  @Test
+  void borrowersThatKeepGrowingNeverReachIntoTheLendersMemory() {
+    List<FakeTenant> borrowers = fill(100);
+    List<FakeTenant> lenders = Stream.generate(() -> lender()).limit(3).toList();
+    lenders.forEach(queue::admit);
+
+    for (int review = 0; review < 100; review++) {
+      borrowers.forEach(each -> each.heldMb = each.ceilingMb);
+      queue.setCeilings();
+      assertThat(lenders).allMatch(each -> each.ceilingMb == each.limitMb);
+    }
+  }
+
+  @Test
+  void aBorrowerThatHasWaitedLongGetsMemoryThatLendersDoNotUse() {
+    List<FakeTenant> borrowers = fill(400);
+    Stream.generate(() -> lender()).limit(3).forEach(queue::admit);
+    FakeTenant grown = borrowers.getFirst();
+    grown.heldMb = grown.ceilingMb;
+    grown.atCeilingForMs = 1_000;
+    queue.setCeilings();
+    assertThat(grown.ceilingMb).isLessThan(750);
+    assertThat(queue.admit(new FakeTenant(3, 1, 10, SURE, Urgency.INSISTS)))
+        .isEqualTo(Obstacle.MEMORY);
+
+    grown.atCeilingForMs = 30_000;
+    queue.setCeilings();
+
+    assertThat(grown.ceilingMb).isEqualTo(750);
+  }
+
+  @Test
+  void lanesThatAreDuePartOfASlotLeaveHalfTheMemoryToLenders() {
+    fill(200);
+    int started = 0;
+    for (int lane = 2; lane < 30; lane++) {
+      FakeTenant small = new FakeTenant(lane, 1, 750, borrowing(0.5f), Urgency.INSISTS);
+      started += queue.admit(small) == null ? 1 : 0;
+      small.heldMb = 200;
+    }
+
+    assertThat(started).isBetween(3, 6);
+    assertThat(queue.admit(new FakeTenant(99, 1, 750, SURE, Urgency.CALLS))).isNull();
+    assertThat(queue.admit(new FakeTenant(99, 1, 750, SURE, Urgency.CALLS))).isNull();
+  }
+
+  @Test
+  void devicesThatComeFreeAreKeptForATaskThatNeedsSeveral() {
+    FakeTenant first = needing(1, 1, Urgency.BORROWS);
+    queue.admit(first);
+    assertThat(queue.admit(needing(2, 2, Urgency.GATHERS))).isEqualTo(Obstacle.DEVICE);
+
+    assertThat(queue.admit(needing(1, 1, Urgency.CALLS))).isEqualTo(Obstacle.DEVICE);
+    queue.remove(first);
+    FakeTenant both = needing(2, 2, Urgency.GATHERS);
+    assertThat(queue.admit(both)).isNull();
+    assertThat(devices.environmentOf(both))
+        .containsEntry("CUDA_VISIBLE_DEVICES", "1,0")
+        .containsEntry("ALLOT_DEVICES_GPU", "1,0");
+  }
+
+  @Test
+  void nothingIsKeptForATaskWhoseOwnerHasStoppedAsking() {
+    queue.admit(needing(1, 1, Urgency.BORROWS));
+    queue.admit(needing(2, 2, Urgency.GATHERS));
+
+    loop.runForMs(2_000);
+
+    assertThat(queue.admit(needing(1, 1, Urgency.BORROWS))).isNull();
+  }
+
+  /** Tasks take all the memory that they may, and end only once they have reached their limits. */
+  @Property(seed = "1", tries = 300)
+  void slotsAndMemoryAlwaysAddUpAndEveryTaskCanFinish(@ForAll long seed) {
+    SplittableRandom random = new SplittableRandom(seed);
+    RunQueue peer = new RunQueue(loop, SLOTS, () -> MEMORY_MB, devices());
+    List<FakeTenant> running = new ArrayList<>();
+    for (int step = 0; step < 200 || !running.isEmpty(); step++) {
+      assertThat(step).as("steps until all have ended").isLessThan(5_000);
+      int slots = random.nextInt(1, SLOTS + 1) / random.nextInt(1, 4) + 1;
+      Standing standing =
+          new Standing(
+              (float) random.nextDouble(0.01, 2), random.nextInt(4) == 0, random.nextBoolean());
+      FakeTenant task =
+          new FakeTenant(
+              random.nextInt(4),
+              Math.min(SLOTS, slots),
+              random.nextLong(100, 1_000) * Math.min(SLOTS, slots),
+              standing,
+              List.of(Urgency.values()).get(random.nextInt(4)));
+      if (step < 200 && peer.admit(task) == null) {
+        running.add(task);
+      }
+      if (!running.isEmpty()) {
+        FakeTenant some = running.get(random.nextInt(running.size()));
+        some.heldMb = Math.min(some.ceilingMb, some.heldMb + random.nextLong(1, some.limitMb));
+        if (some.heldMb == some.limitMb) {
+          running.remove(some);
+          peer.remove(some);
+        }
+      }
+      peer.setCeilings();
+      peer.rebalance();
+
+      double asked = running.stream().mapToInt(FakeTenant::slots).sum();
+      assertThat(running.stream().mapToDouble(each -> each.slots * each.speed).sum())
+          .isBetween(Math.min(asked, SLOTS) - 1e-3, SLOTS + 1e-9);
+      assertThat(running).allMatch(each -> each.speed == 1 || !each.firm());
+      assertThat(running).allMatch(each -> each.heldMb <= each.ceilingMb);
+      assertThat(running.stream().mapToLong(FakeTenant::ceilingMb).sum())
+          .isLessThanOrEqualTo(MEMORY_MB);
+    }
+  }
+
+  private List<FakeTenant> fill(long heldMb) {
+    List<FakeTenant> borrowers =
+        Stream.generate(() -> new FakeTenant(1, 1, 750, borrowing(0.25f), Urgency.BORROWS))
+            .limit(SLOTS)
+            .toList();
+    borrowers.forEach(each -> assertThat(queue.admit(each)).isNull());
+    borrowers.forEach(each -> each.heldMb = heldMb);
+    return borrowers;
+  }
+
+  private static Standing borrowing(float weight) {
+    return new Standing(weight, false, false);
+  }
+
+  private static FakeTenant lender() {
+    return new FakeTenant(2, 1, 750, SURE, Urgency.CALLS);
+  }
+
+  private static FakeTenant needing(int lane, int gpus, Urgency urgency) {
+    FakeTenant task = new FakeTenant(lane, 1, 100, borrowing(1), urgency);
+    task.devices = Map.of("gpu", gpus);
+    return task;
+  }
+
+  private static Devices devices() {
+    return new Devices(Map.of("gpu", List.of("0", "1")));
+  }
+}

@@ -1,0 +1,130 @@
+package dev.allot.sim.pool;
+
+import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
+
+import dev.allot.api.ApiError;
+import dev.allot.api.Reply;
+import dev.allot.env.Address;
+import dev.allot.env.PeerConfig;
+import dev.allot.gateway.PoolApi;
+import dev.allot.peer.Peer;
+import dev.allot.testkit.Machine;
+import dev.allot.testkit.World;
+import dev.allot.workload.format.Workload;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** A machine that runs a peer, and the clients' connections to it. */
+public final class SimulatedHost {
+  private static final long CLIENT_ONE_WAY_MICROS = 150;
+
+  private final World world;
+  private final Machine machine;
+  private final Workload.Group group;
+  private final Set<Reply<?>> openCalls = new LinkedHashSet<>();
+  private Map<String, List<String>> devices = Map.of();
+  private @Nullable Peer peer;
+
+  SimulatedHost(World world, Machine machine, Workload.Group group) {
+    this.world = world;
+    this.machine = machine;
+    this.group = group;
+    machine.commands().setMemoryMb(group.memoryMbOrDefault());
+  }
+
+  public Machine machine() {
+    return machine;
+  }
+
+  public Workload.Group group() {
+    return group;
+  }
+
+  /** Null while no process runs. */
+  public @Nullable Peer peer() {
+    return peer;
+  }
+
+  /** Its next process has these. */
+  public void setDevices(Map<String, List<String>> namesByKind) {
+    devices = namesByKind;
+  }
+
+  public boolean ready() {
+    return peer != null && peer.ready();
+  }
+
+  void start(List<Address> join) {
+    PeerConfig config =
+        new PeerConfig(
+            machine.address(),
+            join,
+            group.slots(),
+            group.labels(),
+            group.zone(),
+            machine.address().host(),
+            "",
+            devices);
+    Peer started = machine.start(environment -> new Peer(config, environment));
+    peer = started;
+    machine.run(started::start);
+  }
+
+  /** Asks the peer to leave, and ends its process once it has. */
+  public void leave(Runnable onLeft) {
+    Peer leaving = requireNonNull(peer);
+    Runnable exit =
+        () -> {
+          if (leaving.equals(peer)) {
+            machine.crash();
+            onLeft.run();
+          }
+        };
+    machine.run(() -> leaving.leave(() -> world.afterMicros(CLIENT_ONE_WAY_MICROS, exit)));
+  }
+
+  /** Makes a call over the network. No split stands between a client and a peer. */
+  public <T> void call(BiConsumer<PoolApi, Reply<T>> call, Reply<T> answer) {
+    world.afterMicros(CLIENT_ONE_WAY_MICROS, () -> arrive(call, answer));
+  }
+
+  private <T> void arrive(BiConsumer<PoolApi, Reply<T>> call, Reply<T> answer) {
+    Peer called = peer;
+    if (called == null) {
+      breakConnection(answer);
+      return;
+    }
+    openCalls.add(answer);
+    Reply<T> reply =
+        Reply.of(
+            value -> respond(answer, () -> answer.ok(value)),
+            error -> respond(answer, () -> answer.fail(error)));
+    machine.run(() -> call.accept(called.api(), reply));
+  }
+
+  private void respond(Reply<?> answer, Runnable delivery) {
+    checkState(openCalls.remove(answer), "a call was answered twice");
+    world.afterMicros(CLIENT_ONE_WAY_MICROS, delivery);
+  }
+
+  void crashed() {
+    peer = null;
+    openCalls.forEach(this::breakConnection);
+    openCalls.clear();
+  }
+
+  private void breakConnection(Reply<?> answer) {
+    ApiError error = new ApiError(ApiError.Code.UNAVAILABLE, "no connection to " + machine);
+    world.afterMicros(CLIENT_ONE_WAY_MICROS, () -> answer.fail(error));
+  }
+
+  @Override
+  public String toString() {
+    return machine.toString();
+  }
+}

@@ -1,0 +1,59 @@
+package dev.allot.sim.swarm;
+
+import dev.allot.api.ApiError;
+import dev.allot.api.Reply;
+import dev.allot.api.Submission;
+import dev.allot.api.TaskRequest;
+import dev.allot.sim.check.TaskCheck;
+import dev.allot.sim.check.TaskStory;
+import dev.allot.sim.pool.SimulatedPool;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Sends tasks until each is acknowledged, each time through any peer. */
+record SwarmSubmitter(SimulatedPool pool, TaskCheck check, Dice dice) {
+  private static final int RESEND_MS = 6000;
+
+  /** Unless it insists, it gives up on tasks that are refused. */
+  void send(List<TaskStory> batch, boolean insist) {
+    if (batch.isEmpty()) {
+      return;
+    }
+    TaskCheck.Send send = check.sent(batch);
+    List<TaskRequest> requests = batch.stream().map(TaskStory::request).toList();
+    Reply<List<Submission>> answer =
+        Reply.of(answers -> answered(batch, answers), error -> failed(send, error));
+    dice.oneOf(pool.hosts()).call((api, reply) -> api.submit(requests, reply), answer);
+    pool.world().afterMs(dice.between(1, RESEND_MS), () -> resend(batch, insist));
+  }
+
+  private void answered(List<TaskStory> batch, List<Submission> answers) {
+    for (int i = 0; i < batch.size(); i++) {
+      check.answered(batch.get(i), answers.get(i));
+    }
+  }
+
+  private void failed(TaskCheck.Send send, ApiError error) {
+    if (error.code() == ApiError.Code.INVALID && error.message().contains("guest")) {
+      check.invalid(send, error);
+    } else {
+      Teams.expectUnavailable(error);
+    }
+  }
+
+  /** A guest lane may be gone, which fails a whole request, so its tasks are resent alone. */
+  private void resend(List<TaskStory> batch, boolean insist) {
+    List<TaskStory> together = new ArrayList<>();
+    for (TaskStory story : batch) {
+      if (story.id() != null || !(insist || story.expected())) {
+        continue;
+      }
+      if (Admin.isGuest(story.request().lane())) {
+        send(List.of(story), insist);
+      } else {
+        together.add(story);
+      }
+    }
+    send(together, insist);
+  }
+}

@@ -1,6 +1,0 @@
-/**
- * A seeded world of machines with simulated clocks, disks and network, behind the interfaces of
- * {@code dev.allot.env}. It knows nothing of the protocol. One thread runs it, and the same seed
- * and the same calls give the same run. Start at {@link dev.allot.sim.world.World}.
- */
-package dev.allot.sim.world;

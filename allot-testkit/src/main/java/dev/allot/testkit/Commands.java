@@ -1,0 +1,30 @@
+package dev.allot.testkit;
+
+import dev.allot.api.TaskRequest;
+import java.util.function.ToLongFunction;
+
+/** How commands fare on one machine, across restarts of its process. */
+public final class Commands {
+  private static final long DEFAULT_MEMORY_MB = 4096;
+  private static final long DEFAULT_USE_MB = 100;
+
+  boolean launchesFail;
+  boolean failing;
+  long memoryMb = DEFAULT_MEMORY_MB;
+  ToLongFunction<TaskRequest> useMb = _ -> DEFAULT_USE_MB;
+
+  /** Sets the memory that the machine has for all tasks together. */
+  public void setMemoryMb(long memoryMb) {
+    this.memoryMb = memoryMb;
+  }
+
+  /** Sets how much memory a run takes just now. A command fails if it starts over its limit. */
+  public void setUseMb(ToLongFunction<TaskRequest> useMb) {
+    this.useMb = useMb;
+  }
+
+  /** Makes every command fail at once, as if the machine lacked something that they need. */
+  public void setFailing(boolean fail) {
+    failing = fail;
+  }
+}

@@ -1,0 +1,188 @@
+package dev.allot.testkit;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import dev.allot.env.Address;
+import dev.allot.env.Environment;
+import dev.allot.env.Mutation;
+import dev.allot.env.Network;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** An address, a disk, a wall clock, and at most one process. */
+public final class Machine {
+  private final World world;
+  private final int index;
+  private final Address address;
+  private final SplittableRandom random;
+  private final Disk disk;
+  private final Traffic traffic = new Traffic();
+  private final Commands commands = new Commands();
+  private @Nullable Endpoint endpoint;
+  private boolean poweredOff;
+  private long wallOffsetMicros;
+
+  Machine(World world, int index, Address address, SplittableRandom random) {
+    this.world = world;
+    this.index = index;
+    this.address = address;
+    this.random = random;
+    this.disk = new Disk(random.split(), this::becameDurable);
+  }
+
+  private void becameDurable(List<Mutation> write) {
+    for (Observer observer : world.observers()) {
+      observer.durable(this, write);
+    }
+  }
+
+  /** Its place in {@link World#machines}. */
+  public int index() {
+    return index;
+  }
+
+  public Address address() {
+    return address;
+  }
+
+  public Disk disk() {
+    return disk;
+  }
+
+  public Commands commands() {
+    return commands;
+  }
+
+  public Traffic traffic() {
+    return traffic;
+  }
+
+  /** Starts a process on what the disk holds. The program is built in a turn of its loop. */
+  public <T extends Network.Listener> T start(Function<Environment, T> program) {
+    checkState(endpoint == null, "%s already runs a process", this);
+    ProcessLoop loop = new ProcessLoop(world, this);
+    Endpoint network = new Endpoint(world, this, loop);
+    Environment environment =
+        new Environment(
+            loop,
+            network,
+            new SimulatedStore(disk, loop),
+            new SimulatedStateFile(disk, loop),
+            new SimulatedRunner(loop, commands),
+            random.split(),
+            new ObservedTrace(world, this));
+    poweredOff = false;
+    endpoint = network;
+    List<T> built = new ArrayList<>();
+    loop.execute(() -> built.add(program.apply(environment)));
+    network.listen(built.getFirst());
+    return built.getFirst();
+  }
+
+  /** Runs the action as a turn of the process: now, after its pause, or never if there is none. */
+  public void run(Runnable action) {
+    if (endpoint != null) {
+      endpoint.loop().execute(action);
+    }
+  }
+
+  /** Whether it has a process, paused or not. */
+  public boolean running() {
+    return endpoint != null;
+  }
+
+  public boolean paused() {
+    return endpoint != null && endpoint.loop().paused();
+  }
+
+  /** Kills the process, if any, and loses some unsynced writes. Connections are then refused. */
+  public void crash() {
+    if (endpoint == null) {
+      return;
+    }
+    Endpoint closing = endpoint;
+    endpoint = null;
+    closing.loop().kill();
+    closing.close();
+    disk.loseUnsyncedWrites();
+    for (Observer observer : world.observers()) {
+      observer.crashed(this);
+    }
+  }
+
+  /** A crash of the whole machine: others hear nothing from it until it is started again. */
+  public void powerOff() {
+    poweredOff = true;
+    crash();
+  }
+
+  /** Stops the process, if any. Its timers and messages wait, and its disk carries on. */
+  public void pause() {
+    if (endpoint != null) {
+      endpoint.loop().pause();
+    }
+  }
+
+  public void resume() {
+    if (endpoint != null) {
+      endpoint.loop().resume();
+    }
+  }
+
+  /** Keeps the process, if any, busy for this much longer. Its input waits. */
+  public void occupyMicros(long micros) {
+    if (endpoint != null) {
+      endpoint.loop().occupy(micros);
+    }
+  }
+
+  /** How long its present process, if any, has been kept busy. */
+  public long cpuMicros() {
+    return endpoint == null ? 0 : endpoint.loop().cpuMicros();
+  }
+
+  /** While it is set, no command can be launched. */
+  public void setLaunchesFail(boolean fail) {
+    commands.launchesFail = fail;
+  }
+
+  public void moveWallClockMs(long deltaMs) {
+    wallOffsetMicros += deltaMs * 1000;
+  }
+
+  /** How many links its process has open. */
+  public int openLinks() {
+    return endpoint == null ? 0 : endpoint.openLinks();
+  }
+
+  long wallMicros() {
+    return World.START_WALL_MICROS + world.nowMicros() + wallOffsetMicros;
+  }
+
+  boolean poweredOff() {
+    return poweredOff;
+  }
+
+  @Nullable Endpoint endpoint() {
+    return endpoint;
+  }
+
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof Machine that && world.equals(that.world) && index == that.index;
+  }
+
+  /** Not the identity hash, so that a set of machines has the same order in every run. */
+  @Override
+  public int hashCode() {
+    return index;
+  }
+
+  @Override
+  public String toString() {
+    return address.toString();
+  }
+}

@@ -1,0 +1,66 @@
+package dev.allot.testkit;
+
+import dev.allot.env.Loop;
+import java.util.Comparator;
+import java.util.PriorityQueue;
+import java.util.function.DoubleConsumer;
+
+/** A loop whose time passes only when a test says so. */
+public final class ManualLoop implements Loop {
+  private final PriorityQueue<Due> timers =
+      new PriorityQueue<>(Comparator.comparingLong(Due::atMicros).thenComparingLong(Due::order));
+  public double cpuShare = 1;
+
+  private long cpuMicros;
+  private long nowMicros;
+  private long scheduled;
+
+  private record Due(long atMicros, long order, Runnable action) {}
+
+  public void runForMs(long ms) {
+    long untilMicros = nowMicros + ms * 1000;
+    while (!timers.isEmpty() && timers.element().atMicros() <= untilMicros) {
+      Due due = timers.remove();
+      nowMicros = due.atMicros();
+      due.action().run();
+    }
+    nowMicros = untilMicros;
+  }
+
+  @Override
+  public long nowMicros() {
+    return nowMicros;
+  }
+
+  /** Counts as work, and moves no clock. */
+  public void spendCpuMs(long ms) {
+    cpuMicros += 1000 * ms;
+  }
+
+  @Override
+  public long cpuMicros() {
+    return cpuMicros;
+  }
+
+  @Override
+  public void tryCpu(DoubleConsumer onShare) {
+    onShare.accept(cpuShare);
+  }
+
+  @Override
+  public long wallMicros() {
+    return nowMicros;
+  }
+
+  @Override
+  public Timer afterMicros(long delayMicros, Runnable action) {
+    Due due = new Due(nowMicros + delayMicros, scheduled++, action);
+    timers.add(due);
+    return () -> timers.remove(due);
+  }
+
+  @Override
+  public void atEndOfTurn(Runnable action) {
+    afterMicros(0, action);
+  }
+}

@@ -1,0 +1,229 @@
+package dev.allot.testkit;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.allot.api.OutputQuery;
+import dev.allot.api.TaskRequest;
+import dev.allot.env.Loop;
+import dev.allot.env.Runner;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Pretends to run commands. {@code sleep SECONDS} takes that long, as does {@code stubborn
+ * SECONDS}, which ignores SIGTERM. {@code compute SECONDS} takes longer if it is slowed, and prints
+ * the microsecond at which it began, {@code false} exits with 1, and anything else succeeds at
+ * once. No output is kept.
+ */
+final class SimulatedRunner implements Runner {
+  private static final long SPAWN_MICROS = 3000;
+  private static final int TERMINATED_EXIT_CODE = 143;
+  private static final int KILLED_EXIT_CODE = 137;
+
+  private final Loop loop;
+  private final Commands commands;
+
+  SimulatedRunner(Loop loop, Commands commands) {
+    this.loop = loop;
+    this.commands = commands;
+  }
+
+  @Override
+  public Run start(Launch launch, Consumer<Exit> onExit) {
+    Command run = command(launch, onExit);
+    run.setSpeed(launch.speed());
+    return run;
+  }
+
+  private Command command(Launch launch, Consumer<Exit> onExit) {
+    if (commands.launchesFail) {
+      Exit fault = Exit.ofPeerFault("this peer cannot run commands", false);
+      return new Command(0, 0, () -> 0, false, _ -> onExit.accept(fault));
+    }
+    LongSupplier useMb = () -> commands.useMb.applyAsLong(launch.request());
+    long limitMb = launch.memoryMb();
+    if (useMb.getAsLong() > limitMb) {
+      String reason = "over its memory limit of " + limitMb + " MiB";
+      Exit killed =
+          new Exit(KILLED_EXIT_CODE, "", "", reason, 0, limitMb, null, true, false, 0, 0, 0);
+      return new Command(0, 0, () -> limitMb, false, _ -> onExit.accept(killed));
+    }
+    List<String> command = requireNonNull(launch.request().command());
+    String program = commands.failing ? "false" : command.getFirst();
+    boolean computes = program.equals("compute");
+    boolean stubborn = program.equals("stubborn");
+    long micros =
+        computes || stubborn || program.equals("sleep")
+            ? (long) (Double.parseDouble(command.get(1)) * 1e6)
+            : 0;
+    Command run = new Command(micros, program.equals("false") ? 1 : 0, useMb, computes, onExit);
+    run.ignoresTerm = stubborn;
+    return run;
+  }
+
+  @Override
+  public boolean canSlow() {
+    return true;
+  }
+
+  @Override
+  public long memoryOfSleepMb(TaskRequest request) {
+    return commands.useMb.applyAsLong(request);
+  }
+
+  @Override
+  public long memoryMb() {
+    return commands.memoryMb;
+  }
+
+  @Override
+  public void readOutput(String taskId, OutputQuery query, Consumer<@Nullable Output> onRead) {
+    loop.afterMicros(0, () -> onRead.accept(null));
+  }
+
+  private final class Command implements Run {
+    private final Consumer<Exit> onExit;
+    private final LongSupplier useMb;
+    private final boolean computes;
+    private final long beganAtMicros = loop.nowMicros() + SPAWN_MICROS;
+    private int code;
+    private double remainingMicros;
+    private double keptFromCpuMicros;
+    private long sinceMicros = loop.nowMicros();
+    private long ceilingMb = Long.MAX_VALUE;
+    private double speed = 1;
+    private boolean ignoresTerm;
+    private boolean frozen;
+    private boolean killed;
+    private boolean ended;
+    private Loop.@Nullable Timer exit;
+
+    Command(
+        long durationMicros,
+        int code,
+        LongSupplier useMb,
+        boolean computes,
+        Consumer<Exit> onExit) {
+      this.computes = computes;
+      this.remainingMicros = (double) (SPAWN_MICROS + durationMicros);
+      this.useMb = useMb;
+      this.code = code;
+      this.onExit = onExit;
+    }
+
+    @Override
+    public void kill() {
+      signal(KILLED_EXIT_CODE);
+    }
+
+    @Override
+    public void terminate() {
+      if (!ignoresTerm) {
+        signal(TERMINATED_EXIT_CODE);
+      }
+    }
+
+    private void signal(int exitCode) {
+      change(
+          () -> {
+            if (remainingMicros > 0 && code != KILLED_EXIT_CODE) {
+              code = exitCode;
+              killed = true;
+              remainingMicros = SPAWN_MICROS;
+            }
+          });
+    }
+
+    @Override
+    public long memoryMb() {
+      return loop.nowMicros() < beganAtMicros ? 0 : Math.min(ceilingMb, useMb.getAsLong());
+    }
+
+    @Override
+    public void setSpeed(double next) {
+      change(() -> speed = next);
+    }
+
+    @Override
+    public void setMemoryCeilingMb(long next) {
+      ceilingMb = Math.max(next, memoryMb());
+    }
+
+    @Override
+    public void measure(Runnable onMeasured) {
+      loop.afterMicros(0, () -> change(onMeasured));
+    }
+
+    @Override
+    public boolean atCeiling() {
+      return useMb.getAsLong() > ceilingMb;
+    }
+
+    @Override
+    public long keptFromCpuMs() {
+      return (long) keptFromCpuMicros / 1000;
+    }
+
+    @Override
+    public long heldUpMicros() {
+      return 0;
+    }
+
+    @Override
+    public void freeze() {
+      change(() -> frozen = true);
+    }
+
+    @Override
+    public void thaw() {
+      change(() -> frozen = false);
+    }
+
+    /** A command that only sleeps ends on time, however it is slowed. */
+    private double pace() {
+      return code == KILLED_EXIT_CODE ? 1 : frozen ? 0 : computes ? speed : 1;
+    }
+
+    /** A process goes on while its peer is stopped, so what remains may be negative. */
+    private void change(Runnable change) {
+      if (ended) {
+        return;
+      }
+      double passedMicros = (double) (loop.nowMicros() - sinceMicros);
+      sinceMicros = loop.nowMicros();
+      double ranMicros = Math.clamp(remainingMicros / Math.max(pace(), 1e-9), 0, passedMicros);
+      keptFromCpuMicros += frozen ? 0 : ranMicros * (1 - pace());
+      remainingMicros -= ranMicros * pace() + (passedMicros - ranMicros);
+      change.run();
+      if (exit != null) {
+        exit.cancel();
+      }
+      boolean due = remainingMicros < 1;
+      exit =
+          ended || (!due && pace() == 0)
+              ? null
+              : loop.afterMicros(
+                  due ? 0 : (long) Math.ceil(remainingMicros / pace()), () -> change(this::end));
+    }
+
+    private void end() {
+      ended = true;
+      onExit.accept(
+          new Exit(
+              code,
+              computes && code == 0 ? beganAtMicros + "\n" : "",
+              "",
+              null,
+              0,
+              memoryMb(),
+              null,
+              true,
+              killed,
+              keptFromCpuMs(),
+              0,
+              (long) Math.max(0, -remainingMicros)));
+    }
+  }
+}

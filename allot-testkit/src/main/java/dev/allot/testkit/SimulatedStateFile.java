@@ -1,0 +1,43 @@
+package dev.allot.testkit;
+
+import dev.allot.env.DiskException;
+import dev.allot.env.StateFile;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** One process's handle on the state files of its disk. */
+final class SimulatedStateFile implements StateFile {
+  private final Disk disk;
+  private final ProcessLoop loop;
+  private long busyUntilMicros;
+
+  SimulatedStateFile(Disk disk, ProcessLoop loop) {
+    this.disk = disk;
+    this.loop = loop;
+  }
+
+  @Override
+  public byte @Nullable [] read(String name) {
+    if (disk.damagedFiles.contains(name)) {
+      throw new DiskException(name + ": checksum mismatch", true, null);
+    }
+    return disk.files.get(name);
+  }
+
+  @Override
+  public void write(String name, byte[] content, Runnable onDurable) {
+    if (disk.full || !loop.alive()) {
+      return;
+    }
+    disk.unsyncedFiles.add(Map.entry(name, content));
+    // An atomic replacement syncs the file, and then its folder.
+    busyUntilMicros =
+        Math.max(busyUntilMicros, loop.nowMicros()) + disk.beginSync() + disk.beginSync();
+    loop.inBackground(
+        busyUntilMicros - loop.nowMicros(),
+        () -> {
+          disk.finishFileWrite();
+          loop.execute(onDurable);
+        });
+  }
+}

@@ -1,0 +1,206 @@
+package dev.allot.testkit;
+
+import dev.allot.env.DiskException;
+import dev.allot.env.Mutation;
+import dev.allot.env.Room;
+import dev.allot.env.Store;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** One process's handle on the store of its disk, with group commit. */
+final class SimulatedStore implements Store {
+  /** How long an open store takes to find damage in rows that nobody reads. */
+  private static final long SCRUB_MS = 500;
+
+  private static final long FETCH_MICROS = 500;
+
+  private final Disk disk;
+  private final ProcessLoop loop;
+  private List<Runnable> waiting = new ArrayList<>();
+  private Consumer<DiskException> listener = _ -> {};
+  private boolean syncing;
+  private boolean syncFailed;
+  private int erasures;
+
+  SimulatedStore(Disk disk, ProcessLoop loop) {
+    this.disk = disk;
+    this.loop = loop;
+    disk.onDamage = () -> loop.afterMs(SCRUB_MS, this::reportFailure);
+  }
+
+  @Override
+  public byte @Nullable [] get(byte[] key) {
+    return open().get(key);
+  }
+
+  @Override
+  public List<Row> scan(byte[] from, byte[] to, int maxRows, int maxBytes) {
+    return open().scan(from, to, maxRows, maxBytes);
+  }
+
+  @Override
+  public void fetch(List<byte[]> keys, Consumer<List<Row>> onFound) {
+    List<Row> found = new ArrayList<>();
+    for (byte[] key : keys) {
+      byte[] value = get(key);
+      if (value != null) {
+        found.add(new Row(key, value));
+      }
+    }
+    loop.afterMicros(FETCH_MICROS, () -> onFound.accept(found));
+  }
+
+  @Override
+  public void write(List<Mutation> mutations) {
+    StoreRows rows = open();
+    if (disk.full) {
+      throw new DiskException("store: no space left on device", false, null);
+    }
+    // An observer may have crashed the process in the middle of this turn.
+    if (loop.alive()) {
+      rows.write(mutations);
+    }
+  }
+
+  @Override
+  public void sync(Runnable onDurable) {
+    open();
+    waiting.add(onDurable);
+    if (!syncing) {
+      syncing = true;
+      loop.inBackground(0, this::beginSync);
+    }
+  }
+
+  private void beginSync() {
+    StoreRows rows = disk.rows;
+    if (rows == null || waiting.isEmpty() || syncFailed) {
+      syncing = false;
+      return;
+    }
+    List<Runnable> callbacks = waiting;
+    waiting = new ArrayList<>();
+    long writes = rows.writes();
+    int erasuresAtStart = erasures;
+    loop.inBackground(
+        disk.beginSync(),
+        () -> {
+          if (erasures == erasuresAtStart) {
+            finishSync(rows, writes, callbacks);
+          }
+          beginSync();
+        });
+  }
+
+  private void finishSync(StoreRows rows, long writes, List<Runnable> callbacks) {
+    if (disk.storeDamaged || (disk.full && rows.unsyncedWrites() > 0)) {
+      syncFailed = true;
+      loop.execute(this::reportFailure);
+      return;
+    }
+    rows.markSynced(writes, disk.onDurable);
+    int erasuresAtEnd = erasures;
+    loop.execute(
+        () -> {
+          for (int i = 0; i < callbacks.size() && erasures == erasuresAtEnd && loop.alive(); i++) {
+            callbacks.get(i).run();
+          }
+        });
+  }
+
+  @Override
+  public void onFailure(Consumer<DiskException> listener) {
+    this.listener = listener;
+  }
+
+  private void reportFailure() {
+    DiskException failure = failure();
+    if (failure != null) {
+      listener.accept(failure);
+    }
+  }
+
+  @Override
+  public boolean reopen() {
+    if (!syncFailed || !loop.alive()) {
+      return false;
+    }
+    if (disk.rows != null) {
+      disk.rows.lose(disk.rows.unsyncedWrites());
+    }
+    syncFailed = false;
+    waiting.clear();
+    erasures++;
+    return true;
+  }
+
+  @Override
+  public boolean exists() {
+    return disk.hasStore();
+  }
+
+  @Override
+  public long marginBytes() {
+    return disk.marginBytes;
+  }
+
+  @Override
+  public Room room() {
+    return disk.hasStore() ? disk.room : Room.AMPLE;
+  }
+
+  @Override
+  public void onRoomChanged(Runnable listener) {
+    disk.onRoomChanged = () -> loop.execute(listener);
+  }
+
+  @Override
+  public void salvage() {
+    if (loop.alive()) {
+      StoreRows sound = disk.logTorn && !disk.storeDamaged ? disk.rows : null;
+      erase();
+      disk.rows = sound;
+      disk.keepsDamagedStore = true;
+    }
+  }
+
+  @Override
+  public void discardDamaged() {
+    disk.keepsDamagedStore &= !loop.alive();
+  }
+
+  @Override
+  public void erase() {
+    if (loop.alive()) {
+      disk.rows = null;
+      disk.storeDamaged = false;
+      disk.logTorn = false;
+      syncFailed = false;
+      waiting.clear();
+      erasures++;
+    }
+  }
+
+  private @Nullable DiskException failure() {
+    if (disk.storeDamaged) {
+      return new DiskException("store: checksum mismatch", true, null);
+    }
+    if (disk.logTorn) {
+      return new DiskException("store: its log ends early", true, null);
+    }
+    return syncFailed ? new DiskException("store: an earlier sync failed", false, null) : null;
+  }
+
+  private StoreRows open() {
+    DiskException failure = failure();
+    if (failure != null) {
+      throw failure;
+    }
+    if (disk.rows == null) {
+      disk.rows = new StoreRows();
+    }
+    return disk.rows;
+  }
+}

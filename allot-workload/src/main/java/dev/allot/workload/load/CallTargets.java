@@ -1,0 +1,115 @@
+package dev.allot.workload.load;
+
+import dev.allot.workload.driver.Machines;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+
+/**
+ * Picks the peer for a call. Like a client behind a health check, it knows which peers the workload
+ * has stopped; of any other trouble it learns by failing.
+ */
+final class CallTargets {
+  private static final long SHUN_MICROS = 2_000_000;
+
+  /** The real clients come back to a peer only when all the others have failed them. */
+  private static final long LEAVE_MICROS = 60_000_000;
+
+  private static final int DRAWS = 32;
+  private static final int COPIES = 3;
+
+  private final Clock clock;
+  private final SplittableRandom random;
+  private final BitSet down = new BitSet();
+  private final BitSet cutOff = new BitSet();
+  private final Map<Integer, Long> shunnedUntil = new HashMap<>();
+  private int peers;
+
+  CallTargets(int peers, Clock clock, SplittableRandom random) {
+    this.peers = peers;
+    this.clock = clock;
+    this.random = random;
+  }
+
+  int count() {
+    return peers;
+  }
+
+  /** A live peer on either side of a split, so that both sides are asked to accept work. */
+  int any() {
+    return pick(peer -> true);
+  }
+
+  int anyBut(int other) {
+    return pick(peer -> peer != other);
+  }
+
+  /** A live peer on the larger side of a split. */
+  int steady() {
+    return pick(this::onLargerSide);
+  }
+
+  int onSmallerSide() {
+    return pick(peer -> !onLargerSide(peer));
+  }
+
+  boolean isSteady(int peer) {
+    return !down.get(peer) && onLargerSide(peer);
+  }
+
+  /** Whether enough peers are stopped or cut off to hold all three copies of a shard. */
+  boolean mayHaveLostShard() {
+    return down.cardinality() + cutOff.cardinality() >= COPIES;
+  }
+
+  boolean networkIsSplit() {
+    return !cutOff.isEmpty();
+  }
+
+  void setDown(int peer, boolean isDown) {
+    peers = Math.max(peers, peer + 1);
+    down.set(peer, isDown);
+  }
+
+  void setCutOff(List<Machines.Split> splits) {
+    cutOff.clear();
+    splits.forEach(split -> split.peers().forEach(cutOff::set));
+  }
+
+  void shun(int peer) {
+    shunnedUntil.merge(peer, clock.now() + SHUN_MICROS, Math::max);
+  }
+
+  /** The peer has said that it is slow. */
+  void leave(int peer) {
+    shunnedUntil.put(peer, clock.now() + LEAVE_MICROS);
+  }
+
+  void forgive() {
+    shunnedUntil.clear();
+  }
+
+  private boolean onLargerSide(int peer) {
+    return cutOff.get(peer) == (2 * cutOff.cardinality() > peers);
+  }
+
+  /** With no peer that suits it takes any live one, and with none alive any at all. */
+  private int pick(IntPredicate suits) {
+    for (int draw = 0; draw < DRAWS; draw++) {
+      int peer = random.nextInt(peers);
+      boolean shunned = shunnedUntil.getOrDefault(peer, Long.MIN_VALUE) > clock.now();
+      if (!down.get(peer) && !shunned && suits.test(peer)) {
+        return peer;
+      }
+    }
+    int[] live = IntStream.range(0, peers).filter(peer -> !down.get(peer)).toArray();
+    int[] suiting = Arrays.stream(live).filter(suits).toArray();
+    int[] choice = suiting.length > 0 ? suiting : live;
+    return choice.length > 0 ? choice[random.nextInt(choice.length)] : random.nextInt(peers);
+  }
+}
