@@ -1,6 +1,5 @@
 package dev.allot.api;
 
-import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -38,9 +37,14 @@ public record LedgerReport(
   /**
    * What was charged to a lane and the lanes under it.
    *
-   * @param partial one of their shards did not answer, so the true figure may be higher
+   * @param partial true if one of their shards did not answer, so that the true figure may be
+   *     higher; otherwise null
    */
-  public record Lane(long spentMs, @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean partial) {
+  public record Lane(long spentMs, @Nullable Boolean partial) {
+    public Lane {
+      partial = Boolean.TRUE.equals(partial) ? partial : null;
+    }
+
     public Lane(long spentMs) {
       this(spentMs, false);
     }

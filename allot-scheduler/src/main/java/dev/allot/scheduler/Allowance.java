@@ -48,6 +48,7 @@ final class Allowance {
   private double entitlement;
   private double sure;
   private double boundMs;
+  private double deepestMs;
   private double echoLagMs;
   private double siblingsLagMs;
   private double siblingsHeld;
@@ -102,6 +103,8 @@ final class Allowance {
     anyOverDue = load.anyOverDue();
     sure = sureShare;
     boundMs = boundMs(Math.max(load.due(lane), backlogged ? 0 : entitlement));
+    // Arrears are repaid by going without loans, and must not be repaid from its share as well.
+    deepestMs = load.stuck(lane) || load.barred(lane) ? Deadlines.MARGIN_MS * laneShare : boundMs;
     echoLagMs = echo == null || total.demand == 0 ? Double.NaN : (double) echo.lagMs();
     siblingsLagMs = (double) (total.lagMs - (echo == null ? 0 : echo.lagMs()));
     siblingsHeld = Math.max(0, total.held - (echo == null ? 0 : echo.held()));
@@ -166,7 +169,7 @@ final class Allowance {
     servedMs = serviceMs;
     double nextMs = lagMs + fractionMs + earnedMs;
     if (!Double.isNaN(echoLagMs)) {
-      double keptMs = part * Math.clamp(siblingsLagMs + echoLagMs, -boundMs, boundMs);
+      double keptMs = part * Math.clamp(siblingsLagMs + echoLagMs, -deepestMs, boundMs);
       nextMs += (keptMs - echoLagMs) * Math.min(1, elapsedMs / EXCESS_FADES_MS);
     }
     if (satisfied()) {

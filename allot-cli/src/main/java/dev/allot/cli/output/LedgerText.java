@@ -22,7 +22,7 @@ public final class LedgerText {
     new TreeMap<>(ledger.lanes())
         .forEach(
             (lane, account) ->
-                table.add("  by " + lane, figure(account.spentMs(), account.partial())));
+                table.add("  by " + lane, figure(account.spentMs(), account.partial() != null)));
     table.add("held", counted.apply(ledger.heldMs()));
     ledger.holders().stream()
         .collect(

@@ -155,7 +155,7 @@ public final class Auditor {
       var own =
           new LedgerReport.Lane(
               spentByLeaf[leaf.id()], !Collections.disjoint(leaf.shards(), unreachable));
-      if (leaf.open() || own.spentMs() > 0 || own.partial()) {
+      if (leaf.open() || own.spentMs() > 0 || own.partial() != null) {
         tree.pathsTo(leaf.id()).forEach(path -> lanes.merge(path, own, Auditor::sum));
       }
     }
@@ -166,7 +166,8 @@ public final class Auditor {
   }
 
   private static LedgerReport.Lane sum(LedgerReport.Lane one, LedgerReport.Lane other) {
-    return new LedgerReport.Lane(one.spentMs() + other.spentMs(), one.partial() || other.partial());
+    return new LedgerReport.Lane(
+        one.spentMs() + other.spentMs(), one.partial() != null || other.partial() != null);
   }
 
   /** Escrow is summed from the claims, so the audit balances only if the counters agree. */

@@ -53,7 +53,10 @@ enum PlantedBug {
       "sendUnlessInvalid(lanes);",
       Promise.PROGRESS),
   SLOW_AGAINST_ITS_WISH(
-      "task/Shape", "return !pinned && !holdsDevices();", "return true;", Promise.SUSPENSION),
+      "worker/Execution",
+      "return shape.slowable() && mayYield();",
+      "return true;",
+      Promise.SUSPENSION),
   LET_THE_TIME_LIMIT_RUN_ON(
       "worker/TaskRun",
       "1e3 - clock.at(loop.nowMicros()).givenMicros();",
