@@ -5,7 +5,7 @@ Most of the wrong answers had one of two roots: a missing figure was drawn as ze
 
 | wrong answer | root | now |
 | --- | --- | --- |
-| A new lane was "closed" for 30 s | The tree was read every 30 s, and the figures every 2. | The tree is read with the first status of each epoch. Reading it every 2 s would also do, at 1,000 lanes each time. |
+| A new lane was "closed" for 30 s | The tree was read every 30 s, and the figures every 2. | The tree is read once in each epoch, and a lane is called removed only if the tree and the status are of the same one. Reading it every 2 s would also do, at 1,000 lanes each time. |
 | A busy lane that got a child read as idle | Its work matched no leaf. | Work of a former leaf is a row under the nearest group, and counts in its sums. |
 | "Nothing printed." | It was said whenever there was no text. | It is said only of a stream that has ended, is empty, and went to no file. |
 | "Furthest behind" hid the worst lane | Groups were ranked, then their children. | An order ranks all leaves together. |
@@ -34,6 +34,7 @@ The chart's call took 3 s of the first figure. Its last step lasts until each sh
 
 ## Wrong guesses
 
+- The status and the tree were first read as one value, so that their ages could not differ. A peer that is cut off gives its status but no tree, so a page that was opened during an outage was blank. The outage test missed it, as its tab was open before. Catching the failure would still have left every view waiting for a slow tree. Each is now a source of its own, and a view draws what it has: without the tree, the leaves that the status names, with unknown weights.
 - The first line that named waiting lanes used one status. It accused the pool at the start of every job, as a lane's due rises before its use is heard. A lane is now named if it is short twice in a row.
 - Keeping exactly the last 200,000 characters of output moved the text under a reader who had scrolled back, at every refresh. It is now cut back to that only when it reaches 300,000.
 - Output is not a full terminal. Colours, carriage returns and backspaces are applied, but cursor moves are dropped, so a progress display of several lines repeats.

@@ -12,6 +12,8 @@ const LANES = {
   held: { weight: 1, paused: true },
 };
 
+const UNAVAILABLE = { status: 503, json: { error: { message: "no answer" } } };
+
 const { pool, visit, newPage } = usePool(LANES);
 
 /**
@@ -117,6 +119,46 @@ test("when the peer stops answering, the page says so and keeps its figures", as
   assert.equal(await row(page, "held").count(), 1);
   await page.context().setOffline(false);
   await page.locator("#problems").waitFor({ state: "hidden" });
+});
+
+test("a tree that is slow or fails costs only the weights, until it comes", async (t) => {
+  const page = await visit(t);
+  await row(page, "held").waitFor();
+  await page.route("**/v1/lanes", () => {});
+  await page.reload();
+  await see(page, "all are up");
+  await follow(page, "Peers");
+  await see(page, "3 up");
+  assert.equal(await page.getByText("Not up to date").count(), 0);
+
+  await follow(page, "Lanes");
+  await page.route("**/v1/lanes", (route) => route.fulfill(UNAVAILABLE));
+  await page.reload();
+  await see(row(page, "web/search"), "unknown");
+  assert.equal(await page.getByText("removed").count(), 0);
+  await page.unrouteAll();
+  await see(row(page, "held"), "paused");
+  await page.locator("#problems").waitFor({ state: "hidden" });
+});
+
+test("without the status, each view shows what its own calls give", async (t) => {
+  await fill(t, "web/search", 1);
+  const page = await visit(t);
+  await page.route("**/v1/status", (route) => route.fulfill(UNAVAILABLE));
+  await page.reload();
+  await see(page, "Not up to date: no answer");
+  await see(page, "Unknown, as the pool does not answer.");
+  for (const [tab, text] of [
+    ["Peers", "3 up"],
+    ["Ledger", "within what was minted"],
+    ["Usage", "Charged for finished tasks"],
+    ["Tasks", "web/search"],
+    ["web/search", "Lane web/search"],
+    ["long", "Likely finish"],
+  ]) {
+    await follow(page, tab);
+    await see(page, text);
+  }
 });
 
 test("of 1,000 lanes, the one that is behind comes first, also after a reload", async (t) => {

@@ -58,4 +58,22 @@ test("the page tells the truth as first one peer dies, and then most", async (t)
     await see(row(page, "batch"), "unknown");
     await inspect(page, "outage-lanes");
   });
+
+  await t.test("a page that is opened during the outage tells the same", async (t) => {
+    const fresh = await openTab(t, browser, own.url, token);
+    const refused = fresh.waitForResponse("**/v1/lanes");
+    await signIn(fresh, token);
+    assert.equal((await refused).status(), 503);
+    await see(row(fresh, "batch"), "unknown");
+    await see(fresh.locator(".tile", { hasText: "Tasks waiting" }), "unknown");
+    assert.equal(await fresh.getByText("removed").count(), 0);
+    await inspect(fresh, "outage-fresh");
+    await follow(fresh, "Peers");
+    await fresh.reload();
+    for (const { address } of others) {
+      await see(row(fresh, address), /^(unreachable|suspect)$/);
+    }
+    await follow(fresh, "Ledger");
+    await see(fresh, "spent: unknown");
+  });
 });

@@ -129,7 +129,7 @@ export function problems(status, failures) {
 function slotsTile({ status, tree }) {
   const { lanes, slots, slots_in_use: all = NaN } = status;
   const whole = `the pool's ${counted(slots, "slot")}`;
-  if (tree.partial) {
+  if (tree.value?.partial) {
     const own = sum(lanes.map((lane) => lane.running ?? NaN));
     const others = Number.isNaN(all) ? `of ${whole}` : `all teams use ${amount(all)} of ${whole}`;
     return tile("Your slots in use", amount(own), others);
@@ -158,14 +158,16 @@ export function summary(pool) {
   }
   const backlogs = lanes.map((lane) => lane.waiting ?? NaN);
   const unknown = backlogs.filter(Number.isNaN).length;
-  const among = `of ${counted(lanes.length, "lane")}`;
+  const tree = pool.tree.value;
+  // Only the tree says whether these are all lanes, or a team's.
+  const among = `of ${counted(lanes.length, tree ? "lane" : "visible lane")}`;
   const down = shards.filter((shard) => !shard.serving).length;
   return html(
     "div",
     { class: "tiles" },
     slotsTile(pool),
     tile(
-      pool.tree.partial ? "Your tasks waiting" : "Tasks waiting",
+      tree?.partial ? "Your tasks waiting" : "Tasks waiting",
       amount(sum(backlogs)),
       unknown > 0
         ? `${amount(unknown)} ${among} out of reach`

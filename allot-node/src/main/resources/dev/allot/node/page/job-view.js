@@ -31,7 +31,7 @@ export function jobView(sources, pool) {
       html("p", { class: "lead" }, progress(job)),
       jobs.progressBar(job),
       legend(jobs.stateCounts(job)),
-      jobs.unfinished(job) > 0 && standing(pool, job.lane),
+      pool && jobs.unfinished(job) > 0 && standing(pool, job.lane),
       details(job),
     ),
     taskList(sources, scope),

@@ -27,7 +27,11 @@ export function laneColumns(charted, period) {
   const tinted = (lane, drawing) => html("div", { class: colourOf(charted, lane) }, drawing);
   return [
     { title: "Lane", class: "lane", cell: nameCell },
-    { title: "Weight", class: "number extra", cell: ({ lane }) => lane.node?.weight ?? "–" },
+    {
+      title: "Weight",
+      class: "number extra",
+      cell: ({ lane }) => lane.node?.weight ?? (lane.gone ? "–" : "unknown"),
+    },
     {
       title: "Now",
       hint: "The bar is slots in use; the mark is slots due",
@@ -71,13 +75,13 @@ function nameCell({ lane, depth, open, name }) {
 }
 
 /** @param {Lane} lane */
-export function laneBadges({ node, earlier, slowed, suspended, status }) {
+export function laneBadges({ node, gone, earlier, slowed, suspended, status }) {
   const cause = status && heldBy(status);
   return [
     node?.paused && badge("paused"),
     node?.cap !== undefined && badge(`cap ${amount(node.cap)}`, "plain"),
     node?.suspend === false && badge("never slowed", "plain"),
-    !node && badge(earlier ? "sent before it had lanes" : "removed", "plain"),
+    gone && badge(earlier ? "sent before it had lanes" : "removed", "plain"),
     slowed > 0 && badge(`slowed by ${counted(slowed, "slot")}`, "slowed"),
     suspended > 0 && badge(`${counted(suspended, "slot")} suspended`, "suspended"),
     cause && badge(`held back by ${cause}`, "waiting"),

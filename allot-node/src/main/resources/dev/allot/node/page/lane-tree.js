@@ -18,7 +18,8 @@ import { sum } from "./format.js";
 /**
  * @typedef {object} Place
  * @property {string} path
- * @property {LaneNode} [node] missing for work that was sent to a leaf which is no longer one
+ * @property {LaneNode} [node] missing if the lane is gone, or the tree that has it was not read
+ * @property {boolean} [gone] its work was sent to a leaf which is no longer one
  * @property {boolean} [earlier] that leaf has become the group above this row
  * @property {LaneStatus} [status]
  * @property {LaneWaits} [waits]
@@ -28,14 +29,14 @@ import { sum } from "./format.js";
 /** @typedef {Load & Place} Lane */
 
 /**
- * The top lanes. A team's token gets only its own.
+ * The top lanes. A team's token gets only its own. Without a tree, they are the leaves.
  *
  * @param {Pool} pool
  * @param {Usage} [usage]
  * @param {Waits} [waits]
  * @returns {Lane[]}
  */
-export function buildTree({ tree, status }, usage, waits) {
+export function buildTree({ tree: { value: tree }, status }, usage, waits) {
   const statusOf = new Map(status.lanes.map((lane) => [lane.lane, lane]));
   const usageOf = Map.groupBy(usage?.lanes ?? [], (lane) => lane.lane);
   const waitsOf = new Map(waits?.lanes.map((lane) => [lane.lane, lane]));
@@ -75,7 +76,11 @@ export function buildTree({ tree, status }, usage, waits) {
     const paths = [...unplaced].filter((path) => !group || within(path, group));
     paths.forEach((path) => unplaced.delete(path));
     return paths
-      .map((path) => ({ ...leaf(path), earlier: path === group }))
+      .map((path) => ({
+        ...leaf(path),
+        gone: tree?.epoch === status.epoch,
+        earlier: path === group,
+      }))
       .filter((lane) => lane.running + lane.waiting + lane.suspended + received(lane) !== 0);
   }
 
@@ -93,6 +98,9 @@ export function buildTree({ tree, status }, usage, waits) {
     return { ...total(children), path, node, waits: waitsOf.get(path), children };
   }
 
+  if (!tree) {
+    return [...unplaced].sort().map(leaf);
+  }
   let top = Object.entries(tree.lanes).map(([name, node]) => visit(name, node));
   // The groups above a team's lane come without their other lanes, so their sums would be wrong.
   while (tree.partial && top.length === 1 && top[0].children.length === 1) {

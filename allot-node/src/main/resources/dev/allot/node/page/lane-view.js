@@ -7,7 +7,7 @@ import { jobList } from "./job-list.js";
 import { chartedLanes, historyCard, readUsage } from "./lane-chart.js";
 import { laneBadges } from "./lane-columns.js";
 import { buildTree, everyLane } from "./lane-tree.js";
-import { card } from "./parts.js";
+import { absence, card, unanswered } from "./parts.js";
 import { standing } from "./standing.js";
 import { taskList } from "./task-list.js";
 
@@ -18,13 +18,14 @@ import { taskList } from "./task-list.js";
 export function laneView(sources, pool) {
   const path = setting("lane");
   const { usage } = readUsage(sources);
-  const lane = everyLane(buildTree(pool, usage.value)).find((each) => each.path === path);
+  const lane = pool && everyLane(buildTree(pool, usage.value)).find((each) => each.path === path);
   return [
     card(
       `Lane ${path}`,
       lane ? laneBadges(lane) : [],
       lane && html("p", { class: "lead" }, load(lane)),
-      standing(pool, path),
+      pool && !lane && !pool.tree.value && absence(pool.tree),
+      pool ? standing(pool, path) : unanswered(),
     ),
     jobList(sources, { lane: path }),
     taskList(sources, { lane: path }),

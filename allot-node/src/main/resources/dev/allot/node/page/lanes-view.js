@@ -4,7 +4,7 @@ import { chosen, setting } from "./address.js";
 import { chartedLanes, historyCard, readUsage } from "./lane-chart.js";
 import { laneColumns } from "./lane-columns.js";
 import { buildTree, everyLane, receivedOfDue } from "./lane-tree.js";
-import { card, choice, filterBox, leftOut, matcher, table } from "./parts.js";
+import { absence, card, choice, filterBox, leftOut, matcher, table, unanswered } from "./parts.js";
 import { standing } from "./standing.js";
 
 /** @import {View, Waits} from "./types.js" */
@@ -28,6 +28,9 @@ const ORDERS = {
 
 /** @type {View} */
 export function lanesView(sources, pool) {
+  if (!pool) {
+    return [card("Weight tree", [], unanswered())];
+  }
   const { usage, period } = readUsage(sources);
   /** @type {Source<Waits>} */
   const waits = sources.read("waits", { everyMs: 10_000 });
@@ -39,11 +42,13 @@ export function lanesView(sources, pool) {
       "Weight tree",
       [filterBox("filter", "Filter lanes"), choice("order", "Order", ORDERS)],
       standing(pool),
-      table("lane", laneColumns(charted, period), rows(roots), {
-        key: ({ lane }) => `${lane.path} ${lane.earlier}`,
-        first: FIRST_ROWS,
-        none: "No lane matches.",
-      }),
+      pool.tree.value || pool.tree.failure
+        ? table("lane", laneColumns(charted, period), rows(roots), {
+            key: ({ lane }) => `${lane.path} ${lane.earlier}`,
+            first: FIRST_ROWS,
+            none: "No lane matches.",
+          })
+        : absence(pool.tree),
       leftOut(waits.value?.unreachable_shards),
     ),
   ];

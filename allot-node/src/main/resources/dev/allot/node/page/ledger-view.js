@@ -22,11 +22,12 @@ import { peerName, readPeers } from "./peers-view.js";
 const FIRST_ROWS = 20;
 
 /** @type {View} */
-export function ledgerView(sources, { status }) {
+export function ledgerView(sources, pool) {
+  const status = pool?.status;
   /** @type {Source<Ledger>} */
   const source = sources.read("ledger", {
     everyMs: 15_000,
-    version: status.shards.every((shard) => shard.serving),
+    version: status?.shards.every((shard) => shard.serving),
   });
   const peers = readPeers(sources, status).value;
   const ledger = source.value;

@@ -15,7 +15,7 @@ import { taskList } from "./task-list.js";
 import { taskView } from "./task-view.js";
 import { usageView } from "./usage-view.js";
 
-/** @import {Pool, View} from "./types.js" */
+/** @import {Pool, Status, View} from "./types.js" */
 
 const POLL_MS = 250;
 
@@ -40,19 +40,24 @@ let moves = 0;
 const addresses = {};
 
 /**
- * The tree changes only with the epoch, and is read with the status that shows it.
- *
- * @param {Pool | undefined} last
- * @returns {Promise<Pool>}
+ * @param {Omit<Pool, "tree"> | undefined} last
+ * @returns {Promise<Omit<Pool, "tree">>}
  */
-async function readPool(last) {
-  const status = await get("status");
-  const lanesBefore = last?.status.lanes ?? [];
-  if (status.peers === 0) {
-    return { status, lanesBefore, tree: { lanes: {} } };
-  }
-  const tree = last && status.epoch === last.status.epoch ? last.tree : await get("lanes");
-  return { status, lanesBefore, tree };
+async function loadStatus(last) {
+  return { status: await get("status"), lanesBefore: last?.status.lanes ?? [] };
+}
+
+/**
+ * The tree changes only with the epoch. It is a source of its own, as a peer that is cut off gives
+ * its status but no tree.
+ *
+ * @param {Sources} sources
+ * @param {Status} status
+ * @returns {Pool["tree"]}
+ */
+function readTree(sources, { epoch, peers }) {
+  const load = async () => ({ ...(peers > 0 ? await get("lanes") : { lanes: {} }), epoch });
+  return sources.read("lanes", { everyMs: Infinity, version: epoch, load });
 }
 
 /** @param {Sources} sources */
@@ -60,9 +65,10 @@ function render(sources) {
   sources.beginDrawing();
   const name = Object.hasOwn(VIEWS, place()) ? place() : "lanes";
   addresses[name] = name === place() ? location.hash : `#${name}`;
-  // Nothing else is asked until the token has proved good.
-  const pool = sources.read("pool", { everyMs: 2000, load: readPool }).value;
-  const view = pool && pool.status.peers > 0 && VIEWS[name](sources, pool);
+  const { value, failure } = sources.read("status", { everyMs: 2000, load: loadStatus });
+  const pool = value && { ...value, tree: readTree(sources, value.status) };
+  // Nothing else is asked until the first call has ended, as that finds out a wrong token.
+  const view = (pool ? pool.status.peers > 0 : failure) && VIEWS[name](sources, pool);
   const failures = [...sources.used].flatMap((each) => (each.refusal ? [] : (each.failure ?? [])));
   return [
     topBar(name, addresses),

@@ -84,8 +84,10 @@ export function absence({ refusal, failure }) {
   if (refusal) {
     return html("p", { class: "refusal" }, sentence(refusal.message));
   }
-  return note(failure ? "Unknown, as the pool does not answer." : "Loading…");
+  return failure ? unanswered() : note("Loading…");
 }
+
+export const unanswered = () => note("Unknown, as the pool does not answer.");
 
 /**
  * @template T

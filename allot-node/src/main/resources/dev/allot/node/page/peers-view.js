@@ -4,7 +4,7 @@ import { query } from "./address.js";
 import { legend } from "./charts.js";
 import { html } from "./dom.js";
 import { amount, counted, moment } from "./format.js";
-import { absence, badge, card, filterBox, matcher, table } from "./parts.js";
+import { absence, badge, card, filterBox, matcher, table, unanswered } from "./parts.js";
 
 /** @import {Peer, Peers, Shard, Status, View} from "./types.js" */
 /** @import {Column} from "./parts.js" */
@@ -27,20 +27,21 @@ const STATES = [
 
 /**
  * @param {Sources} sources
- * @param {Status} status
+ * @param {Status} [status]
  * @returns {Source<Peers>}
  */
-export const readPeers = (sources, { epoch }) =>
-  sources.read("peers", { everyMs: 5000, version: epoch });
+export const readPeers = (sources, status) =>
+  sources.read("peers", { everyMs: 5000, version: status?.epoch });
 
 /** @type {View} */
-export function peersView(sources, { status }) {
+export function peersView(sources, pool) {
+  const status = pool?.status;
   const source = readPeers(sources, status);
   if (!source.value) {
     return [card("Peers", [], absence(source))];
   }
   const byName = new Intl.Collator("en", { numeric: true }).compare;
-  const troubled = new Set(status.troubles.map((trouble) => trouble.peer));
+  const troubled = new Set(status?.troubles.map((trouble) => trouble.peer));
   /** @param {Peer} peer */
   const stateOf = (peer) =>
     peer.state === "up" && troubled.has(peer.id) ? "failing" : shownState(peer);
@@ -66,13 +67,13 @@ export function peersView(sources, { status }) {
     card(
       "Hosts",
       [filterBox("filter", "Filter peers")],
-      table("peer", columns(status.shards), found, {
+      table("peer", columns(status?.shards), found, {
         key: (peer) => peer.id,
         first: FIRST_ROWS,
         none: "No peer matches.",
       }),
     ),
-    card("Shards", [], shards(status.shards, peers)),
+    card("Shards", [], status ? shards(status.shards, peers) : unanswered()),
   ];
 }
 
@@ -139,7 +140,7 @@ function shards(all, peers) {
 }
 
 /**
- * @param {Shard[]} all
+ * @param {Shard[]} [all]
  * @returns {Column<Peer>[]}
  */
 function columns(all) {
@@ -160,12 +161,12 @@ function columns(all) {
     {
       title: "Shards owned",
       class: "number",
-      cell: (peer) => all.filter((shard) => shard.replicas[0] === peer.id).length,
+      cell: (peer) => all?.filter((shard) => shard.replicas[0] === peer.id).length ?? "unknown",
     },
     {
       title: "Shards held",
       class: "number",
-      cell: (peer) => all.filter((shard) => shard.replicas.includes(peer.id)).length,
+      cell: (peer) => all?.filter((shard) => shard.replicas.includes(peer.id)).length ?? "unknown",
     },
   ];
 }

@@ -1,17 +1,18 @@
 // The parts of the API's replies that the page reads. docs/openapi.yaml has them all.
 
 import type { Child } from "./dom.js";
-import type { Sources } from "./sources.js";
+import type { Source, Sources } from "./sources.js";
 
-/** What every view is given. The tree is that of the status's epoch. */
+/** What every view is given, unless the status could not be read. */
 export interface Pool {
   status: Status;
-  tree: Lanes;
+  /** It may be missing, or of an earlier epoch than the status. */
+  tree: Source<Lanes & { epoch: number }>;
   /** Those of the status before this one. */
   lanesBefore: LaneStatus[];
 }
 
-export type View = (sources: Sources, pool: Pool) => Child[];
+export type View = (sources: Sources, pool?: Pool) => Child[];
 
 export interface LaneNode {
   weight: number;
