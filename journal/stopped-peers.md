@@ -10,12 +10,36 @@ The cell's first process is not stopped with the JVM, and now reads the clock be
 | --- | --- |
 | Before the command ends | The exit says how long ago that was. A kill that comes too late leaves the command's own code. |
 | Before it starts | That time is reported as held up, and is neither charged nor counted toward the limit. |
-| While it fills its output pipe | Nothing tells when the pipe filled, so the whole stop counts as held up. That errs in the task's favour. |
+| While it fills its output pipe | The stop counts as held up from the moment when the pipe filled. |
 | Across its time limit | The worker asks for fresh figures before it kills, and the answer waits for any unread news of the end. |
 
 On a pool of three with two peers stopped for 7 s, four such sleeps succeeded and were charged 2.03 to 2.05 s.
 
-Not solved: the first process reports each orphan's end through a socket. After a hundred or so during one stop it would block, and read the clock late.
+## Many orphans
+
+**Problem.** The first process reported each orphan's end through a socket, and blocked when that was full. A command that left 600 orphans during a stop of 7 s, and took 2.4 s, was dated at the end of the stop. It failed its limit of 5 s.
+
+| option | verdict |
+| --- | --- |
+| A larger socket buffer | It only moves the number. |
+| Reap only the main process while the socket is full | Zombies count toward the limit on processes, so the task would fail in another way. |
+| **Leave an orphan's end untold while the socket is unwritable** | Chosen. Each reply carries the CPU time of all children so far, so none is lost. Linux calls a socket unwritable when it is a quarter full, which leaves room for the replies that matter. |
+
+What is lost is an untold orphan's peak memory, which a stopped peer cannot sample either.
+
+## When did the pipe fill?
+
+**Problem.** At first, a task found behind a full pipe had the whole stop free. We took that for a harmless error in its favour. But `sleep 2; seq 1 500000` was charged 0.6 s, and `sleep 6; seq 1 500000` passed a limit of 5 s.
+
+| option | verdict |
+| --- | --- |
+| A larger pipe | It only moves the number. |
+| The pipe's time of modification | Not tried. Recent kernels do not keep it for unnamed pipes. |
+| **The first process looks every 50 ms** | Chosen. It holds the writing ends anyway, and replies when one fills or has room again. It costs twenty wake-ups a second for each task. |
+
+Only time within an absence that the peer itself noticed is free, so a task cannot escape its limit by printing without end. A full pipe does not prove that every process of the task waits. That error remains, in the task's favour.
+
+A task that the dead man's switch froze is likewise held up from the end of the countdown, and no longer for the whole stop.
 
 ## Frozen for good
 

@@ -14,6 +14,7 @@ import java.io.BufferedReader;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -26,13 +27,14 @@ class StoppedPeerTest extends RunnerCase {
   private static final String UNTIL_STOPPED =
       "printf .; until [ -e $1/stopped ]; do sleep 0.05; done; ";
 
-  private record End(int code, boolean killed, long ownMs) {
+  private record End(int code, boolean killed, long ownMs, long cpuMs) {
     static End parse(String line) {
       List<String> words = Splitter.on(' ').splitToList(line);
       return new End(
           Integer.parseInt(words.get(0)),
           Boolean.parseBoolean(words.get(1)),
-          Long.parseLong(words.get(2)));
+          Long.parseLong(words.get(2)),
+          Long.parseLong(words.get(3)));
     }
   }
 
@@ -62,6 +64,43 @@ class StoppedPeerTest extends RunnerCase {
     } finally {
       child.destroyForcibly();
     }
+  }
+
+  @Test
+  void orphansAndFullPipesLeaveTheTimesTrue() throws Exception {
+    Path signs = Folders.create(folder.resolve("signs"), "rwxrwxrwx");
+    Process child = TestRunner.startJava(Patient.class, folder.resolve("stopped"), signs);
+    try (BufferedReader lines = child.inputReader()) {
+      assertThat(lines.readLine()).isEqualTo("running");
+      onHost("kill -STOP $1", child.pid());
+      Files.createFile(signs.resolve("stopped"));
+      for (int task = 0; task < Patient.SCRIPTS.size(); task++) {
+        Path mark = signs.resolve("mark" + task);
+        await(() -> Files.exists(mark));
+      }
+      TimeUnit.MILLISECONDS.sleep(STOP_MS);
+      long stoppedMs = System.currentTimeMillis() - modifiedMs(signs.resolve("stopped"));
+      onHost("kill -CONT $1", child.pid());
+      Files.createFile(signs.resolve("continued"));
+
+      List<End> ends = lines.lines().limit(Patient.SCRIPTS.size()).map(End::parse).toList();
+      assertThat(ends).extracting(End::code).containsExactly(0, 0, 0, 0, 0);
+      for (int task = 0; task < 4; task++) {
+        long markedMs =
+            modifiedMs(signs.resolve("mark" + task)) - modifiedMs(signs.resolve("began" + task));
+        assertThat(ends.get(task).ownMs())
+            .as(Patient.SCRIPTS.get(task))
+            .isBetween(markedMs - 500, markedMs + STOP_MS / 2);
+      }
+      assertThat(ends.getFirst().cpuMs()).as("with an untold orphan's").isGreaterThan(300);
+      assertThat(ends.getLast().ownMs()).as("never blocked").isGreaterThan(stoppedMs - 500);
+    } finally {
+      child.destroyForcibly();
+    }
+  }
+
+  private static long modifiedMs(Path file) throws IOException {
+    return Files.getLastModifiedTime(file).toMillis();
   }
 
   @Test
@@ -109,6 +148,37 @@ class StoppedPeerTest extends RunnerCase {
     }
   }
 
+  /** Lets its tasks end by themselves. All but the last end or block just after their marks. */
+  static final class Patient {
+    private static final String ORPHANS = "for i in $(seq 600); do (true &); done; ";
+    private static final String BUSY_ORPHAN = "(perl -e '1 until (times)[0] > 0.3' &) | cat; ";
+
+    static final List<String> SCRIPTS =
+        List.of(
+            ORPHANS + BUSY_ORPHAN + "sleep 0.1; : >$1/mark$2",
+            "sleep 1; : >$1/mark$2; head -c 1M /dev/zero",
+            ORPHANS + "sleep 1; : >$1/mark$2; head -c 1M /dev/zero >&2",
+            "sleep 1; head -c 1M /dev/zero & : >$1/mark$2; sleep 0.2",
+            "head -c 40K /dev/zero; : >$1/mark$2; until [ -e $1/continued ]; do sleep 0.05; done");
+
+    private Patient() {}
+
+    public static void main(String[] arguments) throws IOException, InterruptedException {
+      try (TestRunner peer = new TestRunner(Path.of(arguments[0]), Isolation.NAMESPACES)) {
+        List<CompletableFuture<String>> ends = new ArrayList<>();
+        for (String rest : SCRIPTS) {
+          String script = ": >$1/began$2; " + UNTIL_STOPPED + rest;
+          long start = System.nanoTime();
+          var task = peer.start(shell("a", script, arguments[1], Integer.toString(ends.size())));
+          ends.add(task.exit().thenApply(exit -> Peer.describe(exit, start)));
+          await(() -> !peer.printed(task).isEmpty());
+        }
+        System.out.println("running");
+        ends.forEach(end -> System.out.println(end.join()));
+      }
+    }
+  }
+
   static final class Peer {
     private Peer() {}
 
@@ -139,7 +209,7 @@ class StoppedPeerTest extends RunnerCase {
     private static String describe(Runner.Exit exit, long start) {
       long micros = (System.nanoTime() - start) / 1000;
       long ownMs = (micros - exit.endedAgoMicros() - exit.heldUpMicros()) / 1000;
-      return exit.code() + " " + exit.killed() + " " + ownMs;
+      return exit.code() + " " + exit.killed() + " " + ownMs + " " + exit.cpuMs();
     }
   }
 }

@@ -41,6 +41,7 @@ public final class LimitWatch {
   private long dueAtNanos = System.nanoTime() + USUAL_PERIOD_NANOS;
   private long peakBytes;
   private boolean tripped;
+  private long trippedAtNanos;
   private volatile long heldBytes;
   private volatile boolean atCeiling;
 
@@ -79,7 +80,10 @@ public final class LimitWatch {
   private void guard(long safeNanos) throws IOException {
     DeadMansSwitch guard = cell.deadMansSwitch();
     if (guard != null) {
-      tripped |= guard.tripped();
+      if (guard.tripped()) {
+        tripped = true;
+        trippedAtNanos = guard.ranOutAtNanos();
+      }
       if (ceilingBytes == NO_CEILING) {
         guard.disarm();
       } else {
@@ -93,6 +97,10 @@ public final class LimitWatch {
     boolean answer = tripped;
     tripped = false;
     return answer;
+  }
+
+  public long trippedAtNanos() {
+    return trippedAtNanos;
   }
 
   private void look() throws IOException {

@@ -10,9 +10,6 @@ public final class OutputPipe implements AutoCloseable {
   /** A pipe holds no more, so further bytes come from a process outside the task. */
   private static final int MOST_HELD_BYTES = 1 << 20;
 
-  /** A pipe that holds this much may block its writer, as its pages can be half empty. */
-  public static final int FULL_BYTES = 32 * 1024;
-
   private static final int OTHERS_MAY_WRITE = 0602;
 
   private final Descriptor.Pair ends = Descriptor.pipe();

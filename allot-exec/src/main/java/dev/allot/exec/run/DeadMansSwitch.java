@@ -20,6 +20,8 @@ public final class DeadMansSwitch implements AutoCloseable {
   private @Nullable Proxy process;
   private CallList countdown = new CallList();
   private boolean armed;
+  private long dueAtNanos;
+  private long ranOutAtNanos;
 
   public DeadMansSwitch(Zygote zygote, Cgroup freezer) {
     this.zygote = zygote;
@@ -40,7 +42,10 @@ public final class DeadMansSwitch implements AutoCloseable {
         .ifGreater(CallList.Label.IDLE);
     var _ = countdown.write(freezer.folder().resolve("cgroup.freeze"), "1");
     countdown.end();
+    long nextDueAtNanos = System.nanoTime() + nanos;
     process.send(countdown);
+    noteIfRunOut();
+    dueAtNanos = nextDueAtNanos;
     armed = true;
   }
 
@@ -49,6 +54,7 @@ public final class DeadMansSwitch implements AutoCloseable {
       CallList nothing = new CallList();
       nothing.call(Syscall.GETPID);
       process.send(nothing);
+      noteIfRunOut();
     }
     armed = false;
   }
@@ -58,10 +64,22 @@ public final class DeadMansSwitch implements AutoCloseable {
     if (process == null || Descriptor.poll(0, process.connection()) == 0) {
       return false;
     }
+    noteIfRunOut();
     if (process.receive(countdown) == null) {
       close();
     }
     return true;
+  }
+
+  /** When the last countdown that was not replaced in time ended. No freeze for it came sooner. */
+  public long ranOutAtNanos() {
+    return ranOutAtNanos;
+  }
+
+  private void noteIfRunOut() {
+    if (armed && System.nanoTime() - dueAtNanos >= 0) {
+      ranOutAtNanos = dueAtNanos;
+    }
   }
 
   @Override

@@ -11,8 +11,14 @@ final class RunTimes {
   private long beganAtNanos;
   private long endedAtNanos;
   private long lookedAtNanos;
-  private long absenceNanos;
-  private long blockedNanos;
+
+  /** The peer's last absence, and when in it the command began to wait. */
+  private long leftAtNanos;
+
+  private long backAtNanos;
+  private long blockedAtNanos;
+
+  private long earlierBlockedNanos;
   private boolean began;
 
   /** For time that it was frozen before it began, which is no fault of the peer. */
@@ -27,18 +33,35 @@ final class RunTimes {
   }
 
   /**
-   * Nothing tells when a pipe filled, so the peer's whole absence counts in the command's favour.
-   * The stop may have come just after the pipes were read, and so the next look counts too.
-   *
    * @param waitNanos how long the peer meant to be away
-   * @param blocked whether the command was found behind a full pipe, or frozen for the absence
+   * @param frozen whether the peer had left it frozen, so that it lost nothing by an absence
    */
-  synchronized void look(long waitNanos, boolean blocked) {
+  synchronized void look(long waitNanos, boolean frozen) {
     long now = System.nanoTime();
-    long lateNanos = now - lookedAtNanos - waitNanos > LATE_NANOS ? now - lookedAtNanos : 0;
-    blockedNanos += blocked ? absenceNanos + lateNanos : 0;
-    absenceNanos = blocked ? 0 : lateNanos;
+    if (!frozen && now - lookedAtNanos - waitNanos > LATE_NANOS) {
+      earlierBlockedNanos = blockedNanos();
+      leftAtNanos = lookedAtNanos;
+      backAtNanos = now;
+      blockedAtNanos = now;
+    }
     lookedAtNanos = now;
+  }
+
+  /** Counts the peer's last absence as held up, from that long after the command's start. */
+  synchronized void blockedAfter(long lifeNanos) {
+    blockedSince(beganAtNanos + lifeNanos);
+  }
+
+  /** Counts the peer's last absence as held up, from that moment on. */
+  synchronized void blockedSince(long atNanos) {
+    blockedAtNanos =
+        leftAtNanos + Math.clamp(atNanos - leftAtNanos, 0, blockedAtNanos - leftAtNanos);
+  }
+
+  private long blockedNanos() {
+    long untilNanos =
+        endedAtNanos != 0 && endedAtNanos - backAtNanos < 0 ? endedAtNanos : backAtNanos;
+    return earlierBlockedNanos + Math.max(0, untilNanos - blockedAtNanos);
   }
 
   /**
@@ -54,7 +77,7 @@ final class RunTimes {
 
   synchronized long heldUpMicros() {
     long untilNanos = began ? beganAtNanos : System.nanoTime();
-    return TimeUnit.NANOSECONDS.toMicros(Math.max(0, untilNanos - askedAtNanos) + blockedNanos);
+    return TimeUnit.NANOSECONDS.toMicros(Math.max(0, untilNanos - askedAtNanos) + blockedNanos());
   }
 
   /** 0 if its end was not seen. */

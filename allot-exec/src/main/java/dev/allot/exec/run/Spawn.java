@@ -8,19 +8,29 @@ import dev.allot.exec.linux.Linux;
 import dev.allot.exec.linux.Proxy;
 import dev.allot.exec.linux.Syscall;
 import java.io.IOException;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One task's processes, as its cell's first process sees them. That forks the main one, and replies
- * for each that ends, orphans included, until it has no child left.
+ * when one ends, orphans included, and when an output pipe fills or has room again, until it has no
+ * child left. It never waits for the peer, which may be stopped, so its times are true.
  */
 public final class Spawn {
   static final int KILLED = 128 + Linux.SIGKILL;
   private static final int STREAMS = 3;
+  private static final int PIPES = 2;
+
+  /** No event tells that a pipe is full, so the first process looks this often. */
+  private static final long PROBE_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
   private static final int CLONE_VM = 0x100;
   private static final int CLONE_PARENT_SETTID = 0x100000;
+  private static final int WNOHANG = 1;
+  private static final int POLLOUT = 4;
+  private static final int RUSAGE_CHILDREN = -1;
   private static final int ANY_CHILD = 0x40000000;
 
   /** WEXITED, WNOHANG and WNOWAIT: only asks whether there is a child. */
@@ -36,15 +46,21 @@ public final class Spawn {
   private final int mainPid = list.output(Long.BYTES);
   private final int status = list.output(Long.BYTES);
   private final int usage = list.output(USAGE_BYTES);
+  private final int totalBefore = list.output(USAGE_BYTES);
+  private final int total = list.output(USAGE_BYTES);
+  private final int probedAt = list.output(2 * Long.BYTES);
   private final int forkedAt = list.output(2 * Long.BYTES);
   private final int reapedAt = list.output(2 * Long.BYTES);
   private final CallList.Call reaped;
+  private final CallList.Call pipesWithRoom;
   private final CallList.Call anyLeft;
   private final CallList.Call gaveUp;
 
   private int code = KILLED;
   private boolean mainEnded;
   private boolean cellEmpty;
+  private boolean pipeFull;
+  private long probedAfterNanos;
   private long lifeNanos;
   private long wholeLifeNanos;
   private long cpuMicros;
@@ -64,18 +80,39 @@ public final class Spawn {
       throws CannotRun {
     this.command = command;
     CallList.Label child = new CallList.Label();
+    CallList.Label pause = new CallList.Label();
+    CallList.Label report = new CallList.Label();
     CallList.Label waiting = new CallList.Label();
     CallList.Label empty = new CallList.Label();
     list.failTo(empty);
     list.receive(STREAMS);
     beforeFork.accept(list);
+    list.call(Syscall.GETRUSAGE, RUSAGE_CHILDREN, totalBefore);
     list.call(Syscall.CLOCK_GETTIME, CLOCK_MONOTONIC, forkedAt);
     fork(intoCgroup).require("fork").ifEqual(child);
+
+    list.mark(pause);
+    int childEnded = list.words(1L << (Linux.SIGCHLD - 1));
+    int period = list.words(0, PROBE_PERIOD_NANOS);
+    list.call(Syscall.RT_SIGTIMEDWAIT, childEnded, 0, period, Linux.SIGSET_BYTES);
     list.mark(waiting);
-    reaped = list.call(Syscall.WAIT4, -1, status, ANY_CHILD, usage);
+    reaped = list.call(Syscall.WAIT4, -1, status, ANY_CHILD | WNOHANG, usage);
+    reaped.comparedWith(mainPid).ifEqual(report);
+    peekAtChildren().ifLess(report);
+    CallList.Call probe = countWritable(1, 2).ifLess(report).ifGreater(report);
+    // This returns 0, as the wait does if none has ended.
+    list.call(Syscall.CLOCK_GETTIME, CLOCK_MONOTONIC, probedAt)
+        .comparedWith(reaped.result())
+        .ifEqual(pause);
+    // An orphan's end can go untold. A socket is unwritable when a quarter full, so the rest fits.
+    countWritable(CallList.CONNECTION).ifEqual(waiting);
+
+    list.mark(report);
     list.call(Syscall.CLOCK_GETTIME, CLOCK_MONOTONIC, reapedAt);
-    int unused = list.words(new long[SIGNAL_INFO_BYTES / Long.BYTES]);
-    anyLeft = list.call(Syscall.WAITID, 0, 0, unused, PEEK | ANY_CHILD).ifLess(empty);
+    list.call(Syscall.GETRUSAGE, RUSAGE_CHILDREN, total);
+    pipesWithRoom = countWritable(1, 2);
+    probe.comparedWith(pipesWithRoom.result());
+    anyLeft = peekAtChildren().ifLess(empty);
     list.reply().then(waiting);
     list.mark(empty);
     // The pipes end only after the reply, so that the peer is woken once.
@@ -89,6 +126,17 @@ public final class Spawn {
     if (!list.fits()) {
       throw new CannotRun("its arguments and environment are too long");
     }
+  }
+
+  /** Fails if there is none. */
+  private CallList.Call peekAtChildren() {
+    int unused = list.words(new long[SIGNAL_INFO_BYTES / Long.BYTES]);
+    return list.call(Syscall.WAITID, 0, 0, unused, PEEK | ANY_CHILD);
+  }
+
+  private CallList.Call countWritable(int... descriptors) {
+    int[] entries = IntStream.of(descriptors).flatMap(one -> IntStream.of(one, POLLOUT)).toArray();
+    return list.call(Syscall.PPOLL, list.integers(entries), descriptors.length, list.words(0, 0));
   }
 
   /** The child shares its parent's memory, which is cheaper, and shows its results in the reply. */
@@ -150,12 +198,17 @@ public final class Spawn {
     }
     peerFault = reply.failure();
     cellEmpty = peerFault != null || reply.of(anyLeft) < 0;
-    int signal = (int) reply.at(status) & 0x7f;
-    // A task can make its parent its tracer, and then its stops are reported too.
-    if (peerFault != null || signal == STOPPED) {
+    if (peerFault != null) {
       return true;
     }
-    cpuMicros += micros(reply, usage) + micros(reply, usage + 2 * Long.BYTES);
+    pipeFull = reply.of(pipesWithRoom) < PIPES;
+    probedAfterNanos = Math.max(0, nanos(reply, probedAt) - nanos(reply, forkedAt));
+    cpuMicros = cpuMicros(reply, total) - cpuMicros(reply, totalBefore);
+    int signal = (int) reply.at(status) & 0x7f;
+    // A task can make its parent its tracer, and then its stops are reported too.
+    if (reply.of(reaped) == 0 || signal == STOPPED) {
+      return true;
+    }
     largestProcessKb = Math.max(largestProcessKb, reply.at(usage + 4 * Long.BYTES));
     wholeLifeNanos = nanos(reply, reapedAt) - nanos(reply, forkedAt);
     if (!mainEnded && reply.of(reaped) == reply.at(mainPid)) {
@@ -165,6 +218,10 @@ public final class Spawn {
       refusal = command.failure(reply, reply.of(gaveUp) > 0);
     }
     return true;
+  }
+
+  private static long cpuMicros(CallList.Reply reply, int usage) {
+    return micros(reply, usage) + micros(reply, usage + 2 * Long.BYTES);
   }
 
   private static long micros(CallList.Reply reply, int time) {
@@ -183,6 +240,16 @@ public final class Spawn {
   /** Until the end of the last process that has ended. */
   long wholeLifeNanos() {
     return wholeLifeNanos;
+  }
+
+  /** As of the last reply. */
+  boolean pipeFull() {
+    return pipeFull;
+  }
+
+  /** How long after the fork the pipes were last seen as they had been before that reply. */
+  long probedAfterNanos() {
+    return probedAfterNanos;
   }
 
   boolean mainEnded() {

@@ -104,6 +104,7 @@ final class Supervision {
     while (!spawn.cellEmpty() && !(killing && System.nanoTime() - giveUpAtNanos > 0)) {
       // SIGTERM ends a shell at once, while the program that it runs still saves its work.
       boolean ending = (spawn.mainEnded() && !terminated) || wishes.killWanted();
+      boolean leftFrozen = frozen;
       long waitNanos = ending ? kill() : steer();
       boolean answering = !ending && !askers.isEmpty();
       int ready =
@@ -116,11 +117,20 @@ final class Supervision {
       if ((ready & 1) != 0 && !spawn.receive(cell.first())) {
         return;
       }
-      int copied =
-          Math.max((ready & 2) != 0 ? stdout.copy() : 0, (ready & 4) != 0 ? stderr.copy() : 0);
-      boolean behindPipe = copied >= OutputPipe.FULL_BYTES && !frozen && !spawn.mainEnded();
-      times.look(waitNanos, behindPipe || frozenInAbsence);
-      frozenInAbsence = false;
+      if ((ready & 2) != 0) {
+        var _ = stdout.copy();
+      }
+      if ((ready & 4) != 0) {
+        var _ = stderr.copy();
+      }
+      times.look(waitNanos, leftFrozen);
+      if (spawn.pipeFull()) {
+        times.blockedAfter(spawn.probedAfterNanos());
+      }
+      if (frozenInAbsence) {
+        times.blockedSince(limits.trippedAtNanos());
+        frozenInAbsence = false;
+      }
       if ((ready & 8) != 0) {
         var _ = alarm.read();
       }
