@@ -75,7 +75,7 @@ final class Refusals {
 
   /** Whether a wide task should now ask a peer to gather room, or to go on doing so. */
   boolean mayGather() {
-    return blockedTicks > 0 && !gatheredInTick;
+    return (blockedTicks > 0 || gatheringAt != null) && !gatheredInTick;
   }
 
   @Nullable PeerId gatheringAt() {
@@ -102,13 +102,16 @@ final class Refusals {
     return obstacle;
   }
 
-  void tick(long nowMs) {
+  /** {@code mixed} says that the lane part has tasks of several shapes. */
+  void tick(long nowMs, boolean mixed) {
     refusedUntilMs.values().removeIf(untilMs -> untilMs <= nowMs);
     obstacle = nowMs - obstacleAtMs > 2 * NO_ROOM_MS ? null : obstacle;
     boolean mostCameBack = 2 * refusals > pushes && refusals >= Math.min(pushLimit, GROWTH / 2);
     insisting = (insisting || mostCameBack) && refusals >= pushes && obstacle != null;
     blockedTicks = insisting ? blockedTicks + 1 : 0;
-    gatheringAt = insisting && gatheredInTick ? gatheringAt : null;
+    // That a narrower task of the lane has found room is no reason to stop.
+    boolean stillShort = insisting || mixed;
+    gatheringAt = gatheringAt != null && stillShort && by(gatheringAt) ? gatheringAt : null;
     gatheredInTick = false;
     pushLimit =
         mostCameBack

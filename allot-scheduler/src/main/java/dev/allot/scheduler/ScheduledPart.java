@@ -28,6 +28,9 @@ public final class ScheduledPart {
   /** A long task that is started in haste on an idle pool, and then slowed, cannot move. */
   private static final long DEFER_MS = 10;
 
+  /** A trickle of other tasks waits only for moments, so it is remembered. */
+  private static final long MIXED_FOR_MS = 30_000;
+
   /** Gossip tells of this many of its shapes. */
   private static final int SHAPES_TOLD = 4;
 
@@ -56,6 +59,7 @@ public final class ScheduledPart {
   private float deadlineMs = Float.MAX_VALUE;
   private long tickedAtMs;
   private long wokeAtMs;
+  private long mixedUntilMs = Long.MIN_VALUE;
   private long announcedUntilMs = Long.MIN_VALUE;
 
   ScheduledPart(
@@ -301,7 +305,7 @@ public final class ScheduledPart {
     allowance.delegate(nowMs);
     backlog.accrueDue(allowance.dueMs(load.due(lane), elapsedMs, obstacle() != null));
     backlog.takeRefusals().forEach(refusal -> refusals.refused(refusal, nowMs));
-    refusals.tick(nowMs);
+    refusals.tick(nowMs, mixedUntilMs > nowMs);
     refresh(true);
     double sureUse = sureUse();
     if (siblingsSureUse + sureUse > pool.sureShares().of(lane)) {
@@ -424,6 +428,7 @@ public final class ScheduledPart {
 
   private void readLines() {
     lines = paused ? List.of() : backlog.lines();
+    mixedUntilMs = lines.size() > 1 ? loop.nowMs() + MIXED_FOR_MS : mixedUntilMs;
     if (lines.stream().anyMatch(line -> fit(line).peers() == 0)) {
       lines = lines.stream().filter(line -> fit(line).peers() > 0).toList();
     }

@@ -78,6 +78,23 @@ class ScarcityStoriesTest {
     assertThat(stage.slotsUsed(10_000, "eval")).isCloseTo(32, withinPercentage(1));
   }
 
+  @Test
+  void roomIsGatheredForAWideTaskWhileItsLanesNarrowOnesComeAndGo() {
+    Lanes.Node rigid = lane(1).withSuspend(false);
+    Stage stage = new Stage(1, Map.of("a", lane(3), "b", rigid), peers(4, 8), peers(1, 4, "ssd"));
+    for (int i = 0; i < 200; i++) {
+      stage.submit(1, sleep("b", 20_000 + 100 * i));
+    }
+    String wide = stage.submit(1, sleep("a", 600_000).toBuilder().slots(8).build()).getFirst();
+
+    for (int i = 0; i < 100; i++) {
+      stage.submit(1, sleep("a", 300, 0, 1, "ssd"));
+      stage.world.runForMs(600);
+    }
+
+    assertThat(stage.runs(run -> run.id().equals(wide))).hasSize(1);
+  }
+
   /** Each task holds 3,000 of its slot's 4,096 MB. */
   private static Stage heavyTasks() {
     return new Stage(8, LANES, host -> host.machine().commands().setUseMb(_ -> 3_000), peers(4, 8));
