@@ -37,9 +37,11 @@ What is lost is an untold orphan's peak memory, which a stopped peer cannot samp
 | The pipe's time of modification | Not tried. Recent kernels do not keep it for unnamed pipes. |
 | **The first process looks every 50 ms** | Chosen. It holds the writing ends anyway, and replies when one fills or has room again. It costs twenty wake-ups a second for each task. |
 
+With all peers stopped for 7 s, the first of those is now charged 1.97 s, the second fails with 124, and the command with 600 orphans succeeds in 2.35 s.
+
 Only time within an absence that the peer itself noticed is free, so a task cannot escape its limit by printing without end. A full pipe does not prove that every process of the task waits. That error remains, in the task's favour.
 
-A task that the dead man's switch froze is likewise held up from the end of the countdown, and no longer for the whole stop.
+A task that the dead man's switch froze is likewise held up from the end of the countdown, and no longer for the whole stop. That time is in its `suspended_ms`; before, the result showed it nowhere. It is taken off the charge at the speed that the task had then, which may not be its last. With several stops in one run, the speed in the last one stands for all.
 
 ## Frozen for good
 

@@ -119,6 +119,7 @@ class StoppedPeerTest extends RunnerCase {
 
       assertThat(Integer.parseInt(lines.readLine())).as("MiB held").isLessThan(150);
       assertThat(lines.readLine()).isEqualTo("0");
+      assertThat(Long.parseLong(lines.readLine())).as("ms frozen").isGreaterThan(STOP_MS);
     } finally {
       child.destroyForcibly();
     }
@@ -144,6 +145,7 @@ class StoppedPeerTest extends RunnerCase {
         System.out.println(task.exit().isDone() ? 200 : task.run().memoryMb());
         task.run().setMemoryCeilingMb(1024);
         System.out.println(task.exit().join().code());
+        System.out.println(task.run().frozenInAbsenceMicros() / 1000);
       }
     }
   }

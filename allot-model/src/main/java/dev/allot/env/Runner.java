@@ -135,5 +135,17 @@ public interface Runner {
 
     /** How long in all it waited for the peer: to be started, or to have its output taken. */
     long heldUpMicros();
+
+    /**
+     * The part of that for which it was frozen, lest it pass its ceiling while the peer was away.
+     */
+    default long frozenInAbsenceMicros() {
+      return 0;
+    }
+
+    /** How long ago it was amid its last wait for an absent peer, or 0 if it had none. */
+    default long heldUpAgoMicros() {
+      return 0;
+    }
   }
 }

@@ -310,14 +310,26 @@ final class TaskRun {
       stop = new Stop(overLimit(), TIME_LIMIT_EXIT_CODE, endedAtMicros);
     }
     long lateMicros = Math.max(0, overMicros) + exit.heldUpMicros();
-    double freeMicros = lateMicros < STALL_MICROS ? 0 : lateMicros * last.speed();
+    double lateAtSpeed =
+        Math.max(0, overMicros) * last.speed() + exit.heldUpMicros() * speedWhenHeldUp(last);
+    double freeMicros = lateMicros < STALL_MICROS ? 0 : lateAtSpeed;
     finish(exit, endedAtMicros, Math.max(0, last.givenMicros() - freeMicros));
+  }
+
+  private double speedWhenHeldUp(RunClock.Reading last) {
+    long agoMicros = process == null ? 0 : process.heldUpAgoMicros();
+    return (agoMicros == 0 ? last : clock.at(loop.nowMicros() - agoMicros)).speed();
   }
 
   private void finish(Runner.Exit exit, long endedAtMicros, double chargedMicros) {
     ended = true;
     cancelTimer();
     RunClock.Reading last = clock.at(endedAtMicros);
+    long frozenMicros = process == null ? 0 : process.frozenInAbsenceMicros();
+    double speedThen = speedWhenHeldUp(last);
+    long slowedMicros = last.slowedMicros() - (speedThen < 1 ? frozenMicros : 0);
+    double lostMicros =
+        Math.max(0, last.activeMicros() - last.givenMicros() - frozenMicros * (1 - speedThen));
     context.trace().runEnded(context.self(), taskId, assignment.attempt(), stop != null);
     String fault = exit.peerFault();
     onEnd.accept(
@@ -332,15 +344,13 @@ final class TaskRun {
             loop.wallMs() - (loop.nowMicros() - endedAtMicros) / 1000,
             slotMs(chargedMicros),
             exit.errors(),
-            last.pausedMicros() / 1000,
+            (last.pausedMicros() + frozenMicros) / 1000,
             exit.cpuMs(),
             exit.peakMemoryMb(),
-            last.slowedMicros() < 1000
+            slowedMicros < 1000
                 ? null
                 : new Outcome.Slowing(
-                    last.slowedMicros() / 1000,
-                    slotMs(last.activeMicros() - last.givenMicros()),
-                    List.copyOf(lenders)),
+                    slowedMicros / 1000, slotMs(lostMicros), List.copyOf(lenders)),
             null));
   }
 

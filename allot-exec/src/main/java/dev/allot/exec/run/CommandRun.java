@@ -94,6 +94,16 @@ public final class CommandRun implements Runner.Run {
     return times.heldUpMicros();
   }
 
+  @Override
+  public long frozenInAbsenceMicros() {
+    return times.frozenMicros();
+  }
+
+  @Override
+  public long heldUpAgoMicros() {
+    return times.heldUpAgoMicros();
+  }
+
   /** False if the command surely never began. */
   public boolean mayHaveRun() {
     Supervision seen = supervision;

@@ -7,18 +7,17 @@ final class RunTimes {
   /** A look that is later than this shows that the peer stood still. */
   private static final long LATE_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
+  private final Wait blocked = new Wait();
+  private final Wait frozen = new Wait();
   private long askedAtNanos = System.nanoTime();
   private long beganAtNanos;
   private long endedAtNanos;
   private long lookedAtNanos;
 
-  /** The peer's last absence, and when in it the command began to wait. */
+  /** The start and end of the peer's last absence. */
   private long leftAtNanos;
 
   private long backAtNanos;
-  private long blockedAtNanos;
-
-  private long earlierBlockedNanos;
   private boolean began;
 
   /** For time that it was frozen before it began, which is no fault of the peer. */
@@ -34,34 +33,36 @@ final class RunTimes {
 
   /**
    * @param waitNanos how long the peer meant to be away
-   * @param frozen whether the peer had left it frozen, so that it lost nothing by an absence
+   * @param leftFrozen whether the peer had left it frozen, so that it lost nothing by an absence
    */
-  synchronized void look(long waitNanos, boolean frozen) {
+  synchronized void look(long waitNanos, boolean leftFrozen) {
     long now = System.nanoTime();
-    if (!frozen && now - lookedAtNanos - waitNanos > LATE_NANOS) {
-      earlierBlockedNanos = blockedNanos();
+    if (!leftFrozen && now - lookedAtNanos - waitNanos > LATE_NANOS) {
+      blocked.beginAbsence(now);
+      frozen.beginAbsence(now);
       leftAtNanos = lookedAtNanos;
       backAtNanos = now;
-      blockedAtNanos = now;
     }
     lookedAtNanos = now;
   }
 
   /** Counts the peer's last absence as held up, from that long after the command's start. */
   synchronized void blockedAfter(long lifeNanos) {
-    blockedSince(beganAtNanos + lifeNanos);
+    blocked.since(beganAtNanos + lifeNanos);
   }
 
-  /** Counts the peer's last absence as held up, from that moment on. */
-  synchronized void blockedSince(long atNanos) {
-    blockedAtNanos =
-        leftAtNanos + Math.clamp(atNanos - leftAtNanos, 0, blockedAtNanos - leftAtNanos);
+  /** Counts the peer's last absence as held up and frozen, from that moment on. */
+  synchronized void frozenSince(long atNanos) {
+    blocked.since(atNanos);
+    frozen.since(atNanos);
   }
 
-  private long blockedNanos() {
-    long untilNanos =
-        endedAtNanos != 0 && endedAtNanos - backAtNanos < 0 ? endedAtNanos : backAtNanos;
-    return earlierBlockedNanos + Math.max(0, untilNanos - blockedAtNanos);
+  synchronized long heldUpAgoMicros() {
+    return agoMicros(blocked.middleNanos);
+  }
+
+  synchronized long frozenMicros() {
+    return TimeUnit.NANOSECONDS.toMicros(frozen.nanos());
   }
 
   /**
@@ -77,11 +78,39 @@ final class RunTimes {
 
   synchronized long heldUpMicros() {
     long untilNanos = began ? beganAtNanos : System.nanoTime();
-    return TimeUnit.NANOSECONDS.toMicros(Math.max(0, untilNanos - askedAtNanos) + blockedNanos());
+    return TimeUnit.NANOSECONDS.toMicros(Math.max(0, untilNanos - askedAtNanos) + blocked.nanos());
   }
 
   /** 0 if its end was not seen. */
   synchronized long endedAgoMicros() {
-    return endedAtNanos == 0 ? 0 : TimeUnit.NANOSECONDS.toMicros(System.nanoTime() - endedAtNanos);
+    return agoMicros(endedAtNanos);
+  }
+
+  private static long agoMicros(long atNanos) {
+    return atNanos == 0 ? 0 : TimeUnit.NANOSECONDS.toMicros(System.nanoTime() - atNanos);
+  }
+
+  /** Sums the last parts of the peer's absences, in which the command waited for it. */
+  private final class Wait {
+    private long earlierNanos;
+    private long sinceNanos;
+    private long middleNanos;
+
+    void beginAbsence(long endNanos) {
+      earlierNanos = nanos();
+      sinceNanos = endNanos;
+    }
+
+    void since(long atNanos) {
+      sinceNanos = leftAtNanos + Math.clamp(atNanos - leftAtNanos, 0, sinceNanos - leftAtNanos);
+      if (sinceNanos != backAtNanos) {
+        middleNanos = sinceNanos + (backAtNanos - sinceNanos) / 2;
+      }
+    }
+
+    long nanos() {
+      boolean endedFirst = endedAtNanos != 0 && endedAtNanos - backAtNanos < 0;
+      return earlierNanos + Math.max(0, (endedFirst ? endedAtNanos : backAtNanos) - sinceNanos);
+    }
   }
 }

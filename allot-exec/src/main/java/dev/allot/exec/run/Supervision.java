@@ -128,7 +128,7 @@ final class Supervision {
         times.blockedAfter(spawn.probedAfterNanos());
       }
       if (frozenInAbsence) {
-        times.blockedSince(limits.trippedAtNanos());
+        times.frozenSince(limits.trippedAtNanos());
         frozenInAbsence = false;
       }
       if ((ready & 8) != 0) {
