@@ -63,3 +63,8 @@ The peer waits 2 s for killed processes, where it waited 10.
 
 `packaging/emulated/check-unit` runs these cases under systemd 252. With v2, with v1, and with both, a new peer process ran within 5 to 8 s, of which 5 are `RestartSec` after a crash.
 The emulated JVM then took 35 to 139 s to be ready, so that part says nothing about a real machine. The script freezes a task by hand, in the way that the peer does.
+
+## A stopped task that seemed never to have started
+
+The black-box scenarios `grace-ends` and `grace-in-faults` saw one attempt start twice at `5113b31`. A peer that is shutting down does not report the tasks that it stops, and it also forgot their claims. When a shard's new owner asked about one, the peer gave it back as unstarted, so even an `--at-most-once` task went back to waiting.
+Since `21e5cd9` tasks are stopped at different times, so the peer can outlive one for long. It now remembers such claims. The swarm passed 2,000 seeds with this bug in it; a story in `WorkerStoriesTest` fails without the fix.

@@ -4,9 +4,11 @@ import dev.allot.task.Offer;
 import dev.allot.task.Outcome;
 import dev.allot.task.OwnerMessage;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +26,7 @@ final class ShardLink {
   final Map<Long, Execution> executions = new LinkedHashMap<>();
 
   private final Map<Long, Unrecorded> unrecorded = new LinkedHashMap<>();
+  private final Set<Long> abandoned = new HashSet<>();
   private long highestClaim;
   private long term;
   private long resendAfterMs = RESEND_MS;
@@ -42,7 +45,15 @@ final class ShardLink {
   }
 
   boolean knows(long claim) {
-    return executions.containsKey(claim) || unrecorded.containsKey(claim);
+    return executions.containsKey(claim)
+        || unrecorded.containsKey(claim)
+        || abandoned.contains(claim);
+  }
+
+  /** Reports nothing of a run, yet keeps its claim: an unknown one is given back as unstarted. */
+  void abandon(long claim) {
+    executions.remove(claim);
+    abandoned.add(claim);
   }
 
   /**

@@ -333,7 +333,7 @@ public final class Worker {
     queue.remove(execution);
     ShardLink link = links.to(execution.shard);
     if (execution.abandoned) {
-      link.executions.remove(outcome.claim());
+      link.abandon(outcome.claim());
       return;
     }
     // A task that runs at most once holds up the next such task until its outcome is recorded.

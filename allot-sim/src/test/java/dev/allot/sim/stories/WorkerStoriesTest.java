@@ -65,6 +65,28 @@ class WorkerStoriesTest {
         .containsExactly(47L, 17L);
   }
 
+  @Test
+  void aStoppingPeerDoesNotSayThatATaskWhichItStoppedNeverStarted() {
+    Stage stage = new Stage(1, LANES, peers(8, 0), peers(1, 3));
+    TaskRequest once = command("600").toBuilder().atMostOnce(true).graceMs(200_000L).build();
+    String stopped = stage.submit(1, once).getFirst();
+    stage.submit(1, command("600"));
+    stage.world.runForMs(1_000);
+    SimulatedHost host = stage.pool.host(8);
+
+    host.leave(() -> {});
+    host.machine().run(() -> host.peer().stopTasks(200_000));
+    stage.world.runForMs(1_000);
+    // A shard's new owner asks the workers about their claims.
+    for (int peer = 1; peer < 6; peer++) {
+      stage.pool.host(peer).leave(() -> {});
+      stage.world.runForMs(20_000);
+    }
+    stage.world.runForMs(150_000);
+
+    assertThat(stage.task(stopped).state()).isEqualTo(Task.State.LOST);
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {0, 7, 13, 22, 31})
   void aCrashLosesAtMostOneTaskThatRunsAtMostOnceForEachSlot(int afterMs) {
