@@ -285,7 +285,9 @@ class ExecutorTest(PoolTestCase):
 
     def test_ctrl_c_cancels_the_job(self) -> None:
         script = (
-            "import allot, time\n"
+            "import allot, signal, time\n"
+            # A suite that runs in the background inherits an ignored SIGINT.
+            "signal.signal(signal.SIGINT, signal.default_int_handler)\n"
             "with allot.Executor(allot.TaskRequest('batch', job='interrupted')) as pool:\n"
             "    calls = [pool.submit(time.sleep, 600) for _ in range(3)]\n"
             "    print(pool.job, flush=True)\n"
