@@ -86,6 +86,7 @@ public final class Heartbeats {
   /** A new member's first work loads classes and opens its store, before any strain has shown. */
   public void admitted() {
     warmAtMs = self.nowMs() + WARM_UP_MS;
+    sluggishness.admitted();
   }
 
   public void noteArrivals(AgreedView before, List<Decree> steps) {

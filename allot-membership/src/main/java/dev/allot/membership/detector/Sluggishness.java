@@ -6,6 +6,9 @@ import java.util.Arrays;
 /**
  * Tells a peer that it is the slow one. A bad link, or too little CPU, lengthens all of its round
  * trips, but only one of each neighbour's. So it compares its own with those that they report.
+ *
+ * <p>A busy moment lengthens them too, and giving up shards for that only adds work. So the peer
+ * must also find a cause that lasts: not one round trip is quick, or it cannot get a CPU.
  */
 public final class Sluggishness {
   public static final long UNKNOWN = -1;
@@ -17,21 +20,25 @@ public final class Sluggishness {
   private static final long MARGIN_MS = 10;
 
   /** The beats that waited out a pause are forgotten sooner than this. */
-  private static final long CONFIRM_MICROS = 1_000_000;
+  private static final long CONFIRM_MS = 2_000;
+
+  /** A new member's own compilers and first duties take its CPU. */
+  private static final long WARM_UP_MS = 10_000;
 
   /** A peer that works more than this is late from its duties, as its successor would be. */
   private static final double MOST_BUSY = 0.25;
 
   private static final double LEAST_CPU_SHARE = 0.2;
   private static final long TRIAL_EVERY_MS = 5_000;
-
   private static final long NEVER = Long.MIN_VALUE;
 
   private final Loop loop;
   private final long[] roundTripsMs = new long[SAMPLES];
   private int next;
   private long ownMs = UNKNOWN;
-  private long lateSinceMicros = NEVER;
+  private long warmAtMs = NEVER;
+  private long lateSinceMs = NEVER;
+  private long quickestSinceMs;
   private long cpuThenMicros;
   private long nextTrialMs = NEVER;
   private boolean slow;
@@ -41,10 +48,15 @@ public final class Sluggishness {
     Arrays.fill(roundTripsMs, UNKNOWN);
   }
 
+  void admitted() {
+    warmAtMs = loop.nowMs() + WARM_UP_MS;
+  }
+
   /** Only within a zone, as distance is no fault. */
   void add(long roundTripMs) {
     roundTripsMs[next] = Math.max(0, roundTripMs);
     next = (next + 1) % SAMPLES;
+    quickestSinceMs = Math.min(quickestSinceMs, roundTripMs);
   }
 
   /** The lower quartile, which a few slow neighbours do not move. */
@@ -62,7 +74,7 @@ public final class Sluggishness {
     Arrays.sort(own);
     ownMs = own[0] == UNKNOWN ? UNKNOWN : own[SAMPLES / 4];
     long[] others = Arrays.stream(neighboursMs).filter(ms -> ms != UNKNOWN).sorted().toArray();
-    if (others.length < 2) {
+    if (others.length < 2 || loop.nowMs() < warmAtMs) {
       clear();
       return;
     }
@@ -71,28 +83,33 @@ public final class Sluggishness {
     if (ownMs <= limitMs) {
       clear();
     } else if (!slow) {
-      confirm();
+      confirm(limitMs);
     }
   }
 
   /** A starved peer is quick again as soon as it has no duties, so it must show that it has CPU. */
   private void clear() {
-    lateSinceMicros = NEVER;
+    lateSinceMs = NEVER;
     if (slow && loop.nowMs() >= nextTrialMs) {
       nextTrialMs = loop.nowMs() + TRIAL_EVERY_MS;
       loop.tryCpu(share -> slow &= share < LEAST_CPU_SHARE);
     }
   }
 
-  private void confirm() {
-    long nowMicros = loop.nowMicros();
-    if (lateSinceMicros == NEVER || nowMicros - lateSinceMicros >= CONFIRM_MICROS) {
-      long cpuMicros = loop.cpuMicros();
-      slow =
-          lateSinceMicros != NEVER
-              && cpuMicros - cpuThenMicros < MOST_BUSY * (nowMicros - lateSinceMicros);
-      lateSinceMicros = nowMicros;
-      cpuThenMicros = cpuMicros;
+  private void confirm(long limitMs) {
+    long lateForMs = lateSinceMs == NEVER ? 0 : loop.nowMs() - lateSinceMs;
+    if (lateSinceMs != NEVER && lateForMs < CONFIRM_MS) {
+      return;
     }
+    long cpuMicros = loop.cpuMicros();
+    if (cpuMicros - cpuThenMicros < MOST_BUSY * 1000 * lateForMs) {
+      slow = quickestSinceMs > limitMs;
+      if (!slow) {
+        loop.tryCpu(share -> slow |= share < LEAST_CPU_SHARE);
+      }
+    }
+    lateSinceMs = loop.nowMs();
+    quickestSinceMs = Long.MAX_VALUE;
+    cpuThenMicros = cpuMicros;
   }
 }

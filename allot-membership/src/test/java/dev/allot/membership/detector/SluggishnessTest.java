@@ -34,6 +34,27 @@ class SluggishnessTest {
   }
 
   @Test
+  void aPeerWithSomeQuickRoundTripsIsSlowOnlyIfItCannotGetACpu() {
+    for (int second = 0; second < 20; second++) {
+      loop.cpuShare = second < 15 ? 0.5 : 0.05;
+      assertThat(own.slow() && second < 15).isFalse();
+      beat(750, 60, 90);
+      beat(250, 3, 90);
+    }
+    assertThat(own.slow()).isTrue();
+  }
+
+  @Test
+  void aNewMemberIsNotSlowWhileItWarmsUp() {
+    own.admitted();
+    beat(9_000, 340, 340);
+    assertThat(own.slow()).isFalse();
+
+    beat(4_000, 340, 340);
+    assertThat(own.slow()).isTrue();
+  }
+
+  @Test
   void slowNeighboursDoNotMakeItSlow() {
     beat(10_000, 3, 500);
     assertThat(own.slow()).isFalse();
