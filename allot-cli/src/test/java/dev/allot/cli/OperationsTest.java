@@ -130,11 +130,8 @@ class OperationsTest {
         .asString()
         .contains("last:");
 
-    // The peer that answers hears of the drain and of the other peers' slots by separate gossip.
-    String slots = "4 of 4 in use; 1 on peers that start nothing new";
-    assertThat(until(shell, "status", status -> status.out().contains(slots))).contains("draining");
-    Thread.sleep(1_500);
-    assertThat(shell.ok("status")).contains("draining", slots);
+    assertThat(until(shell, "status", status -> status.out().contains("draining")))
+        .contains("4 of 4 in use; 1 on peers that start nothing new");
     shell.ok("job cancel last");
     assertThat(until(shell, "peers", peers -> !peers.out().contains(leaver.address())).lines())
         .hasSize(1 + 3);

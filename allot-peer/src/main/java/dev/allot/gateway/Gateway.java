@@ -97,7 +97,7 @@ public final class Gateway {
     waits = new WaitsReader(context.loop(), router, rpc);
     editor = new CharterEditor(context, membership, fresh, router.view());
     peers = new PeerCalls(context.loop(), router, membership, editor);
-    status = new StatusReader(context.self(), router, rpc, peers);
+    status = new StatusReader(context, router, rpc, peers);
     reaper = new LaneReaper(context, router, rpc, editor);
     spreader = new LaneSpreader(context, router, ownShards, editor);
     lanes = new LaneCalls(rpc, fresh, editor);

@@ -104,7 +104,7 @@ public final class LoadReader {
    * Rounds by largest remainder, to a sum of at most {@code most}. Rounded one by one, many small
    * lanes would add up to nothing, or to more than the pool.
    */
-  static long[] apportion(double[] parts, long most) {
+  public static long[] apportion(double[] parts, long most) {
     double sum = Arrays.stream(parts).sum();
     double[] exact =
         Arrays.stream(parts).map(part -> sum > most ? part * most / sum : part).toArray();

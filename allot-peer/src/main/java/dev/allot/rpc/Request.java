@@ -77,4 +77,7 @@ public sealed interface Request {
 
   /** Answered with {@link Response.Waited}. */
   record RecentWaits() implements Request {}
+
+  /** Answered with {@link Response.LanesCounted}. */
+  record CountLanes() implements Request {}
 }

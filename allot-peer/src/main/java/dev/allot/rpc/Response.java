@@ -14,6 +14,7 @@ import dev.allot.shard.queue.Admitted;
 import dev.allot.shard.queue.Unfinished;
 import dev.allot.shard.result.FeedPart;
 import dev.allot.shard.result.ListedPart;
+import dev.allot.shard.usage.LaneCount;
 import dev.allot.shard.usage.LaneUsage;
 import dev.allot.shard.usage.LaneWaits;
 import java.util.List;
@@ -87,6 +88,9 @@ public sealed interface Response {
 
   /** Leaves out lanes in which nothing has lately started. */
   record Waited(List<LaneWaits> lanes) implements Response {}
+
+  /** Leaves out lanes that have no task here. */
+  record LanesCounted(int shard, List<LaneCount> lanes) implements Response {}
 
   /** Shards that are in neither list have nothing new. */
   record Feed(List<FeedPart> parts, List<Integer> notOwned) implements Response {}

@@ -230,6 +230,8 @@ public final class RpcServer {
           reply.accept(new Response.Used(usage.firstStep(), shard.usageBetween(usage.wallMs())));
       case Request.RecentWaits _ ->
           reply.accept(new Response.Waited(shard.metrics().recentWaits()));
+      case Request.CountLanes _ ->
+          reply.accept(new Response.LanesCounted(shard.id(), shard.metrics().countLanes()));
       case Request.Why why -> {
         Explanation explanation = explain(shard, why.task());
         tasks.read(

@@ -6,7 +6,9 @@ import dev.allot.ledger.Account;
 import dev.allot.ledger.Counter;
 import dev.allot.ledger.Currency;
 import dev.allot.ledger.Ledger;
+import dev.allot.scheduler.Meter;
 import dev.allot.shard.claim.Claim;
+import dev.allot.shard.usage.LaneCount;
 import dev.allot.shard.usage.LaneWaits;
 import dev.allot.shard.usage.StartWaits;
 import dev.allot.view.View;
@@ -37,6 +39,21 @@ public final class ShardMetrics {
         .map(lanePart -> new LaneWaits(lanePart.lane(), lanePart.waits.recent()))
         .filter(lane -> lane.waits().count() > 0)
         .toList();
+  }
+
+  /** Leaves out lanes that have no task here. */
+  public List<LaneCount> countLanes() {
+    List<LaneCount> counts = new ArrayList<>();
+    for (LanePart lanePart : state.laneParts.values()) {
+      Meter meter = lanePart.meter();
+      if (lanePart.waitingTasks() + meter.claimedSlots() > 0) {
+        double given =
+            Math.max(0, meter.heldSlots() - meter.suspendedSlots() - meter.slowedSlots());
+        counts.add(
+            new LaneCount(lanePart.lane(), given, lanePart.waitingTasks(), meter.suspendedSlots()));
+      }
+    }
+    return counts;
   }
 
   /** How many tasks of each lane, by id, have started under this owner. */

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.allot.api.PoolStatus;
 import dev.allot.api.Reply;
+import dev.allot.env.Context;
 import dev.allot.env.PeerId;
 import dev.allot.env.Room;
 import dev.allot.lane.Lane;
@@ -17,9 +18,10 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 
-/** Describes the pool from this peer's view, and from the load that its home owner has heard. */
+/** Describes the pool from this peer's view, the load that its home has heard, and fresh counts. */
 public final class StatusReader {
   private static final long LOAD_TIMEOUT_MS = 1_000;
 
@@ -27,46 +29,59 @@ public final class StatusReader {
   private final Router router;
   private final RpcClient rpc;
   private final PeerCalls peers;
+  private final LaneCounter counter;
 
-  public StatusReader(PeerId self, Router router, RpcClient rpc, PeerCalls peers) {
+  public StatusReader(Context context, Router router, RpcClient rpc, PeerCalls peers) {
     this.peers = peers;
-    this.self = self;
+    this.self = context.self();
     this.router = router;
     this.rpc = rpc;
+    counter = new LaneCounter(context.loop(), router, rpc);
   }
 
   public void status(boolean ready, List<String> waitingFor, Reply<PoolStatus> reply) {
+    hear(
+        loads -> {
+          Set<Integer> serving = Set.copyOf(loads.serving());
+          List<PoolStatus.Lane> heard = lanesOf(router.view(), loads.lanes(), serving);
+          counter.recount(
+              heard,
+              serving,
+              lanes -> {
+                View view = router.view();
+                PeerList list = peers.list();
+                PoolStatus.Lane all = PoolStatus.Lane.sum("", lanes);
+                reply.ok(
+                    new PoolStatus(
+                        self.toString(),
+                        ready,
+                        view.epoch(),
+                        view.members().size(),
+                        view.slots(),
+                        all.running(),
+                        lanes,
+                        shardsOf(view, serving),
+                        waitingFor,
+                        all.suspended(),
+                        // Dues come by gossip, so they are compared with use of the same age.
+                        PoolStatus.Borrower.among(heard),
+                        Stream.concat(loads.troubles().stream(), slowPeers(view)).toList(),
+                        list.slotsOpen(),
+                        list.unavailable()));
+              });
+        });
+  }
+
+  private void hear(Consumer<Response.Loads> then) {
     rpc.ask(
         router.homeOf(self),
         CallMessage.ReadLoad::new,
         LOAD_TIMEOUT_MS,
-        response -> {
-          Response.Loads loads =
-              response instanceof Response.Loads heard
-                  ? heard
-                  : new Response.Loads(List.of(), List.of(), List.of());
-          View view = router.view();
-          PeerList list = peers.list();
-          Set<Integer> serving = Set.copyOf(loads.serving());
-          List<PoolStatus.Lane> lanes = lanesOf(view, loads.lanes(), serving);
-          PoolStatus.Lane all = PoolStatus.Lane.sum("", lanes);
-          reply.ok(
-              new PoolStatus(
-                  self.toString(),
-                  ready,
-                  view.epoch(),
-                  view.members().size(),
-                  view.slots(),
-                  all.running(),
-                  lanes,
-                  shardsOf(view, serving),
-                  waitingFor,
-                  all.suspended(),
-                  PoolStatus.Borrower.among(lanes),
-                  Stream.concat(loads.troubles().stream(), slowPeers(view)).toList(),
-                  list.slotsOpen(),
-                  list.unavailable()));
-        });
+        response ->
+            then.accept(
+                response instanceof Response.Loads heard
+                    ? heard
+                    : new Response.Loads(List.of(), List.of(), List.of())));
   }
 
   /** Those that gave up their shards for a full disk are among what is stuck. */
