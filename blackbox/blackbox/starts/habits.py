@@ -1,0 +1,92 @@
+"""How each kind of team sends its tasks. Each runs in a process of its own."""
+
+import math
+import random
+import time
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass, replace
+
+import allot
+
+from blackbox.record import Json
+from blackbox.starts.plain import PlainClient
+from blackbox.starts.team import Membership, Start, Submit, Team
+
+TRICKLE_PER_S = 5
+TOP_UP_EVERY_S = 0.5
+JOB_TASK_MS = 500
+TASKS_PER_REQUEST = 2_000
+CONNECT_AHEAD_S = 1.0
+BULK_LIMIT_S = 15.0
+# No send waits for an earlier one's answer, even through a stall of a minute.
+SENDS_AT_ONCE = 300
+
+
+@dataclass(frozen=True)
+class Outcome:
+    lane: str
+    starts: list[Start]
+    wrong: list[str]
+
+
+def play(given: Membership, habit: Callable[[Team], None], until: float, cancel: bool) -> Outcome:
+    random.seed()
+    team = Team(given)
+    habit(team)
+    sleep_until(until)
+    wrong = team.wrong_answers(cancel=cancel)
+    return Outcome(given.lane, list(team.starts.values()), wrong)
+
+
+def backlog(team: Team, *, waiting: int, lengths_ms: tuple[float, float], until: float) -> None:
+    client = PlainClient(team.given.site, team.given.token, BULK_LIMIT_S)
+    while time.time() < until:
+        lacking = min(TASKS_PER_REQUEST, waiting - (len(team.starts) - team.reports))
+        if lacking > 0:
+            team.send(client.submit, [team.task(log_uniform(*lengths_ms)) for _ in range(lacking)])
+        time.sleep(random.uniform(0, 2 * TOP_UP_EVERY_S))
+
+
+def trickle(team: Team, *, official: bool, until: float) -> None:
+    given = team.given
+    submit = official_client(given) if official else PlainClient(given.site, given.token).submit
+    with ThreadPoolExecutor(SENDS_AT_ONCE) as threads:
+        sends = []
+        due = time.time()
+        while (due := due + random.expovariate(TRICKLE_PER_S)) < until:
+            sleep_until(due)
+            sends.append(threads.submit(team.send, submit, [team.task(log_uniform(20, 200))]))
+        for send in sends:
+            send.result()
+
+
+def jobs(team: Team, *, size: int, length_ms: float, times_and_urls: dict[float, str]) -> None:
+    """Each job goes through a peer of its own, which nobody else calls."""
+    for due, url in times_and_urls.items():
+        client = PlainClient(replace(team.given.site, urls=[url]), team.given.token, BULK_LIMIT_S)
+        tasks = [team.task(length_ms) for _ in range(size)]
+        sleep_until(due - CONNECT_AHEAD_S)
+        client.connect()
+        sleep_until(due)
+        for first in range(0, size, TASKS_PER_REQUEST):
+            team.send(client.submit, tasks[first : first + TASKS_PER_REQUEST])
+
+
+def official_client(given: Membership) -> Submit:
+    """It makes up the keys itself, as for most users, so the command names the task."""
+    client = allot.Client(given.site.urls, given.token, ca_file=given.site.ca_file, patience_s=120)
+
+    def submit(tasks: list[Json]) -> list[str]:
+        requests = [allot.TaskRequest(**(task | {"key": None})) for task in tasks]
+        return [submission.id or "" for submission in client.submit(requests)]
+
+    return submit
+
+
+def log_uniform(least: float, most: float) -> float:
+    return math.exp(random.uniform(math.log(least), math.log(most)))
+
+
+def sleep_until(due: float) -> None:
+    time.sleep(max(0, due - time.time()))

@@ -1,0 +1,140 @@
+"""One team's commands, from sending them to checking their results."""
+
+import socket
+import struct
+import threading
+import time
+from collections import Counter
+from collections.abc import Callable
+from dataclasses import dataclass, field
+from urllib.parse import urlencode
+
+from blackbox.record import Json
+from blackbox.starts.plain import PlainClient, Site
+
+# Linux's number. The kernel dates each report, so a busy reader adds nothing to a wait.
+SO_TIMESTAMPNS = 35
+TIMESPEC = struct.Struct("ll")
+RESULTS_WITHIN_S = 120
+
+REPORT = 'echo "$0 $EPOCHREALTIME" >/dev/udp/$1/$2; '
+COMPUTE = (
+    "while read -r ns _ </proc/self/schedstat || exit; ((ns < $3 * 1000000));"
+    " do for ((i = 0; i < 100; i++)); do :; done; done; echo $0"
+)
+SLEEP = "echo $0; exec sleep $3e-3"
+
+Submit = Callable[[list[Json]], list[str]]
+
+
+@dataclass
+class Start:
+    """The times of one command, in seconds of this machine's clock."""
+
+    sent: float
+    id: str = ""
+    acknowledged: float = 0
+    reported: list[float] = field(default_factory=list)
+    # From the worker's start to the command's first statement, by their own machine's clock.
+    launch_s: float | None = None
+    ran_by_own_clock: float = 0
+    host: str = ""
+    cpu_ms: int = 0
+
+
+@dataclass(frozen=True)
+class Membership:
+    """What a team is given to work with."""
+
+    site: Site
+    lane: str
+    token: str
+    report_host: str
+    computes: bool
+
+
+class Team:
+    def __init__(self, given: Membership) -> None:
+        self.given = given
+        self.starts: dict[str, Start] = {}
+        self.reports = 0
+        self._job = f"starts-{time.time_ns()}"
+        self._made = 0
+        self._socket = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
+        self._socket.setsockopt(socket.SOL_SOCKET, SO_TIMESTAMPNS, 1)
+        self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 1 << 24)
+        self._socket.bind((given.report_host, 0))
+        threading.Thread(target=self._listen, daemon=True).start()
+
+    def task(self, length_ms: float) -> Json:
+        self._made += 1
+        key = f"{self._job}-{self._made}"
+        script = REPORT + (COMPUTE if self.given.computes else SLEEP)
+        arguments = [key, *map(str, self._socket.getsockname()), str(round(length_ms))]
+        command = ["bash", "-c", script, *arguments]
+        return {"lane": self.given.lane, "key": key, "job": self._job, "command": command}
+
+    def send(self, submit: Submit, tasks: list[Json]) -> None:
+        starts = [Start(time.time()) for _ in tasks]
+        self.starts.update(zip((task["key"] for task in tasks), starts, strict=True))
+        ids = submit(tasks)
+        acknowledged = time.time()
+        for start, task_id in zip(starts, ids, strict=True):
+            start.id, start.acknowledged = task_id, acknowledged
+
+    def wrong_answers(self, *, cancel: bool) -> list[str]:
+        """Waits for every result, and says what is wrong with any."""
+        client = PlainClient(self.given.site, self.given.token, limit_s=30)
+        job = {"lane": self.given.lane, "job": self._job}
+        if cancel:
+            client.call("POST", "/v1/jobs/cancel", job)
+        results = self._results(client, job)
+        counts = Counter(task["id"] for task in results)
+        names = {start.id: name for name, start in self.starts.items()}
+        wrong = [
+            f"{name}, accepted as '{start.id}', has {counts[start.id]} results"
+            for name, start in self.starts.items()
+            if counts[start.id] != 1 or names[start.id] != name
+        ]
+        for task in results:
+            if fault := self._fault_of(task, names.get(task["id"]), may_be_cancelled=cancel):
+                wrong.append(f"{task['id']} {fault}")
+        return wrong
+
+    def _results(self, client: PlainClient, job: dict[str, str]) -> list[Json]:
+        results: list[Json] = []
+        query = job | {"wait": "1s"}
+        deadline = time.monotonic() + RESULTS_WITHIN_S
+        while time.monotonic() < deadline:
+            page = client.call("GET", "/v1/results?" + urlencode(query))
+            results += page["tasks"]
+            query["after"] = page["next"]
+            if len(results) >= len(self.starts) and not page["tasks"]:
+                break
+        return results
+
+    def _fault_of(self, task: Json, name: str | None, *, may_be_cancelled: bool) -> str | None:
+        if name is None:
+            return "has a result, and was never accepted"
+        start = self.starts[name]
+        if len(start.reported) > task["attempts"]:
+            return f"ran {len(start.reported)} times in {task['attempts']} attempts"
+        result = task["result"]
+        start.host, start.cpu_ms = result.get("host", ""), result.get("cpu_ms", 0)
+        if may_be_cancelled and task["state"] == "cancelled":
+            return None
+        if task["state"] != "succeeded" or result["output"] != name + "\n":
+            return f"ended as {task['state']}: {result}"
+        if start.reported and task["attempts"] == 1:
+            start.launch_s = start.ran_by_own_clock - result["started_at_ms"] / 1000
+        return None
+
+    def _listen(self) -> None:
+        while True:
+            text, notes, _, _ = self._socket.recvmsg(256, socket.CMSG_SPACE(TIMESPEC.size))
+            seconds, nanoseconds = TIMESPEC.unpack(notes[0][2])
+            key, own_clock = text.decode().split()
+            start = self.starts[key]
+            start.reported.append(seconds + nanoseconds / 1e9)
+            start.ran_by_own_clock = float(own_clock.replace(",", "."))
+            self.reports += 1
