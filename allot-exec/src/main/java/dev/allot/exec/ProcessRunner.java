@@ -118,7 +118,7 @@ public final class ProcessRunner implements Runner, AutoCloseable {
       log.say(
           "--allow-account: this host does not know "
               + name
-              + " yet; its tasks fail here until it does");
+              + " yet; its tasks go elsewhere until it does");
     }
     var _ =
         runner.timer.scheduleWithFixedDelay(
@@ -158,6 +158,15 @@ public final class ProcessRunner implements Runner, AutoCloseable {
           answer(() -> onExit.accept(run.timed(exit)));
         });
     return run;
+  }
+
+  @Override
+  public void checkAccounts(List<String> accounts, Consumer<List<String>> onRefused) {
+    background.execute(
+        () -> {
+          List<String> refused = accounts.stream().filter(config.taskUsers()::refuses).toList();
+          answer(() -> onRefused.accept(refused));
+        });
   }
 
   @Override

@@ -80,7 +80,8 @@ public final class Self {
         config.url(),
         false,
         0,
-        config.deviceCounts());
+        config.deviceCounts(),
+        List.of());
   }
 
   public void hold(AgreedView next) {

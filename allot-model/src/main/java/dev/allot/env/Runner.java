@@ -2,6 +2,7 @@ package dev.allot.env;
 
 import dev.allot.api.OutputQuery;
 import dev.allot.api.TaskRequest;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +21,11 @@ public interface Runner {
 
   /** Whether {@link Run#setSpeed} has any effect on this peer. It never changes. */
   boolean canSlow();
+
+  /**
+   * Answers with those of these Unix accounts that this peer cannot run tasks as, in their order.
+   */
+  void checkAccounts(List<String> accounts, Consumer<List<String>> onRefused);
 
   /** What a sleep holds. It has no process, but in a simulation it stands in for a command. */
   default long memoryOfSleepMb(TaskRequest request) {

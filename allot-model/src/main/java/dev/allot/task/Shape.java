@@ -6,6 +6,7 @@ import dev.allot.api.TaskRequest;
 import dev.allot.view.Member;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a task needs of a peer.
@@ -13,10 +14,16 @@ import java.util.Map;
  * @param memoryMb its limit, or 0 for its slots' part
  * @param pinned it is never slowed or paused
  * @param devices how many it needs of each kind
+ * @param account the Unix account that its token or its lane names
  */
 public record Shape(
-    int slots, List<String> labels, int memoryMb, boolean pinned, Map<String, Integer> devices) {
-  public static final Shape PLAIN = new Shape(1, List.of(), 0, false, Map.of());
+    int slots,
+    List<String> labels,
+    int memoryMb,
+    boolean pinned,
+    Map<String, Integer> devices,
+    @Nullable String account) {
+  public static final Shape PLAIN = new Shape(1, List.of(), 0, false, Map.of(), null);
 
   /** A task that needs this label has one device for each of its slots. */
   private static final String DEVICE_LABEL = "gpu";
@@ -36,7 +43,17 @@ public record Shape(
         requireNonNullElse(task.needs(), List.of()),
         requireNonNullElse(task.memoryMb(), 0),
         !task.maySuspend(),
-        task.devicesOrDefault());
+        task.devicesOrDefault(),
+        task.sender() == null ? null : task.sender().account());
+  }
+
+  /** A lane's account counts where the token names none. It may change while the task waits. */
+  public Shape inLaneOf(@Nullable String laneAccount) {
+    return account != null || laneAccount == null ? this : as(laneAccount);
+  }
+
+  public Shape as(@Nullable String name) {
+    return new Shape(slots, labels, memoryMb, pinned, devices, name);
   }
 
   /** The memory that comes with each of a peer's slots. */
@@ -62,7 +79,8 @@ public record Shape(
     return peer.slots() >= slots
         && peer.memoryMb() >= memoryMb
         && (labels.isEmpty() || peer.labels().containsAll(labels))
-        && findsDevicesIn(peer.devices());
+        && findsDevicesIn(peer.devices())
+        && (account == null || !peer.refusedAccounts().contains(account));
   }
 
   public boolean findsDevicesIn(Map<String, Integer> counts) {

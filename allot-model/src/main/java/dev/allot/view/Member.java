@@ -17,6 +17,7 @@ import java.util.Map;
  * @param cordoned whether one of the {@link Charter#cordons} is of this peer
  * @param sinceMs the wall time at which it got a state other than up, only for people to read
  * @param devices how many it has of each kind
+ * @param refusedAccounts those of the pool's Unix accounts that it cannot run tasks as, in order
  */
 public record Member(
     PeerId id,
@@ -31,13 +32,15 @@ public record Member(
     String url,
     boolean cordoned,
     long sinceMs,
-    Map<String, Integer> devices) {
+    Map<String, Integer> devices,
+    List<String> refusedAccounts) {
 
   /** A member that was stored without a host name goes by its address. */
   public Member {
     host = requireNonNullElse(host, address.host());
     url = requireNonNullElse(url, "");
     devices = requireNonNullElse(devices, Map.of());
+    refusedAccounts = requireNonNullElse(refusedAccounts, List.of());
   }
 
   public Member(
@@ -48,7 +51,21 @@ public record Member(
       List<String> labels,
       String zone,
       State state) {
-    this(id, address, disk, slots, labels, zone, state, 0, address.host(), "", false, 0, Map.of());
+    this(
+        id,
+        address,
+        disk,
+        slots,
+        labels,
+        zone,
+        state,
+        0,
+        address.host(),
+        "",
+        false,
+        0,
+        Map.of(),
+        List.of());
   }
 
   /** For people: its host, and its address too, as a host may run several peers. */
@@ -67,17 +84,21 @@ public record Member(
   }
 
   public Member in(State newState, long wallMs) {
-    return with(newState, cordoned, newState == State.UP ? 0 : wallMs);
+    return with(newState, cordoned, newState == State.UP ? 0 : wallMs, refusedAccounts);
   }
 
   public Member withCordon(boolean on) {
-    return with(state, on, sinceMs);
+    return with(state, on, sinceMs, refusedAccounts);
   }
 
-  private Member with(State newState, boolean cordon, long atMs) {
+  public Member refusing(List<String> accounts) {
+    return with(state, cordoned, sinceMs, accounts);
+  }
+
+  private Member with(State newState, boolean cordon, long atMs, List<String> refused) {
     return new Member(
         id, address, disk, slots, labels, zone, newState, memoryMb, host, url, cordon, atMs,
-        devices);
+        devices, refused);
   }
 
   /** A suspect and a draining peer get no new tasks and give up their shard duties. */

@@ -79,22 +79,13 @@ final class Explainer {
 
   private Explanation explainWait(TaskQueue queue, Lane lane, long ahead) {
     LanePart lanePart = queue.lanePart();
-    Shape shape = queue.key().shape();
+    Shape shape = lanePart.shapeOf(queue);
     if (view.charter().lanes().lineage(lane.id()).stream().anyMatch(Lane::paused)) {
       return say(Cause.PAUSED, "Lane %s is paused.", lane.path());
     }
     Ring.Fit fit = scheduler.ring().fit(shape);
     if (fit.peers() == 0) {
-      return view.members().stream().anyMatch(peer -> peer.slots() > 0 && shape.fits(peer))
-          ? say(
-              Cause.NO_ELIGIBLE_PEER,
-              "Every peer that has %s is cordoned, draining or not answering.",
-              describe(shape))
-          : say(
-              Cause.NO_ELIGIBLE_PEER,
-              "None of the %d peers has %s.",
-              view.members().size(),
-              describe(shape));
+      return explainNoPeer(shape);
     }
     Limit limit = permits.blocking(owned, lane.id(), shape, fit.width());
     if (limit != null && limit.currency().pinned()) {
@@ -128,6 +119,34 @@ final class Explainer {
         ? obstacle
         : explainPlaceInLine(
             requireNonNull(owned.scheduledParts.get(lanePart)), lane, ahead, shape);
+  }
+
+  private Explanation explainNoPeer(Shape shape) {
+    if (anyPeerFits(shape)) {
+      return say(
+          Cause.NO_ELIGIBLE_PEER,
+          "Every peer that has %s%s is cordoned, draining or not answering.",
+          describe(shape),
+          shape.account() == null ? "" : " and runs tasks as " + shape.account());
+    }
+    if (anyPeerFits(shape.as(null))) {
+      return say(
+          Cause.NO_ELIGIBLE_PEER,
+          "It must run as %1$s, which no peer with %2$s can do. It starts once such a peer runs as"
+              + " root with --allow-account %1$s, or with a group of that account, on a host that"
+              + " has the account.",
+          requireNonNull(shape.account()),
+          describe(shape));
+    }
+    return say(
+        Cause.NO_ELIGIBLE_PEER,
+        "None of the %d peers has %s.",
+        view.members().size(),
+        describe(shape));
+  }
+
+  private boolean anyPeerFits(Shape shape) {
+    return view.members().stream().anyMatch(peer -> peer.slots() > 0 && shape.fits(peer));
   }
 
   private @Nullable Explanation explainObstacle(Lane lane, long ahead) {

@@ -21,6 +21,7 @@ import dev.allot.shard.ShardReadings;
 import dev.allot.task.OwnerMessage;
 import dev.allot.task.WorkerMessage;
 import dev.allot.view.View;
+import dev.allot.worker.HostAccounts;
 import dev.allot.worker.Worker;
 import java.util.List;
 import java.util.Objects;
@@ -48,7 +49,8 @@ final class Duties {
     this.membership = membership;
     this.context = context;
     router = new Router(context, view, this::receive);
-    worker = new Worker(context, runner, router, membership::inTouch, config);
+    HostAccounts accounts = new HostAccounts(context, runner, router, membership::propose);
+    worker = new Worker(context, runner, router, membership::inTouch, config, accounts);
     dispatcher = new Dispatcher(context, router, membership::propose);
     rpcServer = new RpcServer(context.loop(), router, dispatcher, runner);
     keeper = new GatewayKeeper(context, router, membership, dispatcher::shard, replies);

@@ -92,6 +92,11 @@ public final class LanePart {
     return team;
   }
 
+  /** What the queue's tasks need of a peer, under the lane file that is in force. */
+  public Shape shapeOf(TaskQueue queue) {
+    return queue.key().shape().inLaneOf(team.account());
+  }
+
   void follow(LaneTree lanes) {
     team = teamIn(lanes);
     purse.follow(lanes.lineage(lane));

@@ -174,7 +174,7 @@ public final class ShardState {
     if (next != null) {
       count(queue, next, 1);
     }
-    queue.lanePart.follow(previous, next, queue.key().shape(), loop);
+    queue.lanePart.follow(previous, next, queue.lanePart.shapeOf(queue), loop);
     changedClaims.add(task);
     changed(queue);
   }

@@ -32,6 +32,7 @@ public final class Worker {
   private final BooleanSupplier inTouch;
   private final int slots;
   private final Devices devices;
+  private final HostAccounts accounts;
   private final RunQueue queue;
   private final ShardLinks links;
   private final HeldTasks held;
@@ -46,11 +47,17 @@ public final class Worker {
   private boolean draining;
 
   public Worker(
-      Context context, Runner runner, Router router, BooleanSupplier inTouch, PeerConfig config) {
+      Context context,
+      Runner runner,
+      Router router,
+      BooleanSupplier inTouch,
+      PeerConfig config,
+      HostAccounts accounts) {
     this.context = context;
     this.runner = runner;
     this.router = router;
     this.inTouch = inTouch;
+    this.accounts = accounts;
     slots = config.slots();
     devices = new Devices(config.devices());
     queue =
@@ -65,6 +72,7 @@ public final class Worker {
   }
 
   public void viewChanged() {
+    accounts.viewChanged();
     Member self = router.view().member(context.self());
     cordoned = self != null && self.cordoned();
     if (cordoned) {
@@ -232,7 +240,7 @@ public final class Worker {
       return;
     }
     offers.taken(assignment.offer(), assignment.slots());
-    if (!link.advanceTo(assignment.claim()) || !takesWork()) {
+    if (!link.advanceTo(assignment.claim()) || !takesWork() || !accounts.allow(assignment)) {
       links.giveBack(link, assignment.task(), assignment.claim(), null);
       return;
     }

@@ -1,6 +1,7 @@
 package dev.allot.testkit;
 
 import dev.allot.api.TaskRequest;
+import java.util.Set;
 import java.util.function.ToLongFunction;
 
 /** How commands fare on one machine, across restarts of its process. */
@@ -10,6 +11,7 @@ public final class Commands {
 
   boolean launchesFail;
   boolean failing;
+  Set<String> refusedAccounts = Set.of();
   long memoryMb = DEFAULT_MEMORY_MB;
   ToLongFunction<TaskRequest> useMb = _ -> DEFAULT_USE_MB;
 
@@ -26,5 +28,10 @@ public final class Commands {
   /** Makes every command fail at once, as if the machine lacked something that they need. */
   public void setFailing(boolean fail) {
     failing = fail;
+  }
+
+  /** Sets the Unix accounts that the machine cannot run tasks as. */
+  public void refuseAccounts(String... accounts) {
+    refusedAccounts = Set.of(accounts);
   }
 }

@@ -64,6 +64,12 @@ final class SimulatedRunner implements Runner {
   }
 
   @Override
+  public void checkAccounts(List<String> accounts, Consumer<List<String>> onRefused) {
+    List<String> refused = accounts.stream().filter(commands.refusedAccounts::contains).toList();
+    loop.afterMicros(0, () -> onRefused.accept(refused));
+  }
+
+  @Override
   public boolean canSlow() {
     return true;
   }

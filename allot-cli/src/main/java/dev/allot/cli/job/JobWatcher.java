@@ -6,6 +6,7 @@ import dev.allot.api.Job;
 import dev.allot.api.Task;
 import dev.allot.api.TaskQuery;
 import dev.allot.cli.output.JobText;
+import dev.allot.cli.output.LateNotice;
 import dev.allot.cli.output.ProgressBar;
 import dev.allot.cli.output.Text;
 import dev.allot.client.AllotClient;
@@ -13,6 +14,7 @@ import dev.allot.task.TaskRules;
 import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
@@ -62,7 +64,10 @@ public final class JobWatcher {
    */
   public static boolean await(AllotClient client, Supplier<List<Job>> parts, PrintWriter err) {
     Job ended;
-    try (var progress = new ProgressBar(err, "finished", sum(parts.get()).total())) {
+    List<Job> atFirst = parts.get();
+    try (var progress = new ProgressBar(err, "finished", sum(atFirst).total());
+        var _ =
+            LateNotice.ofStuckTask(client, () -> firstWaiting(client, atFirst.getFirst()), err)) {
       ended = watch(() -> sum(parts.get()), job -> progress.show(job.total() - job.unfinished()));
     }
     err.println(JobText.summary(ended));
@@ -92,6 +97,12 @@ public final class JobWatcher {
     }
     err.println("What did not succeed was run again, as " + Text.printable(rerun) + ":");
     return await(client, rerunParts, err);
+  }
+
+  private static Optional<String> firstWaiting(AllotClient client, Job job) {
+    TaskQuery waiting =
+        TaskQuery.ALL.inLane(job.lane()).ofJob(job.job()).inStates(Set.of(Task.State.WAITING));
+    return client.tasks(waiting, null, 1).tasks().stream().map(Task::id).findFirst();
   }
 
   private static void tellOfSlowing(

@@ -132,6 +132,16 @@ public final class TaskUsers {
     return Set.copyOf(bySubtree.keySet().stream().filter(lane -> !lane.equals(ALL_LANES)).toList());
   }
 
+  /** Whether a task whose token or lane names this account could not start here just now. */
+  public boolean refuses(String name) {
+    try {
+      requireAllowed("token", name);
+      return false;
+    } catch (IOException | CannotRun _) {
+      return true;
+    }
+  }
+
   public TaskUser of(Runner.Launch launch) throws IOException, CannotRun {
     Sender sender = launch.request().sender();
     if (sender != null && sender.account() != null) {

@@ -38,6 +38,9 @@ final class DecreeText {
   private static String verb(Member member, AgreedView before) {
     Member earlier = before.member(member.id());
     if (earlier != null && earlier.state() == member.state()) {
+      if (earlier.cordoned() == member.cordoned()) {
+        return "notes the accounts of";
+      }
       return member.cordoned() ? "cordons" : "uncordons";
     }
     return switch (member.state()) {

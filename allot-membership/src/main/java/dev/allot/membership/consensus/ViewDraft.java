@@ -4,6 +4,7 @@ import dev.allot.api.Lanes;
 import dev.allot.env.Address;
 import dev.allot.env.PeerId;
 import dev.allot.membership.Petition.Application;
+import dev.allot.view.AccountsRefused;
 import dev.allot.view.AgreedView;
 import dev.allot.view.Amendment;
 import dev.allot.view.Charter;
@@ -151,6 +152,12 @@ public final class ViewDraft {
     Charter charter = base.charter();
     for (Amendment amendment : amendments) {
       switch (amendment) {
+        case AccountsRefused(PeerId peer, List<String> accounts) -> {
+          Member member = member(peer);
+          if (member != null && !member.refusedAccounts().equals(accounts)) {
+            changed.put(peer, member.refusing(accounts));
+          }
+        }
         case ShardAmendment ofShard -> ofShards.add(ofShard);
         case CharterAmendment change -> {
           Charter amended = charter.amend(change, base.slots());

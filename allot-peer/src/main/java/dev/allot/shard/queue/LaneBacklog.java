@@ -99,17 +99,19 @@ public final class LaneBacklog implements Backlog {
 
   private final class Head implements Line {
     private final TaskQueue queue;
+    private final Shape shape;
     private final long tasks;
     private @Nullable OpenTask task;
 
     Head(TaskQueue queue, long tasks) {
       this.queue = queue;
       this.tasks = tasks;
+      shape = lanePart.shapeOf(queue);
     }
 
     @Override
     public Shape shape() {
-      return queue.key().shape();
+      return shape;
     }
 
     @Override

@@ -13,8 +13,10 @@ import dev.allot.shard.store.KeyRow;
 import dev.allot.shard.store.QueueRow;
 import dev.allot.shard.store.RowKeys;
 import dev.allot.shard.store.ShardBatch;
+import dev.allot.task.Shape;
 import dev.allot.task.TaskRef;
 import dev.allot.task.TaskRules;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Takes tasks in, once for each key, and keeps the queues that hold them. */
@@ -165,7 +167,7 @@ public final class ShardBacklog {
     if (queues.waitingBytes() >= maxBytes / lane.widthWith(state.shard)) {
       return (maxBytes >> 20) + " MiB of waiting tasks, which follows from its max_waiting";
     }
-    if (queues.shapes().size() >= MAX_SHAPES_PER_LANE && queues.of(key.shape()) == null) {
+    if (queues.of(key.shape()) == null && hasTooManyShapes(queues, key.shape())) {
       return MAX_SHAPES_PER_LANE + " different sizes and needs among its waiting tasks";
     }
     int open = queues.all().size();
@@ -174,5 +176,15 @@ public final class ShardBacklog {
       return open + " unfinished combinations of job, priority, size, needs and after";
     }
     return null;
+  }
+
+  /** Accounts do not count, so that any number of people can share a lane. */
+  private static boolean hasTooManyShapes(LaneQueues queues, Shape more) {
+    return queues.shapes().size() >= MAX_SHAPES_PER_LANE
+        && Stream.concat(Stream.of(more), queues.shapes().stream().map(LaneQueues.OfShape::shape))
+                .map(shape -> shape.as(null))
+                .distinct()
+                .count()
+            > MAX_SHAPES_PER_LANE;
   }
 }

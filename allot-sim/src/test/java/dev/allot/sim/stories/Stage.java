@@ -143,6 +143,12 @@ final class Stage implements Observer {
     this.<Token>call((api, reply) -> api.addToken(token, token.name(), reply));
   }
 
+  <T> T as(String token, BiConsumer<PoolApi, Reply<T>> call) {
+    return call(
+        (api, reply) ->
+            api.forTeam(token, Reply.of(team -> call.accept(team, reply), reply::fail)));
+  }
+
   Task task(String id) {
     return call((api, reply) -> api.task(id, 0, reply));
   }

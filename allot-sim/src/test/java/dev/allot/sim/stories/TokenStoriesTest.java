@@ -151,8 +151,6 @@ class TokenStoriesTest {
   }
 
   private <T> T as(String token, BiConsumer<PoolApi, Reply<T>> call) {
-    return stage.call(
-        (api, reply) ->
-            api.forTeam(token, Reply.of(team -> call.accept(team, reply), reply::fail)));
+    return stage.as(token, call);
   }
 }

@@ -2,6 +2,7 @@ package dev.allot.cli.command.task;
 
 import dev.allot.api.Task;
 import dev.allot.cli.command.ReportCommand;
+import dev.allot.cli.output.LateNotice;
 import dev.allot.cli.output.TaskText;
 import dev.allot.client.AllotClient;
 import java.util.List;
@@ -20,7 +21,7 @@ public final class CancelCommand extends ReportCommand<List<Task>> {
   @Override
   public List<Task> fetch(AllotClient client) {
     // One after another, each task would get SIGTERM only when the last had ended.
-    try (var _ = new GraceNotice(err())) {
+    try (var _ = LateNotice.ofCancel(err())) {
       Function<String, Task> cancel = id -> NamedTask.call(client, id, "cancel", client::cancel);
       return ids.stream().gather(Gatherers.mapConcurrent(AT_ONCE, cancel)).toList();
     }

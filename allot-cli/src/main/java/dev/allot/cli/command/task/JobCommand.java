@@ -6,6 +6,7 @@ import dev.allot.cli.command.ReportCommand;
 import dev.allot.cli.command.Subcommand;
 import dev.allot.cli.job.JobWatcher;
 import dev.allot.cli.output.JobText;
+import dev.allot.cli.output.LateNotice;
 import dev.allot.cli.output.Text;
 import dev.allot.client.AllotClient;
 import java.io.IOException;
@@ -108,7 +109,7 @@ public final class JobCommand extends Subcommand {
     @Override
     public List<Job> fetch(AllotClient client) {
       List<Job> parts;
-      try (var _ = new GraceNotice(err())) {
+      try (var _ = LateNotice.ofCancel(err())) {
         parts =
             job.partsToChange(client).stream()
                 .flatMap(part -> client.cancelJob(part.lane(), part.job()).stream())

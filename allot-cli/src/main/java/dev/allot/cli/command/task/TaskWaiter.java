@@ -8,12 +8,14 @@ import dev.allot.api.Task;
 import dev.allot.api.TaskRequest;
 import dev.allot.cli.command.ExitGuard;
 import dev.allot.cli.command.Stdio;
+import dev.allot.cli.output.LateNotice;
 import dev.allot.cli.output.TaskText;
 import dev.allot.cli.output.Text;
 import dev.allot.client.AllotClient;
 import dev.allot.client.OutputSink;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.util.Optional;
 
 /**
  * Makes a task behave as a local command does: its two streams as they come, then its exit code.
@@ -38,6 +40,7 @@ final class TaskWaiter {
     String notice = "task " + id + " may go on; `allot task` shows it and `allot cancel` ends it";
     Task finished;
     try (var _ = new ExitGuard(() -> err.println("allot: " + notice));
+        var _ = LateNotice.ofStuckTask(client, () -> Optional.of(id), err);
         OutputSink out = outputSink(request)) {
       finished = request.sleepMs() != null ? client.await(id) : client.await(id, out, errorSink());
     } catch (IOException | ApiException e) {
