@@ -13,11 +13,11 @@ public interface Trace {
   }
 
   /** The worker's own record of a start, from which benchmarks take their figures. */
-  void runStarted(PeerId peer, String taskId, int attempt, TaskRequest request);
+  void runStarted(PeerId peer, String taskId, int attempt, TaskRequest request, double speed);
 
   /**
-   * The part of its slots that the run is given has changed, to between 0 and 1. A run starts at 1,
-   * unless this follows at once. Others are slowed before the start that needs their slots.
+   * The part of its slots that the run is given has changed, to between 0 and 1. Others are slowed
+   * before the start that needs their slots.
    */
   void runSpeed(PeerId peer, String taskId, int attempt, double speed);
 

@@ -43,7 +43,7 @@ public record Outcome(
    * @param lostMs the slot-time that it went without by that
    * @param lanes a few of those that started tasks beside it
    */
-  public record Slowing(long forMs, long lostMs, List<Integer> lanes) {}
+  public record Slowing(long forMs, long lostMs, List<Integer> lanes, double meanSpeed) {}
 
   /** Only {@code RAN} is a result. */
   public enum Kind {

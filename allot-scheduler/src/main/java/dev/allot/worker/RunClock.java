@@ -1,17 +1,26 @@
 package dev.allot.worker;
 
-import java.util.ArrayDeque;
-import java.util.Deque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.ToDoubleFunction;
 
 /**
- * Meters a run whose speed changes. It can be read for a moment that has passed, as a peer that was
- * stopped learns late that a command ended.
+ * Meters a run whose speed changes. It can be read for any moment that has passed, as a peer that
+ * was stopped learns late that a command ended.
  */
 final class RunClock {
-  /** A peer that wakes may end and start this many tasks before it comes to this one. */
-  private static final int CHANGES_KEPT = 128;
+  /** Up to this many changes, every reading is exact. */
+  private static final int THINNED_FROM = 128;
 
-  private final Deque<Reading> changes = new ArrayDeque<>(1);
+  /**
+   * A change is forgotten only if its neighbours are this much closer to each other than to now.
+   */
+  private static final int AGE_PER_GAP = 8;
+
+  /** The oldest first. */
+  private List<Reading> changes = new ArrayList<>(1);
+
+  private int thinAt = THINNED_FROM;
 
   /**
    * The sums at one moment, and how they went on from there.
@@ -27,7 +36,7 @@ final class RunClock {
       double givenMicros,
       long slowedMicros,
       long pausedMicros) {
-    private Reading at(long micros, double nextSpeed, boolean nextPaused) {
+    private Reading then(long micros, double nextSpeed, boolean nextPaused) {
       long passed = Math.max(0, micros - atMicros);
       long active = paused ? 0 : passed;
       return new Reading(
@@ -39,6 +48,17 @@ final class RunClock {
           slowedMicros + (speed < 1 ? active : 0),
           pausedMicros + passed - active);
     }
+
+    private Reading towards(Reading next, double part) {
+      return new Reading(
+          atMicros + Math.round(part * (double) (next.atMicros - atMicros)),
+          speed,
+          paused,
+          activeMicros + Math.round(part * (double) (next.activeMicros - activeMicros)),
+          givenMicros + part * (next.givenMicros - givenMicros),
+          slowedMicros + Math.round(part * (double) (next.slowedMicros - slowedMicros)),
+          pausedMicros + Math.round(part * (double) (next.pausedMicros - pausedMicros)));
+    }
   }
 
   RunClock(long nowMicros) {
@@ -46,20 +66,46 @@ final class RunClock {
   }
 
   void change(long nowMicros, double speed, boolean paused) {
-    changes.addFirst(changes.getFirst().at(nowMicros, speed, paused));
-    if (changes.size() > CHANGES_KEPT) {
-      changes.removeLast();
+    changes.add(changes.getLast().then(nowMicros, speed, paused));
+    if (changes.size() > thinAt) {
+      thin(nowMicros);
     }
   }
 
   Reading at(long micros) {
-    Reading from = changes.getLast();
-    for (Reading change : changes) {
-      if (change.atMicros <= micros) {
-        from = change;
-        break;
+    Reading last = changes.getLast();
+    return micros >= last.atMicros
+        ? last.then(micros, last.speed, last.paused)
+        : when(Reading::atMicros, (double) micros, last);
+  }
+
+  /** The first moment at which a sum had reached the value, or {@code until} if it had not. */
+  Reading when(ToDoubleFunction<Reading> sum, double value, Reading until) {
+    if (sum.applyAsDouble(until) < value) {
+      return until;
+    }
+    Reading after = until;
+    for (Reading before : changes.reversed()) {
+      double from = sum.applyAsDouble(before);
+      if (from < value) {
+        return before.towards(after, (value - from) / (sum.applyAsDouble(after) - from));
+      }
+      after = before;
+    }
+    return after;
+  }
+
+  /** Leaves a few hundred. The sums that stay are exact, and so is a long wait, as for the peer. */
+  private void thin(long nowMicros) {
+    List<Reading> kept = new ArrayList<>(changes.subList(0, 1));
+    for (int i = 1; i < changes.size() - 1; i++) {
+      long nextMicros = changes.get(i + 1).atMicros;
+      if (AGE_PER_GAP * (nextMicros - kept.getLast().atMicros) > nowMicros - nextMicros) {
+        kept.add(changes.get(i));
       }
     }
-    return from.at(micros, from.speed, from.paused);
+    kept.add(changes.getLast());
+    changes = kept;
+    thinAt = kept.size() + THINNED_FROM;
   }
 }

@@ -33,6 +33,11 @@ final class TaskRun {
 
   final long startedAtMs;
 
+  /** Two clocks cannot be read at once, so its end is dated from its start. */
+  private final long startedAtWallMicros;
+
+  private final long startedAtMicros;
+
   private final Context context;
   private final Loop loop;
   private final Runner runner;
@@ -54,7 +59,7 @@ final class TaskRun {
   private @Nullable Stop stop;
 
   /** That it was told to end, why, and when. */
-  private record Stop(String reason, int exitCode, long atMicros) {}
+  private record Stop(String reason, int exitCode, RunClock.Reading told) {}
 
   TaskRun(
       Context context, Runner runner, int shard, Assignment assignment, Consumer<Outcome> onEnd) {
@@ -69,8 +74,10 @@ final class TaskRun {
     Long own = assignment.request().timeLimitMs();
     Long lanes = assignment.team().timeLimitMs();
     timeLimitMs = own == null || (lanes != null && lanes < own) ? lanes : own;
-    startedAtMs = loop.wallMs();
-    clock = new RunClock(loop.nowMicros());
+    startedAtWallMicros = loop.wallMicros();
+    startedAtMicros = loop.nowMicros();
+    startedAtMs = startedAtWallMicros / 1000;
+    clock = new RunClock(startedAtMicros);
   }
 
   void start(
@@ -80,9 +87,13 @@ final class TaskRun {
       double firstSpeed,
       int lender) {
     ceilingMb = firstCeilingMb;
+    speed = firstSpeed;
     request = asLaunched(environment);
-    context.trace().runStarted(context.self(), taskId, assignment.attempt(), request);
-    setSpeed(firstSpeed, lender);
+    context.trace().runStarted(context.self(), taskId, assignment.attempt(), request, speed);
+    if (speed < 1) {
+      clock.change(startedAtMicros, speed, false);
+      name(lender);
+    }
     if (sleepMs == null) {
       Assignment.Team team = assignment.team();
       process =
@@ -107,11 +118,7 @@ final class TaskRun {
     if (next == speed || ended) {
       return;
     }
-    if (lender != RunQueue.NO_LENDER
-        && lenders.size() < LENDERS_NAMED
-        && !lenders.contains(lender)) {
-      lenders.add(lender);
-    }
+    name(lender);
     speed = next;
     clock.change(loop.nowMicros(), speed, paused);
     context.trace().runSpeed(context.self(), taskId, assignment.attempt(), speed);
@@ -119,6 +126,14 @@ final class TaskRun {
       process.setSpeed(speedOfProcess());
     } else if (sleepMs != null) {
       setTimer();
+    }
+  }
+
+  private void name(int lender) {
+    if (lender != RunQueue.NO_LENDER
+        && lenders.size() < LENDERS_NAMED
+        && !lenders.contains(lender)) {
+      lenders.add(lender);
     }
   }
 
@@ -163,7 +178,7 @@ final class TaskRun {
   }
 
   long usedMs() {
-    return slotMs(clock.at(loop.nowMicros()).givenMicros());
+    return slotMs(now().givenMicros());
   }
 
   boolean ending() {
@@ -182,7 +197,7 @@ final class TaskRun {
     boolean first = stop == null;
     long graceMs = Math.min(withinMs, assignment.request().graceMsOrDefault());
     if (first) {
-      stop = new Stop(reason, exitCode, loop.nowMicros());
+      stop = new Stop(reason, exitCode, now());
     }
     if (process == null) {
       if (!endSleepIfDue()) {
@@ -217,6 +232,10 @@ final class TaskRun {
     return Math.max(Standing.LEAST_WEIGHT, speed);
   }
 
+  private RunClock.Reading now() {
+    return clock.at(loop.nowMicros());
+  }
+
   private void cancelTimer() {
     if (timer != null) {
       timer.cancel();
@@ -230,7 +249,7 @@ final class TaskRun {
     }
     cancelTimer();
     if (sleepMs != null) {
-      double leftMicros = Math.max(0, sleepLeftMicros());
+      double leftMicros = sleepLeftMicros();
       if (leftMicros == 0 || (!paused && speed > 0)) {
         timer = loop.afterMicros((long) Math.ceil(leftMicros), this::onSleepTimer);
       }
@@ -253,7 +272,7 @@ final class TaskRun {
   }
 
   private long limitLeftMicros(Runner.Run run) {
-    return limitLeftMicros(clock.at(loop.nowMicros()), run.keptFromCpuMs(), run.heldUpMicros());
+    return limitLeftMicros(now(), run.keptFromCpuMs(), run.heldUpMicros());
   }
 
   private long limitLeftMicros(RunClock.Reading reading, long keptFromCpuMs, long heldUpMicros) {
@@ -271,10 +290,10 @@ final class TaskRun {
     return timeLimitMs == null ? lengthMs : Math.min(lengthMs, timeLimitMs);
   }
 
-  /** The time that the sleep would still take at its present speed; negative if it is over. */
+  /** The time that the sleep would still take at its present speed. */
   private double sleepLeftMicros() {
-    double leftMicros = sleepLengthMs() * 1e3 - clock.at(loop.nowMicros()).givenMicros();
-    return leftMicros > 0 ? leftMicros / speed : leftMicros;
+    double leftMicros = sleepLengthMs() * 1e3 - now().givenMicros();
+    return leftMicros > 0 ? leftMicros / speed : 0;
   }
 
   private void onSleepTimer() {
@@ -284,52 +303,55 @@ final class TaskRun {
   }
 
   private boolean endSleepIfDue() {
-    double leftMicros = sleepLeftMicros();
-    if (sleepMs == null || leftMicros >= 1) {
+    if (sleepMs == null || sleepLeftMicros() >= 1) {
       return false;
     }
+    double lengthMicros = sleepLengthMs() * 1e3;
+    RunClock.Reading last = clock.when(RunClock.Reading::givenMicros, lengthMicros, now());
     boolean cut = sleepLengthMs() < sleepMs;
-    stop = cut ? new Stop(overLimit(), TIME_LIMIT_EXIT_CODE, 0) : null;
-    finish(
-        Runner.Exit.of(0, cut ? "" : "slept " + sleepMs + " ms\n"),
-        loop.nowMicros() + Math.min(0, (long) leftMicros),
-        sleepLengthMs() * 1e3);
+    stop = cut ? new Stop(overLimit(), TIME_LIMIT_EXIT_CODE, last) : null;
+    finish(Runner.Exit.of(0, cut ? "" : "slept " + sleepMs + " ms\n"), last, lengthMicros);
     return true;
   }
 
   private void end(Runner.Exit exit) {
-    long endedAtMicros = loop.nowMicros() - exit.endedAgoMicros();
-    RunClock.Reading last = clock.at(endedAtMicros);
+    RunClock.Reading last = clock.at(loop.nowMicros() - exit.endedAgoMicros());
     if (process != null && !exit.killed()) {
       stop = null;
     }
     // What it ran between its limit and being told to end is the peer's doing, as is a late launch.
-    RunClock.Reading told = stop == null ? last : clock.at(stop.atMicros());
-    long overMicros = -limitLeftMicros(told, exit.keptFromCpuMs(), exit.heldUpMicros());
+    RunClock.Reading told = stop == null ? last : stop.told();
+    long overMicros =
+        Math.max(0, -limitLeftMicros(told, exit.keptFromCpuMs(), exit.heldUpMicros()));
     if (stop == null && overMicros > 0 && exit.peerFault() == null) {
-      stop = new Stop(overLimit(), TIME_LIMIT_EXIT_CODE, endedAtMicros);
+      stop = new Stop(overLimit(), TIME_LIMIT_EXIT_CODE, last);
     }
-    long lateMicros = Math.max(0, overMicros) + exit.heldUpMicros();
-    double lateAtSpeed =
-        Math.max(0, overMicros) * last.speed() + exit.heldUpMicros() * speedWhenHeldUp(last);
-    double freeMicros = lateMicros < STALL_MICROS ? 0 : lateAtSpeed;
-    finish(exit, endedAtMicros, Math.max(0, last.givenMicros() - freeMicros));
+    double freeMicros = 0;
+    if (overMicros + exit.heldUpMicros() >= STALL_MICROS) {
+      freeMicros =
+          told.givenMicros()
+              - givenInFirst(told.activeMicros() - overMicros, told)
+              + givenWhileHeldUp(exit.heldUpMicros(), last);
+    }
+    finish(exit, last, Math.max(0, last.givenMicros() - freeMicros));
   }
 
-  private double speedWhenHeldUp(RunClock.Reading last) {
+  private double givenInFirst(long activeMicros, RunClock.Reading until) {
+    return clock.when(RunClock.Reading::activeMicros, (double) activeMicros, until).givenMicros();
+  }
+
+  /** If it never waited for an absent peer, it was held up only before its launch. */
+  private double givenWhileHeldUp(long micros, RunClock.Reading last) {
     long agoMicros = process == null ? 0 : process.heldUpAgoMicros();
-    return (agoMicros == 0 ? last : clock.at(loop.nowMicros() - agoMicros)).speed();
+    return agoMicros == 0
+        ? givenInFirst(micros, last)
+        : (double) micros * clock.at(loop.nowMicros() - agoMicros).speed();
   }
 
-  private void finish(Runner.Exit exit, long endedAtMicros, double chargedMicros) {
+  private void finish(Runner.Exit exit, RunClock.Reading last, double chargedMicros) {
     ended = true;
     cancelTimer();
-    RunClock.Reading last = clock.at(endedAtMicros);
     long frozenMicros = process == null ? 0 : process.frozenInAbsenceMicros();
-    double speedThen = speedWhenHeldUp(last);
-    long slowedMicros = last.slowedMicros() - (speedThen < 1 ? frozenMicros : 0);
-    double lostMicros =
-        Math.max(0, last.activeMicros() - last.givenMicros() - frozenMicros * (1 - speedThen));
     context.trace().runEnded(context.self(), taskId, assignment.attempt(), stop != null);
     String fault = exit.peerFault();
     onEnd.accept(
@@ -341,17 +363,30 @@ final class TaskRun {
             exit.output(),
             stop != null ? stop.reason() : fault != null ? fault : exit.reason(),
             startedAtMs,
-            loop.wallMs() - (loop.nowMicros() - endedAtMicros) / 1000,
+            (startedAtWallMicros + last.atMicros() - startedAtMicros) / 1000,
             slotMs(chargedMicros),
             exit.errors(),
             (last.pausedMicros() + frozenMicros) / 1000,
             exit.cpuMs(),
             exit.peakMemoryMb(),
-            slowedMicros < 1000
-                ? null
-                : new Outcome.Slowing(
-                    slowedMicros / 1000, slotMs(lostMicros), List.copyOf(lenders)),
+            slowing(last, frozenMicros),
             null));
+  }
+
+  /** Time for which it was frozen without the clock knowing was not slowed, but suspended. */
+  private Outcome.@Nullable Slowing slowing(RunClock.Reading last, long frozenMicros) {
+    double unusedMicros = frozenMicros == 0 ? 0 : givenWhileHeldUp(frozenMicros, last);
+    long slowedMicros = last.slowedMicros() - (unusedMicros < frozenMicros ? frozenMicros : 0);
+    if (slowedMicros < 1000) {
+      return null;
+    }
+    double activeMicros = Math.max(slowedMicros, last.activeMicros() - frozenMicros);
+    double givenMicros = Math.clamp(last.givenMicros() - unusedMicros, 0, activeMicros);
+    return new Outcome.Slowing(
+        slowedMicros / 1000,
+        slotMs(activeMicros - givenMicros),
+        List.copyOf(lenders),
+        givenMicros / activeMicros);
   }
 
   private long slotMs(double micros) {

@@ -21,7 +21,7 @@ public final class ManualLoop implements Loop {
     long untilMicros = nowMicros + ms * 1000;
     while (!timers.isEmpty() && timers.element().atMicros() <= untilMicros) {
       Due due = timers.remove();
-      nowMicros = due.atMicros();
+      nowMicros = Math.max(nowMicros, due.atMicros());
       due.action().run();
     }
     nowMicros = untilMicros;
@@ -30,6 +30,11 @@ public final class ManualLoop implements Loop {
   @Override
   public long nowMicros() {
     return nowMicros;
+  }
+
+  /** Moves the clock, and runs no timer. */
+  public void stallMs(long ms) {
+    nowMicros += 1000 * ms;
   }
 
   /** Counts as work, and moves no clock. */

@@ -23,9 +23,13 @@ record ObservedTrace(World world, Machine machine) implements Trace {
   }
 
   @Override
-  public void runStarted(PeerId peer, String taskId, int attempt, TaskRequest request) {
+  public void runStarted(
+      PeerId peer, String taskId, int attempt, TaskRequest request, double speed) {
     for (Observer observer : world.observers()) {
       observer.runStarted(machine, peer, taskId, attempt, request);
+    }
+    if (speed < 1) {
+      runSpeed(peer, taskId, attempt, speed);
     }
   }
 

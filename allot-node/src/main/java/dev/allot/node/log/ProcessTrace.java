@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * S wallMicros peer taskId attempt slots
- * V wallMicros peer taskId attempt speed (in millionths)
+ * V wallMicros peer taskId attempt speed (in millionths, rounded down)
  * P wallMicros peer taskId attempt 0 (suspended)
  * R wallMicros peer taskId attempt 0 (resumed)
  * E wallMicros peer taskId attempt killed(0|1)
@@ -40,7 +40,6 @@ public final class ProcessTrace implements Trace, AutoCloseable {
   private final Log log;
   private final @Nullable OutputStream runs;
   private final StringBuilder lines = new StringBuilder();
-  private long lineMicros;
   private long cpuReadAtMicros;
   private long busyNanos;
 
@@ -61,13 +60,22 @@ public final class ProcessTrace implements Trace, AutoCloseable {
   }
 
   @Override
-  public void runStarted(PeerId peer, String taskId, int attempt, TaskRequest request) {
-    append('S', peer, taskId, attempt, request.slotsOrDefault());
+  public void runStarted(
+      PeerId peer, String taskId, int attempt, TaskRequest request, double speed) {
+    if (runs == null) {
+      return;
+    }
+    // The slots add up only after both lines, so they have one time.
+    long atMicros = loop.wallMicros();
+    append('S', atMicros, peer, taskId, attempt, request.slotsOrDefault());
+    if (speed < 1) {
+      append('V', atMicros, peer, taskId, attempt, (int) (speed * 1e6));
+    }
   }
 
   @Override
   public void runSpeed(PeerId peer, String taskId, int attempt, double speed) {
-    append('V', peer, taskId, attempt, (int) Math.round(speed * 1e6));
+    append('V', peer, taskId, attempt, (int) (speed * 1e6));
   }
 
   @Override
@@ -86,17 +94,17 @@ public final class ProcessTrace implements Trace, AutoCloseable {
   }
 
   private void append(char kind, PeerId peer, String taskId, int attempt, int detail) {
-    if (runs == null) {
-      return;
+    if (runs != null) {
+      append(kind, loop.wallMicros(), peer, taskId, attempt, detail);
     }
-    // A speed shares the time of the line that caused it, as the slots add up only after both.
-    if (lines.isEmpty() || kind != 'V') {
-      lineMicros = loop.wallMicros();
-    }
+  }
+
+  private void append(
+      char kind, long atMicros, PeerId peer, String taskId, int attempt, int detail) {
     if (lines.isEmpty()) {
       loop.atEndOfTurn(() -> writeLines(peer));
     }
-    lines.append(kind).append('\t').append(lineMicros).append('\t').append(peer);
+    lines.append(kind).append('\t').append(atMicros).append('\t').append(peer);
     lines.append('\t').append(taskId).append('\t').append(attempt);
     lines.append('\t').append(detail).append('\n');
   }

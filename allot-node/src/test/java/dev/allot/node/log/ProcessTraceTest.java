@@ -6,6 +6,7 @@ import dev.allot.api.TaskRequest;
 import dev.allot.env.PeerId;
 import dev.allot.log.Log;
 import dev.allot.node.TestLoop;
+import dev.allot.testkit.ManualLoop;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -24,7 +25,7 @@ class ProcessTraceTest {
       test.run(
           () -> {
             test.loop.closeEveryTurnWith(() -> sizeAtFlush.add(file.toFile().length()));
-            trace.runStarted(new PeerId(10), "t1", 2, TaskRequest.sleep("a", null, 5));
+            trace.runStarted(new PeerId(10), "t1", 2, TaskRequest.sleep("a", null, 5), 1);
             trace.runSpeed(new PeerId(10), "t1", 2, 0.25);
             trace.runSuspended(new PeerId(10), "t1", 2);
             trace.runResumed(new PeerId(10), "t1", 2);
@@ -35,6 +36,21 @@ class ProcessTraceTest {
       assertThat(Files.readString(file).replaceAll("\t\\d{16}\t0{15}a\tt1\t2\t", " "))
           .isEqualTo("earlier\nS 1\nV 250000\nP 0\nR 0\nE 0\n");
     }
+  }
+
+  @Test
+  void aSpeedHasItsOwnTimeHoweverLongTheTurn(@TempDir Path folder) throws Exception {
+    Path file = folder.resolve("runs");
+    var loop = new ManualLoop();
+    try (var trace = new ProcessTrace(loop, new Log(_ -> {}), file)) {
+      trace.runStarted(new PeerId(10), "t1", 1, TaskRequest.sleep("a", null, 5), 0.999_999_9);
+      loop.stallMs(170);
+      trace.runSpeed(new PeerId(10), "t1", 1, 1);
+      loop.runForMs(0);
+    }
+
+    assertThat(Files.readString(file).replaceAll("\t0{15}a\tt1\t1", "").replace('\t', ' '))
+        .isEqualTo("S 0 1\nV 0 999999\nV 170000 1000000\n");
   }
 
   @Test

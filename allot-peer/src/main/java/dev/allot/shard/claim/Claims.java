@@ -336,9 +336,7 @@ public final class Claims {
         measured ? Long.valueOf(outcome.peakMemoryMb()) : null,
         slowing == null ? 0 : slowing.forMs(),
         slowing == null ? null : pathsOf(slowing.lanes()),
-        slowing == null
-            ? null
-            : (double) outcome.meteredMs() / Math.max(1, outcome.meteredMs() + slowing.lostMs()),
+        slowing == null ? null : slowing.meanSpeed(),
         null);
   }
 

@@ -37,10 +37,10 @@ class MemoryUseTest {
               environment);
         });
     Environment worker = started.getFirst();
-    worker.trace().runStarted(PEER, "1", 1, FIRST);
+    worker.trace().runStarted(PEER, "1", 1, FIRST, 1);
     world.runForMs(ms);
     worker.trace().runSuspended(PEER, "1", 1);
-    worker.trace().runStarted(PEER, "2", 1, SECOND);
+    worker.trace().runStarted(PEER, "2", 1, SECOND, 1);
     return worker;
   }
 

@@ -59,8 +59,8 @@ enum PlantedBug {
       Promise.SUSPENSION),
   LET_THE_TIME_LIMIT_RUN_ON(
       "worker/TaskRun",
-      "1e3 - clock.at(loop.nowMicros()).givenMicros();",
-      "1e3 - clock.at(loop.nowMicros()).activeMicros();",
+      "1e3 - now().givenMicros();",
+      "1e3 - now().activeMicros();",
       Promise.SUSPENSION),
   CHARGE_THE_TIME_SLOWED(
       "worker/TaskRun",

@@ -1,0 +1,162 @@
+package dev.allot.worker;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import com.google.common.reflect.Reflection;
+import dev.allot.api.TaskRequest;
+import dev.allot.env.Context;
+import dev.allot.env.Network;
+import dev.allot.env.PeerId;
+import dev.allot.env.Runner;
+import dev.allot.env.StateFile;
+import dev.allot.env.Store;
+import dev.allot.env.Trace;
+import dev.allot.task.Assignment;
+import dev.allot.task.Outcome;
+import dev.allot.task.Standing;
+import dev.allot.task.TaskRef;
+import dev.allot.task.Urgency;
+import dev.allot.testkit.ManualLoop;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+
+/** What a run is charged and how it is dated, when its peer is late to look. */
+class TaskRunTest {
+  private static final int LENDER = 7;
+  private static final TaskRequest COMMAND = TaskRequest.command("a", null, List.of("true"));
+
+  private final ManualLoop loop = new ManualLoop();
+  private final List<Outcome> outcomes = new ArrayList<>();
+  private Consumer<Runner.Exit> onExit = _ -> {};
+
+  @Test
+  void aSleepThatWasOverIsNotSlowedByWhatHappensBeforeThePeerLooks() {
+    TaskRun run = start(TaskRequest.sleep("a", null, 100), 1);
+    loop.stallMs(400);
+    run.setSpeed(0.25, LENDER);
+    loop.stallMs(400);
+    loop.runForMs(0);
+
+    assertThat(outcome().finishedAtMs()).isEqualTo(100);
+    assertThat(outcome().meteredMs()).isEqualTo(100);
+    assertThat(outcome().slowing()).isNull();
+  }
+
+  @Test
+  void aSlowedSleepEndsWhenItHadBeenGivenItsLength() {
+    start(TaskRequest.sleep("a", null, 50), 0.1);
+    loop.stallMs(900);
+    loop.runForMs(0);
+
+    assertThat(outcome().finishedAtMs()).isEqualTo(500);
+    assertThat(slowing().forMs()).isEqualTo(500);
+    assertThat(slowing().meanSpeed()).isCloseTo(0.1, within(1e-6));
+  }
+
+  @Test
+  void aCommandIsChargedUntilItsEndHoweverManyChangesFollow() {
+    TaskRun run = start(COMMAND, 0.5);
+    loop.stallMs(7_000);
+    changeOften(run, 5_000);
+    exit(false, 0, 10_000);
+
+    assertThat(outcome().finishedAtMs()).isEqualTo(2_000);
+    assertThat(outcome().meteredMs()).isEqualTo(1_000);
+    assertThat(slowing().forMs()).isEqualTo(2_000);
+  }
+
+  @Test
+  void aGracePeriodIsChargedHoweverManyChangesItHas() {
+    TaskRun run = start(COMMAND.toBuilder().timeLimitMs(2_000L).graceMs(9_000L).build(), 1);
+    loop.runForMs(1_000);
+    run.stop(Outcome.CANCELLED, Long.MAX_VALUE);
+    changeOften(run, 4_000);
+    exit(true, 0, 0);
+
+    assertThat(outcome().meteredMs()).isEqualTo(1_000 + 2_000);
+  }
+
+  @Test
+  void aLateLaunchIsFreeAtTheSpeedThatItHadAndLeavesTheMeanSpeedTrue() {
+    TaskRun run = start(COMMAND, 0.1);
+    loop.runForMs(1_000);
+    run.setSpeed(1, RunQueue.NO_LENDER);
+    loop.runForMs(1_000);
+    exit(false, 500, 0);
+
+    assertThat(outcome().meteredMs()).isEqualTo(50 + 1_000);
+    assertThat(slowing().meanSpeed()).isCloseTo(0.55, within(1e-6));
+  }
+
+  /** Once a millisecond, to a mean speed of a half. */
+  private void changeOften(TaskRun run, int times) {
+    for (int i = 0; i < times; i++) {
+      run.setSpeed(i % 2 == 0 ? 0.25 : 0.75, LENDER);
+      loop.stallMs(1);
+    }
+  }
+
+  private void exit(boolean killed, long heldUpMs, long agoMs) {
+    onExit.accept(
+        new Runner.Exit(
+            0, "", "", null, 0, 0, null, true, killed, 0, heldUpMs * 1000, agoMs * 1000));
+  }
+
+  private Outcome outcome() {
+    assertThat(outcomes).hasSize(1);
+    return outcomes.getFirst();
+  }
+
+  private Outcome.Slowing slowing() {
+    return requireNonNull(outcome().slowing());
+  }
+
+  private TaskRun start(TaskRequest request, double speed) {
+    var assignment =
+        new Assignment(
+            new TaskRef(0, 0),
+            1,
+            1,
+            request,
+            new Assignment.Team(1, 1, null, null, true),
+            1,
+            60_000,
+            new Standing(1, false, false),
+            Urgency.BORROWS,
+            0,
+            false);
+    var context =
+        new Context(
+            new PeerId(1),
+            loop,
+            idle(Network.class),
+            idle(Store.class),
+            idle(StateFile.class),
+            new Random(1),
+            idle(Trace.class));
+    var run = new TaskRun(context, runner(), 0, assignment, outcomes::add);
+    run.start(Map.of(), 100, 100, speed, LENDER);
+    return run;
+  }
+
+  @SuppressWarnings("unchecked") // The second argument of Runner.start.
+  private Runner runner() {
+    return Reflection.newProxy(
+        Runner.class,
+        (_, _, arguments) -> {
+          onExit = (Consumer<Runner.Exit>) arguments[1];
+          return idle(Runner.Run.class);
+        });
+  }
+
+  /** Does nothing, and measures 0. */
+  private static <T> T idle(Class<T> type) {
+    return Reflection.newProxy(type, (_, _, _) -> 0L);
+  }
+}
