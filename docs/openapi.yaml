@@ -943,7 +943,7 @@ components:
         charged_ms: {type: integer, description: The slot-milliseconds that its finished tasks were charged.}
         accepted_at_ms: {type: integer, description: When its first task was accepted.}
         finished_at_ms: {type: integer, description: When its last task finished. Missing while it has unfinished ones.}
-        expected_finish_at_ms: {type: integer, description: When it will finish at its present pace. Missing if that cannot be told.}
+        expected_finish_at_ms: {type: integer, description: When it will likely finish if no new work comes. Missing if that cannot be told.}
     Charges:
       type: object
       required: [from_ms, to_ms, rows, unreachable_shards]

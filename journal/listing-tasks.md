@@ -49,12 +49,6 @@ A listing of the whole pool still asks every shard for each page. Keeping each s
 A result keeps its command as one line of at most 200 characters, and its token's name. For `python3 simulate.py --seed 1234` from `alice`, it grew from 113 to 163 bytes before compression, and the waiting row by 9. A claim keeps its host, as the view forgets a removed peer just when its name is wanted, and how the last ten attempts ended.
 Stamping the sender, writing that line and adding up the charge take 0.2 to 0.4 µs a task in a loop of their own. The pool's throughput was not measured again for this.
 
-## When a job will finish
-
-The estimate is the work that is left over the summed speed of the running tasks, and no less than one task takes. A task's work is the time from its grant to its result, times its mean speed. The charge would not do: a task of a millisecond holds its slot for much longer than it is charged.
-
-For 200 tasks of 10 s on 10 simulated slots, estimates after 15, 95 and 175 s were all within 12 s of the end. It assumes that the job keeps its slots. The large job above, with a thousandth of the pool, was given 19 hours, and finished seconds after the other lanes had emptied.
-
 ## Checks
 
 The swarm lists tasks throughout its faults, through a different peer for each page. Every task that existed when a listing began must be in it, at most once unfinished and once finished, and must be on three disks. A planted bug that skips claimed tasks is caught.

@@ -23,8 +23,11 @@ The faults lay where two features meet, or in the way that people name things.
 | `--dependency`, `--gres` | The suggestions `--device` and `--grace` | The error names allot's option. Aliases would have had to take Slurm's values too, and most differ in meaning. |
 | `job wait` on tasks whose own `timeout` expired while slowed | "6 failed" | It says that they were slowed, and for whom. |
 
+## Mended later
+
+- With one peer of four lacking `--allow-account`, 3 of 13 compiles failed there. Counting that as the peer's fault would move the task, but it gives up after three peers, and takes hours to fail if only one or two peers fit. Placement now knows each peer's accounts.
+- A job's time left assumed its present slots, so it could be far too long. It now [counts the other work in the pool](time-left.md).
+
 ## Left as it is
 
-- With one peer of four lacking `--allow-account`, 3 of 13 compiles failed there. Counting that as the peer's fault would move the task, but it gives up after three peers, and takes hours to fail if only one or two peers fit. The remedy is for placement to know each peer's accounts.
-- A stopping peer gives tasks 10 s to save, even if they asked for more.
-- A job's time left assumes its present slots, so it can be far too long.
+- A stopping peer gives tasks no longer to save than its own `--grace`, even if they asked for more.

@@ -221,8 +221,8 @@ class ResultPage:
 class Job:
     """How many of a job's tasks in one lane are in each state.
 
-    `suspended` and `slowed` are among the `running`. `expected_finish_at_ms` is when it will end at
-    its present pace, or None if that cannot be told.
+    `suspended` and `slowed` are among the `running`. `expected_finish_at_ms` is when it will likely
+    end if no new work comes, or None if that cannot be told.
     """
 
     lane: str

@@ -11,7 +11,8 @@ import org.jspecify.annotations.Nullable;
  * @param chargedMs the slot-milliseconds that its finished tasks were charged
  * @param acceptedAtMs when its first task was accepted
  * @param finishedAtMs when its last task finished; null while it has unfinished ones
- * @param expectedFinishAtMs when it will finish at its present pace; null if that cannot be told
+ * @param expectedFinishAtMs when it will likely finish, given the work now in the pool; null if
+ *     that cannot be told
  */
 public record Job(
     String lane,
@@ -82,6 +83,24 @@ public record Job(
         endIsUnknown() || other.endIsUnknown()
             ? null
             : either(expectedFinishAtMs, other.expectedFinishAtMs, Math::max));
+  }
+
+  public Job expectedToFinishAt(@Nullable Long atMs) {
+    return new Job(
+        lane,
+        job,
+        waiting,
+        running,
+        succeeded,
+        failed,
+        cancelled,
+        lost,
+        suspended,
+        slowed,
+        chargedMs,
+        acceptedAtMs,
+        finishedAtMs,
+        atMs);
   }
 
   private boolean endIsUnknown() {

@@ -21,6 +21,7 @@ import dev.allot.api.Token;
 import dev.allot.api.Usage;
 import dev.allot.api.Waits;
 import dev.allot.env.Context;
+import dev.allot.gateway.forecast.Forecasts;
 import dev.allot.gateway.job.JobCalls;
 import dev.allot.gateway.job.JobPlanner;
 import dev.allot.gateway.job.ProgressReader;
@@ -64,6 +65,7 @@ public final class Gateway {
   private final TaskLister lister;
   private final ChargeReader charges;
   private final JobCalls jobs;
+  private final Forecasts forecasts;
   private final Auditor auditor;
   private final UsageReader usage;
   private final WaitsReader waits;
@@ -89,6 +91,7 @@ public final class Gateway {
     lister = new TaskLister(context.loop(), router, rpc, fresh);
     charges = new ChargeReader(context.loop(), router, rpc, fresh);
     jobs = new JobCalls(context.loop(), rpc, fresh);
+    forecasts = new Forecasts(context.loop(), router, rpc);
     ProgressReader progress = new ProgressReader(rpc, fresh);
     submitter =
         new Submitter(context, router, rpc, fresh, new JobPlanner(router, rpc, progress, jobs));
@@ -157,7 +160,7 @@ public final class Gateway {
   }
 
   public void jobs(String lane, @Nullable String job, Reply<List<Job>> reply) {
-    jobs.count(lane, job, reply);
+    jobs.count(lane, job, Reply.of(counted -> forecasts.addTo(counted, reply::ok), reply::fail));
   }
 
   public void cancelJob(String lane, String job, Reply<List<Job>> reply) {

@@ -80,4 +80,7 @@ public sealed interface Request {
 
   /** Answered with {@link Response.LanesCounted}. */
   record CountLanes() implements Request {}
+
+  /** Answered with {@link Response.WorkLeft}. */
+  record ReadWork(int mostQueues) implements Request {}
 }

@@ -11,6 +11,7 @@ import dev.allot.shard.ShardAudit;
 import dev.allot.shard.job.JobPart;
 import dev.allot.shard.job.JobProgress;
 import dev.allot.shard.queue.Admitted;
+import dev.allot.shard.queue.QueueWork;
 import dev.allot.shard.queue.Unfinished;
 import dev.allot.shard.result.FeedPart;
 import dev.allot.shard.result.ListedPart;
@@ -91,6 +92,8 @@ public sealed interface Response {
 
   /** Leaves out lanes that have no task here. */
   record LanesCounted(int shard, List<LaneCount> lanes) implements Response {}
+
+  record WorkLeft(List<QueueWork> queues) implements Response {}
 
   /** Shards that are in neither list have nothing new. */
   record Feed(List<FeedPart> parts, List<Integer> notOwned) implements Response {}

@@ -230,6 +230,8 @@ public final class RpcServer {
           reply.accept(new Response.Used(usage.firstStep(), shard.usageBetween(usage.wallMs())));
       case Request.RecentWaits _ ->
           reply.accept(new Response.Waited(shard.metrics().recentWaits()));
+      case Request.ReadWork(int most) ->
+          reply.accept(new Response.WorkLeft(shard.metrics().work(most, dispatcher.load()::due)));
       case Request.CountLanes _ ->
           reply.accept(new Response.LanesCounted(shard.id(), shard.metrics().countLanes()));
       case Request.Why why -> {

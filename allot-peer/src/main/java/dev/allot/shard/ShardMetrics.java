@@ -8,6 +8,8 @@ import dev.allot.ledger.Currency;
 import dev.allot.ledger.Ledger;
 import dev.allot.scheduler.Meter;
 import dev.allot.shard.claim.Claim;
+import dev.allot.shard.queue.QueueWork;
+import dev.allot.shard.queue.TaskQueue;
 import dev.allot.shard.usage.LaneCount;
 import dev.allot.shard.usage.LaneWaits;
 import dev.allot.shard.usage.StartWaits;
@@ -17,16 +19,20 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntToDoubleFunction;
+import java.util.stream.Collectors;
 
 /** Reads a shard's state for monitoring. It changes nothing that the protocol depends on. */
 public final class ShardMetrics {
   private final ShardState state;
   private final BooleanSupplier serving;
+  private final Loop loop;
   private final long inheritedTasks;
 
   ShardMetrics(ShardState state, BooleanSupplier serving, Loop loop) {
     this.state = state;
     this.serving = serving;
+    this.loop = loop;
     inheritedTasks = unfinishedTasks();
     loop.everyMs(
         StartWaits.PERIOD_MS,
@@ -54,6 +60,28 @@ public final class ShardMetrics {
       }
     }
     return counts;
+  }
+
+  /** The queues that have unfinished tasks, up to {@code most} of them. */
+  public List<QueueWork> work(int most, IntToDoubleFunction laneDue) {
+    Map<Long, List<Claim>> running =
+        state.claims.values().stream()
+            .filter(claim -> claim.worker() != null && !claim.stopping())
+            .collect(Collectors.groupingBy(claim -> claim.task().queue()));
+    return state.queues.values().stream()
+        .filter(queue -> !queue.idle())
+        .limit(most)
+        .map(queue -> workOf(queue, running.getOrDefault(queue.id, List.of()), laneDue))
+        .toList();
+  }
+
+  private QueueWork workOf(TaskQueue queue, List<Claim> running, IntToDoubleFunction laneDue) {
+    Meter meter = queue.lanePart.meter();
+    return queue.work(
+        running.stream().mapToDouble(claim -> meter.speed(claim.number())).sum(),
+        running.stream().map(claim -> meter.doneMs(claim.number())).toList(),
+        laneDue.applyAsDouble(queue.key().lane()),
+        loop.wallMs());
   }
 
   /** How many tasks of each lane, by id, have started under this owner. */

@@ -125,6 +125,12 @@ public final class Meter {
     return run(claim).speed;
   }
 
+  /** How long a run would have taken so far at full speed. */
+  public long doneMs(long claim) {
+    Run run = run(claim);
+    return Math.round(run.usedMs(loop.nowMs()) / run.slots);
+  }
+
   /** What a run's worker was last told; null if that is not known. */
   public @Nullable Standing standing(long claim) {
     return run(claim).told;

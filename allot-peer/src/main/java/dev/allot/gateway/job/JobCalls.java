@@ -91,7 +91,7 @@ public final class JobCalls {
   }
 
   /** Adds up the shards' counts. The answer is whole, or an error. */
-  private final class Sums {
+  private static final class Sums {
     private final boolean everyJob;
     private final Reply<List<Job>> reply;
     private final Map<String, JobPart> byName = new TreeMap<>();
@@ -124,8 +124,7 @@ public final class JobCalls {
                 ApiError.Code.TOO_LARGE,
                 "job: there are too many jobs to list; name one, or a narrower lane"));
       } else {
-        long nowMs = loop.wallMs();
-        reply.ok(byName.values().stream().map(part -> part.toJob(nowMs)).toList());
+        reply.ok(byName.values().stream().map(JobPart::toJob).toList());
       }
     }
   }

@@ -83,17 +83,13 @@ public final class JobCounts {
     if (sums.isEmpty()) {
       return sums;
     }
-    long nowMs = loop.wallMs();
     for (Claim claim : state.claims.values()) {
       if (claim.worker() != null && !claim.stopping()) {
         sums.computeIfPresent(
             claim.task().queue(),
             (_, sum) ->
                 sum.plus(
-                    JobPart.Running.of(
-                        state.suspended(claim.task()),
-                        results.speedOf(claim),
-                        nowMs - claim.grantedAtMs())));
+                    JobPart.Running.of(state.suspended(claim.task()), results.speedOf(claim))));
       }
     }
     return sums;

@@ -6,16 +6,18 @@ package dev.allot.shard.queue;
  * @param acceptedAtMs of its first task; 0 if that came before data format 3
  * @param finishedAtMs of its latest result
  * @param workMs how long those that succeeded or failed would have been with workers at full speed
+ * @param longestMs the same of the longest of them
  */
-public record QueueTimes(long acceptedAtMs, long finishedAtMs, long chargedMs, long workMs) {
-  public static final QueueTimes NONE = new QueueTimes(0, 0, 0, 0);
+public record QueueTimes(
+    long acceptedAtMs, long finishedAtMs, long chargedMs, long workMs, long longestMs) {
+  public static final QueueTimes NONE = new QueueTimes(0, 0, 0, 0, 0);
 
   static QueueTimes beginning(long nowMs) {
-    return new QueueTimes(nowMs, 0, 0, 0);
+    return new QueueTimes(nowMs, 0, 0, 0, 0);
   }
 
   public QueueTimes finished(long atMs, long chargeMs, long moreWorkMs) {
-    return plus(new QueueTimes(acceptedAtMs, atMs, chargeMs, moreWorkMs));
+    return plus(new QueueTimes(acceptedAtMs, atMs, chargeMs, moreWorkMs, moreWorkMs));
   }
 
   public QueueTimes plus(QueueTimes other) {
@@ -23,6 +25,7 @@ public record QueueTimes(long acceptedAtMs, long finishedAtMs, long chargedMs, l
         Math.min(acceptedAtMs, other.acceptedAtMs),
         Math.max(finishedAtMs, other.finishedAtMs),
         chargedMs + other.chargedMs,
-        workMs + other.workMs);
+        workMs + other.workMs,
+        Math.max(longestMs, other.longestMs));
   }
 }

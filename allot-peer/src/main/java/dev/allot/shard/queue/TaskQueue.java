@@ -13,6 +13,7 @@ import dev.allot.shard.store.ShardBatch;
 import dev.allot.task.TaskRef;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +29,9 @@ public final class TaskQueue {
 
   /** Each is in the journal's snapshot, so a job that fails fast must not make ever more. */
   private static final int MAX_PAUSING = 1_000;
+
+  /** Tasks that come later than this after the first are taken for a stream, and not one job. */
+  private static final long SENT_WITHIN_MS = 5_000;
 
   public final long id;
   final LaneQueues.Entry entry = new LaneQueues.Entry();
@@ -62,11 +66,13 @@ public final class TaskQueue {
   public int claims;
   public long running;
   public long usedAtMs;
-  public QueueTimes times;
 
   private final QueueKey key;
   private final ShardBatch batch;
   private final QueueFront front;
+  private final RecentWork recent = new RecentWork();
+  private QueueTimes times;
+  private long appendedAtMs;
   private long waitingBytes;
   private long succeeded;
   private long failed;
@@ -178,6 +184,7 @@ public final class TaskQueue {
     if (front.tail() == 0) {
       times = QueueTimes.beginning(nowMs);
     }
+    appendedAtMs = nowMs;
     OpenTask task = front.append(request, nowMs);
     waitingBytes += task.row().length;
     return task.ref();
@@ -221,6 +228,27 @@ public final class TaskQueue {
       firstBlock = block;
     }
     lastBlock = block;
+  }
+
+  /** See {@link QueueTimes#finished}. */
+  public void timed(long nowMs, long chargeMs, long workMs) {
+    times = times.finished(nowMs, chargeMs, workMs);
+    recent.add(workMs, nowMs);
+  }
+
+  public QueueWork work(double speed, List<Long> doneMs, double laneDue, long nowMs) {
+    boolean stream = appendedAtMs - times.acceptedAtMs() > SENT_WITHIN_MS;
+    return new QueueWork(
+        key,
+        cancelling ? 0 : waiting(),
+        awaitsJobs(),
+        times.acceptedAtMs() == 0 ? 0 : succeeded + failed,
+        times,
+        stream ? Math.max(0, nowMs - appendedAtMs) : -1,
+        speed,
+        recent.tasks(nowMs),
+        doneMs,
+        laneDue);
   }
 
   private OpenTask next() {

@@ -110,7 +110,7 @@ public final class Results {
     batch.replace(RowKeys.task(task.ref()), task.row(), new TaskRow(null, 0, state.nextBlock));
     queue.finished(finalState, state.nextBlock);
     long nowMs = loop.wallMs();
-    queue.times = queue.times.finished(nowMs, result.chargedMs(), workMs(claim, result, nowMs));
+    queue.timed(nowMs, result.chargedMs(), workMs(claim, result, nowMs));
     state.changed(queue);
     open.computeIfAbsent(queue.key().lane(), _ -> new ArrayList<>()).add(finished);
     unreported.add(finished);

@@ -1,0 +1,2 @@
+/** Says when jobs will finish. See journal/time-left.md. */
+package dev.allot.gateway.forecast;
