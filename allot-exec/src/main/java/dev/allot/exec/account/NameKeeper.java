@@ -17,6 +17,7 @@ import java.nio.file.WatchKey;
 import java.nio.file.WatchService;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,6 +33,7 @@ public final class NameKeeper implements AutoCloseable {
   private final Zygote zygote;
   private final Log log;
   private final Map<CellFiles, Named> running = new ConcurrentHashMap<>();
+  private final AtomicLong changes = new AtomicLong();
   private @Nullable WatchService watch;
 
   public NameKeeper(Zygote zygote, Log log) {
@@ -50,19 +52,34 @@ public final class NameKeeper implements AutoCloseable {
     }
   }
 
-  public void add(CellFiles cell, long firstPid, UnixAccount lane) {
-    running.put(cell, new Named(firstPid, lane));
+  /** How many changes it has seen. */
+  public long changes() {
+    return changes.get();
+  }
+
+  /**
+   * Keeps the name for a task that is about to start.
+   *
+   * @param checkedAt the count of {@link #changes} from before the cell's copies were last checked
+   */
+  public void add(CellFiles cell, long firstPid, UnixAccount lane, long checkedAt) {
+    Named named = new Named(firstPid, lane);
+    running.put(cell, named);
+    if (changes.get() != checkedAt) {
+      renew(cell, named);
+    }
   }
 
   public void remove(CellFiles cell) {
     running.remove(cell);
   }
 
-  private void follow(WatchService changes) {
+  private void follow(WatchService events) {
     try {
       while (true) {
-        WatchKey key = changes.take();
+        WatchKey key = events.take();
         if (key.pollEvents().stream().anyMatch(event -> concernsAccounts(event.context()))) {
+          changes.incrementAndGet();
           running.forEach(this::renew);
         }
         key.reset();

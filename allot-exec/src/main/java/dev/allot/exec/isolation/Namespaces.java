@@ -50,6 +50,7 @@ public final class Namespaces implements Confinement {
   private @Nullable PidRange pids;
 
   private long firstPid;
+  private long namesCheckedAt;
 
   /**
    * @param blank an unreadable file, to put over hidden files
@@ -59,6 +60,7 @@ public final class Namespaces implements Confinement {
     this.files = files;
     this.blank = blank;
     this.names = names;
+    namesCheckedAt = names.changes();
     beneath.add(Stamp.of(files.inside()));
   }
 
@@ -121,13 +123,14 @@ public final class Namespaces implements Confinement {
 
   @Override
   public boolean holds() {
+    namesCheckedAt = names.changes();
     return beneath.stream().allMatch(Stamp::holds) && sharedMemory.holds();
   }
 
   @Override
   public void prepare(Proxy first, TaskUser user) throws IOException {
     if (user.role() == TaskUser.Role.LANE) {
-      names.add(files, first.pid(), user.account());
+      names.add(files, first.pid(), user.account(), namesCheckedAt);
     }
     if (pids == null) {
       pids = new PidRange(prepareForFirstTask(first, user));
