@@ -49,6 +49,15 @@ A file in a tmpfs stays charged to its dead cgroup, and so to the limit on all t
 | Shrink the peer's memory | The other lanes would pay. |
 | **Keep the dead cgroup to measure them, and take them off the limits of the same lane's later tasks** | Chosen. They are added to the limit on all tasks. Only what the host cannot spare also shrinks the peer. |
 
-A peer that restarts forgets them.
+That alone did not bound them, and a trial left 7.7 GB. There were two holes. A task kept 16 MiB, to be able to run `rm`, and so could always leave a little more. And a leftover counted only after a second, since the kernel frees a cell's private `/dev/shm` late, and a quick lane writes gigabytes in that time.
+
+| option | verdict |
+| --- | --- |
+| A read-only `/tmp` for such a lane | It could not remove its files either. |
+| A file size limit of 0 | It stops writing to disks too, with a misleading error. |
+| **Fail its tasks at once, when it has left more than both their limit and one slot's memory** | Chosen. The reason names the cause, and a task that asks for more memory, and pays for it, can remove the files. |
+
+A launch now waits out that second if the new leftovers are over a sixteenth of its limit. So a lane leaves at most what its running tasks may hold, plus that bound.
+A peer that restarts forgets them, and less than 1 MiB in a cell that is destroyed is never counted.
 
 `oom_kill` counts every kind of kill. To tell a task's own limit from a wider shortage, v2 has the count `oom`. v1 signals a group's shortage to all groups below it, so there the task's own signals are compared with its parent's.

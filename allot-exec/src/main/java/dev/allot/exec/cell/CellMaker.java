@@ -83,7 +83,8 @@ public final class CellMaker implements AutoCloseable {
     String groupPrefix = groupPrefix(folder);
     groups = means.parents().child(groupPrefix + UUID.randomUUID());
     marginBytes = (lastResortMb - memoryMb) << 20;
-    leftovers = new Leftovers(groups, lastResortMb << 20);
+    leftovers =
+        new Leftovers(groups, lastResortMb << 20, (memoryMb << 20) / Math.max(1, config.slots()));
     janitor = new Janitor(cells, groups.folders());
     try {
       Janitor.removeAbandoned(groups.siblings(groupPrefix));

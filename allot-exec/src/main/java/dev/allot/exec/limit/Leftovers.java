@@ -1,6 +1,7 @@
 package dev.allot.exec.limit;
 
 import dev.allot.exec.Janitor;
+import dev.allot.exec.run.CannotRun;
 import java.io.IOException;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -13,13 +14,19 @@ import java.util.concurrent.TimeUnit;
 /**
  * The memory of files that ended tasks left in a tmpfs. It stays charged to their cgroups, which
  * are kept to measure it. It counts against the same lane's later tasks, and against no other's.
+ * Each of those could leave a little more, so beyond a bound they do not start.
  */
 public final class Leftovers {
   /** Less than this is not worth a cgroup. */
   static final long LEAST_BYTES = 1 << 20;
 
   /** The kernel frees what was private to a cell a moment after the cell's end. */
-  static final long SETTLING_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final long SETTLING_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  private static final long SETTLING_STEP_MS = 5;
+
+  /** A launch waits for what has yet to settle only if that is over this part of its limit. */
+  private static final int UNSETTLED_PARTS = 16;
 
   /** Enough to remove the files. */
   private static final long LEAST_LIMIT_BYTES = 16 << 20;
@@ -29,6 +36,7 @@ public final class Leftovers {
 
   private final Cgroups roots;
   private final long allTasksBytes;
+  private final long slotBytes;
   private final Map<Integer, Set<Left>> lanes = new ConcurrentHashMap<>();
   private final Map<Integer, Long> borneBytes = new HashMap<>();
   private long rootLimitBytes = Long.MAX_VALUE;
@@ -48,9 +56,17 @@ public final class Leftovers {
       bytes = bytesOf(group);
       return bytes;
     }
+
+    boolean settled() {
+      return System.nanoTime() - sinceNanos > SETTLING_NANOS;
+    }
   }
 
-  public Leftovers(Cgroups roots, long allTasksBytes) {
+  /**
+   * @param slotBytes one slot's part of the memory, which any lane may leave
+   */
+  public Leftovers(Cgroups roots, long allTasksBytes, long slotBytes) {
+    this.slotBytes = slotBytes;
     this.roots = roots;
     this.allTasksBytes = allTasksBytes;
   }
@@ -62,17 +78,19 @@ public final class Leftovers {
   }
 
   /** Returns what a task must count as its own, of what no other task of its lane already does. */
-  public long bear(int laneId, long limitBytes) {
-    List<Map.Entry<Left, Long>> largestFirst =
-        lanes.getOrDefault(laneId, Set.of()).stream()
-            .filter(left -> System.nanoTime() - left.sinceNanos > SETTLING_NANOS)
-            .map(left -> Map.entry(left, left.bytes))
-            .sorted(Map.Entry.comparingByValue(Comparator.reverseOrder()))
-            .toList();
-    long leftBytes = 0;
-    for (int rank = 0; rank < largestFirst.size(); rank++) {
-      Left left = largestFirst.get(rank).getKey();
-      leftBytes += rank < MOST_MEASURED ? left.measure() : left.bytes;
+  public long bear(int laneId, long limitBytes) throws CannotRun, InterruptedException {
+    Set<Left> lane = lanes.getOrDefault(laneId, Set.of());
+    if (lane.isEmpty()) {
+      return 0;
+    }
+    awaitSettling(List.copyOf(lane), limitBytes / UNSETTLED_PARTS);
+    long leftBytes = settledBytes(lane);
+    if (leftBytes > Math.max(limitBytes, slotBytes)) {
+      throw new CannotRun(
+          ("files that its lane's earlier tasks left in this peer's memory, as in a tmpfs, take %d"
+                  + " MiB, and its limit is %d MiB; remove them on the host, or by a task with a"
+                  + " larger --memory")
+              .formatted(leftBytes >> 20, limitBytes >> 20));
     }
     synchronized (borneBytes) {
       long unborneBytes = leftBytes - borneBytes.getOrDefault(laneId, 0L);
@@ -80,6 +98,28 @@ public final class Leftovers {
       release(laneId, -bytes);
       return bytes;
     }
+  }
+
+  private static void awaitSettling(List<Left> lane, long mostBytes) throws InterruptedException {
+    while (lane.stream().filter(left -> !left.settled()).mapToLong(Left::measure).sum()
+        > mostBytes) {
+      Thread.sleep(SETTLING_STEP_MS);
+    }
+  }
+
+  private static long settledBytes(Set<Left> lane) {
+    List<Map.Entry<Left, Long>> largestFirst =
+        lane.stream()
+            .filter(Left::settled)
+            .map(left -> Map.entry(left, left.bytes))
+            .sorted(Map.Entry.comparingByValue(Comparator.reverseOrder()))
+            .toList();
+    long bytes = 0;
+    for (int rank = 0; rank < largestFirst.size(); rank++) {
+      Left left = largestFirst.get(rank).getKey();
+      bytes += rank < MOST_MEASURED ? left.measure() : left.bytes;
+    }
+    return bytes;
   }
 
   public void release(int laneId, long bytes) {

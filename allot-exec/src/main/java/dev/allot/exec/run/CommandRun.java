@@ -122,7 +122,13 @@ public final class CommandRun implements Runner.Run {
       var tenant =
           new CellPool.Tenant(
               launch.laneId(), launch.request().lane(), launcher.users().of(launch));
-      return executeFor(tenant, launcher);
+      Leftovers leftovers = launcher.cellMaker().leftovers();
+      leftoverBytes = leftovers.bear(launch.laneId(), launch.memoryMb() << 20);
+      try {
+        return executeFor(tenant, launcher);
+      } finally {
+        leftovers.release(launch.laneId(), leftoverBytes);
+      }
     } catch (CannotRun e) {
       return new Runner.Exit(e.code(), "", "", e.getMessage(), 0, 0, null, true, false, 0, 0, 0);
     } catch (InterruptedException _) {
@@ -134,8 +140,6 @@ public final class CommandRun implements Runner.Run {
       throws IOException, CannotRun {
     Cell cell = launcher.cells().take(tenant);
     ScratchWatch.User scratch = new Scratch(cell);
-    Leftovers leftovers = launcher.cellMaker().leftovers();
-    leftoverBytes = leftovers.bear(launch.laneId(), launch.memoryMb() << 20);
     boolean reusable = false;
     try {
       launcher.scratch().add(scratch);
@@ -159,14 +163,13 @@ public final class CommandRun implements Runner.Run {
       return exit(spawn, tenant.user(), breach, diskFull, begun);
     } finally {
       launcher.scratch().remove(scratch);
-      leftovers.release(launch.laneId(), leftoverBytes);
       if (reusable) {
         launcher.cells().giveBack(cell, tenant);
       } else {
         Cgroup sharing = cell.groups().spareIfSharing();
         launcher.cellMaker().destroy(cell);
         if (sharing != null) {
-          leftovers.adopt(launch.laneId(), sharing);
+          launcher.cellMaker().leftovers().adopt(launch.laneId(), sharing);
         }
       }
     }

@@ -19,7 +19,8 @@ import dev.allot.exec.isolation.Isolation;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.concurrent.TimeUnit;
+import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 public class LimitsTest extends RunnerCase {
@@ -64,14 +65,37 @@ public class LimitsTest extends RunnerCase {
     try (TestRunner small = open(folder, new TaskLimits(24, null, null))) {
       assertEnded(small.run(limited("a", 200, "head -c 180M /dev/zero >$1/a", memory)), 0, "");
       assertEnded(small.run(limited("b", 200, taking(180))), 0, "");
-      TimeUnit.NANOSECONDS.sleep(Leftovers.SETTLING_NANOS);
       assertThat(small.run(limited("a", 200, taking(40))).reason())
           .matches(
               "killed for lack of memory; its limit is 200 MiB, and files that its lane's earlier"
                   + " tasks left in this peer's memory, as in a tmpfs, take 1[78]. of those");
 
-      assertEnded(small.run(limited("a", 64, "rm $1/a", memory)), 0, "");
+      assertEnded(small.run(limited("a", 200, "rm $1/a", memory)), 0, "");
       assertEnded(small.run(limited("a", 200, taking(180))), 0, "");
+    } finally {
+      onHost("umount --lazy $1", memory);
+    }
+  }
+
+  @Test
+  void aLaneLeavesNoMoreInMemoryThanItsTasksLimit() throws IOException {
+    assumeCgroup("memory");
+    Path memory = Folders.create(folder.resolve("memory"), "rwxr-xr-x");
+    assumeTrue(onHost("mount -t tmpfs left $1", memory).isEmpty(), "it cannot mount");
+    try (TestRunner small = open(folder, new TaskLimits(160, null, null))) {
+      // Each file fits in the least memory that a task is given.
+      List<Runner.Exit> exits =
+          IntStream.range(0, 20)
+              .mapToObj(n -> small.run(limited("a", 45, "head -c 10M /dev/zero >$1/" + n, memory)))
+              .toList();
+
+      assertThat(Folders.list(memory)).hasSize(5);
+      assertThat(exits.getLast().code()).isEqualTo(126);
+      assertThat(exits.getLast().reason())
+          .matches("files that its lane's .* take (49|50) MiB, and its limit is 45 MiB; remove .*");
+      assertEnded(small.run(limited("b", 45, taking(30))), 0, "");
+      assertEnded(small.run(limited("a", 80, "rm $1/*", memory)), 0, "");
+      assertEnded(small.run(limited("a", 45, taking(30))), 0, "");
     } finally {
       onHost("umount --lazy $1", memory);
     }
