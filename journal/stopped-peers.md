@@ -68,3 +68,9 @@ The emulated JVM then took 35 to 139 s to be ready, so that part says nothing ab
 
 The black-box scenarios `grace-ends` and `grace-in-faults` saw one attempt start twice at `5113b31`. A peer that is shutting down does not report the tasks that it stops, and it also forgot their claims. When a shard's new owner asked about one, the peer gave it back as unstarted, so even an `--at-most-once` task went back to waiting.
 Since `21e5cd9` tasks are stopped at different times, so the peer can outlive one for long. It now remembers such claims. The swarm passed 2,000 seeds with this bug in it; a story in `WorkerStoriesTest` fails without the fix.
+
+## Dating changes of speed
+
+**Problem.** The black box found run logs and results up to 3.8 s apart on a task's slowed time, in `rolling-restart` on 2 of 4 seeds. Both were wrong. The log gave a change of speed the time of the line before it. A result dated an overdue sleep back as if at full speed, forgot all but 128 changes, and left free time out of its mean speed.
+
+c03224a8 dates each change when it is made, and `RunClock` keeps what it needs to date a late end. `TaskRunTest` holds each case. On real processes, with the machine's load between 20 and 57 on 32 cores, `rolling-restart` then passed on seeds 1 to 4, with 9,110 results.

@@ -43,7 +43,12 @@ public sealed interface OwnerMessage extends Message {
    * @param trouble why it takes no tasks, if an operator should know
    */
   record Spare(int vacant, boolean unwanted, List<Offer> offers, @Nullable String trouble)
-      implements OwnerMessage {}
+      implements OwnerMessage {
+    /** The one trouble that a waiting task's explanation names too. */
+    public static final String NO_CPU_CGROUP =
+        "cannot slow commands, as it has no CPU cgroup, so a team that wants its share back there"
+            + " waits for tasks to end. Run it as root, or under systemd with Delegate=yes";
+  }
 
   /** Offers that another owner passes on. */
   record Offers(List<Offer> offers) implements OwnerMessage {}

@@ -121,7 +121,7 @@ public final class Dispatcher {
     }
     OwnedShard owned = requireNonNull(shards.get(shard.id()));
     owned.followLaneParts();
-    return new Explainer(owned, scheduler, permits, router.view()).explain(task, ref);
+    return new Explainer(owned, scheduler, permits, router.view(), troubles()).explain(task, ref);
   }
 
   public void viewChanged(View view) {

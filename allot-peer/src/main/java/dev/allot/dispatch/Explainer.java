@@ -16,6 +16,7 @@ import dev.allot.scheduler.Scheduler;
 import dev.allot.shard.LanePart;
 import dev.allot.shard.queue.TaskQueue;
 import dev.allot.task.Obstacle;
+import dev.allot.task.OwnerMessage;
 import dev.allot.task.Shape;
 import dev.allot.task.TaskRef;
 import dev.allot.view.View;
@@ -34,8 +35,11 @@ final class Explainer {
   private final PoolLoad load;
   private final Permits permits;
   private final View view;
+  private final List<Trouble> troubles;
 
-  Explainer(OwnedShard owned, Scheduler scheduler, Permits permits, View view) {
+  Explainer(
+      OwnedShard owned, Scheduler scheduler, Permits permits, View view, List<Trouble> troubles) {
+    this.troubles = troubles;
     this.owned = owned;
     this.scheduler = scheduler;
     this.permits = permits;
@@ -159,7 +163,7 @@ final class Explainer {
           case MEMORY -> "running tasks hold the memory that it needs";
           case STARTS -> "the peers have no CPU to start its tasks any faster";
           case DEVICE -> "running tasks hold the devices that it needs";
-          default -> "the slots are with tasks that cannot be slowed";
+          default -> "the slots are with tasks that cannot be slowed" + lackOfCgroups();
         };
     return say(
         Cause.NO_ROOM,
@@ -169,6 +173,12 @@ final class Explainer {
         what,
         behind(ahead),
         borrowers());
+  }
+
+  private String lackOfCgroups() {
+    return troubles.stream().map(Trouble::what).anyMatch(OwnerMessage.Spare.NO_CPU_CGROUP::equals)
+        ? ". Some peers can slow no command, as they have no CPU cgroup; `allot status` lists them"
+        : "";
   }
 
   private Explanation explainPlaceInLine(

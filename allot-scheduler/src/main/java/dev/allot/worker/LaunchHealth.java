@@ -3,6 +3,7 @@ package dev.allot.worker;
 import dev.allot.api.TaskRequest;
 import dev.allot.env.Context;
 import dev.allot.task.Outcome;
+import dev.allot.task.OwnerMessage;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,10 +34,7 @@ final class LaunchHealth {
     if (setAsideForMs > 0) {
       return "cannot start commands: " + reason;
     }
-    return canSlow || !ranCommands
-        ? null
-        : "cannot slow commands, as it has no CPU cgroup, so a team that wants its share back there"
-            + " waits for tasks to end. Run it as root, or under systemd with Delegate=yes";
+    return canSlow || !ranCommands ? null : OwnerMessage.Spare.NO_CPU_CGROUP;
   }
 
   void launched(TaskRequest request) {

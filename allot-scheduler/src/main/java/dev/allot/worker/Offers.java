@@ -9,6 +9,7 @@ import dev.allot.task.Shape;
 import dev.allot.task.WorkerMessage;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +37,7 @@ final class Offers {
   private long retryMs = SETTLE_MS;
   private boolean unwanted;
   private int toldVacant;
+  private @Nullable String toldTrouble;
   private long toldHomeAtMs;
   private boolean settling;
 
@@ -83,7 +85,7 @@ final class Offers {
   }
 
   void slotsTaken() {
-    if (toldVacant > 0) {
+    if (toldVacant > 0 || !Objects.equals(health.trouble(), toldTrouble)) {
       settleSoon();
     }
   }
@@ -152,7 +154,9 @@ final class Offers {
       spare.add(make(called, false, 0));
     }
     String trouble = health.trouble();
-    if (!spare.isEmpty() || vacant != toldVacant || (again && trouble != null)) {
+    boolean news = vacant != toldVacant || !Objects.equals(trouble, toldTrouble);
+    if (!spare.isEmpty() || news || (again && trouble != null)) {
+      toldTrouble = trouble;
       toldVacant = vacant;
       toldHomeAtMs = context.loop().nowMs();
       router.send(

@@ -11,6 +11,7 @@ public final class Commands {
 
   boolean launchesFail;
   boolean failing;
+  boolean slowable = true;
   Set<String> refusedAccounts = Set.of();
   long memoryMb = DEFAULT_MEMORY_MB;
   ToLongFunction<TaskRequest> useMb = _ -> DEFAULT_USE_MB;
@@ -28,6 +29,11 @@ public final class Commands {
   /** Makes every command fail at once, as if the machine lacked something that they need. */
   public void setFailing(boolean fail) {
     failing = fail;
+  }
+
+  /** Takes away the means of slowing commands. It counts from the process's next start. */
+  public void removeCpuCgroup() {
+    slowable = false;
   }
 
   /** Sets the Unix accounts that the machine cannot run tasks as. */

@@ -71,7 +71,7 @@ final class SimulatedRunner implements Runner {
 
   @Override
   public boolean canSlow() {
-    return true;
+    return commands.slowable;
   }
 
   @Override

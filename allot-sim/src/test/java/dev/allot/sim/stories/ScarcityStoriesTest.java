@@ -64,6 +64,23 @@ class ScarcityStoriesTest {
   }
 
   @Test
+  void aLaneThatWaitsForWantOfCpuCgroupsIsToldSo() {
+    Stage stage =
+        new Stage(8, LANES, host -> host.machine().commands().removeCpuCgroup(), peers(3, 4));
+    stage.submit(12, TaskRequest.command("eval", null, List.of("compute", "600")));
+    stage.world.runForMs(1_000);
+    assertThat(stage.call(PoolApi::status).troubles())
+        .hasSize(3)
+        .allMatch(trouble -> trouble.what().contains("no CPU cgroup"));
+
+    TaskRequest waking = TaskRequest.command("train", null, List.of("compute", "1"));
+    String first = stage.submit(9, waking).getFirst();
+    stage.world.runForMs(3_000);
+    assertThat(stage.<Explanation>call((api, reply) -> api.why(first, reply)).message())
+        .contains("cannot be slowed", "no CPU cgroup");
+  }
+
+  @Test
   void aLaneWhoseLoanCouldNotBeCalledKeepsItsShareButBorrowsNoMoreForAWhile() {
     Stage stage = heavyTasks();
     stage.submit(1_000, sleep("eval", 100_000));
