@@ -112,3 +112,8 @@ A workload's `loss` is of packets, beneath TCP. On 3 peers that each lose 5%, wi
 | Simulated, with the answer to the next packet revealing a loss (chosen) | 154 | 1,157 |
 
 The bench makes delays inside the peer, as netem is missing from some kernels, the one at hand among them.
+
+## Peers that are shut down
+
+The swarm passed 2,000 seeds with [a bug in a peer's shutdown](stopped-peers.md#a-stopped-task-that-seemed-never-to-have-started), because its peers only drained or crashed.
+A new fault does what SIGTERM does: the peers drain, and end their tasks within 0.1 to 40 s. With that bug planted, seed 2 fails. Without it, seeds 1 to 500 pass.

@@ -88,6 +88,13 @@ public final class SimulatedHost {
     machine.run(() -> leaving.leave(() -> world.afterMicros(CLIENT_ONE_WAY_MICROS, exit)));
   }
 
+  /** Asks the peer to leave, and to end its tasks within this time. */
+  public void shutDown(long withinMs) {
+    Peer stopping = requireNonNull(peer);
+    leave(() -> {});
+    machine.run(() -> stopping.stopTasks(withinMs));
+  }
+
   /** Makes a call over the network. No split stands between a client and a peer. */
   public <T> void call(BiConsumer<PoolApi, Reply<T>> call, Reply<T> answer) {
     world.afterMicros(CLIENT_ONE_WAY_MICROS, () -> arrive(call, answer));

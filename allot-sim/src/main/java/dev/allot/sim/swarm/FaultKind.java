@@ -22,5 +22,7 @@ enum FaultKind {
   /** A machine dies for good, and a new one joins. */
   REPLACEMENT,
   LEAVE,
+  /** Peers get SIGTERM: they end their tasks, each within its grace period, and then exit. */
+  SHUTDOWN,
   JOIN
 }

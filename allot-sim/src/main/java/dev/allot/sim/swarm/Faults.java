@@ -19,6 +19,7 @@ import java.util.function.LongConsumer;
 final class Faults {
   static final int LONGEST_RESTART_MS = 1000;
 
+  private static final int LONGEST_SHUTDOWN_MS = 40_000;
   private static final int MOST_HOSTS = 60;
   private static final int MOST_SNAPSHOTS = 4;
 
@@ -80,6 +81,7 @@ final class Faults {
       case DAMAGED_DISK -> damage(victim);
       case REPLACEMENT -> replace(victim);
       case LEAVE -> leave(victim);
+      case SHUTDOWN -> shutDown(targets.around(victim));
       case JOIN -> join(victim);
     };
   }
@@ -231,6 +233,18 @@ final class Faults {
       victim.leave(() -> {});
     }
     return new Strike("ask " + victim + " to leave", () -> justCrash(victim).undo().run());
+  }
+
+  private Strike shutDown(List<SimulatedHost> hosts) {
+    long withinMs = dice.logBetween(100, LONGEST_SHUTDOWN_MS);
+    for (SimulatedHost host : hosts) {
+      if (host.machine().running()) {
+        host.shutDown(withinMs);
+      }
+    }
+    return new Strike(
+        "shut down " + hosts + " within " + withinMs + " ms",
+        () -> stop("crash", hosts, Machine::crash).undo().run());
   }
 
   private Strike join(SimulatedHost model) {

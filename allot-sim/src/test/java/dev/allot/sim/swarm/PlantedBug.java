@@ -37,6 +37,8 @@ enum PlantedBug {
   NEVER_RECLAIM("shard/claim/Claims", "orphans.forEach(this::reclaim);", "", Promise.RECOVERY),
   START_A_REPEATED_ASSIGNMENT(
       "worker/ShardLink", "claim > highestClaim", "true", Promise.ONE_RESULT),
+  FORGET_A_TASK_ENDED_BY_A_SHUTDOWN(
+      "worker/ShardLink", "abandoned.add(claim);", "", Promise.ONE_RESULT),
   CHARGE_TWICE(
       "ledger/Purse",
       "charges.move(charge);",
