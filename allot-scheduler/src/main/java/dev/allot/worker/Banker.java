@@ -1,5 +1,7 @@
 package dev.allot.worker;
 
+import com.google.common.base.Functions;
+import com.google.common.collect.Maps;
 import dev.allot.task.Shape;
 import dev.allot.task.Urgency;
 import java.util.ArrayList;
@@ -7,6 +9,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.function.LongSupplier;
@@ -94,8 +97,11 @@ final class Banker {
     ceilingsSet = true;
     tasks.stream().filter(task -> task.atCeilingForMs() >= LONGEST_WAIT_MS).forEach(overdue::add);
     List<Tenant> order = new ArrayList<>(tasks.reversed());
+    // A task's precedence changes with the clock, which a sort cannot bear.
+    Map<Tenant, Precedence> ranks = Maps.toMap(order, this::precedence);
     order.sort(
-        Comparator.comparing(this::precedence).thenComparing(task -> !task.standing().modest()));
+        Comparator.comparing(Functions.forMap(ranks))
+            .thenComparing(task -> !task.standing().modest()));
     Plan plan = new Plan(order);
     plan.favourLenders();
     if (!plan.safe()) {

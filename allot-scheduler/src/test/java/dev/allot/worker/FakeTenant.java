@@ -3,6 +3,7 @@ package dev.allot.worker;
 import dev.allot.task.Standing;
 import dev.allot.task.Urgency;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 
 /** A task whose every property a test sets. */
 final class FakeTenant implements Tenant {
@@ -16,6 +17,7 @@ final class FakeTenant implements Tenant {
   long heldMb;
   long ceilingMb;
   long atCeilingForMs = -1;
+  BooleanSupplier settled = () -> heldMb > 0;
 
   FakeTenant(int lane, int slots, long limitMb, Standing standing, Urgency urgency) {
     this.lane = lane;
@@ -88,7 +90,7 @@ final class FakeTenant implements Tenant {
 
   @Override
   public boolean settled() {
-    return heldMb > 0;
+    return settled.getAsBoolean();
   }
 
   @Override
