@@ -39,6 +39,8 @@ final class Errors {
           Map.entry("--output", "--stdout"),
           Map.entry("--partition", "--needs"));
 
+  private static final String READER_HAS_LEFT = "Broken pipe";
+
   private Errors() {}
 
   static int reportUsage(ParameterException mistake) {
@@ -61,7 +63,9 @@ final class Errors {
 
   static int report(Exception failure, CommandLine command) throws Exception {
     command.getOut().flush();
-    command.getErr().println("allot: " + Text.printableLines(explain(failure)));
+    if (!(failure instanceof IOException && READER_HAS_LEFT.equals(failure.getMessage()))) {
+      command.getErr().println("allot: " + Text.printableLines(explain(failure)));
+    }
     return ExitCode.SOFTWARE;
   }
 

@@ -165,10 +165,13 @@ public final class Main implements CommandHost, Runnable {
         var _ = SystemText.exact("the argument '" + argument + "'", argument);
       }
       int exitCode = commandLine.execute(arguments);
-      if (exitCode == 0 && out.checkError()) {
-        throw new CommandException("the output could not be written");
+      if (!out.checkError()) {
+        return exitCode;
       }
-      return exitCode;
+      if (!stdio.outputIsPipe()) {
+        err.println("allot: the output could not be written");
+      }
+      return exitCode == 0 ? CommandLine.ExitCode.SOFTWARE : exitCode;
     } catch (ApiException | CommandException e) {
       err.println("allot: " + Text.printable(String.valueOf(e.getMessage())));
       return CommandLine.ExitCode.SOFTWARE;

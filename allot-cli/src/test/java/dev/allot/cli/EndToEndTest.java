@@ -210,6 +210,10 @@ class EndToEndTest {
 
   @Test
   void aJobsNameInPlaceOfATasksLeadsToTheCommandForJobs() {
+    shell.ok("submit --lane batch --job whole --wait -- echo only");
+    assertThat(shell.ok("logs whole")).isEqualTo("only");
+    assertThat(shell.ok("why whole")).contains("succeeded");
+
     shell.ok("submit --lane batch --job whole --wait -- true");
 
     assertThat(shell.fails("logs whole")).contains("'whole' is a job", "`allot job logs`");
@@ -270,6 +274,21 @@ class EndToEndTest {
 
     shell.ok("job rerun flaky");
     shell.ok("job wait flaky");
+    assertThat(shell.ok("job logs flaky")).matches("flaky:1\nflaky.rerun-1:\\S+");
+
+    shell.run("submit --lane batch --job later --after flaky --wait -- true");
+    assertThat(shell.ok("why later")).contains("cancelled", "job flaky", "rerun");
+  }
+
+  @Test
+  void unfinishedJobsAreListedFirstAndThenTheLatest() {
+    shell.ok("submit --lane web --job z-waits --needs nothing -- true");
+    shell.ok("submit --lane web --job a-older --wait -- true");
+    shell.ok("submit --lane web --job b-newer --wait -- true");
+
+    assertThat(shell.ok("job list --lane web"))
+        .containsSubsequence("z-waits", "b-newer", "a-older");
+    shell.ok("job cancel z-waits");
   }
 
   @Test

@@ -49,8 +49,12 @@ final class Explainer {
 
   Explanation explain(Task task, TaskRef ref) {
     if (task.result() != null) {
+      String reason = task.result().reason();
       return say(
-          Cause.FINISHED, "It has finished: %s.", task.state().name().toLowerCase(Locale.ROOT));
+          Cause.FINISHED,
+          "It has finished: %s%s.",
+          task.state().name().toLowerCase(Locale.ROOT),
+          reason == null ? "" : " (" + reason + ")");
     }
     TaskQueue queue = owned.shard.tasks().queueOf(ref);
     Lane lane = view.charter().lanes().get(queue.key().lane());

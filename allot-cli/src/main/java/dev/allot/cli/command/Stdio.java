@@ -74,6 +74,11 @@ public final class Stdio {
     return typeOf(1) == DEVICE;
   }
 
+  /** A failed write then means that the reader has had enough, as {@code head} has. */
+  public boolean outputIsPipe() {
+    return typeOf(1) == PIPE;
+  }
+
   /** Whether both streams go to one place, as after {@code 2>&1}. */
   public boolean outputIsMerged() {
     return descriptors != null && isSame(descriptors.resolve("1"), descriptors.resolve("2"));

@@ -42,6 +42,13 @@ public final class Rerun implements JobSource {
         : job + ".rerun-1";
   }
 
+  /** The id of the task that this one of a rerun repeats; null if it is no such task. */
+  public static @Nullable String repeatedBy(Task task) {
+    String prefix = task.job() + ":";
+    String key = task.key();
+    return key != null && key.startsWith(prefix) ? key.substring(prefix.length()) : null;
+  }
+
   @Override
   public void forEach(Consumer<Item> action) {
     finished

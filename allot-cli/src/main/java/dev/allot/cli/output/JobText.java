@@ -8,12 +8,17 @@ import dev.allot.api.Task;
 import dev.allot.api.Times;
 import java.io.PrintWriter;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Jobs for people. */
 public final class JobText {
+  private static final Comparator<Job> UNFINISHED_THEN_LATEST =
+      Comparator.comparing((Job job) -> job.unfinished() == 0)
+          .thenComparingLong(job -> -requireNonNullElse(job.acceptedAtMs(), 0L));
+
   private JobText() {}
 
   public static void print(List<Job> jobs, PrintWriter out) {
@@ -30,7 +35,7 @@ public final class JobText {
             ">SLOWED",
             ">SUSPENDED",
             ">TIME LEFT");
-    for (Job job : jobs) {
+    for (Job job : jobs.stream().sorted(UNFINISHED_THEN_LATEST).toList()) {
       Stream<String> counts =
           Stream.of(Task.State.values()).map(state -> Text.count(count(job, state)));
       Stream<String> rest =

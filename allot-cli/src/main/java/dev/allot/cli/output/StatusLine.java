@@ -3,7 +3,7 @@ package dev.allot.cli.output;
 import java.io.PrintWriter;
 import java.time.Duration;
 
-/** A line that redraws itself on a terminal, and is printed every few seconds anywhere else. */
+/** A line that redraws itself on a terminal, and elsewhere prints its changes every few seconds. */
 public final class StatusLine implements AutoCloseable {
   /** The launcher says whether standard error is a terminal, as Java cannot tell. */
   public static final boolean ON_TERMINAL = Boolean.getBoolean("allot.terminal");
@@ -13,6 +13,7 @@ public final class StatusLine implements AutoCloseable {
   private static final String ERASE_LINE = "\r\033[K";
 
   private final PrintWriter err;
+  private String lastShown = "";
   private long lastShownNs = System.nanoTime();
 
   public StatusLine(PrintWriter err) {
@@ -24,8 +25,9 @@ public final class StatusLine implements AutoCloseable {
   }
 
   public synchronized void show(String line) {
-    if (isDue()) {
+    if (isDue() && (ON_TERMINAL || !line.equals(lastShown))) {
       lastShownNs = System.nanoTime();
+      lastShown = line;
       String text = Text.printableLines(line);
       err.print(ON_TERMINAL ? ERASE_LINE + text : text + "\n");
       err.flush();

@@ -74,7 +74,11 @@ final class AfterWatch {
   private @Nullable String failureIn(ProgressReader.Pass pass) {
     return waiters.jobs().stream()
         .filter(job -> pass.of(job).unsuccessful() > 0)
-        .map(job -> "it was to run after " + describe(job) + ", a task of which did not succeed")
+        .map(
+            job ->
+                "it was to run after "
+                    + describe(job)
+                    + ", a task of which did not succeed; once that job has a rerun, wait for the rerun instead")
         .findFirst()
         .orElse(null);
   }

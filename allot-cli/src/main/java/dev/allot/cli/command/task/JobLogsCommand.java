@@ -11,11 +11,14 @@ import dev.allot.cli.command.ConnectionOptions;
 import dev.allot.cli.command.Subcommand;
 import dev.allot.cli.job.ItemOrder;
 import dev.allot.cli.job.JobWatcher;
+import dev.allot.cli.job.Rerun;
 import dev.allot.cli.output.Text;
 import dev.allot.client.AllotClient;
+import dev.allot.task.TaskRules;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -50,10 +53,14 @@ final class JobLogsCommand extends Subcommand {
   private long unsuccessful;
   private boolean whole = true;
 
-  /** The streams are null unless the listing had them whole, of a task that succeeded. */
+  /** The streams are null unless the listing had them whole. */
   @SuppressWarnings("ArrayRecordComponent") // Never compared.
   private record Listed(
-      String id, boolean finished, byte @Nullable [] out, byte @Nullable [] err) {}
+      String id, Task.State state, int attempts, byte @Nullable [] out, byte @Nullable [] err) {
+    boolean finished() {
+      return state != Task.State.WAITING && state != Task.State.RUNNING;
+    }
+  }
 
   @Override
   public Integer call() throws IOException {
@@ -64,6 +71,7 @@ final class JobLogsCommand extends Subcommand {
     client
         .tasks(TaskQuery.ALL.inLane(lane).ofJob(job.name))
         .forEach(task -> tasks.put(ItemOrder.of(task), keep(task)));
+    takeFromRerun(client, lane, job.name, tasks);
     OutputStream out = new BufferedOutputStream(host().stdio().out());
     for (Map.Entry<ItemOrder, Listed> entry : tasks.entrySet()) {
       print(client, Text.printable(entry.getKey().key()), entry.getValue(), out);
@@ -75,29 +83,56 @@ final class JobLogsCommand extends Subcommand {
     return whole ? OK : FAILED;
   }
 
+  /** Puts each task that {@code allot job rerun} made in the place of the one that it repeats. */
+  private void takeFromRerun(
+      AllotClient client, @Nullable String lane, String name, Map<ItemOrder, Listed> tasks) {
+    Map<String, ItemOrder> places = new HashMap<>();
+    tasks.forEach(
+        (place, task) -> {
+          if (task.finished() && task.state() != Task.State.SUCCEEDED) {
+            places.put(task.id(), place);
+          }
+        });
+    String rerun = Rerun.nameAfter(name);
+    if (places.isEmpty()
+        || TaskRules.nameProblem("job", rerun) != null
+        || client.jobs(lane, rerun).isEmpty()) {
+      return;
+    }
+    err().println("What did not succeed was run again, as " + Text.printable(rerun) + ".");
+    client
+        .tasks(TaskQuery.ALL.inLane(lane).ofJob(rerun))
+        .filter(task -> places.containsKey(Rerun.repeatedBy(task)))
+        .forEach(task -> tasks.put(places.get(Rerun.repeatedBy(task)), keep(task)));
+    takeFromRerun(client, lane, rerun, tasks);
+  }
+
   private Listed keep(Task task) {
     Result result = task.result();
-    boolean plain =
-        task.state() == Task.State.SUCCEEDED
-            && task.stdoutFile() == null
-            && task.stderrFile() == null;
-    if (result != null && plain && bytesKept < MAX_BYTES_KEPT) {
+    boolean plain = task.stdoutFile() == null && task.stderrFile() == null;
+    if (result != null && result.exitCode() != null && plain && bytesKept < MAX_BYTES_KEPT) {
       Output out = result.output(Output.Stream.STDOUT, 0);
       Output err = result.output(Output.Stream.STDERR, 0);
       if (out != null && err != null && out.offset() + err.offset() == 0) {
         bytesKept += out.end() + err.end();
-        return new Listed(task.id(), true, out.bytes(), err.bytes());
+        return new Listed(task.id(), task.state(), task.attempts(), out.bytes(), err.bytes());
       }
     }
-    return new Listed(task.id(), result != null, null, null);
+    return new Listed(task.id(), task.state(), task.attempts(), null, null);
   }
 
   private void print(AllotClient client, String name, Listed listed, OutputStream out)
       throws IOException {
-    if (!listed.finished() && !follow) {
-      unfinished++;
+    if (!listed.finished()) {
+      if (follow) {
+        out.flush();
+        print(client, name, keep(client.await(listed.id())), out);
+      } else {
+        unfinished++;
+      }
       return;
     }
+    unsuccessful += listed.state() == Task.State.SUCCEEDED ? 0 : 1;
     if (headers) {
       out.write(("==> " + name + " <==\n").getBytes(UTF_8));
     }
@@ -107,14 +142,10 @@ final class JobLogsCommand extends Subcommand {
         out.flush();
         host().stdio().err().write(listed.err());
       }
-      return;
-    }
-    out.flush();
-    Task task = client.await(listed.id());
-    unsuccessful += task.state() == Task.State.SUCCEEDED ? 0 : 1;
-    if (task.attempts() > 0) {
+    } else if (listed.attempts() > 0) {
+      out.flush();
       var copier = new OutputCopier(client, host().stdio(), err(), name + ": ");
-      copier.copy(task.id(), task.attempts(), false);
+      copier.copy(listed.id(), listed.attempts(), false);
       whole &= copier.wasWhole();
     }
   }

@@ -2,9 +2,13 @@ package dev.allot.cli.command.task;
 
 import dev.allot.api.ApiError;
 import dev.allot.api.ApiException;
+import dev.allot.api.Job;
+import dev.allot.api.TaskQuery;
 import dev.allot.cli.command.CommandException;
+import dev.allot.cli.job.JobWatcher;
 import dev.allot.client.AllotClient;
 import dev.allot.task.TaskRules;
+import java.util.List;
 import java.util.function.Function;
 
 /** Calls about one task, whose name people often give as that of its job. */
@@ -12,27 +16,35 @@ final class NamedTask {
   private NamedTask() {}
 
   /**
+   * A job of one task stands for it. For a larger one, a slip must not reach all its tasks.
+   *
    * @param jobCommand the subcommand of {@code allot job} that does the like for a whole job
    */
   static <T> T call(AllotClient client, String name, String jobCommand, Function<String, T> call) {
     try {
       return call.apply(name);
     } catch (ApiException e) {
-      if (e.error().code() == ApiError.Code.NOT_FOUND && isJob(client, name)) {
+      List<Job> parts =
+          e.error().code() == ApiError.Code.NOT_FOUND ? jobsCalled(client, name) : List.of();
+      if (parts.isEmpty()) {
+        throw e;
+      }
+      if (JobWatcher.sum(parts).total() > 1) {
         throw new CommandException(
             "'%s' is a job. Use `allot job %s` for all its tasks, or name one by its id or JOB:ITEM"
                 .formatted(name, jobCommand));
       }
-      throw e;
+      TaskQuery its = TaskQuery.ALL.inLane(parts.getFirst().lane()).ofJob(name);
+      return call.apply(client.tasks(its).findFirst().orElseThrow(() -> e).id());
     }
   }
 
-  private static boolean isJob(AllotClient client, String name) {
+  private static List<Job> jobsCalled(AllotClient client, String name) {
     try {
-      return TaskRules.nameProblem("job", name) == null && !client.jobs(null, name).isEmpty();
+      return TaskRules.nameProblem("job", name) == null ? client.jobs(null, name) : List.of();
     } catch (ApiException _) {
       // That the task does not exist is sure, and an outage elsewhere must not hide it.
-      return false;
+      return List.of();
     }
   }
 }
