@@ -169,7 +169,7 @@ final class Permits {
     ScheduledPart first = firstInLine(owned, limit);
     long needed = needed(limit, first);
     return first != null && needed > unused
-        ? new ShardLoad.PermitWant(limit.currency(), first.deadlineMs(), needed - unused)
+        ? new ShardLoad.PermitWant(limit.currency(), first.permitDeadlineMs(), needed - unused)
         : null;
   }
 
@@ -221,7 +221,7 @@ final class Permits {
     if (local.modest()) {
       return Math.nextUp(OVERDRAWN);
     }
-    return local.runs() ? Deadlines.toBeat(local.deadlineMs()) : local.deadlineMs();
+    return local.runs() ? Deadlines.toBeat(local.permitDeadlineMs()) : local.permitDeadlineMs();
   }
 
   private List<Limit> limitsOn(int lane, boolean pinned) {
@@ -235,7 +235,7 @@ final class Permits {
                         .filter(node -> node.cap() != Lane.NO_CAP)
                         .map(Limit::capOf)
                         .toList());
-    if (!pinned || !tree.maySlow(lane)) {
+    if (!pinned) {
       return caps;
     }
     List<Limit> all = new ArrayList<>(caps);
@@ -281,7 +281,7 @@ final class Permits {
     for (ScheduledPart scheduledPart : owned.scheduledParts.values()) {
       if (under(scheduledPart.lane(), limit)
           && scheduledPart.widestSlots(limit::covers) > 0
-          && (first == null || scheduledPart.deadlineMs() < first.deadlineMs())) {
+          && (first == null || scheduledPart.permitDeadlineMs() < first.permitDeadlineMs())) {
         first = scheduledPart;
       }
     }

@@ -55,6 +55,7 @@ final class Allowance {
   private long siblingsDemand;
   private boolean laneBacklogged;
   private boolean backlogged;
+  private boolean atLimit;
   private boolean anyOverDue;
   private int siblings = 1;
   private double rounding = 0.5;
@@ -100,6 +101,7 @@ final class Allowance {
     laneBacklogged = load.backlogged(lane);
     backlogged = laneBacklogged && heard > 0;
     entitlement = laneBacklogged ? laneShare : Math.max(sureShare, load.entitlement(lane));
+    atLimit = load.atLimit(lane);
     anyOverDue = load.anyOverDue();
     sure = sureShare;
     boundMs = boundMs(Math.max(load.due(lane), backlogged ? 0 : entitlement));
@@ -212,6 +214,20 @@ final class Allowance {
     return rank;
   }
 
+  /** That of its lane's next task, on whichever shard. */
+  float laneDeadlineMs() {
+    if (!backlogged) {
+      return deadlineMs();
+    }
+    double unpaidMs = (siblingsHeld + meter.heldSlots() + 1 - laneShare) * Purse.DEPOSIT_MS;
+    return (float) ((unpaidMs - laneLagMs) / (laneShare + Shares.ROUNDING));
+  }
+
+  /** What its lane would be given if it asked for everything. */
+  double entitlement() {
+    return entitlement;
+  }
+
   boolean modest() {
     return content || !backlogged;
   }
@@ -233,7 +249,8 @@ final class Allowance {
 
   /** The part of its tasks' slots that its lane pays for, were it to start this many more. */
   float weight(double more) {
-    if (!laneBacklogged) {
+    // Under a cap, what its tasks lose by being slowed can never be made up.
+    if (!laneBacklogged || atLimit) {
       return Standing.OWED_IN_FULL;
     }
     double held = Math.max(Shares.ROUNDING, siblingsHeld + meter.heldSlots() + more);

@@ -24,6 +24,11 @@ public final class Deadlines {
     return deadlineMs <= 0;
   }
 
+  /** For a task that is beyond its lane's due, whatever the lane's credit. */
+  static float borrowing(float deadlineMs) {
+    return HEAD_START_MS + Math.max(deadlineMs, -HEAD_START_MS / 2);
+  }
+
   /** Whether the task should start beside others, rather than wait for one to end. */
   public static boolean calls(float deadlineMs) {
     return deadlineMs <= -MARGIN_MS;

@@ -1,5 +1,7 @@
 package dev.allot.scheduler;
 
+import dev.allot.task.Shape;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -14,6 +16,10 @@ final class LaneHistory {
   private final Map<Integer, Peak> peaks = new HashMap<>();
 
   private final Map<Integer, Long> inCreditSinceMs = new HashMap<>();
+
+  private final Map<Blocked, Long> blockedAtMs = new HashMap<>();
+
+  private record Blocked(int lane, Shape shape) {}
 
   private record Peak(double slots, long atMs) {}
 
@@ -30,6 +36,20 @@ final class LaneHistory {
     if (slots >= recentDemand(lane, nowMs + REMEMBERED_MS / 2)) {
       peaks.put(lane, new Peak(slots, nowMs));
     }
+  }
+
+  void blocked(int lane, Shape shape, long nowMs) {
+    blockedAtMs.put(new Blocked(lane, shape), nowMs);
+  }
+
+  /** The peers on which other lanes have lately found no room. */
+  BitSet wantedByOthers(int lane, Ring ring, long nowMs) {
+    blockedAtMs.values().removeIf(atMs -> nowMs - atMs > REMEMBERED_MS);
+    BitSet places = new BitSet();
+    blockedAtMs.keySet().stream()
+        .filter(each -> each.lane != lane)
+        .forEach(each -> places.or(ring.fit(each.shape).places()));
+    return places;
   }
 
   double recentDemand(int lane, long nowMs) {

@@ -1,8 +1,12 @@
 package dev.allot.scheduler;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.allot.task.Obstacle;
 import dev.allot.task.Shape;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
@@ -17,6 +21,7 @@ final class LaneLoad {
   double sureUse;
   double slowed;
   final Set<Integer> lenders = new TreeSet<>();
+  final List<Shape> blocked = new ArrayList<>(0);
   long suspended;
   long demand;
   long waitingTasks;
@@ -47,6 +52,9 @@ final class LaneLoad {
     lagMs += load.lagMs();
     holdsFast |= load.holdsFast();
     debtor |= load.debtor();
+    if (load.obstacle() != null) {
+      load.wants().forEach(want -> blocked.add(requireNonNullElse(want.shape(), Shape.PLAIN)));
+    }
     obstacle = obstacle == null ? load.obstacle() : obstacle;
     for (LanePartLoad.Demand part : load.special()) {
       special = special.isEmpty() ? new LinkedHashMap<>() : special;

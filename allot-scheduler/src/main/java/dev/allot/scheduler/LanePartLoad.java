@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param lender the lane for which one of them was last slowed, or a negative number
  * @param demand those that it could use, the claimed ones included
  * @param special the parts of that demand that not every slot can meet
+ * @param waitsSinceMs the wall time at which it woke, or one of its tasks last ended
  * @param lagMs how far its balance is above its float
  * @param holdsFast it has tasks that a lender cannot squeeze
  * @param debtor it has yet to repay loans that could not be called
@@ -32,6 +33,7 @@ public record LanePartLoad(
     long demand,
     List<Demand> special,
     long waitingTasks,
+    long waitsSinceMs,
     long lagMs,
     boolean holdsFast,
     boolean debtor,
@@ -48,6 +50,11 @@ public record LanePartLoad(
       sound &= want.slots > 0 && !Float.isNaN(want.deadlineMs);
     }
     return sound && Float.isFinite(serving + held + sureUse + slowed);
+  }
+
+  /** What it holds with tasks of a shape that not every slot can meet. */
+  long held(Shape shape) {
+    return special.stream().filter(part -> part.shape.equals(shape)).mapToLong(Demand::held).sum();
   }
 
   /** The slots that it could use with tasks of one shape, and those of them that it holds. */

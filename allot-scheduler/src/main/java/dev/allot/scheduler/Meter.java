@@ -22,6 +22,13 @@ import org.jspecify.annotations.Nullable;
  * last known speeds give an estimate, which each word from a worker corrects.
  */
 public final class Meter {
+  /** A run that lasts longer than this outlasts what its lane can have saved up for it. */
+  private static final long LONG_MS = 2 * Purse.DEPOSIT_MS;
+
+  private static final long LONG_REMEMBERED_MS = 600_000;
+
+  private static final double STRANDED = 0.25;
+
   private final Loop loop;
   private final Map<Long, Run> runs = new LinkedHashMap<>();
   private final Multiset<PeerId> slotsByWorker = HashMultiset.create();
@@ -37,9 +44,12 @@ public final class Meter {
   private long runsInTheWay;
   private int lender = -1;
   private double givenSlots;
+  private double strandedSlots;
   private long allowanceMs;
   private double usedMs;
   private long meteredAtMs;
+  private long lastLongAtMs = Long.MIN_VALUE;
+  private long endedAtWallMs;
   private double servedInTickMs;
   private double meanServingSlots;
 
@@ -112,6 +122,8 @@ public final class Meter {
             + (slowing == null ? 0 : slowing.lostMs())
             + outcome.suspendedMs() * run.slots;
     long claimedMs = (loop.nowMs() - run.openedAtMs) * run.slots;
+    lastLongAtMs = claimedMs > run.slots * LONG_MS ? loop.nowMs() : lastLongAtMs;
+    endedAtWallMs = loop.wallMs();
     transit.ended(run.slots, (double) Math.max(0, claimedMs - atWorkMs));
     servedInTickMs += Math.min(0, outcome.meteredMs() - run.usedMs(loop.nowMs()));
   }
@@ -149,9 +161,23 @@ public final class Meter {
     return pinnedSlots;
   }
 
-  /** The slots that its tasks would take at full speed, leaving out claims in transit. */
+  /** The slots that its tasks would take at full speed, less the stranded and those in transit. */
   public double heldSlots() {
-    return runningSlots * transit.efficiency() + suspendedSlots;
+    return Math.max(0, runningSlots - strandedSlots) * transit.efficiency() + suspendedSlots;
+  }
+
+  /**
+   * Tasks do not move, so some are left behind firm ones with far less than their lane pays for.
+   * The lane must be free to make that up on other peers.
+   */
+  void countStranded(double paidPart) {
+    strandedSlots = 0;
+    if (slowedSlots() > Shares.ROUNDING) {
+      for (Run run : runs.values()) {
+        boolean stranded = run.state == Run.State.RUNNING && run.speed < STRANDED * paidPart;
+        strandedSlots += stranded ? run.slots - run.givenSlots() : 0;
+      }
+    }
   }
 
   /** What open runs have used, and will be charged if they end in a result. */
@@ -197,6 +223,19 @@ public final class Meter {
   /** The lane for which one of its tasks was last slowed, or a negative number. */
   int lender() {
     return lender;
+  }
+
+  /** When a run last ended; 0 if none has. */
+  long endedAtWallMs() {
+    return endedAtWallMs;
+  }
+
+  /** Whether its next task may well be long, by those that it has run. */
+  boolean runsLong() {
+    long nowMs = loop.nowMs();
+    return endedAtWallMs == 0
+        || lastLongAtMs > nowMs - LONG_REMEMBERED_MS
+        || (!runs.isEmpty() && runs.values().iterator().next().openedAtMs < nowMs - LONG_MS);
   }
 
   boolean inTheWay() {

@@ -23,6 +23,7 @@ final class Placement {
   private final Scarcity.Division dues;
   private final int[] free;
   private final BitSet vacant = new BitSet();
+  private final BitSet promised = new BitSet();
 
   Placement(Ring ring, List<Vacancy> vacancies, Scarcity.Division dues) {
     this.ring = ring;
@@ -37,6 +38,11 @@ final class Placement {
     if (place >= 0) {
       set(worker, Math.max(free[place], slots));
     }
+  }
+
+  /** Its offer has gone on to an earlier deadline, which a task sent from here would overtake. */
+  void passedOn(int place) {
+    promised.set(place);
   }
 
   /** A peer whose slots are said to be free, which then count as taken. */
@@ -96,6 +102,7 @@ final class Placement {
     for (int step = 0; step < ring.size(); step++) {
       int place = (first + step) % ring.size();
       if (fitting.get(place)
+          && !(promised.get(place) && lanePart.refusals.blockedLately())
           && hasRoom.test(ring.at(place))
           && (lanePart.refusals.insisting() || !dues.excludes(line.shape(), place))
           && lanePart.tries(line, ring.at(place))) {

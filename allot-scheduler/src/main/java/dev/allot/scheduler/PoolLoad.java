@@ -3,9 +3,11 @@ package dev.allot.scheduler;
 import dev.allot.lane.Lane;
 import dev.allot.lane.LaneTree;
 import dev.allot.task.Obstacle;
+import dev.allot.task.Shape;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -33,10 +35,13 @@ public final class PoolLoad {
   private final LaneLoad[] lanes;
   private final Scarcity.Division dues;
   private final Shares given;
+  private final double[] allowed;
   private final double[] shares;
   private final double[] entitlements;
   private final BitSet stuck = new BitSet();
   private final BitSet barred = new BitSet();
+  private final Map<Integer, BitSet> keptFrom = new HashMap<>();
+  private final BitSet atLimit = new BitSet();
   private final boolean full;
   private final boolean anyOverDue;
   private double steadyPart;
@@ -61,18 +66,23 @@ public final class PoolLoad {
         special.put(lane, lanes[lane].special.values());
       }
     }
-    Scarcity scarcity = new Scarcity(ring, special);
+    Scarcity scarcity = new Scarcity(ring, special, lane -> lanes[lane].demand);
     double slots = (double) ring.slots();
     dues = scarcity.divide(tree, demand, slots);
-    double[] allowed = allowed(scarcity, demand, slots, history, nowMs);
 
     boolean anyBlocked = false;
     for (int lane = 0; lane < lanes.length; lane++) {
       anyBlocked |= blocked(lane);
+      if (blocked(lane)) {
+        for (Shape shape : lanes[lane].blocked) {
+          history.blocked(lane, shape, nowMs);
+        }
+      }
       if (blocked(lane) || due(lane) < demand[lane] * (1 - OFF)) {
         history.waited(lane, demand[lane], nowMs);
       }
     }
+    allowed = allowed(scarcity, ring, demand, slots, history, nowMs);
     // A lane that is far behind or far ahead for reasons of its own must not move the others.
     BitSet apart = new BitSet();
     double[] asked = demand.clone();
@@ -84,10 +94,12 @@ public final class PoolLoad {
       LaneLoad load = lanes[lane];
       boolean atBound = load.demand > 0 && Allowance.nearBound((double) load.lagMs, due(lane));
       boolean starved = history.starved(lane, atBound, nowMs);
-      stuck.set(lane, anyBlocked && load.holdsFast && overDue(lane));
-      apart.set(lane, atBound || stuck.get(lane));
+      stuck.set(lane, anyBlocked && load.holdsFast && overDue(lane) && due(lane) < load.demand);
+      apart.set(lane, (atBound && load.serving < due(lane) * (1 - OFF)) || stuck.get(lane));
       asked[lane] = starved ? Math.min(asked[lane], Math.ceil(load.serving) + 1) : asked[lane];
       asked[lane] = barred.get(lane) ? Math.min(asked[lane], allowed[lane]) : asked[lane];
+      boolean confined = demand[lane] < load.demand && due(lane) >= demand[lane] - Shares.ROUNDING;
+      atLimit.set(lane, caps[lane] != Lane.ROOT || confined);
       serving += load.serving;
       if (caps[lane] != Lane.ROOT) {
         withheldInCap[caps[lane]] += load.lagMs / DRIFT_FADES_MS;
@@ -132,7 +144,12 @@ public final class PoolLoad {
 
   /** Each lane's due, but a debtor's as if the lanes that have lately waited were all back. */
   private double[] allowed(
-      Scarcity scarcity, double[] demand, double slots, LaneHistory history, long nowMs) {
+      Scarcity scarcity,
+      Ring ring,
+      double[] demand,
+      double slots,
+      LaneHistory history,
+      long nowMs) {
     double[] allowed = new double[lanes.length];
     Arrays.setAll(allowed, this::due);
     if (Arrays.stream(lanes).anyMatch(load -> load.debtor)) {
@@ -140,6 +157,9 @@ public final class PoolLoad {
       Arrays.setAll(back, lane -> Math.max(demand[lane], history.recentDemand(lane, nowMs)));
       Shares contested = scarcity.divide(tree, back, slots).shares;
       for (int lane = 0; lane < lanes.length; lane++) {
+        if (lanes[lane].debtor) {
+          keptFrom.put(lane, history.wantedByOthers(lane, ring, nowMs));
+        }
         if (lanes[lane].debtor && contested.share(lane) < due(lane) * (1 - OFF)) {
           allowed[lane] = contested.share(lane);
           barred.set(lane);
@@ -163,7 +183,7 @@ public final class PoolLoad {
   }
 
   private boolean overDue(int lane) {
-    return lanes[lane].serving > due(lane) * (1 + OFF) + 1;
+    return lanes[lane].serving > Math.max(due(lane) * (1 + OFF), due(lane) + 1 - OFF);
   }
 
   private boolean blocked(int lane) {
@@ -240,6 +260,12 @@ public final class PoolLoad {
     return barred.get(lane);
   }
 
+  /** Whether it may not borrow on this peer, as it has yet to repay. */
+  boolean barredFrom(int lane, int place) {
+    BitSet places = keptFrom.get(lane);
+    return barred(lane) || (places != null && places.get(place));
+  }
+
   public boolean idle() {
     return dues.shares.usable(Lane.ROOT) == 0;
   }
@@ -263,6 +289,16 @@ public final class PoolLoad {
   boolean backlogged(int lane) {
     return Math.max(share(lane), barred(lane) ? 0 : due(lane))
         < of(lane).demand * (1 - Scarcity.PRECISION);
+  }
+
+  /** Its due, less the room that it must leave as a debtor. */
+  double allowed(int lane) {
+    return lane < lanes.length ? allowed[lane] : 0;
+  }
+
+  /** Whether permits, and not the other lanes, are what limit it. */
+  boolean atLimit(int lane) {
+    return atLimit.get(lane);
   }
 
   boolean anyOverDue() {

@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.DoubleBinaryOperator;
+import java.util.function.IntToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,13 +33,14 @@ final class Scarcity {
   private static final int HALVINGS = 24;
 
   private final Ring ring;
+  private final IntToLongFunction allDemand;
   private final List<Limit> limits = new ArrayList<>();
 
   /** The slots of some peers, or their devices of one kind. */
   private record Resource(BitSet places, @Nullable String device) {}
 
-  /** One lane's demand that is confined to a resource, and how much of it each slot takes. */
-  private record Confined(int lane, double slots, double held, double cost) {}
+  /** A lane that needs a resource: its demand that does not, and how much of it each slot takes. */
+  private record Confined(int lane, double elsewhere, double held, double cost) {}
 
   private record Limit(Resource resource, double capacity, Map<Integer, Confined> lanes) {}
 
@@ -47,11 +49,9 @@ final class Scarcity {
     final Shares shares;
     private final List<Limit> reached;
 
-    private final double[] demand;
     private final Map<Resource, Double> spares = new HashMap<>();
 
-    private Division(Shares shares, List<Limit> reached, double[] demand) {
-      this.demand = demand;
+    private Division(Shares shares, List<Limit> reached) {
       this.shares = shares;
       this.reached = reached;
     }
@@ -72,7 +72,7 @@ final class Scarcity {
       double least = Double.POSITIVE_INFINITY;
       for (Limit limit : limits) {
         Confined confined = limit.lanes.get(lane);
-        double elsewhere = confined == null ? 0 : demand[lane] - confined.slots;
+        double elsewhere = confined == null ? 0 : confined.elsewhere;
         if (confined != null && elsewhere > 0 && cost(shape, limit.resource) > 0) {
           double spare = spares.computeIfAbsent(limit.resource, _ -> spareForEach(limit));
           double due = Math.max(0, shares.share(lane) - elsewhere) + spare / confined.cost;
@@ -84,9 +84,8 @@ final class Scarcity {
 
     /** What no lane needs is there for those that could do without. */
     private double spareForEach(Limit limit) {
-      long mixed =
-          limit.lanes.values().stream().filter(each -> demand[each.lane] > each.slots).count();
-      return Math.max(0, limit.capacity - used(limit, shares, demand)) / mixed;
+      long mixed = limit.lanes.values().stream().filter(each -> each.elsewhere > 0).count();
+      return Math.max(0, limit.capacity - used(limit, shares)) / mixed;
     }
 
     /** Whether this peer has something that is scarce. */
@@ -120,9 +119,13 @@ final class Scarcity {
     }
   }
 
-  /** Takes, by lane, the demand of each shape that may be confined. */
-  Scarcity(Ring ring, Map<Integer, Collection<LanePartLoad.Demand>> demand) {
+  /** Takes, by lane, the demand of each shape that may be confined, and that of all shapes. */
+  Scarcity(
+      Ring ring,
+      Map<Integer, Collection<LanePartLoad.Demand>> demand,
+      IntToLongFunction allDemand) {
     this.ring = ring;
+    this.allDemand = allDemand;
     Set<Resource> resources = new LinkedHashSet<>();
     for (Collection<LanePartLoad.Demand> parts : demand.values()) {
       for (LanePartLoad.Demand part : parts) {
@@ -166,22 +169,22 @@ final class Scarcity {
     List<Limit> reached = new ArrayList<>();
     while (true) {
       Shares shares = new Shares(tree, asked, capacity);
-      Limit first = passed(open, shares, demand);
+      Limit first = passed(open, shares);
       if (first == null) {
-        return new Division(shares, reached, demand);
+        return new Division(shares, reached);
       }
       double low = 0;
       double high = capacity;
       for (int step = 0; step < HALVINGS; step++) {
         double middle = (low + high) / 2;
-        Limit passed = passed(open, new Shares(tree, asked, middle), demand);
+        Limit passed = passed(open, new Shares(tree, asked, middle));
         first = passed == null ? first : passed;
         low = passed == null ? middle : low;
         high = passed == null ? high : middle;
       }
       Shares atLimit = new Shares(tree, asked, low);
       for (Confined each : first.lanes.values()) {
-        double most = Math.max(atLimit.share(each.lane), demand[each.lane] - each.slots);
+        double most = Math.max(atLimit.share(each.lane), each.elsewhere);
         asked[each.lane] = Math.min(asked[each.lane], most);
       }
       open.remove(first);
@@ -193,9 +196,9 @@ final class Scarcity {
     return Math.clamp(capacity - less, capacity / 2, 2 * capacity);
   }
 
-  private static @Nullable Limit passed(List<Limit> open, Shares shares, double[] demand) {
+  private static @Nullable Limit passed(List<Limit> open, Shares shares) {
     for (Limit limit : open) {
-      if (used(limit, shares, demand) > limit.capacity + Shares.ROUNDING) {
+      if (used(limit, shares) > limit.capacity + Shares.ROUNDING) {
         return limit;
       }
     }
@@ -203,11 +206,10 @@ final class Scarcity {
   }
 
   /** A lane uses a scarce thing only for the part of its share that its other tasks cannot fill. */
-  private static double used(Limit limit, Shares shares, double[] demand) {
+  private static double used(Limit limit, Shares shares) {
     double used = 0;
     for (Confined each : limit.lanes.values()) {
-      double elsewhere = Math.max(0, demand[each.lane] - each.slots);
-      used += each.cost * Math.max(0, shares.share(each.lane) - elsewhere);
+      used += each.cost * Math.max(0, shares.share(each.lane) - each.elsewhere);
     }
     return used;
   }
@@ -231,7 +233,10 @@ final class Scarcity {
             use += cost * part.slots();
           }
           if (slots > 0) {
-            lanes.put(lane, new Confined(lane, slots, held, use / slots));
+            lanes.put(
+                lane,
+                new Confined(
+                    lane, Math.max(0, allDemand.applyAsLong(lane) - slots), held, use / slots));
           }
         });
     String device = resource.device;

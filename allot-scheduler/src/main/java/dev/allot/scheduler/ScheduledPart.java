@@ -31,6 +31,9 @@ public final class ScheduledPart {
   /** A trickle of other tasks waits only for moments, so it is remembered. */
   private static final long MIXED_FOR_MS = 30_000;
 
+  /** All of a peer's slots may be due to others, who must lose less than 5% of them. */
+  private static final float MISPLACED = 0.04f;
+
   /** Gossip tells of this many of its shapes. */
   private static final int SHAPES_TOLD = 4;
 
@@ -43,6 +46,7 @@ public final class ScheduledPart {
   private final ToLongFunction<Shape> permits;
   private final Allowance allowance;
   private final Arrears arrears = new Arrears();
+  private final Quota quota = new Quota();
   private final Renewals renewals;
   private final Scheduler pool;
   private final Loop loop;
@@ -52,6 +56,7 @@ public final class ScheduledPart {
   private boolean capped;
   private boolean maySlow;
   private @Nullable PoolLoad followed;
+  private @Nullable LanePartLoad echo;
   private double siblingsSureUse;
   private long sureAgainAtMs = Long.MIN_VALUE;
   private long demand;
@@ -59,6 +64,7 @@ public final class ScheduledPart {
   private float deadlineMs = Float.MAX_VALUE;
   private long tickedAtMs;
   private long wokeAtMs;
+  private long wokeAtWallMs;
   private long mixedUntilMs = Long.MIN_VALUE;
   private long announcedUntilMs = Long.MIN_VALUE;
 
@@ -93,7 +99,20 @@ public final class ScheduledPart {
 
   /** That of its next task, as of the last round. */
   public float deadlineMs() {
-    return deadlineMs;
+    float earliestMs = lines.isEmpty() ? deadlineMs : Float.MAX_VALUE;
+    for (Backlog.Line line : lines) {
+      earliestMs = Math.min(earliestMs, deadlineMs(line));
+    }
+    return earliestMs;
+  }
+
+  /** Its place in the order in which permits are handed out. */
+  public float permitDeadlineMs() {
+    float earliestMs = lines.isEmpty() ? deadlineMs : Float.MAX_VALUE;
+    for (Backlog.Line line : lines) {
+      earliestMs = Math.min(earliestMs, orderMs(line));
+    }
+    return earliestMs;
   }
 
   /** The slots that such waiting tasks could use, and that it can pay for; at least one task's. */
@@ -127,7 +146,7 @@ public final class ScheduledPart {
 
   /** What keeps its next task from starting, though it is due. */
   public @Nullable Obstacle obstacle() {
-    if (lines.isEmpty() || !Deadlines.pays(deadlineMs)) {
+    if (lines.isEmpty() || !Deadlines.pays(permitDeadlineMs())) {
       return null;
     }
     Backlog.Line first = lines.getFirst();
@@ -166,6 +185,7 @@ public final class ScheduledPart {
       return false;
     }
     wokeAtMs = demand == 0 ? loop.nowMs() : wokeAtMs;
+    wokeAtWallMs = demand == 0 ? loop.wallMs() : wokeAtWallMs;
     demand = meter.activeSlots().size();
     for (Backlog.Line line : lines) {
       demand += demandOf(line);
@@ -177,9 +197,42 @@ public final class ScheduledPart {
 
   /** A lane whose share other peers can fill only borrows the scarce ones. */
   float deadlineMs(Backlog.Line line) {
-    return pool.load().dues().roomFor(lane, line.shape()) < 0.5
-        ? Math.max(deadlineMs, Deadlines.HEAD_START_MS)
-        : deadlineMs;
+    // The order has then been kept in handing out the permits, and each of them is due a slot.
+    boolean permitted =
+        pool.load().atLimit(lane)
+            && Double.isInfinite(pool.load().dues().roomFor(lane, line.shape()));
+    return permitted ? Math.min(-Deadlines.MARGIN_MS, orderMs(line)) : orderMs(line);
+  }
+
+  private float orderMs(Backlog.Line line) {
+    if (!hasQuota(line)) {
+      boolean due = pool.load().dues().roomFor(lane, line.shape()) >= 0.5;
+      return due ? deadlineMs : Deadlines.borrowing(deadlineMs);
+    }
+    float laneMs = allowance.laneDeadlineMs();
+    return withinQuota(line) ? Math.min(0, laneMs) : Deadlines.borrowing(laneMs);
+  }
+
+  private boolean hasQuota(Backlog.Line line) {
+    return (capped || !maySlow || !line.shape().slowable() || meter.inTheWay()) && meter.runsLong();
+  }
+
+  private boolean withinQuota(Backlog.Line line) {
+    PoolLoad load = pool.load();
+    Shape shape = line.shape();
+    // A trickle must not wait for gossip, and permits limit what asks never to be slowed.
+    if (!load.backlogged(lane) && (!runs() || (shape.pinned() && !fit(line).scarce()))) {
+      return true;
+    }
+    double due =
+        load.backlogged(lane)
+            ? load.allowed(lane)
+            : Math.max(load.due(lane), allowance.entitlement() / fit(line).scarcity());
+    double room = due - load.of(lane).held;
+    double unheard = meter.heldSlots() - (echo == null ? 0 : echo.held());
+    long unheardOfShape = meter.activeSlots().count(shape) - (echo == null ? 0 : echo.held(shape));
+    return quota.admits(width(line), room, unheard)
+        && quota.admits(width(line), load.dues().roomFor(lane, shape), (double) unheardOfShape);
   }
 
   /**
@@ -226,6 +279,8 @@ public final class ScheduledPart {
   boolean mayStart(Backlog.Line line, Member peer) {
     return line.shape().fits(peer)
         && mayStart(line, line.shape().slotsOn(peer))
+        && (Deadlines.pays(deadlineMs(line))
+            || !pool.load().barredFrom(lane, pool.ring().placeOf(peer.id())))
         && !line.shuns(peer.id(), fit(line).peers());
   }
 
@@ -270,7 +325,9 @@ public final class ScheduledPart {
     }
     double shortfall = pool.load().due(lane) - pool.load().of(lane).held;
     boolean passed = lines.size() > 1 && line.equals(lines.getFirst());
-    return allowance.rank() * width(line) < shortfall || (passed && allowance.rank() == 0);
+    return hasQuota(line)
+        || allowance.rank() * width(line) < shortfall
+        || (passed && allowance.rank() == 0);
   }
 
   void grant(Backlog.Line line, Member peer, long offer, Urgency urgency) {
@@ -298,6 +355,7 @@ public final class ScheduledPart {
     PoolLoad load = pool.load();
     follow(load);
     arrears.tick(load, lane, elapsedMs);
+    quota.tick(load, lane, Math.max(1, widestSlots(_ -> true)), elapsedMs);
     if (demand == 0 && !hasWaiting() && meter.claimedSlots() == 0 && allowance.settled()) {
       allowance.rest(nowMs);
       return null;
@@ -306,9 +364,10 @@ public final class ScheduledPart {
     backlog.accrueDue(allowance.dueMs(load.due(lane), elapsedMs, obstacle() != null));
     backlog.takeRefusals().forEach(refusal -> refusals.refused(refusal, nowMs));
     refusals.tick(nowMs, mixedUntilMs > nowMs);
+    meter.countStranded(Math.min(1, allowance.weight(0)));
     refresh(true);
     double sureUse = sureUse();
-    if (siblingsSureUse + sureUse > pool.sureShares().of(lane)) {
+    if (siblingsSureUse + sureUse > sureByGossip()) {
       sureAgainAtMs = nowMs + SURE_AGAIN_AFTER_MS;
     }
     renewals.renew(standings(nowMs), topUps, nowMs);
@@ -323,9 +382,10 @@ public final class ScheduledPart {
         demand,
         specialDemand(),
         backlog.waitingTasks(),
+        Math.max(wokeAtWallMs, meter.endedAtWallMs()),
         allowance.lagMs(),
         holdsFast(),
-        arrears.owed(pool.sureShares().of(lane)),
+        arrears.owed(Math.min(Math.max(1, load.due(lane)), pool.sureShares().of(lane))),
         obstacle(),
         wants());
   }
@@ -337,7 +397,7 @@ public final class ScheduledPart {
   private Function<Run, Standing> standings(long nowMs) {
     boolean firm = !maySlow || nowMs >= sureAgainAtMs;
     Standing usual = new Standing(allowance.weight(0), firm, allowance.modest());
-    Standing misplaced = new Standing(Math.min(Standing.FLOOR, usual.weight()), firm, false);
+    Standing misplaced = new Standing(Math.min(MISPLACED, usual.weight()), firm, false);
     PoolLoad load = pool.load();
     return run ->
         load.dues().excludes(run.shape, pool.ring().placeOf(run.worker))
@@ -347,12 +407,17 @@ public final class ScheduledPart {
 
   /** Whether its lane stays within its sure share with this task. */
   private boolean sure(Backlog.Line line, int slots) {
-    double sure = pool.sureShares().of(lane);
     double more = slots * fit(line).scarcity();
     double use = sureUse() + more;
     return loop.nowMs() >= sureAgainAtMs
-        && siblingsSureUse + use <= sure
+        && siblingsSureUse + use <= sureByGossip()
         && use <= allowance.mostOfSureShare(more);
+  }
+
+  /** Gossip still counts tasks that have just ended, which must not cost a lane its promise. */
+  private double sureByGossip() {
+    double sure = pool.sureShares().of(lane);
+    return pool.load().backlogged(lane) ? sure : sure + Math.min(siblingsSureUse, sure / 2);
   }
 
   private double sureUse() {
@@ -421,8 +486,9 @@ public final class ScheduledPart {
       maySlow = tree.maySlow(lane);
     }
     followed = load;
-    LanePartLoad echo = load.of(shard, lane);
+    echo = load.of(shard, lane);
     siblingsSureUse = Math.max(0, load.of(lane).sureUse - (echo == null ? 0 : echo.sureUse()));
+    quota.follow(load, shard, lane, shards, loop.wallMs());
     allowance.follow(load, shard, lane, shards, pool.sureShares().of(lane), loop.wallMs());
   }
 
@@ -436,7 +502,7 @@ public final class ScheduledPart {
 
   private boolean mayStart(Backlog.Line line, int slots) {
     return slots <= permits.applyAsLong(line.shape())
-        && (Deadlines.pays(deadlineMs) || !pool.load().barred(lane))
+        && (Deadlines.pays(deadlineMs(line)) || !pool.load().barred(lane))
         && !meter.windowFull()
         && backlog.canFund(slots);
   }

@@ -204,6 +204,7 @@ public final class Scheduler {
       if (taker != null) {
         int slots = Math.min(left.slots(), taker.unmet);
         taker.unmet -= slots;
+        placement().passedOn(ring.placeOf(peer.id()));
         outbox.pass(taker.shard, left.passedOn(slots));
         offer = left.withSlots(left.slots() - slots);
       } else if (bid != null) {

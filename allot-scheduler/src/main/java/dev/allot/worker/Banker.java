@@ -135,6 +135,8 @@ final class Banker {
     FIRM,
     NEW,
     PAYS,
+    /** It no longer borrows, but what it gave up has been promised to others. */
+    SQUEEZED,
     BORROWS
   }
 
@@ -145,13 +147,14 @@ final class Banker {
     if (overdue.contains(task)) {
       return Precedence.OVERDUE;
     }
-    if (task.firm()) {
+    boolean squeezed = task.ceilingMb() < task.limitMb();
+    if (task.firm() && !squeezed) {
       return Precedence.FIRM;
     }
     if (!task.settled()) {
       return Precedence.NEW;
     }
-    return task.borrows() ? Precedence.BORROWS : Precedence.PAYS;
+    return task.borrows() ? Precedence.BORROWS : squeezed ? Precedence.SQUEEZED : Precedence.PAYS;
   }
 
   /**

@@ -99,12 +99,8 @@ final class Execution implements Tenant {
 
   @Override
   public boolean slowable() {
-    return shape.slowable() && mayYield();
-  }
-
-  @Override
-  public boolean mayYield() {
-    return pausable() && (assignment.request().sleepMs() != null || runner.canSlow());
+    boolean canSlow = assignment.request().sleepMs() != null || runner.canSlow();
+    return shape.slowable() && pausable() && canSlow;
   }
 
   @Override

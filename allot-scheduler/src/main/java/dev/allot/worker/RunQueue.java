@@ -29,14 +29,8 @@ final class RunQueue {
   /** Lanes that are about equally far behind would only slow each other. */
   private static final double OUTRANKED = 0.8;
 
-  /**
-   * Firm tasks may fill a peer, but no borrower may stand still for good. So after this long they
-   * give up a little, if they can.
-   */
-  private static final long STARVED_FOR_MS = 30_000;
-
-  /** That makes them less than a tenth longer. */
-  private static final double MOST_YIELDED = 0.08;
+  /** A lane with this weight is far behind, so a lender first looks for others to slow. */
+  private static final double OWED = 3;
 
   private static final double ROUNDING = 1e-6;
 
@@ -44,6 +38,7 @@ final class RunQueue {
   private final int slots;
   private final Banker banker;
   private final Devices devices;
+  private final Starvation starvation;
 
   private final Set<Tenant> firm = new LinkedHashSet<>();
   private final Set<Tenant> soft = new LinkedHashSet<>();
@@ -57,8 +52,6 @@ final class RunQueue {
   private double givenSlots;
 
   private boolean anySlowed;
-  private long starvedSinceMs;
-  private long starvedAtMs = Long.MIN_VALUE / 2;
 
   /** A wide task that was turned away, for which all that cannot be squeezed is kept. */
   private @Nullable Tenant awaited;
@@ -70,6 +63,7 @@ final class RunQueue {
     this.slots = slots;
     this.devices = devices;
     banker = new Banker(memoryMb);
+    starvation = new Starvation(slots);
   }
 
   /** Gives a new task its speed, ceiling and devices, or answers why it has no room for it. */
@@ -213,14 +207,21 @@ final class RunQueue {
    */
   private static double yieldedPart(Tenant task, Tenant newcomer) {
     boolean rival = task.lane() != newcomer.lane();
-    Standing standing = newcomer.standing();
-    boolean outranks =
-        standing.modest() || task.standing().weight() < OUTRANKED * standing.weight();
     if (newcomer.urgency().atLeast(Urgency.CALLS)
-        && (task.slots() < newcomer.slots() || (rival && outranks))) {
+        && (task.slots() < newcomer.slots() || (rival && outranks(newcomer, task.standing())))) {
       return 1;
     }
     return rival && newcomer.urgency() != Urgency.BORROWS ? 1 - task.standing().paidPart() : 0;
+  }
+
+  private static boolean outranks(Tenant newcomer, Standing other) {
+    Standing own = newcomer.standing();
+    boolean ahead = own.modest() || other.weight() < OUTRANKED * own.weight();
+    if (newcomer.urgency().atLeast(Urgency.INSISTS)) {
+      // A lane that is due a part of one task never has the greater weight.
+      return ahead || newcomer.borrows();
+    }
+    return ahead && (other.weight() < OWED || other.modest());
   }
 
   /**
@@ -257,16 +258,8 @@ final class RunQueue {
   private void rebalance(int lender) {
     promote();
     List<Tenant> sharing = unpaused(soft);
-    List<Tenant> running = unpaused(firm);
-    double yielded = yieldedByFirm(running, sharing);
-    givenSlots = 0;
-    for (Tenant task : running) {
-      double speed = task.mayYield() ? 1 - yielded : 1;
-      givenSlots += task.slots() * speed;
-      if (speed < task.speed()) {
-        task.setSpeed(speed, rivalOf(task));
-      }
-    }
+    givenSlots = runningFirmSlots();
+    starvation.update(runningFirmSlots(), !sharing.isEmpty(), loop.nowMs());
     double[] speeds = Speeds.of(sharing, slots - givenSlots);
     anySlowed = false;
     for (int i = 0; i < speeds.length; i++) {
@@ -281,25 +274,7 @@ final class RunQueue {
     for (int i = 0; i < speeds.length; i++) {
       sharing.get(i).setSpeed(speeds[i], NO_LENDER);
     }
-    running.forEach(task -> task.setSpeed(task.mayYield() ? 1 - yielded : 1, NO_LENDER));
-    anySlowed |= yielded > 0;
-  }
-
-  /** The part of their speed that firm tasks give up, to keep the others from standing still. */
-  private double yieldedByFirm(List<Tenant> running, List<Tenant> sharing) {
-    if (sharing.isEmpty() || runningFirmSlots() < slots) {
-      return 0;
-    }
-    // The moment between one firm task and the next is no relief.
-    long nowMs = loop.nowMs();
-    starvedSinceMs = nowMs - starvedAtMs > 2 * Worker.REVIEW_MS ? nowMs : starvedSinceMs;
-    starvedAtMs = nowMs;
-    double floors =
-        sharing.stream().mapToDouble(task -> task.slots() * task.standing().floor()).sum();
-    int yielding = running.stream().filter(Tenant::mayYield).mapToInt(Tenant::slots).sum();
-    return nowMs - starvedSinceMs < STARVED_FOR_MS || yielding == 0
-        ? 0
-        : Math.min(MOST_YIELDED, floors / yielding);
+    unpaused(firm).forEach(task -> task.setSpeed(1, NO_LENDER));
   }
 
   /** The other lane here that has the best right to slots. */
@@ -336,7 +311,8 @@ final class RunQueue {
   }
 
   private int firmRoom(@Nullable Tenant before) {
-    return slots - firmSlots - (before != null && before.firm() ? before.slots() : 0);
+    int kept = !soft.isEmpty() && starvation.due(loop.nowMs()) ? 1 : 0;
+    return slots - firmSlots - kept - (before != null && before.firm() ? before.slots() : 0);
   }
 
   private @Nullable Tenant awaited() {

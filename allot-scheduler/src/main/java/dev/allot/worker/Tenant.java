@@ -17,9 +17,6 @@ interface Tenant {
   /** False if it is firm whatever its standing. */
   boolean slowable();
 
-  /** Whether it can be slowed a little in the last resort, as one that holds a device can. */
-  boolean mayYield();
-
   /** False if it never waits, neither for allowance nor for memory. */
   boolean pausable();
 

@@ -54,11 +54,6 @@ final class FakeTenant implements Tenant {
   }
 
   @Override
-  public boolean mayYield() {
-    return true;
-  }
-
-  @Override
   public boolean pausable() {
     return true;
   }

@@ -65,20 +65,27 @@ class RunQueueTest {
   }
 
   @Test
-  void lendersThatFillAPeerForLongLetTheBorrowersMove() {
+  void lendersThatFillAPeerForLongLeaveTheBorrowersTheNextSlotThatTheyFree() {
     List<FakeTenant> borrowers = fill(10);
     List<FakeTenant> lenders = Stream.generate(() -> lender()).limit(SLOTS).toList();
     lenders.forEach(each -> each.urgency = Urgency.INSISTS);
     lenders.forEach(queue::admit);
 
-    for (int second = 1; second <= 30; second++) {
-      assertThat(lenders).allMatch(each -> each.speed == 1);
-      loop.runForMs(1_000);
-      queue.rebalance();
-    }
+    FakeTenant next = lender();
+    next.urgency = Urgency.INSISTS;
 
-    assertThat(lenders).allSatisfy(each -> assertThat(each.speed).isCloseTo(0.92, within(1e-6)));
-    assertThat(borrowers).allSatisfy(each -> assertThat(each.speed).isCloseTo(0.08, within(1e-6)));
+    loop.runForMs(130_000);
+    queue.rebalance();
+    assertThat(lenders).allMatch(each -> each.speed == 1);
+    queue.remove(lenders.getFirst());
+    queue.rebalance();
+
+    // They have earned 3% of 4 slots for 100 s, and go on earning while they are paid.
+    loop.runForMs(13_000);
+    assertThat(queue.admit(next)).isEqualTo(Obstacle.SLOTS);
+    assertThat(borrowers).allSatisfy(each -> assertThat(each.speed).isCloseTo(0.25, within(1e-4)));
+    loop.runForMs(1_000);
+    assertThat(queue.admit(next)).isNull();
   }
 
   @Test

@@ -6,6 +6,8 @@ import dev.allot.lane.LaneTree;
 import dev.allot.workload.format.WorkloadFile;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RandomWorkloadTest {
   @Test
@@ -23,5 +25,12 @@ class RandomWorkloadTest {
     Swarm.forEachSeed(1, 2, 2, seed -> trials.add(ShareTrial.run(seed)));
 
     assertThat(trials).hasSize(2).allMatch(ShareTrial::passed);
+  }
+
+  /** Tasks stranded behind those with GPUs, and --no-suspend in a lane that is never slowed. */
+  @ParameterizedTest
+  @ValueSource(longs = {10, 68})
+  void seedsThatWereOnceFarOffKeepEveryPromise(long seed) {
+    assertThat(ShareTrial.run(seed)).matches(ShareTrial::passed);
   }
 }
