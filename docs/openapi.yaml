@@ -940,7 +940,7 @@ components:
         lost: {type: integer}
         suspended: {type: integer, description: Those of the running tasks that are suspended.}
         slowed: {type: integer, description: Those of the running tasks that get only a part of their slots.}
-        charged_ms: {type: integer, description: The slot-milliseconds that its finished tasks were charged.}
+        charged_ms: {type: integer, description: The slot-milliseconds that its finished tasks were charged. Missing if the job began before release 0.5.0.}
         accepted_at_ms: {type: integer, description: When its first task was accepted.}
         finished_at_ms: {type: integer, description: When its last task finished. Missing while it has unfinished ones.}
         expected_finish_at_ms: {type: integer, description: When it will likely finish if no new work comes. Missing if that cannot be told.}

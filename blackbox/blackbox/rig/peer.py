@@ -61,13 +61,13 @@ class Peer:
 
     def start(self) -> None:
         assert not self.is_running()
-        self._recorder.mark("launch", host=self.host)
+        allot = self._build.allot if self._process else self._build.previous
+        self._recorder.mark("launch", host=self.host, earlier_release=allot != self._build.allot)
         # Tasks inherit the host name, and so can tell which peer runs them.
         named = ["unshare", "--uts", "sh", "-c", 'hostname "$0" && exec "$@"', self.host]
         if self.unmounted:
             cover = 'mount -t tmpfs tmpfs "$0" && exec "$@"'
             named += ["unshare", "--mount", "sh", "-c", cover, str(self.unmounted)]
-        allot = self._build.allot if self._process else self._build.previous
         # A kill can cut a file's last line, so each start has a file of its own.
         self._run_logs.append(self.log.with_suffix(f".runs{len(self._run_logs)}"))
         self._run_logs[-1].touch()

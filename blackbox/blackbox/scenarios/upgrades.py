@@ -31,10 +31,12 @@ def _books(stage: Stage, printed: str) -> Json:
     """What must read the same before and after. Nothing runs under `web` in between."""
     usage = stage.ask("GET", "/v1/usage").reply["lanes"]
     output = stage.ask("GET", f"/v1/tasks/{printed}/output").reply
+    jobs = [stage.ask("GET", "/v1/jobs", lane=lane).reply for lane in ("web", "held")]
     return {
         "lanes": stage.ask("GET", "/v1/lanes").reply,
         "tokens": stage.ask("GET", "/v1/tokens").reply,
-        "jobs": [stage.ask("GET", "/v1/jobs", lane=lane).reply for lane in ("web", "held")],
+        # Earlier releases lack these counts. Any other new field would have to be true of old jobs.
+        "jobs": [{"suspended": 0, "slowed": 0} | job for reply in jobs for job in reply["jobs"]],
         "usage": {u["lane"]: sum(u["received_ms"]) for u in usage if u["lane"].startswith("web")},
         "spent": stage.ask("GET", "/v1/ledger").reply["lanes"]["web"],
         "output": base64.b64decode(output.get("bytes", "")).decode(),

@@ -235,7 +235,7 @@ class Job:
     lost: int
     suspended: int = 0
     slowed: int = 0
-    charged_ms: int = 0
+    charged_ms: int | None = None
     accepted_at_ms: int | None = None
     finished_at_ms: int | None = None
     expected_finish_at_ms: int | None = None

@@ -8,7 +8,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param suspended those of the running ones that are stopped for now
  * @param slowed those of the running ones that get only a part of their slots
- * @param chargedMs the slot-milliseconds that its finished tasks were charged
+ * @param chargedMs the slot-milliseconds that its finished tasks were charged; null if it began
+ *     before release 0.5.0, which is the first to keep that sum
  * @param acceptedAtMs when its first task was accepted
  * @param finishedAtMs when its last task finished; null while it has unfinished ones
  * @param expectedFinishAtMs when it will likely finish, given the work now in the pool; null if
@@ -25,7 +26,7 @@ public record Job(
     long lost,
     long suspended,
     long slowed,
-    long chargedMs,
+    @Nullable Long chargedMs,
     @Nullable Long acceptedAtMs,
     @Nullable Long finishedAtMs,
     @Nullable Long expectedFinishAtMs) {
@@ -41,7 +42,8 @@ public record Job(
       long cancelled,
       long lost) {
     this(
-        lane, job, waiting, running, succeeded, failed, cancelled, lost, 0, 0, 0, null, null, null);
+        lane, job, waiting, running, succeeded, failed, cancelled, lost, 0, 0, null, null, null,
+        null);
   }
 
   public long count(Task.State state) {
@@ -77,7 +79,9 @@ public record Job(
         lost + other.lost,
         suspended + other.suspended,
         slowed + other.slowed,
-        chargedMs + other.chargedMs,
+        chargedMs == null || other.chargedMs == null
+            ? null
+            : Long.valueOf(chargedMs + other.chargedMs),
         either(acceptedAtMs, other.acceptedAtMs, Math::min),
         ended ? either(finishedAtMs, other.finishedAtMs, Math::max) : null,
         endIsUnknown() || other.endIsUnknown()

@@ -37,7 +37,7 @@ public record JobPart(Job counts, QueueTimes times, Running running) {
         counts.lost(),
         running.suspended(),
         running.slowed(),
-        times.chargedMs(),
+        timed ? Long.valueOf(times.chargedMs()) : null,
         timed ? Long.valueOf(times.acceptedAtMs()) : null,
         timed && counts.unfinished() == 0 ? Long.valueOf(times.finishedAtMs()) : null,
         null);

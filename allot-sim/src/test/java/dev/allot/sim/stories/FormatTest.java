@@ -1,5 +1,6 @@
 package dev.allot.sim.stories;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.allot.api.Job;
@@ -54,6 +55,14 @@ class FormatTest {
         .containsExactly(Task.State.LOST, Task.State.SUCCEEDED, Task.State.WAITING);
     assertThat(stage.call(PoolApi::ledger).spentMs()).isEqualTo(sample.spentMs() + 20_000);
     assertThat(stage.jobs("job")).map(Job::failed).containsExactly(1L);
+    long chargedMs =
+        sample.finished().stream()
+            .filter(task -> "job".equals(task.job()))
+            .mapToLong(task -> requireNonNull(task.result()).chargedMs())
+            .sum();
+    assertThat(stage.jobs("job").getFirst().chargedMs())
+        .as("a job's charge, which formats before 3 do not sum")
+        .isEqualTo(version < 3 ? null : Long.valueOf(chargedMs));
 
     List<TaskRequest> again = List.of(FormatSample.FULL, FormatSample.ONCE);
     assertThat(stage.<List<Submission>>call((api, reply) -> api.submit(again, reply)))
