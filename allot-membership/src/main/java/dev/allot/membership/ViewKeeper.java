@@ -30,9 +30,6 @@ public final class ViewKeeper implements Membership {
 
   private static final int STEP_ASIDE_TICKS = 4;
 
-  /** Where more are slow, the machines are crowded, and moving shards would only add work. */
-  private static final int MOST_STEPPING_ASIDE = 4;
-
   private final Self self;
   private final Parts parts;
   private final ViewInstaller installer;
@@ -102,8 +99,7 @@ public final class ViewKeeper implements Membership {
     ShardTable shards = self.view().shards();
     if (slow()
         && (!wasSlow || ticks % STEP_ASIDE_TICKS == 0)
-        && shards.sidelined().size()
-            < Math.min(MOST_STEPPING_ASIDE, ShardTable.mostSidelined(self.view().members().size()))
+        && shards.sidelined().size() < ShardTable.mostSidelined(self.view().members().size())
         && !shards.sidelined().contains(self.id())) {
       propose(new ShardAmendment.Sideline(0, shards.set(0).term(), self.id(), false));
     }

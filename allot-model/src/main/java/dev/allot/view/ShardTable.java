@@ -17,6 +17,8 @@ public record ShardTable(
     List<ReplicaSet> sets, List<PeerId> sidelined, List<TightDisk> tightDisks) {
   public static final int USUAL_COUNT = 64;
 
+  private static final int MOST_SIDELINED = 8;
+
   /** What a member has last said of its disk. */
   public record TightDisk(PeerId member, Room room) {}
 
@@ -28,9 +30,12 @@ public record ShardTable(
     this(sets, sidelined, List.of());
   }
 
-  /** When the whole pool is slow, crowding the shards onto fewer peers makes it worse. */
+  /**
+   * When the whole pool is slow, crowding the shards onto fewer peers makes it worse. So those that
+   * are sidelined for slowness are a minority: a quarter, but two of five, and never many.
+   */
   public static int mostSidelined(int members) {
-    return Math.max(1, members / 4);
+    return Math.clamp(members / 4, members < ReplicaSet.COPIES + 2 ? 1 : 2, MOST_SIDELINED);
   }
 
   public Room room(PeerId member) {

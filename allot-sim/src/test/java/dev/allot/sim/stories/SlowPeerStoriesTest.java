@@ -54,6 +54,18 @@ class SlowPeerStoriesTest {
   }
 
   @Test
+  void twoOfFiveBothGiveUpTheirShards() {
+    Stage stage = new Stage(16, LANES, peers(5, 4));
+    List<SimulatedHost> sick = List.of(stage.pool.host(0), stage.pool.host(3));
+    stage.world.runForMs(10_000);
+
+    sick.forEach(host -> stage.world.network().setSlowSender(host.machine(), 30, 0));
+    stage.world.runForMs(10_000);
+
+    assertThat(stage.plainWorkers()).containsExactlyElementsOf(sick);
+  }
+
+  @Test
   void peersThatDrainHandTheirCopiesToItRatherThanTakeThemAway() {
     Stage stage = new Stage(4, LANES, peers(6, 4));
     List<String> ids = stage.submit(500, sleep("batch", 10, 0, 1, "gpu"));
