@@ -1,5 +1,6 @@
 package dev.allot.membership;
 
+import dev.allot.env.Address;
 import dev.allot.env.PeerId;
 import dev.allot.membership.MembershipMessage.Beat;
 import dev.allot.membership.MembershipMessage.Beckon;
@@ -21,12 +22,14 @@ import dev.allot.membership.MembershipMessage.RollCall;
 import dev.allot.membership.MembershipMessage.Voted;
 import dev.allot.membership.MembershipMessage.WholeView;
 import dev.allot.membership.spread.ViewInstaller;
+import org.jspecify.annotations.Nullable;
 
 /** Hands each message to its part, and follows up any sign in it of a later view. */
 final class Inbox {
   private final Self self;
   private final Parts parts;
   private final ViewInstaller installer;
+  @Nullable Address dismissedBy;
 
   Inbox(Self self, Parts parts, ViewInstaller installer) {
     this.self = self;
@@ -58,7 +61,10 @@ final class Inbox {
       case WholeView whole -> parts.feed.receive(whole);
       case NewerView newer -> parts.feed.heardOf(newer.epoch(), newer.holder());
       case FetchView fetch -> parts.feed.receive(from, fetch);
-      case Dismissed _ -> installer.end("the pool has removed this incarnation");
+      case Dismissed(Address by) -> {
+        dismissedBy = by;
+        installer.end("the pool has removed this incarnation");
+      }
       case Knock knock -> knock(knock);
       case Invitation invitation -> parts.joiner.receive(invitation);
       case Referral referral -> parts.joiner.receive(referral);

@@ -13,8 +13,15 @@ import org.jspecify.annotations.Nullable;
 
 /** One incarnation's part in agreeing on views. */
 public interface Membership {
-  /** Starts to join, to recover the pool, or to wait for its founding. */
-  void start();
+  /**
+   * Starts to join, to recover the pool, or to wait for its founding.
+   *
+   * @param member one to ask before the seeds, which a healed split's crowd would overwhelm
+   */
+  void start(@Nullable Address member);
+
+  /** The member, if any, that told this incarnation of its removal. The link to it is open. */
+  @Nullable Address dismissedBy();
 
   void receive(PeerId from, MembershipMessage message);
 

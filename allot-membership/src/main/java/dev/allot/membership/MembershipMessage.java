@@ -87,7 +87,7 @@ public sealed interface MembershipMessage extends Message {
       implements MembershipMessage {}
 
   /** The receiving incarnation is not a member, and never will be again. */
-  record Dismissed() implements MembershipMessage {}
+  record Dismissed(Address by) implements MembershipMessage {}
 
   /**
    * A peer that is not a member looks for the pool.

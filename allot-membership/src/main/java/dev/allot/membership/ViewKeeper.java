@@ -52,16 +52,21 @@ public final class ViewKeeper implements Membership {
   }
 
   @Override
-  public void start() {
+  public void start(@Nullable Address member) {
     self.disk().load();
     AgreedView stored = self.disk().view();
     if (stored != null) {
       self.hold(stored);
       parts.removalPolicy.viewChanged();
     }
-    parts.joiner.start();
+    parts.joiner.start(member);
     tickedAtMs = self.nowMs();
     self.afterMs(self.random().nextLong(Heartbeats.TICK_MS), this::tick);
+  }
+
+  @Override
+  public @Nullable Address dismissedBy() {
+    return inbox.dismissedBy;
   }
 
   private void tick() {

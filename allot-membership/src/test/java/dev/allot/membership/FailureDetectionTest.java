@@ -2,8 +2,14 @@ package dev.allot.membership;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.SetMultimap;
+import dev.allot.env.Address;
+import dev.allot.env.Envelope;
 import dev.allot.env.PeerId;
+import dev.allot.testkit.Fabric;
 import dev.allot.testkit.Machine;
+import dev.allot.testkit.Observer;
 import dev.allot.testkit.World;
 import dev.allot.view.Member;
 import java.util.ArrayList;
@@ -52,6 +58,28 @@ class FailureDetectionTest {
     assertThat(pool.host(victim).keeper().inTouch()).isFalse();
     pool.settlesWithinMs(2000);
     assertThat(pool.agreement.removed()).containsExactlyElementsOf(silent);
+  }
+
+  @Test
+  void thoseThatASplitRemovedDoNotAllKnockAtTheSameFewDoors() {
+    MembershipPool pool = MembershipPool.running(2, 300);
+    Fabric.Split split = pool.world.network().split(pool.pick(100));
+    pool.world.runForMs(30_000);
+    SetMultimap<Address, Machine> knockers = HashMultimap.create();
+    pool.world.watch(
+        new Observer() {
+          @Override
+          public void sent(Machine from, Address to, Envelope envelope) {
+            if (envelope.body() instanceof MembershipMessage.Knock) {
+              knockers.put(to, from);
+            }
+          }
+        });
+
+    split.heal();
+
+    pool.settlesWithinMs(3000);
+    assertThat(knockers.asMap().values()).isNotEmpty().allMatch(atOne -> atOne.size() <= 8);
   }
 
   @Test

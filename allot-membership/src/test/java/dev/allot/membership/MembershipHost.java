@@ -27,10 +27,10 @@ final class MembershipHost implements Network.Listener, Membership.Listener {
   MembershipHost(Environment environment, PeerConfig config) {
     this.environment = environment;
     this.config = config;
-    incarnate();
+    incarnate(null);
   }
 
-  private void incarnate() {
+  private void incarnate(Address member) {
     id = new PeerId(environment.random().nextLong());
     view = null;
     Life life = new Life(id);
@@ -47,7 +47,7 @@ final class MembershipHost implements Network.Listener, Membership.Listener {
             config,
             0,
             this);
-    keeper.start();
+    keeper.start(member);
   }
 
   PeerId id() {
@@ -90,7 +90,7 @@ final class MembershipHost implements Network.Listener, Membership.Listener {
     if (leaving) {
       left = true;
     } else {
-      incarnate();
+      incarnate(keeper.dismissedBy());
     }
   }
 

@@ -28,7 +28,7 @@ public final class Peer implements Network.Listener {
   }
 
   public void start() {
-    present.membership.start();
+    present.membership.start(null);
   }
 
   public PoolApi api() {
@@ -111,8 +111,9 @@ public final class Peer implements Network.Listener {
         .atEndOfTurn(
             () -> {
               if (onLeft == null) {
+                Address member = present.membership.dismissedBy();
                 present = new Incarnation(config, world, this::ended);
-                start();
+                present.membership.start(member);
               } else {
                 onLeft.run();
               }

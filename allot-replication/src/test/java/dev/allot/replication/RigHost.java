@@ -125,7 +125,12 @@ final class RigHost implements Network.Listener, ShardLog.Listener, Membership {
   public void heardOf(long laterEpoch, PeerId other) {}
 
   @Override
-  public void start() {
+  public Address dismissedBy() {
+    return null;
+  }
+
+  @Override
+  public void start(Address member) {
     throw new UnsupportedOperationException();
   }
 

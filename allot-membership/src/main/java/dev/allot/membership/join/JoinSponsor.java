@@ -100,7 +100,7 @@ public final class JoinSponsor {
       return;
     }
     if (application != null && view.mayHaveRemoved(peer.id(), application.sinceEpoch())) {
-      reply(peer, new Dismissed());
+      reply(peer, new Dismissed(self.address()));
       return;
     }
     if (view.roster().incumbents(peer).stream().anyMatch(other -> isOriginalOf(peer, other))) {

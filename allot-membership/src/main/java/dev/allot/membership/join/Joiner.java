@@ -71,7 +71,11 @@ public final class Joiner {
     startedAtMs = self.nowMs();
   }
 
-  public void start() {
+  public void start(@Nullable Address member) {
+    if (member != null) {
+      contact = member;
+      contactUntilMs = self.nowMs() + MIN_WAIT_MS;
+    }
     turn = self.random().nextInt(1 << 16);
     answered = true;
     // The disk's id must be durable before any view names it.

@@ -146,7 +146,7 @@ public final class ViewFeed {
       return;
     }
     if (fetch.admitted() && self.view().member(from) == null) {
-      self.send(fetch.replyTo(), from, new Dismissed());
+      self.send(fetch.replyTo(), from, new Dismissed(self.address()));
       return;
     }
     List<Decree> steps =
