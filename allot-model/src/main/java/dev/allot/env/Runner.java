@@ -11,6 +11,14 @@ public interface Runner {
   /** Calls {@code onExit} exactly once, when no process of the run is left, even after a kill. */
   Run start(Launch launch, Consumer<Exit> onExit);
 
+  /**
+   * Does what it can of a start short of the command's first instruction, and nothing that a user
+   * could see. The launch's speed is ignored.
+   */
+  default Prepared prepare(Launch launch) {
+    return (speed, onExit) -> start(launch.withSpeed(speed), onExit);
+  }
+
   /** The memory that this peer has for all tasks together. */
   long memoryMb();
 
@@ -50,7 +58,19 @@ public interface Runner {
       int laneId,
       @Nullable String account,
       long memoryMb,
-      double speed) {}
+      double speed) {
+    public Launch withSpeed(double first) {
+      return new Launch(taskId, attempt, request, laneId, account, memoryMb, first);
+    }
+  }
+
+  /** A command that waits for one of these two calls. If the peer dies first, it never runs. */
+  interface Prepared {
+    /** As {@link Runner#start}. A failure in preparing is reported only now, as the exit. */
+    Run go(double speed, Consumer<Exit> onExit);
+
+    default void discard() {}
+  }
 
   /**
    * How a run ended.

@@ -50,6 +50,9 @@ public sealed interface OwnerMessage extends Message {
             + " waits for tasks to end. Run it as root, or under systemd with Delegate=yes";
   }
 
+  /** The answer to a {@link WorkerMessage.Notice}. */
+  record Noticed(int shard, long upToClaim) implements OwnerMessage {}
+
   /** Offers that another owner passes on. */
   record Offers(List<Offer> offers) implements OwnerMessage {}
 }

@@ -19,6 +19,12 @@ public sealed interface WorkerMessage extends Message {
       implements WorkerMessage {}
 
   /**
+   * Tells of claims that are not committed yet, and that the worker has not asked for. It answers
+   * with {@link OwnerMessage.Noticed}, and may prepare the commands, but starts nothing.
+   */
+  record Notice(int shard, long upToClaim, List<Assignment> commands) implements WorkerMessage {}
+
+  /**
    * Asks whether the worker has a claim, whose assignment may have been lost, or tells it to stop.
    */
   record Check(TaskRef task, long claim, boolean stop) {}

@@ -146,6 +146,12 @@ public final class Dispatcher {
           offers.add(report.offer());
         }
       }
+      case OwnerMessage.Noticed noticed -> {
+        Shard shard = shard(noticed.shard());
+        if (shard == null || !shard.receive(from, noticed)) {
+          return;
+        }
+      }
       case OwnerMessage.Spare spare -> {
         homed.hear(from, spare);
         offers.addAll(spare.offers());

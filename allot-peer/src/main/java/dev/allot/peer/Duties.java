@@ -95,6 +95,7 @@ final class Duties {
       case OwnerMessage news -> dispatcher.receive(from, news);
       case DispatchMessage news -> dispatcher.receive(from, news);
       case WorkerMessage.Orders orders -> worker.receive(orders);
+      case WorkerMessage.Notice notice -> worker.receive(from, notice);
       case WorkerMessage.Declined declined -> worker.receive(declined);
       case CallMessage.Answer answer -> keeper.receive(from, answer);
       case CallMessage.ReadFeed read -> answer(() -> rpcServer.receive(from, read));

@@ -32,6 +32,7 @@ import dev.allot.shard.usage.ChargeHistory;
 import dev.allot.shard.usage.ChargeTally;
 import dev.allot.shard.usage.LaneUsage;
 import dev.allot.shard.usage.UsageHistory;
+import dev.allot.task.Assignment;
 import dev.allot.task.OwnerMessage;
 import dev.allot.view.View;
 import java.util.Collection;
@@ -97,7 +98,7 @@ public final class Shard {
     tally = new ChargeTally(state, batch, loop);
     charges = new ChargeHistory(state, batch, tally, this::flush, loop);
     results = new Results(state, batch, jobs, tally, loop);
-    outbox = new WorkerOrders(id, batch, router, onChange, loop);
+    outbox = new WorkerOrders(id, batch, router, onChange, this::takeBack, loop);
     claims = new Claims(state, backlog, results, outbox, router, onChange, loop);
     tasks = new Tasks(state, batch, backlog, jobs, claims, results, pace, loop);
     listing = new TaskListing(state, batch, jobs, tasks, results, this::flush);
@@ -216,6 +217,15 @@ public final class Shard {
     batch.guarded(() -> claims.receive(worker, report));
   }
 
+  /** Answers whether that lets the worker be given tasks again. */
+  public boolean receive(PeerId worker, OwnerMessage.Noticed noticed) {
+    return outbox.answered(worker, noticed.upToClaim());
+  }
+
+  private void takeBack(PeerId worker, Assignment unsent) {
+    batch.guarded(() -> claims.takeBack(worker, unsent));
+  }
+
   /** Moves units to another shard's root, and gives the counter to send once that is committed. */
   public void transfer(Currency currency, int toShard, long units, Consumer<Counter> onCommitted) {
     Ledger ledger = state.ledgers.ledger(currency);
@@ -287,6 +297,7 @@ public final class Shard {
       sampledAtAgeMs = state.ageMs;
       history.sampleUsage(loop.wallMs());
     }
+    outbox.tick();
     awaited.tick();
     state.limits.tick();
     issuer.tick();
@@ -317,6 +328,7 @@ public final class Shard {
     }
     outbox.seal();
     batch.append();
+    outbox.announce();
   }
 
   private boolean ageUnsaved() {

@@ -206,9 +206,19 @@ final class Execution implements Tenant {
     inTheWay = now;
   }
 
-  void start(Map<String, String> environment) {
-    run = new TaskRun(context, runner, shard, assignment, outcome -> onEnd.accept(this, outcome));
-    run.start(environment, limitMb, ceilingMb, speed, lender);
+  Runner.Launch launch(Map<String, String> environment) {
+    return TaskRun.launchOf(shard, assignment, environment, limitMb);
+  }
+
+  void start(Map<String, String> environment, Runner.@Nullable Prepared prepared) {
+    run =
+        new TaskRun(
+            context,
+            runner,
+            assignment,
+            launch(environment),
+            outcome -> onEnd.accept(this, outcome));
+    run.start(prepared, ceilingMb, speed, lender);
   }
 
   /** Only the books: its {@link TaskRun} is paused at once, but goes on once it has a speed. */

@@ -42,6 +42,8 @@ final class TaskRun {
   private final Loop loop;
   private final Runner runner;
   private final Assignment assignment;
+  private final Runner.Launch launch;
+  private final TaskRequest request;
   private final String taskId;
   private final @Nullable Long sleepMs;
   private final @Nullable Long timeLimitMs;
@@ -49,7 +51,6 @@ final class TaskRun {
   private final RunClock clock;
   private final List<Integer> lenders = new ArrayList<>(0);
 
-  private TaskRequest request;
   private double speed = 1;
   private long ceilingMb;
   private boolean paused;
@@ -62,14 +63,19 @@ final class TaskRun {
   private record Stop(String reason, int exitCode, RunClock.Reading told) {}
 
   TaskRun(
-      Context context, Runner runner, int shard, Assignment assignment, Consumer<Outcome> onEnd) {
+      Context context,
+      Runner runner,
+      Assignment assignment,
+      Runner.Launch launch,
+      Consumer<Outcome> onEnd) {
     this.context = context;
     this.runner = runner;
     this.assignment = assignment;
     this.onEnd = onEnd;
     loop = context.loop();
-    request = assignment.request();
-    taskId = new TaskId(shard, assignment.task()).toString();
+    this.launch = launch;
+    request = launch.request();
+    taskId = launch.taskId();
     sleepMs = assignment.request().sleepMs();
     Long own = assignment.request().timeLimitMs();
     Long lanes = assignment.team().timeLimitMs();
@@ -80,35 +86,34 @@ final class TaskRun {
     clock = new RunClock(startedAtMicros);
   }
 
+  static Runner.Launch launchOf(
+      int shard, Assignment assignment, Map<String, String> environment, long limitMb) {
+    return new Runner.Launch(
+        new TaskId(shard, assignment.task()).toString(),
+        assignment.attempt(),
+        asLaunched(assignment, environment),
+        (int) assignment.team().serial(),
+        assignment.team().account(),
+        limitMb,
+        1);
+  }
+
   void start(
-      Map<String, String> environment,
-      long limitMb,
-      long firstCeilingMb,
-      double firstSpeed,
-      int lender) {
+      Runner.@Nullable Prepared prepared, long firstCeilingMb, double firstSpeed, int lender) {
     ceilingMb = firstCeilingMb;
     speed = firstSpeed;
-    request = asLaunched(environment);
     context.trace().runStarted(context.self(), taskId, assignment.attempt(), request, speed);
     if (speed < 1) {
       clock.change(startedAtMicros, speed, false);
       name(lender);
     }
     if (sleepMs == null) {
-      Assignment.Team team = assignment.team();
       process =
-          runner.start(
-              new Runner.Launch(
-                  taskId,
-                  assignment.attempt(),
-                  request,
-                  (int) team.serial(),
-                  team.account(),
-                  limitMb,
-                  speedOfProcess()),
-              this::end);
+          prepared == null
+              ? runner.start(launch.withSpeed(speedOfProcess()), this::end)
+              : prepared.go(speedOfProcess(), this::end);
     }
-    if (ceilingMb < limitMb) {
+    if (ceilingMb < launch.memoryMb()) {
       setCeilingMb(ceilingMb);
     }
     setTimer();
@@ -214,13 +219,13 @@ final class TaskRun {
     }
   }
 
-  private TaskRequest asLaunched(Map<String, String> environment) {
+  private static TaskRequest asLaunched(Assignment assignment, Map<String, String> environment) {
     TaskRequest asked = assignment.request();
     if (assignment.slots() == asked.slotsOrDefault() && environment.isEmpty()) {
       return asked;
     }
     TaskRequest.Builder launched = asked.toBuilder().slots(assignment.slots());
-    if (!environment.isEmpty() && sleepMs == null) {
+    if (!environment.isEmpty() && asked.sleepMs() == null) {
       Map<String, String> all = new LinkedHashMap<>(asked.env() == null ? Map.of() : asked.env());
       all.putAll(environment);
       launched.env(all);

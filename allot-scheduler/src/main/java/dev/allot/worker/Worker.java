@@ -2,12 +2,14 @@ package dev.allot.worker;
 
 import dev.allot.env.Context;
 import dev.allot.env.PeerConfig;
+import dev.allot.env.PeerId;
 import dev.allot.env.Runner;
 import dev.allot.routing.Router;
 import dev.allot.task.Assignment;
 import dev.allot.task.Obstacle;
 import dev.allot.task.Offer;
 import dev.allot.task.Outcome;
+import dev.allot.task.OwnerMessage;
 import dev.allot.task.Urgency;
 import dev.allot.task.WorkerMessage;
 import dev.allot.view.Member;
@@ -36,6 +38,7 @@ public final class Worker {
   private final RunQueue queue;
   private final ShardLinks links;
   private final HeldTasks held;
+  private final Preparations preparations;
   private final Offers offers;
   private final Reservations reservations;
   private final LaunchHealth health;
@@ -65,6 +68,7 @@ public final class Worker {
             context.loop(), slots, () -> runner.memoryMb() - runner.lostMemoryMb(), devices);
     links = new ShardLinks(context.loop(), router, this::offerWithReport);
     held = new HeldTasks(context.loop(), this::giveBack);
+    preparations = new Preparations(context, runner, slots);
     reservations = new Reservations(context.loop(), links, slots, this::giveBack);
     health = new LaunchHealth(context, runner.canSlow());
     offers = new Offers(context, router, queue, held, health, this::takesWork, runner, slots);
@@ -89,12 +93,34 @@ public final class Worker {
   public void receive(WorkerMessage.Orders orders) {
     ShardLink link = links.to(orders.shard());
     orders.recorded().forEach(link::recorded);
-    orders.assignments().forEach(assignment -> take(link, assignment));
+    for (Assignment assignment : orders.assignments()) {
+      take(link, assignment);
+      if (!link.executions.containsKey(assignment.claim())) {
+        preparations.discard(link.shard, assignment);
+      }
+    }
     orders.checks().forEach(check -> answer(link, check));
     if (!orders.renewals().isEmpty()) {
       renew(link, orders.renewals());
     }
     reservations.askForAllowance();
+  }
+
+  public void receive(PeerId owner, WorkerMessage.Notice notice) {
+    router.send(owner, new OwnerMessage.Noticed(notice.shard(), notice.upToClaim()));
+    notice.commands().forEach(assignment -> prepare(notice.shard(), assignment));
+  }
+
+  /** A task's devices are chosen only when it starts. */
+  private void prepare(int shard, Assignment assignment) {
+    try {
+      Execution task = new Execution(context, runner, shard, assignment, slots, this::ended);
+      if (takesWork() && task.devices().isEmpty() && accounts.allow(assignment)) {
+        preparations.add(shard, assignment, () -> task.launch(devices.environmentOf(task)));
+      }
+    } catch (RuntimeException e) {
+      context.trace().bug("a task could not be prepared", e);
+    }
   }
 
   public void receive(WorkerMessage.Declined declined) {
@@ -109,6 +135,7 @@ public final class Worker {
   }
 
   private void giveBackUnstarted() {
+    preparations.discardAll();
     held.giveBack(_ -> true);
     reservations.giveBack(_ -> true);
   }
@@ -165,6 +192,7 @@ public final class Worker {
                   ? "out of touch with the pool: tasks are frozen"
                   : "back in touch: tasks go on");
     }
+    preparations.discardOverdue();
     held.giveBackOverdue();
     reservations.giveBackOverdue();
     List<Execution> all = links.executions();
@@ -305,7 +333,10 @@ public final class Worker {
     guarded(
         links.to(execution.shard),
         execution.assignment,
-        () -> execution.start(devices.environmentOf(execution)));
+        () ->
+            execution.start(
+                devices.environmentOf(execution),
+                preparations.take(execution.shard, execution.assignment)));
   }
 
   private void answer(ShardLink link, WorkerMessage.Check check) {
@@ -334,6 +365,7 @@ public final class Worker {
   private void giveBack(Execution execution) {
     queue.remove(execution);
     Assignment assignment = execution.assignment;
+    preparations.discard(execution.shard, assignment);
     links.giveBack(links.to(execution.shard), assignment.task(), assignment.claim(), null);
   }
 

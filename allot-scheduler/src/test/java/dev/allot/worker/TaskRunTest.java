@@ -140,8 +140,14 @@ class TaskRunTest {
             idle(StateFile.class),
             new Random(1),
             idle(Trace.class));
-    var run = new TaskRun(context, runner(), 0, assignment, outcomes::add);
-    run.start(Map.of(), 100, 100, speed, LENDER);
+    var run =
+        new TaskRun(
+            context,
+            runner(),
+            assignment,
+            TaskRun.launchOf(0, assignment, Map.of(), 100),
+            outcomes::add);
+    run.start(null, 100, speed, LENDER);
     return run;
   }
 

@@ -52,8 +52,8 @@ class SimulationTest {
     Report sleeps = runOneStream("", trickle);
     Report commands = runOneStream("", trickle + ", \"work\": \"compute\"");
     assertThat(commands.figures().startWaitP50Ms() - sleeps.figures().startWaitP50Ms())
-        .as("the time that a simulated spawn takes")
-        .isCloseTo(3, within(0.5));
+        .as("a simulated spawn takes 3 ms, of which one passes during the commit")
+        .isCloseTo(2, within(0.5));
   }
 
   @Test
@@ -66,7 +66,9 @@ class SimulationTest {
         runOneStream("", trickle, everywhere.formatted("\"slow_network\", \"loss\": 0.02"));
     assertThat(disks.figures().startWaitP50Ms()).as("a sync at least").isGreaterThan(40);
     assertThat(delay.figures().startWaitP50Ms()).as("a round trip at least").isGreaterThan(80);
-    assertThat(loss.figures().startWaitP99Ms()).as("a packet sent again").isGreaterThan(200);
+    assertThat(loss.figures().startWaitP99Ms())
+        .as("a packet sent again, or a task sent elsewhere")
+        .isGreaterThan(150);
   }
 
   @Test

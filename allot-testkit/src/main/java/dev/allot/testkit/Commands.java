@@ -11,10 +11,16 @@ public final class Commands {
 
   boolean launchesFail;
   boolean failing;
+  int prepared;
   boolean slowable = true;
   Set<String> refusedAccounts = Set.of();
   long memoryMb = DEFAULT_MEMORY_MB;
   ToLongFunction<TaskRequest> useMb = _ -> DEFAULT_USE_MB;
+
+  /** How many are ready to run, and have been neither started nor discarded. */
+  public int prepared() {
+    return prepared;
+  }
 
   /** Sets the memory that the machine has for all tasks together. */
   public void setMemoryMb(long memoryMb) {

@@ -1,5 +1,6 @@
 package dev.allot.testkit;
 
+import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
 import dev.allot.api.OutputQuery;
@@ -19,6 +20,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class SimulatedRunner implements Runner {
   private static final long SPAWN_MICROS = 3000;
+
+  /** The part of a spawn that cannot be prepared. */
+  private static final long EXEC_MICROS = 1000;
+
   private static final int TERMINATED_EXIT_CODE = 143;
   private static final int KILLED_EXIT_CODE = 137;
 
@@ -28,6 +33,7 @@ final class SimulatedRunner implements Runner {
   SimulatedRunner(Loop loop, Commands commands) {
     this.loop = loop;
     this.commands = commands;
+    commands.prepared = 0;
   }
 
   @Override
@@ -35,6 +41,31 @@ final class SimulatedRunner implements Runner {
     Command run = command(launch, onExit);
     run.setSpeed(launch.speed());
     return run;
+  }
+
+  @Override
+  public Prepared prepare(Launch launch) {
+    long sinceMicros = loop.nowMicros();
+    commands.prepared++;
+    return new Prepared() {
+      private boolean used;
+
+      @Override
+      public Run go(double speed, Consumer<Exit> onExit) {
+        discard();
+        Command run = command(launch, onExit);
+        run.advance(Math.min(loop.nowMicros() - sinceMicros, SPAWN_MICROS - EXEC_MICROS));
+        run.setSpeed(speed);
+        return run;
+      }
+
+      @Override
+      public void discard() {
+        checkState(!used, "a prepared command is used twice");
+        used = true;
+        commands.prepared--;
+      }
+    };
   }
 
   private Command command(Launch launch, Consumer<Exit> onExit) {
@@ -93,7 +124,7 @@ final class SimulatedRunner implements Runner {
     private final Consumer<Exit> onExit;
     private final LongSupplier useMb;
     private final boolean computes;
-    private final long beganAtMicros = loop.nowMicros() + SPAWN_MICROS;
+    private long beganAtMicros = loop.nowMicros() + SPAWN_MICROS;
     private int code;
     private double remainingMicros;
     private double keptFromCpuMicros;
@@ -117,6 +148,11 @@ final class SimulatedRunner implements Runner {
       this.useMb = useMb;
       this.code = code;
       this.onExit = onExit;
+    }
+
+    void advance(long micros) {
+      beganAtMicros -= micros;
+      remainingMicros -= (double) micros;
     }
 
     @Override

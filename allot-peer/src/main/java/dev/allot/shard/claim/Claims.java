@@ -161,6 +161,16 @@ public final class Claims {
     report.outcomes().forEach(outcome -> receive(worker, outcome));
   }
 
+  /** Ends a claim that was granted in this term, and that its worker has never been sent. */
+  public void takeBack(PeerId worker, Assignment unsent) {
+    receive(worker, Outcome.givenBack(unsent.task(), unsent.claim(), null, null));
+  }
+
+  /** Whether the worker has left a notice unanswered, and has not been heard from since. */
+  public boolean absent(PeerId worker) {
+    return outbox.absent(worker);
+  }
+
   /**
    * Takes back all that was granted to peers that the view no longer has. Answers whether any was.
    */

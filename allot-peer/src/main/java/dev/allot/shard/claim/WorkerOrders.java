@@ -12,9 +12,10 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiConsumer;
 
 /**
- * What a shard has to tell its workers. Nothing leaves before the batch that it rests on is
+ * What a shard has to tell its workers. No order leaves before the batch that it rests on is
  * committed.
  */
 public final class WorkerOrders {
@@ -25,6 +26,7 @@ public final class WorkerOrders {
   private final int shard;
   private final ShardBatch batch;
   private final Router router;
+  private final RollCall rollCall;
   private Map<PeerId, WorkerMessage.Orders> orders = new LinkedHashMap<>();
 
   private final Runnable onRoom;
@@ -34,12 +36,19 @@ public final class WorkerOrders {
   private long unsentChars;
   private int unsentSeals;
 
-  public WorkerOrders(int shard, ShardBatch batch, Router router, Runnable onRoom, Loop loop) {
+  public WorkerOrders(
+      int shard,
+      ShardBatch batch,
+      Router router,
+      Runnable onRoom,
+      BiConsumer<PeerId, Assignment> takeBack,
+      Loop loop) {
     this.onRoom = onRoom;
     this.loop = loop;
     this.shard = shard;
     this.batch = batch;
     this.router = router;
+    rollCall = new RollCall(shard, router, loop, takeBack);
   }
 
   WorkerMessage.Orders to(PeerId worker) {
@@ -54,6 +63,7 @@ public final class WorkerOrders {
   /** Large tasks go in several messages: one too large for a link would be lost again and again. */
   void assign(PeerId worker, Assignment assignment) {
     to(worker).assignments().add(assignment);
+    rollCall.assigned(worker, assignment);
     assignedChars += TaskRules.size(assignment.request());
     if (assignedChars >= MAX_CHARS) {
       seal();
@@ -65,7 +75,7 @@ public final class WorkerOrders {
    * overtake the assignment, or an older standing, that waits for one.
    */
   void regrade(PeerId worker, long claim, Standing standing) {
-    if (unsentSeals > 0 || !orders.isEmpty()) {
+    if (unsentSeals > 0 || !orders.isEmpty() || rollCall.holdsOrdersFor(worker)) {
       to(worker).renewals().add(new WorkerMessage.Renewal(claim, 0, standing));
       return;
     }
@@ -97,6 +107,23 @@ public final class WorkerOrders {
     return unsentChars >= MAX_UNSENT_CHARS;
   }
 
+  /** Call it once the batch is appended. */
+  public void announce() {
+    rollCall.announce();
+  }
+
+  public boolean answered(PeerId worker, long upToClaim) {
+    return rollCall.answered(worker, upToClaim);
+  }
+
+  boolean absent(PeerId worker) {
+    return rollCall.absent(worker);
+  }
+
+  public void tick() {
+    rollCall.tick();
+  }
+
   public void seal() {
     int chars = assignedChars;
     assignedChars = 0;
@@ -108,7 +135,7 @@ public final class WorkerOrders {
       batch.afterCommit(
           () -> {
             unsentSeals--;
-            sealed.forEach(router::send);
+            sealed.forEach(rollCall::send);
             if (full()) {
               onRoom.run();
             }

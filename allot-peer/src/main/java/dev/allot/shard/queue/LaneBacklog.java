@@ -135,6 +135,9 @@ public final class LaneBacklog implements Backlog {
 
     @Override
     public boolean shuns(PeerId worker, int fittingPeers) {
+      if (claims.absent(worker)) {
+        return true;
+      }
       if (queue.failing != null
           && queue.failing.avoids(worker, fittingPeers, queue.running, loop.nowMs())) {
         return true;

@@ -167,7 +167,7 @@ class BorrowingStoriesTest {
   }
 
   @Test
-  void aPeerThatHasDiedIsSentFewClaimsHoweverManyLanesWake() {
+  void aPeerThatHasDiedIsSentNoClaimHoweverManyLanesWake() {
     Map<String, Lanes.Node> lanes = new HashMap<>();
     IntStream.range(0, 500).forEach(i -> lanes.put("l" + i, lane(1)));
     Stage stage = new Stage(2, lanes, peers(8, 8));
@@ -177,7 +177,7 @@ class BorrowingStoriesTest {
         stage.submit(lanes.keySet().stream().map(lane -> sleep(lane, 100).withKey("k")).toList());
     stage.world.runForMs(40_000);
 
-    assertThat(ids).filteredOn(id -> stage.task(id).attempts() > 1).hasSizeBetween(1, 2 * 16);
+    assertThat(ids).allMatch(id -> resultOf(stage.task(id)).attempt() == 1);
   }
 
   @Test

@@ -39,6 +39,11 @@ enum PlantedBug {
       "worker/ShardLink", "claim > highestClaim", "true", Promise.ONE_RESULT),
   FORGET_A_TASK_ENDED_BY_A_SHUTDOWN(
       "worker/ShardLink", "abandoned.add(claim);", "", Promise.ONE_RESULT),
+  SEND_A_CLAIM_THAT_IS_TAKEN_BACK(
+      "shard/claim/RollCall",
+      "orders.assignments().removeIf(called::unanswered);",
+      "",
+      Promise.ONE_RESULT),
   CHARGE_TWICE(
       "ledger/Purse",
       "charges.move(charge);",
