@@ -135,13 +135,25 @@ public final class LanePart {
       return;
     }
     meter.ended(outcome);
-    if (outcome.kind() == Outcome.Kind.RAN && outcome.ending() == Task.State.FAILED) {
+    boolean failed = outcome.kind() == Outcome.Kind.RAN && outcome.ending() == Task.State.FAILED;
+    if (failed && claim.failures() > 0) {
+      queue.failingPeers().failedAgain(nowMs);
+    } else if (failed) {
       queue.failingPeers().failed(worker, nowMs);
     } else if (outcome.ending() == Task.State.SUCCEEDED && queue.failing != null) {
       queue.failing.succeeded(worker, nowMs);
       failing.remove(worker);
-      for (PeerId suspect : queue.failing.standingOut(MAX_FAILING_SHOWN - failing.size())) {
-        failing.putIfAbsent(suspect, new Failing(suspect, queue.key().job(), nowMs));
+    }
+    if (queue.failing != null) {
+      blame(queue.failing.standingOut(), queue.key().job(), nowMs);
+    }
+  }
+
+  private void blame(List<PeerId> suspects, String job, long nowMs) {
+    failing.values().removeIf(each -> each.job().equals(job) && !suspects.contains(each.worker()));
+    for (PeerId suspect : suspects) {
+      if (failing.size() < MAX_FAILING_SHOWN) {
+        failing.putIfAbsent(suspect, new Failing(suspect, job, nowMs));
       }
     }
   }

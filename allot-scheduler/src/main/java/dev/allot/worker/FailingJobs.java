@@ -29,7 +29,8 @@ final class FailingJobs {
   }
 
   void note(Assignment assignment, Outcome outcome) {
-    if (outcome.kind() == Outcome.Kind.RAN && outcome.ending() == Task.State.FAILED) {
+    boolean failed = outcome.kind() == Outcome.Kind.RAN && outcome.ending() == Task.State.FAILED;
+    if (failed && assignment.attempt() == 1) {
       streaks.merge(Job.of(assignment), 1, Integer::sum);
       if (streaks.size() > MAX_JOBS) {
         streaks.pollFirstEntry();

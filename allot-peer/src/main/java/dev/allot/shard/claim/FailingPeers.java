@@ -13,6 +13,10 @@ public final class FailingPeers {
   /** A run of failures counts against a peer if the queue's own rate makes it less likely. */
   private static final double UNLIKELY = 0.01;
 
+  // Avoiding a healthy peer costs little, but blaming it may wake somebody.
+  private static final double CHANCE_TO_BLAME = 0.001;
+  private static final int SUCCESSES_TO_BLAME = 12;
+
   /** A peer is tried again after this many results elsewhere, doubled for each further failure. */
   private static final int RESULTS_BEFORE_A_TRY = 25;
 
@@ -27,33 +31,50 @@ public final class FailingPeers {
   private long results;
   private long lastResultAtMs;
 
-  /** Failures after which the same peer succeeded, and which so were the tasks' own. */
+  /** Failures that were the tasks' own: the same peer then succeeded, or they had failed before. */
   private long forgiven;
 
-  /** A peer's failures since its last success, and when the latest was, or the latest try. */
-  private record Streak(int failures, long atResult, long atMs) {}
+  /**
+   * A peer's failures since its last success, and when the latest was, or the latest try.
+   *
+   * @param hearsay those of them that it had for other shards, beside successes that are unknown
+   */
+  private record Streak(int failures, int hearsay, long atResult, long atMs) {
+    Streak plus(int more, long result, long nowMs) {
+      return new Streak(failures + more, hearsay, result, nowMs);
+    }
+  }
 
   public void failed(PeerId worker, long nowMs) {
     Streak before = streaks.get(worker);
     if (before != null || streaks.size() < MAX_PEERS) {
-      streaks.put(worker, new Streak(before == null ? 1 : before.failures() + 1, results, nowMs));
+      streaks.put(
+          worker,
+          before == null ? new Streak(1, 0, results, nowMs) : before.plus(1, results, nowMs));
     }
+    results++;
+    lastResultAtMs = nowMs;
+  }
+
+  /** A job's last tasks are often its bad ones, which then fail on one peer after another. */
+  public void failedAgain(long nowMs) {
+    forgiven++;
     results++;
     lastResultAtMs = nowMs;
   }
 
   /** The worker has seen the job fail more than once, for this shard or for others. */
   public void warned(PeerId worker, long nowMs) {
-    if (!streaks.containsKey(worker)) {
-      failed(worker, nowMs);
-      failed(worker, nowMs);
+    if (streaks.size() < MAX_PEERS
+        && streaks.putIfAbsent(worker, new Streak(2, 2, results, nowMs)) == null) {
+      results += 2;
+      lastResultAtMs = nowMs;
     }
   }
 
   /** Notes a grant, so that a peer is tried with one task. Answers whether it is known to fail. */
   boolean tries(PeerId worker, long nowMs) {
-    return streaks.computeIfPresent(worker, (_, old) -> new Streak(old.failures(), results, nowMs))
-            != null
+    return streaks.computeIfPresent(worker, (_, old) -> old.plus(0, results, nowMs)) != null
         || streaks.size() >= MAX_PEERS;
   }
 
@@ -76,16 +97,24 @@ public final class FailingPeers {
         && unlikely(streak);
   }
 
-  /** Up to {@code most} peers that have failed again and again, while others succeed. */
-  public List<PeerId> standingOut(int most) {
-    if (most <= 0 || streaks.isEmpty() || successes < 3L * streaks.size()) {
+  /** The peers whose failures the queue's other results cannot explain, for an operator to see. */
+  public List<PeerId> standingOut() {
+    if (streaks.isEmpty() || successes < SUCCESSES_TO_BLAME) {
       return List.of();
     }
     return streaks.entrySet().stream()
-        .filter(entry -> entry.getValue().failures() > 1 && unlikely(entry.getValue()))
+        .filter(entry -> beyondChance(entry.getValue()))
         .map(Map.Entry::getKey)
-        .limit(most)
         .toList();
+  }
+
+  /** Such a run could have begun at any result, so a long job needs a longer one. */
+  private boolean beyondChance(Streak streak) {
+    int failures = streak.failures();
+    double others = (double) (results - failures);
+    double rate = (others - successes) / others;
+    return failures - streak.hearsay() > 1
+        && results * StrictMath.pow(rate, failures) < CHANCE_TO_BLAME;
   }
 
   private boolean unlikely(Streak streak) {

@@ -4,12 +4,15 @@ import static dev.allot.sim.stories.Stage.lane;
 import static dev.allot.sim.stories.Stage.peers;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.allot.api.PoolStatus;
 import dev.allot.api.Task;
 import dev.allot.api.TaskRequest;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** One machine of five on which commands fail at once, as with a missing mount. */
@@ -25,6 +28,24 @@ class FailingPeerStoriesTest {
 
     assertThat(count(ids, Task.State.FAILED)).isBetween(1L, 10L);
     assertThat(count(ids, Task.State.SUCCEEDED)).isEqualTo(100 - count(ids, Task.State.FAILED));
+    assertThat(blamed()).containsExactly(stage.pool.host(broken).machine().address().host());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0,5", "1,5", "2,5", "0,10", "1,10", "2,10", "2,2"})
+  void nobodyIsBlamedForJobsWithSomeBadInputs(int retries, int badOneIn) {
+    for (int job = 0; job < 10; job++) {
+      List<TaskRequest> tasks = new ArrayList<>();
+      for (int item = 0; item < 120; item++) {
+        TaskRequest task =
+            item % badOneIn == 1 ? command(retries, "false") : command(retries, "sleep", "2");
+        tasks.add(task.toBuilder().job("j" + job).key(job + "-" + item).build());
+      }
+      stage.submit(tasks);
+      stage.world.runForMs(12_000);
+
+      assertThat(blamed()).as("after job %d", job).isEmpty();
+    }
   }
 
   @Test
@@ -34,6 +55,7 @@ class FailingPeerStoriesTest {
     stage.world.runForMs(10_000);
 
     assertThat(count(ids, Task.State.SUCCEEDED)).isEqualTo(100);
+    assertThat(blamed()).containsExactly(stage.pool.host(2).machine().address().host());
   }
 
   @Test
@@ -54,6 +76,13 @@ class FailingPeerStoriesTest {
 
     assertThat(count(ids, Task.State.FAILED)).isEqualTo(2_000);
     assertThat(stage.runs(_ -> true).stream().map(Stage.Run::machine).distinct()).hasSize(5);
+  }
+
+  private List<String> blamed() {
+    return stage.<PoolStatus>call((api, reply) -> api.status(reply)).troubles().stream()
+        .map(PoolStatus.Trouble::host)
+        .distinct()
+        .toList();
   }
 
   private long count(List<String> ids, Task.State state) {
