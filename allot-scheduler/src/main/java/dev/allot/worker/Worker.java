@@ -300,7 +300,7 @@ public final class Worker {
         new Execution(context, runner, link.shard, assignment, slots, this::ended);
     link.executions.put(assignment.claim(), execution);
     boolean narrow = assignment.slots() == 1;
-    if (narrow && queue.freeSlots() <= 0 && offers.slotFreesAtOnce()) {
+    if (awaitsNextSlot(execution)) {
       held.add(execution);
       return;
     }
@@ -316,6 +316,11 @@ public final class Worker {
       links.giveBack(link, assignment.task(), assignment.claim(), obstacle);
       offers.settleSoon();
     }
+  }
+
+  /** Starting beside others costs a new speed for each of them. */
+  private boolean awaitsNextSlot(Execution execution) {
+    return execution.slots() == 1 && queue.freeSlots() <= 0 && offers.slotFreesAtOnce();
   }
 
   private @Nullable Obstacle admit(Execution execution) {
@@ -391,7 +396,7 @@ public final class Worker {
 
   private void startHeld() {
     if (held.slots() > 0 && takesWork()) {
-      held.startWhile(execution -> admit(execution) == null);
+      held.startWhile(execution -> !awaitsNextSlot(execution) && admit(execution) == null);
       reservations.askForAllowance();
     }
   }
