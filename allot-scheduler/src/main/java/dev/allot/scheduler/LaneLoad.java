@@ -26,7 +26,6 @@ final class LaneLoad {
   long demand;
   long waitingTasks;
   long lagMs;
-  boolean congested;
   boolean holdsFast;
   boolean debtor;
   @Nullable Obstacle obstacle;
@@ -51,7 +50,6 @@ final class LaneLoad {
     demand += load.demand();
     waitingTasks += load.waitingTasks();
     lagMs += load.lagMs();
-    congested |= load.congested();
     holdsFast |= load.holdsFast();
     debtor |= load.debtor();
     if (load.obstacle() != null) {

@@ -47,7 +47,6 @@ public final class ScheduledPart {
   private final Allowance allowance;
   private final Arrears arrears = new Arrears();
   private final Quota quota = new Quota();
-  private final Pace pace = new Pace();
   private final Renewals renewals;
   private final Scheduler pool;
   private final Loop loop;
@@ -355,7 +354,6 @@ public final class ScheduledPart {
     meter.tick(elapsedMs);
     PoolLoad load = pool.load();
     follow(load);
-    pace.tick(load, lane, echo, elapsedMs);
     arrears.tick(load, lane, elapsedMs);
     quota.tick(load, lane, Math.max(1, widestSlots(_ -> true)), elapsedMs);
     if (demand == 0 && !hasWaiting() && meter.claimedSlots() == 0 && allowance.settled()) {
@@ -386,7 +384,6 @@ public final class ScheduledPart {
         backlog.waitingTasks(),
         Math.max(wokeAtWallMs, meter.endedAtWallMs()),
         allowance.lagMs(),
-        meter.congested(),
         holdsFast(),
         arrears.owed(Math.min(Math.max(1, load.due(lane)), pool.sureShares().of(lane))),
         obstacle(),
@@ -507,7 +504,6 @@ public final class ScheduledPart {
     return slots <= permits.applyAsLong(line.shape())
         && (Deadlines.pays(deadlineMs(line)) || !pool.load().barred(lane))
         && !meter.windowFull()
-        && (meter.heldSlots() < pace.mostSlots() || !meter.congested())
         && backlog.canFund(slots);
   }
 
