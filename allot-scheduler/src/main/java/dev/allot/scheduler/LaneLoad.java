@@ -26,6 +26,7 @@ final class LaneLoad {
   long demand;
   long waitingTasks;
   long lagMs;
+  boolean congested;
   boolean holdsFast;
   boolean debtor;
   @Nullable Obstacle obstacle;
@@ -50,6 +51,7 @@ final class LaneLoad {
     demand += load.demand();
     waitingTasks += load.waitingTasks();
     lagMs += load.lagMs();
+    congested |= load.congested();
     holdsFast |= load.holdsFast();
     debtor |= load.debtor();
     if (load.obstacle() != null) {

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param special the parts of that demand that not every slot can meet
  * @param waitsSinceMs the wall time at which it woke, or one of its tasks last ended
  * @param lagMs how far its balance is above its float
+ * @param congested its claims queue inside the peers, and its owner is short of CPU
  * @param holdsFast it has tasks that a lender cannot squeeze
  * @param debtor it has yet to repay loans that could not be called
  * @param obstacle null unless its next task is due, and cannot start
@@ -35,6 +36,7 @@ public record LanePartLoad(
     long waitingTasks,
     long waitsSinceMs,
     long lagMs,
+    boolean congested,
     boolean holdsFast,
     boolean debtor,
     @Nullable Obstacle obstacle,

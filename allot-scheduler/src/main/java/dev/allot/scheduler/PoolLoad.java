@@ -35,6 +35,7 @@ public final class PoolLoad {
   private final LaneLoad[] lanes;
   private final Scarcity.Division dues;
   private final Shares given;
+  private final Shares starts;
   private final double[] allowed;
   private final double[] shares;
   private final double[] entitlements;
@@ -111,6 +112,7 @@ public final class PoolLoad {
     double capacity = Math.min(slots, serving + vacant);
     double earned = Scarcity.lowered(capacity, Arrays.stream(withheld).sum());
     given = scarcity.divide(tree, asked, Math.max(1, earned), withheld).shares;
+    starts = divideStarts();
     full = given.usable(Lane.ROOT) >= capacity;
     anyOverDue = IntStream.range(0, lanes.length).anyMatch(this::overDue);
     shares = new double[lanes.length];
@@ -124,6 +126,17 @@ public final class PoolLoad {
     }
     entitlements = new double[lanes.length];
     Arrays.fill(entitlements, Double.NaN);
+  }
+
+  /** Divides what the congested lanes get in all. */
+  private Shares divideStarts() {
+    double[] demand = new double[lanes.length];
+    double serving = 0;
+    for (int lane = 0; lane < lanes.length; lane++) {
+      demand[lane] = lanes[lane].congested ? (double) lanes[lane].demand : 0;
+      serving += lanes[lane].congested ? lanes[lane].serving : 0;
+    }
+    return new Shares(tree, demand, serving);
   }
 
   private static LaneLoad[] sum(Map<Integer, List<LanePartLoad>> shards, int laneCount) {
@@ -273,6 +286,11 @@ public final class PoolLoad {
   /** The rate at which allowance is delegated to the lane. */
   double share(int lane) {
     return lane < lanes.length ? shares[lane] : 0;
+  }
+
+  /** Its part of the slots that the peers' CPU lets congested lanes fill; 0 if it is not one. */
+  double shareOfStarts(int lane) {
+    return lane < lanes.length ? starts.share(lane) : 0;
   }
 
   /** The share that it would have if it asked for everything. */

@@ -47,6 +47,7 @@ public final class ScheduledPart {
   private final Allowance allowance;
   private final Arrears arrears = new Arrears();
   private final Quota quota = new Quota();
+  private final Pace pace = new Pace();
   private final Renewals renewals;
   private final Scheduler pool;
   private final Loop loop;
@@ -354,6 +355,7 @@ public final class ScheduledPart {
     meter.tick(elapsedMs);
     PoolLoad load = pool.load();
     follow(load);
+    pace.tick(load, lane, echo, elapsedMs);
     arrears.tick(load, lane, elapsedMs);
     quota.tick(load, lane, Math.max(1, widestSlots(_ -> true)), elapsedMs);
     if (demand == 0 && !hasWaiting() && meter.claimedSlots() == 0 && allowance.settled()) {
@@ -384,6 +386,7 @@ public final class ScheduledPart {
         backlog.waitingTasks(),
         Math.max(wokeAtWallMs, meter.endedAtWallMs()),
         allowance.lagMs(),
+        queuesForCpu(),
         holdsFast(),
         arrears.owed(Math.min(Math.max(1, load.due(lane)), pool.sureShares().of(lane))),
         obstacle(),
@@ -426,6 +429,10 @@ public final class ScheduledPart {
       use += entry.getCount() * pool.ring().fit(entry.getElement()).scarcity();
     }
     return use * meter.efficiency();
+  }
+
+  private boolean queuesForCpu() {
+    return meter.congested() && pool.shortOfCpu();
   }
 
   private boolean holdsFast() {
@@ -504,6 +511,7 @@ public final class ScheduledPart {
     return slots <= permits.applyAsLong(line.shape())
         && (Deadlines.pays(deadlineMs(line)) || !pool.load().barred(lane))
         && !meter.windowFull()
+        && (meter.heldSlots() < pace.mostSlots() || !queuesForCpu())
         && backlog.canFund(slots);
   }
 

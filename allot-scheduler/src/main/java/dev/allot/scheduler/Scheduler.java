@@ -42,6 +42,8 @@ public final class Scheduler {
   private final UrgentWants urgent = new UrgentWants();
   private final LaneHistory history = new LaneHistory();
 
+  private final OwnCpu ownCpu;
+
   private Ring ring;
   private SureShares sureShares;
   private long allSlots;
@@ -76,6 +78,7 @@ public final class Scheduler {
     this.guard = guard;
     this.loop = loop;
     this.random = random;
+    ownCpu = new OwnCpu(loop);
     ring = new Ring(List.of(), List.of());
     sureShares = new SureShares(tree, 0);
     load = new PoolLoad(tree, Map.of(), ring, sureShares, 0, history, loop.nowMs());
@@ -125,6 +128,11 @@ public final class Scheduler {
     return load;
   }
 
+  /** Whether a start that one lane goes without here leaves CPU that another can use. */
+  boolean shortOfCpu() {
+    return ownCpu.busy();
+  }
+
   public Ring ring() {
     return ring;
   }
@@ -168,6 +176,7 @@ public final class Scheduler {
     PoolLoad next = new PoolLoad(tree, shards, ring, sureShares, vacant, history, loop.nowMs());
     next.steadyWith(load, allSlots, loop.wallMs());
     load = next;
+    ownCpu.measure();
     vacancies = free;
     placement = null;
     takers = null;

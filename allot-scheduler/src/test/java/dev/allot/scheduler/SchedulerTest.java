@@ -198,7 +198,7 @@ class SchedulerTest {
           loads.add(
               new LanePartLoad(
                   team.lane, slots, slots, slots, 0, -1, 0, SLOTS, List.of(), 2_000, 0, 0, false,
-                  false, null, List.of()));
+                  false, false, null, List.of()));
         });
     rig.scheduler.hear(Map.of(0, loads), List.of());
   }
