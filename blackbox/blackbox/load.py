@@ -70,14 +70,19 @@ class Load:
             self.senders.add("canceller", 0.15, self._cancel)
 
     def keep_backlog(
-        self, lane: str, count: int, lengths_ms: tuple[int, int], commands: bool = False
+        self,
+        lane: str,
+        count: int,
+        lengths_ms: tuple[int, int],
+        commands: bool = False,
+        **options: Json,
     ) -> None:
         """Keeps `count` tasks unfinished in the lane."""
         make = self.tasks.command if commands else self.tasks.synthetic
 
         def top_up(client: Client, rng: random.Random) -> None:
             missing = 0 if self._in_doubt else count - len(self.unfinished(lane))
-            tasks = [make(lane, rng.randint(*lengths_ms)) for _ in range(missing)]
+            tasks = [make(lane, rng.randint(*lengths_ms), **options) for _ in range(missing)]
             if tasks:
                 self.send(client, rng.choice(self.urls), tasks)
 
@@ -143,6 +148,18 @@ class Load:
             self.client.get(url, "/v1/status")
         self.client.named(AUDITOR).get(rng.choice(self.urls), "/v1/jobs")
         self.client.named(AUDITOR).get(rng.choice(self.urls), "/v1/usage")
+        for by in ("lane", "job", "submitter"):
+            self.client.named(AUDITOR).get(rng.choice(self.urls), "/v1/charges", by=by)
+        self._list_tasks(rng)
+
+    def _list_tasks(self, rng: random.Random) -> None:
+        """Reads each page through another peer."""
+        query = {"limit": "500"} | self._feed_scope
+        while True:
+            call = self.client.named(AUDITOR).get(rng.choice(self.urls), "/v1/tasks", **query)
+            if "next" not in call.reply:
+                return
+            query = query | {"after": call.reply["next"]}
 
     def _submit_at(self, index: int, url: str, lanes: list[str]) -> None:
         def submit(client: Client, rng: random.Random) -> None:

@@ -128,6 +128,9 @@ CHECKS: list[Check] = [
     monitoring.status_counts_real_slots,
     monitoring.metrics_account_for_tasks,
     monitoring.metrics_agree_with_ledger,
+    monitoring.charges_add_up,
+    monitoring.listing_has_every_task,
+    monitoring.only_faulty_peers_are_blamed,
     expectations_held,
     run_was_whole,
 ]

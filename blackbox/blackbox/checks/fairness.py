@@ -89,13 +89,18 @@ def floods_follow_weights(history: History) -> Iterator[str]:
                 yield f"{lane} is {error:+.1%} off its share until {history.when(window.at)}"
 
 
+def _is_off(window: Mark, got: float, due: float) -> bool:
+    """A lane that is `repaid` for a wait may have more than its due, and no less."""
+    return got / due < 1 - TOLERANCE or (got / due > 1 + TOLERANCE and "repaid" not in window.data)
+
+
 def lanes_get_their_due(history: History) -> Iterator[str]:
     """A `due` window gives the slots that lanes should use, worked out from the manual's rules."""
     for window in history.marks("due"):
         since = window.data["since"]
         for lane, due in window.data["slots"].items():
             used = slot_seconds(history, lane, since, window.at) / (window.at - since)
-            if abs(used / due - 1) > TOLERANCE:
+            if _is_off(window, used, due):
                 yield f"{lane or 'all'} had {used:.2f} slots, not {due}, from {history.when(since)}"
 
 
@@ -128,7 +133,7 @@ def devices_follow_weights(history: History) -> Iterator[str]:
                 if is_under(task["lane"], lane)
                 and {"devices", "needs"} & set(history.request(task))
             )
-            if abs(held_s / length_s / due - 1) > TOLERANCE:
+            if _is_off(window, held_s / length_s, due):
                 yield f"{lane or 'all lanes'} held {held_s / length_s:.2f} GPUs, not {due}"
 
 

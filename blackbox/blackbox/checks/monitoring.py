@@ -1,11 +1,14 @@
 """What the peers tell Prometheus and operators, against the ledger and the pool's size."""
 
+import itertools
 import math
+from collections import Counter
 from collections.abc import Iterator
 
 from blackbox.history import History
 from blackbox.metrics import series
 from blackbox.record import Call
+from blackbox.tasks import is_in_feed
 
 
 def _by_shard(scrape: Call, name: str) -> dict[str, float]:
@@ -50,3 +53,51 @@ def status_counts_real_slots(history: History) -> Iterator[str]:
     for call in history.replies("/v1/status"):
         if (used := call.reply.get("slots_in_use", 0)) > (slots := call.reply["slots"]):
             yield f"{history.cite(call)} has {used} of {slots} slots in use"
+
+
+def _lanes_stay(history: History) -> bool:
+    """Whether every lane kept its name and its results, and the record has all their tasks."""
+    reshaped = any("force" in call.query for call in history.calls if call.method == "PUT")
+    partial = history.marks("unrecorded", "flooded", "forced", "aged")
+    return history.own_pool and not reshaped and not partial
+
+
+def charges_add_up(history: History) -> Iterator[str]:
+    """By lane, job or submitter, the report has each lane's finished tasks and their charges."""
+    due = Counter[tuple[str, str]]()
+    for task in history.finished.values():
+        due[task["lane"], "tasks"] += 1
+        due[task["lane"], "charged_ms"] += task["result"]["charged_ms"]
+    # The report begins with the upgrade.
+    upgraded = any(mark.data.get("earlier_release") for mark in history.marks("launch"))
+    judged = history.common_clock and _lanes_stay(history) and not upgraded
+    for call in history.closing_replies("/v1/charges") if judged else []:
+        said = Counter[tuple[str, str]]()
+        for row, name in itertools.product(call.reply["rows"], ("tasks", "charged_ms")):
+            said[row["lane"], name] += row[name]
+        for (lane, name), count in due.items():
+            if said[lane, name] != count:
+                yield f"by {call.query['by']}, {lane} has {said[lane, name]} {name}, not {count}"
+
+
+def listing_has_every_task(history: History) -> Iterator[str]:
+    """Once all work has ended, the pages of the task list hold each task once, as it ended."""
+    pages = history.closing_replies("/v1/tasks")
+    if not pages or not _lanes_stay(history):
+        return
+    listed = Counter((task["id"], task["state"]) for page in pages for task in page.reply["tasks"])
+    for id, task in history.finished.items():
+        if (times := listed[id, task["state"]]) != 1 and is_in_feed(task, pages[0].query):
+            yield f"task {id} is listed {times} times as {task['state']}"
+
+
+def only_faulty_peers_are_blamed(history: History) -> Iterator[str]:
+    """The status says that a peer fails tasks only if some failed there for want of a file."""
+    faulty = {effect.host for effect in history.effects if effect.phase == "fail"}
+    blames = {
+        trouble["host"]: f"{history.cite(call)}: {trouble}"
+        for call in reversed(history.replies("/v1/status") if history.own_pool else [])
+        for trouble in call.reply.get("troubles", [])
+        if "fails tasks" in trouble["what"] and trouble["host"] not in faulty
+    }
+    yield from blames.values()

@@ -69,3 +69,12 @@ def first_gap(spans: Iterable[tuple[float, float]], since: float, until: float) 
         if begin <= covered:
             covered = max(covered, end)
     return covered if covered < until else None
+
+
+def covered_s(spans: Iterable[tuple[float, float]], since: float, until: float) -> float:
+    """How much of the time between the two lies in some span."""
+    total_s = 0.0
+    for begin, end in sorted(spans):
+        total_s += max(0, min(end, until) - max(begin, since))
+        since = max(since, end)
+    return total_s

@@ -4,7 +4,7 @@ import math
 from collections import defaultdict
 from collections.abc import Iterator
 
-from blackbox.checks.overlap import Use, peak, slots_at_starts
+from blackbox.checks.overlap import Use, covered_s, peak, slots_at_starts
 from blackbox.checks.runs import SPEED_ROUNDING
 from blackbox.history import History, given_s, service_s, span, suspended_ms
 from blackbox.record import Json
@@ -122,9 +122,30 @@ def sure_share_is_never_slowed(history: History) -> Iterator[str]:
                 yield f"{lane} asked for {most} of {sure:.1f} at {history.when(slow)}: {task}"
 
 
+def _bound_lenders(history: History, task: Json) -> list[tuple[float, float]]:
+    """When other lanes ran tasks on its peer that are wide, or that fit only some peers."""
+    return [
+        span(other)
+        for other in history.finished.values()
+        if "started_at_ms" in other["result"]
+        if other["result"]["peer"] == task["result"]["peer"] and other["lane"] != task["lane"]
+        if history.slots(other) > 1 or {"needs", "devices"} & set(history.request(other))
+    ]
+
+
+def _starved_too_long(history: History, task: Json) -> float:
+    """How long it had under a tenth of its speed, or 0 if that is excused."""
+    lows = [(a, b) for a, b, speed in history.stretches(task) if speed < FLOOR * 0.98]
+    low_s = sum(b - a for a, b in lows) - suspended_ms(task) / 1000
+    if low_s <= NEWS_S:
+        return 0
+    lenders = _bound_lenders(history, task)
+    filled_s = sum(covered_s(lenders, *low) for low in lows)
+    return low_s if low_s > NEWS_S + min(filled_s, FILLED_S) else 0
+
+
 def borrowers_keep_a_tenth(history: History) -> Iterator[str]:
     """While its lane's sure share pays for that, and no lenders have to fill its peer."""
-    most_s = NEWS_S + (FILLED_S if history.marks("must-fill") else 0)
     sizes = _pool_sizes(history) if history.common_clock else []
     for lane, sure in _sure_slots(history, min(sizes)).items() if sizes else []:
         runs = [task for task in history.runs if task["lane"] == lane]
@@ -135,8 +156,7 @@ def borrowers_keep_a_tenth(history: History) -> Iterator[str]:
         if peak(floors)[0] > sure:
             continue
         for task in (task for task in runs if task["result"].get("slowed_ms")):
-            low_s = sum(b - a for a, b, speed in history.stretches(task) if speed < FLOOR * 0.98)
-            if (low_s := low_s - suspended_ms(task) / 1000) > most_s:
+            if low_s := _starved_too_long(history, task):
                 yield f"it had under a tenth of its speed for {low_s:.1f} s: {task}"
 
 

@@ -51,3 +51,8 @@ def idle_seconds(cpus: list[int]) -> float:
     rows = (line.split() for line in Path("/proc/stat").read_text().splitlines())
     ticks = sum(int(row[4]) + int(row[5]) for row in rows if row[0] in names)
     return ticks / os.sysconf("SC_CLK_TCK") / len(cpus)
+
+
+def is_short() -> bool:
+    """Whether more threads wanted a CPU in the last minute than the machine has."""
+    return os.getloadavg()[0] > (os.cpu_count() or 1)

@@ -1,6 +1,7 @@
 """A lane borrows the whole pool for long commands, and the lane that owns most of it comes back."""
 
 import re
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 from blackbox.checks.lanes import SPREADS_S
@@ -48,7 +49,6 @@ def share_back(stage: Stage) -> None:
 def backlog_back(stage: Stage) -> None:
     """The owner comes back with a backlog of short and of wide tasks, and keeps its share."""
     borrow_all(stage, 75)
-    stage.recorder.mark("must-fill")
     stage.finish(stage.store_promptly([stage.tasks.metered("owner", 1, slots=4)], AT_ONCE_S))
     stage.load.keep_backlog("owner", 80, (200, 800))
     # The borrower first repays what it had while the owner woke, which a short window would show.
@@ -172,7 +172,10 @@ def lane_runs_to_completion(stage: Stage) -> None:
     stage.require_held("owner", first, "slots", "slowed|suspend")
     stage.finish(ids)
     # The owner first makes up for its wait, which the promised 10 minutes would not show.
-    stage.hold_due({"owner": 9, "borrower": 3}, after_s=25, for_s=60)
+    since = now()
+    time.sleep(25)
+    stage.recorder.mark("due", since=since, slots={"owner": 9, "": 12}, repaid=True)
+    stage.hold_due({"owner": 9, "borrower": 3}, after_s=0, for_s=60)
 
 
 @scenario(peers=3, tree=PAIR)

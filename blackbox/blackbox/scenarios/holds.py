@@ -48,10 +48,11 @@ def _call_back_gpus(stage: Stage, gpus: int, wish: Json) -> None:
         stage.store([user(lane, stage.rng.randint(700, 1300)) for _ in range(count * gpus)])
     stage.finish(holders)
     # The owner first makes up for its wait, which the promised 10 minutes would not show.
-    time.sleep(25)
-    since = now()
-    time.sleep(25)
-    stage.recorder.mark("devices-due", since=since, held={"owner": gpus * 0.75, "": gpus})
+    for first in ({"repaid": True}, {}):
+        since = now()
+        time.sleep(25)
+        held = {"owner": gpus * 0.75, "": gpus}
+        stage.recorder.mark("devices-due", since=since, held=held, **first)
 
 
 @scenario(peers=3, tree=TRIO)

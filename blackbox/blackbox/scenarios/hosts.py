@@ -1,11 +1,16 @@
 """What a host's operator and its routine jobs do while tasks run."""
 
 import shutil
+import time
 from pathlib import Path
 
 from blackbox.record import Json
 from blackbox.rig.sandbox import system
 from blackbox.scenarios.stage import Stage, scenario
+
+# How long peers may take to see a change to an account's groups.
+GROUPS_S = 10
+PEER_MB = 1024
 
 
 def _own_accounts(stage: Stage) -> None:
@@ -60,21 +65,60 @@ def personal_accounts(stage: Stage) -> None:
     _add_user("ann", "--create-home", "--home-dir", str(home), "--groups", "people")
     ann = stage.team("ann-laptop", "batch", account="ann")
 
-    def run(state: str, **result: Json) -> None:
+    def send(output: str) -> list[str]:
         work = 'id -Gn; echo "$HOME"; touch ~/made'
         requests = [stage.tasks.command("batch", 100, work=work) for _ in range(12)]
-        stage.load.spared.update(request["key"] for request in requests)
-        foretold = [stage.foretell(request, state, **result) for request in requests]
+        foretold = [stage.foretell(request, "succeeded", output=output) for request in requests]
         call = stage.load.send(ann, stage.pool.urls[0], foretold)
-        stage.finish([outcome["id"] for outcome in call.reply["tasks"]])
+        return [outcome["id"] for outcome in call.reply["tasks"]]
 
-    run("succeeded", output=f"^ann people\n{home}\n")
+    stage.finish(send(f"^ann people\n{home}\n"))
     system("usermod", "--append", "--groups", "project", "ann")
-    run("succeeded", output="^ann people project\n")
+    stage.finish(send("^ann people project\n"))
     system("usermod", "--groups", "project", "ann")
-    run("failed", exit_code=126, reason="--allow-account ann")
+    time.sleep(GROUPS_S)
+    unwelcome = send("^ann people\n")
+    stage.require_cause(unwelcome[0], "no_eligible_peer")
+    system("usermod", "--groups", "people", "ann")
+    stage.finish(unwelcome)
 
     forged = {"lane": "batch", "command": ["true"], "sender": {"name": "x", "account": "ann"}}
     for client in (stage.pool.client, stage.team("team", "batch")):
         call = client.submit(stage.pool.urls[0], [forged])
         stage.require("tokens", call.status == 400, f"no client names an account: {call.reply}")
+
+
+@scenario(peers=3)
+def same_pid_files(stage: Stage) -> None:
+    """Tasks of four lanes each keep their id in a shared folder, in a file named by their pid."""
+    folder = stage.folder / "tmp"
+    folder.mkdir()
+    folder.chmod(0o1777)
+    stage.found()
+    work = f"""file={folder}/$host.$$; echo "$me" >$file; sleep 3
+        [ "$(cat $file)" = "$me" ] && rm $file || exit 9"""
+    for _ in range(2):
+        requests = [stage.tasks.command(lane, 0, work=work) for lane in stage.lanes * 6]
+        stage.finish(stage.store(requests))
+
+
+@scenario(peers=3)
+def memory_leftovers(stage: Stage) -> None:
+    """One lane's tasks are killed with full `/dev/shm`s, or fill a tmpfs. Another lane's fit."""
+    tmpfs = stage.folder / "tmp"
+    tmpfs.mkdir()
+    system("mount", "-t", "tmpfs", "tmpfs", str(tmpfs))
+    for peer in stage.pool.peers:
+        peer.slots, peer.options = 4, ["--task-memory", f"{PEER_MB}M"]
+    stage.found()
+    stage.recorder.mark("unrecorded", lane="batch")
+    litter = ("submit", "--lane", "batch", "--array", "1-12", "--time-limit", "2s", "--wait")
+    for place in ("/dev/shm", *[tmpfs] * 6):
+        script = f"head -c 150M /dev/zero >{place}/$ALLOT_TASK_ID; sleep 9"
+        stage.pool.allot(*litter, "--", "sh", "-c", script)
+        stage.finish(
+            stage.store([stage.tasks.metered("web/ads", 1, {"HOLD_MB": 150}) for _ in range(12)])
+        )
+    left_mb = shutil.disk_usage(tmpfs).used >> 20
+    stage.figure(f"{left_mb} MiB were left")
+    stage.require("memory", left_mb <= 3 * PEER_MB, f"leftovers fit the peers' memory: {left_mb}")

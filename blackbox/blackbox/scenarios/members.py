@@ -4,7 +4,7 @@ import shutil
 import stat
 from dataclasses import replace
 
-from blackbox.rig import disk
+from blackbox.rig import cpu, disk
 from blackbox.rig.peer import Peer
 from blackbox.rig.pool import HEAL_S
 from blackbox.scenarios.stage import Stage, scenario
@@ -26,7 +26,11 @@ def _mark_spread(stage: Stage) -> None:
         stage.pool.await_rest()
         return not stage.pool.status(asked)["troubles"]
 
-    wait_until(at_rest, HEAL_S)
+    if cpu.is_short():
+        stage.figure("the machine was short of CPU, so slow peers were waited for")
+        wait_until(at_rest, HEAL_S)
+    else:
+        stage.pool.await_rest()
     replicas = [shard["replicas"] for shard in stage.pool.status(asked)["shards"]]
     stage.recorder.mark("spread", members=stage.pool.members(asked), replicas=replicas)
 

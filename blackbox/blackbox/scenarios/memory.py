@@ -14,6 +14,7 @@ from blackbox.scenarios.loans import (
     peer_with_slowed,
 )
 from blackbox.scenarios.stage import Stage, scenario
+from blackbox.timing import wait_until
 
 PEER_MB = 1024
 SLOT_MB = PEER_MB // PEER_SLOTS
@@ -59,7 +60,12 @@ def memory_growth(stage: Stage) -> None:
 def memory_full(stage: Stage) -> None:
     """Borrowers hold nearly all that they may. No slot idles, and the owner hears why it waits."""
     heavy, make = {"HOLD_MB": 200}, stage.tasks.metered
-    borrow(stage, [make("borrower", 18, heavy, **LARGE) for _ in range(_found(stage))])
+    borrowers = borrow(stage, [make("borrower", 20, heavy, **LARGE) for _ in range(_found(stage))])
+
+    def all_hold_it() -> bool:
+        return {e.id for e in stage.tasks.effects() if e.memory_mb == 200} == set(borrowers)
+
+    stage.require("checker", wait_until(all_hold_it, 10), "the borrowers hold their memory")
     ids = stage.store([make("owner", 5, heavy, **LARGE) for _ in range(27)])
     stage.wait(1)
     waiting = next(task["id"] for task in stage.read(ids) if task["state"] == "waiting")

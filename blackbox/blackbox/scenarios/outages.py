@@ -154,3 +154,35 @@ def _require_warning(stage: Stage, *command: str) -> None:
     warning = stage.pool.allot(*command)
     named = re.search("los[est]", warning.stdout + warning.stderr)
     stage.require("operator", bool(named), f"allot {' '.join(command)} says what could be lost")
+
+
+@scenario()
+def outage_reports(stage: Stage) -> None:
+    """One peer dies, and later three. Every report names them, and calls lost figures unknown."""
+    stage.begin()
+    pool, victims = stage.pool, stage.pick(3)
+    asked = pool.others(*victims)[0]
+
+    def require_states(peers: list[Peer], state: str) -> None:
+        seen: dict[str, str] = {}
+
+        def shown() -> bool:
+            reply = pool.client.get(asked.url, "/v1/peers").reply
+            listed = (*reply.get("gone", []), *reply.get("peers", []))
+            seen.update({member["host"]: member["state"] for member in listed})
+            return seen == {peer.host: state if peer in peers else "up" for peer in pool.peers}
+
+        stage.require("reports", wait_until(shown, 30), f"{len(peers)} are {state}: {seen}")
+        said = pool.allot("status", "--url", asked.url).stdout
+        named = all(re.search(f"^{state} .*{peer.host}", said, re.M) for peer in peers)
+        stage.require("reports", named, f"allot status names those that are {state}: {said}")
+
+    pool.kill(victims[0])
+    require_states(victims[:1], "dead")
+    pool.heal()
+    pool.kill(*victims)
+    require_states(victims, "unreachable")
+    for command, row in (("status", "backlog"), ("ledger", "spent"), ("usage", "batch")):
+        said = pool.allot(command, "--url", asked.url, "--patience", "3s").stdout
+        unknown = re.search(f"^{row} .*unknown", said, re.M)
+        stage.require("reports", bool(unknown), f"allot {command} has {row} as unknown: {said}")

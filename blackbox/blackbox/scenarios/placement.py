@@ -34,7 +34,6 @@ def labels(stage: Stage) -> None:
     founders[0].options = ["--label", "gpu"]
     latecomer.options = ["--label", "rare"]
     stage.found(founders)
-    stage.recorder.mark("must-fill")
     make = stage.tasks.synthetic
     stage.load.keep_backlog("plain", 150, (300, 700))
     stage.wait(2)
@@ -53,7 +52,6 @@ def labels(stage: Stage) -> None:
 def wide_tasks(stage: Stage) -> None:
     """Tasks that need a whole peer start on a pool full of small ones. One too wide just waits."""
     stage.found()
-    stage.recorder.mark("must-fill")
     make = stage.tasks.synthetic
     stage.load.keep_backlog("plain", 200, (300, 1000))
     stage.load.keep_backlog("special", 4, (300, 1000))

@@ -91,3 +91,16 @@ def hopeless_job(stage: Stage) -> None:
     stage.require("bad job", not shown, f"status blames no peer: {shown}")
     stage.load.keep_backlog("batch", 120, (400, 1000), commands=True)
     stage.hold_due({"batch": 40}, after_s=2, for_s=5)
+
+
+@scenario()
+def bad_items(stage: Stage) -> None:
+    """A fifth of each job's tasks fail at once on every peer. No peer may be blamed for them."""
+    stage.found()
+    for retries, job in enumerate(stage.tasks.jobs):
+        bad = [stage.rng.random() < 0.2 for _ in range(2 * JOB_SIZE)]
+        requests = [
+            stage.tasks.command("batch", 0 if each else 2000, int(each), job=job, retries=retries)
+            for each in bad
+        ]
+        stage.finish(stage.store(requests))

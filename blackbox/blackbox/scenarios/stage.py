@@ -34,6 +34,7 @@ class Scenario:
     name: str
     story: Callable[["Stage"], None]
     peers: int
+    # A tree of lanes, or a function that draws one from the seed.
     tree: Json
     by_default: bool
     # It needs CPUs to itself, or would take them from others.
@@ -52,13 +53,14 @@ def scenario(
 class Stage:
     def __init__(self, scenario: Scenario, seed: int, build: Build, folder: Path) -> None:
         self._scenario = scenario
-        self._seed = seed
+        self.seed = seed
         self.folder = folder
         self._probes: list[threading.Thread] = []
         self.rng = random.Random(seed)
-        self.lanes = list(leaf_shares(scenario.tree))
+        self.tree = scenario.tree(seed) if callable(scenario.tree) else scenario.tree
+        self.lanes = list(leaf_shares(self.tree))
         self.recorder = Recorder(folder / "record.jsonl")
-        self.pool = Pool(build, folder, self.recorder, scenario.peers, scenario.tree)
+        self.pool = Pool(build, folder, self.recorder, scenario.peers, self.tree)
         effects_file = folder / "effects"
         effects_file.touch()
         effects_file.chmod(0o666)
@@ -69,9 +71,9 @@ class Stage:
         self.recorder.mark(
             "start",
             scenario=self._scenario.name,
-            seed=self._seed,
+            seed=self.seed,
             prefix=self.tasks.prefix,
-            tree=self._scenario.tree,
+            tree=self.tree,
             hosts={peer.address: peer.host for peer in self.pool.peers},
         )
         try:
@@ -105,7 +107,7 @@ class Stage:
         """Founds the pool, with clients that only watch: all results, or `only_lane`'s."""
         self.pool.found(founders or self.pool.peers)
         urls = self.pool.urls[:MOST_PEERS_WITH_CLIENTS]
-        self.load = Load(self.pool.client, urls, self.tasks, self._seed, only_lane)
+        self.load = Load(self.pool.client, urls, self.tasks, self.seed, only_lane)
         self.load.watch([only_lane] if only_lane else self.lanes)
 
     def begin(self) -> None:

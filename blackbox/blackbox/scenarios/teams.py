@@ -120,7 +120,9 @@ def teams_apart(stage: Stage) -> None:
         own = [make("first", 500, work=f"cat {file}") for _ in range(24)]
         stage.finish(stage.store([foretell(r, "succeeded", output="^secret\n") for r in own]))
     named = foretell(make("named", 0, work="id -un"), "succeeded", output="^daemon\n")
-    stage.store([named, foretell(make("unknown", 0), "failed", reason="bin")])
+    _, unwelcome = stage.store([named, make("unknown", 0)])
+    stage.require_cause(unwelcome, "no_eligible_peer")
+    stage.ask("POST", f"/v1/tasks/{unwelcome}/cancel")
 
 
 @scenario(peers=3, tree={"lanes": {"etl": {"weight": 1}, "kept": {"weight": 1}}})

@@ -33,6 +33,21 @@ def slot_is_used(s: Sample) -> None:
     s.mark("due", 3, since=2, slots={"a": 1})
 
 
+@breaks("lanes_get_their_due")
+def lane_has_too_much(s: Sample) -> None:
+    s.mark("due", 3, since=2, slots={"a": 0.9})
+
+
+@allowed
+def lane_makes_up_for_a_wait(s: Sample) -> None:
+    s.mark("due", 3, since=2, slots={"a": 0.9}, repaid=True)
+
+
+@breaks("lanes_get_their_due")
+def lane_falls_further_behind(s: Sample) -> None:
+    s.mark("due", 3.1, since=2, slots={"a": 1}, repaid=True)
+
+
 def _usage(s: Sample, received_ms: int) -> None:
     lanes = [{"lane": "a", "received_ms": [received_ms]}]
     s.call(196, "GET /v1/usage", {"lanes": lanes}, actor=AUDITOR)

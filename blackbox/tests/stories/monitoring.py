@@ -34,3 +34,49 @@ def metrics_lose_a_charge(s: Sample) -> None:
 @breaks("status_counts_real_slots")
 def more_slots_in_use_than_there_are(s: Sample) -> None:
     s.call(5, "GET /v1/status", {"slots": 4, "slots_in_use": 5, "lanes": []})
+
+
+def _charges(s: Sample, *rows: tuple[int, int]) -> None:
+    reply = {"rows": [{"lane": "a", "tasks": tasks, "charged_ms": ms} for tasks, ms in rows]}
+    s.call(196, "GET /v1/charges", reply, actor=AUDITOR, by="job")
+
+
+@allowed
+def charges_are_split_among_jobs(s: Sample) -> None:
+    s.run(2, "a", 10, 12)
+    _charges(s, (1, 2000), (1, 1000))
+
+
+@breaks("charges_add_up")
+def charge_is_short(s: Sample) -> None:
+    _charges(s, (1, 999))
+
+
+@breaks("charges_add_up")
+def task_is_counted_twice(s: Sample) -> None:
+    _charges(s, (1, 1000), (1, 0))
+
+
+def _list(s: Sample, times: int) -> None:
+    s.call(196, "GET /v1/tasks", {"tasks": [s.task] * times}, actor=AUDITOR)
+
+
+@allowed
+def task_is_listed(s: Sample) -> None:
+    _list(s, 1)
+
+
+@breaks("listing_has_every_task")
+def task_is_not_listed(s: Sample) -> None:
+    _list(s, 0)
+
+
+@breaks("listing_has_every_task")
+def task_is_listed_twice(s: Sample) -> None:
+    _list(s, 2)
+
+
+@breaks("only_faulty_peers_are_blamed")
+def sound_peer_is_blamed(s: Sample) -> None:
+    troubles = [{"host": "peer1", "what": "fails tasks of lane a that succeed on other peers"}]
+    s.call(5, "GET /v1/status", {"slots": 4, "lanes": [], "troubles": troubles})

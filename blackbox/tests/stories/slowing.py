@@ -94,6 +94,24 @@ def starved_though_its_lane_can_pay(s: Sample) -> None:
     _call_loan(s, speed=0.05)
 
 
+def _starve_beside_wide_lender(s: Sample, lender_until: float) -> None:
+    s.retree(with_settings(TREE, "b", cap=2))
+    s.call(0, "GET /v1/status", {"slots": 2, "lanes": []})
+    for number in (2, 3):
+        s.slow(s.run(number, "a", 10, 22), 12, 20, 0)
+    s.run(4, "b", 12, lender_until, slots=2)["result"]["charged_ms"] *= 2
+
+
+@allowed
+def wide_lender_fills_the_peer(s: Sample) -> None:
+    _starve_beside_wide_lender(s, lender_until=20)
+
+
+@breaks("borrowers_keep_a_tenth")
+def starved_after_the_wide_lender_has_ended(s: Sample) -> None:
+    _starve_beside_wide_lender(s, lender_until=18)
+
+
 @breaks("no_suspend_is_kept")
 def slowed_against_its_wish(s: Sample) -> None:
     _call_loan(s, suspend=False)
