@@ -4,15 +4,18 @@ import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.databind.BeanDescription;
 import com.fasterxml.jackson.databind.DeserializationConfig;
 import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.JavaType;
 import com.fasterxml.jackson.databind.JsonDeserializer;
 import com.fasterxml.jackson.databind.JsonSerializer;
 import com.fasterxml.jackson.databind.MapperFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.SerializationConfig;
+import com.fasterxml.jackson.databind.annotation.JsonSerialize;
 import com.fasterxml.jackson.databind.deser.BeanDeserializer;
 import com.fasterxml.jackson.databind.deser.BeanDeserializerModifier;
 import com.fasterxml.jackson.databind.introspect.Annotated;
 import com.fasterxml.jackson.databind.introspect.AnnotatedClass;
+import com.fasterxml.jackson.databind.introspect.AnnotatedMethod;
 import com.fasterxml.jackson.databind.introspect.JacksonAnnotationIntrospector;
 import com.fasterxml.jackson.databind.jsontype.NamedType;
 import com.fasterxml.jackson.databind.module.SimpleModule;
@@ -21,8 +24,11 @@ import com.fasterxml.jackson.databind.ser.BeanSerializerModifier;
 import com.fasterxml.jackson.dataformat.cbor.databind.CBORMapper;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.reflect.RecordComponent;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -55,6 +61,36 @@ public final class Codec {
         .annotationIntrospector(new RecordsAsArrays())
         .disable(MapperFeature.AUTO_DETECT_IS_GETTERS)
         .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES);
+  }
+
+  /**
+   * Builds the readers and writers of these types and of all that they may hold, which takes a
+   * millisecond or more for each. Any thread may call it.
+   */
+  public void prepare(List<Class<?>> types) {
+    Set<JavaType> seen = new HashSet<>();
+    types.forEach(type -> prepare(mapper.constructType(type), seen));
+  }
+
+  private void prepare(JavaType type, Set<JavaType> seen) {
+    if (!seen.add(type)) {
+      return;
+    }
+    Class<?> raw = type.getRawClass();
+    if (type.isContainerType()) {
+      prepare(type.getContentType(), seen);
+    } else if (raw.isSealed() && raw.isInterface()) {
+      for (Class<?> member : raw.getPermittedSubclasses()) {
+        prepare(mapper.constructType(member), seen);
+      }
+    } else if (raw.isRecord()) {
+      for (RecordComponent component : raw.getRecordComponents()) {
+        prepare(mapper.constructType(component.getGenericType()), seen);
+      }
+    }
+    // Both fetch what they need eagerly, and leave it in the mapper's caches.
+    var _ = mapper.writerFor(type);
+    var _ = mapper.readerFor(type);
   }
 
   public byte[] encode(Object value) {
@@ -110,6 +146,14 @@ public final class Codec {
         return JsonFormat.Value.forShape(JsonFormat.Shape.ARRAY);
       }
       return super.findFormat(annotated);
+    }
+
+    /** Otherwise each class of list would get a writer of its own, at its first use. */
+    @Override
+    public JsonSerialize.@Nullable Typing findSerializationTyping(Annotated annotated) {
+      return annotated instanceof AnnotatedMethod getter && getter.getType().isContainerType()
+          ? JsonSerialize.Typing.STATIC
+          : super.findSerializationTyping(annotated);
     }
 
     @Override

@@ -11,11 +11,13 @@ import com.fasterxml.jackson.databind.deser.SettableBeanProperty;
 import com.fasterxml.jackson.databind.jsontype.TypeDeserializer;
 import java.io.IOException;
 import java.lang.reflect.RecordComponent;
+import java.util.function.Function;
 
 /** Reads a record from the array of its components, by place. Jackson looks each up by name. */
 final class RecordReader extends JsonDeserializer<Object> implements ResolvableDeserializer {
   private final BeanDeserializer bean;
   private final SettableBeanProperty[] components;
+  private final Function<Object[], Object> constructor;
 
   /** Null or zero, for each component. */
   private final Object[] absent;
@@ -24,6 +26,7 @@ final class RecordReader extends JsonDeserializer<Object> implements ResolvableD
     this.bean = bean;
     components = new SettableBeanProperty[bean.handledType().getRecordComponents().length];
     absent = new Object[components.length];
+    constructor = Accessors.constructor(bean.handledType());
   }
 
   @Override
@@ -52,7 +55,11 @@ final class RecordReader extends JsonDeserializer<Object> implements ResolvableD
         values[i] = components[i].deserialize(in, context);
       }
     }
-    return bean.getValueInstantiator().createFromObjectWith(context, values);
+    try {
+      return constructor.apply(values);
+    } catch (RuntimeException e) {
+      throw context.instantiationException(bean.handledType(), e);
+    }
   }
 
   @Override

@@ -12,43 +12,26 @@ import com.fasterxml.jackson.databind.ser.BeanSerializer;
 import com.fasterxml.jackson.databind.ser.ResolvableSerializer;
 import com.google.common.collect.Streams;
 import java.io.IOException;
-import java.lang.invoke.MethodHandle;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.MethodType;
 import java.lang.reflect.Method;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Function;
 
 /**
  * Writes a record as the array of its components, in the bytes that Jackson would write. Jackson
- * makes a reflective call for each component, though most are null or scalar. This makes one.
+ * makes a reflective call for each component, though most are null or scalar. This makes none.
  */
 final class RecordWriter extends JsonSerializer<Object> implements ResolvableSerializer {
-  private static final MethodType GETTER = MethodType.methodType(Object.class, Object.class);
-
   private final BeanSerializer bean;
   private final BeanPropertyWriter[] components;
-  private final MethodHandle valuesOf;
+  private final Function<Object, Object[]> valuesOf;
 
   RecordWriter(BeanSerializer bean) {
     this.bean = bean;
     components = Streams.stream(bean.properties()).toArray(BeanPropertyWriter[]::new);
-    MethodHandle values =
-        MethodHandles.identity(Object[].class).asCollector(Object[].class, components.length);
-    for (int i = 0; i < components.length; i++) {
-      values = MethodHandles.filterArguments(values, i, getter(components[i]));
-    }
-    valuesOf =
-        MethodHandles.permuteArguments(
-            values, GETTER.changeReturnType(Object[].class), new int[components.length]);
-  }
-
-  private static MethodHandle getter(BeanPropertyWriter component) {
-    try {
-      return MethodHandles.lookup()
-          .unreflect((Method) component.getMember().getMember())
-          .asType(GETTER);
-    } catch (IllegalAccessException e) {
-      throw new IllegalArgumentException(e);
-    }
+    List<Method> getters =
+        Arrays.stream(components).map(each -> (Method) each.getMember().getMember()).toList();
+    valuesOf = Accessors.getters(bean.handledType(), getters);
   }
 
   @Override
@@ -77,7 +60,7 @@ final class RecordWriter extends JsonSerializer<Object> implements ResolvableSer
   private void writeComponents(Object record, JsonGenerator out, SerializerProvider provider)
       throws IOException {
     try {
-      Object[] values = (Object[]) valuesOf.invokeExact(record);
+      Object[] values = valuesOf.apply(record);
       for (int i = 0; i < values.length; i++) {
         // A switch on types would be linked at run time, which is slow until it is compiled.
         Object value = values[i];
@@ -97,13 +80,15 @@ final class RecordWriter extends JsonSerializer<Object> implements ResolvableSer
           out.writeNumber(number.floatValue());
         } else if (value instanceof Double number) {
           out.writeNumber(number.doubleValue());
+        } else if (components[i].hasSerializer() && components[i].getTypeSerializer() == null) {
+          components[i].getSerializer().serialize(value, out, provider);
         } else {
           components[i].serializeAsElement(record, out, provider);
         }
       }
-    } catch (IOException | Error e) {
+    } catch (IOException e) {
       throw e;
-    } catch (Throwable e) {
+    } catch (Exception e) {
       throw JsonMappingException.from(out, "cannot write " + record.getClass().getName(), e);
     }
   }

@@ -1,8 +1,12 @@
 package dev.allot.codec;
 
+import static com.google.common.base.Preconditions.checkArgument;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.allot.api.Lanes;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -27,6 +31,41 @@ class CodecTest {
         .isEqualTo(earlier);
     assertThat(Codec.PLAIN.decode(Codec.PLAIN.encode(earlier), LaterReport.class))
         .isEqualTo(new LaterReport(List.of(new Later(1, 0, false), new Later(2, 0, false)), 7, 0));
+  }
+
+  private record Scalars(
+      boolean flag,
+      byte tiny,
+      char letter,
+      short small,
+      int number,
+      long large,
+      float rough,
+      double fine) {}
+
+  record Checked(int lane) {
+    Checked {
+      checkArgument(lane >= 0, "no such lane");
+    }
+  }
+
+  @Test
+  void aPrivateRecordOfEveryPrimitiveGetsJacksonsOwnBytes() throws IOException {
+    var scalars = new Scalars(true, (byte) -1, 'x', (short) 300, 7, 1L << 40, 0.5f, 0.1);
+    Codec.PLAIN.prepare(List.of(Scalars.class));
+    byte[] bytes = Codec.PLAIN.encode(scalars);
+
+    assertThat(bytes).isEqualTo(Codec.format().build().writeValueAsBytes(scalars));
+    assertThat(Codec.PLAIN.decode(bytes, Scalars.class)).isEqualTo(scalars);
+  }
+
+  @Test
+  void valuesThatARecordRefusesAreBadInput() {
+    byte[] bytes = Codec.PLAIN.encode(new Earlier(-1));
+
+    assertThatThrownBy(() -> Codec.PLAIN.decode(bytes, Checked.class))
+        .isInstanceOf(UncheckedIOException.class)
+        .hasRootCauseMessage("no such lane");
   }
 
   @Test
