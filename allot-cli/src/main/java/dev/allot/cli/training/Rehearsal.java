@@ -35,6 +35,7 @@ final class Rehearsal {
   /** Enough that code which runs once for each counts as hot at the recording peer. */
   private static final int SINGLE_COMMANDS = 400;
 
+  private static final int TASKS_OF_A_SMALL_JOB = 16;
   private static final int TASK_MS = 30;
   private static final Duration EXIT_LIMIT = Duration.ofMinutes(1);
 
@@ -132,9 +133,14 @@ final class Rehearsal {
     TaskRequest filler =
         TaskRequest.builder("bulk/a").job("filler").command(List.of("sleep", "600")).build();
     client.submit(Collections.nCopies(pool.peers().size() * SLOTS, filler));
+    String token = requireNonNull(client.admin().createToken("team", "quick").token());
+    var team = new AllotClient(new ClientConfig(client.config().urls(), token));
     for (int task = 0; task < SINGLE_COMMANDS; task++) {
-      var echo = TaskRequest.command("quick", null, List.of("echo", "hello"));
-      client.task(requireNonNull(client.submit(echo).id()), Duration.ofMillis(TASK_MS));
+      String job = "job-" + task / TASKS_OF_A_SMALL_JOB;
+      var echo = TaskRequest.builder("quick").job(job).command(List.of("echo", "hello")).build();
+      int count = task % TASKS_OF_A_SMALL_JOB == 0 ? TASKS_OF_A_SMALL_JOB : 1;
+      String last = team.submit(Collections.nCopies(count, echo)).getLast().id();
+      team.task(requireNonNull(last), Duration.ofMillis(TASK_MS));
     }
     client.cancelJob("bulk/a", "filler");
   }

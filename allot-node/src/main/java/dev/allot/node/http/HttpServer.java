@@ -50,7 +50,7 @@ public final class HttpServer implements AutoCloseable {
     return (tls == null ? "http://" : "https://") + bound;
   }
 
-  private void accept(Channel channel, @Nullable SslContext tls) {
+  void accept(Channel channel, @Nullable SslContext tls) {
     if (!accounts.opened(channel)) {
       log.sayRarely(
           "connections",
