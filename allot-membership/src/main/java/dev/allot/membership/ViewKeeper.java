@@ -74,6 +74,7 @@ public final class ViewKeeper implements Membership {
     tickedAtMs = self.nowMs();
     self.afterMs(Heartbeats.TICK_MS, this::tick);
     parts.health.ticked(tickedAtMs, elapsedMs - Heartbeats.TICK_MS);
+    parts.sluggishness.ticked(elapsedMs - Heartbeats.TICK_MS);
     parts.refresher.tick();
     if (!self.admitted()) {
       if (parts.joiner.recovering()) {

@@ -36,6 +36,7 @@ public final class Sluggishness {
   private final long[] roundTripsMs = new long[SAMPLES];
   private int next;
   private long ownMs = UNKNOWN;
+  private long tickLateMs;
   private long warmAtMs = NEVER;
   private long lateSinceMs = NEVER;
   private long quickestSinceMs;
@@ -52,9 +53,14 @@ public final class Sluggishness {
     warmAtMs = loop.nowMs() + WARM_UP_MS;
   }
 
+  /** A throttled peer runs in bursts, and a round trip may fit into one. Its timer shows the gaps. */
+  public void ticked(long latenessMs) {
+    tickLateMs = Math.max(0, latenessMs);
+  }
+
   /** Only within a zone, as distance is no fault. */
   void add(long roundTripMs) {
-    roundTripsMs[next] = Math.max(0, roundTripMs);
+    roundTripsMs[next] = Math.max(0, roundTripMs) + tickLateMs;
     next = (next + 1) % SAMPLES;
     quickestSinceMs = Math.min(quickestSinceMs, roundTripMs);
   }

@@ -45,6 +45,18 @@ class SluggishnessTest {
   }
 
   @Test
+  void aThrottledPeerIsSlowThoughItsRoundTripsFitIntoItsBursts() {
+    own.ticked(50);
+    loop.cpuShare = 0.5;
+    beat(10_000, 1, 1);
+    assertThat(own.slow()).isFalse();
+
+    loop.cpuShare = 0.05;
+    beat(3_000, 1, 1);
+    assertThat(own.slow()).isTrue();
+  }
+
+  @Test
   void aNewMemberIsNotSlowWhileItWarmsUp() {
     own.admitted();
     beat(9_000, 340, 340);
