@@ -1,7 +1,10 @@
 package dev.allot.scheduler;
 
+import dev.allot.env.PeerId;
 import dev.allot.ledger.Purse;
 import dev.allot.task.Standing;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.function.Function;
 
 /** Keeps a lane part's workers in allowance, and tells them how each run stands. */
@@ -17,8 +20,15 @@ final class Renewals {
   /** A weight that has changed by less than this part is not worth a message. */
   private static final double NOTICEABLE = 0.1;
 
+  /**
+   * Weights swing after a fault, and on a large pool each swing is a message for each run. So for
+   * this long for each worker just told, only a weight that has doubled or halved is worth another.
+   */
+  private static final long REST_PER_WORKER_MS = 8;
+
   private final Meter meter;
   private final Backlog backlog;
+  private long restUntilMs = Long.MIN_VALUE;
 
   Renewals(Meter meter, Backlog backlog) {
     this.meter = meter;
@@ -26,6 +36,8 @@ final class Renewals {
   }
 
   void renew(Function<Run, Standing> standingOf, boolean topUps, long nowMs) {
+    boolean resting = nowMs < restUntilMs;
+    Set<PeerId> regraded = new HashSet<>();
     for (Run run : meter.runs()) {
       // One that has no allowance has not started, and gets none until its worker asks.
       if (run.state == Run.State.SILENT || (run.allowanceMs == 0 && !run.missedTopUp)) {
@@ -35,12 +47,17 @@ final class Renewals {
       long usedMs = Math.round(run.usedMs(nowMs));
       long leftMs = run.allowanceMs - usedMs;
       boolean low = topUps && leftMs < run.slots * TOP_UP_BELOW_MS;
-      if (low || run.missedTopUp || (matters(run, standing) && oldEnough(run, nowMs))) {
+      boolean regrade = matters(run, standing, resting) && oldEnough(run, nowMs);
+      if (regrade) {
+        regraded.add(run.worker);
+      }
+      if (low || run.missedTopUp || regrade) {
         run.told = standing;
         backlog.renew(run, standing, low ? aheadMs(run, usedMs) - leftMs : 0);
         run.missedTopUp = false;
       }
     }
+    restUntilMs = Math.max(restUntilMs, nowMs + REST_PER_WORKER_MS * regraded.size());
   }
 
   /** A run that has been long will probably go on, and larger top-ups take fewer messages. */
@@ -49,7 +66,7 @@ final class Renewals {
   }
 
   /** Weights over 1 differ in nothing until a run is slowed. */
-  private static boolean matters(Run run, Standing now) {
+  private static boolean matters(Run run, Standing now, boolean resting) {
     Standing told = run.told;
     if (!run.shape.slowable()) {
       return false;
@@ -57,7 +74,8 @@ final class Renewals {
     if (told == null || told.firm() != now.firm()) {
       return true;
     }
-    return Math.abs(now.weight() - told.weight()) > NOTICEABLE * told.weight()
+    double least = resting ? Math.min(now.weight(), told.weight()) : NOTICEABLE * told.weight();
+    return Math.abs(now.weight() - told.weight()) > least
         && (Math.min(now.weight(), told.weight()) < 1 || !run.atFullSpeed());
   }
 
