@@ -49,6 +49,7 @@ final class Allowance {
   private double sure;
   private double boundMs;
   private double deepestMs;
+  private double commonLagMs;
   private double echoLagMs;
   private double siblingsLagMs;
   private double siblingsHeld;
@@ -105,6 +106,7 @@ final class Allowance {
     anyOverDue = load.anyOverDue();
     sure = sureShare;
     boundMs = boundMs(Math.max(load.due(lane), backlogged ? 0 : entitlement));
+    commonLagMs = load.commonLagMs() * load.due(lane);
     // Arrears are repaid by going without loans, and must not be repaid from its share as well.
     deepestMs = load.stuck(lane) || load.barred(lane) ? Deadlines.MARGIN_MS * laneShare : boundMs;
     echoLagMs = echo == null || total.demand == 0 ? Double.NaN : (double) echo.lagMs();
@@ -281,9 +283,13 @@ final class Allowance {
     return !meter.congested() || (anyOverDue && meter.claimedSlots() + 1 <= target);
   }
 
-  /** One lane part may be behind while its lane is not. */
+  /**
+   * One lane part may be behind while its lane is not. And after a crash every lane is credited
+   * with its lost runs, which gives none of them a claim on another's slots.
+   */
   private boolean laneOverdue(double held) {
-    double laneTarget = entitlement + laneLagMs / Purse.DEPOSIT_MS;
+    double ownMs = Math.min(laneLagMs, boundMs) - Math.min(commonLagMs, boundMs);
+    double laneTarget = entitlement + ownMs / Purse.DEPOSIT_MS;
     return siblingsHeld + held + 0.5 <= laneTarget - Deadlines.PATIENCE * laneShare;
   }
 

@@ -45,6 +45,7 @@ public final class PoolLoad {
   private final BitSet atLimit = new BitSet();
   private final boolean full;
   private final boolean anyOverDue;
+  private final double commonLagMs;
   private double steadyPart;
 
   /** {@code vacant} counts the slots that are known to be free. */
@@ -113,6 +114,7 @@ public final class PoolLoad {
     double earned = Scarcity.lowered(capacity, Arrays.stream(withheld).sum());
     given = scarcity.divide(tree, asked, Math.max(1, earned), withheld).shares;
     starts = divideStarts();
+    commonLagMs = Math.max(0, Arrays.stream(withheld).sum() * DRIFT_FADES_MS / Math.max(1, slots));
     full = given.usable(Lane.ROOT) >= capacity;
     anyOverDue = IntStream.range(0, lanes.length).anyMatch(this::overDue);
     shares = new double[lanes.length];
@@ -317,6 +319,11 @@ public final class PoolLoad {
   /** Whether permits, and not the other lanes, are what limit it. */
   boolean atLimit(int lane) {
     return atLimit.get(lane);
+  }
+
+  /** The credit that lanes have on average, for each slot of their dues. */
+  double commonLagMs() {
+    return commonLagMs;
   }
 
   boolean anyOverDue() {

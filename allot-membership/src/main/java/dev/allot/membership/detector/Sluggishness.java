@@ -53,7 +53,9 @@ public final class Sluggishness {
     warmAtMs = loop.nowMs() + WARM_UP_MS;
   }
 
-  /** A throttled peer runs in bursts, and a round trip may fit into one. Its timer shows the gaps. */
+  /**
+   * A throttled peer runs in bursts, and a round trip may fit into one. Its timer shows the gaps.
+   */
   public void ticked(long latenessMs) {
     tickLateMs = Math.max(0, latenessMs);
   }
