@@ -54,9 +54,18 @@ test("the page tells the truth as first one peer dies, and then most", async (t)
     await see(page, "spent: unknown");
     assert.equal(await page.getByText(/\b0 slot-/).count(), 0);
     await inspect(page, "outage-ledger");
+    assert.equal(await page.getByText("not accounted for").count(), 0);
+    await follow(page, "Usage");
+    await see(page, "Unknown, as the pool does not answer.");
     await follow(page, "Lanes");
     await see(row(page, "batch"), "unknown");
     await inspect(page, "outage-lanes");
+    await follow(page, "batch");
+    await see(page.locator("[data-key=Tasks]"), "Unknown, as the pool does not answer.");
+    const banner = await page.locator("#problems").innerText();
+    assert.doesNotMatch(banner, /[`[]/);
+    assert.equal(banner.match(/cut off|not in touch/g)?.length, 1);
+    await inspect(page, "outage-lane");
   });
 
   await t.test("a page that is opened during the outage tells the same", async (t) => {

@@ -1,5 +1,7 @@
 package dev.allot.membership.consensus;
 
+import static java.util.stream.Collectors.joining;
+
 import dev.allot.env.Address;
 import dev.allot.env.PeerId;
 import dev.allot.membership.Alarm;
@@ -312,7 +314,7 @@ public final class Proposer implements PaxosRound.Question {
                 + " those are lost, run `allot recover`. (The view after epoch %d needs %d of its %d"
                 + " voters still running, or %d of their disks; %d answered.)")
             .formatted(
-                unanswered(answers),
+                unanswered(answers).stream().map(Address::toString).collect(joining(", ")),
                 self.epoch(),
                 Quorums.majority(voters.size()),
                 voters.size(),

@@ -105,20 +105,28 @@ export function problems(status, failures) {
     ...(status?.waiting_for ?? []),
     ...(status?.troubles ?? []).map(({ host, peer, what }) => `${host} (peer ${peer}) ${what}`),
   ];
+  // A peer that is cut off says so once, in its status, and again in each answer that it refuses.
+  const explained = status?.ready === false && stuck.length > 0;
+  const news = failures.filter((failure) => !explained || failure.cause);
   const lines = [
-    ...new Set(failures.map((failure) => `Not up to date: ${failure.message}`)),
-    ...(status?.ready === false ? ["This peer is not in touch with the pool."] : []),
+    ...new Set(news.map((failure) => `Not up to date: ${failure.message}`)),
+    ...(status?.ready === false && !explained ? ["This peer is not in touch with the pool."] : []),
     ...(status ? absentPeers(status) : []),
     ...stuck.slice(0, MAX_PROBLEMS),
     ...(stuck.length > MAX_PROBLEMS
-      ? [`"allot status" lists ${stuck.length - MAX_PROBLEMS} more.`]
+      ? [`\`allot status\` lists ${stuck.length - MAX_PROBLEMS} more.`]
       : []),
   ];
   return html(
     "ul",
     { id: "problems", role: "alert" },
-    lines.map((line) => html("li", {}, line)),
+    lines.map((line) => html("li", {}, withCode(line))),
   );
+}
+
+/** @param {string} text one of the pool's messages, which have commands between backticks */
+function withCode(text) {
+  return text.split("`").map((part, index) => (index % 2 ? html("code", {}, part) : part));
 }
 
 /**

@@ -69,7 +69,7 @@ function balance(ledger) {
     { name: "in escrow with workers", colour: "colour-2", value: heldBy("worker") },
   ].map((part) => ({ ...part, name: `${part.name}: ${atLeast(part.value, partial)}` }));
   const rest = Math.max(0, restMs);
-  const name = `${partial ? "not accounted for" : "in transit"}: ${slotTime(rest)}`;
+  const name = `${partial ? "with shards that did not answer" : "in transit"}: ${slotTime(rest)}`;
   parts.push({ name, colour: "colour-rest", value: rest });
   return card(
     "Balance",

@@ -76,15 +76,15 @@ export function facts(values) {
 }
 
 /**
- * What stands in for a value that has not come.
+ * What stands in for a value that has not come, or has come from no shard that had anything.
  *
  * @param {Source<any>} source
  */
-export function absence({ refusal, failure }) {
+export function absence({ value, refusal, failure }) {
   if (refusal) {
     return html("p", { class: "refusal" }, sentence(refusal.message));
   }
-  return failure ? unanswered() : note("Loading…");
+  return failure || value ? unanswered() : note("Loading…");
 }
 
 export const unanswered = () => note("Unknown, as the pool does not answer.");

@@ -142,7 +142,7 @@ export function taskList(sources, scope) {
   return parts.card(
     host ? `Tasks on ${host}` : "Tasks",
     [html("div", { class: "switch", role: "group", "aria-label": "State" }, buttons)],
-    page
+    page && (page.tasks.length > 0 || !page.unreachable_shards?.length)
       ? parts.table("task", columns(scope), page.tasks, {
           key: (task) => task.id,
           none: `No ${shown === "all" ? "" : shown} tasks were found.`,

@@ -42,12 +42,15 @@ export function usageView(sources) {
     parts.choice("by", "Grouping", GROUPINGS),
     parts.choice("period", "Period", PERIODS),
   ];
+  const { rows, unreachable_shards: unreachable = [] } = source.value ?? {};
   return [
     parts.card(
       "Charged for finished tasks",
       tools,
-      source.value ? charges(source.value.rows, GROUPINGS[by].column) : parts.absence(source),
-      parts.leftOut(source.value?.unreachable_shards),
+      rows && (rows.length > 0 || unreachable.length === 0)
+        ? charges(rows, GROUPINGS[by].column)
+        : parts.absence(source),
+      parts.leftOut(unreachable),
     ),
   ];
 }
