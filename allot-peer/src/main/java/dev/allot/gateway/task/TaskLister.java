@@ -27,6 +27,7 @@ import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Base64;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
@@ -39,6 +40,9 @@ import org.jspecify.annotations.Nullable;
 public final class TaskLister {
   /** After this long a page is sent with what has been found, whatever the order. */
   private static final long SEARCH_MS = 500;
+
+  /** A lane has this many shards, unless it has spread. */
+  private static final int FIRST_ASKED_TOGETHER = 4;
 
   private static final int LEAST_PER_QUESTION = 4;
   private static final int MAX_PAGE_CHARS = 2 << 20;
@@ -59,21 +63,22 @@ public final class TaskLister {
 
   public void list(TaskQuery query, @Nullable String after, int limit, Reply<TaskPage> reply) {
     check(query, limit);
-    Map<Integer, Bookmark> resumed = after == null ? null : parse(after);
+    Cursor resumed = after == null ? null : parse(after);
     String lane = requireNonNullElse(query.lane(), "");
     fresh.withLatestLeaves(
         lane,
         reply,
         leaves -> {
-          Map<Integer, Bookmark> places = resumed != null ? resumed : starts(leaves, query.key());
+          Cursor from =
+              resumed != null ? resumed : new Cursor(starts(leaves, query.key()), Map.of());
           gate.pass(
               lane,
-              MAX_PAGE_CHARS + (long) places.size() * BYTES_PER_ANSWER,
+              MAX_PAGE_CHARS + (long) from.places().size() * BYTES_PER_ANSWER,
               release ->
                   new Merge(
                           query,
                           limit,
-                          places,
+                          from,
                           page -> {
                             reply.ok(page);
                             release.run();
@@ -99,15 +104,48 @@ public final class TaskLister {
     return places;
   }
 
-  /** The shards that have more. */
-  public record Cursor(Map<Integer, Bookmark> places) {}
+  /**
+   * Where a listing goes on.
+   *
+   * @param places the shards that have more
+   * @param ranks of the next task of those where it is known and unfinished. Such a shard is not
+   *     asked before its turn.
+   */
+  public record Cursor(Map<Integer, Bookmark> places, Map<Integer, Rank> ranks) {}
 
-  private Map<Integer, Bookmark> parse(String text) {
+  /**
+   * What puts a task in order. It decides nothing else, so a stale one does no harm.
+   *
+   * @param job the hash of its job's name
+   */
+  public record Rank(long acceptedAtMs, int job, @Nullable Long item, @Nullable Long finishedAtMs) {
+    static Rank of(Task task) {
+      Result result = task.result();
+      return new Rank(
+          task.acceptedAtMs(),
+          Objects.hashCode(task.job()),
+          task.item(),
+          result == null ? null : Long.valueOf(result.finishedAtMs()));
+    }
+
+    /** Unfinished tasks come first, by age or a job's by item, and then results, newest first. */
+    boolean goesBefore(Rank other) {
+      if (finishedAtMs != null || other.finishedAtMs != null) {
+        return requireNonNullElse(finishedAtMs, Long.MAX_VALUE)
+            > requireNonNullElse(other.finishedAtMs, Long.MAX_VALUE);
+      }
+      return (item != null && other.item != null && job == other.job)
+          ? item < other.item
+          : acceptedAtMs < other.acceptedAtMs;
+    }
+  }
+
+  private Cursor parse(String text) {
     try {
       Cursor cursor = Codec.PLAIN.decode(Base64.getUrlDecoder().decode(text), Cursor.class);
-      checkArgument(cursor != null && cursor.places() != null);
+      checkArgument(cursor != null && cursor.places() != null && cursor.ranks() != null);
       cursor.places().forEach(this::checkPlace);
-      return cursor.places();
+      return cursor;
     } catch (IllegalArgumentException | UncheckedIOException e) {
       throw ApiException.invalid("after: not a cursor of this listing");
     }
@@ -130,12 +168,16 @@ public final class TaskLister {
     private final List<Integer> unreachable = new ArrayList<>();
     private boolean asked;
     private int chars;
+    private int askedTogether = FIRST_ASKED_TOGETHER;
 
-    Merge(TaskQuery query, int limit, Map<Integer, Bookmark> places, Consumer<TaskPage> onPage) {
+    Merge(TaskQuery query, int limit, Cursor from, Consumer<TaskPage> onPage) {
       this.query = query;
       this.limit = limit;
       this.onPage = onPage;
-      places.forEach((shard, place) -> sources.put(shard, new Source(shard, place)));
+      from.places()
+          .forEach(
+              (shard, place) ->
+                  sources.put(shard, new Source(shard, place, from.ranks().get(shard))));
     }
 
     void advance() {
@@ -144,15 +186,20 @@ public final class TaskLister {
         Source first = null;
         for (Source source : sources.values()) {
           if (source.needsAsking() && !late) {
-            ask();
+            ask(sources.values().stream().filter(Source::needsAsking).toList(), sources.size());
             return;
           }
-          if (!source.ahead.isEmpty() && (first == null || source.goesBefore(first))) {
+          boolean inLine = late ? !source.ahead.isEmpty() : source.rank != null;
+          if (inLine && (first == null || source.goesBefore(first))) {
             first = source;
           }
         }
         if (first == null) {
           break;
+        }
+        if (first.ahead.isEmpty()) {
+          askThoseInTurn(first);
+          return;
         }
         tasks.add(first.take());
         chars += charsOf(tasks.getLast());
@@ -160,19 +207,31 @@ public final class TaskLister {
       onPage.accept(new TaskPage(tasks, cursor(), unreachable.isEmpty() ? null : unreachable));
     }
 
-    private void ask() {
+    /** Twice as many each time, so a page that needs every shard takes only a few rounds. */
+    private void askThoseInTurn(Source first) {
+      List<Source> some =
+          sources.values().stream()
+              .filter(source -> source.rank != null && source.ahead.isEmpty())
+              .sorted(
+                  Comparator.comparing((Source source) -> source != first)
+                      .thenComparingLong(source -> requireNonNull(source.rank).acceptedAtMs()))
+              .limit(askedTogether)
+              .toList();
+      askedTogether *= 2;
+      ask(some, some.size());
+    }
+
+    private void ask(List<Source> some, int sharingThePage) {
       asked = true;
       boolean searching = true;
       int room = limit - tasks.size();
       List<Gather.Question> questions = new ArrayList<>();
-      for (Source source : sources.values()) {
-        if (source.needsAsking()) {
-          // A shard that has had its even part is likely to have much more.
-          int part = Math.max(LEAST_PER_QUESTION + room / sources.size(), 2 * source.taken);
-          Request request = new Request.ListTasks(epoch, query, source.place, Math.min(room, part));
-          searching &= source.place.stage() == Bookmark.Stage.FINISHED;
-          questions.add(new Gather.Question(source.shard, request));
-        }
+      for (Source source : some) {
+        // A shard that has had its even part is likely to have much more.
+        int part = Math.max(LEAST_PER_QUESTION + room / sharingThePage, 2 * source.taken);
+        Request request = new Request.ListTasks(epoch, query, source.place, Math.min(room, part));
+        searching &= source.place.stage() == Bookmark.Stage.FINISHED;
+        questions.add(new Gather.Question(source.shard, request));
       }
       var gather =
           new Gather<>(
@@ -195,13 +254,20 @@ public final class TaskLister {
 
     private @Nullable String cursor() {
       Map<Integer, Bookmark> places = new TreeMap<>();
-      sources.forEach((shard, source) -> places.put(shard, source.place));
-      places.values().removeIf(place -> place.stage() == Bookmark.Stage.END);
+      Map<Integer, Rank> ranks = new TreeMap<>();
+      for (Source source : sources.values()) {
+        if (source.place.stage() != Bookmark.Stage.END) {
+          places.put(source.shard, source.place);
+        }
+        if (source.rank != null && source.rank.finishedAtMs() == null) {
+          ranks.put(source.shard, source.rank);
+        }
+      }
       return places.isEmpty()
           ? null
           : Base64.getUrlEncoder()
               .withoutPadding()
-              .encodeToString(Codec.PLAIN.encode(new Cursor(places)));
+              .encodeToString(Codec.PLAIN.encode(new Cursor(places, ranks)));
     }
   }
 
@@ -221,18 +287,21 @@ public final class TaskLister {
     /** Just after what the page has taken. */
     Bookmark place;
 
+    /** Of its next task; null if that is not known. */
+    @Nullable Rank rank;
+
     int taken;
     private Bookmark afterAhead;
-    private @Nullable Long firstItem;
 
-    Source(int shard, Bookmark place) {
+    Source(int shard, Bookmark place, @Nullable Rank rank) {
       this.shard = shard;
       this.place = place;
+      this.rank = rank;
       afterAhead = place;
     }
 
     boolean needsAsking() {
-      return ahead.isEmpty() && place.stage() != Bookmark.Stage.END;
+      return rank == null && place.stage() != Bookmark.Stage.END;
     }
 
     void add(ListedPart part) {
@@ -250,26 +319,11 @@ public final class TaskLister {
 
     private void moveTo(Bookmark next) {
       place = ahead.isEmpty() ? afterAhead : next;
-      firstItem = ahead.isEmpty() ? null : ahead.getFirst().task().item();
+      rank = ahead.isEmpty() ? null : Rank.of(ahead.getFirst().task());
     }
 
-    /** Unfinished tasks come first, by age or a job's by item, and then results, newest first. */
     boolean goesBefore(Source other) {
-      Task mine = ahead.getFirst().task();
-      Task theirs = other.ahead.getFirst().task();
-      if (mine.result() != null || theirs.result() != null) {
-        return endOf(mine) > endOf(theirs);
-      }
-      if (firstItem != null
-          && other.firstItem != null
-          && Objects.equals(mine.job(), theirs.job())) {
-        return firstItem < other.firstItem;
-      }
-      return mine.acceptedAtMs() < theirs.acceptedAtMs();
-    }
-
-    private static long endOf(Task task) {
-      return task.result() == null ? Long.MAX_VALUE : task.result().finishedAtMs();
+      return requireNonNull(rank).goesBefore(requireNonNull(other.rank));
     }
   }
 }

@@ -74,6 +74,18 @@ class ListingStoriesTest {
   }
 
   @Test
+  void jobsOnDifferentShardsAreListedOldestFirstAcrossPages() {
+    List<String> ids = new ArrayList<>();
+    for (String lane : List.of("b", "a", "b", "a")) {
+      String job = "job-" + ids.size();
+      ids.addAll(array(lane, job, 150, LONG_MS));
+      stage.world.runForMs(1_000);
+    }
+
+    assertThat(list(TaskQuery.ALL, 37)).map(Task::id).isEqualTo(ids);
+  }
+
+  @Test
   void noTaskIsMissedWhileAJobRunsAndAnOwnerDies() {
     List<String> ids = array("a", "busy", 1_500, 100);
     List<Task> seen = new ArrayList<>();
