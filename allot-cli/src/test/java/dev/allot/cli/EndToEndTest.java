@@ -395,6 +395,7 @@ class EndToEndTest {
     assertThat(shell.ok("job list stuck"))
         .containsPattern("batch +0 +0 +0 +0 +1")
         .containsPattern("web +1 +0 +0 +0 +0");
+    assertThat(shell.ok("job cancel stuck --all-lanes")).containsPattern("web +0 +0 +0 +0 +1");
   }
 
   @Test

@@ -11,10 +11,12 @@ import dev.allot.cli.output.ChargesText;
 import dev.allot.cli.output.JobText;
 import dev.allot.cli.output.TaskTable;
 import dev.allot.cli.output.TaskText;
+import dev.allot.cli.output.Text;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.util.List;
+import java.util.stream.DoubleStream;
 import org.junit.jupiter.api.Test;
 
 /** The words for what is hard to bring about on a real pool. */
@@ -43,6 +45,12 @@ class TextTest {
     assertThat(TaskText.outcome(slowed))
         .isEqualTo(
             "failed, exit code 124; it was slowed for 1m23s, to a mean speed of 35%, to make way for lanes web, ci");
+  }
+
+  @Test
+  void aSmallShareDoesNotReadAsNone() {
+    assertThat(DoubleStream.of(0, 0.024, 0.25, 1234.56).mapToObj(Text::decimal))
+        .containsExactly("0.0", "0.024", "0.3", "1,234.6");
   }
 
   @Test

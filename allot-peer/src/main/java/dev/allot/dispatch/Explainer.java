@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.errorprone.annotations.FormatMethod;
+import dev.allot.api.Decimals;
 import dev.allot.api.Explanation;
 import dev.allot.api.Explanation.Cause;
 import dev.allot.api.Task;
@@ -250,11 +251,10 @@ final class Explainer {
   }
 
   private String use(Lane lane) {
-    return String.format(
-        Locale.ROOT,
-        "uses %s and is due %.1f",
-        count(Math.round(load.running(lane.id())), "slot"),
-        load.due(lane.id()));
+    return "uses %s and is due %s"
+        .formatted(
+            count(Math.round(load.running(lane.id())), "slot"),
+            Decimals.format(load.due(lane.id())));
   }
 
   private static String behind(long ahead) {

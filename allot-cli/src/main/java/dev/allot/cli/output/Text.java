@@ -1,5 +1,6 @@
 package dev.allot.cli.output;
 
+import dev.allot.api.Decimals;
 import dev.allot.api.Outage;
 import dev.allot.api.PoolStatus;
 import java.math.BigDecimal;
@@ -54,7 +55,7 @@ public final class Text {
   }
 
   public static String decimal(double value) {
-    return String.format(Locale.ROOT, "%,.1f", value);
+    return Decimals.format(value);
   }
 
   public static String weight(double weight) {

@@ -1,6 +1,7 @@
 // Numbers and times as people read them.
 
 const WHOLE = new Intl.NumberFormat("en", { maximumFractionDigits: 0 });
+const SMALL = new Intl.NumberFormat("en", { maximumSignificantDigits: 2 });
 const FINE = new Intl.NumberFormat("en", { maximumFractionDigits: 1 });
 const LIST = new Intl.ListFormat("en-GB");
 
@@ -16,7 +17,8 @@ export function amount(value) {
   if (Number.isNaN(value)) {
     return "unknown";
   }
-  return (Math.abs(value) < 100 ? FINE : WHOLE).format(value);
+  const small = value >= 0.0001 && value < 0.095;
+  return (small ? SMALL : Math.abs(value) < 100 ? FINE : WHOLE).format(value);
 }
 
 /**

@@ -13,7 +13,7 @@ import picocli.CommandLine.Parameters;
 
 @Command(name = "cancel", description = "Cancel tasks. A task that has finished keeps its result.")
 public final class CancelCommand extends ReportCommand<List<Task>> {
-  private static final int AT_ONCE = 64;
+  static final int AT_ONCE = 64;
 
   @Parameters(paramLabel = "ID", arity = "1..*", description = "The tasks: their ids, or JOB:ITEM.")
   List<String> ids;

@@ -11,6 +11,7 @@ import dev.allot.cli.output.Text;
 import dev.allot.client.AllotClient;
 import java.io.IOException;
 import java.util.List;
+import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -112,7 +113,11 @@ public final class JobCommand extends Subcommand {
       try (var _ = LateNotice.ofCancel(err())) {
         parts =
             job.partsToChange(client).stream()
-                .flatMap(part -> client.cancelJob(part.lane(), part.job()).stream())
+                .gather(
+                    Gatherers.mapConcurrent(
+                        CancelCommand.AT_ONCE,
+                        (Job part) -> client.cancelJob(part.lane(), part.job())))
+                .flatMap(List::stream)
                 .toList();
       }
       if (parts.stream().anyMatch(part -> part.running() > 0)) {

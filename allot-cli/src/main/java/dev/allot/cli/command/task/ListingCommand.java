@@ -1,5 +1,7 @@
 package dev.allot.cli.command.task;
 
+import static java.util.Objects.requireNonNullElse;
+
 import com.google.common.collect.Iterators;
 import dev.allot.api.ApiException;
 import dev.allot.api.Peers;
@@ -7,6 +9,7 @@ import dev.allot.api.Task;
 import dev.allot.api.TaskQuery;
 import dev.allot.cli.command.ConnectionOptions;
 import dev.allot.cli.command.Subcommand;
+import dev.allot.cli.output.StatusLine;
 import dev.allot.cli.output.TaskTable;
 import dev.allot.client.AllotClient;
 import dev.allot.gateway.pool.PeerNames;
@@ -22,6 +25,7 @@ import picocli.CommandLine.Option;
 /** A command that prints tasks as they come, so that a listing of any length starts at once. */
 abstract class ListingCommand extends Subcommand {
   private static final int TASKS_PER_PART = 1_000;
+  private static final int TASKS_ON_A_TERMINAL = 1_000;
 
   @Option(
       names = "--state",
@@ -36,8 +40,11 @@ abstract class ListingCommand extends Subcommand {
       description = "Only tasks that run, or ran, on this machine.")
   @Nullable String hostName;
 
-  @Option(names = "--limit", paramLabel = "N", description = "Stop after this many. Default: all.")
-  int limit = Integer.MAX_VALUE;
+  @Option(
+      names = "--limit",
+      paramLabel = "N",
+      description = "Stop after this many. Default: all, but 1000 on a terminal.")
+  @Nullable Integer limit;
 
   @Option(names = "--json", description = "Print each task as one line of JSON.")
   boolean json;
@@ -49,7 +56,7 @@ abstract class ListingCommand extends Subcommand {
 
   @Override
   public final Integer call() throws IOException {
-    if (limit < 1) {
+    if (limit != null && limit < 1) {
       throw usage("--limit must be 1 or more");
     }
     AllotClient client = connection.open(host());
@@ -57,7 +64,10 @@ abstract class ListingCommand extends Subcommand {
         TaskQuery.ALL
             .inStates(states)
             .onHost(hostName == null ? null : hostCalled(client, hostName));
-    Iterator<Task> tasks = Iterators.limit(tasks(client, query), limit);
+    Iterator<Task> all = tasks(client, query);
+    boolean watched = StatusLine.ON_TERMINAL && host().stdio().outputIsDevice();
+    int most = requireNonNullElse(limit, watched ? TASKS_ON_A_TERMINAL : Integer.MAX_VALUE);
+    Iterator<Task> tasks = Iterators.limit(all, most);
     var table = new TaskTable();
     Iterator<List<Task>> parts = Iterators.partition(tasks, TASKS_PER_PART);
     do {
@@ -73,6 +83,11 @@ abstract class ListingCommand extends Subcommand {
         return FAILED;
       }
     } while (parts.hasNext());
+    if (limit == null && all.hasNext()) {
+      err()
+          .println(
+              "There are more. `allot job list` counts them, and --limit or a pipe lists them.");
+    }
     return OK;
   }
 

@@ -12,6 +12,8 @@ import picocli.CommandLine.Parameters;
 
 /** The arguments that pick a job. */
 final class NamedJob {
+  private static final int LANES_NAMED = 5;
+
   @Parameters(paramLabel = "NAME", description = "What `allot submit` printed.")
   String name;
 
@@ -20,6 +22,9 @@ final class NamedJob {
       paramLabel = "LANE",
       description = "The job's lane, or a group that holds its lanes.")
   @Nullable String lane;
+
+  @Option(names = "--all-lanes", description = "Every lane that has a job of this name.")
+  boolean allLanes;
 
   Job counts(AllotClient client) {
     return JobWatcher.sum(parts(client));
@@ -38,10 +43,17 @@ final class NamedJob {
   /** Two teams may use one name, so a change reaches across lanes only when told to. */
   List<Job> partsToChange(AllotClient client) {
     List<Job> parts = parts(client);
-    if (lane == null && parts.size() > 1) {
-      String lanes = parts.stream().map(Job::lane).collect(Collectors.joining(", "));
+    if (lane == null && !allLanes && parts.size() > 1) {
+      String lanes =
+          parts.stream().limit(LANES_NAMED).map(Job::lane).collect(Collectors.joining(", "));
       throw new CommandException(
-          "there is a job '" + name + "' in each of " + lanes + "; say which with --lane");
+          "there is a job '%s' in each of %s%s; say which with --lane, or give --all-lanes"
+              .formatted(
+                  name,
+                  lanes,
+                  parts.size() > LANES_NAMED
+                      ? " and " + (parts.size() - LANES_NAMED) + " more"
+                      : ""));
     }
     return parts;
   }
