@@ -13,6 +13,10 @@ public record Script(String text) {
 
   public static Script of(String sent) {
     String text = sent.startsWith("\uFEFF") ? sent.substring(1) : sent;
+    if (!text.contains("\n")) {
+      // With old Mac line ends, all of it would be the #! line, and it would succeed unrun.
+      return new Script(text.replace('\r', '\n'));
+    }
     boolean windowsLines = text.startsWith("\r\n", text.indexOf('\n') - 1);
     return new Script(windowsLines ? text.replace("\r\n", "\n") : text);
   }

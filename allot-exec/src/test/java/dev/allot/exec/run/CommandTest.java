@@ -67,6 +67,7 @@ public class CommandTest extends RunnerCase {
     String body = "ls -A; cat; printf '%s|' \"$@\"\nfalse\necho not reached\n";
     assertEnded(script("#!/bin/sh -e\n" + body), 1, "in|a b|");
     assertEnded(script("\uFEFF#! /bin/sh -e \r\n" + body.replace("\n", "\r\n")), 1, "in|a b|");
+    assertEnded(script("#!/bin/sh -e\r" + body.replace("\n", "\r")), 1, "in|a b|");
     assertEnded(script("[[ $1 == 'a b' ]] && printf bash"), 0, "bash");
     assertThat(script("#!/no/such\n").reason()).isEqualTo("command not found: /no/such");
     assertEnded(peer.sh("test ! -e ../script"), 0, "");
