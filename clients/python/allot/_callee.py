@@ -2,17 +2,18 @@
 
 This file's text goes with every call, so a peer needs no allot package of the same version, or any.
 It imports only cloudpickle and the standard library, and holds nothing that a peer does not need.
+Each call pays for the imports, so it goes without pathlib, and loads hashlib only for a file.
 """
 
+# ruff: noqa: PTH123
+
 import base64
-import hashlib
 import io
 import os
 import pickle
 import sys
 import traceback
 import zlib
-from pathlib import Path
 from typing import Any
 
 import cloudpickle
@@ -67,18 +68,26 @@ def pack(data: bytes, room: int, file: str | None) -> bytes:
         return b"=" + packed
     if file is None:
         raise TooLargeError(len(packed))
-    Path(file).write_bytes(packed)
-    return b"@" + hashlib.sha256(packed).digest()
+    with open(file, "wb") as shared:
+        shared.write(packed)
+    return b"@" + _digest(packed)
 
 
 def unpack(parcel: bytes, file: str | None) -> bytes:
     if parcel.startswith(b"="):
         return zlib.decompress(parcel[1:])
-    packed = Path(str(file)).read_bytes()
+    with open(str(file), "rb") as shared:
+        packed = shared.read()
     # Whoever else can write to the folder must not get their pickle loaded.
-    if hashlib.sha256(packed).digest() != parcel[1:]:
+    if _digest(packed) != parcel[1:]:
         raise OSError(f"{file} was changed after it was written")
     return zlib.decompress(packed)
+
+
+def _digest(data: bytes) -> bytes:
+    import hashlib
+
+    return hashlib.sha256(data).digest()
 
 
 def _call(version: str, parcel: bytes, file: str | None) -> tuple[str, Any, str]:
