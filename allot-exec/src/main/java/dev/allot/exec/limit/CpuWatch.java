@@ -15,6 +15,9 @@ public final class CpuWatch {
   private static final long LONGEST_PERIOD_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final int REST_PER_LOOK = 50;
 
+  /** A task that sleeps is left alone for this part of the time that it has slept. */
+  private static final int IDLE_PER_REST = 4;
+
   private final Cell cell;
   private final Spawn spawn;
   private final CpuShare share;
@@ -24,6 +27,7 @@ public final class CpuWatch {
   private long cpuMs;
   private int runnable;
   private volatile long keptFromCpuMs;
+  private long idleNanos;
 
   public CpuWatch(Cell cell, Spawn spawn, CpuShare share) {
     this.cell = cell;
@@ -51,7 +55,10 @@ public final class CpuWatch {
       share.allowFor(tookNanos / 1e9);
       // One slow look only shows that the peer was held up.
       long restNanos =
-          Math.min(REST_PER_LOOK * Math.min(tookNanos, lastLookNanos), LONGEST_PERIOD_NANOS);
+          Math.clamp(
+              REST_PER_LOOK * Math.min(tookNanos, lastLookNanos),
+              Math.min(idleNanos / IDLE_PER_REST, LONGEST_PERIOD_NANOS),
+              LONGEST_PERIOD_NANOS);
       lastLookNanos = tookNanos;
       periodNanos = Math.max(Math.min(2 * periodNanos, USUAL_PERIOD_NANOS), restNanos);
     }
@@ -75,6 +82,7 @@ public final class CpuWatch {
   private void observe(long atNanos, long totalCpuMs, double speed) {
     share.observe(
         (atNanos - lookedAtNanos) / 1e9, Math.max(0, totalCpuMs - cpuMs) / 1e3, runnable, speed);
+    idleNanos = totalCpuMs == cpuMs && runnable == 0 ? idleNanos + atNanos - lookedAtNanos : 0;
     lookedAtNanos = atNanos;
     cpuMs = totalCpuMs;
     keptFromCpuMs = share.keptFromCpuMs();
