@@ -36,7 +36,7 @@ Before and after it, 200 swarm seeds gave the same fingerprints and counts, and 
 | Does the archive drop `allot sim` and `allot bench`? | No | Users of 0.4.0 have them. They are in a second jar, which `bin/allot` adds to the class path only to run or list them. |
 | How does the bench skew a peer's clock? | A main class of its own | No command leads to it, and a peer's class path does not hold it. |
 | One class for `Holder` and `Partition`? | Two: `LanePart` and `ScheduledPart` | One is the shard's stored state and the other the scheduler's. Joining them would bring shards into the scheduler. |
-| Lane, shard, epoch and term as types? | Not done | It is no mechanical change: they are array indices, map keys and components of stored records. Its cost in speed was not measured. |
+| Lane, shard, epoch and term as types? | Not done | It is no small step: about 440 declarations in 157 files, among them array indices, map keys and components of stored records. Even the smallest, the term, is in 21 files of the write path, which was being rebuilt. Its cost in speed was not measured. |
 
 ## The two HTTP clients stay
 
@@ -52,3 +52,5 @@ The first round only warmed the JVM. A load generator on `allot-client` would ta
 ## Dead code
 
 A scan of the class files for methods that nothing calls found four, apart from constructors that only Jackson uses. The guess that much was dead was wrong: Error Prone already fails the build on unused private code.
+
+A search for repeated runs of six or more lines found, in the product, only the argument lists of records that copy themselves with one component changed.
