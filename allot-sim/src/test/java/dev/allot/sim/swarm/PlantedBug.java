@@ -44,6 +44,11 @@ enum PlantedBug {
       "orders.assignments().removeIf(called::unanswered);",
       "",
       Promise.ONE_RESULT),
+  START_ON_A_NOTICE(
+      "worker/Worker",
+      "prepare(notice.shard(), assignment));",
+      "take(links.to(notice.shard()), assignment));",
+      Promise.CONSERVATION),
   CHARGE_TWICE(
       "ledger/Purse",
       "charges.move(charge);",
