@@ -12,4 +12,7 @@ A shard blamed a peer by the same evidence on which it avoids one: two failures 
 
 Without the third rule, the sixth simulated job with a tenth of bad inputs still blamed a peer. With it, none of 280 jobs did, with a half to a tenth bad and 0 to 2 retries. A broken peer is still named after one job of 100.
 
-**Limit.** With no retries, two bad inputs that are a shard's only ones, and the last that it gives to one peer, look just like a broken peer. That needs rare bad inputs and bad luck.
+**That was not enough.** In 9 of 118 black-box scenarios, a quarter of whose commands fail at random, a healthy peer was still blamed. A shard's counts begin again whenever a queue empties, so it judges many small samples, and one in a few hundred looks like a broken peer.
+So the worker must now agree. It sees the job's tasks from all shards, and says so once 4 have failed in a row there, or 8 if the job has ever succeeded there.
+
+**Limit.** A broken peer that has failed fewer than 4 tasks of a job is avoided, but not named.

@@ -11,8 +11,14 @@ public sealed interface OwnerMessage extends Message {
    *
    * @param progress of claims that were checked, or that the owner would reckon wrongly
    * @param offer the slots that the outcomes freed, which so come first to the same owner
+   * @param chronic tasks among the outcomes, whose jobs this worker seems unable to run at all
    */
-  record Report(int shard, List<Outcome> outcomes, List<Progress> progress, @Nullable Offer offer)
+  record Report(
+      int shard,
+      List<Outcome> outcomes,
+      List<Progress> progress,
+      @Nullable Offer offer,
+      List<TaskRef> chronic)
       implements OwnerMessage {}
 
   /**

@@ -12,9 +12,15 @@ import org.jspecify.annotations.Nullable;
  */
 final class FailingJobs {
   private static final int WARN_AFTER = 2;
-  private static final int MAX_JOBS = 100;
+  private static final int CHRONIC = 4;
 
-  private final LinkedHashMap<Job, Integer> streaks = new LinkedHashMap<>();
+  /** A job that has worked here has had many chances of a run of bad luck. */
+  private static final int CHRONIC_AFTER_SUCCESS = 8;
+
+  private static final int MAX_JOBS = 1_000;
+
+  private final LinkedHashMap<Job, Streak> streaks =
+      new LinkedHashMap<>(16, 0.75f, /* accessOrder= */ true);
 
   private record Job(long lane, @Nullable String name) {
     static Job of(Assignment assignment) {
@@ -22,21 +28,30 @@ final class FailingJobs {
     }
   }
 
-  boolean shouldWarn(Assignment assignment) {
-    return !streaks.isEmpty()
-        && !assignment.warned()
-        && streaks.getOrDefault(Job.of(assignment), 0) >= WARN_AFTER;
+  private static final class Streak {
+    int failures;
+    boolean everSucceeded;
   }
 
-  void note(Assignment assignment, Outcome outcome) {
+  boolean shouldWarn(Assignment assignment) {
+    Streak streak = streaks.get(Job.of(assignment));
+    return streak != null && !assignment.warned() && streak.failures >= WARN_AFTER;
+  }
+
+  /** Answers whether this is a failure, and the latest of too many to be bad luck. */
+  boolean note(Assignment assignment, Outcome outcome) {
+    Streak streak = streaks.computeIfAbsent(Job.of(assignment), _ -> new Streak());
+    if (streaks.size() > MAX_JOBS) {
+      streaks.pollFirstEntry();
+    }
     boolean failed = outcome.kind() == Outcome.Kind.RAN && outcome.ending() == Task.State.FAILED;
     if (failed && assignment.attempt() == 1) {
-      streaks.merge(Job.of(assignment), 1, Integer::sum);
-      if (streaks.size() > MAX_JOBS) {
-        streaks.pollFirstEntry();
-      }
-    } else if (outcome.ending() == Task.State.SUCCEEDED && !streaks.isEmpty()) {
-      streaks.remove(Job.of(assignment));
+      return ++streak.failures >= (streak.everSucceeded ? CHRONIC_AFTER_SUCCESS : CHRONIC);
     }
+    if (outcome.ending() == Task.State.SUCCEEDED) {
+      streak.failures = 0;
+      streak.everSucceeded = true;
+    }
+    return false;
   }
 }

@@ -3,6 +3,7 @@ package dev.allot.worker;
 import dev.allot.task.Offer;
 import dev.allot.task.Outcome;
 import dev.allot.task.OwnerMessage;
+import dev.allot.task.TaskRef;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -24,6 +25,9 @@ final class ShardLink {
 
   final int shard;
   final Map<Long, Execution> executions = new LinkedHashMap<>();
+
+  /** See {@link OwnerMessage.Report#chronic}. */
+  final List<TaskRef> chronic = new ArrayList<>(0);
 
   private final Map<Long, Unrecorded> unrecorded = new LinkedHashMap<>();
   private final Set<Long> abandoned = new HashSet<>();
@@ -116,7 +120,9 @@ final class ShardLink {
     if (outcomes.isEmpty() && progress.isEmpty()) {
       return null;
     }
-    OwnerMessage.Report report = new OwnerMessage.Report(shard, outcomes, progress, offer);
+    OwnerMessage.Report report =
+        new OwnerMessage.Report(shard, outcomes, progress, offer, List.copyOf(chronic));
+    chronic.clear();
     outcomes = new ArrayList<>();
     progress = new ArrayList<>();
     return report;

@@ -385,7 +385,9 @@ public final class Worker {
     links.finishRun(link, outcome, execution.atMostOnce() ? 0 : held.slots());
     link.freed += execution.slots();
     health.note(execution.assignment.request(), outcome);
-    failures.note(execution.assignment, outcome);
+    if (failures.note(execution.assignment, outcome)) {
+      link.chronic.add(outcome.task());
+    }
     offers.runEnded();
     if (queue.waitsForMemory()) {
       queue.setCeilings();

@@ -158,6 +158,11 @@ public final class Claims {
         }
       }
     }
+    for (TaskRef task : report.chronic()) {
+      if (state.claims.containsKey(task)) {
+        state.queueOf(task).failingPeers().failsChronically(worker);
+      }
+    }
     report.outcomes().forEach(outcome -> receive(worker, outcome));
   }
 
@@ -222,7 +227,12 @@ public final class Claims {
     long oldest = loop.nowMs() - CHECK_AFTER_MS;
     List<Unconfirmed> overdue =
         unconfirmed.values().stream().takeWhile(entry -> entry.sinceMs() <= oldest).toList();
-    overdue.forEach(entry -> check(claimOf(entry.task())));
+    for (Unconfirmed entry : overdue) {
+      Claim claim = claimOf(entry.task());
+      if (router.answers(requireNonNull(claim.worker()))) {
+        check(claim);
+      }
+    }
   }
 
   /** While a result waits for allowance, nothing new starts. */

@@ -1,9 +1,11 @@
 package dev.allot.shard.claim;
 
 import dev.allot.env.PeerId;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * Tells a peer that fails one queue's tasks from tasks that fail anywhere. A broken peer fails them
@@ -27,6 +29,7 @@ public final class FailingPeers {
   private static final int MAX_PEERS = 256;
 
   private final Map<PeerId, Streak> streaks = new LinkedHashMap<>();
+  private final Set<PeerId> chronic = new HashSet<>();
   private long successes;
   private long results;
   private long lastResultAtMs;
@@ -72,6 +75,13 @@ public final class FailingPeers {
     }
   }
 
+  /** The worker's own record of the job, on all shards, is too bad to be chance. */
+  void failsChronically(PeerId worker) {
+    if (chronic.size() < MAX_PEERS) {
+      chronic.add(worker);
+    }
+  }
+
   /** Notes a grant, so that a peer is tried with one task. Answers whether it is known to fail. */
   boolean tries(PeerId worker, long nowMs) {
     return streaks.computeIfPresent(worker, (_, old) -> old.plus(0, results, nowMs)) != null
@@ -79,6 +89,7 @@ public final class FailingPeers {
   }
 
   public void succeeded(PeerId worker, long nowMs) {
+    chronic.remove(worker);
     Streak before = streaks.remove(worker);
     forgiven += before == null ? 0 : before.failures();
     successes++;
@@ -99,11 +110,11 @@ public final class FailingPeers {
 
   /** The peers whose failures the queue's other results cannot explain, for an operator to see. */
   public List<PeerId> standingOut() {
-    if (streaks.isEmpty() || successes < SUCCESSES_TO_BLAME) {
+    if (chronic.isEmpty() || successes < SUCCESSES_TO_BLAME) {
       return List.of();
     }
     return streaks.entrySet().stream()
-        .filter(entry -> beyondChance(entry.getValue()))
+        .filter(entry -> chronic.contains(entry.getKey()) && beyondChance(entry.getValue()))
         .map(Map.Entry::getKey)
         .toList();
   }

@@ -10,6 +10,7 @@ import dev.allot.api.TaskRequest;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -46,6 +47,34 @@ class FailingPeerStoriesTest {
 
       assertThat(blamed()).as("after job %d", job).isEmpty();
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(doubles = {0.05, 0.25})
+  void nobodyIsBlamedForATrickleThatFailsAtRandom(double rate) {
+    Random random = new Random(1);
+    for (int second = 0; second < 1_200; second++) {
+      List<TaskRequest> tasks = new ArrayList<>();
+      for (int item = 0; item < 4; item++) {
+        TaskRequest task =
+            random.nextDouble() < rate ? command(0, "false") : command(0, "sleep", "0.1");
+        tasks.add(task.toBuilder().job("j" + second / 30).key(second + "-" + item).build());
+      }
+      stage.submit(tasks);
+      stage.world.runForMs(1_000);
+
+      assertThat(blamed()).as("after %d s", second).isEmpty();
+    }
+  }
+
+  @Test
+  void aPeerThatBreaksAmidAJobIsBlamed() {
+    stage.submit(1_000, command(0, "sleep", "1"));
+    stage.world.runForMs(5_000);
+    stage.pool.host(2).machine().commands().setFailing(true);
+    stage.world.runForMs(40_000);
+
+    assertThat(blamed()).containsExactly(stage.pool.host(2).machine().address().host());
   }
 
   @Test
