@@ -94,7 +94,11 @@ class _Batch:
         for _ in attempts:
             tasks = ",".join(self._bodies[index].json for index in unsettled)
             payload = f'{{"tasks":[{tasks}]}}'.encode()
-            reply = attempts.send(Request("POST", "/v1/tasks", payload, harmless_if_late=True))
+            request = Request("POST", "/v1/tasks", payload, harmless_if_late=True)
+            if len(self._bodies) == 1:
+                reply = attempts.submit(request, self._bodies[0].given.lane, self._bodies[0].key)
+            else:
+                reply = attempts.send(request)
             if len(reply.body.get("tasks", [])) == len(unsettled):
                 for index, body in zip(unsettled, reply.body["tasks"], strict=True):
                     self._record(index, Submission.from_json(body))

@@ -6,6 +6,7 @@ import json
 import os
 import selectors
 import ssl
+import threading
 import time
 import weakref
 from collections import deque
@@ -21,6 +22,7 @@ _REPLY_LIMIT_S = 15.0
 _FIRST_PROBE_AFTER_S = 0.3
 # A peer closes a connection after two idle minutes, and a firewall may forget it sooner.
 _IDLE_LIFE_S = 30.0
+_DIAL_EVERY_S = 4.0
 
 
 @dataclass(frozen=True)
@@ -49,6 +51,7 @@ class Reply:
     retry_after_s: float = 0
     silent: bool = False
     slow: bool = False
+    owner: str | None = None
 
     @property
     def transient(self) -> bool:
@@ -66,6 +69,7 @@ class Peer:
         self._headers = {"Authorization": f"Bearer {token}", "Content-Type": "application/json"}
         self._idle: deque[_Idle] = deque()
         self._watch = Watch()
+        self._dial_at = 0.0
         weakref.finalize(self, _close_all, self._idle)
 
     def send(self, request: Request) -> Reply:
@@ -79,6 +83,27 @@ class Peer:
         if self._is_silent(probe_limit_s):
             return self._no_reply(TimeoutError("timed out"), was_sent=False)
         return self.send(request)
+
+    def connected(self) -> bool:
+        """Whether a call would need no handshake. If it would, this connects in the background."""
+        now = time.monotonic()
+        with suppress(IndexError):
+            if self._idle[-1].is_fresh():
+                return True
+        if now >= self._dial_at:
+            self._dial_at = now + _DIAL_EVERY_S
+            threading.Thread(target=self._dial, name="allot-dial", daemon=True).start()
+        return False
+
+    def shun_unless_well(self, reply: Reply) -> None:
+        """A peer that fails or is slow is not `connected` until it has answered a probe."""
+        if reply.error is not None or reply.slow:
+            with suppress(IndexError):
+                while True:
+                    self._idle.pop().connection.close()
+
+    def _dial(self) -> None:
+        self.shun_unless_well(self.send(Request("GET", "/healthz")))
 
     def _is_silent(self, limit_s: float) -> bool:
         return self._exchange(Request("GET", "/healthz"), limit_s, limit_s, watched=False).silent
@@ -149,9 +174,12 @@ class _Idle:
     since: float
     process: int
 
-    def is_usable(self) -> bool:
+    def is_fresh(self) -> bool:
         # After a fork, two processes on one connection would get each other's replies.
-        if self.process != os.getpid() or time.monotonic() - self.since > _IDLE_LIFE_S:
+        return self.process == os.getpid() and time.monotonic() - self.since <= _IDLE_LIFE_S
+
+    def is_usable(self) -> bool:
+        if not self.is_fresh():
             return False
         with selectors.DefaultSelector() as readable:
             readable.register(self.connection.sock, selectors.EVENT_READ)
@@ -180,7 +208,8 @@ def _read(response: http.client.HTTPResponse, peer: SplitResult) -> Reply:
     retry_after = response.getheader("Retry-After", "")
     retry_after_s = int(retry_after) if retry_after.isdigit() else 0
     slow = response.getheader("Allot-Slow") is not None
-    return Reply(response.status, body, error, retry_after_s=retry_after_s, slow=slow)
+    owner = response.getheader("Allot-Owner")
+    return Reply(response.status, body, error, retry_after_s=retry_after_s, slow=slow, owner=owner)
 
 
 def parse_url(text: str) -> SplitResult:

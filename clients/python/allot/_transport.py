@@ -6,6 +6,7 @@ import ssl
 import time
 from collections.abc import Iterator, Sequence
 
+from allot._owners import Owners
 from allot._peer import Peer, Reply, Request, parse_url
 from allot.model import AllotError, Json
 
@@ -30,6 +31,8 @@ class Transport:
         needs_tls = any(url.scheme == "https" for url in parsed)
         tls = ssl.create_default_context(cafile=ca_file) if needs_tls else None
         self.peers = [Peer(url, token, tls) for url in parsed]
+        given = {url.geturl(): peer for url, peer in zip(parsed, self.peers, strict=True)}
+        self.owners = Owners(given, token, tls if ca_file else None)
         self.patience_s = patience_s
         self.current = random.randrange(len(self.peers))
         self.ever_connected = False
@@ -64,6 +67,8 @@ class Attempts:
         self._last = Reply(None, {}, None)
         self._peer_index = transport.current
         self._silent_peers = 0
+        self._tries = 0
+        self._went_to_owner = False
         self.failure = AllotError("unavailable", "not sent")
 
     def __iter__(self) -> Iterator[None]:
@@ -71,10 +76,11 @@ class Attempts:
         peers = len(transport.peers)
         deadline = time.monotonic() + transport.patience_s
         pause_s = _FIRST_PAUSE_S
-        tries = 0
         while True:
             yield
-            tries += 1
+            if self._went_to_owner:
+                continue
+            tries = self._tries
             self._peer_index = transport.current = (self._peer_index + 1) % peers
             if not self._last.was_sent and tries < peers:
                 continue
@@ -87,10 +93,33 @@ class Attempts:
                 time.sleep(min(left_s, max(jittered_s, self._last.retry_after_s)))
                 pause_s = min(2 * pause_s, _LONGEST_PAUSE_S)
 
+    def submit(self, request: Request, lane: str, key: str) -> Reply:
+        """As `send`, for a request that submits one task. Its first try may go to the owner."""
+        transport = self._transport
+        first = self._tries == 0 and not self._went_to_owner
+        owner = transport.owners.connected_to(lane, key) if first else None
+        if owner is None or owner is transport.peers[self._peer_index]:
+            reply = self.send(request)
+        else:
+            self._went_to_owner = True
+            reply = self._send_to(owner, request)
+            owner.shun_unless_well(reply)
+        if reply.owner:
+            transport.owners.learn(lane, reply.owner)
+        return reply
+
     def send(self, request: Request) -> Reply:
         transport = self._transport
-        peer = transport.peers[self._peer_index]
-        if len(transport.peers) == 1:
+        self._tries += 1
+        self._went_to_owner = False
+        reply = self._send_to(transport.peers[self._peer_index], request)
+        if reply.slow:
+            transport.current = (self._peer_index + 1) % len(transport.peers)
+        return reply
+
+    def _send_to(self, peer: Peer, request: Request) -> Reply:
+        transport = self._transport
+        if len(transport.peers) == 1 and not self._went_to_owner:
             reply = peer.send(request)
         else:
             doublings = min(self._silent_peers // 2, _MOST_DOUBLINGS)
@@ -99,8 +128,6 @@ class Attempts:
         self._silent_peers += reply.silent
         transport.ever_connected |= reply.was_sent
         self._last = reply
-        if reply.slow:
-            transport.current = (self._peer_index + 1) % len(transport.peers)
         if reply.error is not None:
             self.failure = reply.error
         return reply

@@ -9,6 +9,7 @@ from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 class FakePeer(BaseHTTPRequestHandler):
     protocol_version = "HTTP/1.1"
     says_slow = False
+    names_owner = ""
 
     @classmethod
     def serve(cls, test: unittest.TestCase) -> str:
@@ -29,5 +30,7 @@ class FakePeer(BaseHTTPRequestHandler):
         self.send_header("Content-Length", str(len(text)))
         if self.says_slow:
             self.send_header("Allot-Slow", "true")
+        if self.names_owner:
+            self.send_header("Allot-Owner", self.names_owner)
         self.end_headers()
         self.wfile.write(text)

@@ -50,6 +50,11 @@ final class ClientExchange implements AutoCloseable {
     return exchange;
   }
 
+  /** Runs an errand that nobody waits for. */
+  static void inBackground(Runnable errand) {
+    THREADS.execute(errand);
+  }
+
   /** Null if the peer has not answered after this long. */
   @Nullable PeerReply await(Duration limit) throws IOException {
     try {
@@ -112,6 +117,7 @@ final class ClientExchange implements AutoCloseable {
         status,
         json,
         Duration.ofSeconds(connection.getHeaderFieldInt("Retry-After", 0)),
-        connection.getHeaderField("Allot-Slow") != null);
+        connection.getHeaderField("Allot-Slow") != null,
+        connection.getHeaderField("Allot-Owner"));
   }
 }

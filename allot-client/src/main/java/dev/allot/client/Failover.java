@@ -2,6 +2,7 @@ package dev.allot.client;
 
 import dev.allot.api.ApiError;
 import dev.allot.api.ApiException;
+import dev.allot.api.TaskRequest;
 import java.io.IOException;
 import java.net.ConnectException;
 import java.net.URI;
@@ -30,12 +31,14 @@ final class Failover {
 
   private final ClientConfig config;
   private final Http http;
+  private final Owners owners;
   private final AtomicInteger current;
   private volatile boolean everConnected;
 
   Failover(ClientConfig config) {
     this.config = config;
     http = new Http(config);
+    owners = new Owners(config, http);
     current = new AtomicInteger(ThreadLocalRandom.current().nextInt(config.urls().size()));
   }
 
@@ -83,26 +86,52 @@ final class Failover {
     private String connectionFailure = "";
     private final boolean peerMayBeStarting;
     private boolean awaitsListener;
+    private boolean lastWentToOwner;
 
     private Attempts(boolean peerMayBeStarting) {
       this.peerMayBeStarting = peerMayBeStarting;
     }
 
+    /**
+     * As {@link #send(Call)}, for a call that submits one task. Its first try may go to the owner.
+     */
+    @Nullable PeerReply submit(Call call, TaskRequest task) {
+      URI owner = count == 0 && !lastWentToOwner ? owners.connectedTo(task) : null;
+      PeerReply response;
+      if (owner == null || owner.equals(config.urls().get(current.get()))) {
+        response = send(call);
+      } else {
+        lastWentToOwner = true;
+        response = sendTo(owner, call);
+        owners.answered(owner, response);
+      }
+      if (response != null && response.owner() != null) {
+        owners.learn(task.lane(), response.owner());
+      }
+      return response;
+    }
+
     /** Returns null if no reply came. */
     @Nullable PeerReply send(Call call) {
       count++;
+      lastWentToOwner = false;
       peerIndex = current.get();
-      URI peer = config.urls().get(peerIndex);
+      PeerReply response = sendTo(config.urls().get(peerIndex), call);
+      if (response != null && response.slow()) {
+        moveOn();
+      }
+      return response;
+    }
+
+    private @Nullable PeerReply sendTo(URI peer, Call call) {
       try {
+        boolean noOther = hasOnePeer() && !lastWentToOwner;
         PeerReply response =
-            hasOnePeer() ? http.send(peer, call) : http.sendUnlessSilent(peer, call, probeLimit());
+            noOther ? http.send(peer, call) : http.sendUnlessSilent(peer, call, probeLimit());
         lastWasSent = true;
         everConnected = true;
         retryAfterMs = response.retryAfter().toMillis();
         peersAnswer = response.isOk() ? null : response.failure();
-        if (response.slow()) {
-          moveOn();
-        }
         return response;
       } catch (Http.SilentException e) {
         silentPeers++;
@@ -136,6 +165,9 @@ final class Failover {
      * Moves to the next peer, after a pause if one is due. Returns false if it is time to give up.
      */
     boolean prepareNext() {
+      if (lastWentToOwner) {
+        return !Thread.currentThread().isInterrupted();
+      }
       int peers = config.urls().size();
       moveOn();
       long leftMs = config.patience().minusNanos(System.nanoTime() - startNs).toMillis();

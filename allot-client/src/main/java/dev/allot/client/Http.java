@@ -22,7 +22,7 @@ final class Http {
   private static final Duration REPLY_LIMIT = Duration.ofSeconds(15);
   private static final Duration FIRST_PROBE_AFTER = Duration.ofMillis(300);
   private static final Duration PROBE_PERIOD = Duration.ofSeconds(1);
-  private static final Call PROBE = Call.get("/healthz");
+  static final Call PROBE = Call.get("/healthz");
 
   /** The peer did not answer a probe in time. */
   static final class SilentException extends IOException {

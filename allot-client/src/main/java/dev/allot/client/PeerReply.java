@@ -11,13 +11,21 @@ import java.io.UncheckedIOException;
 import java.net.HttpURLConnection;
 import java.net.URI;
 import java.time.Duration;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A peer's reply.
  *
  * @param slow the peer says that another would serve the next call sooner
+ * @param owner the header {@code Allot-Owner}; see {@link Owners}
  */
-record PeerReply(URI peer, int status, JsonNode body, Duration retryAfter, boolean slow) {
+record PeerReply(
+    URI peer,
+    int status,
+    JsonNode body,
+    Duration retryAfter,
+    boolean slow,
+    @Nullable String owner) {
 
   /** Ignores unknown fields, so that an old client works with newer peers. */
   static final ObjectMapper JSON =

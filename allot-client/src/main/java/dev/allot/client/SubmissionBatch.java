@@ -128,7 +128,9 @@ final class SubmissionBatch {
     List<Integer> open = unsettled();
     do {
       var request = new Request(open.stream().map(tasks::get).toList());
-      PeerReply response = attempts.send(Call.idempotentPost("/v1/tasks", request));
+      Call call = Call.idempotentPost("/v1/tasks", request);
+      PeerReply response =
+          tasks.size() == 1 ? attempts.submit(call, tasks.getFirst()) : attempts.send(call);
       if (response != null && response.body().path("tasks").size() == open.size()) {
         List<Submission> replies = response.as(Reply.class).tasks();
         for (int i = 0; i < open.size(); i++) {

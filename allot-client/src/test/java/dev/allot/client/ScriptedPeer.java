@@ -34,6 +34,7 @@ final class ScriptedPeer implements AutoCloseable {
   final Semaphore probes = new Semaphore(0);
 
   volatile boolean saysSlow;
+  volatile String namesOwner;
 
   private final ExecutorService threads = Executors.newCachedThreadPool();
   private final List<Step> script;
@@ -95,6 +96,9 @@ final class ScriptedPeer implements AutoCloseable {
       Answer answer = step.apply(tasks);
       if (saysSlow) {
         exchange.getResponseHeaders().set("Allot-Slow", "true");
+      }
+      if (namesOwner != null) {
+        exchange.getResponseHeaders().set("Allot-Owner", namesOwner);
       }
       if (answer != null) {
         exchange.sendResponseHeaders(answer.status(), 0);

@@ -4,7 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNullElse;
 
-import com.google.common.hash.Hashing;
+import dev.allot.api.KeyPlaces;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Pattern;
@@ -159,7 +159,7 @@ public record Lane(
   }
 
   private int placeOf(String key) {
-    return Math.floorMod(Hashing.murmur3_32_fixed().hashUnencodedChars(key).asInt(), shards.size());
+    return KeyPlaces.of(key, shards.size());
   }
 
   /**

@@ -134,6 +134,7 @@ public final class Node implements AutoCloseable {
             Routes.all(
                 metrics,
                 snapshot::ready,
+                snapshot::ownerHint,
                 leaving::drain,
                 () -> keys.key().ids(),
                 () -> keys.key().acceptedOperatorTokens()));

@@ -2,10 +2,14 @@ package dev.allot.node;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.allot.api.KeyPlaces;
 import dev.allot.env.DiskException;
+import dev.allot.env.PeerId;
 import dev.allot.env.StateFile;
+import dev.allot.lane.Lane;
 import dev.allot.log.Log;
 import dev.allot.peer.Peer;
+import dev.allot.view.Member;
 import dev.allot.view.View;
 import org.jspecify.annotations.Nullable;
 
@@ -15,6 +19,8 @@ final class PeerSnapshot {
 
   private final Peer peer;
   private final StateFile state;
+  private volatile @Nullable View latest;
+  private volatile @Nullable PeerId self;
   private volatile boolean ready;
   private volatile boolean slow;
   private volatile @Nullable String adminTokenHash;
@@ -38,8 +44,27 @@ final class PeerSnapshot {
       adminTokenHash = hash;
       state.write(TOKEN_FILE, hash.getBytes(UTF_8), () -> {});
     }
+    latest = view;
+    self = peer.id();
     ready = peer.ready();
     slow = peer.slow();
+  }
+
+  /**
+   * The header {@code Allot-Owner} for a task's key; null if no other peer would serve it sooner.
+   */
+  @Nullable String ownerHint(String path, String key) {
+    View view = latest;
+    Lane lane = view == null ? null : view.charter().lanes().leaf(path);
+    if (view == null || lane == null) {
+      return null;
+    }
+    int count = lane.shards().size();
+    int place = KeyPlaces.of(key, count);
+    Member owner = view.member(view.shards().set(lane.shards().get(place)).owner());
+    return owner == null || owner.id().equals(self)
+        ? null
+        : place + "/" + count + " " + owner.url();
   }
 
   boolean slow() {

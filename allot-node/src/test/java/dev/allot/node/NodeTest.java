@@ -7,6 +7,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Maps;
+import dev.allot.api.KeyPlaces;
 import dev.allot.env.Address;
 import dev.allot.exec.TaskLimits;
 import dev.allot.exec.account.TaskUsers;
@@ -21,6 +24,7 @@ import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -99,17 +103,44 @@ class NodeTest {
   }
 
   @Test
-  void aPoolKeepsItsResultAndItsAdminThroughARestartOfEveryPeer() throws Exception {
+  void everyPeerButTheOwnerNamesTheOwnerOfASingleTask() throws Exception {
+    List<NodeConfig> peers = startThreePeers();
+    String admin = found(peers.getFirst());
+    String task = "{\"tasks\": [{\"lane\": \"a\", \"key\": \"k\", \"sleep_ms\": 1}]}";
+
+    Map<String, String> hints = new HashMap<>();
+    for (NodeConfig peer : peers) {
+      untilServed(peer, "/v1/tasks", admin, task);
+      var headers = send(peer, "/v1/tasks", admin, task).headers();
+      hints.put("http://" + peer.http(), headers.firstValue("Allot-Owner").orElse(""));
+    }
+
+    String owner = Iterables.getOnlyElement(Maps.filterValues(hints, String::isEmpty).keySet());
+    hints.remove(owner);
+    assertThat(hints.values()).containsOnly(KeyPlaces.of("k", 4) + "/4 " + owner);
+  }
+
+  private List<NodeConfig> startThreePeers() throws IOException {
     List<Address> join = List.of(freeAddress(), freeAddress(), freeAddress());
     List<NodeConfig> peers = new ArrayList<>();
     for (Address listen : join) {
       peers.add(config(listen, freeAddress(), join));
       start(peers.getLast());
     }
-    NodeConfig first = peers.getFirst();
+    return peers;
+  }
+
+  /** Answers with the admin token. */
+  private String found(NodeConfig peer) throws Exception {
     String lanes = "{\"lanes\": {\"a\": {\"weight\": 1}}}";
-    String admin =
-        untilServed(first, "/v1/init?shards=4", key.operatorToken(), lanes).get("token").asText();
+    return untilServed(peer, "/v1/init?shards=4", key.operatorToken(), lanes).get("token").asText();
+  }
+
+  @Test
+  void aPoolKeepsItsResultAndItsAdminThroughARestartOfEveryPeer() throws Exception {
+    List<NodeConfig> peers = startThreePeers();
+    NodeConfig first = peers.getFirst();
+    String admin = found(first);
     String task = "{\"tasks\": [{\"lane\": \"a\", \"key\": \"k\", \"sleep_ms\": 1}]}";
     String id = untilServed(peers.get(1), "/v1/tasks", admin, task).at("/tasks/0/id").asText();
     JsonNode finished = untilServed(first, "/v1/tasks/" + id + "?wait=30s", admin, "");

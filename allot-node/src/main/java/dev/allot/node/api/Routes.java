@@ -11,8 +11,10 @@ import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** The whole table of routes. {@code docs/openapi.yaml} describes it, and a test compares them. */
 public final class Routes {
@@ -26,11 +28,12 @@ public final class Routes {
   public static List<Route> all(
       Metrics metrics,
       BooleanSupplier ready,
+      BiFunction<String, String, @Nullable String> ownerHint,
       Runnable drain,
       Supplier<List<String>> keyIds,
       Supplier<List<String>> poolSecrets) {
     Secrets secrets = new Secrets(poolSecrets);
-    List<Route> routes = new ArrayList<>(new TaskRoutes(secrets).routes());
+    List<Route> routes = new ArrayList<>(new TaskRoutes(secrets, ownerHint).routes());
     routes.addAll(new ListingRoutes(secrets).routes());
     routes.addAll(new PoolRoutes(drain).routes());
     routes.addAll(TokenRoutes.routes());

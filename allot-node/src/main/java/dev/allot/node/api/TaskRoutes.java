@@ -27,6 +27,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
+import java.util.function.BiFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -48,9 +49,11 @@ final class TaskRoutes {
   private record Jobs(List<Job> jobs) {}
 
   private final Secrets secrets;
+  private final BiFunction<String, String, @Nullable String> ownerHint;
   private final FloodedLanes flooded = new FloodedLanes();
 
-  TaskRoutes(Secrets secrets) {
+  TaskRoutes(Secrets secrets, BiFunction<String, String, @Nullable String> ownerHint) {
+    this.ownerHint = ownerHint;
     this.secrets = secrets;
   }
 
@@ -98,8 +101,18 @@ final class TaskRoutes {
               if (!tasks.isEmpty()) {
                 flooded.answered(tasks.getFirst().lane(), answers);
               }
-              return outcomes(answers);
+              return tasks.size() == 1
+                  ? namingOwner(tasks.getFirst().lane(), answers)
+                  : outcomes(answers);
             });
+  }
+
+  /** Several tasks would have several owners, so only a single one gains by going there. */
+  private ApiResponse namingOwner(String lane, List<Submission> answers) {
+    Submission only = answers.getFirst();
+    String hint =
+        only.id() == null || only.key() == null ? null : ownerHint.apply(lane, only.key());
+    return hint == null ? outcomes(answers) : outcomes(answers).withHeader("Allot-Owner", hint);
   }
 
   private CompletableFuture<ApiResponse> conflicts(ApiRequest request) {

@@ -49,6 +49,7 @@ final class TestServer implements AutoCloseable {
         Routes.all(
             metrics,
             ready::get,
+            (_, _) -> null,
             () -> draining.set(true),
             () -> List.of("k1"),
             () -> List.of("secret"));

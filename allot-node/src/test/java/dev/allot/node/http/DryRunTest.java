@@ -14,7 +14,8 @@ class DryRunTest {
   @Test
   void itGoesAllTheWayOfAnAcceptedJob() {
     List<String> logged = new ArrayList<>();
-    List<Route> routes = Routes.all(new Metrics(), () -> true, () -> {}, List::of, List::of);
+    List<Route> routes =
+        Routes.all(new Metrics(), () -> true, (_, _) -> null, () -> {}, List::of, List::of);
 
     String reply = DryRun.submitJobs(routes, new Log(logged::add));
 
