@@ -73,6 +73,7 @@ class History:
         }
         # With its own peers, a run shares their clock, sees side effects and knows each fault.
         self.own_pool = bool(self.hosts)
+        self.earlier_release = any(m.data.get("earlier_release") for m in self.marks("launch"))
         self.true_clocks = not self.marks("clock")
         # Whether the times in results can be set against the clients' and against each other.
         self.common_clock = self.own_pool and self.true_clocks

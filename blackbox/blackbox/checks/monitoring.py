@@ -68,9 +68,8 @@ def charges_add_up(history: History) -> Iterator[str]:
     for task in history.finished.values():
         due[task["lane"], "tasks"] += 1
         due[task["lane"], "charged_ms"] += task["result"]["charged_ms"]
-    # The report begins with the upgrade.
-    upgraded = any(mark.data.get("earlier_release") for mark in history.marks("launch"))
-    judged = history.common_clock and _lanes_stay(history) and not upgraded
+    # The report begins with an upgrade.
+    judged = history.common_clock and _lanes_stay(history) and not history.earlier_release
     for call in history.closing_replies("/v1/charges") if judged else []:
         said = Counter[tuple[str, str]]()
         for row, name in itertools.product(call.reply["rows"], ("tasks", "charged_ms")):
@@ -94,9 +93,10 @@ def listing_has_every_task(history: History) -> Iterator[str]:
 def only_faulty_peers_are_blamed(history: History) -> Iterator[str]:
     """The status says that a peer fails tasks only if some failed there for want of a file."""
     faulty = {effect.host for effect in history.effects if effect.phase == "fail"}
+    judged = history.own_pool and not history.earlier_release
     blames = {
         trouble["host"]: f"{history.cite(call)}: {trouble}"
-        for call in reversed(history.replies("/v1/status") if history.own_pool else [])
+        for call in reversed(history.replies("/v1/status") if judged else [])
         for trouble in call.reply.get("troubles", [])
         if "fails tasks" in trouble["what"] and trouble["host"] not in faulty
     }

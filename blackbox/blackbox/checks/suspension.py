@@ -34,7 +34,7 @@ def nothing_is_stopped_for_a_share(history: History) -> Iterator[str]:
     """Until a fault, and on peers with ample memory, no result, reply or log shows a pause."""
     if history.marks("memory") or not history.own_pool:
         return
-    if any(mark.data.get("earlier_release") for mark in history.marks("launch")):
+    if history.earlier_release:
         return  # Until their first restart the peers run a release that made no such promise.
     troubles = history.faults_before(math.inf) + history.marks("fill")
     calm_until = min((mark.at for mark in troubles), default=math.inf)

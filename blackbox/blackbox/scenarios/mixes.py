@@ -6,6 +6,7 @@ import time
 from blackbox.due import Machine, Team, due_slots
 from blackbox.record import Json
 from blackbox.scenarios.stage import Stage, scenario
+from blackbox.tasks import DEVICE_USER
 
 SLOT_MB = 128
 LENGTHS_MS = [(300, 1500), (1000, 5000), (2000, 15_000)]
@@ -37,10 +38,10 @@ def _options(team: Team, rng: random.Random) -> Json:
     if team.needs:
         options["needs"] = [team.needs]
     if team.takes_gpu:
-        options["devices"] = {"gpu": 1}
+        options |= {"devices": {"gpu": 1}, "work": DEVICE_USER}
     if rng.random() < 0.3:
         holder = f"import time; x = b'x' * {team.width * SLOT_MB << 19}; time.sleep(99)"
-        options["work"] = f'python3 -ISc "{holder}" &'
+        options["work"] = options.get("work", "") + f'python3 -ISc "{holder}" &'
     return options
 
 
@@ -85,7 +86,7 @@ def drawn_mix(stage: Stage) -> None:
     for lane, team in teams.items():
         lengths_ms, options = rng.choice(LENGTHS_MS), _options(team, rng)
         stage.load.keep_backlog(lane, 16 + 40 // team.width, lengths_ms, True, job=job, **options)
-        shape = options | ({"work": "holds half"} if "work" in options else {})
+        shape = {name: value for name, value in options.items() if name != "work"}
         stage.figure(f"{lane} {stage.tree['lanes'][lane]} {shape} {lengths_ms} due {due[lane]:.2f}")
         stage.wait(3)
     # What cannot be slowed comes back only as it ends.
