@@ -103,12 +103,26 @@ def _memory_lent_at(history: History, task: Json) -> float:
     return min(ends, default=math.inf)
 
 
+def _fitting_slots(history: History, task: Json) -> int:
+    """The slots of the peers that it could run on."""
+    request = history.request(task)
+    memory_mb = {mark.data["host"]: mark.data["mb"] for mark in history.marks("memory")}
+    peers = {history.peer_hosts[id]: peer for id, peer in history.members.items()}
+    return sum(
+        peer["slots"]
+        for host, peer in peers.items()
+        if set(request.get("needs", [])) <= set(peer.get("labels", []))
+        if request.get("slots", 1) <= peer["slots"]
+        if request.get("memory_mb", 0) <= memory_mb.get(host, math.inf)
+    )
+
+
 def sure_share_is_never_slowed(history: History) -> Iterator[str]:
     """Judged until the first fault or change of lanes, after which some runs leave no result."""
     changes = [call.sent for call in history.calls if call.method == "PUT"]
     until = min(changes + [m.at for m in history.faults_before(math.inf)], default=math.inf)
     sizes = _pool_sizes(history) if history.common_clock else []
-    for lane, sure in _sure_slots(history, min(sizes)).items() if sizes else []:
+    for lane, share in leaf_shares(history.tree).items() if sizes else []:
         tasks = [t for t in history.finished.values() if t["lane"] == lane]
         asked = [
             (history.first_sent(t), history.seen_finished(t) + NEWS_S, history.slots(t))
@@ -118,7 +132,10 @@ def sure_share_is_never_slowed(history: History) -> Iterator[str]:
             lent_at = _memory_lent_at(history, task)
             slows = (a for a, _, v in history.stretches(task) if v < 1 and (v or a < lent_at))
             slow = next(slows, math.inf)
-            if slow < until and (most := sum(n for a, b, n in asked if a < slow < b)) <= sure:
+            if slow >= until:
+                continue
+            sure = share * min(*sizes, _fitting_slots(history, task))
+            if (most := sum(n for a, b, n in asked if a < slow < b)) <= sure:
                 yield f"{lane} asked for {most} of {sure:.1f} at {history.when(slow)}: {task}"
 
 

@@ -11,6 +11,7 @@ from dataclasses import dataclass
 from pathlib import Path
 from urllib.parse import urlsplit
 
+from blackbox.history import LOG_SKEW_S
 from blackbox.record import LoggedStart, Pause, Recorder, Speed
 from blackbox.rig import cpu
 
@@ -123,13 +124,17 @@ class Peer:
 
     def logged_runs(self) -> Iterator[LoggedStart | Pause | Speed]:
         suspended: dict[tuple[str, int, str], float] = {}
+        starts: dict[tuple[str, int, str], float] = {}
         for file in self._run_logs:
             for kind, micros, peer, id, attempt, rest in _RUN_LINE.findall(file.read_text()):
                 run, at = (id, int(attempt), peer), int(micros) / 1e6
                 if kind == "S":
+                    starts[run] = at
                     yield LoggedStart(*run)
                 elif kind == "V":
-                    yield Speed(*run, at, int(rest) / 1e6)
+                    # Its result may date a start a little before the log does.
+                    since = at - LOG_SKEW_S if at == starts.get(run) else at
+                    yield Speed(*run, since, int(rest) / 1e6)
                 elif kind == "P":
                     suspended[run] = at
                 elif run in suspended:

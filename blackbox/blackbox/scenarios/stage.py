@@ -106,6 +106,9 @@ class Stage:
     def found(self, founders: list[Peer] | None = None, only_lane: str = "") -> None:
         """Founds the pool, with clients that only watch: all results, or `only_lane`'s."""
         self.pool.found(founders or self.pool.peers)
+        self.watch(only_lane)
+
+    def watch(self, only_lane: str = "") -> None:
         urls = self.pool.urls[:MOST_PEERS_WITH_CLIENTS]
         self.load = Load(self.pool.client, urls, self.tasks, self.seed, only_lane)
         self.load.watch([only_lane] if only_lane else self.lanes)

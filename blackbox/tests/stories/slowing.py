@@ -72,6 +72,14 @@ def slowed_within_the_sure_share(s: Sample) -> None:
     s.slow(s.run(2, "a", 10, 22), 12, 20, 0.5)
 
 
+@allowed
+def sure_share_is_of_the_peers_that_it_fits(s: Sample) -> None:
+    s.call(0, "GET /v1/status", {"slots": 4, "lanes": []})
+    s.mark("memory", 0, host="peer2", mb=100)
+    for number in (2, 3):
+        s.slow(s.run(number, "a", 10, 22, memory_mb=200), 12, 20, 0.5)
+
+
 def _grow_late(s: Sample, borrower_stood_s: float) -> None:
     s.call(0, "GET /v1/status", {"slots": 2, "lanes": []})
     s.mark("memory", 0, host="peer1", mb=1024)
