@@ -69,6 +69,9 @@ public final class ScheduledPart {
   private long mixedUntilMs = Long.MIN_VALUE;
   private long announcedUntilMs = Long.MIN_VALUE;
 
+  /** What it last announced and has yet to be offered. An announcement goes to every owner. */
+  private long announcedSlots;
+
   ScheduledPart(
       int shard,
       int lane,
@@ -266,7 +269,9 @@ public final class ScheduledPart {
       return List.of();
     }
     announcedUntilMs = loop.nowMs() + UrgentWants.KEPT_MS / 2;
-    return wants();
+    List<LanePartLoad.Want> wants = wants();
+    announcedSlots = wants.stream().mapToLong(LanePartLoad.Want::slots).sum();
+    return wants;
   }
 
   /** Whether a task may be sent to a peer that has not asked for it. */
@@ -307,7 +312,8 @@ public final class ScheduledPart {
 
   /** Answers an offer with a task. */
   void grant(Backlog.Line line, Member peer, Offer offer) {
-    announcedUntilMs = Long.MIN_VALUE;
+    announcedSlots -= line.shape().slotsOn(peer);
+    announcedUntilMs = announcedSlots > 0 ? announcedUntilMs : Long.MIN_VALUE;
     boolean vouched = vouches(offer, line.shape(), line.shape().slotsOn(peer));
     grant(line, peer, offer.serial(), vouched ? urgency(line) : Urgency.CALLS);
   }
