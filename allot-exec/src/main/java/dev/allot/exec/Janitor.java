@@ -4,6 +4,7 @@ import com.google.common.base.Splitter;
 import dev.allot.exec.cell.ProcessTree;
 import java.io.File;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -79,13 +80,11 @@ public record Janitor(Path cells, List<Path> groups) {
 
   private static Stream<Long> members(Path root) {
     List<String> pids = new ArrayList<>();
-    try {
-      for (Path cell : Folders.list(root)) {
-        if (Files.isDirectory(cell)) {
-          pids.addAll(Files.readAllLines(cell.resolve("cgroup.procs")));
-        }
+    try (Stream<Path> files = Files.walk(root)) {
+      for (Path list : files.filter(file -> file.endsWith("cgroup.procs")).toList()) {
+        pids.addAll(Files.readAllLines(list));
       }
-    } catch (IOException _) {
+    } catch (IOException | UncheckedIOException _) {
       // It was removed meanwhile.
     }
     // A process of another PID namespace is listed as 0.

@@ -21,6 +21,8 @@ public final class CellGroups {
   /** A smaller change of weight is not worth a write. */
   private static final double LEAST_WEIGHT_CHANGE = 0.05;
 
+  private static final String IDLE = "cpu.idle";
+
   private final Cgroups groups;
   private final List<Cgroup> distinct;
   private final List<Descriptor> opened = new ArrayList<>();
@@ -30,7 +32,9 @@ public final class CellGroups {
   private @Nullable Descriptor ownShortages;
   private @Nullable Descriptor widerShortages;
   private @Nullable Cgroup spared;
+  private @Nullable Cgroup inner;
   private double weight;
+  private boolean idle;
   private long brakeBytes = Long.MAX_VALUE;
   private long memoryLimitBytes = Long.MAX_VALUE;
   private long processLimit;
@@ -45,6 +49,12 @@ public final class CellGroups {
     for (int index = 0; index < distinct.size(); index++) {
       Cgroup group = distinct.get(index);
       Files.createDirectory(group.folder());
+      if (group.equals(groups.cpu()) && group.has(IDLE)) {
+        // An idle group has no weight of its own, so the processes lie one level below the weight.
+        Cgroups.enable(group, "cpu");
+        inner = group.createChild("task");
+        group = inner;
+      }
       CallList.Call open =
           group.unified()
               ? list.open(list.path(group.folder()), Linux.O_RDONLY)
@@ -141,6 +151,16 @@ public final class CellGroups {
     if (cpu != null && Math.abs(shares - weight) > LEAST_WEIGHT_CHANGE * weight) {
       cpu.setWeight(shares);
       weight = shares;
+    }
+  }
+
+  /**
+   * Linux 5.15 and later treats a core that runs only such groups as free, when it places others.
+   */
+  void setIdle(boolean wanted) throws IOException {
+    if (inner != null && wanted != idle) {
+      inner.write(IDLE, wanted ? "1" : "0");
+      idle = wanted;
     }
   }
 

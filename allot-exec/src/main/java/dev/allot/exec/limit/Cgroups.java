@@ -85,7 +85,7 @@ public record Cgroups(
     }
   }
 
-  private static void enable(@Nullable Cgroup group, String controller) throws IOException {
+  static void enable(@Nullable Cgroup group, String controller) throws IOException {
     if (group != null && group.unified()) {
       group.write(SUBTREE, "+" + controller);
     }

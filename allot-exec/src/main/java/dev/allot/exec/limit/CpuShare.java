@@ -40,10 +40,14 @@ public final class CpuShare {
     cores = slots * coresPerSlot;
   }
 
+  boolean comesFirst(double speed) {
+    return speed == 1 && preferred;
+  }
+
   double weight(double speed) {
     return SLOT_WEIGHT
         * slots
-        * (speed == 1 && preferred ? PREFERENCE : speed * Math.pow(MOST_CORRECTION, lag));
+        * (comesFirst(speed) ? PREFERENCE : speed * Math.pow(MOST_CORRECTION, lag));
   }
 
   /** For its birth and death, when it holds locks of the kernel that other launches wait for. */

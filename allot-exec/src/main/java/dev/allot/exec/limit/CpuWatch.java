@@ -64,12 +64,14 @@ public final class CpuWatch {
     }
     if (periodNanos > FIRST_PERIOD_NANOS) {
       cell.groups().setWeight(share.weight(speed));
+      cell.groups().setIdle(!share.comesFirst(speed));
     }
     return lookedAtNanos + periodNanos - now;
   }
 
   public void hurry() throws IOException {
     cell.groups().setWeight(share.fullWeight());
+    cell.groups().setIdle(false);
   }
 
   /** The last span is long only if the peer was stopped. It is taken to be like the one before. */

@@ -59,7 +59,7 @@ public class PriorityTest extends RunnerCase {
       await(() -> cpuGroup(ProcessHandle.current()).equals(tasksGroup));
       return;
     }
-    Path allTasks = tasksGroup.getParent();
+    Path allTasks = (tasksGroup.endsWith("task") ? tasksGroup.getParent() : tasksGroup).getParent();
     boolean unified = Cgroup.ofPeer("cpu").unified();
 
     await(() -> cpuGroup(ProcessHandle.current()).startsWith(allTasks.getParent()));
