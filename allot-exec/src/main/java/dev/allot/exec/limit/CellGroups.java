@@ -1,5 +1,7 @@
 package dev.allot.exec.limit;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.allot.exec.Janitor;
 import dev.allot.exec.cell.Cell;
 import dev.allot.exec.linux.CallList;
@@ -29,6 +31,8 @@ public final class CellGroups {
   private @Nullable Descriptor memoryEvents;
   private @Nullable Descriptor memoryStatistics;
   private @Nullable Descriptor processEvents;
+  private @Nullable Descriptor processCount;
+  private @Nullable Descriptor cpuStatistics;
   private @Nullable Descriptor ownShortages;
   private @Nullable Descriptor widerShortages;
   private @Nullable Cgroup spared;
@@ -75,6 +79,9 @@ public final class CellGroups {
     }
     Cgroup pids = groups.pids();
     processEvents = pids == null ? null : open(pids, "pids.events");
+    processCount = pids == null ? null : open(pids, "pids.current");
+    Cgroup unified = groups.freezer();
+    cpuStatistics = unified == null ? null : open(unified, "cpu.stat");
   }
 
   /** Counts the times that the group or one above it is out of memory, if the kernel can. */
@@ -162,6 +169,20 @@ public final class CellGroups {
       inner.write(IDLE, wanted ? "1" : "0");
       idle = wanted;
     }
+  }
+
+  /** Whether the groups can tell {@link #cpuMicros} and {@link #threads}. */
+  boolean countsLoad() {
+    return cpuStatistics != null && processCount != null;
+  }
+
+  /** Of all the cell's tasks so far. */
+  long cpuMicros() throws IOException {
+    return read(cpuStatistics).sum("usage_usec");
+  }
+
+  long threads() throws IOException {
+    return Long.parseLong(requireNonNull(processCount).reread().strip());
   }
 
   public boolean countsMemory() {

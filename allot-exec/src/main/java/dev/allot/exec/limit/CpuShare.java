@@ -44,6 +44,15 @@ public final class CpuShare {
     return speed == 1 && preferred;
   }
 
+  /** False if it would make no difference how many of these threads are runnable. */
+  boolean dependsOnRunnable(long threads, double speed) {
+    return !comesFirst(speed) || threads > mostRunnable();
+  }
+
+  private int mostRunnable() {
+    return (preferred ? 2 : 1) * slots;
+  }
+
   double weight(double speed) {
     return SLOT_WEIGHT
         * slots
@@ -63,7 +72,7 @@ public final class CpuShare {
   void observe(double seconds, double cpuSeconds, int runnable, double speed) {
     double excess = excessSeconds + cpuSeconds - TOLERANCE * cores * seconds;
     excessSeconds = Math.clamp(excess, 0, MEMORY_SECONDS * slots);
-    preferred = excessSeconds <= NOISE_SECONDS * slots && runnable <= (preferred ? 2 : 1) * slots;
+    preferred = excessSeconds <= NOISE_SECONDS * slots && runnable <= mostRunnable();
 
     double dueCores = cores * speed;
     double scaleSeconds = Math.max(NOISE_SECONDS, dueCores * MEMORY_SECONDS);

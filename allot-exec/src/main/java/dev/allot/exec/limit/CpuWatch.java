@@ -24,6 +24,7 @@ public final class CpuWatch {
   private long lookedAtNanos;
   private long periodNanos = FIRST_PERIOD_NANOS;
   private long lastLookNanos;
+  private long earlierCpuMicros;
   private long cpuMs;
   private int runnable;
   private volatile long keptFromCpuMs;
@@ -37,6 +38,7 @@ public final class CpuWatch {
 
   public void begin() throws IOException {
     hurry();
+    earlierCpuMicros = cell.groups().cpuMicros();
     lookedAtNanos = System.nanoTime();
   }
 
@@ -47,11 +49,11 @@ public final class CpuWatch {
     }
     long now = System.nanoTime();
     if (atOnce || now - lookedAtNanos >= periodNanos) {
-      ProcessTree.Load load = ProcessTree.load(cell.processes().list());
+      ProcessTree.Load load = look(speed);
       runnable = load.runnable();
       long tookNanos = System.nanoTime() - now;
       now += tookNanos;
-      observe(now, load.cpuMs() + spawn.cpuMs(), speed);
+      observe(now, load.cpuMs(), speed);
       share.allowFor(tookNanos / 1e9);
       // One slow look only shows that the peer was held up.
       long restNanos =
@@ -67,6 +69,21 @@ public final class CpuWatch {
       cell.groups().setIdle(!share.comesFirst(speed));
     }
     return lookedAtNanos + periodNanos - now;
+  }
+
+  /** A walk of its processes costs as much as a launch, and most tasks need none. */
+  private ProcessTree.Load look(double speed) throws IOException {
+    CellGroups groups = cell.groups();
+    if (!groups.countsLoad()) {
+      ProcessTree.Load living = walk();
+      return new ProcessTree.Load(living.cpuMs() + spawn.cpuMs(), living.runnable());
+    }
+    int wanting = share.dependsOnRunnable(groups.threads(), speed) ? walk().runnable() : 0;
+    return new ProcessTree.Load((groups.cpuMicros() - earlierCpuMicros) / 1000, wanting);
+  }
+
+  private ProcessTree.Load walk() {
+    return ProcessTree.load(cell.processes().list());
   }
 
   public void hurry() throws IOException {
