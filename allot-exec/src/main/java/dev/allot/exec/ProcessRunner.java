@@ -21,6 +21,7 @@ import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
@@ -134,30 +135,72 @@ public final class ProcessRunner implements Runner, AutoCloseable {
     TaskRequest request = TaskRequest.command("", null, List.of("true"));
     Launch rehearsal = new Launch("rehearsal", 0, request, 0, null, REHEARSAL_MEMORY_MB, 1);
     // If it fails, the first real command tries again, and reports the fault.
-    launch(rehearsal, _ -> {});
+    new Attempt(rehearsal).begin().go(1, _ -> {});
   }
 
   @Override
   public Run start(Launch launch, Consumer<Exit> onExit) {
-    if (!everUsed.getAndSet(true)) {
-      // Left until now, so that a peer which runs no command stays where it was started.
-      background.execute(priority::admitPeer);
-    }
-    return launch(launch, onExit);
+    admitPeer();
+    Attempt attempt = new Attempt(launch);
+    Run run = attempt.go(launch.speed(), onExit);
+    var _ = attempt.begin();
+    return run;
   }
 
-  private CommandRun launch(Launch launch, Consumer<Exit> onExit) {
-    RunOutput output = outputs.begin(launch);
-    CommandRun run = new CommandRun(launch, output, this::answer);
-    runs.add(run);
-    background.execute(
-        () -> {
-          Exit exit = execute(run, true);
-          outputs.end(output, exit.code() == 0);
-          runs.remove(run);
-          answer(() -> onExit.accept(run.timed(exit)));
-        });
-    return run;
+  @Override
+  public Prepared prepare(Launch launch) {
+    admitPeer();
+    return new Attempt(launch).begin();
+  }
+
+  /** Left until the first command, so that a peer which runs none stays where it was started. */
+  private void admitPeer() {
+    if (!everUsed.getAndSet(true)) {
+      background.execute(priority::admitPeer);
+    }
+  }
+
+  /** A run from its preparation to its report. Its thread and its go can come in either order. */
+  private final class Attempt implements Prepared {
+    private final RunOutput output;
+    private final CommandRun run;
+    private final CompletableFuture<Consumer<Exit>> listener = new CompletableFuture<>();
+
+    Attempt(Launch launch) {
+      output = outputs.create(launch);
+      run = new CommandRun(launch, output, ProcessRunner.this::answer);
+    }
+
+    Attempt begin() {
+      runs.add(run);
+      background.execute(
+          () -> {
+            Exit exit = execute(run, true);
+            runs.remove(run);
+            // A report may write to the disk, so it never runs on the thread that says go.
+            Executor reporter = listener.isDone() ? Runnable::run : background;
+            var _ = listener.thenAcceptAsync(onExit -> report(exit, onExit), reporter);
+          });
+      return this;
+    }
+
+    @Override
+    public Run go(double speed, Consumer<Exit> onExit) {
+      run.go(speed);
+      outputs.begin(output);
+      listener.complete(onExit);
+      return run;
+    }
+
+    @Override
+    public void discard() {
+      run.kill();
+    }
+
+    private void report(Exit exit, Consumer<Exit> onExit) {
+      outputs.end(output, exit.code() == 0);
+      answer(() -> onExit.accept(run.timed(exit)));
+    }
   }
 
   @Override

@@ -122,12 +122,13 @@ public final class Cell {
     return first;
   }
 
-  public Spawn prepare(Command command, TaskUser user, CpuPriority priority)
+  public Spawn prepare(Command command, TaskUser user, CpuPriority priority, boolean gated)
       throws IOException, CannotRun {
     confinement.prepare(first, user);
     return new Spawn(
         command,
         groups.hasUnified(),
+        gated,
         list -> {
           // However the folder was lost, that is not the task's fault, and ends the cell.
           list.call(Syscall.FACCESSAT, Linux.AT_FDCWD, list.path(files.scratchInside()))

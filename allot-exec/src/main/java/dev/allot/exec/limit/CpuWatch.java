@@ -36,9 +36,12 @@ public final class CpuWatch {
     this.share = share;
   }
 
-  public void begin() throws IOException {
+  public void prepare() throws IOException {
     hurry();
     earlierCpuMicros = cell.groups().cpuMicros();
+  }
+
+  public void begin() {
     lookedAtNanos = System.nanoTime();
   }
 

@@ -121,6 +121,11 @@ public final class Proxy implements AutoCloseable {
     }
   }
 
+  /** Sends one byte to a list that reads it. */
+  public void nudge() throws IOException {
+    connection.write(ByteBuffer.allocate(1));
+  }
+
   /** Waits for the list's next reply. Returns null if the process has ended. */
   public CallList.@Nullable Reply receive(CallList list) throws IOException {
     ByteBuffer reply = CallList.allocate(list.replyBytes());

@@ -62,13 +62,14 @@ public final class OutputStore implements AutoCloseable {
     var _ = keeper.scheduleWithFixedDelay(this::expire, 0, EXPIRY_PERIOD_MS, MILLISECONDS);
   }
 
-  /** Touches no disk. */
-  public RunOutput begin(Runner.Launch launch) {
-    var output =
-        new RunOutput(
-            launch, logOf(launch, Output.Stream.STDOUT), logOf(launch, Output.Stream.STDERR));
-    running.put(Attempt.of(launch), output);
-    return output;
+  /** Touches no disk. Nothing can read it before {@link #begin}. */
+  public RunOutput create(Runner.Launch launch) {
+    return new RunOutput(
+        launch, logOf(launch, Output.Stream.STDOUT), logOf(launch, Output.Stream.STDERR));
+  }
+
+  public void begin(RunOutput output) {
+    running.put(Attempt.of(output.launch()), output);
   }
 
   /** May write to the disk. */

@@ -23,7 +23,7 @@ public final class CommandRun implements Runner.Run {
   private final Runner.Launch launch;
   private final RunOutput output;
   private final Executor loop;
-  private final Wishes wishes;
+  private final Wishes wishes = new Wishes();
   private final RunTimes times = new RunTimes();
   private volatile @Nullable Supervision supervision;
   private long leftoverBytes;
@@ -33,7 +33,12 @@ public final class CommandRun implements Runner.Run {
     this.launch = launch;
     this.output = output;
     this.loop = loop;
-    wishes = new Wishes(launch.speed());
+  }
+
+  /** Until this, {@link #execute} stops short of all that a user could see. */
+  public void go(double speed) {
+    times.ask();
+    wishes.go(speed);
   }
 
   @Override
@@ -137,7 +142,7 @@ public final class CommandRun implements Runner.Run {
   }
 
   private Runner.Exit executeFor(CellPool.Tenant tenant, Launcher launcher)
-      throws IOException, CannotRun {
+      throws IOException, CannotRun, InterruptedException {
     Cell cell = launcher.cells().take(tenant);
     ScratchWatch.User scratch = new Scratch(cell);
     boolean reusable = false;
@@ -147,7 +152,8 @@ public final class CommandRun implements Runner.Run {
       Command command = new Command(launch, tenant.user(), cell.files());
       cell.groups().limit((launch.memoryMb() << 20) - leftoverBytes, processLimit);
       cell.files().prepare(tenant.user().account(), launch.request().script());
-      Spawn spawn = cell.prepare(command, tenant.user(), launcher.cellMaker().priority());
+      Spawn spawn =
+          cell.prepare(command, tenant.user(), launcher.cellMaker().priority(), wishes.held());
       CpuShare share = new CpuShare(scratch.slots(), launcher.cellMaker().coresPerSlot());
       var limits = new LimitWatch(cell, wishes, processLimit, launcher.cellMaker().marginBytes());
       Supervision begun = new Supervision(cell, spawn, wishes, times, share, limits);
@@ -159,7 +165,7 @@ public final class CommandRun implements Runner.Run {
       }
       boolean diskFull = spawn.code() != 0 && launcher.scratch().isFull();
       String breach = breach(cell.groups(), processLimit);
-      reusable = spawn.cellEmpty() && breach == null && clear(cell);
+      reusable = spawn.leftCellReady() && breach == null && clear(cell);
       return exit(spawn, tenant.user(), breach, diskFull, begun);
     } finally {
       launcher.scratch().remove(scratch);

@@ -20,6 +20,10 @@ final class RunTimes {
   private long backAtNanos;
   private boolean began;
 
+  synchronized void ask() {
+    askedAtNanos = System.nanoTime();
+  }
+
   /** For time that it was frozen before it began, which is no fault of the peer. */
   synchronized void postpone(long nanos) {
     askedAtNanos += nanos;

@@ -56,6 +56,7 @@ public final class Spawn {
   private final CallList.Call anyLeft;
   private final CallList.Call gaveUp;
 
+  private @Nullable Gate gate;
   private int code = KILLED;
   private boolean mainEnded;
   private boolean cellEmpty;
@@ -69,12 +70,14 @@ public final class Spawn {
   private @Nullable String peerFault;
 
   /**
+   * @param gated whether the process waits at a {@link Gate}
    * @param beforeFork adds the calls that the first process makes for this task
    * @param confine adds the calls that put the process in its cell, under its account
    */
   public Spawn(
       Command command,
       boolean intoCgroup,
+      boolean gated,
       Consumer<CallList> beforeFork,
       Consumer<CallList> confine)
       throws CannotRun {
@@ -122,7 +125,7 @@ public final class Spawn {
     list.call(Syscall.CLOSE, 2).then(CallList.Label.IDLE);
 
     list.mark(child);
-    gaveUp = addChild(confine);
+    gaveUp = addChild(confine, gated);
     if (!list.fits()) {
       throw new CannotRun("its arguments and environment are too long");
     }
@@ -162,13 +165,17 @@ public final class Spawn {
   }
 
   /** Returns a call whose result is positive only if the child ran no program. */
-  private CallList.Call addChild(Consumer<CallList> confine) {
+  private CallList.Call addChild(Consumer<CallList> confine, boolean gated) {
     CallList.Label failed = new CallList.Label();
     list.failTo(failed);
-    list.call(Syscall.CLOSE, CallList.CONNECTION);
     confine.accept(list);
     // A change of account clears this.
     list.call(Syscall.PRCTL, Linux.PR_SET_PDEATHSIG, Linux.SIGKILL);
+    if (gated) {
+      gate = new Gate(list, failed);
+      list.call(Syscall.CLOCK_GETTIME, CLOCK_MONOTONIC, forkedAt);
+    }
+    list.call(Syscall.CLOSE, CallList.CONNECTION);
     // Or else an output file of /proc/self/mem would open the parent's memory to the task.
     list.call(Syscall.PRCTL, Linux.PR_SET_DUMPABLE, 0).require("prctl");
     command.addFileCalls(list, failed);
@@ -195,6 +202,9 @@ public final class Spawn {
     CallList.Reply reply = first.receive(list);
     if (reply == null) {
       return false;
+    }
+    if (gate != null) {
+      gate.take(reply);
     }
     peerFault = reply.failure();
     cellEmpty = peerFault != null || reply.of(anyLeft) < 0;
@@ -250,6 +260,15 @@ public final class Spawn {
   /** How long after the fork the pipes were last seen as they had been before that reply. */
   long probedAfterNanos() {
     return probedAfterNanos;
+  }
+
+  @Nullable Gate gate() {
+    return gate;
+  }
+
+  /** Whether the first process is ready for another list. */
+  boolean leftCellReady() {
+    return cellEmpty && (gate == null || !gate.leftUnread());
   }
 
   boolean mainEnded() {

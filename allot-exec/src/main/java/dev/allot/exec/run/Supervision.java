@@ -70,16 +70,15 @@ final class Supervision {
   }
 
   /** Returns when the cell is empty, or must be destroyed to be sure of it. */
-  void run(byte[] input, RunOutput output) throws IOException {
+  void run(byte[] input, RunOutput output) throws IOException, InterruptedException {
     try (OutputPipe stdout = new OutputPipe(output.stdout(), wishes::wake);
         OutputPipe stderr = new OutputPipe(output.stderr(), wishes::wake);
         Descriptor stdin =
             input.length == 0 ? Descriptor.open(NO_INPUT) : Descriptor.sealed("stdin", input);
         Descriptor alarm = Descriptor.event()) {
-      cpu.begin();
+      cpu.prepare();
       spawn.start(cell.first(), stdin, stdout.tasksEnd(), stderr.tasksEnd());
-      started = true;
-      times.begin();
+      begin();
       wishes.setAlarm(alarm);
       try {
         follow(stdout, stderr, alarm);
@@ -98,6 +97,20 @@ final class Supervision {
       stdout.drain();
       stderr.drain();
     }
+  }
+
+  private void begin() throws InterruptedException {
+    times.begin();
+    Gate gate = spawn.gate();
+    if (gate != null) {
+      wishes.awaitGo(
+          () -> {
+            gate.open(cell.first());
+            times.begin();
+          });
+    }
+    started = gate == null || gate.opened();
+    cpu.begin();
   }
 
   private void follow(OutputPipe stdout, OutputPipe stderr, Descriptor alarm) throws IOException {

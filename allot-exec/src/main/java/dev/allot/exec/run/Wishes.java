@@ -12,7 +12,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Wishes {
   private final List<Runnable> askers = new ArrayList<>();
-  private double speed;
+  private double speed = 1;
+  private boolean held = true;
+  private @Nullable Runnable atGo;
   private long ceilingBytes = LimitWatch.NO_CEILING;
   private boolean kill;
   private boolean terminate;
@@ -20,8 +22,33 @@ public final class Wishes {
   private @Nullable String breach;
   private @Nullable Descriptor alarm;
 
-  Wishes(double speed) {
-    this.speed = speed;
+  /** Lets a run begin. If it is ready, that takes no other thread. */
+  synchronized void go(double firstSpeed) {
+    speed = firstSpeed;
+    held = false;
+    if (atGo != null && !kill) {
+      atGo.run();
+    }
+    notifyAll();
+  }
+
+  synchronized boolean held() {
+    return held;
+  }
+
+  /** Returns once the action has run at {@link #go}, or once the run is to be killed. */
+  synchronized void awaitGo(Runnable action) throws InterruptedException {
+    if (!held && !kill) {
+      action.run();
+    }
+    atGo = action;
+    try {
+      while (held && !kill) {
+        wait();
+      }
+    } finally {
+      atGo = null;
+    }
   }
 
   public synchronized void kill() {

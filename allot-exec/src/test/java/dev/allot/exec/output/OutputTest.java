@@ -62,7 +62,7 @@ class OutputTest {
     assertThat(folder).isEmptyDirectory();
 
     keep(store, "a", "binary", new byte[] {-1});
-    RunOutput retried = store.begin(launch("retried", TaskRequest.builder("a").retries(1)));
+    RunOutput retried = begin(store, launch("retried", TaskRequest.builder("a").retries(1)));
     retried.stderr().append(UTF_8.encode("why"));
     store.end(retried, false);
 
@@ -98,7 +98,7 @@ class OutputTest {
   void aReaderGetsEveryByteFromABoundedFile() throws IOException {
     byte[] printed = noise(30_000_001);
     OutputStore store = open();
-    RunOutput run = store.begin(launch("task", TaskRequest.builder("a").followed(true)));
+    RunOutput run = begin(store, launch("task", TaskRequest.builder("a").followed(true)));
     var got = new ByteArrayOutputStream();
 
     // The reader is as slow as can be: it reads only while the command is held back.
@@ -119,7 +119,7 @@ class OutputTest {
 
   @Test
   void aReaderThatHasGoneHoldsTheCommandOnlyForItsLease() {
-    RunOutput run = open().begin(launch("task", TaskRequest.builder("a").followed(true)));
+    RunOutput run = begin(open(), launch("task", TaskRequest.builder("a").followed(true)));
     assertThat(run.stdout().append(ByteBuffer.allocate(OutputFile.RING_BYTES))).isFalse();
     var room = new CompletableFuture<Boolean>();
     run.stdout().whenRoom(() -> room.complete(true));
@@ -134,7 +134,7 @@ class OutputTest {
   @Test
   void aHeldQueryIsAnsweredByNewBytesOrByTheEnd() {
     OutputStore store = open();
-    RunOutput run = store.begin(launch("task", TaskRequest.builder("a")));
+    RunOutput run = begin(store, launch("task", TaskRequest.builder("a")));
     var out = new CompletableFuture<Runner.Output>();
     var err = new CompletableFuture<Runner.Output>();
     run.stdout().read(new OutputQuery(1, STDOUT, 0, 5_000, false), out::complete);
@@ -149,7 +149,7 @@ class OutputTest {
 
   @Test
   void aFileThatACrashCutShortNeverSeemsWhole() {
-    RunOutput run = open().begin(launch("task", TaskRequest.builder("a")));
+    RunOutput run = begin(open(), launch("task", TaskRequest.builder("a")));
     run.stdout().append(ByteBuffer.wrap(noise(10_000)));
 
     OutputStore restarted = open();
@@ -224,7 +224,7 @@ class OutputTest {
   }
 
   private static void keep(OutputStore store, String lane, String id, byte[] printed) {
-    RunOutput run = store.begin(launch(id, TaskRequest.builder(lane)));
+    RunOutput run = begin(store, launch(id, TaskRequest.builder(lane)));
     assertThat(run.stdout().append(ByteBuffer.wrap(printed))).isTrue();
     store.end(run, true);
   }
@@ -253,5 +253,11 @@ class OutputTest {
     byte[] bytes = new byte[count];
     new SplittableRandom(1).nextBytes(bytes);
     return bytes;
+  }
+
+  private static RunOutput begin(OutputStore store, Runner.Launch launch) {
+    RunOutput output = store.create(launch);
+    store.begin(output);
+    return output;
   }
 }
