@@ -7,23 +7,28 @@
  * message is one step that may come at any later time, or never, and the owners of old terms keep
  * running. Any peer may restart at any time, and up to LOSSES of them come back with an old or an empty disk.
  */
-#define DISKS 4
+#ifndef WIDTH
+#define WIDTH 4 /* seats in a set */
+#endif
+#define DISKS (WIDTH + 1)
 #define TERMS 3
 #ifndef LOSSES
 #define LOSSES 2
 #endif
 
-/* Term t sits on disks t, t+1 and t+2. Its owner is the last, which is new to the shard.
+/* Term t sits on WIDTH disks from t on. Its owner is the last, which is new to the shard.
  * The last owner writes nothing here, so its disk is left out. */
 #define SEAT(t, k) ((t) + (k))
-#define SEATS(t) (7 << (t))
-#define OWNER(t) SEAT(t, 2)
+#define SEATS(t) (((1 << WIDTH) - 1) << (t))
+#define OWNER(t) SEAT(t, WIDTH - 1)
 #define START(t) (1 << (2 * (t)))
 #define BATCH(t) (2 << (2 * (t)))
 #define BEFORE(t) (START(t) - 1)
 #define HAS(set, d) (((set) >> (d)) & 1)
+#define COUNT(set) (HAS(set, 0) + HAS(set, 1) + HAS(set, 2) + HAS(set, 3) + HAS(set, 4))
 
 byte log[DISKS];
+byte durable[DISKS]; /* behind the log only on an owner's disk, which need not be among the three */
 byte taking[TERMS]; /* the seats that have neither restarted nor heard of a later term */
 byte original[TERMS]; /* the seats whose incarnation has not restarted since the term was decided */
 byte decided;
@@ -37,21 +42,36 @@ byte losses;
 #define ACCEPTS(d, t) HAS(taking[t], d)
 #endif
 
+#ifdef ONE_WITNESS
+#define NEEDED 1
+#else
+#define NEEDED (WIDTH - 2)
+#endif
+
+/* An owner has written every batch of its term, so it is witness enough. */
+#ifdef TRUST_RESTARTED_OWNER
+#define WEIGHT(u, d) (d == OWNER(u) -> NEEDED : HAS(original[u], d))
+#else
+#define WEIGHT(u, d) (HAS(original[u], d) * (d == OWNER(u) -> NEEDED : 1))
+#endif
+
 #if defined(SKIP_SEAL)
 #define SEALED(u) true
 #elif defined(TRUST_OLD_DISK)
-#define SEALED(u) ((heard & SEATS(u)) != 0)
+#define SEALED(u) (COUNT(heard & SEATS(u)) >= NEEDED)
+#elif defined(ALL_BUT_ONE)
+#define SEALED(u) (COUNT(heard & SEATS(u)) >= WIDTH - 1)
 #else
-#define SEALED(u) (HAS(witnessed, u) || (heard & SEATS(u)) == SEATS(u))
+#define SEALED(u) (witnesses[u] == NEEDED || (heard & SEATS(u)) == SEATS(u))
 #endif
 
 /* A set needs no seal if a disk shows that a later term has written. */
 #define DEALT_WITH(u) (u >= t || best >= START(u + 1) || SEALED(u))
 
 #ifdef TWO_DISKS
-#define ENOUGH(set) (set == SEATS(t) || set == (6 << t))
+#define ENOUGH(set) (COUNT(set) >= 2)
 #else
-#define ENOUGH(set) (set == SEATS(t))
+#define ENOUGH(set) (COUNT(set) >= 3)
 #endif
 
 inline learn(d) {
@@ -59,32 +79,49 @@ inline learn(d) {
   taking[1] = (t > 1 -> taking[1] & ~(1 << d) : taking[1])
 }
 
+inline count(u, d) {
+  witnesses[u] = (u < t -> witnesses[u] + WEIGHT(u, d) : 0);
+  witnesses[u] = (witnesses[u] > NEEDED -> NEEDED : witnesses[u])
+}
+
 inline hear(d) {
   learn(d);
   heard = heard | (1 << d);
   best = (log[d] > best -> log[d] : best);
-  witnessed = witnessed | HAS(original[0], d) | (t > 1 -> HAS(original[1], d) << 1 : 0)
+  count(0, d);
+  count(1, d)
 }
 
 inline store(d) {
   log[d] = best;
+  durable[d] = best;
   learn(d);
   synced = synced | (1 << d)
 }
 
+/* An owner puts each batch in its own log as it sends it, and writes none once its term has ended. */
+inline write(batch) {
+  best = best | batch;
+  log[OWNER(t)] = best;
+  learn(OWNER(t))
+}
+
 #define CAN_HEAR(d) (d < OWNER(t) && !HAS(heard, d) && log[d] < START(t))
-#define CAN_STORE(d) (!HAS(synced, d) && ACCEPTS(d, t) && (committed & BATCH(t)) == 0)
+#define CAN_STORE(d) (HAS(SEATS(t), d) && !HAS(synced, d) && ACCEPTS(d, t) && (best & ~committed) != 0)
 
 inline replicate() {
   do
-  :: d_step { CAN_STORE(SEAT(t, 0)) -> store(SEAT(t, 0)) }
-  :: d_step { CAN_STORE(SEAT(t, 1)) -> store(SEAT(t, 1)) }
-  :: d_step { CAN_STORE(SEAT(t, 2)) -> store(SEAT(t, 2)) }
-  :: d_step { ENOUGH(synced) -> 
+  :: d_step { CAN_STORE(0) -> store(0) }
+  :: d_step { CAN_STORE(1) -> store(1) }
+  :: d_step { CAN_STORE(2) -> store(2) }
+  :: d_step { CAN_STORE(3) -> store(3) }
+#if WIDTH > 3
+  :: d_step { CAN_STORE(4) -> store(4) }
+#endif
+  :: d_step { ENOUGH(synced) -> synced = 0; committed = committed | best; check() }
+  :: d_step { committed == (committed | best) && !(best & BATCH(t)) && ACCEPTS(OWNER(t), t) ->
        synced = 0;
-       committed = committed | best;
-       best = best | BATCH(t);
-       check()
+       write(BATCH(t))
      }
   od
 }
@@ -95,25 +132,39 @@ inline check() {
   assert(chosen[2] == 0 || ((committed & BEFORE(2)) & ~chosen[2]) == 0)
 }
 
+inline maybeHear(d) {
+  if
+  :: t > 0 && CAN_HEAR(d) -> hear(d)
+  :: skip
+  fi
+}
+
+/* An owner hears its disks in one step. That loses nothing: a disk that has answered takes no more
+ * from older terms, so its answer could as well have been the last. */
 proctype owner(byte t) {
-  byte heard, witnessed, best, synced;
-  do
-  :: d_step { t > 0 && CAN_HEAR(0) -> hear(0) }
-  :: d_step { t > 0 && CAN_HEAR(1) -> hear(1) }
-  :: d_step { t > 0 && CAN_HEAR(2) -> hear(2) }
-  :: d_step { t > 0 && CAN_HEAR(3) -> hear(3) }
-  :: d_step {
-       DEALT_WITH(0) && DEALT_WITH(1) ->
-       best = best | START(t);
-       heard = 0;
-       witnessed = 0;
-       chosen[t] = best;
-       check()
-     };
-     break
-  od;
+  byte heard, best, synced;
+  byte witnesses[2]; /* for each earlier term, how many seated incarnations have answered */
+  atomic {
+    maybeHear(0);
+    maybeHear(1);
+    maybeHear(2);
+    maybeHear(3);
+#if WIDTH > 3
+    maybeHear(4);
+#endif
+    if
+    :: DEALT_WITH(0) && DEALT_WITH(1) && t == TERMS - 1 -> best = best | START(t)
+    :: DEALT_WITH(0) && DEALT_WITH(1) && t < TERMS - 1 && ACCEPTS(OWNER(t), t) -> write(START(t))
+    :: else -> best = 0
+    fi;
+    heard = 0;
+    witnesses[0] = 0;
+    witnesses[1] = 0;
+    chosen[t] = best;
+    check()
+  };
   /* The last term has only to choose its log, as no later one could lose what it writes. */
-  t < TERMS - 1 -> replicate()
+  best != 0 && t < TERMS - 1 -> replicate()
 }
 
 /* A new incarnation has none of the seats, and remembers no term. */
@@ -124,10 +175,12 @@ inline restart(d) {
   taking[1] = taking[1] & ~(1 << d);
   if
   :: skip
+  :: log[d] != durable[d] -> log[d] = durable[d]
   :: losses < LOSSES && log[d] != 0 -> losses++; log[d] = 0
   :: losses < LOSSES && log[d] >= BATCH(0) -> losses++; log[d] = log[d] & START(0)
   :: losses < LOSSES && log[d] >= BATCH(1) -> losses++; log[d] = log[d] & (BATCH(1) - 1)
-  fi
+  fi;
+  durable[d] = log[d]
 }
 
 init {
@@ -139,6 +192,9 @@ init {
        :: restart(1)
        :: restart(2)
        :: restart(3)
+#if WIDTH > 3
+       :: restart(4)
+#endif
        fi
      }
   od

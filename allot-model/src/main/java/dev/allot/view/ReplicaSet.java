@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param term the epoch in which the set last changed
  * @param seats owner first; they need not all be alive
  * @param earlier the sets from {@code wholeTerm} on, oldest first, whose disks keep their data
- * @param wholeTerm the last term in which all three replicas were known to be whole, or 0
+ * @param wholeTerm the last term in which all replicas were known to be whole, or 0
  * @param forced whether an operator has let this term start from the disks that can be reached
  * @param waiting why the owner cannot open the shard, if it has said so
  * @param quarantine the internal error that has stopped the shard for the rest of this term
@@ -24,7 +24,11 @@ public record ReplicaSet(
     boolean forced,
     @Nullable String waiting,
     @Nullable String quarantine) {
+  /** A batch is committed once so many of its term's seats have synced it. */
   public static final int COPIES = 3;
+
+  /** One more than that, where the pool has the peers, so that no one replica holds a shard up. */
+  public static final int MOST_SEATS = COPIES + 1;
 
   /** A set that has been replaced. */
   public record Earlier(long term, List<Seat> seats) {}
@@ -42,11 +46,15 @@ public record ReplicaSet(
     return seats.stream().map(Seat::id).toList();
   }
 
+  public boolean commitsWithout(long missingSeats) {
+    return seats.size() - missingSeats >= COPIES;
+  }
+
   public boolean seated(PeerId peer) {
     return seats.stream().anyMatch(seat -> seat.id().equals(peer));
   }
 
-  /** Whether all three replicas hold the whole shard, so that no other disk is needed. */
+  /** Whether all replicas hold the whole shard, so that no other disk is needed. */
   public boolean whole() {
     return wholeTerm == term;
   }

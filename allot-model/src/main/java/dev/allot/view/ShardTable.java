@@ -54,9 +54,4 @@ public record ShardTable(
   public ReplicaSet set(int shard) {
     return sets.get(shard);
   }
-
-  /** Whether some shard's history is being copied to a new replica. */
-  public boolean copying() {
-    return sets.stream().anyMatch(set -> !set.whole() && set.waiting() == null);
-  }
 }

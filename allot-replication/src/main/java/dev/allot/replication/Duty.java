@@ -52,7 +52,7 @@ final class Duty {
       recovery = new Recovery(term, replica, repairRunner, this::recovered);
       recovery.viewChanged();
     } else {
-      follower = new Follower(term, replica);
+      follower = new Follower(term, replica, repairRunner);
     }
   }
 
@@ -84,7 +84,7 @@ final class Duty {
       case ShardMessage.Append append when follower != null -> follower.handle(append);
       case ShardMessage.Synced synced when log != null -> log.handle(from, synced);
       case ShardMessage.Confirm confirm when follower != null -> follower.handle(confirm);
-      case ShardMessage.Missing missing when log != null -> log.handle(from, missing);
+      case ShardMessage.Missing _ when log != null -> log.orderPatch(from);
       case ShardMessage.Seal _ -> answerSeal(from);
       case ShardMessage.Sealed sealed when recovery != null -> recovery.handle(from, sealed);
       case ShardMessage.CatchUp order -> catchUp(order);
@@ -137,10 +137,9 @@ final class Duty {
   }
 
   private void catchUp(ShardMessage.CatchUp order) {
-    if (replica.term() == term.number() && follower != null) {
+    repairRunner.handle(order);
+    if (follower != null) {
       follower.acknowledgeOnceSynced();
-    } else {
-      repairRunner.handle(order);
     }
   }
 

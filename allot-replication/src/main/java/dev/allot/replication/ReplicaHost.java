@@ -81,7 +81,9 @@ final class ReplicaHost {
       if (message instanceof ShardMessage.Seal seal) {
         early = new Early(from, seal);
       }
-    } else if (message instanceof ShardMessage.Confirm || message instanceof ShardMessage.Seal) {
+    } else if (message instanceof ShardMessage.Append
+        || message instanceof ShardMessage.Confirm
+        || message instanceof ShardMessage.Seal) {
       Member sender = requireNonNull(view).member(from);
       if (sender != null) {
         site.outbox().post(from, sender.address(), new ShardMessage.Outdated(shard, term), 0);

@@ -11,7 +11,6 @@ import dev.allot.env.PeerId;
 import dev.allot.env.Room;
 import dev.allot.env.StandingLinks;
 import dev.allot.membership.Membership;
-import dev.allot.replication.log.Patience;
 import dev.allot.replication.log.Quarantines;
 import dev.allot.replication.repair.HistoryPacer;
 import dev.allot.replication.storage.DiskHealth;
@@ -39,7 +38,6 @@ public final class ReplicaManager implements Replication {
   private @Nullable View view;
   private boolean ticking;
   private long ticks;
-  private long tickDueMs;
 
   public ReplicaManager(Context context, Membership membership, ShardLog.Listener listener) {
     this.context = context;
@@ -58,7 +56,6 @@ public final class ReplicaManager implements Replication {
             outbox,
             pacer,
             diskHealth,
-            new Patience(),
             new Quarantines(context.loop()));
   }
 
@@ -217,7 +214,6 @@ public final class ReplicaManager implements Replication {
             || diskHealth.sidelined()
             || holdings.stream().anyMatch(ReplicaHost::busy))) {
       ticking = true;
-      tickDueMs = context.loop().nowMs() + Term.TICK_MS;
       context.loop().afterMs(Term.TICK_MS, this::tick);
     }
   }
@@ -225,7 +221,6 @@ public final class ReplicaManager implements Replication {
   private void tick() {
     ticking = false;
     ticks++;
-    site.patience().tick(context.loop().nowMs() - tickDueMs);
     disk.guard(
         () -> {
           holdings.forEach(ReplicaHost::tick);

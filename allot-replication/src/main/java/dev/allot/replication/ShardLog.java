@@ -7,7 +7,8 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An owner's handle on one shard: an ordered key-value space of its own, copied on three disks.
+ * An owner's handle on one shard: an ordered key-value space of its own, copied on three or four
+ * disks.
  *
  * <p>When it opens, it holds every batch that any earlier owner committed, and everything readable
  * in it is committed. Reads see appended batches at once, committed or not.
@@ -28,21 +29,23 @@ public interface ShardLog {
   void fetch(List<byte[]> keys, Consumer<List<Store.Row>> onFound);
 
   /**
-   * Appends an atomic batch. Calls back, in order, once it is synced on all three replicas, or
-   * never if the log closes first; the batch may then still take effect.
+   * Appends an atomic batch. Calls back, in order, once it is synced on three replicas, or never if
+   * the log closes first; the batch may then still take effect.
    *
    * <p>An empty batch writes nothing, but still proves that no later owner had opened the shard
    * when it was appended, which makes a read linearizable.
    */
   void append(List<Change> batch, Runnable onCommitted);
 
-  /** False while a replica is known to be missing or far behind, so that new work is refused. */
+  /**
+   * False while fewer than three replicas are in reach and keep up, so that new work is refused.
+   */
   boolean writable();
 
   /** False once reads find nothing and appends are ignored. */
   boolean live();
 
-  /** That of the fullest of its three disks. */
+  /** That of the fullest of its disks. */
   Room room();
 
   /** Names the disk that has no room for new tasks, or is null if all have. */

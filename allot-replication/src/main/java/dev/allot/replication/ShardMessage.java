@@ -29,17 +29,25 @@ public sealed interface ShardMessage {
   record CatchUp(int shard, long term, PeerId source, ReplicaState target)
       implements ShardMessage {}
 
-  /** Asks a source that is at {@code to} for what changed after {@code from}. */
+  /**
+   * Asks a source that is at {@code to}, or has written on from there, for what changed after
+   * {@code from}.
+   */
   record FetchPatch(int shard, long term, long request, long from, Position to)
       implements ShardMessage {
-    boolean empty() {
+    public boolean empty() {
       return from == to.index();
     }
   }
 
-  /** The undo records of the next batches, and the source's present rows for their keys. */
+  /** The undo records of the next batches, and the rows for their keys as of index {@code at}. */
   record Patch(
-      int shard, long term, long request, List<UndoRecord> undoRecords, List<Mutation> rows)
+      int shard,
+      long term,
+      long request,
+      long at,
+      List<UndoRecord> undoRecords,
+      List<Mutation> rows)
       implements ShardMessage {
     public long bytes() {
       return RowBytes.of(rows)
@@ -55,7 +63,7 @@ public sealed interface ShardMessage {
       int shard, long term, Position at, byte[] from, byte @Nullable [] next, List<Mutation> rows)
       implements ShardMessage {}
 
-  /** One batch, with keys as they are stored. */
+  /** One batch, with keys as they are stored. See {@link ReplicaState#committed}. */
   record Append(int shard, long term, long index, long committed, List<Change> batch)
       implements ShardMessage {}
 
@@ -66,8 +74,8 @@ public sealed interface ShardMessage {
   record Synced(int shard, long term, long index, long round, boolean whole)
       implements ShardMessage {}
 
-  /** Asks for the batches from an index on again. */
-  record Missing(int shard, long term, long from) implements ShardMessage {}
+  /** Says that a batch has not arrived. The owner has its sender patched. */
+  record Missing(int shard, long term) implements ShardMessage {}
 
   /** Tells a peer that the shard has moved on to this term. */
   record Outdated(int shard, long term) implements ShardMessage {}

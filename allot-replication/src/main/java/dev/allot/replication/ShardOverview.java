@@ -125,17 +125,27 @@ public record ShardOverview(View view) {
   private Optional<String> copiesMissing() {
     List<Integer> stopped =
         IntStream.range(0, view.shards().count())
-            .filter(shard -> absentFrom(view.shards().set(shard)).findAny().isPresent())
+            .filter(shard -> tooFew(view.shards().set(shard)))
             .boxed()
             .toList();
     if (stopped.isEmpty()) {
       return Optional.empty();
     }
     List<String> absent =
-        sets().flatMap(this::absentFrom).map(view::nameOf).distinct().sorted().toList();
+        sets()
+            .filter(this::tooFew)
+            .flatMap(this::absentFrom)
+            .map(view::nameOf)
+            .distinct()
+            .sorted()
+            .toList();
     return Optional.of(
         "Each shard needs 3 copies, and those on %s do not answer, so %s. Start what is down, or add a peer."
             .formatted(String.join(", ", absent), Outage.describe(stopped)));
+  }
+
+  private boolean tooFew(ReplicaSet set) {
+    return !set.commitsWithout(absentFrom(set).count());
   }
 
   private Stream<Seat> absentFrom(ReplicaSet set) {
@@ -147,7 +157,7 @@ public record ShardOverview(View view) {
       return "is quarantined after an internal error (%s), and is tried again now and then. Its tasks are kept. Report the error, with the log of %s"
           .formatted(set.quarantine(), view.nameOf(set.seats().getFirst()));
     }
-    return set.waiting() == null || absentFrom(set).findAny().isPresent()
+    return set.waiting() == null || tooFew(set)
         ? null
         : set.waiting() + ". To force it, see `allot recover --all-shards`";
   }

@@ -2,7 +2,6 @@ package dev.allot.replication;
 
 import dev.allot.env.Context;
 import dev.allot.membership.Membership;
-import dev.allot.replication.log.Patience;
 import dev.allot.replication.log.Quarantines;
 import dev.allot.replication.repair.HistoryPacer;
 import dev.allot.replication.storage.DiskHealth;
@@ -17,5 +16,4 @@ public record Site(
     Outbox outbox,
     HistoryPacer pacer,
     DiskHealth diskHealth,
-    Patience patience,
     Quarantines quarantines) {}

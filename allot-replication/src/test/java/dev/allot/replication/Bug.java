@@ -12,6 +12,7 @@ import dev.allot.view.Seat;
 import dev.allot.view.ShardTable;
 import dev.allot.view.View;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /** Mistakes planted around the shipped code, to show that the checks would notice them. */
@@ -28,7 +29,13 @@ enum Bug {
   SKIP_SEAL,
 
   /** A restarted peer passes for the incarnation that had its disk. */
-  TRUST_OLD_DISK;
+  TRUST_OLD_DISK,
+
+  /** A new owner takes a set of four for one of three, so that one witness seals it. */
+  ONE_WITNESS,
+
+  /** A patch does not say that its source has written on, so newer rows pass for older ones. */
+  GOAL_STANDS_STILL;
 
   Store store(Environment environment) {
     if (this != SKIP_SYNC) {
@@ -46,14 +53,14 @@ enum Bug {
   }
 
   Network network(Network real) {
-    if (this != ACKNOWLEDGE_EARLY) {
+    if (!Set.of(ACKNOWLEDGE_EARLY, GOAL_STANDS_STILL).contains(this)) {
       return real;
     }
     return new Network() {
       @Override
       public void send(Address to, Envelope envelope) {
         List<ShardMessage> messages =
-            ((Parcel) envelope.body()).messages().stream().map(Bug::boast).toList();
+            ((Parcel) envelope.body()).messages().stream().map(Bug.this::falsify).toList();
         real.send(to, new Envelope(envelope.from(), envelope.to(), new Parcel(messages)));
       }
 
@@ -70,7 +77,7 @@ enum Bug {
   }
 
   View view(View real) {
-    if (this != SKIP_SEAL && this != TRUST_OLD_DISK) {
+    if (!Set.of(SKIP_SEAL, TRUST_OLD_DISK, ONE_WITNESS).contains(this)) {
       return real;
     }
     List<ReplicaSet> sets = real.shards().sets().stream().map(set -> distort(set, real)).toList();
@@ -85,14 +92,17 @@ enum Bug {
     List<ReplicaSet.Earlier> earlier =
         set.earlier().stream()
             .filter(_ -> this != SKIP_SEAL)
-            .map(
-                old ->
-                    new ReplicaSet.Earlier(
-                        old.term(), old.seats().stream().map(seat -> usurp(seat, view)).toList()))
+            .map(old -> new ReplicaSet.Earlier(old.term(), distort(old.seats(), view)))
             .toList();
     long wholeTerm = this == SKIP_SEAL ? 0 : set.wholeTerm();
     return new ReplicaSet(
         set.term(), set.seats(), earlier, wholeTerm, set.forced(), set.waiting(), set.quarantine());
+  }
+
+  private List<Seat> distort(List<Seat> seats, View view) {
+    return this == ONE_WITNESS
+        ? seats.subList(0, ReplicaSet.COPIES)
+        : seats.stream().map(seat -> usurp(seat, view)).toList();
   }
 
   private static Seat usurp(Seat seat, View view) {
@@ -103,12 +113,22 @@ enum Bug {
         .orElse(seat);
   }
 
-  private static ShardMessage boast(ShardMessage message) {
-    return message
-                instanceof
-                ShardMessage.Synced(int shard, long term, long index, long round, boolean whole)
-            && index > 0
-        ? new ShardMessage.Synced(shard, term, index + 1, round, whole)
-        : message;
+  private ShardMessage falsify(ShardMessage message) {
+    int shard = message.shard();
+    long term = message.term();
+    return switch (message) {
+      case ShardMessage.Synced real when this == ACKNOWLEDGE_EARLY && real.index() > 0 ->
+          new ShardMessage.Synced(shard, term, real.index() + 1, real.round(), real.whole());
+      case ShardMessage.Patch real
+          when this == GOAL_STANDS_STILL && real.undoRecords().size() > 1 ->
+          new ShardMessage.Patch(
+              shard,
+              term,
+              real.request(),
+              real.at() - 1,
+              real.undoRecords().subList(0, real.undoRecords().size() - 1),
+              real.rows());
+      default -> message;
+    };
   }
 }

@@ -33,7 +33,7 @@ final class Experiments {
   }
 
   private static void failover(int rows) {
-    ReplicationRig rig = ReplicationRig.founded(4, 1);
+    ReplicationRig rig = ReplicationRig.founded(5, 1);
     World world = rig.world();
     rig.addBacklog(0, rows);
     long term = rig.set(0).term();
@@ -54,7 +54,6 @@ final class Experiments {
   private static void waits(String name, BiConsumer<ReplicationRig, Machine> trouble) {
     ReplicationRig rig = ReplicationRig.founded(8, SHARDS);
     World world = rig.world();
-    world.runForMs(ReplicationRig.WARM_UP_MS);
     List<Double> waitsMs = new ArrayList<>();
     IntStream.range(0, SHARDS).forEach(shard -> offer(rig, shard, new ArrayDeque<>(), waitsMs));
     int copiesBefore = rig.facts(ShardFact.CopyStarted.class).size();

@@ -24,9 +24,6 @@ import java.util.stream.IntStream;
 
 /** A pool that runs only replication, under the eye of one {@link ShardHistory} for each shard. */
 final class ReplicationRig implements Observer {
-  /** A new process is slow to swap a replica until about this long has passed. */
-  static final long WARM_UP_MS = 20_000;
-
   private final World world;
   private final Views views;
   private final SplittableRandom random;
@@ -219,7 +216,7 @@ final class ReplicationRig implements Observer {
       boolean head = mutation.key().length == 3 && mutation.key()[2] == Writer.HEAD[0];
       if (head && value != null) {
         ByteBuffer stamp = ByteBuffer.wrap(value);
-        history(stamp.getInt(4)).batch(stamp.getInt(0)).disks.set(machine.index());
+        history(stamp.getInt(4)).batch(stamp.getInt(0)).durableOn(machine.index());
       }
     }
   }

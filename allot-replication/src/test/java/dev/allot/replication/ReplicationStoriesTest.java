@@ -77,7 +77,7 @@ class ReplicationStoriesTest {
 
   @Test
   void aShardReopensLongBeforeItsHistoryIsCopied() {
-    ReplicationRig rig = ReplicationRig.founded(4, 1);
+    ReplicationRig rig = ReplicationRig.founded(5, 1);
     rig.addBacklog(0, 100_000);
     long term = rig.set(0).term();
 
@@ -126,10 +126,10 @@ class ReplicationStoriesTest {
 
   @Test
   void writesSurviveTheLossOfBothWholeReplicasDuringACopy() {
-    ReplicationRig rig = ReplicationRig.founded(6, 1);
+    ReplicationRig rig = ReplicationRig.founded(8, 1);
     rig.addBacklog(0, 50_000);
     List<Machine> first = rig.machinesOf(0);
-    rig.kill(first.get(2));
+    first.subList(2, 4).forEach(rig::kill);
     int before = rig.history(0).committedDepth();
     rig.loadForMs(80);
     assertThat(rig.history(0).committedDepth()).isGreaterThan(before + 20);
@@ -248,25 +248,52 @@ class ReplicationStoriesTest {
   }
 
   @Test
-  void restartedDisksWaitForTheThirdUntilAnOperatorSaysOtherwise() {
+  void restartedDisksWaitForTheLastUntilAnOperatorSaysOtherwise() {
     ReplicationRig rig = ReplicationRig.founded(4, 1);
     rig.loadForMs(50);
     rig.world().runForMs(20);
     List<Machine> machines = rig.machinesOf(0);
     machines.forEach(rig::kill);
-    machines.subList(0, 2).forEach(rig::start);
+    machines.subList(0, 3).forEach(rig::start);
 
     assertThat(rig.becomesHealthy(60_000)).isFalse();
     RigHost any = rig.host(machines.getFirst());
     assertThat(any.replicas().waitingFor())
         .singleElement()
         .asString()
-        .contains("Shard 0 waits", machines.get(2).toString());
+        .contains("Shard 0 waits", machines.get(3).toString());
     assertThat(force(any, false)).contains("Forcing it loses any task");
     assertThat(rig.becomesHealthy(5000)).isFalse();
 
     force(any, true);
     rig.awaitHealthy(5000);
+  }
+
+  @Test
+  void anOwnerAloneVouchesForItsTerm() {
+    ReplicationRig rig = ReplicationRig.founded(7, 1);
+    rig.addBacklog(0, 1000);
+    rig.loadForMs(50);
+
+    rig.machinesOf(0).subList(1, 4).forEach(rig::kill);
+
+    rig.awaitHealthy(2000);
+  }
+
+  @Test
+  void oneFollowerOfFourDoesNotVouchForItsTerm() {
+    ReplicationRig rig = ReplicationRig.founded(7, 1);
+    List<Machine> first = rig.machinesOf(0);
+    Fabric.Split lag = rig.world().network().split(first.subList(3, 4));
+    rig.loadForMs(50);
+    List<Machine> cutOff = first.subList(0, 3);
+    Fabric.Split split = rig.world().network().split(cutOff);
+    lag.heal();
+    cutOff.forEach(machine -> rig.views().mark(rig.host(machine).id(), Member.State.SUSPECT));
+
+    assertThat(rig.becomesHealthy(5000)).isFalse();
+    split.heal();
+    rig.awaitHealthy(2000);
   }
 
   @Test

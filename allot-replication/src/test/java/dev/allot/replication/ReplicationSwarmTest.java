@@ -25,7 +25,18 @@ class ReplicationSwarmTest {
         .parallel()
         .forEach(
             seed ->
-                assertThatCode(Storm.withEveryFault(seed)::run)
+                assertThatCode(Storm.withEveryFault(seed, Bug.NONE)::run)
+                    .as("seed %d", seed)
+                    .doesNotThrowAnyException());
+  }
+
+  @Test
+  void anyTwoPeersMayDieForGoodWhileOneLags() {
+    LongStream.range(0, SEEDS / 2)
+        .parallel()
+        .forEach(
+            seed ->
+                assertThatCode(new Storm(seed, Bug.NONE)::runWithTwoDeaths)
                     .as("seed %d", seed)
                     .doesNotThrowAnyException());
   }
@@ -50,6 +61,14 @@ class ReplicationSwarmTest {
   @EnumSource(names = {"SKIP_SYNC", "ACKNOWLEDGE_EARLY", "SKIP_SEAL", "TRUST_OLD_DISK"})
   void aPlantedBugIsCaught(Bug bug) {
     assertThatThrownBy(() -> LongStream.range(0, 2000).forEach(seed -> new Storm(seed, bug).run()))
+        .hasStackTraceContaining(ShardHistory.class.getName() + ".require");
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"ONE_WITNESS", "GOAL_STANDS_STILL"})
+  void aBugThatOnlyAFourthSeatAllowsIsCaught(Bug bug) {
+    assertThatThrownBy(
+            () -> LongStream.range(0, 2000).forEach(seed -> Storm.withEveryFault(seed, bug).run()))
         .hasStackTraceContaining(ShardHistory.class.getName() + ".require");
   }
 

@@ -3,12 +3,14 @@ package dev.allot.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.allot.env.PeerId;
+import dev.allot.testkit.Fabric;
 import dev.allot.testkit.Machine;
 import dev.allot.view.Member;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Replicas that are damaged, full, slow, hung or leaving. */
 class ReplicationUnfitReplicaTest {
@@ -58,12 +60,12 @@ class ReplicationUnfitReplicaTest {
     full.disk().setFull(false);
     rig.world().runForMs(3000);
     rig.awaitHealthy(1000);
-    assertThat(IntStream.range(0, 4).filter(shard -> rig.set(shard).seated(id))).hasSize(3);
+    assertThat(IntStream.range(0, 4).filter(shard -> rig.set(shard).seated(id))).hasSize(4);
   }
 
   @Test
   void aDrainingPeerKeepsItsDataUntilItsSuccessorIsWhole() {
-    ReplicationRig rig = ReplicationRig.founded(4, 1);
+    ReplicationRig rig = ReplicationRig.founded(5, 1);
     rig.addBacklog(0, 20_000);
     Machine leaving = rig.machinesOf(0).getFirst();
     ReplicaManager replicas = rig.host(leaving).replicas();
@@ -93,31 +95,74 @@ class ReplicationUnfitReplicaTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"200, 1700", "3600000, 700"})
-  void aSlowOrHungDiskIsSwappedWithoutTheFailureDetector(long syncMs, long withinMs) {
-    ReplicationRig rig = ReplicationRig.founded(4, 1);
-    Machine hung = rig.machinesOf(0).get(1);
+  @ValueSource(ints = {0, 1, 2, 3})
+  void aHungDiskHoldsNothingUpAndIsSwappedAfterFiveSeconds(int seat) {
+    ReplicationRig rig = ReplicationRig.founded(5, 1);
+    Machine hung = rig.machinesOf(0).get(seat);
+    hung.disk().setSlowMs(3_600_000);
 
-    rig.world().runForMs(ReplicationRig.WARM_UP_MS);
-    hung.disk().setSlowMs(syncMs);
-    rig.loadForMs(withinMs);
+    assertCommitsEachWrite(rig, 4500);
+    assertThat(rig.machinesOf(0)).contains(hung);
+    rig.loadForMs(700);
 
-    assertThat(rig.machinesOf(0)).doesNotContain(hung);
+    assertThat(rig.machinesOf(0)).hasSize(4).doesNotContain(hung);
     rig.awaitHealthy(1000);
-    assertThat(rig.machinesOf(0)).doesNotContain(hung);
   }
 
   @Test
-  void aNewOwnerStopsWorkAtOnceForAHungDiskAndSwapsItWithinFiveSeconds() {
-    ReplicationRig rig = ReplicationRig.founded(4, 1);
-    Machine hung = rig.machinesOf(0).get(1);
+  void aSlowDiskHoldsNothingUpAndKeepsItsSeat() {
+    ReplicationRig rig = ReplicationRig.founded(5, 1);
+    long epoch = rig.views().current().epoch();
+    rig.machinesOf(0).get(1).disk().setSlowMs(200);
 
-    hung.disk().setSlowMs(3_600_000);
+    assertCommitsEachWrite(rig, 20_000);
+
+    assertThat(rig.views().current().epoch()).isEqualTo(epoch);
+  }
+
+  @Test
+  void aReplicaThatFallsEverFurtherBehindIsSwappedThoughItAdvances() {
+    ReplicationRig rig = ReplicationRig.founded(5, 1);
+    Machine late = rig.machinesOf(0).get(1);
+    for (int delayMs = 100; delayMs < 10_000; delayMs += 100) {
+      rig.world().network().setSlowSender(late, delayMs, 0);
+      rig.loadForMs(200);
+    }
+
+    assertThat(rig.machinesOf(0)).doesNotContain(late);
+  }
+
+  @Test
+  void aReplicaThatMissedBatchesIsPatchedWhileTheLogGoesOn() {
+    ReplicationRig rig = ReplicationRig.founded(4, 1);
+    List<Machine> machines = rig.machinesOf(0);
+    long term = rig.set(0).term();
+    Fabric.Split split = rig.world().network().split(machines.subList(1, 2));
+    assertCommitsEachWrite(rig, 1000);
+    rig.addBacklog(0, 50_000);
+    rig.loadForMs(2000);
+
+    split.heal();
+    rig.loadForMs(200);
+    machines.get(2).crash();
+
+    assertCommitsEachWrite(rig, 1000);
+    assertThat(rig.set(0).term()).isEqualTo(term);
+  }
+
+  @Test
+  void twoHungDisksOfFourStopNewWorkUntilBothAreSwapped() {
+    ReplicationRig rig = ReplicationRig.founded(8, 1);
+    List<Machine> hung = rig.machinesOf(0).subList(1, 3);
+    hung.forEach(machine -> machine.disk().setSlowMs(3_600_000));
+    int committed = rig.history(0).committedDepth();
+
     rig.loadForMs(700);
     assertThat(rig.open(0)).isFalse();
+    assertThat(rig.history(0).committedDepth()).isEqualTo(committed);
 
-    rig.awaitHealthy(4300);
-    assertThat(rig.machinesOf(0)).doesNotContain(hung);
+    rig.awaitHealthy(5000);
+    assertThat(rig.machinesOf(0)).doesNotContainAnyElementsOf(hung);
   }
 
   @Test
@@ -137,53 +182,13 @@ class ReplicationUnfitReplicaTest {
     assertThat(rig.views().current().epoch()).isEqualTo(epoch);
   }
 
-  @Test
-  void anOwnerThatIsShortOfCpuBearsALaggingDiskLongerButNotForEver() {
-    ReplicationRig rig = ReplicationRig.founded(4, 1);
-    Machine owner = rig.machinesOf(0).getFirst();
-    Machine lagging = rig.machinesOf(0).get(1);
-    keepBusy(rig, owner);
-    rig.world().runForMs(ReplicationRig.WARM_UP_MS);
-
-    lagging.disk().setSlowMs(200);
-    rig.loadForMs(10_000);
-    assertThat(rig.machinesOf(0)).contains(lagging);
-
-    rig.loadForMs(50_000);
-    assertThat(rig.machinesOf(0)).doesNotContain(lagging);
-  }
-
-  private static void keepBusy(ReplicationRig rig, Machine machine) {
-    machine.occupyMicros(20_000);
-    rig.world().afterMicros(23_000, () -> keepBusy(rig, machine));
-  }
-
-  @Test
-  void aNewOwnerSwapsASlowDiskWithinFourSeconds() {
-    ReplicationRig rig = ReplicationRig.founded(4, 1);
-    Machine slow = rig.machinesOf(0).get(1);
-
-    slow.disk().setSlowMs(200);
-    rig.loadForMs(4000);
-
-    assertThat(rig.machinesOf(0)).doesNotContain(slow);
-  }
-
-  @Test
-  void anOwnerThatHasSeenLongHiccupsStillSwapsAHungDiskWithinFiveSeconds() {
-    ReplicationRig rig = ReplicationRig.founded(4, 1);
-    Machine owner = rig.machinesOf(0).getFirst();
-    Machine hung = rig.machinesOf(0).get(1);
-    rig.world().runForMs(ReplicationRig.WARM_UP_MS);
-    owner.pause();
-    rig.world().runForMs(1500);
-    owner.resume();
-
-    hung.disk().setSlowMs(3_600_000);
-    rig.loadForMs(700);
-    assertThat(rig.machinesOf(0)).contains(hung);
-
-    rig.awaitHealthy(4300);
-    assertThat(rig.machinesOf(0)).doesNotContain(hung);
+  private static void assertCommitsEachWrite(ReplicationRig rig, long forMs) {
+    for (long ms = 0; ms < forMs; ms += 20) {
+      int before = rig.history(0).committedDepth();
+      assertThat(rig.open(0)).isTrue();
+      rig.onLogs(0, writer -> writer.writeAtRandom(8, () -> {}));
+      rig.world().runForMs(20);
+      assertThat(rig.history(0).committedDepth()).isGreaterThan(before);
+    }
   }
 }

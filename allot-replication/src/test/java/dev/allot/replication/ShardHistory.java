@@ -38,6 +38,13 @@ final class ShardHistory {
       this.depth = parent == null ? 0 : parent.depth + 1;
     }
 
+    /** A patch writes many batches at once, and names only the last. */
+    void durableOn(int disk) {
+      for (Batch step = this; step != null && !step.disks.get(disk); step = step.parent) {
+        step.disks.set(disk);
+      }
+    }
+
     boolean descendsFrom(Batch other) {
       Batch step = this;
       while (step.depth > other.depth) {

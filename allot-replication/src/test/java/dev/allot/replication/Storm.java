@@ -48,7 +48,9 @@ final class Storm {
     FULL_DISK,
     SLOW_DISK,
     TORN_LOG,
-    TIGHT_DISK
+    TIGHT_DISK,
+    LOSSES_WHILE_ONE_LAGS,
+    OWNER_FAILS_UNSYNCED
   }
 
   private final ReplicationRig rig;
@@ -65,8 +67,8 @@ final class Storm {
     this(seed, bug, EnumSet.range(Fault.CRASH, Fault.SLOW_DISK));
   }
 
-  static Storm withEveryFault(long seed) {
-    return new Storm(seed, Bug.NONE, EnumSet.allOf(Fault.class));
+  static Storm withEveryFault(long seed, Bug bug) {
+    return new Storm(seed, bug, EnumSet.allOf(Fault.class));
   }
 
   private Storm(long seed, Bug bug, Set<Fault> kinds) {
@@ -109,6 +111,26 @@ final class Storm {
     demandCommits();
   }
 
+  /** One replica lags, and any two of the shard's peers die for good, at once or during repair. */
+  void runWithTwoDeaths() {
+    while (world.machines().size() < 5) {
+      rig.start(world.addMachine());
+    }
+    rig.awaitHealthy(HEALING_MS);
+    rig.addBacklog(0, random.nextInt(1, 6) * 1000);
+    rig.load(random.nextLong(500, 5000), 8, () -> raging);
+    Fabric.Split lag = world.network().split(List.of(anyOf(rig.machinesOf(0))));
+    world.runForMs(random.nextLong(3000));
+    later(lag::heal);
+    for (int deaths = 0; deaths < 2; deaths++) {
+      world.runForMs(random.nextLong(1L << random.nextInt(10)));
+      rig.kill(anyOf(rig.machinesOf(0).stream().filter(Machine::running).toList()));
+    }
+    heal();
+    rig.awaitHealthy(HEALING_MS);
+    demandCommits();
+  }
+
   private void strike(Fault fault, Machine machine) {
     switch (fault) {
       case CRASH -> crash(machine, () -> {});
@@ -118,9 +140,23 @@ final class Storm {
         strike(Fault.POWER_CUT, machine);
       }
       case LOSSES_DURING_COPY -> {
-        markAWhile(rig.machinesOf(0).get(random.nextInt(3)), Member.State.SUSPECT);
+        markAWhile(anyOf(rig.machinesOf(0)), Member.State.SUSPECT);
         world.runForMs(random.nextLong(4, 40));
         loseTwoReplicas();
+      }
+      case LOSSES_WHILE_ONE_LAGS -> {
+        Fabric.Split split = world.network().split(List.of(anyOf(rig.machinesOf(0))));
+        world.runForMs(random.nextLong(2000));
+        loseTwoReplicas();
+        split.heal();
+      }
+      case OWNER_FAILS_UNSYNCED -> {
+        List<Machine> replicas = rig.machinesOf(0);
+        replicas.getFirst().disk().setSlowMs(500);
+        world.runForMs(random.nextLong(100));
+        replicas.getFirst().disk().setSlowMs(0);
+        replicas.stream().skip(1).forEach(follower -> strike(Fault.PAUSE, follower));
+        strike(Fault.FULL_DISK, replicas.getFirst());
       }
       case PAUSE -> {
         machine.pause();
@@ -180,7 +216,9 @@ final class Storm {
 
   private void loseTwoReplicas() {
     List<Machine> replicas = new ArrayList<>(rig.machinesOf(0));
-    replicas.remove(random.nextInt(3));
+    while (replicas.size() > 2) {
+      replicas.remove(anyOf(replicas));
+    }
     for (Machine machine : replicas) {
       strike(random.nextBoolean() ? Fault.WIPE : Fault.ROLL_BACK, machine);
     }
@@ -253,7 +291,11 @@ final class Storm {
   }
 
   private Machine anyMachine() {
-    return world.machines().get(random.nextInt(world.machines().size()));
+    return anyOf(world.machines());
+  }
+
+  private Machine anyOf(List<Machine> machines) {
+    return machines.get(random.nextInt(machines.size()));
   }
 
   /** From at once to 1.8 s, evenly by order of magnitude. */

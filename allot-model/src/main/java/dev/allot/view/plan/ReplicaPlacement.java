@@ -1,5 +1,9 @@
 package dev.allot.view.plan;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import dev.allot.env.PeerId;
 import dev.allot.env.Room;
 import dev.allot.view.Member;
@@ -8,12 +12,15 @@ import dev.allot.view.Seat;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * the one whose disk hashes highest with the shard.
  */
 public final class ReplicaPlacement {
-  private static final int SAME_MACHINE = ReplicaSet.COPIES;
+  private static final int SAME_MACHINE = ReplicaSet.MOST_SEATS;
   private static final int SAME_ZONE = 1;
 
   private final Map<PeerId, Node> nodes = new HashMap<>();
@@ -33,6 +40,7 @@ public final class ReplicaPlacement {
 
   private final List<Node> reachable = new ArrayList<>();
   private final int shardCount;
+  private final int width;
   private final int machineCount;
   private final int zoneCount;
   private final int leastMachineLoad;
@@ -92,6 +100,13 @@ public final class ReplicaPlacement {
     machineCount = machines.size();
     zoneCount = zones.size();
     leastMachineLoad = fit.stream().mapToInt(node -> node.machine.load).min().orElse(0);
+    // On three machines two of four seats would share one, and a commit could miss a machine.
+    boolean threeMachines =
+        fit.stream().map(node -> node.machine).distinct().count() == ReplicaSet.COPIES;
+    width =
+        threeMachines || fit.size() < ReplicaSet.MOST_SEATS
+            ? ReplicaSet.COPIES
+            : ReplicaSet.MOST_SEATS;
   }
 
   public static boolean mayInherit(Member member, Room room) {
@@ -99,7 +114,7 @@ public final class ReplicaPlacement {
   }
 
   boolean allFit(SetDraft draft) {
-    return nodesOf(draft).stream().filter(node -> node.fit).count() == ReplicaSet.COPIES;
+    return nodesOf(draft).stream().filter(node -> node.fit).count() == draft.seats().size();
   }
 
   void found(SetDraft draft) {
@@ -108,13 +123,12 @@ public final class ReplicaPlacement {
 
   /** Replaces the replicas that cannot serve. A set that cannot be filled stays as it is. */
   void repair(SetDraft draft) {
-    if (allFit(draft) || reachable.size() < ReplicaSet.COPIES) {
+    List<Node> kept = nodesOf(draft);
+    boolean complete = kept.size() >= width || kept.containsAll(returned(draft));
+    if ((allFit(draft) && complete) || reachable.size() < ReplicaSet.COPIES) {
       return;
     }
-    List<Node> kept = nodesOf(draft);
-    if (kept.size() == ReplicaSet.COPIES) {
-      dropOneUnfit(draft, kept);
-    }
+    dropUnfit(draft, kept);
     seat(draft, fill(draft, kept));
   }
 
@@ -124,11 +138,25 @@ public final class ReplicaPlacement {
   }
 
   /**
-   * Swaps one replica of a running pool. A peer's seats at most double in one step, because its
-   * first ones run cold code, and every shard that it has by then waits for that.
+   * Swaps, adds or removes one replica of a running pool. A peer's seats at most double in one
+   * step, because its first ones run cold code, and every shard that it has by then waits for that.
    */
   void improveGently(SetDraft draft) {
-    improve(draft, taker -> taker.copying < Math.max(1, taker.load - taker.copying));
+    Predicate<Node> ready = taker -> taker.copying < Math.max(1, taker.load - taker.copying);
+    List<Node> seated = nodesOf(draft);
+    if (seated.size() == width) {
+      improve(draft, ready);
+    } else if (seated.size() > width) {
+      List<Node> followers = seated.subList(1, seated.size());
+      followers.remove(Collections.max(followers, (one, other) -> compare(one, other, seated)));
+      seat(draft, seated);
+    } else {
+      Node best = requireNonNull(best(fit, draft.shard(), seated));
+      if (ready.test(best)) {
+        seated.add(best);
+        seat(draft, seated);
+      }
+    }
   }
 
   /** Swaps one replica, if that spreads the duties better. The owner goes last. */
@@ -153,47 +181,63 @@ public final class ReplicaPlacement {
   /** Spares a large pool, where this holds for nearly every seat, a search of all its members. */
   private boolean unbeatable(Node node, List<Node> rest) {
     int leastCrowding =
-        SAME_MACHINE * leastShared(machineCount, rest.get(0).machine == rest.get(1).machine)
-            + SAME_ZONE * leastShared(zoneCount, rest.get(0).zone == rest.get(1).zone);
+        SAME_MACHINE * leastShared(machineCount, rest.stream().map(other -> other.machine))
+            + SAME_ZONE * leastShared(zoneCount, rest.stream().map(other -> other.zone));
     return node.load == 0
         && node.machine.load <= leastMachineLoad
         && crowding(node, rest) <= leastCrowding;
   }
 
-  /** With how many of the other two replicas a third must share one of so many places. */
-  private static int leastShared(int places, boolean othersTogether) {
-    if (places == 1) {
-      return 2;
-    }
-    return places == 2 && !othersTogether ? 1 : 0;
+  /** With how many of the other replicas one more must share one of so many places. */
+  private static int leastShared(int places, Stream<?> othersPlaces) {
+    Multiset<?> taken = HashMultiset.create(othersPlaces.toList());
+    return taken.elementSet().size() < places
+        ? 0
+        : taken.entrySet().stream().mapToInt(Multiset.Entry::getCount).min().orElse(0);
   }
 
-  /** A draining or sidelined replica still works, so it stays while the set needs its history. */
-  private void dropOneUnfit(SetDraft draft, List<Node> kept) {
-    for (Node node : kept.reversed()) {
-      boolean mustGo =
-          node.member.state() == Member.State.UP
-              ? !kept.containsAll(fit)
-              : draft.base().whole() && !(kept.containsAll(fit) && kept.containsAll(heirs));
-      if (!node.fit && mustGo) {
+  /**
+   * A draining or sidelined replica still works, so it stays while the set needs its history, or
+   * would be too small without it. Those that cannot keep a copy go first.
+   */
+  private void dropUnfit(SetDraft draft, List<Node> kept) {
+    List<Node> unfit =
+        kept.reversed().stream()
+            .filter(node -> !node.fit)
+            .filter(node -> node.member.state() == Member.State.UP || draft.base().whole())
+            .sorted(Comparator.comparing(heirs::contains))
+            .toList();
+    for (Node node : unfit) {
+      List<Node> takers = node.member.state() == Member.State.UP ? List.of() : heirs;
+      long others =
+          Stream.of(kept, fit, takers).flatMap(List::stream).distinct().limit(width + 1).count()
+              - 1;
+      if (kept.size() >= ReplicaSet.COPIES && others >= ReplicaSet.COPIES) {
         kept.remove(node);
+      }
+    }
+  }
+
+  /** Only a fit peer is worth a fourth seat. */
+  private List<Node> fill(SetDraft draft, List<Node> chosen) {
+    List.of(returned(draft), fit).forEach(candidates -> fill(draft, chosen, candidates, width));
+    List.of(heirs, reachable)
+        .forEach(candidates -> fill(draft, chosen, candidates, ReplicaSet.COPIES));
+    return chosen;
+  }
+
+  private void fill(SetDraft draft, List<Node> chosen, List<Node> candidates, int seats) {
+    while (chosen.size() < seats) {
+      Node best = best(candidates, draft.shard(), chosen);
+      if (best == null) {
         return;
       }
+      chosen.add(best);
     }
   }
 
-  private List<Node> fill(SetDraft draft, List<Node> chosen) {
-    List<Node> returned = fit.stream().filter(node -> heldWhole(draft, node)).toList();
-    for (List<Node> candidates : List.of(returned, fit, heirs, reachable)) {
-      while (chosen.size() < ReplicaSet.COPIES) {
-        Node best = best(candidates, draft.shard(), chosen);
-        if (best == null) {
-          break;
-        }
-        chosen.add(best);
-      }
-    }
-    return chosen;
+  private List<Node> returned(SetDraft draft) {
+    return fit.stream().filter(node -> heldWhole(draft, node)).toList();
   }
 
   private static boolean heldWhole(SetDraft draft, Node node) {

@@ -6,6 +6,7 @@ import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import dev.allot.env.Address;
 import dev.allot.env.PeerId;
+import dev.allot.env.Room;
 import dev.allot.view.Member;
 import dev.allot.view.ReplicaSet;
 import dev.allot.view.ShardAmendment;
@@ -18,6 +19,8 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ShardPlannerTest {
@@ -45,17 +48,66 @@ class ShardPlannerTest {
     assertThat(ownersPerLane.getAverage()).isGreaterThan(size < 8 ? 0.85 * Math.min(size, 4) : 3.9);
   }
 
-  @Test
-  void replicasGoToDifferentMachinesAndZones() {
-    grow(4000, 4, 3);
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3, 4})
+  void replicasGoToDifferentMachinesAndZones(int zones) {
+    grow(4000, 4, zones);
 
     assertThat(sets().flatMap(set -> set.seats().stream()).map(seat -> seat.address().host()))
         .doesNotHaveDuplicates();
     assertThat(sets())
         .allSatisfy(
             set ->
-                assertThat(set.replicas().stream().map(id -> member(id).zone()))
-                    .doesNotHaveDuplicates());
+                assertThat(zonesOf(set).entrySet())
+                    .hasSize(zones)
+                    .allMatch(zone -> zone.getCount() <= Math.ceilDiv(4, zones)));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3, 1, 3", "4, 1, 4", "8, 8, 4", "8, 4, 4", "12, 4, 3", "16, 4, 4"})
+  void aSetHasAFourthSeatUnlessACommitCouldThenMissAMachine(int size, int perMachine, int seats) {
+    grow(size, perMachine, 1);
+    assertThat(sets()).allMatch(set -> set.seats().size() == seats);
+  }
+
+  @Test
+  void aThirdMachineTakesTheFourthSeatAway() {
+    grow(4, 2, 1);
+    add(4, 2, 1);
+    settle();
+    assertThat(sets())
+        .allSatisfy(
+            set ->
+                assertThat(set.seats().stream().map(seat -> seat.address().host()))
+                    .containsExactlyInAnyOrder("m0", "m1", "m2"));
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"SUSPECT", "DRAINING"})
+  void aPoolOfFourGoesOnWithThreeSeatsAndTakesTheFourthBack(Member.State state) {
+    grow(4, 1, 1);
+    PeerId gone = table.set(0).owner();
+    mark(gone, state);
+    settle();
+    assertThat(sets()).allMatch(set -> set.seats().size() == 3 && !set.seated(gone));
+    mark(gone, Member.State.UP);
+    settle();
+    assertThat(sets()).allMatch(set -> set.seats().size() == 4);
+  }
+
+  @Test
+  void ofTwoSidelinedPeersInFourTheOneWithRoomStays() {
+    grow(4, 1, 1);
+    PeerId slow = members.get(0).id();
+    PeerId full = members.get(1).id();
+    long term = table.set(0).term();
+    step(
+        List.of(
+            new ShardAmendment.Sideline(0, term, slow, false),
+            new ShardAmendment.Sideline(0, term, full, true),
+            new ShardAmendment.DiskRoom(0, term, full, Room.NONE)));
+    settle();
+    assertThat(sets()).allMatch(set -> set.seated(slow) && !set.seated(full));
   }
 
   @Test
@@ -70,7 +122,7 @@ class ShardPlannerTest {
     for (int shard = 0; shard < SHARDS; shard++) {
       ReplicaSet set = table.set(shard);
       if (before.set(shard).seated(suspect)) {
-        assertThat(set.replicas()).hasSize(3).doesNotContain(suspect);
+        assertThat(set.replicas()).hasSize(4).doesNotContain(suspect);
         assertThat(set.seats().getFirst().whole()).isTrue();
         assertThat(set.earlier().getLast().seats()).isEqualTo(before.set(shard).seats());
       } else {
@@ -186,6 +238,10 @@ class ShardPlannerTest {
     members.set(
         members.indexOf(old),
         new Member(id, old.address(), old.disk(), old.slots(), old.labels(), old.zone(), state));
+  }
+
+  private Multiset<String> zonesOf(ReplicaSet set) {
+    return HashMultiset.create(set.replicas().stream().map(id -> member(id).zone()).toList());
   }
 
   private Member member(PeerId id) {

@@ -3,21 +3,27 @@ package dev.allot.replication.log;
 import dev.allot.env.PeerId;
 import dev.allot.replication.ShardMessage;
 import dev.allot.replication.Term;
+import dev.allot.replication.repair.RepairRunner;
 import dev.allot.replication.storage.Replica;
 
-/** A replica that is not the owner. It takes batches in order, once it has been patched. */
+/**
+ * A replica that is not the owner. It takes batches in order, and is patched when it has missed
+ * any.
+ */
 public final class Follower {
   private final Term term;
   private final Replica replica;
+  private final RepairRunner repairRunner;
   private final PeerId owner;
   private long synced;
   private boolean syncedWhole;
   private long round;
   private long askedFor;
 
-  public Follower(Term term, Replica replica) {
+  public Follower(Term term, Replica replica, RepairRunner repairRunner) {
     this.term = term;
     this.replica = replica;
+    this.repairRunner = repairRunner;
     this.owner = term.set().owner();
   }
 
@@ -60,9 +66,9 @@ public final class Follower {
         });
   }
 
-  /** The term's first batch is the last of the patch, so a copy that has it is exact. */
+  /** A patch starts from where the copy was when it asked, so it would undo a batch taken since. */
   private boolean inStep() {
-    return replica.term() == term.number();
+    return replica.term() == term.number() && !repairRunner.patching();
   }
 
   private void acknowledge() {
@@ -72,6 +78,6 @@ public final class Follower {
 
   private void askAgain() {
     askedFor = replica.last() + 1;
-    term.send(owner, new ShardMessage.Missing(term.shard(), term.number(), askedFor));
+    term.send(owner, new ShardMessage.Missing(term.shard(), term.number()));
   }
 }

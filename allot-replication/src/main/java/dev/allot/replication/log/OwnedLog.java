@@ -14,25 +14,26 @@ import dev.allot.replication.Term;
 import dev.allot.replication.storage.GroupCommit;
 import dev.allot.replication.storage.Replica;
 import dev.allot.replication.storage.StoreKeys;
+import dev.allot.view.ReplicaSet;
 import dev.allot.view.ShardAmendment;
 import dev.allot.view.ShardTable;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The owner's side of a term. It begins with an empty batch, and opens when that is on all three
- * disks, which commits all before it. Batches go to the replicas and to this disk at the same time,
- * and none waits for the one before.
+ * The owner's side of a term. It begins with an empty batch, and opens when that is on three disks,
+ * which commits all before it. Batches go to the replicas and to this disk at the same time, and
+ * none waits for the one before.
  */
 public final class OwnedLog implements ShardLog {
   /** New work is refused past this much that is not yet committed. */
   public static final long WINDOW_BYTES = 16 << 20;
-
-  private static final int RESENT_BYTES = 2 << 20;
 
   private final Term term;
   private final Replica local;
@@ -44,6 +45,10 @@ public final class OwnedLog implements ShardLog {
   private final ReplicaWatch watch;
   private final long firstIndex;
   private long committed;
+
+  /** What every seat has synced. Undo records are kept from here on, so any seat can be patched. */
+  private long everywhere;
+
   private long round;
   private long pendingBytes;
   private boolean confirmScheduled;
@@ -55,12 +60,7 @@ public final class OwnedLog implements ShardLog {
   private record Quarantine(String error, long untilMs) {}
 
   /** Waits for an index to be synced, and for a round to be confirmed if it has no batch. */
-  private record Pending(
-      long index,
-      long round,
-      ShardMessage.@Nullable Append append,
-      int bytes,
-      Runnable onCommitted) {}
+  private record Pending(long index, long round, int bytes, Runnable onCommitted) {}
 
   public OwnedLog(Term term, Replica local) {
     this.term = term;
@@ -70,7 +70,8 @@ public final class OwnedLog implements ShardLog {
     own = replicas.getFirst();
     followers.addAll(replicas.subList(1, replicas.size()));
     watch = new ReplicaWatch(term, replicas);
-    committed = local.state().committed();
+    everywhere = local.state().committed();
+    committed = everywhere;
     firstIndex = local.last() + 1;
   }
 
@@ -78,8 +79,8 @@ public final class OwnedLog implements ShardLog {
     term.observe(
         new ShardFact.TermStarted(
             term.shard(), term.number(), local.position(), term.set().forced()));
-    local.append(term.number(), committed, List.of());
-    pending.add(new Pending(firstIndex, 0, null, 0, this::open));
+    local.append(term.number(), everywhere, List.of());
+    pending.add(new Pending(firstIndex, 0, 0, this::open));
     followers.forEach(this::prompt);
     syncOwnDisk();
     viewChanged();
@@ -203,26 +204,22 @@ public final class OwnedLog implements ShardLog {
       bytes += stored.getLast().bytes();
     }
     ShardMessage.Append append =
-        new ShardMessage.Append(term.shard(), term.number(), local.last() + 1, committed, stored);
+        new ShardMessage.Append(term.shard(), term.number(), local.last() + 1, everywhere, stored);
     for (ReplicaProgress follower : followers) {
       term.send(follower.peer, append, bytes);
     }
-    local.append(term.number(), committed, stored);
+    local.append(term.number(), everywhere, stored);
     if (term.set().whole()) {
       local.trim();
     }
-    pending.add(new Pending(append.index(), 0, append, bytes, onCommitted));
+    pending.add(new Pending(append.index(), 0, bytes, onCommitted));
     pendingBytes += bytes;
     syncOwnDisk();
   }
 
   @Override
   public boolean writable() {
-    boolean writable = live() && pendingBytes < WINDOW_BYTES;
-    for (int i = 0; i < replicas.size(); i++) {
-      writable &= replicas.get(i).keepingUp();
-    }
-    return writable;
+    return live() && pendingBytes < WINDOW_BYTES && watch.enoughKeepUp();
   }
 
   public void handle(PeerId from, ShardMessage.Synced synced) {
@@ -233,14 +230,10 @@ public final class OwnedLog implements ShardLog {
     }
   }
 
-  public void handle(PeerId from, ShardMessage.Missing missing) {
-    int bytes = 0;
-    for (Pending next : pending) {
-      if (next.append() != null && next.index() >= missing.from() && bytes < RESENT_BYTES) {
-        term.send(from, next.append(), next.bytes());
-        bytes += next.bytes();
-      }
-    }
+  public void orderPatch(PeerId follower) {
+    term.send(
+        follower,
+        new ShardMessage.CatchUp(term.shard(), term.number(), term.self(), local.state()));
   }
 
   /** A replica that is still fetching its patch is not stalled. */
@@ -249,6 +242,7 @@ public final class OwnedLog implements ShardLog {
     if (follower != null && index > follower.patchedTo) {
       follower.patchedTo = index;
       follower.stalledTicks = 0;
+      follower.lateTicks = 0;
     }
   }
 
@@ -265,9 +259,7 @@ public final class OwnedLog implements ShardLog {
   }
 
   public void tick() {
-    if (watch.tick(local.last(), round, open)) {
-      confirm(() -> {});
-    }
+    watch.tick(local.last(), round);
     for (ReplicaProgress follower : followers) {
       if (follower.stalledTicks > 1 || follower.refused || !follower.whole) {
         prompt(follower);
@@ -289,9 +281,7 @@ public final class OwnedLog implements ShardLog {
 
   private void prompt(ReplicaProgress follower) {
     if (follower.synced < firstIndex) {
-      term.send(
-          follower.peer,
-          new ShardMessage.CatchUp(term.shard(), term.number(), term.self(), local.state()));
+      orderPatch(follower.peer);
     } else {
       askToConfirm(follower);
     }
@@ -309,7 +299,7 @@ public final class OwnedLog implements ShardLog {
       own.round = ++round;
       term.site().context().loop().atEndOfTurn(this::sendRound);
     }
-    pending.add(new Pending(local.last(), round, null, 0, onConfirmed));
+    pending.add(new Pending(local.last(), round, 0, onConfirmed));
   }
 
   private void sendRound() {
@@ -327,12 +317,9 @@ public final class OwnedLog implements ShardLog {
   }
 
   private void commit() {
-    long synced = Long.MAX_VALUE;
-    long confirmed = Long.MAX_VALUE;
-    for (int i = 0; i < replicas.size(); i++) {
-      synced = Math.min(synced, replicas.get(i).synced);
-      confirmed = Math.min(confirmed, replicas.get(i).round);
-    }
+    long synced = reachedBy(ReplicaSet.COPIES, replica -> replica.synced);
+    long confirmed = reachedBy(ReplicaSet.COPIES, replica -> replica.round);
+    everywhere = Math.max(everywhere, reachedBy(replicas.size(), replica -> replica.synced));
     if (synced > committed) {
       committed = synced;
       term.observe(new ShardFact.Committed(term.shard(), term.number(), committed));
@@ -347,6 +334,14 @@ public final class OwnedLog implements ShardLog {
       confine(next.onCommitted());
     }
     reportIfWhole();
+  }
+
+  /** The highest mark that so many replicas have reached. */
+  private long reachedBy(int count, ToLongFunction<ReplicaProgress> mark) {
+    long[] marks = new long[replicas.size()];
+    Arrays.setAll(marks, i -> mark.applyAsLong(replicas.get(i)));
+    Arrays.sort(marks);
+    return marks[marks.length - count];
   }
 
   private void reportIfWhole() {

@@ -4,6 +4,8 @@ import dev.allot.env.PeerId;
 
 /** How far one replica, which may be the owner itself, has come in a term. */
 final class ReplicaProgress {
+  private static final int UNWRITABLE_TICKS = 10;
+
   final PeerId peer;
   long synced;
   long round;
@@ -21,13 +23,11 @@ final class ReplicaProgress {
   /** For how many ticks it has owed something and not advanced. */
   int stalledTicks;
 
-  int stalledAtLastTick;
+  /** For how many ticks it has owed the same batch or round, however it advances towards it. */
+  int lateTicks;
 
-  /**
-   * Rises on ticks when its disk alone is behind, falls on other busy ticks, and ends when another
-   * lags.
-   */
-  int slowTicks;
+  private long owedIndex;
+  private long owedRound;
 
   ReplicaProgress(PeerId peer) {
     this.peer = peer;
@@ -44,7 +44,19 @@ final class ReplicaProgress {
     refused = false;
   }
 
+  void tick(long last, long lastRound) {
+    boolean owes = synced < last || round < lastRound;
+    stalledTicks = owes ? stalledTicks + 1 : 0;
+    if (synced >= owedIndex && round >= owedRound) {
+      owedIndex = last;
+      owedRound = lastRound;
+      lateTicks = 0;
+    } else {
+      lateTicks++;
+    }
+  }
+
   boolean keepingUp() {
-    return !refused && !absent && stalledTicks < ReplicaWatch.UNWRITABLE_TICKS;
+    return !refused && !absent && stalledTicks < UNWRITABLE_TICKS;
   }
 }

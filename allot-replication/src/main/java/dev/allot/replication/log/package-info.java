@@ -1,5 +1,4 @@
 /**
- * An open term: the owner appends batches, and they commit when all three replicas have synced
- * them.
+ * An open term: the owner appends batches, and they commit when three replicas have synced them.
  */
 package dev.allot.replication.log;

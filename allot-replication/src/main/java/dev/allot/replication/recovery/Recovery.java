@@ -92,7 +92,7 @@ public final class Recovery {
     if (ticks < PATIENCE_TICKS || ticks % SLOW_POLL_TICKS == 0) {
       holders.keySet().forEach(this::ask);
     }
-    ReplicaWatch.judgeSilence(term, unheardReplicas(), ticks, false);
+    ReplicaWatch.judgeSilence(term, unheardReplicas(), ticks);
     decide();
     if (!finished && ticks == PATIENCE_TICKS && blockedBy == null && !replica.whole()) {
       term.site()
@@ -111,7 +111,8 @@ public final class Recovery {
     }
     Survey survey = survey();
     boolean forced = term.set().forced();
-    if (!unheardReplicas().isEmpty() || worthWaiting(forced ? FORCED_GRACE_TICKS : GRACE_TICKS)) {
+    if (!term.set().commitsWithout(unheardReplicas().size())
+        || worthWaiting(forced ? FORCED_GRACE_TICKS : GRACE_TICKS)) {
       return;
     }
     if (ticks < GRACE_TICKS && survey.onlyRestarted()) {
@@ -196,12 +197,17 @@ public final class Recovery {
   }
 
   private boolean worthWaiting(int graceTicks) {
-    List<PeerId> sidelined = term.view().shards().sidelined();
     return ticks < graceTicks
-        && holders.keySet().stream()
-            .filter(
-                peer -> term.present(peer) && (term.set().forced() || !sidelined.contains(peer)))
-            .anyMatch(peer -> !answers.containsKey(peer));
+        && holders.values().stream()
+            .filter(holder -> term.present(holder.id()) && !answers.containsKey(holder.id()))
+            .anyMatch(holder -> term.set().forced() || mayHoldMore(holder));
+  }
+
+  private boolean mayHoldMore(Member holder) {
+    return !term.view().shards().sidelined().contains(holder.id())
+        && term.set().earlier().stream()
+            .flatMap(old -> old.seats().stream())
+            .anyMatch(seat -> seat.answeredBy(holder));
   }
 
   private void addHolder(Member member) {

@@ -11,19 +11,26 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
  * What a new owner can conclude from the disks that have answered it.
  *
- * <p>A batch commits only on all three replicas, so any one of them that still has all it synced
- * both ends its term and holds every committed batch. That is certain only of the very incarnation
- * that was seated. After a restart a disk may be an old one, so all three must be heard.
+ * <p>A batch commits on three disks, so it is on any one of a set of three, and on one of any two
+ * of a set of four. That many witnesses therefore end their term, and hold every committed batch. A
+ * witness still has all that it synced, which is certain only of the very incarnation that was
+ * seated. The term's owner is enough by itself, as no batch exists that it did not write. After
+ * restarts any two disks may be old ones, so all must be heard.
  */
 record Survey(ReplicaSet set, List<Report> reports) {
   /** One disk's answer. */
   record Report(Member member, ReplicaState copy, Lapses lapses) {
+    boolean from(Seat seat) {
+      return member.id().equals(seat.id());
+    }
+
     /** A folder whose other files were damaged has a new id, but its store shows what it is. */
     boolean hasDiskOf(Seat seat, long term) {
       return member.disk() == seat.disk()
@@ -64,7 +71,7 @@ record Survey(ReplicaSet set, List<Report> reports) {
   }
 
   boolean heard(Seat seat) {
-    return reports.stream().anyMatch(report -> seat.answeredBy(report.member()));
+    return any(report -> seat.answeredBy(report.member()));
   }
 
   /** The whole copy that is furthest on. */
@@ -109,16 +116,27 @@ record Survey(ReplicaSet set, List<Report> reports) {
   }
 
   private boolean sealed(ReplicaSet.Earlier old) {
-    boolean someDiskIntact = false;
-    for (Seat seat : old.seats()) {
-      for (Report report : reports) {
-        Lapses lapses = report.lapses();
-        if (lapses.unbrokenSince(old.term()) && report.member().id().equals(seat.id())) {
-          return true;
-        }
-        someDiskIntact |= lapses.sameDiskSince(old.term()) && report.hasDiskOf(seat, old.term());
-      }
-    }
-    return someDiskIntact && old.seats().stream().allMatch(this::heard);
+    long term = old.term();
+    int needed = old.seats().size() - ReplicaSet.COPIES + 1;
+    long witnesses =
+        old.seats().stream()
+            .filter(seat -> any(report -> report.from(seat) && report.lapses().unbrokenSince(term)))
+            .count();
+    long intact =
+        old.seats().stream()
+            .filter(
+                seat ->
+                    any(
+                        report ->
+                            report.lapses().sameDiskSince(term) && report.hasDiskOf(seat, term)))
+            .count();
+    Seat owner = old.seats().getFirst();
+    return witnesses >= needed
+        || any(report -> report.from(owner) && report.lapses().faultlessSince(term))
+        || (intact >= needed && old.seats().stream().allMatch(this::heard));
+  }
+
+  private boolean any(Predicate<Report> test) {
+    return reports.stream().anyMatch(test);
   }
 }

@@ -24,6 +24,9 @@ import org.jspecify.annotations.Nullable;
  * patched. Any other starts again at the source's committed index, which every earlier replica has
  * reached. Its undo records can then bring one of their disks forward, should the source die before
  * the history is across.
+ *
+ * <p>An owner writes on meanwhile, so the goal moves with each page. A row that changes after one
+ * page has been read is in a later one.
  */
 final class Repair {
   private static final int TICKS_BETWEEN_PROBES = 4;
@@ -38,10 +41,10 @@ final class Repair {
   private final Term term;
   private final Replica replica;
   private final PeerId source;
-  private final ReplicaState target;
   private final Runnable onProgress;
   private final List<ShardMessage.Patch> held = new ArrayList<>();
 
+  private ReplicaState target;
   private ShardMessage.@Nullable FetchPatch request;
   private long probeId;
   private long heldFrom;
@@ -77,6 +80,10 @@ final class Repair {
 
   void cancel() {
     cancelled = true;
+  }
+
+  boolean patching() {
+    return request != null;
   }
 
   PeerId source() {
@@ -129,6 +136,9 @@ final class Repair {
 
   private void take(ShardMessage.FetchPatch answered, ShardMessage.Patch page) {
     request = null;
+    if (page.at() > goal().index()) {
+      target = target.writtenTo(page.at());
+    }
     held.add(page);
     heldBytes += page.bytes();
     long reached = answered.from() + page.undoRecords().size();

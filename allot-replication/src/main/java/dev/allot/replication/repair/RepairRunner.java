@@ -33,12 +33,23 @@ public final class RepairRunner {
     }
   }
 
-  /** An order may come late, so it never takes the copy, or its goal, backwards. */
+  public boolean patching() {
+    return repair != null && repair.patching();
+  }
+
+  /**
+   * An order may come late, so it never takes the copy, or its goal, backwards. A patch from the
+   * open log finds its newest batch unasked.
+   */
   public void handle(ShardMessage.CatchUp order) {
     Position goal = order.target().position();
     ReplicaState own = replica.state();
     boolean forwards = goal.after(own.position()) && !own.vouched().after(goal);
-    if (forwards && (repair == null || !repair.goal().after(goal))) {
+    boolean underWay =
+        repair != null
+            && (repair.goal().after(goal)
+                || (repair.patching() && repair.goal().term() == term.number()));
+    if (forwards && !underWay) {
       follow(order.source(), order.target());
     }
   }

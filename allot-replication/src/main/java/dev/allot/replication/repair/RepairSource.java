@@ -30,10 +30,13 @@ public final class RepairSource {
 
   private RepairSource() {}
 
+  /** An open log goes on without its slowest replica, so its owner need not stand still. */
   public static boolean canPatch(Replica replica, ShardMessage.FetchPatch request) {
     ReplicaState state = replica.state();
-    boolean stillThere = state.exact() && state.position().equals(request.to());
-    return stillThere && request.from() >= state.lineage().floor().index();
+    boolean wroteOn = request.to().term() == request.term() && replica.term() == request.term();
+    return state.exact()
+        && (wroteOn || state.position().equals(request.to()))
+        && request.from() >= state.lineage().floor().index();
   }
 
   public static void sendPatch(
@@ -42,7 +45,8 @@ public final class RepairSource {
     List<Mutation> rows = new ArrayList<>();
     Set<ByteBuffer> read = new HashSet<>();
     int bytes = 0;
-    for (long index = request.from() + 1; index <= replica.last(); index++) {
+    long at = request.empty() ? request.from() : replica.last();
+    for (long index = request.from() + 1; index <= at; index++) {
       UndoRecord undoRecord = replica.undoRecord(index);
       undoRecords.add(undoRecord);
       bytes += Long.BYTES + readRows(term, undoRecord, read, rows);
@@ -52,7 +56,8 @@ public final class RepairSource {
     }
     term.send(
         asker,
-        new ShardMessage.Patch(term.shard(), term.number(), request.request(), undoRecords, rows),
+        new ShardMessage.Patch(
+            term.shard(), term.number(), request.request(), at, undoRecords, rows),
         bytes);
   }
 

@@ -30,7 +30,7 @@ public final class DiskHealth {
   private @Nullable String failure;
   private @Nullable Damage damage;
   private boolean damageRead;
-  private Lapses lapses = new Lapses(0, 0);
+  private Lapses lapses = new Lapses(0, 0, 0);
   private long nextProbeMs;
   private long sidelinedMs = MIN_SIDELINED_MS / 2;
   private long sidelinedUntilMs;
@@ -56,6 +56,7 @@ public final class DiskHealth {
   }
 
   public void faulted(DiskException cause, long epoch) {
+    lapses = new Lapses(lapses.damagedEpoch(), lapses.reopenedEpoch(), epoch);
     if (!cause.damaged()) {
       noteFailure(cause);
       return;
@@ -112,7 +113,7 @@ public final class DiskHealth {
   private void remember(Damage found) {
     damage = found;
     damageRead = true;
-    lapses = new Lapses(found.epoch(), lapses.reopenedEpoch());
+    lapses = new Lapses(found.epoch(), lapses.reopenedEpoch(), lapses.faultedEpoch());
   }
 
   /** A full store cannot even write deletions, so the only way to make room is to erase it. */
@@ -132,7 +133,7 @@ public final class DiskHealth {
     }
     nextProbeMs = context.loop().nowMs() + PROBE_PERIOD_MS;
     if (context.store().reopen()) {
-      lapses = new Lapses(lapses.damagedEpoch(), epoch);
+      lapses = new Lapses(lapses.damagedEpoch(), epoch, lapses.faultedEpoch());
       onReopened.run();
     }
     disk.add(Mutation.put(PROBE_KEY, new byte[PROBE_BYTES]));

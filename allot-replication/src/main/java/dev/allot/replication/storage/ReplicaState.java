@@ -23,6 +23,12 @@ public record ReplicaState(
     return horizon.equals(position());
   }
 
+  /** The state of an owner's copy once it has written on to that index. */
+  public ReplicaState writtenTo(long index) {
+    Lineage longer = new Lineage(lineage.starts(), index);
+    return new ReplicaState(longer, longer.head(), longer.head(), committed, whole);
+  }
+
   /** The state from which a patch can bring this copy to the source's, or null if none can. */
   public @Nullable Position patchableFrom(ReplicaState source) {
     boolean usable =

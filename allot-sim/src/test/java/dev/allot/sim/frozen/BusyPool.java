@@ -34,7 +34,7 @@ import java.util.function.BiConsumer;
 
 /** A pool whose lanes all have a deep backlog. Every commit and every audit is checked. */
 final class BusyPool implements Observer {
-  static final int PEERS = 24;
+  static final int PEERS = 25;
   static final int SLOTS_EACH = 16;
   static final int SHARDS = 4;
 

@@ -13,7 +13,7 @@ import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.stream.Stream;
 
-/** A busy pool loses the three replicas of one shard and some workers, and later gets them back. */
+/** A busy pool loses the four replicas of one shard and some workers, and later gets them back. */
 public final class ShardLoss {
   static final String UNFUNDED = "the live lanes lack allowance";
   static final String OFF_SHARE = "a lane is over 5% off its share of the live slots";
@@ -24,7 +24,7 @@ public final class ShardLoss {
   static final String UNBALANCED = "the audit does not balance after the return";
 
   private static final int LOST_WORKERS = 3;
-  private static final long LIVE_SLOTS = (BusyPool.PEERS - 3 - LOST_WORKERS) * BusyPool.SLOTS_EACH;
+  private static final long LIVE_SLOTS = (BusyPool.PEERS - 4 - LOST_WORKERS) * BusyPool.SLOTS_EACH;
   private static final long AHEAD_MS = Mint.ROUNDS_AHEAD * Mint.roundMs((int) LIVE_SLOTS);
   private static final long DEPOSITS_MS = LIVE_SLOTS * Purse.DEPOSIT_MS;
 

@@ -170,7 +170,7 @@ class BorrowingStoriesTest {
   void aPeerThatHasDiedIsSentNoClaimHoweverManyLanesWake() {
     Map<String, Lanes.Node> lanes = new HashMap<>();
     IntStream.range(0, 500).forEach(i -> lanes.put("l" + i, lane(1)));
-    Stage stage = new Stage(2, lanes, peers(8, 8));
+    Stage stage = new Stage(2, lanes, peers(10, 8));
     stage.plainWorkers().getLast().machine().powerOff();
 
     List<String> ids =

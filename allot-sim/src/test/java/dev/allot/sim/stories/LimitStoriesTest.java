@@ -20,18 +20,18 @@ class LimitStoriesTest {
   private static final Map<String, Lanes.Node> LANES = Map.of("a", Stage.lane(1));
 
   @Test
-  void inALargePool192PeersHoldReplicasAnd63VoteAlsoAfterCrashes() {
-    Stage stage = new Stage(ShardTable.USUAL_COUNT, LANES, peers(220, 1));
-    assertDutiesAreBounded(stage, 220);
+  void inALargePool256PeersHoldReplicasAnd63VoteAlsoAfterCrashes() {
+    Stage stage = new Stage(ShardTable.USUAL_COUNT, LANES, peers(280, 1));
+    assertDutiesAreBounded(stage, 280);
 
     List<SimulatedHost> hosts = stage.pool.hosts();
-    for (SimulatedHost victim : hosts.subList(210, 220)) {
+    for (SimulatedHost victim : hosts.subList(270, 280)) {
       victim.machine().crash();
       stage.world.runForMs(500);
     }
     stage.world.runForMs(20_000);
 
-    assertDutiesAreBounded(stage, 210);
+    assertDutiesAreBounded(stage, 270);
   }
 
   private static void assertDutiesAreBounded(Stage stage, int members) {
@@ -39,8 +39,8 @@ class LimitStoriesTest {
     assertThat(((AgreedView) stage.view()).voters()).hasSize(63);
     assertThat(stage.view().shards().sets().stream().flatMap(set -> set.replicas().stream()))
         .doesNotHaveDuplicates()
-        .hasSize(192);
-    assertThat(stage.world.machines().stream().filter(LimitStoriesTest::runsWithRows)).hasSize(192);
+        .hasSize(256);
+    assertThat(stage.world.machines().stream().filter(LimitStoriesTest::runsWithRows)).hasSize(256);
   }
 
   private static boolean runsWithRows(Machine machine) {

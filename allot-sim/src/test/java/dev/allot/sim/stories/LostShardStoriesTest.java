@@ -14,10 +14,10 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-/** All three replicas of one of a lane's shards are cut off from the larger side. */
+/** All four replicas of one of a lane's shards are cut off from the larger side. */
 class LostShardStoriesTest {
   private static final int SLOTS = 4;
-  private static final int PEERS = 15;
+  private static final int PEERS = 16;
 
   private final Stage stage = new Stage(4, Map.of("a", Stage.lane(1)), Stage.peers(PEERS, SLOTS));
 
@@ -28,7 +28,7 @@ class LostShardStoriesTest {
     stage.submit(Collections.nCopies(600, Stage.sleep("a", 2000)));
     stage.world.runForMs(10_000);
 
-    assertThat(stage.slotsUsed(5000, "a")).isGreaterThan(0.95 * (PEERS - 3) * SLOTS);
+    assertThat(stage.slotsUsed(5000, "a")).isGreaterThan(0.95 * (PEERS - 4) * SLOTS);
   }
 
   @Test

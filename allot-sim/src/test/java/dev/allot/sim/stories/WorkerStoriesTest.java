@@ -90,7 +90,7 @@ class WorkerStoriesTest {
   @ParameterizedTest
   @ValueSource(ints = {0, 7, 13, 22, 31})
   void aCrashLosesAtMostOneTaskThatRunsAtMostOnceForEachSlot(int afterMs) {
-    Stage stage = new Stage(2, LANES, peers(8, 4));
+    Stage stage = new Stage(2, LANES, peers(10, 4));
     List<String> ids = stage.submit(3_000, sleep("a", 10).toBuilder().atMostOnce(true).build());
     stage.world.runForMs(500 + afterMs);
     assertThat(stage.running()).isNotEmpty();

@@ -10,8 +10,8 @@ import dev.allot.sim.patch.Patch;
 enum PlantedBug {
   ACKNOWLEDGE_ON_TWO_DISKS(
       "replication/log/OwnedLog",
-      "synced = Math.min(synced, replicas.get(i).synced);",
-      "synced = i < 2 ? Math.min(synced, replicas.get(i).synced) : synced;",
+      "reachedBy(ReplicaSet.COPIES, replica -> replica.synced)",
+      "reachedBy(2, replica -> replica.synced)",
       Promise.DURABILITY),
   SKIP_A_SYNC(
       "replication/log/Follower",
@@ -25,8 +25,8 @@ enum PlantedBug {
       Promise.DURABILITY),
   TRUST_AN_OLD_DISK(
       "replication/recovery/Survey",
-      "report.member().id().equals(seat.id())",
-      "report.member().disk() == seat.disk()",
+      "member.id().equals(seat.id())",
+      "member.disk() == seat.disk()",
       Promise.DURABILITY),
   MISSTATE_AN_OLD_ROW("shard/result/Results", "task.row(),", "null,", Promise.DURABILITY),
   RECLAIM_FROM_A_SUSPECT(

@@ -8,7 +8,6 @@ import dev.allot.testkit.Machine;
 import dev.allot.testkit.Observer;
 import dev.allot.testkit.World;
 import dev.allot.view.AgreedView;
-import dev.allot.view.ReplicaSet;
 import dev.allot.view.Seat;
 import dev.allot.view.ShardTable;
 import dev.allot.view.View;
@@ -43,16 +42,16 @@ final class HollowReplicas implements Observer {
     }
   }
 
-  /** The shards that do not have the same rows on three different disks. */
+  /** The shards that do not have the same rows on a different disk for each seat. */
   long unevenShards() {
     ShardTable shards = requireNonNull(latest).shards();
     return IntStream.range(0, shards.count())
-        .filter(shard -> !sameOnThreeDisks(shard, shards.set(shard).seats()))
+        .filter(shard -> !sameOnEveryDisk(shard, shards.set(shard).seats()))
         .count();
   }
 
-  private boolean sameOnThreeDisks(int shard, List<Seat> seats) {
-    return seats.stream().map(Seat::disk).distinct().count() == ReplicaSet.COPIES
+  private boolean sameOnEveryDisk(int shard, List<Seat> seats) {
+    return seats.stream().map(Seat::disk).distinct().count() == seats.size()
         && seats.stream().map(seat -> rows(shard, seat)).distinct().count() == 1;
   }
 

@@ -1,0 +1,72 @@
+package dev.allot.replication.recovery;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.allot.env.Address;
+import dev.allot.env.PeerId;
+import dev.allot.replication.storage.Lapses;
+import dev.allot.replication.storage.Lineage;
+import dev.allot.replication.storage.Position;
+import dev.allot.replication.storage.ReplicaState;
+import dev.allot.view.Member;
+import dev.allot.view.ReplicaSet;
+import dev.allot.view.Seat;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/**
+ * Which answers seal a term. Each seat is a letter, owner first: {@code W} for a witness, {@code F}
+ * for one whose disk has failed, {@code R} for a restarted peer, {@code D} for a damaged store, and
+ * {@code -} for silence.
+ */
+class SurveyTest {
+  private static final long TERM = 5;
+
+  @ParameterizedTest(name = "{0}: {1}")
+  @CsvSource({
+    "--W, true",
+    "RR-, false",
+    "RRR, true",
+    "DDR, true",
+    "DDD, false",
+    "--WW, true",
+    "---W, false",
+    "-RRW, false",
+    "-DDW, false",
+    "--FF, true",
+    "W---, true",
+    "F---, false",
+    "R---, false",
+    "F--W, true",
+    "RRR-, false",
+    "RRRR, true",
+    "DDRR, true",
+    "DDDR, false",
+    "DDDW, false"
+  })
+  void aTermIsSealedOnlyIfNoCommittedBatchCanHaveBeenMissed(String answers, boolean sealed) {
+    List<Seat> seats = new ArrayList<>();
+    List<Survey.Report> reports = new ArrayList<>();
+    for (int disk = 1; disk <= answers.length(); disk++) {
+      Seat seat = new Seat(new PeerId(disk), disk, new Address("m" + disk, 1), true);
+      seats.add(seat);
+      if (answers.charAt(disk - 1) != '-') {
+        reports.add(report(seat, answers.charAt(disk - 1)));
+      }
+    }
+    ReplicaSet set = ReplicaSet.founding(TERM, seats).succeededBy(TERM + 1, seats, false);
+
+    assertThat(new Survey(set, reports).unsealed().isEmpty()).isEqualTo(sealed);
+  }
+
+  private static Survey.Report report(Seat seat, char kind) {
+    PeerId id = kind == 'R' ? new PeerId(100 + seat.disk()) : seat.id();
+    Position at = new Position(TERM, 1);
+    return new Survey.Report(
+        new Member(id, seat.address(), seat.disk(), 1, List.of(), "", Member.State.UP),
+        new ReplicaState(new Lineage(List.of(at), 1), at, at, 0, true),
+        new Lapses(kind == 'D' ? TERM : 0, 0, kind == 'F' ? TERM : 0));
+  }
+}
