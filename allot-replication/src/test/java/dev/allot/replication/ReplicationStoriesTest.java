@@ -1,6 +1,7 @@
 package dev.allot.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.allot.api.Reply;
 import dev.allot.env.Address;
@@ -282,11 +283,18 @@ class ReplicationStoriesTest {
 
   @Test
   void oneFollowerOfFourDoesNotVouchForItsTerm() {
-    ReplicationRig rig = ReplicationRig.founded(7, 1);
+    cutOffAllButALaggingFollower(Bug.NONE);
+    assertThatThrownBy(() -> cutOffAllButALaggingFollower(Bug.ONE_WITNESS))
+        .hasStackTraceContaining("lost committed batches");
+  }
+
+  private static void cutOffAllButALaggingFollower(Bug bug) {
+    ReplicationRig rig = new ReplicationRig(1, 7, 1, bug);
+    rig.awaitHealthy(1000);
     List<Machine> first = rig.machinesOf(0);
-    Fabric.Split lag = rig.world().network().split(first.subList(3, 4));
+    Fabric.Split lag = rig.world().network().split(first.subList(1, 2));
     rig.loadForMs(50);
-    List<Machine> cutOff = first.subList(0, 3);
+    List<Machine> cutOff = List.of(first.get(0), first.get(2), first.get(3));
     Fabric.Split split = rig.world().network().split(cutOff);
     lag.heal();
     cutOff.forEach(machine -> rig.views().mark(rig.host(machine).id(), Member.State.SUSPECT));

@@ -64,9 +64,9 @@ class ReplicationSwarmTest {
         .hasStackTraceContaining(ShardHistory.class.getName() + ".require");
   }
 
-  @ParameterizedTest
-  @EnumSource(names = {"ONE_WITNESS", "GOAL_STANDS_STILL"})
-  void aBugThatOnlyAFourthSeatAllowsIsCaught(Bug bug) {
+  @Test
+  void soIsAPatchThatHidesItsNewestBatch() {
+    Bug bug = Bug.GOAL_STANDS_STILL;
     assertThatThrownBy(
             () -> LongStream.range(0, 2000).forEach(seed -> Storm.withEveryFault(seed, bug).run()))
         .hasStackTraceContaining(ShardHistory.class.getName() + ".require");

@@ -121,6 +121,22 @@ class ReplicationUnfitReplicaTest {
   }
 
   @Test
+  void aBusyShardKeepsPaceWithAReplicaThatAdvancesButNotWithASilentOne() {
+    ReplicationRig rig = ReplicationRig.founded(4, 1);
+    Machine late = rig.machinesOf(0).get(1);
+    rig.world().network().setSlowSender(late, 300, 0);
+    int before = rig.history(0).committedDepth();
+
+    rig.load(5000, 4000, () -> true);
+    rig.world().runForMs(250);
+    assertThat(rig.history(0).committedDepth() - before).isBetween(4, 20);
+
+    late.pause();
+    rig.world().runForMs(1750);
+    assertThat(rig.history(0).committedDepth() - before).isGreaterThan(395);
+  }
+
+  @Test
   void aReplicaThatFallsEverFurtherBehindIsSwappedThoughItAdvances() {
     ReplicationRig rig = ReplicationRig.founded(5, 1);
     Machine late = rig.machinesOf(0).get(1);

@@ -35,6 +35,12 @@ public final class OwnedLog implements ShardLog {
   /** New work is refused past this much that is not yet committed. */
   public static final long WINDOW_BYTES = 16 << 20;
 
+  /**
+   * A busy shard waits for a replica that still advances, once it is this far behind. Its backlog
+   * would otherwise grow without bound, and delay everything else that its peer does.
+   */
+  private static final long MOST_LEAD_BYTES = 128 << 10;
+
   private final Term term;
   private final Replica local;
   private final GroupCommit disk;
@@ -42,6 +48,7 @@ public final class OwnedLog implements ShardLog {
   private final List<ReplicaProgress> followers = new ArrayList<>();
   private final List<ReplicaProgress> replicas = new ArrayList<>();
   private final Deque<Pending> pending = new ArrayDeque<>();
+  private final Deque<Lead> lead = new ArrayDeque<>();
   private final ReplicaWatch watch;
   private final long firstIndex;
   private long committed;
@@ -51,11 +58,15 @@ public final class OwnedLog implements ShardLog {
 
   private long round;
   private long pendingBytes;
+  private long leadBytes;
   private boolean confirmScheduled;
   private boolean open;
   private boolean served;
   private ShardTable.@Nullable TightDisk tightest;
   private @Nullable Quarantine quarantine;
+
+  /** A batch that has been acknowledged, but that one seat has yet to sync. */
+  private record Lead(long index, int bytes) {}
 
   private record Quarantine(String error, long untilMs) {}
 
@@ -265,7 +276,7 @@ public final class OwnedLog implements ShardLog {
         prompt(follower);
       }
     }
-    reportIfWhole();
+    commit();
     if (quarantine != null) {
       followUp(quarantine);
     }
@@ -324,16 +335,27 @@ public final class OwnedLog implements ShardLog {
       committed = synced;
       term.observe(new ShardFact.Committed(term.shard(), term.number(), committed));
     }
-    while (term.live() && !pending.isEmpty()) {
+    while (!lead.isEmpty() && lead.getFirst().index() <= everywhere) {
+      leadBytes -= lead.removeFirst().bytes();
+    }
+    while (term.live() && !pending.isEmpty() && !tooFarAhead()) {
       Pending next = pending.getFirst();
       if (next.index() > synced || next.round() > confirmed) {
         break;
       }
       pending.removeFirst();
       pendingBytes -= next.bytes();
+      if (next.index() > everywhere && next.bytes() > 0) {
+        lead.add(new Lead(next.index(), next.bytes()));
+        leadBytes += next.bytes();
+      }
       confine(next.onCommitted());
     }
     reportIfWhole();
+  }
+
+  private boolean tooFarAhead() {
+    return leadBytes > MOST_LEAD_BYTES && replicas.stream().allMatch(ReplicaProgress::keepingUp);
   }
 
   /** The highest mark that so many replicas have reached. */
