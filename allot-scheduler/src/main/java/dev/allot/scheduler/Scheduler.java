@@ -248,7 +248,7 @@ public final class Scheduler {
   /** Payers that an offer has missed this often are old news, and any taker will then do. */
   private Takers.@Nullable Taker earlierTaker(
       @Nullable Bid bid, Member peer, Offer offer, Predicate<Shape> which) {
-    if (offer.hops() >= (bid == null ? 2 : 1) * MAX_HOPS) {
+    if (offer.hops() >= (bid != null && Deadlines.pays(bid.deadlineMs) ? 1 : 2) * MAX_HOPS) {
       return null;
     }
     float afterMs = offer.hops() < MAX_HOPS ? Float.NEGATIVE_INFINITY : 0;
