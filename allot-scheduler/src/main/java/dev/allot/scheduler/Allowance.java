@@ -56,7 +56,6 @@ final class Allowance {
   private long siblingsDemand;
   private boolean laneBacklogged;
   private boolean backlogged;
-  private boolean atLimit;
   private boolean anyOverDue;
   private int siblings = 1;
   private double rounding = 0.5;
@@ -102,7 +101,6 @@ final class Allowance {
     laneBacklogged = load.backlogged(lane);
     backlogged = laneBacklogged && heard > 0;
     entitlement = laneBacklogged ? laneShare : Math.max(sureShare, load.entitlement(lane));
-    atLimit = load.atLimit(lane);
     anyOverDue = load.anyOverDue();
     sure = sureShare;
     boundMs = boundMs(Math.max(load.due(lane), backlogged ? 0 : entitlement));
@@ -251,8 +249,7 @@ final class Allowance {
 
   /** The part of its tasks' slots that its lane pays for, were it to start this many more. */
   float weight(double more) {
-    // Under a cap, what its tasks lose by being slowed can never be made up.
-    if (!laneBacklogged || atLimit) {
+    if (!laneBacklogged) {
       return Standing.OWED_IN_FULL;
     }
     double held = Math.max(Shares.ROUNDING, siblingsHeld + meter.heldSlots() + more);

@@ -61,6 +61,7 @@ final class Placement {
       if (shape.fits(peer)
           && shape.slotsOn(peer) <= free[place]
           && !ring.passesOver(peer, shape)
+          && !lanePart.refusals.by(peer.id())
           && lanePart.tries(line, peer)) {
         // A labelled peer is kept for those who need it.
         if (hasRoom.test(peer) && (peer.labels().isEmpty() || !shape.labels().isEmpty())) {
@@ -98,13 +99,14 @@ final class Placement {
 
   private @Nullable Member walk(
       int first, ScheduledPart lanePart, Backlog.Line line, Predicate<Member> hasRoom) {
+    boolean anywhere = lanePart.refusals.insisting() && lanePart.slowable(line);
     BitSet fitting = ring.fit(line.shape()).places();
     for (int step = 0; step < ring.size(); step++) {
       int place = (first + step) % ring.size();
       if (fitting.get(place)
           && !(promised.get(place) && lanePart.refusals.blockedLately())
           && hasRoom.test(ring.at(place))
-          && (lanePart.refusals.insisting() || !dues.excludes(line.shape(), place))
+          && (anywhere || !dues.excludes(line.shape(), place))
           && lanePart.tries(line, ring.at(place))) {
         return ring.at(place);
       }

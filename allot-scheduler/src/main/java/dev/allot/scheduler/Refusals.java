@@ -2,8 +2,10 @@ package dev.allot.scheduler;
 
 import dev.allot.env.PeerId;
 import dev.allot.task.Obstacle;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps a lane part from sending claims, unasked, to peers that only give them back. */
@@ -22,6 +24,7 @@ final class Refusals {
   private static final int GROWTH = 8;
 
   private final Map<PeerId, Long> refusedUntilMs = new LinkedHashMap<>();
+  private final Set<PeerId> called = new HashSet<>();
   private long pushLimit = Integer.MAX_VALUE;
   private long pushes;
   private long refusals;
@@ -32,8 +35,11 @@ final class Refusals {
   private @Nullable PeerId gatheringAt;
   private boolean gatheredInTick;
 
-  void pushed() {
+  void pushed(PeerId worker, boolean calls) {
     pushes++;
+    if (calls) {
+      called.add(worker);
+    }
   }
 
   void refused(Backlog.Refusal refusal, long nowMs) {
@@ -48,6 +54,11 @@ final class Refusals {
 
   boolean by(PeerId worker) {
     return refusedUntilMs.containsKey(worker);
+  }
+
+  /** One that had no free slot may still start a task beside others. */
+  boolean ofCallBy(PeerId worker) {
+    return by(worker) && called.contains(worker);
   }
 
   boolean any() {
@@ -105,6 +116,7 @@ final class Refusals {
   /** {@code mixed} says that the lane part has tasks of several shapes. */
   void tick(long nowMs, boolean mixed) {
     refusedUntilMs.values().removeIf(untilMs -> untilMs <= nowMs);
+    called.retainAll(refusedUntilMs.keySet());
     obstacle = nowMs - obstacleAtMs > 2 * NO_ROOM_MS ? null : obstacle;
     boolean mostCameBack = 2 * refusals > pushes && refusals >= Math.min(pushLimit, GROWTH / 2);
     insisting = (insisting || mostCameBack) && refusals >= pushes && obstacle != null;

@@ -55,6 +55,7 @@ public final class ScheduledPart {
   private List<Integer> shards = List.of();
   private boolean paused;
   private boolean capped;
+  private boolean holdsFast;
   private boolean maySlow;
   private @Nullable PoolLoad followed;
   private @Nullable LanePartLoad echo;
@@ -211,14 +212,16 @@ public final class ScheduledPart {
   private float orderMs(Backlog.Line line) {
     if (!hasQuota(line)) {
       boolean due = pool.load().dues().roomFor(lane, line.shape()) >= 0.5;
-      return due ? deadlineMs : Deadlines.borrowing(deadlineMs);
+      // What cannot be squeezed lies unevenly on a lane's shards, and must not hold the rest up.
+      float ownMs = holdsFast ? Math.min(deadlineMs, allowance.laneDeadlineMs()) : deadlineMs;
+      return due ? ownMs : Deadlines.borrowing(ownMs);
     }
     float laneMs = allowance.laneDeadlineMs();
     return withinQuota(line) ? Math.min(0, laneMs) : Deadlines.borrowing(laneMs);
   }
 
   private boolean hasQuota(Backlog.Line line) {
-    return (capped || !maySlow || !line.shape().slowable() || meter.inTheWay()) && meter.runsLong();
+    return (capped || !slowable(line) || meter.inTheWay()) && meter.runsLong();
   }
 
   private boolean withinQuota(Backlog.Line line) {
@@ -245,10 +248,10 @@ public final class ScheduledPart {
    */
   Backlog.@Nullable Line lineFor(Member peer, Offer offer, Predicate<Shape> which) {
     for (Backlog.Line line : lines) {
-      boolean pays = Deadlines.pays(deadlineMs(line));
+      boolean pays = pays(line, peer);
       if ((pays || offer.free()) && offer.holds(line.shape(), peer) && which.test(line.shape())) {
         int slots = line.shape().slotsOn(peer);
-        boolean room = vouches(offer, line.shape(), slots) || (pays && !refusals.by(peer.id()));
+        boolean room = vouches(offer, line, slots) || (pays && !refusals.by(peer.id()));
         if (room && mayStart(line, peer)) {
           return line;
         }
@@ -257,9 +260,19 @@ public final class ScheduledPart {
     return null;
   }
 
+  /** On a peer that is due wholly to other lanes, it can only borrow. */
+  private boolean pays(Backlog.Line line, Member peer) {
+    return Deadlines.pays(deadlineMs(line))
+        && !pool.load().dues().excludes(line.shape(), pool.ring().placeOf(peer.id()));
+  }
+
+  boolean slowable(Backlog.Line line) {
+    return maySlow && line.shape().slowable();
+  }
+
   /** Half its slots are enough for a task that can be slowed. */
-  private boolean vouches(Offer offer, Shape shape, int slots) {
-    return slots <= offer.slots() * (maySlow && shape.slowable() ? 2 : 1);
+  private boolean vouches(Offer offer, Backlog.Line line, int slots) {
+    return slots <= offer.slots() * (slowable(line) ? 2 : 1);
   }
 
   /** Its wants, once for each wait, if it is under its share and peers have lately had no room. */
@@ -278,15 +291,14 @@ public final class ScheduledPart {
   boolean tries(Backlog.Line line, Member peer) {
     // One that has died gives nothing back, and all that it was sent would count as attempted.
     return meter.ownersSlotsAt(peer.id()) < 2 * peer.slots()
-        && !refusals.by(peer.id())
+        && !refusals.ofCallBy(peer.id())
         && mayStart(line, peer);
   }
 
   boolean mayStart(Backlog.Line line, Member peer) {
     return line.shape().fits(peer)
         && mayStart(line, line.shape().slotsOn(peer))
-        && (Deadlines.pays(deadlineMs(line))
-            || !pool.load().barredFrom(lane, pool.ring().placeOf(peer.id())))
+        && (pays(line, peer) || !pool.load().barredFrom(lane, pool.ring().placeOf(peer.id())))
         && !line.shuns(peer.id(), fit(line).peers());
   }
 
@@ -314,12 +326,12 @@ public final class ScheduledPart {
   void grant(Backlog.Line line, Member peer, Offer offer) {
     announcedSlots -= line.shape().slotsOn(peer);
     announcedUntilMs = announcedSlots > 0 ? announcedUntilMs : Long.MIN_VALUE;
-    boolean vouched = vouches(offer, line.shape(), line.shape().slotsOn(peer));
-    grant(line, peer, offer.serial(), vouched ? urgency(line) : Urgency.CALLS);
+    boolean vouched = vouches(offer, line, line.shape().slotsOn(peer));
+    grant(line, peer, offer.serial(), vouched ? urgency(line, peer) : Urgency.CALLS);
   }
 
-  Urgency urgency(Backlog.Line line) {
-    return Deadlines.pays(deadlineMs(line)) ? Urgency.PAYS : Urgency.BORROWS;
+  Urgency urgency(Backlog.Line line, Member peer) {
+    return pays(line, peer) ? Urgency.PAYS : Urgency.BORROWS;
   }
 
   /**
@@ -347,7 +359,7 @@ public final class ScheduledPart {
         urgency,
         offer);
     if (offer == Offer.NONE) {
-      refusals.pushed();
+      refusals.pushed(peer.id(), urgency.atLeast(Urgency.CALLS));
     }
     readLines();
     deadlineMs = allowance.deadlineMs();
@@ -361,6 +373,7 @@ public final class ScheduledPart {
     meter.tick(elapsedMs);
     PoolLoad load = pool.load();
     follow(load);
+    holdsFast = holdsFast();
     pace.tick(load, lane, echo, elapsedMs);
     arrears.tick(load, lane, elapsedMs);
     quota.tick(load, lane, Math.max(1, widestSlots(_ -> true)), elapsedMs);
@@ -375,7 +388,7 @@ public final class ScheduledPart {
     meter.countStranded(Math.min(1, allowance.weight(0)));
     refresh(true);
     double sureUse = sureUse();
-    if (siblingsSureUse + sureUse > sureByGossip()) {
+    if (siblingsSureUse + sureUse > pool.sureShares().of(lane)) {
       sureAgainAtMs = nowMs + SURE_AGAIN_AFTER_MS;
     }
     renewals.renew(standings(nowMs), topUps, nowMs);
@@ -393,7 +406,7 @@ public final class ScheduledPart {
         Math.max(wokeAtWallMs, meter.endedAtWallMs()),
         allowance.lagMs(),
         queuesForCpu(),
-        holdsFast(),
+        holdsFast,
         arrears.owed(Math.min(Math.max(1, load.due(lane)), pool.sureShares().of(lane))),
         obstacle(),
         wants());
@@ -419,14 +432,8 @@ public final class ScheduledPart {
     double more = slots * fit(line).scarcity();
     double use = sureUse() + more;
     return loop.nowMs() >= sureAgainAtMs
-        && siblingsSureUse + use <= sureByGossip()
+        && siblingsSureUse + use <= pool.sureShares().of(lane)
         && use <= allowance.mostOfSureShare(more);
-  }
-
-  /** Gossip still counts tasks that have just ended, which must not cost a lane its promise. */
-  private double sureByGossip() {
-    double sure = pool.sureShares().of(lane);
-    return pool.load().backlogged(lane) ? sure : sure + Math.min(siblingsSureUse, sure / 2);
   }
 
   private double sureUse() {

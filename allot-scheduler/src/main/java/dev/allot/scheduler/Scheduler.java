@@ -310,7 +310,7 @@ public final class Scheduler {
     peer = peer == null && mayCall ? placement().peerFor(lanePart, line) : peer;
     if (peer != null) {
       Urgency calling = lanePart.refusals.insisting() ? Urgency.INSISTS : Urgency.CALLS;
-      lanePart.grant(line, peer, Offer.NONE, calls ? calling : lanePart.urgency(line));
+      lanePart.grant(line, peer, Offer.NONE, calls ? calling : lanePart.urgency(line, peer));
     }
     return peer != null;
   }

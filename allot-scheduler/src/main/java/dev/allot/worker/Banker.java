@@ -135,8 +135,6 @@ final class Banker {
     FIRM,
     NEW,
     PAYS,
-    /** It no longer borrows, but what it gave up has been promised to others. */
-    SQUEEZED,
     BORROWS
   }
 
@@ -147,14 +145,13 @@ final class Banker {
     if (overdue.contains(task)) {
       return Precedence.OVERDUE;
     }
-    boolean squeezed = task.ceilingMb() < task.limitMb();
-    if (task.firm() && !squeezed) {
+    if (task.firm()) {
       return Precedence.FIRM;
     }
     if (!task.settled()) {
       return Precedence.NEW;
     }
-    return task.borrows() ? Precedence.BORROWS : squeezed ? Precedence.SQUEEZED : Precedence.PAYS;
+    return task.borrows() ? Precedence.BORROWS : Precedence.PAYS;
   }
 
   /**

@@ -29,9 +29,6 @@ final class RunQueue {
   /** Lanes that are about equally far behind would only slow each other. */
   private static final double OUTRANKED = 0.8;
 
-  /** A lane with this weight is far behind, so a lender first looks for others to slow. */
-  private static final double OWED = 3;
-
   private static final double ROUNDING = 1e-6;
 
   private final Loop loop;
@@ -184,14 +181,13 @@ final class RunQueue {
     for (Tenant other : soft) {
       room += other.paused() ? 0 : other.slots() * yieldedPart(other, task);
     }
-    if (room < enough || !task.urgency().atLeast(Urgency.CALLS)) {
-      return room >= enough;
-    }
+    boolean calls = task.urgency().atLeast(Urgency.CALLS);
     boolean insists = task.urgency().atLeast(Urgency.INSISTS);
-    if (!insists && !leavesFloors(task)) {
+    boolean lender = calls || (task.slowable() && task.firm());
+    if (room < enough || (lender && !insists && !leavesFloors(task))) {
       return false;
     }
-    if (task.firm()) {
+    if (task.firm() || !calls) {
       return true;
     }
     List<Tenant> all = unpaused(soft);
@@ -217,11 +213,8 @@ final class RunQueue {
   private static boolean outranks(Tenant newcomer, Standing other) {
     Standing own = newcomer.standing();
     boolean ahead = own.modest() || other.weight() < OUTRANKED * own.weight();
-    if (newcomer.urgency().atLeast(Urgency.INSISTS)) {
-      // A lane that is due a part of one task never has the greater weight.
-      return ahead || newcomer.borrows();
-    }
-    return ahead && (other.weight() < OWED || other.modest());
+    // A lane that is due a part of one task never has the greater weight.
+    return ahead || (newcomer.urgency().atLeast(Urgency.INSISTS) && newcomer.borrows());
   }
 
   /**

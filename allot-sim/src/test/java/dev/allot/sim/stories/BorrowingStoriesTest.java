@@ -97,6 +97,20 @@ class BorrowingStoriesTest {
   }
 
   @Test
+  void lendersLeaveALoneBorrowerASlotWhileOtherPeersHaveRoom() {
+    Stage stage = new Stage(8, LANES, peers(3, 4));
+    List<String> batch = stage.submit(4, sleep("batch", 600_000));
+
+    for (int round = 0; round < 30; round++) {
+      stage.world.runForMs(5_000);
+      stage.submit(9, sleep("web", 2_000));
+      stage.world.runForMs(1_500);
+
+      assertThat(batch).map(stage::task).allMatch(task -> task.speed() >= 0.1);
+    }
+  }
+
+  @Test
   void aClaimThatIsCancelledBeforeItStartsPaysNothing() {
     Stage stage = new Stage(1, LANES, peers(3, 4));
     stage.submit(12, pinned("web", 600_000));

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.withinPercentage;
 import dev.allot.api.Explanation;
 import dev.allot.api.Lanes;
 import dev.allot.api.PoolStatus;
+import dev.allot.api.Task;
 import dev.allot.api.TaskRequest;
 import dev.allot.gateway.PoolApi;
 import java.util.List;
@@ -41,6 +42,21 @@ class ScarcityStoriesTest {
           .doesNotHaveDuplicates()
           .isSubsetOf("0", "1");
     }
+  }
+
+  @Test
+  void plainTasksDoNotWaitBehindTheirLanesQueueForDevices() {
+    Stage stage =
+        new Stage(8, LANES, host -> host.setDevices(Map.of("gpu", List.of("0", "1"))), peers(4, 5));
+    stage.submit(400, onGpu("etl", "3600"));
+    stage.world.runForMs(2_000);
+    stage.submit(100, sleep("train", 3_600_000));
+    stage.world.runForMs(30_000);
+
+    List<String> plain = stage.submit(16, sleep("etl", 10));
+    stage.world.runForMs(10_000);
+
+    assertThat(plain).map(id -> stage.task(id).state()).containsOnly(Task.State.SUCCEEDED);
   }
 
   @Test
