@@ -7,30 +7,16 @@ import java.util.Map;
 
 /** What an owner remembers of earlier gossip. */
 final class LaneHistory {
-  /** A lane that comes and goes faster than gossip has credit too, and can use its share. */
-  private static final long STARVED_AFTER_MS = 15_000;
-
   /** A debtor leaves room for the return of lanes that have had to wait in this time. */
   private static final long REMEMBERED_MS = 120_000;
 
   private final Map<Integer, Peak> peaks = new HashMap<>();
-
-  private final Map<Integer, Long> inCreditSinceMs = new HashMap<>();
 
   private final Map<Blocked, Long> blockedAtMs = new HashMap<>();
 
   private record Blocked(int lane, Shape shape) {}
 
   private record Peak(double slots, long atMs) {}
-
-  /** Answers whether the lane has had all the credit that it may for long, and no break in work. */
-  boolean starved(int lane, boolean atBound, long nowMs) {
-    if (!atBound) {
-      inCreditSinceMs.remove(lane);
-      return false;
-    }
-    return nowMs - inCreditSinceMs.computeIfAbsent(lane, _ -> nowMs) >= STARVED_AFTER_MS;
-  }
 
   void waited(int lane, double slots, long nowMs) {
     if (slots >= recentDemand(lane, nowMs + REMEMBERED_MS / 2)) {

@@ -95,10 +95,8 @@ public final class PoolLoad {
     for (int lane = 0; lane < lanes.length; lane++) {
       LaneLoad load = lanes[lane];
       boolean atBound = load.demand > 0 && Allowance.nearBound((double) load.lagMs, due(lane));
-      boolean starved = history.starved(lane, atBound, nowMs);
       stuck.set(lane, anyBlocked && load.holdsFast && overDue(lane) && due(lane) < load.demand);
       apart.set(lane, (atBound && load.serving < due(lane) * (1 - OFF)) || stuck.get(lane));
-      asked[lane] = starved ? Math.min(asked[lane], Math.ceil(load.serving) + 1) : asked[lane];
       asked[lane] = barred.get(lane) ? Math.min(asked[lane], allowed[lane]) : asked[lane];
       boolean confined = demand[lane] < load.demand && due(lane) >= demand[lane] - Shares.ROUNDING;
       atLimit.set(lane, caps[lane] != Lane.ROOT || confined);

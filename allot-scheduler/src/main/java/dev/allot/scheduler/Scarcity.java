@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * the others grow on.
  */
 final class Scarcity {
-  /** More limits are left out, and the lanes that they would bind are found to be starved. */
+  /** More limits are left out, and the lanes that they would bind then seem to be behind. */
   private static final int MAX_LIMITS = 16;
 
   /** A share that a limit binds may be this much under its exact value. */

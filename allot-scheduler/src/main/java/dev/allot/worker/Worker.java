@@ -323,6 +323,11 @@ public final class Worker {
     return execution.slots() == 1 && queue.freeSlots() <= 0 && offers.slotFreesAtOnce();
   }
 
+  /** On a peer that borrowers fill, no slot frees, so a lender must start beside them. */
+  private boolean keepsWaiting(Execution held) {
+    return awaitsNextSlot(held) && !queue.crowded() && !held.urgency().atLeast(Urgency.CALLS);
+  }
+
   private @Nullable Obstacle admit(Execution execution) {
     Obstacle obstacle = queue.admit(execution);
     health.launched(execution.assignment.request());
@@ -398,7 +403,7 @@ public final class Worker {
 
   private void startHeld() {
     if (held.slots() > 0 && takesWork()) {
-      held.startWhile(execution -> !awaitsNextSlot(execution) && admit(execution) == null);
+      held.startWhile(execution -> !keepsWaiting(execution) && admit(execution) == null);
       reservations.askForAllowance();
     }
   }
