@@ -42,7 +42,20 @@ Two things were slow, and neither was the reading.
 
 A filter that no count helps, such as a host that ran nothing, read the million results in 3.2 s. While one client repeated that, another lane's round trip from submit to result went from 6.7 and 17 ms (median and p99) to 10.6 and 29. With smaller steps, asked of one shard at a time, it went from 13.5 and 35 ms to 15.9 and 38, under a higher load.
 
-A listing of the whole pool still asks every shard for each page. Keeping each shard's next sort key in the cursor would spare most of those questions for waiting tasks. It was left out, as nobody reads a million lines.
+## Asking a shard only in its turn
+
+Each page of a whole-pool listing asked every shard, though the next thousand tasks of a large job are on four. The cursor now keeps the sort key of each shard's next unfinished task, and a shard is asked when that key comes first. Four are asked at once, then eight, and so on, so that a page which needs them all takes few rounds.
+
+Two pools with the tasks above, all paused, were listed in turn on one machine at a load of 23 to 81. The short commands were run once.
+
+| | Before | After |
+| --- | --- | --- |
+| `allot queue`, a million lines, three runs | 126, 127, 123 s | 75, 87, 86 s |
+| `allot queue --job`, 500,000 lines | 20 s | 21 s |
+| `allot queue --limit 100` | 0.66 s | 0.73 s |
+| `allot job logs` of 500 cancelled tasks | 5.2 s | 0.7 s |
+
+We had expected 30 s. Pages within the large job do take 30 ms, but those of the thousand small jobs still take 125. Those jobs were sent twenty to a request, so probably each page really needs most shards. The last row is another change: the command had asked about each unsuccessful task again, which took 42 s on a busy pool.
 
 ## What a task now stores
 

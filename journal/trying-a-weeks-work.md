@@ -28,6 +28,22 @@ The faults lay where two features meet, or in the way that people name things.
 - With one peer of four lacking `--allow-account`, 3 of 13 compiles failed there. Counting that as the peer's fault would move the task, but it gives up after three peers, and takes hours to fail if only one or two peers fit. Placement now knows each peer's accounts.
 - A job's time left assumed its present slots, so it could be far too long. It now [counts the other work in the pool](time-left.md).
 
+## A second trial, with every lane busy
+
+The same million tasks ran as sleeps of 0.2 to 20 s on four peers of 64 slots. That kept about 3,000 tasks running, most of them slowed, and two peers exited. They sorted their tasks by a key that reads the clock, and the sort threw when the key changed under it. The simulator cannot find this, because its clock stands still within a turn. `BankerTest` now has a clock that moves.
+
+After that mend, at a load of 59, each of these was run once:
+
+| Command | Seconds |
+| --- | --- |
+| `status`, `task`, `why`, `cordon`, `usage --by job` | 0.5 to 0.9 |
+| `queue --limit 100`, `job tasks` of 500 | 1.0 |
+| `job list`, 1,001 jobs with their time left | 1.4 |
+| `submit --array 0-999%20`; `submit` after two jobs | 1.6; 2.9 |
+| `job cancel` of 500; `job logs` of those | 1.8; 2.3 |
+
+Lane files, item lists, command lists and scripts were also tried as Windows and other editors save them, in 108 variants. One was misread in silence: a script whose lines end in carriage returns alone was all `#!` line, and succeeded without running.
+
 ## Left as it is
 
 - A stopping peer gives tasks no longer to save than its own `--grace`, even if they asked for more.
