@@ -127,7 +127,8 @@ public final class Router {
     return next.equals(self) ? to : next;
   }
 
-  private void sendDirect(PeerId to, Message message) {
+  /** Past any home, on a link that may have to be opened first. */
+  public void sendDirect(PeerId to, Message message) {
     Member member = view.member(to);
     if (member != null) {
       context.send(member.address(), to, message);

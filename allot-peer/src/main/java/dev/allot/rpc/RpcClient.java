@@ -33,9 +33,13 @@ public final class RpcClient {
   private final Map<Long, Consumer<Response>> awaited = new HashMap<>();
   private final Set<ShardCall> open = new LinkedHashSet<>();
   private final BooleanSupplier inTouch;
+  private final Shortcuts shortcuts;
 
   /** Owners that let a call time out and have not answered one since. */
   private final Set<PeerId> silent = new HashSet<>();
+
+  /** The unanswered submissions that went by way of a home, with their owners. */
+  private final Map<Long, PeerId> relayedSubmits = new HashMap<>();
 
   private long nextId;
   private boolean tooFewPeers;
@@ -60,6 +64,7 @@ public final class RpcClient {
     this.inTouch = inTouch;
     this.loop = loop;
     this.router = router;
+    shortcuts = new Shortcuts(loop);
     countPeers(router.view());
   }
 
@@ -82,6 +87,11 @@ public final class RpcClient {
       LongFunction<CallMessage> message,
       long timeoutMs,
       Consumer<@Nullable Response> onAnswer) {
+    router.send(peer, message.apply(await(timeoutMs, onAnswer)));
+  }
+
+  /** Gives a new id, whose answer is taken as in {@link #ask}. */
+  private long await(long timeoutMs, Consumer<@Nullable Response> onAnswer) {
     long id = nextId++;
     Loop.Timer timeout =
         loop.afterMs(
@@ -96,11 +106,41 @@ public final class RpcClient {
           timeout.cancel();
           onAnswer.accept(response);
         });
-    router.send(peer, message.apply(id));
+    return id;
+  }
+
+  private void send(PeerId owner, CallMessage.Call call) {
+    if (call.request() instanceof Request.Submit && !router.nextHop(owner).equals(owner)) {
+      if (shortcuts.use(owner)) {
+        tryShortcut(owner, call.shard());
+      }
+      // An owner drops a submission that another has overtaken, and its sender then waits long.
+      if (shortcuts.isOpen(owner) && !relayedSubmits.containsValue(owner)) {
+        router.sendDirect(owner, call);
+        return;
+      }
+      relayedSubmits.put(call.id(), owner);
+    }
+    router.send(owner, call);
+  }
+
+  private void tryShortcut(PeerId owner, int shard) {
+    long id =
+        await(
+            DEADLINE_MS,
+            answer -> {
+              if (answer == null) {
+                shortcuts.close(owner);
+              } else {
+                shortcuts.open(owner);
+              }
+            });
+    router.sendDirect(owner, new CallMessage.FindCall(id, shard, id));
   }
 
   public void receive(PeerId from, CallMessage.Answer answer) {
     silent.remove(from);
+    relayedSubmits.remove(answer.id());
     Consumer<Response> waiting = awaited.remove(answer.id());
     if (waiting != null) {
       waiting.accept(answer.response());
@@ -110,6 +150,7 @@ public final class RpcClient {
   public void viewChanged(View view) {
     countPeers(view);
     silent.retainAll(router.owners());
+    shortcuts.keepOnly(router.owners());
     List.copyOf(open).forEach(ShardCall::viewChanged);
   }
 
@@ -184,13 +225,14 @@ public final class RpcClient {
         long id = nextId++;
         unanswered.add(id);
         awaited.put(id, response -> answered(id, response));
-        router.send(set.owner(), new CallMessage.Call(id, router.view().epoch(), shard, request));
+        send(set.owner(), new CallMessage.Call(id, router.view().epoch(), shard, request));
         lastId = id;
         inDoubt = true;
         retryAfter(
             holdMs + ATTEMPT_MS,
             () -> {
               silent.add(set.owner());
+              shortcuts.close(set.owner());
               attempt();
             });
       }
@@ -283,6 +325,7 @@ public final class RpcClient {
     private void end() {
       open.remove(this);
       unanswered.forEach(awaited::remove);
+      unanswered.forEach(relayedSubmits::remove);
       if (timer != null) {
         timer.cancel();
       }
