@@ -32,6 +32,13 @@ def largest(peer: Peer, pattern: str) -> Path:
     return max((peer.data / "store").glob(pattern), key=lambda file: file.stat().st_size)
 
 
+def redo_log(peer: Peer) -> Path:
+    """The file of the latest writes, cut back to them, so that a harm does not just hit padding."""
+    file = peer.data / "store" / "REDO"
+    os.truncate(file, len(file.read_bytes().rstrip(b"\0")))
+    return file
+
+
 def zero_middle(file: Path) -> None:
     size = file.stat().st_size
     with file.open("r+b") as content:

@@ -127,7 +127,16 @@ def _damage(stage: Stage, pattern: str, harms: list[Callable[[Path], None]]) -> 
 @scenario()
 def damaged_log(stage: Stage) -> None:
     """Logs are cut off or zeroed. Each peer must name the damage and heal."""
-    _damage(stage, "*.log", [disk.cut_in_half, disk.zero_middle, disk.zero_all])
+    stage.begin()
+    harms = [disk.cut_in_half, disk.zero_middle, disk.zero_all]
+    victims = stage.pick(len(harms))
+    for victim, harm in zip(victims, harms, strict=True):
+        stage.pool.kill(victim)
+        # Each of the two logs makes up for the other, where it has the same writes.
+        harm(disk.largest(victim, "*.log"))
+        _harm_and_heal(stage, victim, disk.redo_log(victim), harm)
+    stage.pool.await_health()
+    _lean_on(stage, victims[-1])
 
 
 @scenario()
@@ -158,7 +167,7 @@ def torn_logs(stage: Stage) -> None:
     stage.store([stage.tasks.command("last", 10)])
     stage.pool.kill(*stage.pool.peers)
     for peer in stage.pool.peers:
-        disk.cut_last_byte(disk.largest(peer, "*.log"))
+        disk.cut_last_byte(disk.redo_log(peer))
     stage.pool.start_serving(*stage.pool.peers)
     for peer in stage.pool.peers:
         stage.require_log("damage", [peer], "damage")

@@ -11,21 +11,27 @@ import java.util.List;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Where a store's rows are: in the database, and while the disk is full in memory and in the {@link
- * Reserve}. The synchronized methods wait for the disk, and are the sync thread's. No read waits
- * for them.
+ * Reserve}. The {@link RedoLog} repeats what the database has not synced. The synchronized methods
+ * wait for the disk, and are the sync thread's. No read waits for them.
  */
 final class Backend {
   private static final long RETRY_NANOS = Duration.ofSeconds(2).toNanos();
+
+  /** So that a quiet store's redo log does not keep rows that were deleted long ago. */
+  private static final long REDO_LIFE_NANOS = Duration.ofMinutes(30).toNanos();
 
   private final Path folder;
   private final Space.Gauge gauge;
   private final long diskBytes;
   private final Log log;
   private final Reserve reserve;
+  private final RedoLog redo;
+  private final long sequenceFound;
   private final WriteBehind behind = new WriteBehind();
   private final Compactor compactor;
 
@@ -36,7 +42,12 @@ final class Backend {
   private volatile Room room = Room.AMPLE;
   private volatile boolean closed;
   private boolean writable;
+
+  /** Until a new write is stored with what was found, a restart must find the tear again. */
+  private boolean torn;
+
   private long retryAtNanos = System.nanoTime();
+  private long redoMadeAtNanos = System.nanoTime();
 
   /** An existing store is only read until the first {@link #tend}, so damage is seen untouched. */
   Backend(Path folder, Space.Gauge gauge, Log log) {
@@ -46,19 +57,29 @@ final class Backend {
     this.log = log;
     compactor = new Compactor(gauge);
     reserve = new Reserve(folder);
-    behind.add(reserve.read());
-    boolean fresh = behind.take().isEmpty() && SyncMark.read(folder) == 0;
+    redo = new RedoLog(folder);
+    List<Mutation> reserved = reserve.read();
+    RedoLog.Lap lap = redo.read();
+    boolean fresh = reserved.isEmpty() && lap.writes().isEmpty() && SyncMark.read(folder) == 0;
     database =
         fresh ? Database.openToWrite(folder, diskBytes) : Database.openToRead(folder, diskBytes);
     writable = fresh;
+    if (lap.continues(database.sequence())) {
+      behind.add(lap.writes());
+      sequenceFound = lap.to();
+    } else {
+      sequenceFound = database.sequence();
+    }
+    behind.add(reserved);
+    behind.take();
+    torn = tear() != null;
   }
 
   /** Says how its log ends early, or is null if it holds every write that was synced. */
   @Nullable String tear() {
-    long found = read(Database::sequence);
     long synced = SyncMark.read(folder);
-    return found < synced
-        ? "its log ends at write %d, but %d were synced".formatted(found, synced)
+    return sequenceFound < synced
+        ? "its log ends at write %d, but %d were synced".formatted(sequenceFound, synced)
         : null;
   }
 
@@ -85,23 +106,56 @@ final class Backend {
     behind.add(mutations);
   }
 
-  /** Makes every earlier write durable. */
-  synchronized void persist() {
+  /** Makes every earlier write durable, and says so before the database takes its time over it. */
+  synchronized void persist(Runnable onDurable) {
     checkOpen();
     List<Mutation> added = behind.take();
     if (added.isEmpty()) {
+      onDurable.run();
+      return;
+    }
+    byte[] encoded = EncodedWrites.encode(added);
+    if (writable && !redo.fits(encoded)) {
+      unlessFull(this::endLap);
+    }
+    if (writable && redo.fits(encoded) && unlessFull(() -> log(encoded))) {
+      onDurable.run();
+      unlessFull(() -> insertTaken(encoded));
       return;
     }
     if (writable) {
       unlessFull(this::writeTaken);
     }
     if (!writable) {
-      reserve.append(added);
-      if (reserve.worthCompacting(added)) {
-        compactReserve();
-      }
-      setRoom(reserve.room(), gauge.read());
+      appendToReserve(added);
     }
+    onDurable.run();
+  }
+
+  private void log(byte[] encoded) {
+    long sequence = database.sequence();
+    redo.append(sequence, encoded);
+    database.markDurable(sequence + EncodedWrites.count(encoded));
+  }
+
+  private void insertTaken(byte[] encoded) {
+    database.insert(encoded);
+    behind.forgetTaken();
+  }
+
+  private void endLap() {
+    if (!redo.isEmpty()) {
+      database.sync();
+      redo.rewind();
+    }
+  }
+
+  private void appendToReserve(List<Mutation> added) {
+    reserve.append(added);
+    if (reserve.worthCompacting(added)) {
+      compactReserve();
+    }
+    setRoom(reserve.room(), gauge.read());
   }
 
   /** A running task writes for as long as it runs, but each write outdates an earlier one. */
@@ -122,6 +176,9 @@ final class Backend {
     if (writable) {
       unlessFull(() -> database.fitInto(space.freeBytes()));
     }
+    if (writable && !torn) {
+      unlessFull(this::tendRedo);
+    }
     setRoom(
         writable
             ? space.room(room, database.tableBytes(), compactor.freeBytesAfter())
@@ -133,34 +190,60 @@ final class Backend {
     }
   }
 
-  /** The reserve's writes may be in the database already. Repeating them in order does no harm. */
+  private void tendRedo() {
+    if (System.nanoTime() - redoMadeAtNanos > REDO_LIFE_NANOS) {
+      endLap();
+      redo.discard();
+      redoMadeAtNanos = System.nanoTime();
+    }
+    redo.grow();
+  }
+
+  /**
+   * The writes of the logs may be in the database already. Repeating them in order does no harm.
+   */
   private void resume() {
     if (database.openedToWrite()) {
       swapFor(Database.openToRead(folder, diskBytes));
     }
     swapFor(Database.openToWrite(folder, diskBytes));
-    writeTaken();
+    if (redo.read().from() > database.sequence()) {
+      redo.discard(); // It follows a tear, and new writes would close the gap.
+    }
+    if (!torn) {
+      writeTaken();
+    }
+    redo.close();
     writable = true;
   }
 
   private void writeTaken() {
     if (!behind.taken().isEmpty()) {
       database.write(behind.taken());
+      torn = false;
       reserve.clear();
       behind.forgetTaken();
     }
   }
 
-  private void unlessFull(Runnable action) {
+  /** False if the disk was full. */
+  private boolean unlessFull(Runnable action) {
     try {
       action.run();
+      return true;
     } catch (DiskException e) {
       if (!Database.full(e)) {
         throw e;
       }
+      if (writable && !redo.isEmpty()) {
+        // The database is opened again before it takes more, and loses what it has not synced.
+        behind.replaceTaken(
+            Stream.concat(redo.read().writes().stream(), behind.taken().stream()).toList());
+      }
       writable = false;
       retryAtNanos = System.nanoTime() + RETRY_NANOS;
       database.halt();
+      return false;
     }
   }
 
@@ -219,6 +302,7 @@ final class Backend {
           database.halt(); // It ends a stalled write, which holds this object's lock.
         });
     synchronized (this) {
+      redo.close();
       database.close();
     }
   }

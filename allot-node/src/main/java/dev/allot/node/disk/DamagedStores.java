@@ -31,8 +31,9 @@ final class DamagedStores {
   }
 
   /**
-   * Keeps the files of a store that goes on from a tear. Links take no room, and RocksDB never
-   * overwrites a file. The reserve is taken away, as its writes would follow a gap.
+   * Keeps the files of a store that goes on from a tear. Links take no room, and neither RocksDB
+   * nor the redo log overwrites an old file. The reserve is taken away, as its writes would follow
+   * a gap.
    */
   Path linkStore() {
     try {

@@ -174,25 +174,35 @@ final class Database implements AutoCloseable {
     return null;
   }
 
-  /** Atomic, and durable when it returns. After a failure the database can only be read. */
+  /** Atomic, and durable when it returns. */
   void write(List<Mutation> mutations) {
-    try (var batch = new WriteBatch()) {
-      for (Mutation mutation : mutations) {
-        if (mutation.until() != null) {
-          // RocksDB takes a range that ends before it starts as a fatal error.
-          if (Arrays.compareUnsigned(mutation.key(), mutation.until()) < 0) {
-            batch.deleteRange(mutation.key(), mutation.until());
-          }
-        } else if (mutation.value() != null) {
-          batch.put(mutation.key(), mutation.value());
-        } else {
-          batch.delete(mutation.key());
-        }
-      }
+    insert(EncodedWrites.encode(mutations));
+    sync();
+    markDurable(sequence());
+  }
+
+  /** Atomic, but not durable yet. After a failure the database can only be read. */
+  void insert(byte[] encoded) {
+    try (var batch = new WriteBatch(encoded)) {
       db.write(unsynced, batch);
+    } catch (RocksDBException e) {
+      throw failure(e);
+    }
+  }
+
+  void sync() {
+    try {
       db.flushWal(true);
-      requireNonNull(synced).set(sequence());
-    } catch (RocksDBException | IOException e) {
+    } catch (RocksDBException e) {
+      throw failure(e);
+    }
+  }
+
+  /** Notes that the writes up to this number are on the disk, here or in the {@link RedoLog}. */
+  void markDurable(long sequence) {
+    try {
+      requireNonNull(synced).set(sequence);
+    } catch (IOException e) {
       throw failure(e);
     }
   }

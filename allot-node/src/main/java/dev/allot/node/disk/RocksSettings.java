@@ -43,7 +43,7 @@ final class RocksSettings implements AutoCloseable {
     options.setMaxLogFileSize(MIB).setKeepLogFileNum(2).setStatsDumpPeriodSec(0);
     options.setStatsPersistPeriodSec(0).setMaxFileOpeningThreads(1);
 
-    // One system call hands a whole write to the kernel, just before its sync.
+    // The redo log makes writes durable, so this log reaches the kernel only in large pieces.
     options.setManualWalFlush(true).setWalRecoveryMode(WALRecoveryMode.PointInTimeRecovery);
 
     // A stalled write stalls every shard here, so flushes and compactions may fall far behind.
@@ -56,8 +56,8 @@ final class RocksSettings implements AutoCloseable {
     options.setMaxBackgroundJobs(2).setAvoidUnnecessaryBlockingIO(true);
     options.setCompressionType(CompressionType.LZ4_COMPRESSION);
 
-    // Tables go to the disk in small pieces, so that a log sync never queues behind a whole one.
-    options.setBytesPerSync(MIB);
+    // Files go to the disk in small pieces, so that a sync never queues behind a whole one.
+    options.setBytesPerSync(MIB).setWalBytesPerSync(MIB);
 
     // Every new task's key is looked up and not found.
     options.setMemtablePrefixBloomSizeRatio(0.02).setMemtableWholeKeyFiltering(true);

@@ -134,13 +134,14 @@ final class Session {
   private void writeAndSync() {
     List<Runnable> callbacks = takeHandedOver();
     inBackground(
-        () -> {
-          backend.persist();
-          tellOfRoom();
-          if (!callbacks.isEmpty()) {
-            loop.execute(() -> callBack(callbacks));
-          }
-        });
+        () ->
+            backend.persist(
+                () -> {
+                  tellOfRoom();
+                  if (!callbacks.isEmpty()) {
+                    loop.execute(() -> callBack(callbacks));
+                  }
+                }));
   }
 
   private void tend() {

@@ -12,9 +12,9 @@ import java.nio.file.StandardOpenOption;
 /**
  * The number of the last write that a sync made durable, kept beside the database.
  *
- * <p>To RocksDB a log that was cut off or zeroed looks like one that a crash interrupted. The mark
- * tells them apart. It is raised only after a sync, so it needs no sync of its own: whatever value
- * reaches the disk is a true lower bound.
+ * <p>A log that was cut off or zeroed looks like one that a crash interrupted. The mark tells them
+ * apart. It is raised only after a sync, so it needs no sync of its own: whatever value reaches the
+ * disk is a true lower bound.
  */
 final class SyncMark implements AutoCloseable {
   private static final String FILE = "SYNCED";

@@ -15,6 +15,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
@@ -241,8 +242,10 @@ class RocksStoreTest {
     test.run(store::close);
     Path log = newest("*.log");
     byte[] torn = cutOneByte(log);
+    byte[] tornRedo = cutOneByte(withoutPadding(redo()));
     open();
     test.run(store::salvage);
+    writeAndSync(List.of());
     assertThat(keys("", 10_000, 1 << 20)).hasSize(1800);
 
     reopen();
@@ -253,6 +256,7 @@ class RocksStoreTest {
 
     assertThat(keys("", 10_000, 1 << 20)).hasSize(1801);
     assertThat(data.resolve("damaged/1").resolve(log.getFileName())).hasBinaryContent(torn);
+    assertThat(data.resolve("damaged/1/REDO")).hasBinaryContent(tornRedo);
     test.run(store::discardDamaged);
     assertThat(data.resolve("damaged")).doesNotExist();
   }
@@ -373,7 +377,130 @@ class RocksStoreTest {
   @EnumSource(Harm.class)
   void aHarmedLogIsReported(Harm harm) throws Exception {
     fill();
-    expectDamage(harm, "*.log");
+    test.run(store::close);
+    withoutPadding(redo());
+    expectDamage(harm, "{*.log,REDO}");
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"CUT", "ZEROED", "HOLED"})
+  void theRedoLogRepeatsWhatTheDatabaseHadNotSynced(Harm harm) throws Exception {
+    fill();
+    test.run(store::close);
+    harm.applyTo(newest("*.log"));
+    open();
+    assertThat(keys("", 10_000, 1 << 20)).hasSize(2_000);
+
+    reopen();
+    assertThat(keys("", 10_000, 1 << 20)).hasSize(2_000);
+  }
+
+  /** What is left of a harmed lap is older than the database, and must not be repeated over it. */
+  @ParameterizedTest
+  @EnumSource(Harm.class)
+  void aHarmedRedoLogUndoesNothingThatTheDatabaseHas(Harm harm) throws Exception {
+    for (int version = 0; version < 10; version++) {
+      writeAndSync(List.of(Mutation.put(bytes("k"), bytes("v" + version))));
+    }
+    writeAndSync(List.of());
+    test.run(store::close);
+    harm.applyTo(withoutPadding(redo()));
+    open();
+
+    assertThat(test.call(() -> store.get(bytes("k")))).isEqualTo(bytes("v9"));
+  }
+
+  /** Sizes repeat, so old records lie just where the next would, and some writes fit no lap. */
+  @Test
+  void everySyncedWriteOutlastsAKillInAnyLap() throws Exception {
+    var random = new SplittableRandom(4);
+    var expected = new TreeMap<String, String>();
+    for (int batch = 1; batch <= 400; batch++) {
+      test.run(() -> IntStream.range(0, 5).forEach(_ -> writeOrCompare(random, expected)));
+      byte[] filler = new byte[batch % 97 == 0 ? 9 << 20 : 120_000];
+      writeAndSync(
+          List.of(Mutation.put(bytes("filler"), filler), Mutation.delete(bytes("filler"))));
+      if (batch % 14 == 0) {
+        assertThat(rowsAfterAKill(batch)).isEqualTo(expected);
+      }
+    }
+  }
+
+  /** Reads a copy of the files, which lacks what RocksDB still has in its buffer. */
+  private SortedMap<String, String> rowsAfterAKill(int number) throws Exception {
+    writeAndSync(List.of());
+    Path copy = copyOfStore(number);
+    var backend = new Backend(copy, () -> space, test.log);
+    var rows = new TreeMap<String, String>();
+    try {
+      assertThat(backend.tear()).isNull();
+      backend.tend();
+      for (Store.Row row : backend.scan(new byte[0], END, 100, 10_000)) {
+        rows.put(new String(row.key(), UTF_8), new String(row.value(), UTF_8));
+      }
+    } finally {
+      backend.close();
+    }
+    return rows;
+  }
+
+  /** RocksDB may write a table meanwhile, so it copies until the list of files has stood still. */
+  private Path copyOfStore(int number) throws IOException {
+    while (true) {
+      Path copy = Files.createTempDirectory(data, "copy" + number);
+      try {
+        SortedMap<Path, Long> sizes = fileSizes();
+        for (Path file : sizes.keySet()) {
+          if (!file.endsWith(Reserve.FILE)) {
+            Files.copy(file, copy.resolve(file.getFileName()));
+          }
+        }
+        if (sizes.equals(fileSizes())) {
+          return copy;
+        }
+      } catch (NoSuchFileException _) {
+        // A log was deleted, as its table is written.
+      }
+    }
+  }
+
+  private SortedMap<Path, Long> fileSizes() throws IOException {
+    var sizes = new TreeMap<Path, Long>();
+    try (var files = Files.newDirectoryStream(data.resolve("store"))) {
+      for (Path file : files) {
+        sizes.put(file, Files.size(file));
+      }
+    }
+    return sizes;
+  }
+
+  @Test
+  void aRedoLogThatFollowsATearIsNotRepeated() throws Exception {
+    fill();
+    writeAndSync(List.of(Mutation.put(bytes("large"), new byte[9 << 20])));
+    writeAndSync(List.of(Mutation.put(bytes("later"), bytes("v"))));
+    test.run(store::close);
+    Harm.CUT.applyTo(newest("*.log"));
+    open();
+    assertThatThrownBy(() -> keys("", 1, 1)).hasMessageContaining("its log ends at write 2000");
+
+    test.run(store::salvage);
+    writeAndSync(List.of(Mutation.put(bytes("mended"), new byte[9 << 20])));
+    reopen();
+    assertThat(keys("l", 10, 1 << 30)).containsExactly("mended");
+  }
+
+  private Path redo() {
+    return data.resolve("store").resolve(RedoLog.FILE);
+  }
+
+  private static Path withoutPadding(Path file) throws IOException {
+    byte[] content = Files.readAllBytes(file);
+    int end = content.length;
+    while (content[end - 1] == 0) {
+      end--;
+    }
+    return Files.write(file, Arrays.copyOf(content, end));
   }
 
   @ParameterizedTest
