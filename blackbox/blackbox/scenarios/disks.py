@@ -110,20 +110,6 @@ def _harm_and_heal(stage: Stage, victim: Peer, file: Path, harm: Callable[[Path]
     stage.require("damage", bool(named), f"{victim.host} names {harm.__name__} of {file.name}")
 
 
-def _damage(stage: Stage, pattern: str, harms: list[Callable[[Path], None]]) -> None:
-    stage.begin()
-    victims = stage.pick(len(harms))
-    for victim, harm in zip(victims, harms, strict=True):
-        stage.pool.kill(victim)
-        if not any((victim.data / "store").glob(pattern)):
-            # A restart turns the log into a table.
-            stage.pool.heal()
-            stage.pool.kill(victim)
-        _harm_and_heal(stage, victim, disk.largest(victim, pattern), harm)
-    stage.pool.await_health()
-    _lean_on(stage, victims[-1])
-
-
 @scenario()
 def damaged_log(stage: Stage) -> None:
     """Logs are cut off or zeroed. Each peer must name the damage and heal."""
@@ -142,7 +128,19 @@ def damaged_log(stage: Stage) -> None:
 @scenario()
 def damaged_table(stage: Stage) -> None:
     """Table files are cut off or zeroed. Each peer must name the damage and heal."""
-    _damage(stage, "*.sst", [disk.cut_in_half, disk.zero_middle])
+    stage.begin()
+    harms = [disk.cut_in_half, disk.zero_middle]
+    victims = stage.pick(len(harms))
+    for victim, harm in zip(victims, harms, strict=True):
+        stage.pool.kill(victim)
+        # A restart moves the redo log into the database's log, and that log into a table.
+        for _ in range(2):
+            if not any((victim.data / "store").glob("*.sst")):
+                stage.pool.heal()
+                stage.pool.kill(victim)
+        _harm_and_heal(stage, victim, disk.largest(victim, "*.sst"), harm)
+    stage.pool.await_health()
+    _lean_on(stage, victims[-1])
 
 
 @scenario()
