@@ -89,7 +89,7 @@ final class RedoLog {
 
   private static int checksum(ByteBuffer records, int at, int length) {
     var checksum = new CRC32C();
-    checksum.update(records.array(), at + Integer.BYTES, HEADER_BYTES - Integer.BYTES + length);
+    checksum.update(records.slice(at + Integer.BYTES, HEADER_BYTES - Integer.BYTES + length));
     return (int) checksum.getValue();
   }
 

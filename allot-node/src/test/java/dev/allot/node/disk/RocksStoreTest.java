@@ -35,6 +35,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.rocksdb.FlushOptions;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
 
 class RocksStoreTest {
   private static final byte[] END = {-1, -1};
@@ -429,8 +433,11 @@ class RocksStoreTest {
   /** Reads a copy of the files, which lacks what RocksDB still has in its buffer. */
   private SortedMap<String, String> rowsAfterAKill(int number) throws Exception {
     writeAndSync(List.of());
-    Path copy = copyOfStore(number);
-    var backend = new Backend(copy, () -> space, test.log);
+    return rowsOf(copyOfStore(number));
+  }
+
+  private SortedMap<String, String> rowsOf(Path folder) {
+    var backend = new Backend(folder, () -> space, test.log);
     var rows = new TreeMap<String, String>();
     try {
       assertThat(backend.tear()).isNull();
@@ -488,6 +495,48 @@ class RocksStoreTest {
     writeAndSync(List.of(Mutation.put(bytes("mended"), new byte[9 << 20])));
     reopen();
     assertThat(keys("l", 10, 1 << 30)).containsExactly("mended");
+  }
+
+  /** RocksDB begins a new log without syncing the last, so a power cut can keep only the newer. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 3, 14})
+  void aPowerCutBetweenTwoOfTheDatabasesLogsIsNoDamage(int unsyncedBytesKept) throws Exception {
+    writeAndSync(List.of(Mutation.put(bytes("a"), bytes("v"))));
+    turnLogIntoTable();
+    test.run(store::close);
+    Path folder = data.resolve("store");
+    Path cut;
+    try (var settings = new RocksSettings(space.totalBytes());
+        var later = new FlushOptions().setWaitForFlush(false).setAllowWriteStall(true);
+        var db = RocksDB.open(settings.options(), folder.toString())) {
+      var redo = new RedoLog(folder);
+      redo.grow();
+      db.pauseBackgroundWork();
+      logAndPut(redo, db, "b");
+      db.flushWal(true);
+      Path older = newest("*.log");
+      long syncedBytes = Files.size(older);
+      logAndPut(redo, db, "c");
+      db.flush(later);
+      logAndPut(redo, db, "d");
+      db.flushWal(false);
+      redo.close();
+      assertThat(newest("*.log")).isNotEqualTo(older);
+      cut = copyOfStore(0);
+      try (var log = FileChannel.open(cut.resolve(older.getFileName()), StandardOpenOption.WRITE)) {
+        log.truncate(syncedBytes + unsyncedBytesKept);
+      }
+      db.continueBackgroundWork();
+    }
+
+    assertThat(rowsOf(cut)).containsOnlyKeys("a", "b", "c", "d");
+    assertThat(rowsOf(cut)).containsOnlyKeys("a", "b", "c", "d");
+  }
+
+  private static void logAndPut(RedoLog redo, RocksDB db, String key) throws RocksDBException {
+    List<Mutation> put = List.of(Mutation.put(bytes(key), bytes("v")));
+    redo.append(db.getLatestSequenceNumber(), EncodedWrites.encode(put));
+    db.put(bytes(key), bytes("v"));
   }
 
   private Path redo() {
