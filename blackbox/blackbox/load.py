@@ -81,7 +81,9 @@ class Load:
         make = self.tasks.command if commands else self.tasks.synthetic
 
         def top_up(client: Client, rng: random.Random) -> None:
-            missing = 0 if self._in_doubt else count - len(self.unfinished(lane))
+            with self._lock:
+                in_doubt = sum(request["lane"] == lane for request in self._in_doubt.values())
+            missing = count - len(self.unfinished(lane)) - in_doubt
             tasks = [make(lane, rng.randint(*lengths_ms), **options) for _ in range(missing)]
             if tasks:
                 self.send(client, rng.choice(self.urls), tasks)

@@ -79,3 +79,25 @@ def whole_pool(stage: Stage) -> None:
         stage.pool.kill(*stage.pool.peers)
         stage.pool.heal()
         stage.wait(2)
+
+
+@scenario(peers=7, tree={"lanes": {"batch": {"weight": 1, "shards": 1}}})
+def laggard_survives(stage: Stage) -> None:
+    """A replica misses some tasks. Two that have them lose their disks, and the third stalls."""
+    stage.found()
+    pool = stage.pool
+    stage.finish(stage.store([stage.tasks.command("batch", 0)]))
+    for come_back_empty in (False, True, True):
+        pool.await_rest()
+        (shard,) = pool.owners("batch")
+        owner, *followers = pool.replicas(shard)
+        laggard, doomed, holder = stage.rng.sample(followers, 3)
+        pool.split(laggard)
+        stage.store([stage.tasks.command("batch", 500) for _ in range(150)], owner)
+        holder.pause()
+        pool.destroy(owner, doomed)
+        pool.cut([])
+        if come_back_empty:
+            pool.start(owner, doomed)
+        stage.probe([laggard], stage.lanes, 10, every_s=0.5)
+        pool.heal()

@@ -62,7 +62,7 @@ def machine_never_returns(stage: Stage) -> None:
     stage.pool.await_health(survivors)
 
 
-@scenario(peers=8, tree=STRUCK_TREE)
+@scenario(peers=10, tree=STRUCK_TREE)
 def shard_lost(stage: Stage) -> None:
     """A busy shard loses all its replicas for 90 s. The others must spend more than they held."""
     *founders, newcomer = stage.pool.peers
