@@ -1,0 +1,107 @@
+package dev.allot.scheduler;
+
+import dev.allot.task.Shape;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gives each of a lane part's lines its deadline. That is the one that the part's allowance earns,
+ * unless the task would take more than the lane is due of something that cannot be squeezed.
+ */
+final class LineOrder {
+  private final int shard;
+  private final int lane;
+  private final Meter meter;
+  private final Allowance allowance;
+  private final Lines lines;
+  private final Scheduler pool;
+  private final Quota quota = new Quota();
+
+  private LaneRules rules = LaneRules.UNKNOWN;
+  private @Nullable LanePartLoad echo;
+  private boolean holdsFast;
+  private float earnedMs = Float.MAX_VALUE;
+
+  LineOrder(int shard, int lane, Meter meter, Allowance allowance, Lines lines, Scheduler pool) {
+    this.shard = shard;
+    this.lane = lane;
+    this.meter = meter;
+    this.allowance = allowance;
+    this.lines = lines;
+    this.pool = pool;
+  }
+
+  void follow(PoolLoad load, LaneRules now, long wallMs) {
+    rules = now;
+    echo = load.of(shard, lane);
+    quota.follow(load, shard, lane, rules.shards(), wallMs);
+  }
+
+  void tick(long elapsedMs) {
+    holdsFast =
+        !meter.activeSlots().isEmpty()
+            && (rules.capped()
+                || !rules.maySlow()
+                || meter.inTheWay()
+                || meter.activeSlots().elementSet().stream().anyMatch(Shape::holdsDevices));
+    quota.tick(pool.load(), lane, Math.max(1, lines.widestSlots(_ -> true)), elapsedMs);
+  }
+
+  /** Call it when the part's allowance or claims have changed. */
+  void refresh() {
+    earnedMs = allowance.deadlineMs();
+  }
+
+  /** The deadline by allowance alone. */
+  float earnedMs() {
+    return earnedMs;
+  }
+
+  /** Whether it runs tasks that a lender cannot squeeze. */
+  boolean holdsFast() {
+    return holdsFast;
+  }
+
+  /** Where permits are the limit, the order is kept in handing those out. Each is due a slot. */
+  float forSlotMs(Backlog.Line line) {
+    boolean permitted =
+        pool.load().atLimit(lane)
+            && Double.isInfinite(pool.load().dues().roomFor(lane, line.shape()));
+    return permitted ? Math.min(-Deadlines.MARGIN_MS, forPermitMs(line)) : forPermitMs(line);
+  }
+
+  float forPermitMs(Backlog.Line line) {
+    if (hasQuota(line)) {
+      float laneMs = allowance.laneDeadlineMs();
+      return withinQuota(line) ? Math.min(0, laneMs) : Deadlines.borrowing(laneMs);
+    }
+    // What cannot be squeezed lies unevenly on a lane's shards, and must not hold the rest up.
+    float ownMs = holdsFast ? Math.min(earnedMs, allowance.laneDeadlineMs()) : earnedMs;
+    // A lane whose share other peers can fill only borrows the scarce ones.
+    boolean due = pool.load().dues().roomFor(lane, line.shape()) >= 0.5;
+    return due ? ownMs : Deadlines.borrowing(ownMs);
+  }
+
+  boolean hasQuota(Backlog.Line line) {
+    return (rules.capped() || !rules.slowable(line.shape()) || meter.inTheWay())
+        && meter.runsLong();
+  }
+
+  private boolean withinQuota(Backlog.Line line) {
+    PoolLoad load = pool.load();
+    Shape shape = line.shape();
+    Ring.Fit fit = lines.fit(line);
+    // A trickle must not wait for gossip, and permits limit what asks never to be slowed.
+    if (!load.backlogged(lane)
+        && (meter.activeSlots().isEmpty() || (shape.pinned() && !fit.scarce()))) {
+      return true;
+    }
+    double due =
+        load.backlogged(lane)
+            ? load.allowed(lane)
+            : Math.max(load.due(lane), allowance.entitlement() / fit.scarcity());
+    double unheard = meter.heldSlots() - (echo == null ? 0 : echo.held());
+    long unheardOfShape = meter.activeSlots().count(shape) - (echo == null ? 0 : echo.held(shape));
+    return quota.admits(fit.width(), due - load.of(lane).held, unheard)
+        && quota.admits(fit.width(), load.dues().roomFor(lane, shape), (double) unheardOfShape);
+  }
+}

@@ -1,0 +1,103 @@
+package dev.allot.scheduler;
+
+import com.google.common.collect.Multiset;
+import dev.allot.task.Shape;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+
+/** A lane part's waiting tasks, by shape, as last read, and the slots that they could use. */
+final class Lines {
+  /** Gossip tells of this many of its shapes. */
+  static final int SHAPES_TOLD = 4;
+
+  /** A trickle of other tasks waits only for moments, so it is remembered. */
+  private static final long MIXED_FOR_MS = 30_000;
+
+  private final Supplier<Ring> ring;
+  private List<Backlog.Line> lines = List.of();
+  private long mixedUntilMs = Long.MIN_VALUE;
+
+  Lines(Supplier<Ring> ring) {
+    this.ring = ring;
+  }
+
+  /** Keeps those that some peer fits. */
+  void read(List<Backlog.Line> all, long nowMs) {
+    mixedUntilMs = all.size() > 1 ? nowMs + MIXED_FOR_MS : mixedUntilMs;
+    lines = all;
+    for (Backlog.Line line : all) {
+      if (fit(line).peers() == 0) {
+        lines = all.stream().filter(each -> fit(each).peers() > 0).toList();
+        return;
+      }
+    }
+  }
+
+  List<Backlog.Line> all() {
+    return lines;
+  }
+
+  boolean isEmpty() {
+    return lines.isEmpty();
+  }
+
+  /** Whether tasks of several shapes have lately waited. */
+  boolean mixed(long nowMs) {
+    return mixedUntilMs > nowMs;
+  }
+
+  Ring.Fit fit(Backlog.Line line) {
+    return ring.get().fit(line.shape());
+  }
+
+  int width(Backlog.Line line) {
+    return fit(line).width();
+  }
+
+  int widestSlots(Predicate<Shape> which) {
+    int widest = 0;
+    for (Backlog.Line line : lines) {
+      widest = Math.max(widest, which.test(line.shape()) ? width(line) : 0);
+    }
+    return widest;
+  }
+
+  long slots(Predicate<Shape> which) {
+    long slots = 0;
+    for (Backlog.Line line : lines) {
+      slots += which.test(line.shape()) ? line.tasks() * width(line) : 0;
+    }
+    return slots;
+  }
+
+  long demand() {
+    long demand = 0;
+    for (Backlog.Line line : lines) {
+      demand += demandOf(line);
+    }
+    return demand;
+  }
+
+  /** The demand that not every slot can meet, with the slots that are {@code held}. */
+  List<LanePartLoad.Demand> specialDemand(Multiset<Shape> held) {
+    Map<Shape, Long> byShape = new LinkedHashMap<>();
+    held.forEachEntry((shape, slots) -> byShape.put(shape, (long) slots));
+    lines.forEach(line -> byShape.merge(line.shape(), demandOf(line), Long::sum));
+    return byShape.entrySet().stream()
+        .filter(entry -> entry.getKey().pinned() || ring.get().fit(entry.getKey()).scarce())
+        .sorted(Map.Entry.<Shape, Long>comparingByValue().reversed())
+        .limit(SHAPES_TOLD)
+        .map(
+            each ->
+                new LanePartLoad.Demand(each.getKey(), each.getValue(), held.count(each.getKey())))
+        .toList();
+  }
+
+  private long demandOf(Backlog.Line line) {
+    Ring.Fit fit = fit(line);
+    return Math.min(line.tasks() * fit.width(), fit.slots());
+  }
+}

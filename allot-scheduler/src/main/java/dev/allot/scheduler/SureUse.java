@@ -1,0 +1,58 @@
+package dev.allot.scheduler;
+
+import com.google.common.collect.Multiset;
+import dev.allot.task.Shape;
+import org.jspecify.annotations.Nullable;
+
+/** Tells one lane part whether its lane is within its sure share, and so is never slowed. */
+final class SureUse {
+  /** A lane at the edge of its sure share would otherwise have all its workers told each tick. */
+  private static final long SURE_AGAIN_AFTER_MS = 2_000;
+
+  private final int lane;
+  private final Meter meter;
+  private final Allowance allowance;
+  private final Scheduler pool;
+
+  private double siblingsUse;
+  private long sureAgainAtMs = Long.MIN_VALUE;
+
+  SureUse(int lane, Meter meter, Allowance allowance, Scheduler pool) {
+    this.lane = lane;
+    this.meter = meter;
+    this.allowance = allowance;
+    this.pool = pool;
+  }
+
+  void follow(PoolLoad load, @Nullable LanePartLoad echo) {
+    siblingsUse = Math.max(0, load.of(lane).sureUse - (echo == null ? 0 : echo.sureUse()));
+  }
+
+  void tick(long nowMs) {
+    if (siblingsUse + own() > pool.sureShares().of(lane)) {
+      sureAgainAtMs = nowMs + SURE_AGAIN_AFTER_MS;
+    }
+  }
+
+  boolean within(long nowMs) {
+    return nowMs >= sureAgainAtMs;
+  }
+
+  /** Whether it stays within the share with one more task. */
+  boolean withinWith(Ring.Fit fit, int slots, long nowMs) {
+    double more = slots * fit.scarcity();
+    double use = own() + more;
+    return within(nowMs)
+        && siblingsUse + use <= pool.sureShares().of(lane)
+        && use <= allowance.mostOfSureShare(more);
+  }
+
+  /** A slot of a scarce peer counts for more. */
+  double own() {
+    double use = 0;
+    for (Multiset.Entry<Shape> entry : meter.activeSlots().entrySet()) {
+      use += entry.getCount() * pool.ring().fit(entry.getElement()).scarcity();
+    }
+    return use * meter.efficiency();
+  }
+}
