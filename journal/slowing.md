@@ -81,11 +81,11 @@ None reaches 0.4.0's 41. Our guess is that starts now also fall on the owners th
 ## Where the rules conflict
 
 A sure lane is never slowed, a borrower keeps a tenth, and each lane gets its share. On three peers of 4 slots, a lane that is sure of 10 must fill a peer, so one of the three has to give.
-Letting the last lender wait costs it up to a whole slot on each peer. Leaving the borrowers at nothing stopped a 400 ms task behind hour-long ones. So they get nothing for 30 s, and then 8% of the lenders' slots, which keeps a lender within a tenth of its time.
+Letting the last lender wait costs it up to a whole slot on each peer. Leaving the borrowers at nothing stopped a 400 ms task behind hour-long ones. So we gave them nothing for 30 s, and then 8% of the lenders' slots. [A gap between the lenders' tasks](what-cannot-be-squeezed.md#stranded-tasks) has since replaced that.
 
 ## Random workloads
 
-`swarm --shares --seeds 1..1000` at `964da7c` fails 239 seeds; the manual has them by kind. The rule above costs 33 of them by itself: the judge counts the 8% that a task with a device gives up as slowing against its wish, and it is right to.
+`swarm --shares --seeds 1..1000` at `964da7c` fails 239 seeds. [What came of them](what-cannot-be-squeezed.md) has an entry of its own. The rule above costs 33 of them by itself: the judge counts the 8% that a task with a device gives up as slowing against its wish, and it is right to.
 
 Seed 335 was the worst. A lane had whole-peer tasks and narrow ones, and it gave up the peer that it was gathering whenever a narrow task was at the head of its queue. `c7acc99` keeps gathering while the lane's shapes are mixed.
 That seed went from 1.1 to 7.7 of its 24 slots, but failures on seeds 1 to 80 went from 30 to 31. So it mends one way to starve, and not the kind.
@@ -94,7 +94,4 @@ We had hoped that this design would be smaller than 0.4.0's. It is not: the sche
 
 ## What is left
 
-- A speed's line in the record of runs takes the time of the line before it, but the charge reads the clock. In a long turn the two disagree. From reading the code, that is why the judge reported a wrong charge for one task of 62,454 in `allot bench` of `main-job`, and why five black-box scenarios failed. No fix has been tried.
 - Lanes due 0.02 slots are 6 to 9% off in `many-light-lanes`. They take up whatever the heavy lane is short of, and its 0.7% is their 6%.
-- Tasks cannot move. A capped lane whose tasks are slowed beside firm ones cannot start others, though it is under its due.
-- Wide tasks that cannot be slowed, under caps or with much memory, are the usual cause of a random seed's failure.
