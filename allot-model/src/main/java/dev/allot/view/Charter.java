@@ -41,7 +41,11 @@ public record Charter(
       String hash,
       boolean readOnly,
       @Nullable Long expiresAtMs,
-      @Nullable String account) {}
+      @Nullable String account) {
+    public boolean expiredAt(long wallMs) {
+      return expiresAtMs != null && wallMs >= expiresAtMs;
+    }
+  }
 
   /** Data format 1 has no retention, and format 2 no cordons. */
   public Charter {

@@ -141,7 +141,11 @@ public final class Node implements AutoCloseable {
     routes.addAll(Page.routes());
     var pool = new PoolCalls(loop, peer.api());
     var tokens =
-        new Tokens(pool, () -> keys.key().acceptedOperatorTokens(), snapshot::adminTokenHash);
+        new Tokens(
+            pool,
+            () -> keys.key().acceptedOperatorTokens(),
+            snapshot::adminTokenHash,
+            snapshot::isTeamToken);
     HttpServer http = own(new HttpServer(routes, tokens, snapshot::slow, metrics, log));
     var tls =
         endpoint.secure()

@@ -9,6 +9,7 @@ import dev.allot.env.StateFile;
 import dev.allot.lane.Lane;
 import dev.allot.log.Log;
 import dev.allot.peer.Peer;
+import dev.allot.view.Charter;
 import dev.allot.view.Member;
 import dev.allot.view.View;
 import org.jspecify.annotations.Nullable;
@@ -65,6 +66,12 @@ final class PeerSnapshot {
     return owner == null || owner.id().equals(self)
         ? null
         : place + "/" + count + " " + owner.url();
+  }
+
+  boolean isTeamToken(String hash) {
+    View view = latest;
+    Charter.TeamToken token = view == null ? null : view.charter().token(hash);
+    return token != null && !token.expiredAt(System.currentTimeMillis());
   }
 
   boolean slow() {

@@ -9,16 +9,24 @@ import java.util.Collection;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Carries a call from an HTTP thread to the protocol loop, and its outcome back. */
 public final class PoolCalls {
   private final Executor loop;
   private final PoolApi api;
+  private final @Nullable String unconfirmedToken;
 
   public PoolCalls(Executor loop, PoolApi api) {
+    this(loop, api, null);
+  }
+
+  private PoolCalls(Executor loop, PoolApi api, @Nullable String unconfirmedToken) {
     this.loop = loop;
     this.api = api;
+    this.unconfirmedToken = unconfirmedToken;
   }
 
   /** The future ends on the loop, so what is chained to it must be quick. */
@@ -27,15 +35,24 @@ public final class PoolCalls {
     Reply<T> reply =
         Reply.of(
             outcome::complete, error -> outcome.completeExceptionally(new ApiException(error)));
+    Consumer<PoolApi> make = allowed -> failing(reply, () -> call.accept(allowed, reply));
     loop.execute(
         () -> {
-          try {
-            call.accept(api, reply);
-          } catch (ApiException e) {
-            outcome.completeExceptionally(e);
+          if (unconfirmedToken == null) {
+            make.accept(api);
+          } else {
+            failing(reply, () -> api.forTeam(unconfirmedToken, Reply.of(make, reply::fail)));
           }
         });
     return outcome;
+  }
+
+  private static void failing(Reply<?> reply, Runnable call) {
+    try {
+      call.run();
+    } catch (ApiException e) {
+      reply.fail(e.error());
+    }
   }
 
   public <T> CompletableFuture<ApiResponse> json(BiConsumer<PoolApi, Reply<T>> call) {
@@ -58,6 +75,11 @@ public final class PoolCalls {
   /** False for the admin and the operator. */
   boolean limited() {
     return api instanceof TeamApi;
+  }
+
+  /** As {@link #forTeam}, but each call looks the token up on its own trip to the loop. */
+  PoolCalls forLikelyTeam(String tokenHash) {
+    return new PoolCalls(loop, api, tokenHash);
   }
 
   CompletableFuture<PoolCalls> forTeam(String tokenHash) {

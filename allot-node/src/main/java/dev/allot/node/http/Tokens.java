@@ -10,6 +10,7 @@ import java.security.SecureRandom;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -21,10 +22,18 @@ public final class Tokens {
   private final PoolCalls pool;
   private final Supplier<List<String>> operatorTokens;
   private final Supplier<@Nullable String> adminHash;
+  private final Predicate<String> isTeamHash;
 
-  /** The admin token's hash is null until this peer has first seen its pool. */
+  /**
+   * @param adminHash null until this peer has first seen its pool
+   * @param isTeamHash may be a turn of the loop out of date, either way
+   */
   public Tokens(
-      PoolCalls pool, Supplier<List<String>> operatorTokens, Supplier<@Nullable String> adminHash) {
+      PoolCalls pool,
+      Supplier<List<String>> operatorTokens,
+      Supplier<@Nullable String> adminHash,
+      Predicate<String> isTeamHash) {
+    this.isTeamHash = isTeamHash;
     this.pool = pool;
     this.operatorTokens = operatorTokens;
     this.adminHash = adminHash;
@@ -41,8 +50,8 @@ public final class Tokens {
   }
 
   /**
-   * The pool as the Authorization header may use it. Only a team's token is looked up on the loop;
-   * the others are decided at once. Fails with {@link ApiException}.
+   * The pool as the Authorization header may use it. Only an unknown token is looked up on the loop
+   * first; the others are decided at once. Fails with {@link ApiException}.
    */
   CompletableFuture<PoolCalls> admit(Access needed, @Nullable String header) {
     if (needed == Access.ANYONE) {
@@ -71,6 +80,9 @@ public final class Tokens {
     }
     if (same(given, admin)) {
       return CompletableFuture.completedFuture(pool);
+    }
+    if (needed == Access.TEAM && isTeamHash.test(given)) {
+      return CompletableFuture.completedFuture(pool.forLikelyTeam(given));
     }
     // It may also be a new admin token, of which this peer has yet to hear.
     return pool.forTeam(given)

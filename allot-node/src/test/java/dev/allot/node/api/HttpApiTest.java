@@ -228,6 +228,19 @@ class HttpApiTest {
   }
 
   @Test
+  void aTokenThatTheHttpThreadStillKnowsIsJudgedOnTheLoop() throws IOException {
+    String wanted = "{\"name\": \"ci\", \"lane\": \"b\"}";
+    String team = json(server.send("POST", "/v1/tokens", ADMIN, wanted)).get("token").asText();
+    server.knownTeamHashes.add(Tokens.hash(team));
+
+    assertThat(server.send("GET", "/v1/results?lane=b", team, "").statusCode()).isEqualTo(200);
+    assertThat(server.send("GET", "/v1/results?lane=a", team, "").statusCode()).isEqualTo(403);
+    assertThat(server.send("GET", "/v1/tokens", team, "").statusCode()).isEqualTo(403);
+    server.send("DELETE", "/v1/tokens/ci", ADMIN, "");
+    assertThat(server.send("GET", "/v1/results?lane=b", team, "").statusCode()).isEqualTo(401);
+  }
+
+  @Test
   void aPeerWithoutAPoolServesItsOperatorAndDoesNotCallATokenWrong() {
     server.adminHash.set(null);
     server.ready.set(false);

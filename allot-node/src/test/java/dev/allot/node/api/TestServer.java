@@ -19,6 +19,8 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
@@ -34,6 +36,7 @@ final class TestServer implements AutoCloseable {
   final AtomicBoolean ready = new AtomicBoolean(true);
   final AtomicBoolean draining = new AtomicBoolean();
   final AtomicReference<String> adminHash = new AtomicReference<>(Tokens.hash(ADMIN));
+  final Set<String> knownTeamHashes = ConcurrentHashMap.newKeySet();
   final List<Route> routes;
   final URI url;
   private final HttpServer server;
@@ -57,7 +60,7 @@ final class TestServer implements AutoCloseable {
     server =
         new HttpServer(
             served,
-            new Tokens(calls, () -> List.of(OPERATOR), adminHash::get),
+            new Tokens(calls, () -> List.of(OPERATOR), adminHash::get, knownTeamHashes::contains),
             () -> false,
             metrics,
             test.log);

@@ -129,7 +129,7 @@ public final class TokenCalls {
           ApiError.Code.UNAUTHORIZED,
           "Authorization: the token is wrong, or was revoked or replaced, or its lane was removed");
     }
-    if (token.expiresAtMs() != null && loop.wallMs() >= token.expiresAtMs()) {
+    if (token.expiredAt(loop.wallMs())) {
       throw new ApiException(
           ApiError.Code.UNAUTHORIZED,
           "Authorization: the token '" + token.name() + "' has expired");
