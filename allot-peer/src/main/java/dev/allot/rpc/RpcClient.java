@@ -276,7 +276,8 @@ public final class RpcClient {
     }
 
     /**
-     * A shard drops its pending answers when its term ends, and a relay that is gone forwards none.
+     * A shard may drop its pending answers when its term ends, and a relay that is gone forwards
+     * none.
      */
     void viewChanged() {
       ReplicaSet set = router.view().shards().set(shard);

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * This peer's part in one term of one shard.
  *
  * <pre>
- * owner:     Recovery, then OwnedLog
+ * owner:     Recovery, then OwnedLog; or the OwnedLog of the term before
  * replica:   patched by the owner's order, then Follower
  * any other: answers for what its disk still holds
  * </pre>
@@ -69,6 +69,18 @@ final class Duty {
     } else if (log != null) {
       log.viewChanged();
     }
+  }
+
+  /** The next term's duty, if this one's log goes on in it. Otherwise nothing changes. */
+  @Nullable Duty carriedInto(View later) {
+    if (log == null || !log.mayGoOnIn(later.shards().set(term.shard()))) {
+      return null;
+    }
+    term.end();
+    Duty next = new Duty(new Term(term.site(), term.shard(), later), replica);
+    next.log = log;
+    log.start(next.term);
+    return next;
   }
 
   void end() {
@@ -164,6 +176,6 @@ final class Duty {
     recovery = null;
     repairRunner.stop();
     log = new OwnedLog(term, replica);
-    log.start();
+    log.start(term);
   }
 }

@@ -27,7 +27,7 @@ final class ReplicaHost {
   /** A view often arrives just after the new owner's first message, which then need not wait. */
   private @Nullable Early early;
 
-  private record Early(PeerId from, ShardMessage.Seal seal) {}
+  private record Early(PeerId from, ShardMessage message) {}
 
   ReplicaHost(Site site, int shard) {
     this.site = site;
@@ -38,12 +38,16 @@ final class ReplicaHost {
     return seated || duty != null;
   }
 
-  /** Ends the old term. It touches no disk, so a fault cannot leave a shard half moved. */
+  /** Ends the old term. It reads no disk, so a fault cannot leave a shard half moved. */
   void setView(View later) {
     view = later;
     ReplicaSet set = later.shards().set(shard);
     if (set.term() != term) {
-      endDuty();
+      Duty carried = duty == null ? null : duty.carriedInto(later);
+      if (carried == null) {
+        endDuty();
+      }
+      duty = carried;
       term = set.term();
       seated = set.seated(site.context().self());
       vacant = false;
@@ -65,9 +69,9 @@ final class ReplicaHost {
       disposeOfCopy(set);
     }
     Early waiting = early;
-    if (waiting != null && waiting.seal().term() <= term) {
+    if (waiting != null && waiting.message().term() <= term) {
       early = null;
-      receive(waiting.from(), waiting.seal());
+      receive(waiting.from(), waiting.message());
     }
   }
 
@@ -78,8 +82,8 @@ final class ReplicaHost {
       }
     } else if (message.term() > term) {
       site.membership().heardOf(message.term(), from);
-      if (message instanceof ShardMessage.Seal seal) {
-        early = new Early(from, seal);
+      if (message instanceof ShardMessage.Seal || message instanceof ShardMessage.CatchUp) {
+        early = new Early(from, message);
       }
     } else if (message instanceof ShardMessage.Append
         || message instanceof ShardMessage.Confirm

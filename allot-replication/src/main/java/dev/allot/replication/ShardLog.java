@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * of that turn.
  */
 public interface ShardLog {
-  /** Higher than that of any earlier log of this shard. */
+  /** The term in which it opened, which is higher than that of any earlier log of this shard. */
   long term();
 
   byte @Nullable [] get(byte[] key);

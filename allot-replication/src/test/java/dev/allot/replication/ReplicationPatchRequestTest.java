@@ -67,11 +67,11 @@ class ReplicationPatchRequestTest {
     assertThat(rig.world().runUntil(() -> !cuts.isEmpty(), 1000)).isTrue();
 
     rig.world().runForMs(cutMs);
-    assertThat(rig.history(0).openedTerm()).isEqualTo(term);
+    assertThat(rig.openedTerm(0)).isEqualTo(term);
     cuts.getFirst().heal();
     rig.world().runForMs(REPAIRED_WITHIN_MS);
 
-    assertThat(rig.history(0).openedTerm()).isGreaterThan(term);
+    assertThat(rig.openedTerm(0)).isGreaterThan(term);
   }
 
   private static void restartOnAnOldDisk(ReplicationRig rig) {

@@ -31,6 +31,7 @@ final class ReplicationRig implements Observer {
   private final List<ShardHistory> histories;
   private final Map<Machine, RigHost> hosts = new LinkedHashMap<>();
   private final Map<Machine, Long> disks = new HashMap<>();
+  private final Map<Integer, Long> openedTerms = new HashMap<>();
   private final List<Record> facts = new ArrayList<>();
   private final List<String> logLines = new ArrayList<>();
 
@@ -166,7 +167,11 @@ final class ReplicationRig implements Observer {
   /** Whether the log of the view's present term is open and takes work. */
   boolean open(int shard) {
     Writer writer = host(machinesOf(shard).getFirst()).writer(shard);
-    return history(shard).openedTerm() == set(shard).term() && writer != null && writer.writable();
+    return openedTerm(shard) == set(shard).term() && writer != null && writer.writable();
+  }
+
+  long openedTerm(int shard) {
+    return openedTerms.getOrDefault(shard, 0L);
   }
 
   boolean allWhole() {
@@ -204,6 +209,9 @@ final class ReplicationRig implements Observer {
 
   @Override
   public void fact(Machine machine, PeerId peer, Record fact) {
+    if (fact instanceof ShardFact.LogOpened opened) {
+      openedTerms.merge(opened.shard(), opened.term(), Math::max);
+    }
     if (!(fact instanceof ShardFact.Committed)) {
       facts.add(fact);
     }

@@ -167,6 +167,21 @@ class ReplicationUnfitReplicaTest {
   }
 
   @Test
+  void aFollowerIsReplacedWithoutClosingTheLog() {
+    ReplicationRig rig = ReplicationRig.founded(5, 1);
+    rig.addBacklog(0, 20_000);
+    List<Machine> first = rig.machinesOf(0);
+    Writer writer = rig.host(first.getFirst()).writer(0);
+
+    rig.kill(first.getLast());
+
+    assertCommitsEachWrite(rig, 1000);
+    assertThat(rig.machinesOf(0)).hasSize(4).doesNotContain(first.getLast());
+    assertThat(rig.allWhole()).isTrue();
+    assertThat(rig.host(first.getFirst()).writer(0)).isSameAs(writer);
+  }
+
+  @Test
   void twoHungDisksOfFourStopNewWorkUntilBothAreSwapped() {
     ReplicationRig rig = ReplicationRig.founded(8, 1);
     List<Machine> hung = rig.machinesOf(0).subList(1, 3);

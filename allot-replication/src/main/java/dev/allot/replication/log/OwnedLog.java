@@ -27,9 +27,9 @@ import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The owner's side of a term. It begins with an empty batch, and opens when that is on three disks,
- * which commits all before it. Batches go to the replicas and to this disk at the same time, and
- * none waits for the one before.
+ * The owner's side of a term, and of those that follow while only its followers change. Each begins
+ * with an empty batch, and opens when that is on three disks, which commits all before it. Batches
+ * go to the replicas and to this disk at the same time, and none waits for the one before.
  */
 public final class OwnedLog implements ShardLog {
   /** New work is refused past this much that is not yet committed. */
@@ -41,16 +41,14 @@ public final class OwnedLog implements ShardLog {
    */
   private static final long MOST_LEAD_BYTES = 128 << 10;
 
-  private final Term term;
   private final Replica local;
   private final GroupCommit disk;
-  private final ReplicaProgress own;
-  private final List<ReplicaProgress> followers = new ArrayList<>();
-  private final List<ReplicaProgress> replicas = new ArrayList<>();
+  private final long openedIn;
   private final Deque<Pending> pending = new ArrayDeque<>();
   private final Deque<Lead> lead = new ArrayDeque<>();
-  private final ReplicaWatch watch;
-  private final long firstIndex;
+  private Term term;
+  private List<ReplicaProgress> replicas = List.of();
+  private long firstIndex;
   private long committed;
 
   /** What every seat has synced. Undo records are kept from here on, so any seat can be patched. */
@@ -77,22 +75,36 @@ public final class OwnedLog implements ShardLog {
     this.term = term;
     this.local = local;
     this.disk = term.site().disk();
-    term.set().replicas().forEach(peer -> replicas.add(new ReplicaProgress(peer)));
-    own = replicas.getFirst();
-    followers.addAll(replicas.subList(1, replicas.size()));
-    watch = new ReplicaWatch(term, replicas);
+    openedIn = term.number();
     everywhere = local.state().committed();
     committed = everywhere;
-    firstIndex = local.last() + 1;
   }
 
-  public void start() {
+  /**
+   * Whether the log may go on into that set's term. It has every batch of its own term, which it
+   * ends itself, so there is nothing to seal, and the shard need not be loaded again.
+   */
+  public boolean mayGoOnIn(ReplicaSet next) {
+    return served
+        && live()
+        && next.owner().equals(term.self())
+        && next.wholeTerm() == term.number()
+        && next.earlier().size() == 1;
+  }
+
+  /** What is still pending from the term before commits with this one's first batch. */
+  public void start(Term next) {
+    term = next;
+    open = false;
+    replicas = term.set().replicas().stream().map(ReplicaProgress::new).toList();
+    own().round = round;
+    firstIndex = local.last() + 1;
     term.observe(
         new ShardFact.TermStarted(
             term.shard(), term.number(), local.position(), term.set().forced()));
     local.append(term.number(), everywhere, List.of());
     pending.add(new Pending(firstIndex, 0, 0, this::open));
-    followers.forEach(this::prompt);
+    followers().forEach(this::prompt);
     syncOwnDisk();
     viewChanged();
   }
@@ -100,8 +112,10 @@ public final class OwnedLog implements ShardLog {
   private void open() {
     open = true;
     term.observe(new ShardFact.LogOpened(term.shard(), term.number(), firstIndex));
-    served = true;
-    term.site().listener().opened(term.shard(), this);
+    if (!served) {
+      served = true;
+      term.site().listener().opened(term.shard(), this);
+    }
   }
 
   public void close() {
@@ -163,7 +177,7 @@ public final class OwnedLog implements ShardLog {
 
   @Override
   public long term() {
-    return term.number();
+    return openedIn;
   }
 
   @Override
@@ -216,7 +230,7 @@ public final class OwnedLog implements ShardLog {
     }
     ShardMessage.Append append =
         new ShardMessage.Append(term.shard(), term.number(), local.last() + 1, everywhere, stored);
-    for (ReplicaProgress follower : followers) {
+    for (ReplicaProgress follower : followers()) {
       term.send(follower.peer, append, bytes);
     }
     local.append(term.number(), everywhere, stored);
@@ -230,12 +244,15 @@ public final class OwnedLog implements ShardLog {
 
   @Override
   public boolean writable() {
-    return live() && pendingBytes < WINDOW_BYTES && watch.enoughKeepUp();
+    return live() && pendingBytes < WINDOW_BYTES && ReplicaWatch.enoughKeepUp(replicas);
   }
 
   public void handle(PeerId from, ShardMessage.Synced synced) {
     ReplicaProgress follower = progressOf(from);
     if (follower != null) {
+      if (follower.synced < firstIndex && synced.index() >= firstIndex && synced.round() < round) {
+        askToConfirm(follower); // It took no rounds before it had been patched.
+      }
       follower.advance(synced.index(), synced.round(), synced.whole(), local.last());
       commit();
     }
@@ -265,13 +282,13 @@ public final class OwnedLog implements ShardLog {
   }
 
   public void viewChanged() {
-    followers.forEach(follower -> follower.absent = !term.present(follower.peer));
+    followers().forEach(follower -> follower.absent = !term.present(follower.peer));
     tightest = new ShardOverview(term.view()).tightest(term.set());
   }
 
   public void tick() {
-    watch.tick(local.last(), round);
-    for (ReplicaProgress follower : followers) {
+    ReplicaWatch.tick(term, replicas, local.last(), round);
+    for (ReplicaProgress follower : followers()) {
       if (follower.stalledTicks > 1 || follower.refused || !follower.whole) {
         prompt(follower);
       }
@@ -307,7 +324,7 @@ public final class OwnedLog implements ShardLog {
   private void confirm(Runnable onConfirmed) {
     if (!confirmScheduled) {
       confirmScheduled = true;
-      own.round = ++round;
+      own().round = ++round;
       term.site().context().loop().atEndOfTurn(this::sendRound);
     }
     pending.add(new Pending(local.last(), round, 0, onConfirmed));
@@ -315,14 +332,14 @@ public final class OwnedLog implements ShardLog {
 
   private void sendRound() {
     confirmScheduled = false;
-    followers.forEach(this::askToConfirm);
+    followers().forEach(this::askToConfirm);
   }
 
   private void syncOwnDisk() {
     long index = local.last();
     term.afterSync(
         () -> {
-          own.advance(index, 0, true, local.last());
+          own().advance(index, 0, true, local.last());
           commit();
         });
   }
@@ -355,7 +372,9 @@ public final class OwnedLog implements ShardLog {
   }
 
   private boolean tooFarAhead() {
-    return leadBytes > MOST_LEAD_BYTES && replicas.stream().allMatch(ReplicaProgress::keepingUp);
+    return leadBytes > MOST_LEAD_BYTES
+        && replicas.stream()
+            .allMatch(replica -> replica.synced >= firstIndex && replica.keepingUp());
   }
 
   /** The highest mark that so many replicas have reached. */
@@ -372,8 +391,16 @@ public final class OwnedLog implements ShardLog {
     }
   }
 
+  private ReplicaProgress own() {
+    return replicas.getFirst();
+  }
+
+  private List<ReplicaProgress> followers() {
+    return replicas.subList(1, replicas.size());
+  }
+
   private @Nullable ReplicaProgress progressOf(PeerId peer) {
-    for (ReplicaProgress follower : followers) {
+    for (ReplicaProgress follower : followers()) {
       if (follower.peer.equals(peer)) {
         return follower;
       }

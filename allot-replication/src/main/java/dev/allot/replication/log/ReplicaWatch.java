@@ -17,15 +17,9 @@ public final class ReplicaWatch {
   /** Longer than membership takes to suspect a peer that is really gone. */
   private static final int SWAP_TICKS = 100;
 
-  private final Term term;
-  private final List<ReplicaProgress> replicas;
+  private ReplicaWatch() {}
 
-  ReplicaWatch(Term term, List<ReplicaProgress> replicas) {
-    this.term = term;
-    this.replicas = replicas;
-  }
-
-  boolean enoughKeepUp() {
+  static boolean enoughKeepUp(List<ReplicaProgress> replicas) {
     int keepingUp = 0;
     for (int i = 0; i < replicas.size(); i++) {
       keepingUp += replicas.get(i).keepingUp() ? 1 : 0;
@@ -33,7 +27,7 @@ public final class ReplicaWatch {
     return keepingUp >= ReplicaSet.COPIES;
   }
 
-  void tick(long last, long round) {
+  static void tick(Term term, List<ReplicaProgress> replicas, long last, long round) {
     int stalled = 0;
     int late = 0;
     for (ReplicaProgress replica : replicas) {
@@ -42,10 +36,10 @@ public final class ReplicaWatch {
       late = Math.max(late, replica.lateTicks);
     }
     if (stalled >= DOUBT_TICKS) {
-      doubt(term, above(DOUBT_TICKS / 2, replica -> replica.stalledTicks), stalled);
+      doubt(term, above(replicas, DOUBT_TICKS / 2, replica -> replica.stalledTicks), stalled);
     }
     if (late >= SWAP_TICKS) {
-      swap(term, above(SWAP_TICKS / 2, replica -> replica.lateTicks));
+      swap(term, above(replicas, SWAP_TICKS / 2, replica -> replica.lateTicks));
     }
   }
 
@@ -57,7 +51,8 @@ public final class ReplicaWatch {
     }
   }
 
-  private List<PeerId> above(int limit, ToIntFunction<ReplicaProgress> ticks) {
+  private static List<PeerId> above(
+      List<ReplicaProgress> replicas, int limit, ToIntFunction<ReplicaProgress> ticks) {
     return replicas.stream()
         .filter(replica -> ticks.applyAsInt(replica) > limit)
         .map(replica -> replica.peer)
