@@ -60,9 +60,11 @@ class FailureDetectionTest {
     assertThat(pool.agreement.removed()).containsExactlyElementsOf(silent);
   }
 
-  @Test
-  void thoseThatASplitRemovedDoNotAllKnockAtTheSameFewDoors() {
-    MembershipPool pool = MembershipPool.running(2, 300);
+  /** The busiest door has 4 to 13 by chance. The seeds and oldest voters are only 11 doors. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void thoseThatASplitRemovedDoNotAllKnockAtTheSameFewDoors(long seed) {
+    MembershipPool pool = MembershipPool.running(seed, 300);
     Fabric.Split split = pool.world.network().split(pool.pick(100));
     pool.world.runForMs(30_000);
     SetMultimap<Address, Machine> knockers = HashMultimap.create();
@@ -79,7 +81,9 @@ class FailureDetectionTest {
     split.heal();
 
     pool.settlesWithinMs(3000);
-    assertThat(knockers.asMap().values()).isNotEmpty().allMatch(atOne -> atOne.size() <= 8);
+    assertThat(knockers.asMap().values())
+        .hasSizeGreaterThan(40)
+        .allMatch(atOne -> atOne.size() <= 20);
   }
 
   @Test
