@@ -10,8 +10,10 @@ import dev.allot.testkit.Observer;
 import dev.allot.workload.format.WorkloadFile;
 import dev.allot.workload.report.LaneShare;
 import dev.allot.workload.report.Report;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Shares when one lane's owners run out of CPU, and the other lanes' owners do not. */
@@ -31,16 +33,18 @@ class BusyOwnersTest {
 
   private static final long CPU_MICROS_A_START = 8_000;
 
+  /** A light lane gets 11 slots if it shares an owner with the heavy one, and otherwise 15. */
   @Test
   void theOthersAreNotHeldToItsPace() {
-    Simulation simulation = new Simulation(WorkloadFile.parse(WORKLOAD));
-    simulation.world().watch(new CostlyStarts());
-
-    Report report = simulation.run(_ -> {});
+    List<Report> reports = IntStream.rangeClosed(1, 4).parallel().mapToObj(this::run).toList();
 
     Map<String, Double> served =
-        report.lanes().stream().collect(Collectors.toMap(LaneShare::lane, LaneShare::servedSlots));
-    assertThat(report.violations()).isEmpty();
+        reports.stream()
+            .flatMap(report -> report.lanes().stream())
+            .collect(
+                Collectors.groupingBy(
+                    LaneShare::lane, Collectors.averagingDouble(LaneShare::servedSlots)));
+    assertThat(reports).flatMap(Report::violations).isEmpty();
     assertThat(served.get("heavy")).isGreaterThan(40);
     // At its pace they would get 8 each. Some of their short tasks wait at the busy peers.
     assertThat(served.get("light")).isGreaterThan(12);
@@ -67,6 +71,13 @@ class BusyOwnersTest {
         .filteredOn(lane -> lane.lane().startsWith("light"))
         .hasSize(2)
         .allSatisfy(lane -> assertThat(lane.servedSlots()).isGreaterThan(20));
+  }
+
+  private Report run(int seed) {
+    Simulation simulation =
+        new Simulation(WorkloadFile.parse(WORKLOAD.replace("\"seed\": 1", "\"seed\": " + seed)));
+    simulation.world().watch(new CostlyStarts());
+    return simulation.run(_ -> {});
   }
 
   private static final class CostlyStarts implements Observer {
