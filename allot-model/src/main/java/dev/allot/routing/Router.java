@@ -8,6 +8,8 @@ import dev.allot.env.Context;
 import dev.allot.env.Message;
 import dev.allot.env.PeerId;
 import dev.allot.env.StandingLinks;
+import dev.allot.task.OwnerMessage;
+import dev.allot.task.WorkerMessage;
 import dev.allot.view.Member;
 import dev.allot.view.ReplicaSet;
 import dev.allot.view.View;
@@ -19,7 +21,7 @@ import java.util.function.BiConsumer;
 /**
  * Shard owners talk to each other directly. In a large pool every other peer talks through its
  * home, an owner that consistent hashing picks. So the links that a task's start needs are always
- * open already.
+ * open already. Heavy traffic between a worker and an owner takes {@link BusyLinks}.
  */
 public final class Router {
   /**
@@ -37,6 +39,7 @@ public final class Router {
   private final BiConsumer<PeerId, Message> local;
   private final Set<PeerId> owners = new LinkedHashSet<>();
   private final StandingLinks links;
+  private final BusyLinks busyLinks;
   private View view;
 
   public Router(Context context, View view, BiConsumer<PeerId, Message> local) {
@@ -44,6 +47,7 @@ public final class Router {
     this.local = local;
     this.view = view;
     links = new StandingLinks(context);
+    busyLinks = new BusyLinks(context.loop(), this::openLink);
     findOwners();
     links.keep(nextHopsToOwners());
   }
@@ -104,6 +108,14 @@ public final class Router {
       return;
     }
     PeerId next = nextHop(to);
+    if (!next.equals(to) && message instanceof OwnerMessage) {
+      busyLinks.sent(to);
+    }
+    // Calls keep their way, as an owner drops a submission that another has overtaken.
+    if ((message instanceof OwnerMessage || message instanceof WorkerMessage)
+        && busyLinks.has(to)) {
+      next = to;
+    }
     sendDirect(
         next, next.equals(to) ? message : new RoutingMessage.Relay(context.self(), to, 1, message));
   }
@@ -116,6 +128,13 @@ public final class Router {
     PeerId next = relay.hops() < MAX_HOPS ? nextHop(relay.to()) : relay.to();
     sendDirect(
         next, new RoutingMessage.Relay(relay.from(), relay.to(), relay.hops() + 1, relay.body()));
+  }
+
+  /** Call it for each message that comes on a link of the sender's own. */
+  public void heardDirectly(PeerId from, Message message) {
+    if (message instanceof OwnerMessage && !nextHop(from).equals(from)) {
+      busyLinks.keep(from);
+    }
   }
 
   public PeerId nextHop(PeerId to) {
@@ -132,6 +151,13 @@ public final class Router {
     Member member = view.member(to);
     if (member != null) {
       context.send(member.address(), to, message);
+    }
+  }
+
+  private void openLink(PeerId to) {
+    Member member = view.member(to);
+    if (member != null) {
+      context.network().warm(member.address());
     }
   }
 

@@ -60,6 +60,7 @@ final class Incarnation implements Membership.Listener, ShardLog.Listener {
       case ReplicationMessage message -> replication.receive(envelope.from(), message);
       default -> {
         if (duties != null) {
+          duties.router.heardDirectly(envelope.from(), envelope.body());
           duties.receive(envelope.from(), envelope.body());
         }
       }
