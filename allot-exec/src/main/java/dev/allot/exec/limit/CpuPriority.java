@@ -8,7 +8,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Objects;
-import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -29,9 +28,6 @@ public final class CpuPriority {
    * the usual one is at most 3 ms. Else each kernel thread behind a sync waits for a clock tick.
    */
   private static final long SLICE_NANOS = 4_000_000;
-
-  /** Slices shrink by 1 ns every 10 ms, through this range, so a new task has the shortest. */
-  private static final long SLICE_RANGE_NANOS = 500_000;
 
   private static final int SCHED_ATTR_BYTES = 48;
   private static final int SCHED_FLAG_KEEP_POLICY = 8;
@@ -123,14 +119,9 @@ public final class CpuPriority {
     if (niceWorks) {
       list.call(Syscall.SETPRIORITY, PRIO_PROCESS, 0, LOWEST).require("setpriority");
       int attributes =
-          list.words(SCHED_ATTR_BYTES, SCHED_FLAG_KEEP_POLICY, LOWEST, sliceNanos(), 0, 0);
+          list.words(SCHED_ATTR_BYTES, SCHED_FLAG_KEEP_POLICY, LOWEST, SLICE_NANOS, 0, 0);
       list.call(Syscall.SCHED_SETATTR, 0, attributes, 0);
     }
-  }
-
-  private static long sliceNanos() {
-    long steps = TimeUnit.NANOSECONDS.toMillis(System.nanoTime()) / 10;
-    return SLICE_NANOS + Math.floorMod(-steps, SLICE_RANGE_NANOS);
   }
 
   /** Puts all of the peer in the group. That can take tens of milliseconds. */

@@ -40,8 +40,7 @@ public class PriorityTest extends RunnerCase {
     assumeTrue(kernel.compareTo(Runtime.Version.parse("6.12")) > 0, "no slices before Linux 6.12");
     assumeTrue(Files.exists(Path.of("/proc/self/sched")), "the kernel does not show slices");
 
-    String nanos = peer.sh("awk '/se.slice/ { print $3 }' /proc/self/sched").output().strip();
-    assertThat(Long.parseLong(nanos)).isBetween(4_000_000L, 4_500_000L);
+    assertThat(peer.sh("grep se.slice /proc/self/sched").output()).endsWith(" 4000000\n");
   }
 
   @Test
