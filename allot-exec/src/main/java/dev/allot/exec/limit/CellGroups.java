@@ -24,8 +24,14 @@ public final class CellGroups {
   private static final double LEAST_WEIGHT_CHANGE = 0.05;
 
   private static final String IDLE = "cpu.idle";
+  private static final String INNER = "task";
 
+  /** An idle group has no weight of its own, so the weight lies one level above the processes. */
+  private final Cgroups outer;
+
+  /** Where the processes are, and so where programs look for their limits. */
   private final Cgroups groups;
+
   private final List<Cgroup> distinct;
   private final List<Descriptor> opened = new ArrayList<>();
   private @Nullable Descriptor memoryEvents;
@@ -36,15 +42,16 @@ public final class CellGroups {
   private @Nullable Descriptor ownShortages;
   private @Nullable Descriptor widerShortages;
   private @Nullable Cgroup spared;
-  private @Nullable Cgroup inner;
   private double weight;
   private boolean idle;
   private long brakeBytes = Long.MAX_VALUE;
   private long memoryLimitBytes = Long.MAX_VALUE;
   private long processLimit;
 
-  public CellGroups(Cgroups groups) {
-    this.groups = groups;
+  public CellGroups(Cgroups outer) {
+    this.outer = outer;
+    Cgroup cpu = outer.cpu();
+    groups = cpu != null && cpu.parent().has(IDLE) ? outer.childOfCpu(INNER) : outer;
     distinct = groups.distinct();
   }
 
@@ -52,13 +59,11 @@ public final class CellGroups {
   public void create(CallList list) throws IOException {
     for (int index = 0; index < distinct.size(); index++) {
       Cgroup group = distinct.get(index);
-      Files.createDirectory(group.folder());
-      if (group.equals(groups.cpu()) && group.has(IDLE)) {
-        // An idle group has no weight of its own, so the processes lie one level below the weight.
-        Cgroups.enable(group, "cpu");
-        inner = group.createChild("task");
-        group = inner;
+      if (!outer.distinct().contains(group)) {
+        Files.createDirectory(group.parent().folder());
+        outer.enableControllers();
       }
+      Files.createDirectory(group.folder());
       CallList.Call open =
           group.unified()
               ? list.open(list.path(group.folder()), Linux.O_RDONLY)
@@ -154,7 +159,7 @@ public final class CellGroups {
   }
 
   void setWeight(double shares) throws IOException {
-    Cgroup cpu = groups.cpu();
+    Cgroup cpu = outer.cpu();
     if (cpu != null && Math.abs(shares - weight) > LEAST_WEIGHT_CHANGE * weight) {
       cpu.setWeight(shares);
       weight = shares;
@@ -165,8 +170,9 @@ public final class CellGroups {
    * Linux 5.15 and later treats a core that runs only such groups as free, when it places others.
    */
   void setIdle(boolean wanted) throws IOException {
-    if (inner != null && wanted != idle) {
-      inner.write(IDLE, wanted ? "1" : "0");
+    Cgroup cpu = groups.cpu();
+    if (wanted != idle && cpu != null && !cpu.equals(outer.cpu())) {
+      cpu.write(IDLE, wanted ? "1" : "0");
       idle = wanted;
     }
   }
@@ -231,7 +237,7 @@ public final class CellGroups {
   /** If the memory group holds shared memory, {@link #remove} leaves it to the caller. */
   public @Nullable Cgroup spareIfSharing() {
     try {
-      spared = holdsSharedMemory() ? groups.memory() : null;
+      spared = holdsSharedMemory() ? outer.memory() : null;
     } catch (IOException _) {
       // The group is gone.
     }
@@ -258,6 +264,9 @@ public final class CellGroups {
   public boolean remove() {
     opened.forEach(Descriptor::close);
     return Janitor.removeGroups(
-        distinct.stream().filter(group -> !group.equals(spared)).map(Cgroup::folder).toList());
+        outer.distinct().stream()
+            .filter(group -> !group.equals(spared))
+            .map(Cgroup::folder)
+            .toList());
   }
 }

@@ -73,9 +73,7 @@ public record Cgroups(
     for (Path folder : folders()) {
       Files.createDirectory(folder);
     }
-    enable(memory, "memory");
-    enable(pids, "pids");
-    enable(cpu, "cpu");
+    enableControllers();
     if (memory != null && !memory.unified()) {
       // Cells inherit it. Where the host does not count swap, nothing else keeps them from it.
       memory.write("memory.swappiness", "0");
@@ -85,7 +83,13 @@ public record Cgroups(
     }
   }
 
-  static void enable(@Nullable Cgroup group, String controller) throws IOException {
+  void enableControllers() throws IOException {
+    enable(memory, "memory");
+    enable(pids, "pids");
+    enable(cpu, "cpu");
+  }
+
+  private static void enable(@Nullable Cgroup group, String controller) throws IOException {
     if (group != null && group.unified()) {
       group.write(SUBTREE, "+" + controller);
     }
@@ -132,6 +136,19 @@ public record Cgroups(
   public Cgroups child(String name) {
     return new Cgroups(
         child(memory, name), child(pids, name), child(cpu, name), child(freezer, name));
+  }
+
+  /** Names a child in place of the CPU's group, for each controller that shares that group. */
+  Cgroups childOfCpu(String name) {
+    return new Cgroups(
+        childIfCpu(memory, name),
+        childIfCpu(pids, name),
+        child(cpu, name),
+        childIfCpu(freezer, name));
+  }
+
+  private @Nullable Cgroup childIfCpu(@Nullable Cgroup group, String name) {
+    return Objects.equals(group, cpu) ? child(group, name) : group;
   }
 
   private static @Nullable Cgroup child(@Nullable Cgroup parent, String name) {

@@ -4,11 +4,14 @@ import static dev.allot.exec.TestRunner.assertEnded;
 import static dev.allot.exec.TestRunner.await;
 import static dev.allot.exec.TestRunner.shell;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.allot.env.Runner;
 import dev.allot.exec.RunnerCase;
 import dev.allot.exec.TestRunner;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
@@ -116,6 +119,22 @@ class SpeedTest extends RunnerCase {
 
     assertEnded(exit, 0, "00");
     assertThat(exit.keptFromCpuMs()).isLessThan(500);
+  }
+
+  @Test
+  void onlyASlowedTaskLeavesItsCoreFreeForOthers() throws Exception {
+    String seconds = TestRunner.uniqueSeconds();
+    TestRunner.Started task = peer.start(shell("a", "exec sleep $1", seconds));
+    await(() -> !TestRunner.sleepers(seconds).isEmpty());
+    Path memberships = Path.of("/proc/" + TestRunner.sleepers(seconds).getFirst().pid(), "cgroup");
+    Cgroup group = Cgroup.of("cpu", Files.readAllLines(memberships), Path.of("/sys/fs/cgroup"));
+    assumeTrue(group.has("cpu.idle"), "no idle groups before Linux 5.15");
+
+    for (double speed : List.of(1.0, 0.5, 1.0)) {
+      task.run().setSpeed(speed);
+      task.measure();
+      assertThat(group.read("cpu.idle")).isEqualTo(speed < 1 ? "1\n" : "0\n");
+    }
   }
 
   @Test
