@@ -17,6 +17,7 @@ import java.nio.file.WatchKey;
 import java.nio.file.WatchService;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +35,7 @@ public final class NameKeeper implements AutoCloseable {
   private final Log log;
   private final Map<CellFiles, Named> running = new ConcurrentHashMap<>();
   private final AtomicLong changes = new AtomicLong();
+  private final AtomicBoolean rehearsed = new AtomicBoolean();
   private @Nullable WatchService watch;
 
   public NameKeeper(Zygote zygote, Log log) {
@@ -65,7 +67,8 @@ public final class NameKeeper implements AutoCloseable {
   public void add(CellFiles cell, long firstPid, UnixAccount lane, long checkedAt) {
     Named named = new Named(firstPid, lane);
     running.put(cell, named);
-    if (changes.get() != checkedAt) {
+    // Tasks have no name while this is done, and the first time takes three times as long.
+    if (changes.get() != checkedAt || !rehearsed.getAndSet(true)) {
       renew(cell, named);
     }
   }
@@ -80,7 +83,9 @@ public final class NameKeeper implements AutoCloseable {
         WatchKey key = events.take();
         if (key.pollEvents().stream().anyMatch(event -> concernsAccounts(event.context()))) {
           changes.incrementAndGet();
-          running.forEach(this::renew);
+          for (Map.Entry<CellFiles, Named> cell : running.entrySet()) {
+            renew(cell.getKey(), cell.getValue());
+          }
         }
         key.reset();
       }
