@@ -27,7 +27,9 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
@@ -55,8 +57,13 @@ public final class ProcessRunner implements Runner, AutoCloseable {
   private final Set<CommandRun> runs = ConcurrentHashMap.newKeySet();
   private final AtomicBoolean everUsed = new AtomicBoolean();
 
-  /** One thread for each live command, so the worker bounds it. */
-  private final Executor background = Executors.newCachedThreadPool(threads("allot-task"));
+  /**
+   * One thread for each live command, so the worker bounds it. Idle ones stay long, since making
+   * one holds up the loop for 0.4 ms.
+   */
+  private final Executor background =
+      new ThreadPoolExecutor(
+          0, Integer.MAX_VALUE, 1, TimeUnit.HOURS, new SynchronousQueue<>(), threads("allot-task"));
 
   /** Watches scratch space, leftovers and the list of secrets, and ends idle cells. */
   private final ScheduledExecutorService timer =
