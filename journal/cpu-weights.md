@@ -92,6 +92,36 @@ The time limit leaves it out, so it must be right for a shell script too.
 
 In the benchmark, the time kept and the CPU time of a slowed task add up to within a few percent of the run. A task that computes half the time and never waits gains under 5%.
 
+## Two lenders on one core
+
+**Problem.** With those weights, a task within its sure share still took 4 to 49% longer beside borrowers. We had blamed other load, but 12 idle cores gave up to 33%.
+The black box counts the work in CPU time, so shared hardware threads cannot be the cause. A script that started three lenders beside four borrowers found some with 0.39 of a core for a whole second:
+Linux had put two on one core. A core that runs only borrowers looks busy, so a waking task does not go there, and the balancer visits it 16 times less often than an idle one.
+
+| option | the worst of 12 lenders, in cores, beside plain and wide borrowers; one run, on a loaded machine |
+| --- | --- |
+| Weights alone | 0.39, 0.41 |
+| `SCHED_IDLE` for each borrower's threads. A peer that is not root could not undo it. | 0.75, 0.74 |
+| `cpu.idle` on the borrower's group. It then has no weight, so speeds mean nothing. | 0.81, 0.99 |
+| **An idle group inside the weighted one** | 0.91, 0.78 |
+
+The inner group is idle whenever its task is not preferred. On v2 the limits lie on the inner group too, as programs look for them in their own. They first lay outside, which a test under v2 showed.
+
+| `blackbox/run sure-share-keeps-pace` on idle cores, three runs: the slowest task's loss | c03224a8 | cc208347 |
+| --- | --- | --- |
+| 9 lenders beside 12 borrowers | 27, 13, 33% | 15, 5, 8% |
+| 3 lenders beside 12 borrowers | 32, 4, 7% | 1, 1, 0% |
+
+One of six still misses 10%. Those peers are pinned to part of a machine, whose idle rest makes every used core look overloaded to the balancer. On four cores with a balancer of their own, `SpeedBenchmark` gave lenders 0.90 to 1.00 before and 0.92 to 1.00 after, in three runs.
+Borrowers became more even there: four plain tasks at 0.75, beside four wide ones at 0.25, got 0.62 to 0.74 before and 0.68 to 0.72 after.
+
+The client outside the pool got its lock after 8.2 s before and 34.4 s after, in one run each, and after 19.9 s on a loaded machine. Neither idle run left a record. Over 30 s is what follows when four of the nine lenders land on the holder's peer, which a log of another scenario showed, so we suspect their placement among peers.
+
+## Cheaper looks
+
+A walk of `/proc` costs as much as a launch, and under a flood many a `/bin/true` lives to see its first look. With 256 sleeping commands on four cores, looks took a quarter of the machine.
+CPU time now comes from the cgroup's `cpu.stat`. Only a task that is not preferred, or has more than two threads for each slot, is walked to count the runnable ones.
+
 ## Not solved
 
 Peers that share cores, as under `allot up`, each have a parent group of the same weight. A full-speed task comes before its own peer's slowed ones, but only level with a neighbour's.
