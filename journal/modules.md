@@ -49,6 +49,8 @@ Before and after it, 200 swarm seeds gave the same fingerprints and counts, and 
 
 The first round only warmed the JVM. A load generator on `allot-client` would take about six times the CPU from the pool that it measures. The other way round, every user of the library would get Netty.
 
+We later tried the JDK's `HttpClient`, which could serve both, as it has an asynchronous side. In the same test it took 154, 112 and 104 µs, against 275, 283 and 299 for `allot-client`. That is still over twice the load generator's cost, and `HttpClient` [doubles the start-up time](command-start-up.md) of every command. `allot-client` now also sends tasks to [their owners](calling-the-owner.md), which a load generator that times one peer must not do. So both stay.
+
 ## Dead code
 
 A scan of the class files for methods that nothing calls found four, apart from constructors that only Jackson uses. The guess that much was dead was wrong: Error Prone already fails the build on unused private code.
