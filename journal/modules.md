@@ -49,7 +49,7 @@ Before and after it, 200 swarm seeds gave the same fingerprints and counts, and 
 
 The first round only warmed the JVM. A load generator on `allot-client` would take about six times the CPU from the pool that it measures. The other way round, every user of the library would get Netty.
 
-We later tried the JDK's `HttpClient`, which could serve both, as it has an asynchronous side. In the same test it took 154, 112 and 104 µs, against 275, 283 and 299 for `allot-client`. That is still over twice the load generator's cost, and `HttpClient` [doubles the start-up time](command-start-up.md) of every command. `allot-client` now also sends tasks to [their owners](calling-the-owner.md), which a load generator that times one peer must not do. So both stay.
+We later tried the JDK's `HttpClient`, which could serve both, as it has an asynchronous side. In the same test it took 154, 112 and 104 µs, against 275, 283 and 299 for `allot-client`. That is still over twice the load generator's cost, and `HttpClient` had earlier doubled the start-up time of every command. `allot-client` now also sends tasks to [their owners](calling-the-owner.md), which a load generator that times one peer must not do. So both stay.
 
 ## Dead code
 
