@@ -126,6 +126,20 @@ def damaged_log(stage: Stage) -> None:
 
 
 @scenario()
+def one_log_damaged(stage: Stage) -> None:
+    """Only one of a peer's two logs is harmed. Whether it notices or not, nothing may be lost."""
+    stage.begin()
+    (victim,) = stage.pick(1)
+    for harm in (disk.cut_in_half, disk.zero_middle, disk.zero_all):
+        for redo in (True, False):
+            stage.pool.kill(victim)
+            harm(disk.redo_log(victim) if redo else disk.largest(victim, "*.log"))
+            stage.pool.heal()
+            stage.wait(1)
+    _lean_on(stage, victim)
+
+
+@scenario()
 def damaged_table(stage: Stage) -> None:
     """Table files are cut off or zeroed. Each peer must name the damage and heal."""
     stage.begin()
