@@ -65,6 +65,7 @@ The second also held a lane to 21 of its 80 slots when the delay was in the netw
 
 ## What is left
 
+- **A lane whose only task is stranded.** It has nothing to start elsewhere, and 3% of one peer is less than its share. Seed 10 passed when we first kept it as a test, and failed for this reason once other changes had reshuffled the run. A story now tests what was mended.
 - **A trickle on scarce peers.** It gets the next thing that comes free, but one start that passes it by, in the 250 ms before gossip tells of it, can hold a GPU for minutes. The judge then excuses none of its later waits. Seeds 6, 19, 64 and 87.
 - **A limit that is nearly a peer's memory.** Such a task starts beside small borrowers. If it really uses that memory, the banker's rule pauses it until they end. Seeds 218, 298, 327 and 434.
 - **Wide tasks that cannot be slowed**, where gathering idles more than the judge allows, or too little. Seeds 37, 62 and 335.

@@ -15,6 +15,8 @@ import dev.allot.gateway.PoolApi;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Shares of what cannot be squeezed: devices and memory. */
 class ScarcityStoriesTest {
@@ -57,6 +59,23 @@ class ScarcityStoriesTest {
     stage.world.runForMs(10_000);
 
     assertThat(plain).map(id -> stage.task(id).state()).containsOnly(Task.State.SUCCEEDED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 4, 8})
+  void aLaneWhoseTasksAreStrandedBehindGpuTasksGetsItsShareOnOtherPeers(int shards) {
+    Map<String, Lanes.Node> lanes = Map.of("train", lane(20), "etl", lane(11), "eval", lane(1));
+    Stage stage = new Stage(shards, lanes, peers(3, 8), peers(2, 8, "gpu"));
+    stage.submit(24, sleep("etl", 3_600_000));
+    stage.world.runForMs(2_000);
+    stage.submit(60, sleep("eval", 3_600_000));
+    stage.world.runForMs(2_000);
+    stage.submit(16, sleep("train", 3_600_000, 0, 1, "gpu"));
+    stage.world.runForMs(620_000);
+
+    assertThat(stage.slotsUsed(600_000, "train")).isCloseTo(16, withinPercentage(5));
+    assertThat(stage.slotsUsed(600_000, "etl")).isCloseTo(22, withinPercentage(5));
+    assertThat(stage.slotsUsed(600_000, "eval")).isCloseTo(2, withinPercentage(5));
   }
 
   @Test

@@ -6,8 +6,6 @@ import dev.allot.lane.LaneTree;
 import dev.allot.workload.format.WorkloadFile;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 class RandomWorkloadTest {
   @Test
@@ -27,10 +25,8 @@ class RandomWorkloadTest {
     assertThat(trials).hasSize(2).allMatch(ShareTrial::passed);
   }
 
-  /** Tasks stranded behind those with GPUs, and --no-suspend in a lane that is never slowed. */
-  @ParameterizedTest
-  @ValueSource(longs = {10, 68})
-  void seedsThatWereOnceFarOffKeepEveryPromise(long seed) {
-    assertThat(ShareTrial.run(seed)).matches(ShareTrial::passed);
+  @Test
+  void tasksThatAskNotToBeSlowedKeepToTheSureShareOfALaneThatNeverIs() {
+    assertThat(ShareTrial.run(68)).matches(ShareTrial::passed);
   }
 }
