@@ -83,7 +83,7 @@ class FailureDetectionTest {
     pool.settlesWithinMs(3000);
     assertThat(knockers.asMap().values())
         .hasSizeGreaterThan(40)
-        .allMatch(atOne -> atOne.size() <= 20);
+        .allMatch(atOne -> atOne.size() <= 16);
   }
 
   @Test

@@ -51,6 +51,32 @@ class ReplicationPatchRequestTest {
     assertRepairedAfterCut(ShardMessage.Patch.class, cutMs);
   }
 
+  /** The patch may have been read before later batches, and would take the copy back. */
+  @Test
+  void aReplicaThatAwaitsAPatchTakesNoBatch() {
+    ReplicationRig rig = ReplicationRig.founded(4, 1);
+    RigHost owner = rig.host(rig.machinesOf(0).getFirst());
+    RigHost behind = rig.host(rig.machinesOf(0).getLast());
+    List<ShardMessage> late = new ArrayList<>();
+    onSent(rig, ShardMessage.Append.class, (_, append) -> late.add(append));
+    onSent(rig, ShardMessage.CatchUp.class, (_, order) -> late.addFirst(order));
+    rig.world().network().split(List.of(behind.machine()));
+    rig.loadForMs(10);
+    deliver(rig, behind, owner, List.of(new ShardMessage.Missing(0, rig.set(0).term())));
+    int rows = ReplicationRig.rowsOn(behind.machine());
+
+    deliver(rig, owner, behind, late);
+
+    assertThat(late.getFirst()).isInstanceOf(ShardMessage.CatchUp.class);
+    assertThat(ReplicationRig.rowsOn(behind.machine())).isEqualTo(rows);
+  }
+
+  private static void deliver(
+      ReplicationRig rig, RigHost from, RigHost to, List<ShardMessage> messages) {
+    to.run(() -> to.replicas().receive(from.id(), new ReplicationMessage.Parcel(messages)));
+    rig.world().runForMs(20);
+  }
+
   private static void assertRepairedAfterCut(Class<? extends ShardMessage> lost, long cutMs) {
     ReplicationRig rig = ReplicationRig.founded(3, 1);
     long term = rig.set(0).term();

@@ -153,6 +153,7 @@ class ReplicationUnfitReplicaTest {
     ReplicationRig rig = ReplicationRig.founded(4, 1);
     List<Machine> machines = rig.machinesOf(0);
     long term = rig.set(0).term();
+    int copies = rig.facts(ShardFact.CopyStarted.class).size();
     Fabric.Split split = rig.world().network().split(machines.subList(1, 2));
     assertCommitsEachWrite(rig, 1000);
     rig.addBacklog(0, 50_000);
@@ -164,6 +165,7 @@ class ReplicationUnfitReplicaTest {
 
     assertCommitsEachWrite(rig, 1000);
     assertThat(rig.set(0).term()).isEqualTo(term);
+    assertThat(rig.facts(ShardFact.CopyStarted.class)).hasSize(copies);
   }
 
   @Test

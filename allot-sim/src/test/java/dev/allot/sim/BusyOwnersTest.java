@@ -45,6 +45,10 @@ class BusyOwnersTest {
                 Collectors.groupingBy(
                     LaneShare::lane, Collectors.averagingDouble(LaneShare::servedSlots)));
     assertThat(reports).flatMap(Report::violations).isEmpty();
+    Map<String, Integer> least = Map.of("heavy", 38, "light", 10, "lighter", 12, "long", 20);
+    assertThat(reports)
+        .flatMap(Report::lanes)
+        .allSatisfy(lane -> assertThat(lane.servedSlots()).isGreaterThan(least.get(lane.lane())));
     assertThat(served.get("heavy")).isGreaterThan(40);
     // At its pace they would get 8 each. Some of their short tasks wait at the busy peers.
     assertThat(served.get("light")).isGreaterThan(12);
