@@ -6,7 +6,10 @@ import dev.allot.testkit.Disk;
 import dev.allot.testkit.Fabric;
 import dev.allot.testkit.Machine;
 import dev.allot.testkit.Weather;
+import dev.allot.view.ReplicaSet;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -20,6 +23,7 @@ final class Faults {
   static final int LONGEST_RESTART_MS = 1000;
 
   private static final int LONGEST_SHUTDOWN_MS = 40_000;
+  private static final int LONGEST_LAG_MS = 2000;
   private static final int MOST_HOSTS = 60;
   private static final int MOST_SNAPSHOTS = 4;
 
@@ -185,15 +189,36 @@ final class Faults {
     if (backups.isEmpty() || !losses.tryUseOldDisk()) {
       return justCrash(victim);
     }
-    Backup backup = backups.remove(dice.between(0, backups.size() - 1));
-    Strike rollback = destroy("roll back", backup.host(), disk -> disk.restore(backup.snapshot()));
-    if (dice.chance(0.5)) {
-      return rollback;
-    }
-    // An old disk does most harm when it is the only one that can be heard.
-    rollback.undo().run();
-    return split(
-        rollback.description() + " and split", targets.setMatesOf(backup.host()), network::split);
+    Backup backup = dice.oneOf(backups);
+    return dice.chance(0.5) ? restore(backup) : restoreBesideALaggard(backup);
+  }
+
+  private Strike restore(Backup backup) {
+    return backups.remove(backup)
+        ? destroy("roll back", backup.host(), disk -> disk.restore(backup.snapshot()))
+        : justCrash(backup.host());
+  }
+
+  /** An old disk does most harm when the only other that can be heard has missed some writes. */
+  private Strike restoreBesideALaggard(Backup backup) {
+    List<SimulatedHost> mates = targets.setMatesOf(backup.host());
+    int needed = Math.min(mates.size(), ReplicaSet.COPIES - 1);
+    List<SimulatedHost> laggards = mates.subList(needed, mates.size());
+    List<SimulatedHost> current = mates.subList(0, needed);
+    Deque<Fabric.Split> inForce = new ArrayDeque<>(List.of(network.split(machines(laggards))));
+    pool.world()
+        .afterMs(
+            dice.logBetween(100, LONGEST_LAG_MS),
+            () -> {
+              if (!inForce.isEmpty()) {
+                inForce.remove().heal();
+                restore(backup).undo().run();
+                inForce.add(network.split(machines(current)));
+              }
+            });
+    return new Strike(
+        "split %s, then roll back %s and split %s".formatted(laggards, backup.host(), current),
+        () -> inForce.remove().heal());
   }
 
   private Strike damage(SimulatedHost victim) {
