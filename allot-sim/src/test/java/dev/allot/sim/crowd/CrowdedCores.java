@@ -1,5 +1,7 @@
 package dev.allot.sim.crowd;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.allot.env.PeerId;
 import dev.allot.membership.MembershipFact;
 import dev.allot.replication.ShardFact;
@@ -7,6 +9,8 @@ import dev.allot.testkit.Machine;
 import dev.allot.testkit.Observer;
 import dev.allot.testkit.World;
 import dev.allot.view.AgreedView;
+import dev.allot.view.ReplicaSet;
+import dev.allot.view.Seat;
 import java.util.BitSet;
 import java.util.SplittableRandom;
 
@@ -49,6 +53,21 @@ final class CrowdedCores implements Observer {
     busyUntilMicros = new long[cores * peersPerCore];
     SplittableRandom random = world.forkRandom();
     slowness = random.doubles(cores, 1, 2).toArray();
+  }
+
+  /** For a pool that has run for a while: each peer has paid for the duties that it has now. */
+  CrowdedCores warmFor(AgreedView view) {
+    heldView.set(0, world.machines().size());
+    heldDuties.set(0, world.machines().size());
+    for (ReplicaSet set : view.shards().sets()) {
+      set.seats().forEach(seat -> heldSeat.set(indexOf(seat)));
+      heldShard.set(indexOf(set.seats().getFirst()));
+    }
+    return this;
+  }
+
+  private int indexOf(Seat seat) {
+    return requireNonNull(world.machineAt(seat.address())).index();
   }
 
   @Override
