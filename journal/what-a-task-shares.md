@@ -79,16 +79,18 @@ It would also have hidden data that people stage in `/dev/shm`. Objects of `shm_
 
 A lane's identity has its name from a copy of `/etc/passwd`, mounted in the cell. `useradd` replaces the file and so drops the mount, and nscd answers without reading it.
 The first mend was a record in `/run/userdb`, which also names lanes in the host's `ls -l` and under Landlock. It passed here and failed on a minimal Debian, which has no `nss-systemd`.
-So the peer also watches `/etc`, and mounts new copies in the cells that are running; on such a host a task has no name for the moment in between. Those cells do not see nscd's socket.
+So the peer also watches `/etc`, and mounts new copies in the cells that are running. Those cells do not see nscd's socket.
 
-The black box once caught a task in that moment. A task that asked for its name every 0.3 ms had none for 2 to 7 ms at each `useradd`, which itself takes 11 to 14 ms; emptying `/var/tmp` had no effect. A starved peer takes longer. A change between a cell's check and its launch could also cost the name for the whole run, and that is mended. The moment itself stays, because each way to close it harms every task at all times:
+The black box once caught a task in that moment. A task that asked for its name every 0.3 ms had none for 2 to 7 ms at each `useradd`, which itself takes 11 to 14 ms; emptying `/var/tmp` had no effect. A starved peer takes longer. A change between a cell's check and its launch could also cost the name for the whole run. Rehearsing the renewal did not shorten the moment, and the black box went on catching it. It closes only if the copy lies on a file that the host never replaces, so the cell needs an `/etc` of its own.
 
-| option, only reasoned about | verdict |
+| option; only the chosen one was built | verdict |
 | --- | --- |
 | An overlay on `/etc` | It keeps stale entries, and hides what is mounted there, such as a container's `resolv.conf`. |
-| An `/etc` of links to the host's | The links dangle in a container that a task starts. |
 | An `/etc` of bind mounts | Some 150 mounts for each cell, and every replaced file is stale until the peer looks. |
 | Answering on nscd's socket | Every look-up would hang while the peer is stopped. |
+| **An `/etc` of relative links to the host's, which is mounted inside it** | Chosen, for lanes' identities on hosts without `nss-systemd`. One folder serves all cells, and the links hold in a container that binds `/etc`. |
+
+We first rejected links, fearing that they would dangle. The price is that `cp -a` of an entry copies a link, and that a new entry at the top of `/etc` shows only once the peer has looked. On a host with `nss-systemd`, a program that reads `/etc/passwd` itself still has the gap.
 
 **The numbers stay.** `tar --format=ustar` takes none over 2,097,151. But every range below that is also given out by some directory, by `/etc/subuid` or by SSSD, and a lane that silently is a real person on a file server is worse than a loud error.
 Old files would need `chown` too. The failed task's reason names the account and the way out. A file server that refuses numbers it cannot resolve, as Lustre does, gets the same answer; that was not run.

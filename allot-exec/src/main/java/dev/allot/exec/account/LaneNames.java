@@ -65,8 +65,7 @@ public final class LaneNames {
   }
 
   /** Adds the calls that mount the copies. Returns the lists as they were when copied. */
-  public static List<Stamp> tellCell(CallList list, UnixAccount lane, CellFiles files)
-      throws IOException {
+  static List<Stamp> tellCell(CallList list, UnixAccount lane, CellFiles files) throws IOException {
     List<Stamp> copied = stamps();
     mountCopies(list, lane, files);
     // The C library would ask it first, and it knows only the host's lists.

@@ -1,7 +1,9 @@
 package dev.allot.exec.account;
 
 import static java.nio.file.StandardWatchEventKinds.ENTRY_CREATE;
+import static java.nio.file.StandardWatchEventKinds.ENTRY_DELETE;
 
+import dev.allot.exec.Stamp;
 import dev.allot.exec.cell.CellFiles;
 import dev.allot.exec.cell.Zygote;
 import dev.allot.exec.linux.CallList;
@@ -15,9 +17,9 @@ import java.nio.file.ClosedWatchServiceException;
 import java.nio.file.Path;
 import java.nio.file.WatchKey;
 import java.nio.file.WatchService;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
@@ -26,7 +28,6 @@ import org.jspecify.annotations.Nullable;
  * {@code useradd} replaces the host's. See {@link LaneNames}.
  */
 public final class NameKeeper implements AutoCloseable {
-  private static final Path FOLDER = Path.of("/etc");
   private static final String LOSS = "running tasks may lose their names when accounts change: ";
 
   private record Named(long firstPid, UnixAccount lane) {}
@@ -35,23 +36,40 @@ public final class NameKeeper implements AutoCloseable {
   private final Log log;
   private final Map<CellFiles, Named> running = new ConcurrentHashMap<>();
   private final AtomicLong changes = new AtomicLong();
-  private final AtomicBoolean rehearsed = new AtomicBoolean();
   private @Nullable WatchService watch;
+  private @Nullable EtcMirror mirror;
 
   public NameKeeper(Zygote zygote, Log log) {
     this.zygote = zygote;
     this.log = log;
   }
 
-  public void start() {
+  /** Comes before the first cell, with a folder for its own files. */
+  public void start(Path folder) {
     try {
-      WatchService started = FOLDER.getFileSystem().newWatchService();
+      WatchService started = EtcMirror.ETC.getFileSystem().newWatchService();
       watch = started;
-      FOLDER.register(started, ENTRY_CREATE);
+      EtcMirror.ETC.register(started, ENTRY_CREATE, ENTRY_DELETE);
+      mirror = EtcMirror.isNeeded() ? new EtcMirror(folder) : null;
       Thread.ofPlatform().daemon().name("allot-names").start(() -> follow(started));
     } catch (IOException e) {
       log.say(LOSS + e);
     }
+  }
+
+  /** Adds the calls that every new cell makes, whomever it will serve. */
+  public void setUp(CallList list, CellFiles cell) throws IOException {
+    if (mirror != null) {
+      mirror.offer(list, cell);
+    }
+  }
+
+  /** As {@link LaneNames#tellCell}, for a cell's first task. */
+  public List<Stamp> tellCell(CallList list, UnixAccount lane, CellFiles cell) throws IOException {
+    if (mirror != null) {
+      EtcMirror.adopt(list, cell);
+    }
+    return LaneNames.tellCell(list, lane, cell);
   }
 
   /** How many changes it has seen. */
@@ -65,10 +83,10 @@ public final class NameKeeper implements AutoCloseable {
    * @param checkedAt the count of {@link #changes} from before the cell's copies were last checked
    */
   public void add(CellFiles cell, long firstPid, UnixAccount lane, long checkedAt) {
+    refreshMirror();
     Named named = new Named(firstPid, lane);
     running.put(cell, named);
-    // Tasks have no name while this is done, and the first time takes three times as long.
-    if (changes.get() != checkedAt || !rehearsed.getAndSet(true)) {
+    if (changes.get() != checkedAt) {
       renew(cell, named);
     }
   }
@@ -81,11 +99,12 @@ public final class NameKeeper implements AutoCloseable {
     try {
       while (true) {
         WatchKey key = events.take();
-        if (key.pollEvents().stream().anyMatch(event -> concernsAccounts(event.context()))) {
+        boolean accounts =
+            key.pollEvents().stream().anyMatch(event -> concernsAccounts(event.context()));
+        refreshMirror();
+        if (accounts) {
           changes.incrementAndGet();
-          for (Map.Entry<CellFiles, Named> cell : running.entrySet()) {
-            renew(cell.getKey(), cell.getValue());
-          }
+          running.forEach(this::renew);
         }
         key.reset();
       }
@@ -94,9 +113,19 @@ public final class NameKeeper implements AutoCloseable {
     }
   }
 
+  private void refreshMirror() {
+    try {
+      if (mirror != null) {
+        mirror.refresh();
+      }
+    } catch (IOException e) {
+      log.sayRarely("etc", "tasks may not see what is new in /etc: " + e);
+    }
+  }
+
   /** An event without a name says that some were dropped. */
   private static boolean concernsAccounts(@Nullable Object name) {
-    return !(name instanceof Path file) || LaneNames.LISTS.contains(FOLDER.resolve(file));
+    return !(name instanceof Path file) || LaneNames.LISTS.contains(EtcMirror.ETC.resolve(file));
   }
 
   /** The cell's first process is waiting for its task, so another one enters the cell's mounts. */

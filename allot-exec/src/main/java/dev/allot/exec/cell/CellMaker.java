@@ -99,7 +99,7 @@ public final class CellMaker implements AutoCloseable {
     cellsKept = Folders.keep(cells);
     names = new NameKeeper(zygote, log);
     if (isolation == Isolation.NAMESPACES && TaskUser.PEER_IS_ROOT) {
-      names.start();
+      names.start(cells);
     }
     try {
       zygote.run(inheritanceOfEveryCell());

@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.primitives.Longs;
 import dev.allot.exec.Stamp;
-import dev.allot.exec.account.LaneNames;
 import dev.allot.exec.account.NameKeeper;
 import dev.allot.exec.account.TaskUser;
 import dev.allot.exec.cell.Cell;
@@ -90,6 +89,7 @@ public final class Namespaces implements Confinement {
     for (Path path : plan.readOnly()) {
       Mounts.makeReadOnly(list, path);
     }
+    names.setUp(list, files);
     Mounts.bind(list, files.onHost(), files.inside());
     for (FilePlan.Cover cover : plan.covers()) {
       if (!cover.folder()) {
@@ -142,7 +142,7 @@ public final class Namespaces implements Confinement {
   private long prepareForFirstTask(Proxy first, TaskUser user) throws IOException {
     CallList list = new CallList();
     if (user.role() == TaskUser.Role.LANE) {
-      beneath.addAll(LaneNames.tellCell(list, user.account(), files));
+      beneath.addAll(names.tellCell(list, user.account(), files));
     }
     CallList.Label noCursor = new CallList.Label();
     list.open(list.path(PidRange.CURSOR), Linux.O_WRONLY).ifLess(noCursor);
