@@ -76,6 +76,13 @@ final class LineOrder {
     }
     // What cannot be squeezed lies unevenly on a lane's shards, and must not hold the rest up.
     float ownMs = holdsFast ? Math.min(earnedMs, allowance.laneDeadlineMs()) : earnedMs;
+    // All such tasks are due a slot, as they would be if their lane had no other queue.
+    if (pool.load().dues().spares(lane, line.shape())) {
+      ownMs =
+          Deadlines.pays(allowance.laneDeadlineMs())
+              ? Math.min(ownMs, -Deadlines.MARGIN_MS)
+              : ownMs;
+    }
     // A lane whose share other peers can fill only borrows the scarce ones.
     boolean due = pool.load().dues().roomFor(lane, line.shape()) >= 0.5;
     return due ? ownMs : Deadlines.borrowing(ownMs);

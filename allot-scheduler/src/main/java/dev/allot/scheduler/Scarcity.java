@@ -88,6 +88,19 @@ final class Scarcity {
       return Math.max(0, limit.capacity - used(limit, shares)) / mixed;
     }
 
+    /** Whether only a scarce thing holds the lane back, and such a task can do without it. */
+    boolean spares(int lane, Shape shape) {
+      boolean confined = false;
+      for (Limit limit : reached) {
+        Confined own = limit.lanes.get(lane);
+        if (own != null && cost(shape, limit.resource) > 0) {
+          return false;
+        }
+        confined |= own != null && shares.share(lane) > own.elsewhere;
+      }
+      return confined;
+    }
+
     /** Whether this peer has something that is scarce. */
     boolean contested(int place) {
       return !reached.isEmpty()

@@ -46,17 +46,17 @@ class ScarcityStoriesTest {
     }
   }
 
-  @Test
-  void plainTasksDoNotWaitBehindTheirLanesQueueForDevices() {
-    Stage stage =
-        new Stage(8, LANES, host -> host.setDevices(Map.of("gpu", List.of("0", "1"))), peers(4, 5));
-    stage.submit(400, onGpu("etl", "3600"));
+  @ParameterizedTest
+  @ValueSource(ints = {4, 6, 8, 12})
+  void plainTasksDoNotWaitBehindTheirLanesQueueForDevices(int shards) {
+    Stage stage = new Stage(shards, LANES, peers(2, 4, "gpu"), peers(3, 4));
+    stage.submit(400, sleep("etl", 3_600_000, 0, 1, "gpu"));
     stage.world.runForMs(2_000);
     stage.submit(100, sleep("train", 3_600_000));
     stage.world.runForMs(30_000);
 
     List<String> plain = stage.submit(16, sleep("etl", 10));
-    stage.world.runForMs(10_000);
+    stage.world.runForMs(6_000);
 
     assertThat(plain).map(id -> stage.task(id).state()).containsOnly(Task.State.SUCCEEDED);
   }
