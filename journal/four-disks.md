@@ -16,13 +16,15 @@ Finding it took `Patience`, which guessed how strained the pool was, and a judge
 - **A patch has a moving goal.** The log used to stand still until every seat was patched. Now each page says how far its source has written. The same patch mends a lost batch, so the owner keeps none to resend.
 - **Undo records are kept from what every seat has synced**, not from what is committed. Otherwise a slow seat with the history and a new seat with the latest batches could not be joined after two deaths.
 - **Three machines get three seats.** Two of four would share a machine, and a commit could then be on only two.
-- **A shard stays open when only its followers change.** Loading it again asked every worker about every claim.
+- **A shard stays open when only its followers change** (ed52d5fd). Loading it again asked every worker about every claim.
 
 ## Checks
 
 `model/seal.pml` holds for sets of three (2.3 million states) and of four (118 million, 12 minutes), through three terms with any restarts and two old or empty disks. It leaves out history, and a change from three seats to four.
 Its one violation was the model's own: it counted acknowledgements of one batch for the next.
-Replication's swarm passed 12,000 storms before the last two changes and 6,000 after; in a third of them one seat lags while two peers die for good. The whole pool's swarm passed 500 seeds.
+Replication's swarm passed 12,000 storms before the last two changes and 6,000 after; in a third of them one seat lags while two peers die for good. The whole pool's swarm passed 1,500 seeds.
+The model catches its eight planted bugs. The storms missed four in the code, which have tests of their own: one witness, an owner whose disk failed, trimming by what is committed, and a batch taken during a patch.
+The pool's swarm stopped catching "trust an old disk", as one old disk now misleads nobody alone. Its rollback now leaves only a lagging replica beside that disk, and catches it on 4 seeds of 600.
 
 ## What it costs
 
@@ -45,4 +47,23 @@ The store takes a third more disk.
 | Three of three: all gone | 0.013% | 3.7% |
 | Three of four: the owner and two followers gone | 0.036% | 8.6% |
 
-A cut along zones stops no shard, as a zone has at most two of its seats.
+A cut of one zone stops no shard, as a zone has at most two of its seats. With real peers, killing 4 of 9 left 12 of 64 shards waiting.
+
+**A frozen owner is replaced a little later.** Other shards' owners used to sideline it as a follower after 0.5 s, which moved its own shards too. Now only membership moves them.
+With two of `main-job`'s 32 peers paused in the simulator, the longest stall went from 0.8 s to 0.9 and 1.05 s.
+
+## What it gains
+
+**These are simulated.** The 4 ms that was reckoned for the p99 on busy machines has not been measured alone. `Experiments` in the replication module's tests, 8 peers; a commit's wait in ms:
+
+| | three of three: median, p99 | three of four |
+| --- | --- | --- |
+| Healthy | 1.3, 3.9 | 1.1, 1.6 |
+| One disk takes up to 20 ms | 1.4, 33 | 1.2, 3.5 |
+| One disk takes up to 200 ms | 1.3, 294, and 56 shards are copied | 1.2, 3.5, and none is |
+| A peer paused for 10 s, where membership takes 2.5 s to suspect it | 1.3, 4.3; longest 463 | 1.1, **86**; longest 2,515 |
+
+In `allot sim` of `main-job` with two peers killed, the p99 start wait went from 3.6 to 1.7 ms.
+
+On 4,000 real peers, the p99 in the minute after 5% were killed was 4.8 s, against 7.7 s for 0.4.0 and a target of 0.5. That build had others' changes too, and still loaded a shard again for each new follower.
+Eighteen views in 3.5 s took the machines to 80 to 98% of their CPU, and every shard watched stalled, so the fourth disk's part cannot be told.
