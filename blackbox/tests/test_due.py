@@ -3,6 +3,7 @@
 import unittest
 
 from blackbox.due import Machine, Team, due_slots
+from blackbox.tree import sure_slots
 
 
 class DueTest(unittest.TestCase):
@@ -19,3 +20,8 @@ class DueTest(unittest.TestCase):
         teams = {"wide": Team(9, width=8), "ssd": Team(9, needs="ssd"), "any": Team(1)}
         due = due_slots(teams, [Machine(8), Machine(4, "ssd"), Machine(4)])
         self.assertEqual({"wide": 8, "ssd": 4, "any": 4}, due)
+
+    def test_a_cap_on_a_group_lowers_its_childrens_sure_shares(self) -> None:
+        group = {"weight": 5, "cap": 20, "lanes": {"a": {"weight": 1}, "b": {"weight": 1}}}
+        sure = sure_slots({"lanes": {"free": {"weight": 1}, "group": group}}, 40)
+        self.assertEqual({"free": 20, "group/a": 10, "group/b": 10}, sure)

@@ -8,7 +8,7 @@ from blackbox.checks.overlap import Use, covered_s, peak, slots_at_starts
 from blackbox.checks.runs import SPEED_ROUNDING
 from blackbox.history import History, given_s, service_s, span, suspended_ms
 from blackbox.record import Json
-from blackbox.tree import leaf_shares, setting
+from blackbox.tree import setting, sure_slots
 
 # Of the tasks of steady lanes, this part may take so many times their length.
 MOST_STRETCHED, STRETCH = 0.01, 1.25
@@ -80,10 +80,6 @@ def steady_lanes_are_hardly_slowed(history: History) -> Iterator[str]:
             yield f"{count} of {len(runs)} tasks took over {STRETCH} times their length"
 
 
-def _sure_slots(history: History, pool_size: float) -> dict[str, float]:
-    return {lane: share * pool_size for lane, share in leaf_shares(history.tree).items()}
-
-
 def _pool_sizes(history: History) -> list[float]:
     return [call.reply["slots"] for call in history.replies("/v1/status")]
 
@@ -122,7 +118,7 @@ def sure_share_is_never_slowed(history: History) -> Iterator[str]:
     changes = [call.sent for call in history.calls if call.method == "PUT"]
     until = min(changes + [m.at for m in history.faults_before(math.inf)], default=math.inf)
     sizes = _pool_sizes(history) if history.common_clock else []
-    for lane, share in leaf_shares(history.tree).items() if sizes else []:
+    for lane, of_pool in sure_slots(history.tree, min(sizes)).items() if sizes else []:
         tasks = [t for t in history.finished.values() if t["lane"] == lane]
         asked = [
             (history.first_sent(t), history.seen_finished(t) + NEWS_S, history.slots(t))
@@ -134,7 +130,7 @@ def sure_share_is_never_slowed(history: History) -> Iterator[str]:
             slow = next(slows, math.inf)
             if slow >= until:
                 continue
-            sure = share * min(*sizes, _fitting_slots(history, task))
+            sure = of_pool * min(1, _fitting_slots(history, task) / min(sizes))
             if (most := sum(n for a, b, n in asked if a < slow < b)) <= sure:
                 yield f"{lane} asked for {most} of {sure:.1f} at {history.when(slow)}: {task}"
 
@@ -164,7 +160,7 @@ def _starved_too_long(history: History, task: Json) -> float:
 def borrowers_keep_a_tenth(history: History) -> Iterator[str]:
     """While its lane's sure share pays for that, and no lenders have to fill its peer."""
     sizes = _pool_sizes(history) if history.common_clock else []
-    for lane, sure in _sure_slots(history, min(sizes)).items() if sizes else []:
+    for lane, sure in sure_slots(history.tree, min(sizes)).items() if sizes else []:
         runs = [task for task in history.runs if task["lane"] == lane]
         floors = [
             (*span(task), history.slots(task) * (1 if _is_rigid(history, task) else FLOOR))
@@ -196,7 +192,7 @@ def no_suspend_keeps_to_sure_share(history: History) -> Iterator[str]:
     """A lane whose sure share is too small for its tasks runs one at a time."""
     pool_size = max(_pool_sizes(history), default=math.inf)
     rigid = [task for task in history.runs if _is_rigid(history, task)]
-    for lane, sure in _sure_slots(history, pool_size).items() if rigid else []:
+    for lane, sure in sure_slots(history.tree, pool_size).items() if rigid else []:
         runs = [task for task in rigid if task["lane"] == lane]
         used, at = max(slots_at_starts(history, runs), default=(0, 0.0))
         if used > max([sure, *map(history.slots, runs)]):

@@ -145,9 +145,9 @@ def _refuse_suspension(s: Sample, slots: int) -> None:
 
 @breaks("no_suspend_keeps_to_sure_share")
 def pool_grabbed_by_opting_out(s: Sample) -> None:
-    _refuse_suspension(s, slots=3)
+    _refuse_suspension(s, slots=2)
 
 
 @allowed
 def sure_share_is_used_in_full(s: Sample) -> None:
-    _refuse_suspension(s, slots=4)
+    _refuse_suspension(s, slots=3)
