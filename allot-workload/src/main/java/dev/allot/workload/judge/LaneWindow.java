@@ -1,5 +1,7 @@
 package dev.allot.workload.judge;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.allot.workload.format.Span;
 import dev.allot.workload.report.LaneShare;
 import java.util.ArrayList;
@@ -60,6 +62,8 @@ record LaneWindow(
       // Only a lane that the CPU limited for most of its shortfall has its error in starts.
       double due = tally.due.over(span);
       double got = tally.got.over(span);
+      boolean inStarts =
+          limit != null && limit.shortfall() > Math.max((due - got) / 2, CpuLimits.LIMIT * due);
       lanes.add(
           new LaneWindow(
               tally,
@@ -68,7 +72,7 @@ record LaneWindow(
               got,
               excused[lanes.size()],
               lent,
-              limit != null && limit.shortfall() > (due - got) / 2 ? limit.error() : null,
+              inStarts ? requireNonNull(limit).error() : null,
               lentForCpu));
     }
     return lanes;
