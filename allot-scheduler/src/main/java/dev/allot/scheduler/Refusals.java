@@ -42,10 +42,12 @@ final class Refusals {
     }
   }
 
-  void refused(Backlog.Refusal refusal, long nowMs) {
+  /** {@code modest} says that its lane is within its share. */
+  void refused(Backlog.Refusal refusal, boolean modest, long nowMs) {
+    // Tasks of a lane that has just woken are firm until gossip tells how many there are.
+    boolean brief = refusal.obstacle() == null || (modest && refusal.obstacle() == Obstacle.SLOTS);
     refusals++;
-    refusedUntilMs.put(
-        refusal.worker(), nowMs + (refusal.obstacle() == null ? REFUSAL_MS : NO_ROOM_MS));
+    refusedUntilMs.put(refusal.worker(), nowMs + (brief ? REFUSAL_MS : NO_ROOM_MS));
     if (refusal.obstacle() != null) {
       obstacle = refusal.obstacle();
       obstacleAtMs = nowMs;

@@ -150,7 +150,7 @@ public final class ScheduledPart {
    */
   boolean refresh(boolean shrink) {
     follow(pool.load());
-    backlog.takeRefusals().forEach(refusal -> refusals.refused(refusal, loop.nowMs()));
+    backlog.takeRefusals().forEach(refusal -> refusals.refused(refusal, modest(), loop.nowMs()));
     boolean hadNone = lines.isEmpty();
     readLines();
     if (hadNone && lines.isEmpty() && !shrink) {
@@ -308,7 +308,7 @@ public final class ScheduledPart {
     }
     allowance.delegate(nowMs);
     backlog.accrueDue(allowance.dueMs(load.due(lane), elapsedMs, obstacle() != null));
-    backlog.takeRefusals().forEach(refusal -> refusals.refused(refusal, nowMs));
+    backlog.takeRefusals().forEach(refusal -> refusals.refused(refusal, modest(), nowMs));
     refusals.tick(nowMs, lines.mixed(nowMs));
     meter.countStranded(Math.min(1, allowance.weight(0)));
     refresh(true);

@@ -20,6 +20,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Taking borrowed slots back, as the two teams see it. */
 class BorrowingStoriesTest {
@@ -108,6 +110,19 @@ class BorrowingStoriesTest {
 
       assertThat(batch).map(stage::task).allMatch(task -> task.speed() >= 0.1);
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {20, 80, 140, 200, 260, 320})
+  void lendersThatWakeJustAfterTheBorrowerWaitOnlyForGossip(int laterMs) {
+    Stage stage = new Stage(8, LANES, peers(3, 4));
+    stage.submit(12, sleep("batch", 600_000));
+    stage.world.runForMs(laterMs);
+
+    stage.submit(9, sleep("web", 600_000));
+    stage.world.runForMs(800);
+
+    assertThat(stage.running()).filteredOn(task -> "web".equals(task.lane())).hasSize(9);
   }
 
   @Test
