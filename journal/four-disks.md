@@ -37,8 +37,9 @@ The pool's swarm stopped catching "trust an old disk", as one old disk now misle
 
 **Wrong guess: that a saturated pool would keep its replicas level by itself.** Nothing slowed the owners for the slowest peer. A trace showed a cold peer over 3 s behind on all its shards, and its own shards' messages waited in the same queues.
 Since 7b7c1fda a shard waits for a replica that is 128 KiB behind and still advances. A quiet shard never gets that far ahead, and a busy one waits no more than it did with three seats.
+**That mend has a test, but has not been timed alone.** It cannot win back the CPU of the fourth copy.
 
-The store takes a third more disk.
+The store takes a third more disk, by count of copies.
 
 **Wrong guess: that fewer crashes would take a shard away.** Data is lost no more often, but a shard waits three times as often, as one follower cannot vouch for a term. No quorum avoids that: if three can commit without a seat, that seat alone proves nothing.
 
