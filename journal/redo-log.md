@@ -59,3 +59,8 @@ It would on a disk that is short of bandwidth, which was not tried.
 Five peers of bfcecb23 under `short-tasks`, on a shared machine: inserting rows 9.5%, compaction 9%, looking up new keys 7%, writing tables 4%, and the redo log 3%. The codec took 13%, and the optimising compiler 17%.
 No function has over 4%. All of storage is a third, so no change to it alone reaches 0.06 ms a task. Nothing more was tried.
 The next step would be to hold a lap's rows back from RocksDB, so that those which are overwritten or deleted within it never get there.
+
+## Power loss
+
+Four peers on four machines, with journalled disks, all lost their power three times while eight clients submitted. All 27,275 accepted tasks were there afterwards, no store reported damage, and the ledger balanced.
+Those disks never write half a block, so torn records are tried only by `RedoLogTest` and by the black box's `torn-logs`.
