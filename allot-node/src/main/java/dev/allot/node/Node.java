@@ -157,7 +157,7 @@ public final class Node implements AutoCloseable {
     if (peerConfig.slots() > 0) {
       runner.prepare();
     }
-    WarmUp.inBackground(routes, log);
+    RouteWarmUp.inBackground(routes, log);
     return leaving;
   }
 

@@ -16,7 +16,7 @@ final class LineOrder {
   private final Scheduler pool;
   private final Quota quota = new Quota();
 
-  private LaneRules rules = LaneRules.UNKNOWN;
+  private LaneSettings rules = LaneSettings.UNKNOWN;
   private @Nullable LanePartLoad echo;
   private boolean holdsFast;
   private float earnedMs = Float.MAX_VALUE;
@@ -30,7 +30,7 @@ final class LineOrder {
     this.pool = pool;
   }
 
-  void follow(PoolLoad load, LaneRules now, long wallMs) {
+  void follow(PoolLoad load, LaneSettings now, long wallMs) {
     rules = now;
     echo = load.of(shard, lane);
     quota.follow(load, shard, lane, rules.shards(), wallMs);

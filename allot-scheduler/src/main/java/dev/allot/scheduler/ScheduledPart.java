@@ -33,7 +33,7 @@ public final class ScheduledPart {
   private final ToLongFunction<Shape> permits;
   private final Allowance allowance;
   private final Arrears arrears = new Arrears();
-  private final Pace pace = new Pace();
+  private final StartPace pace = new StartPace();
   private final Lines lines;
   private final LineOrder order;
   private final SureUse sureUse;
@@ -41,7 +41,7 @@ public final class ScheduledPart {
   private final Scheduler pool;
   private final Loop loop;
 
-  private LaneRules rules = LaneRules.UNKNOWN;
+  private LaneSettings rules = LaneSettings.UNKNOWN;
   private @Nullable PoolLoad followed;
   private long demand;
   private long tickedAtMs;
@@ -366,7 +366,7 @@ public final class ScheduledPart {
       return;
     }
     if (followed == null || followed.tree().version() != load.tree().version()) {
-      rules = LaneRules.of(load.tree(), lane);
+      rules = LaneSettings.of(load.tree(), lane);
     }
     followed = load;
     sureUse.follow(load, load.of(shard, lane));

@@ -56,7 +56,7 @@ public final class Spawn {
   private final CallList.Call anyLeft;
   private final CallList.Call gaveUp;
 
-  private @Nullable Gate gate;
+  private @Nullable LaunchGate gate;
   private int code = KILLED;
   private boolean mainEnded;
   private boolean cellEmpty;
@@ -70,7 +70,7 @@ public final class Spawn {
   private @Nullable String peerFault;
 
   /**
-   * @param gated whether the process waits at a {@link Gate}
+   * @param gated whether the process waits at a {@link LaunchGate}
    * @param beforeFork adds the calls that the first process makes for this task
    * @param confine adds the calls that put the process in its cell, under its account
    */
@@ -172,7 +172,7 @@ public final class Spawn {
     // A change of account clears this.
     list.call(Syscall.PRCTL, Linux.PR_SET_PDEATHSIG, Linux.SIGKILL);
     if (gated) {
-      gate = new Gate(list, failed);
+      gate = new LaunchGate(list, failed);
       list.call(Syscall.CLOCK_GETTIME, CLOCK_MONOTONIC, forkedAt);
     }
     list.call(Syscall.CLOSE, CallList.CONNECTION);
@@ -262,7 +262,7 @@ public final class Spawn {
     return probedAfterNanos;
   }
 
-  @Nullable Gate gate() {
+  @Nullable LaunchGate gate() {
     return gate;
   }
 

@@ -101,7 +101,7 @@ final class Supervision {
 
   private void begin() throws InterruptedException {
     times.begin();
-    Gate gate = spawn.gate();
+    LaunchGate gate = spawn.gate();
     if (gate != null) {
       wishes.awaitGo(
           () -> {

@@ -19,7 +19,7 @@ import java.util.List;
  * Does at a peer's start what its first task would otherwise wait for. In a large pool that task
  * may come after hours, and its team is the one that expects a quick start.
  */
-final class WarmUp {
+final class RouteWarmUp {
   /** What a shard writes for a task, from its admission to its result. */
   private static final List<Class<?>> STORED =
       List.of(
@@ -31,7 +31,7 @@ final class WarmUp {
           Task[].class,
           LaneCharges.class);
 
-  private WarmUp() {}
+  private RouteWarmUp() {}
 
   static void inBackground(List<Route> routes, Log log) {
     Thread.ofPlatform()

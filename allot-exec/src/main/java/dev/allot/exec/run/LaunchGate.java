@@ -9,12 +9,12 @@ import java.io.IOException;
  * Where a prepared task's process waits, confined and under its account, for one byte from the
  * peer. If the peer dies first, the connection ends and the process with it.
  */
-final class Gate {
+final class LaunchGate {
   private final CallList.Call read;
   private volatile boolean opened;
   private boolean passed;
 
-  Gate(CallList list, CallList.Label shut) {
+  LaunchGate(CallList list, CallList.Label shut) {
     read = list.call(Syscall.READ, CallList.CONNECTION, list.words(0), 1);
     read.ifLess(shut).ifEqual(shut);
   }

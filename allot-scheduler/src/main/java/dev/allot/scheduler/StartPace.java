@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
  * so deadlines decide nothing. A lane that is ahead keeps fewer claims in those queues, which
  * shortens them for the others. Each of its parts keeps this count of the whole lane.
  */
-final class Pace {
+final class StartPace {
   /** A lane gives its lead back in about this time. */
   private static final double LEVELLED_MS = 4_000;
 
