@@ -117,3 +117,8 @@ The bench makes delays inside the peer, as netem is missing from some kernels, t
 
 The swarm passed 2,000 seeds with [a bug in a peer's shutdown](stopped-peers.md#a-stopped-task-that-seemed-never-to-have-started), because its peers only drained or crashed.
 A new fault does what SIGTERM does: the peers drain, and end their tasks within 0.1 to 40 s. With that bug planted, seed 2 fails. Without it, seeds 1 to 500 pass.
+
+80,000 seeds on `65be58e4` then had five failures, of two kinds.
+
+- **A pool that nobody could speak for** (1182704, 1223823, 1224539, 1234999). Peers were shut down until two members were left, and both then lost their disks. The others said only that they were not members, though `allot recover` works on them. They now name the peers that they left the pool to, and that command.
+- **Charges on a day to come** (1230778). A worker's clock and its owner's were both two days ahead. A report with no end stopped at tomorrow, and left three results out. It now reads as far as it is asked.

@@ -82,14 +82,22 @@ public final class JoinSponsor {
     String reason =
         self.pool() == 0
             ? "No pool is known at " + self.address() + ". If there is none yet, run `allot init`."
-            : stuckBecause
-                .get()
-                .orElse("The peer at " + self.address() + " is not a member either.");
+            : stuckBecause.get().orElseGet(this::notAMember);
     List<Member> restarted = knock.epoch() == 0 ? List.of() : joiner.restartedVoters();
     long waitMs = waitMs();
     // A crowd that went round the seeds would cost each of them a new link for every peer in it.
     boolean stay = waitMs > MIN_WAIT_MS && self.random().nextInt(CROWD_MOVES_ONE_IN) > 0;
     reply(peer, new Referral(stay ? self.address() : null, waitMs, restarted, reason));
+  }
+
+  /** A pool that shrank as its peers stopped, and then lost the last, has nobody else to say so. */
+  private String notAMember() {
+    String reason = "The peer at " + self.address() + " is not a member either.";
+    if (!self.hasView() || self.seated()) {
+      return reason;
+    }
+    return "%s It left the pool to the peers at %s. Start them on their data folders. If all members are lost, run `allot recover`."
+        .formatted(reason, self.view().voters().stream().map(Member::address).toList());
   }
 
   private void sponsor(Knock knock) {

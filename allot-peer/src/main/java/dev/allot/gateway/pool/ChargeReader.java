@@ -49,23 +49,26 @@ public final class ChargeReader {
     long first = Math.clamp(sinceMs / DAY_MS, oldest, today + 1);
     long last = Math.clamp(untilMs / DAY_MS, oldest - 1, today + 1);
     long apartFrom = today - ChargeHistory.DAYS_APART;
+    long toDay = last < apartFrom ? firstOfNextMonth(last) : last + 1;
     var query =
         new ChargeHistory.Query(
             lane,
             by,
             first < apartFrom ? ChargeHistory.firstOfMonth(first) : first,
-            last < apartFrom ? firstOfNextMonth(last) : last + 1);
+            // Clocks that were far ahead have filed charges under days that are yet to come.
+            last > today ? Math.clamp(untilMs / DAY_MS + 1, toDay, Integer.MAX_VALUE) : toDay);
     fresh.withLeaves(
         lane,
         reply,
-        _ -> gate.pass(lane, BYTES_PER_REPORT, release -> gather(query, release, reply)));
+        _ -> gate.pass(lane, BYTES_PER_REPORT, release -> gather(query, toDay, release, reply)));
   }
 
   private static long firstOfNextMonth(long day) {
     return LocalDate.ofEpochDay(day).withDayOfMonth(1).plusMonths(1).toEpochDay();
   }
 
-  private void gather(ChargeHistory.Query query, Runnable release, Reply<Charges> reply) {
+  private void gather(
+      ChargeHistory.Query query, long toDay, Runnable release, Reply<Charges> reply) {
     ChargeSums sums = new ChargeSums();
     var request = new Request.ReadCharges(router.view().charter().lanes().version(), query);
     new Gather<>(rpc, Response.Charged.class, answer -> answer.rows().forEach(sums::add))
@@ -74,13 +77,13 @@ public final class ChargeReader {
             loop,
             Gather.everyShard(router.view(), request),
             unreachable -> {
-              answer(query, sums, unreachable, reply);
+              answer(query.fromDay(), toDay, sums, unreachable, reply);
               release.run();
             });
   }
 
   private static void answer(
-      ChargeHistory.Query query, ChargeSums sums, List<Integer> unreachable, Reply<Charges> reply) {
+      long fromDay, long toDay, ChargeSums sums, List<Integer> unreachable, Reply<Charges> reply) {
     if (sums.tooMany()) {
       reply.fail(
           new ApiError(
@@ -92,6 +95,6 @@ public final class ChargeReader {
         sums.rows().stream()
             .sorted(Comparator.comparingLong(Charges.Row::chargedMs).reversed())
             .toList();
-    reply.ok(new Charges(query.fromDay() * DAY_MS, query.toDay() * DAY_MS, rows, unreachable));
+    reply.ok(new Charges(fromDay * DAY_MS, toDay * DAY_MS, rows, unreachable));
   }
 }
