@@ -25,3 +25,5 @@ In a story, tasks for a worker that has just lost power start elsewhere within 2
 The orders themselves did not change, so no promise rests on a notice or its answer.
 
 **A wrong guess.** We first matched a prepared command by its whole assignment, in case a later owner reused an uncommitted claim's number. Those numbers begin with the term, so it cannot.
+
+**Not timed alone.** The hops above are counted from the code, and the simulator's launch times are assumed. No real run has compared this commit with its parent, so the cost of the two messages is unknown too.

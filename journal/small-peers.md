@@ -26,4 +26,7 @@ The pool flips between a full state and a congested one, so single figures near 
 **Chosen** (`71695404`). A worker that sends an owner three reports in a second dials it, two owners a second at most, and uses the link from the next second on. The owner answers on it. Both go back to the home after 10 quiet seconds.
 Links for every pair would be 256,000 among 4,000 peers, most of them idle. Calls keep their own way, as an owner drops a submission that another has overtaken.
 
+**On real machines no gain has been shown.** 216 peers ran on 9 machines of 8 cores, and a throwaway build of `71695404` switched the links on and off every 20 s. The run was cut short 70 s into the load, while the peers were still warming up.
+By the ledger, the slots were 50 to 65% busy with the links, then 59 to 65% without, then 55% with them. Owners there have a quarter of their load among 960 peers, so probably something else held that pool back, and we did not profile it. The 960 peers were not run again, and the target stands as **missed**.
+
 **What is left.** Offers still go to an owner that is too busy to use them. Also, when every lane wakes on an idle pool, all owners send tasks to the same free slots: among 960 simulated peers, each start of the first seconds cost about 25 claims.
