@@ -49,3 +49,30 @@ The higher threshold now only begins rationing, and the worst seed is 2.3% off.
   There a command lasts over 25 ms and the queues are real, so we suspect rationing again, which does not end when the pool falls idle. One lane also had one idle wait of 745 ms, which that cannot explain.
 - **The idle start wait** is 2.7 times Valkey's. The launcher is 2% of the peers' CPU for single commands, and the protocol threads half.
 - With cgroup v1, writing to join three groups seems to cost about a tenth of a command's kernel time.
+
+## Before 0.5.0
+
+The same tests ran on 16 quiet cores, each system alone, in turn. *New* is c99603f1, with [prepared commands](prepared-commands.md), [cheaper looks](cpu-weights.md#cheaper-looks) and all other changes since c03224a8.
+
+| | c03224a8 | new | new, with no CPU groups | Valkey |
+| --- | --- | --- | --- | --- |
+| `/bin/true` a second | 5,962, 6,380, 7,022 | 6,988, 5,876, 6,317 | 6,602, 5,856, 6,129 | 11,057, 10,903, 10,141 |
+| A second burst | | 7,270, 6,569, 6,866 | | |
+| Slots busy with 50 ms commands, % | 94.6, 94.7, 95.0 | 94.1, 94.0, 94.9 | | 96.2, 95.8, 95.8 |
+| Idle wait, median, ms | 6.1, 5.3, 5.4 | 4.2, 5.4, 4.9 | 4.9, 5.0, 4.8 | 2.0, 2.1, 2.0 |
+
+So the rate did not move. It is below the 7,800 to 8,600 of 0.4.0 above, which was not run again. Valkey's rate is as it was then, so the loss is probably real.
+
+A command costs 2.4 ms of CPU, and 0.8 of Valkey allows about 1.8. The command and its cell take 1.1 ms, against 1.05 for Valkey's worker. The peers take 1.28: the launcher's threads 0.44, C2 0.38 and the protocol thread 0.22. Of the launcher's part, about half is some 40 system calls, none over a tenth of it.
+
+These flags were tried at cc208347, three runs each, while a second pool ran on the machine's other half. That moved rates by a fifth, so none was adopted.
+
+| flags | a second |
+| --- | --- |
+| None | 5,039 to 5,436 |
+| C1 alone. No-ops lost a tenth. | 5,911 to 6,142 |
+| `InlineSmallCode=500`, `FreqInlineSize=80` | 5,632 to 5,977 |
+| Those, and no C2 for the launcher | 4,898 to 5,212 |
+| The C2 thread at nice 19 | 4,784 to 5,164 |
+
+On a new pool, the slowest starts had used most of their time before the runner was called. Tasks that a worker holds for the next free slot are not yet prepared, which might bring the slots to 95%.
