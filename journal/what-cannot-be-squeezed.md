@@ -67,12 +67,11 @@ The second also held a lane to 21 of its 80 slots when the delay was in the netw
 
 ## What is left
 
-At `c99603f`, 144 of seeds 1 to 1,000 fail, and 67 of the first 500. The five worst are 768, 608, 637, 585 and 552. We have traced those and about fifty others.
+At `c99603f`, 144 of seeds 1 to 1,000 fail, and 67 of the first 500. The five worst are 768, 608, 637, 585 and 552. We have traced those and about fifty others. Seed 637 was a wrong due: `--no-suspend` tasks counted beyond the sure share if their lane also needed scarce peers. With that mended, it and 211 pass; the thousand have not been run again.
 
 - **A lane whose only task is stranded.** It has nothing to start elsewhere, and 3% of one peer is less than its share. Seed 10 passed when we first kept it as a test, and failed for this reason once other changes had reshuffled the run. A story now tests what was mended.
 - **A trickle on scarce peers.** It gets the next thing that comes free, but one start that passes it by, in the 250 ms before gossip tells of it, can hold a GPU for minutes. The judge then excuses none of its later waits. Seeds 6, 19, 64 and 87.
 - **A limit that is nearly a peer's memory.** Such a task starts beside small borrowers. If it really uses that memory, the banker's rule pauses it until they end. Seeds 218, 298, 327 and 434.
 - **Wide tasks that cannot be slowed**, where gathering idles more than the judge allows, or too little. Seeds 37, 62, 335, 585 and 768. In 552, narrow tasks refill a wide one's memory each time that it ends, and gathering it again takes longer than the lane's credit can make up.
 - **The stricter reading.** A lane that runs many long tasks slowly finishes few of them in the window. Seeds 44 and 608, and `own-mix`.
-- **A lane with both `--no-suspend` tasks and tasks for scarce peers.** The scheduler counts the first as demand that other peers can meet, beyond the sure share. It then thinks the lane due far more than it can use, and the others less. Seed 637.
 - **A thousand busy lanes on a few peers.** Each round reads every waiting lane again, which was 72% of the simulator's time on 4 peers, and each start sets the speed of all of a peer's tasks.

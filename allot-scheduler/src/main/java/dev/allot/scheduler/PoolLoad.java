@@ -68,7 +68,7 @@ public final class PoolLoad {
         special.put(lane, lanes[lane].special.values());
       }
     }
-    Scarcity scarcity = new Scarcity(ring, special, lane -> lanes[lane].demand);
+    Scarcity scarcity = new Scarcity(ring, special, lane -> lanes[lane].demand, sure);
     double slots = (double) ring.slots();
     dues = scarcity.divide(tree, demand, slots);
 

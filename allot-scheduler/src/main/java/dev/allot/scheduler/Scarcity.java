@@ -34,6 +34,7 @@ final class Scarcity {
 
   private final Ring ring;
   private final IntToLongFunction allDemand;
+  private final SureShares sure;
   private final List<Limit> limits = new ArrayList<>();
 
   /** The slots of some peers, or their devices of one kind. */
@@ -136,9 +137,11 @@ final class Scarcity {
   Scarcity(
       Ring ring,
       Map<Integer, Collection<LanePartLoad.Demand>> demand,
-      IntToLongFunction allDemand) {
+      IntToLongFunction allDemand,
+      SureShares sure) {
     this.ring = ring;
     this.allDemand = allDemand;
+    this.sure = sure;
     Set<Resource> resources = new LinkedHashSet<>();
     for (Collection<LanePartLoad.Demand> parts : demand.values()) {
       for (LanePartLoad.Demand part : parts) {
@@ -239,17 +242,23 @@ final class Scarcity {
           double slots = 0;
           double held = 0;
           double use = 0;
+          long pinnedElsewhere = 0;
           for (LanePartLoad.Demand part : parts) {
             double cost = cost(part.shape(), resource);
             slots += cost > 0 ? (double) part.slots() : 0;
             held += cost > 0 ? (double) part.held() : 0;
             use += cost * part.slots();
+            pinnedElsewhere += cost == 0 && part.shape().pinned() ? part.slots() : 0;
           }
           if (slots > 0) {
+            long beyondSure = Math.max(0, pinnedElsewhere - sure.pinnedSlots(lane));
             lanes.put(
                 lane,
                 new Confined(
-                    lane, Math.max(0, allDemand.applyAsLong(lane) - slots), held, use / slots));
+                    lane,
+                    Math.max(0, allDemand.applyAsLong(lane) - slots - beyondSure),
+                    held,
+                    use / slots));
           }
         });
     String device = resource.device;

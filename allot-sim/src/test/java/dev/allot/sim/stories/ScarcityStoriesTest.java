@@ -79,6 +79,21 @@ class ScarcityStoriesTest {
   }
 
   @Test
+  void tasksThatMayNotBeSlowedAddOnlyTheSureShareToWhatALaneOfGpuTasksIsDue() {
+    Stage stage = new Stage(8, LANES, peers(1, 2, "gpu"), peers(3, 10));
+    stage.submit(100, sleep("train", 3_600_000).toBuilder().suspend(false).build());
+    stage.submit(100, sleep("train", 3_600_000, 0, 1, "gpu"));
+    stage.submit(100, sleep("eval", 3_600_000));
+    stage.world.runForMs(10_000);
+
+    // It is sure of 12 of the 32 slots, and there are 2 GPUs.
+    assertThat(stage.call(PoolApi::status).lanes())
+        .filteredOn(lane -> lane.lane().equals("train"))
+        .singleElement()
+        .satisfies(lane -> assertThat(lane.due()).isCloseTo(14, withinPercentage(1)));
+  }
+
+  @Test
   void aLaneThatMemoryKeepsWaitingIsToldSoAndIsStillDueItsShare() {
     Stage stage = heavyTasks();
     stage.submit(100, sleep("eval", 600_000));
