@@ -3,11 +3,10 @@
 import json
 import re
 import secrets
-from collections import Counter
-from collections.abc import Collection, Iterable, Iterator
-from dataclasses import replace
+from collections.abc import Iterable, Iterator
 from typing import NamedTuple
 
+from allot._job_sizes import with_job_sizes
 from allot._peer import Request
 from allot._transport import Attempts, Transport
 from allot.model import AllotError, Status, Submission, TaskRequest
@@ -19,57 +18,43 @@ _MAX_BYTES = 1 << 20
 
 
 def submit(transport: Transport, tasks: Iterable[TaskRequest]) -> list[Submission]:
-    outcomes: list[Submission] = []
+    outcomes: dict[int, Submission] = {}
     pool_serves = True
-    for bodies in _split(_with_job_sizes(tasks)):
-        batch = _Batch(len(outcomes), bodies)
+    for bodies in _split(with_job_sizes(tasks)):
+        batch = _Batch(sorted(bodies, key=lambda body: body.place))
         pool_serves = pool_serves and batch.send(transport)
-        outcomes += batch.outcomes
-    return outcomes
+        outcomes.update(zip(batch.places, batch.outcomes, strict=True))
+    return [outcomes[place] for place in range(len(outcomes))]
 
 
 def conflicts(transport: Transport, tasks: Iterable[TaskRequest]) -> list[int]:
     places: list[int] = []
-    first_index = 0
-    for bodies in _split(tasks):
+    for bodies in _split(enumerate(tasks)):
         request = {"tasks": [body.given.to_json() for body in bodies]}
         reply = transport.call("POST", "/v1/conflicts", request, harmless_if_late=True)
-        places += (first_index + place for place in reply["conflicts"])
-        first_index += len(bodies)
+        places += (bodies[index].place for index in reply["conflicts"])
     return places
-
-
-def _with_job_sizes(tasks: Iterable[TaskRequest]) -> Iterable[TaskRequest]:
-    """A job may take several requests, and nothing is to start after it before the last.
-
-    A generator is not counted, as its tasks might not fit in memory together.
-    """
-    counted = tasks if isinstance(tasks, Collection) else ()
-    members = {(t.lane, t.job, t.key or place) for place, t in enumerate(counted) if t.job}
-    sizes = Counter((lane, job) for lane, job, _ in members)
-    for task in tasks:
-        size = sizes[task.lane, task.job or ""]
-        yield replace(task, job_size=size) if size > 1 and task.job_size is None else task
 
 
 class _Body(NamedTuple):
     """A task as it is sent, with a random key if it was given none."""
 
+    place: int
     given: TaskRequest
     key: str
     json: str
 
     @staticmethod
-    def of(task: TaskRequest) -> "_Body":
+    def of(place: int, task: TaskRequest) -> "_Body":
         key = secrets.token_hex(_KEY_BYTES) if task.key is None else task.key
-        return _Body(task, key, json.dumps(task.to_json() | {"key": key}))
+        return _Body(place, task, key, json.dumps(task.to_json() | {"key": key}))
 
 
-def _split(tasks: Iterable[TaskRequest]) -> Iterator[list[_Body]]:
+def _split(tasks: Iterable[tuple[int, TaskRequest]]) -> Iterator[list[_Body]]:
     bodies: list[_Body] = []
     batch_bytes = 0
-    for task in tasks:
-        body = _Body.of(task)
+    for place, task in tasks:
+        body = _Body.of(place, task)
         task_bytes = len(body.json)
         if bodies and (len(bodies) == _MAX_TASKS or batch_bytes + task_bytes > _MAX_BYTES):
             yield bodies
@@ -81,8 +66,8 @@ def _split(tasks: Iterable[TaskRequest]) -> Iterator[list[_Body]]:
 
 
 class _Batch:
-    def __init__(self, first_index: int, bodies: list[_Body]) -> None:
-        self._first_index = first_index
+    def __init__(self, bodies: list[_Body]) -> None:
+        self.places = [body.place for body in bodies]
         self._bodies = bodies
         unsent = AllotError("unavailable", "not sent")
         self.outcomes = [Submission(body.key, "refused", error=unsent) for body in bodies]
@@ -124,7 +109,7 @@ class _Batch:
         """
         given = self._bodies[index].given
         if given.key is None and self.outcomes[index].status == "refused":
-            self._bodies[index] = _Body.of(given)
+            self._bodies[index] = _Body.of(self.places[index], given)
 
     def _record(self, index: int, latest: Submission) -> None:
         # A refusal speaks for one request only: an earlier one may have stored the task.
@@ -136,7 +121,7 @@ class _Batch:
         """A peer counts tasks from the start of its request, and the caller from its list's."""
         message = re.sub(
             r"^tasks\[(\d+)]",
-            lambda match: f"tasks[{self._first_index + sent[int(match[1])]}]",
+            lambda match: f"tasks[{self.places[sent[int(match[1])]]}]",
             error.message,
         )
         return AllotError(error.code, message)

@@ -35,7 +35,7 @@ class TaskRequest:
     `script` is the text of a file to run by its #! line; `command` then holds its arguments.
     `stdout` and `stderr` name files on the peer. `after` names jobs that must succeed first.
     `max_running` limits the task's job. `job_size` says how many tasks the job has in this lane,
-    so that nothing starts after a job that is still being sent.
+    which is needed only if it is sent by several calls of `submit`.
     """
 
     lane: str

@@ -2,24 +2,63 @@
 
 import json
 import unittest
+from typing import Any
 
 from allot import Client, TaskRequest
 from tests.fake_peer import FakePeer
 
 
 class JobSizesTest(unittest.TestCase):
-    def test_each_request_says_how_large_the_whole_job_is(self) -> None:
-        sizes: list[set[int]] = []
+    def setUp(self) -> None:
+        requests: list[list[dict[str, Any]]] = []
 
         class Peer(FakePeer):
             protocol_version = "HTTP/1.0"
 
             def do_POST(self) -> None:
                 tasks = json.loads(self.rfile.read(int(self.headers["Content-Length"])))["tasks"]
-                sizes.append({task["job_size"] for task in tasks})
+                requests.append(tasks)
                 self.reply({"tasks": [{"key": t["key"], "status": "accepted"} for t in tasks]})
 
+        self.requests = requests
+        self.client = Client(f"http://{Peer.serve(self)}", "token")
+
+    def missing_after_each_request(self, job: str) -> list[int]:
+        keys: set[str] = set()
+        size = 0
+        missing = []
+        for request in self.requests:
+            tasks = [task for task in request if task.get("job") == job]
+            keys.update(task["key"] for task in tasks)
+            size = max([size, len(keys), *(task.get("job_size", 0) for task in tasks)])
+            missing.append(size - len(keys))
+        return missing
+
+    def test_each_request_says_how_large_the_whole_job_is(self) -> None:
         steps = [TaskRequest("batch", sleep_ms=1, job="j")] * 10_000
         twice = [TaskRequest("batch", sleep_ms=1, job="j", key="twice")] * 2
-        Client(f"http://{Peer.serve(self)}", "token").submit(steps + twice)
+        self.client.submit(steps + twice)
+        sizes = [{task["job_size"] for task in request} for request in self.requests]
         self.assertEqual(sizes, [{10_001}] * 2)
+
+    def test_the_jobs_of_a_generator_lack_a_task_until_it_ends(self) -> None:
+        early = [("early", key) for key in ("a", "b", "a", "b")]
+        named = early + [(f"j{i % 2}", str(i)) for i in range(25_000)]
+        outcomes = self.client.submit(
+            TaskRequest("batch", sleep_ms=1, job=job, key=key) for job, key in named
+        )
+        self.assertEqual([outcome.key for outcome in outcomes], [key for _, key in named])
+        for job in ("early", "j0", "j1"):
+            self.assertEqual(self.missing_after_each_request(job), [1, 1, 0])
+
+    def test_a_task_is_not_sent_before_the_job_that_it_waits_for(self) -> None:
+        setup = TaskRequest("batch", sleep_ms=1, job="setup")
+        step = TaskRequest("batch", sleep_ms=1, job="steps", after=["setup"])
+        self.client.submit(iter([setup] + [step] * 10_001))
+        self.assertEqual(self.requests[0][0]["job"], "setup")
+        self.assertEqual({task["job_size"] for task in self.requests[0][1:]}, {10_001})
+
+    def test_a_short_generator_keeps_its_order(self) -> None:
+        jobs = ["x", "y", None, "y", "x"]
+        self.client.submit(TaskRequest("batch", sleep_ms=1, job=job) for job in jobs)
+        self.assertEqual([[task.get("job") for task in tasks] for tasks in self.requests], [jobs])

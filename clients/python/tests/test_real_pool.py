@@ -2,6 +2,7 @@
 
 import io
 import json
+from collections.abc import Iterator
 
 from allot import AllotError, Client, Task, TaskRequest
 from tests.local_pool import PoolTestCase
@@ -55,6 +56,25 @@ class RealPoolTest(PoolTestCase):
         self.assertEqual(self.client.why(link.id).cause, "after_job")
         self.client.submit([step])
         self.assertEqual(self.client.wait(link.id).state, "succeeded")
+
+    def test_a_link_waits_for_the_end_of_a_generator(self) -> None:
+        links: list[str] = []
+
+        def steps() -> Iterator[TaskRequest]:
+            yield from [TaskRequest("batch", sleep_ms=1, job="streamed")] * 3
+            # These fill a request, so the job's first tasks go out.
+            filler = TaskRequest("batch", ["true"], env={"FILL": "x" * 30_000})
+            yield from [filler] * 40
+            self.client.wait_for_job("batch", "streamed")
+            [link] = self.client.submit([TaskRequest("batch", sleep_ms=1, after=["streamed"])])
+            assert link.id is not None
+            links.append(link.id)
+            self.assertEqual(self.client.task(link.id, wait_s=1).state, "waiting")
+            yield TaskRequest("batch", sleep_ms=1, job="streamed")
+
+        self.client.submit(steps())
+        self.assertEqual(self.client.wait(links[0]).state, "succeeded")
+        self.assertEqual(self.client.wait_for_job("batch", "streamed")[0].succeeded, 4)
 
     def test_a_job_is_counted_and_its_failures_keep_their_requests(self) -> None:
         self.client.submit(TaskRequest("batch", [word], job="mixed") for word in ("true", "false"))
