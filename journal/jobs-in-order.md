@@ -34,6 +34,22 @@ job that is complete already.
 - **Finding cycles while waiting** would have each job of a chain walk the whole chain. Nothing can wait for a job that does not exist, so only a new
   wait of an existing job can close a cycle, and only that is followed, when it is sent. Two such requests at the same moment can still both pass.
 
+## Streams of unknown length
+
+A Python generator stated no size, so a link could start between two of its requests. The Java client takes only lists, and the command line counts
+its input first. Reading the whole generator first would start nothing until it ends. A size of one more than was sent can never be taken back, as the
+largest word counts. So the client holds back each job's latest task and counts it in the size. Tasks that wait for a job of the same stream are held
+too, since the pool may not know that job yet. The cost is that a stream of one-task jobs is sent only at its end.
+
+## Counts that outlast the retention
+
+A question kept the counts only while a task waited. Otherwise each shard dropped its part of a job with that part's last result, so `job wait` or a
+late link could miss a failure. Keeping failures for good would grow without bound and spoil a name for ever. Now `JobSweep` asks the job's shards, in
+every lane if it states `job_lanes`, and drops its part only when no part has an unfinished task, a result or a waiter. Nothing new is stored.
+
+The parts still go one by one. So those with failures go last, and a job of which only expired counts are left is not listed. Each expired part costs
+one read on each of the lane's shards, in questions of about 250 jobs. That cost is not measured.
+
 ## Figures
 
 Three peers of 500 slots on 6 cores of a 32-core machine with a load average of 37 to 50, one run each, with tasks that sleep 0 ms.

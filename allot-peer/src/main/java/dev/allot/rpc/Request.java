@@ -83,4 +83,7 @@ public sealed interface Request {
 
   /** Answered with {@link Response.WorkLeft}. */
   record ReadWork(int mostQueues) implements Request {}
+
+  /** As {@link AwaitJobs}, but it is answered at once and does not keep the jobs' counts. */
+  record PeekJobs(long laneVersion, List<JobRef> jobs) implements Request {}
 }

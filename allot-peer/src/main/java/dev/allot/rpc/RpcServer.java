@@ -144,6 +144,7 @@ public final class RpcServer {
               .allMatch(task -> task.lane() < known && meant(lanes.get(task.lane()), task, call));
       case Request.FindKeys find -> find.laneVersion() <= lanes.version();
       case Request.AwaitJobs await -> await.laneVersion() <= lanes.version();
+      case Request.PeekJobs peek -> peek.laneVersion() <= lanes.version();
       case Request.Retire retire -> retire.laneVersion() <= lanes.version();
       case Request.ListTasks list -> list.epoch() <= router.view().epoch();
       case Request.ReadCharges read -> read.laneVersion() <= lanes.version();
@@ -209,6 +210,8 @@ public final class RpcServer {
                   await.jobs(),
                   await.holdMs(),
                   jobs -> reply.accept(new Response.JobsProgress(jobs)));
+      case Request.PeekJobs peek ->
+          shard.awaited().peek(peek.jobs(), jobs -> reply.accept(new Response.JobsProgress(jobs)));
       case Request.ReportPermits permits ->
           shard
               .issuer()

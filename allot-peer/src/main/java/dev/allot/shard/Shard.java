@@ -15,6 +15,7 @@ import dev.allot.shard.claim.Claims;
 import dev.allot.shard.claim.WorkerOrders;
 import dev.allot.shard.cleanup.DeadLanes;
 import dev.allot.shard.cleanup.Expiry;
+import dev.allot.shard.cleanup.JobSweep;
 import dev.allot.shard.cleanup.Pace;
 import dev.allot.shard.job.AwaitedJobs;
 import dev.allot.shard.job.JobLimits;
@@ -142,6 +143,10 @@ public final class Shard {
 
   public AwaitedJobs awaited() {
     return awaited;
+  }
+
+  public JobSweep jobSweep() {
+    return expiry.sweep();
   }
 
   public JobLimits limits() {

@@ -15,11 +15,14 @@ import dev.allot.rpc.Response;
 import dev.allot.rpc.RpcClient;
 import dev.allot.shard.Tasks;
 import dev.allot.shard.job.JobPart;
+import dev.allot.shard.job.Remains;
 import dev.allot.task.TaskRules;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Counts and cancels the tasks of jobs. */
@@ -124,7 +127,17 @@ public final class JobCalls {
                 ApiError.Code.TOO_LARGE,
                 "job: there are too many jobs to list; name one, or a narrower lane"));
       } else {
-        reply.ok(byName.values().stream().map(JobPart::toJob).toList());
+        // The shards drop an expired job one by one, so what is left of it may not be whole.
+        Set<String> current =
+            byName.values().stream()
+                .filter(part -> part.remains() == Remains.CURRENT)
+                .map(part -> part.counts().job())
+                .collect(Collectors.toSet());
+        reply.ok(
+            byName.values().stream()
+                .filter(part -> current.contains(part.counts().job()))
+                .map(JobPart::toJob)
+                .toList());
       }
     }
   }

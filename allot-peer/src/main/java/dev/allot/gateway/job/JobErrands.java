@@ -26,6 +26,12 @@ public final class JobErrands {
   public void serve(Shard shard) {
     Scope term = shard.scope();
     shard
+        .jobSweep()
+        .askBy(
+            (jobs, onAnswer) ->
+                progress.peek(
+                    jobs, pass -> onAnswer.accept(pass.gap() == null ? pass.jobs() : null)));
+    shard
         .tasks()
         .gates()
         .watchWith(waiters -> new AfterWatch(shard, waiters, progress, router, term).start());

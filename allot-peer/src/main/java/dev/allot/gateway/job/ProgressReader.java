@@ -58,22 +58,33 @@ public final class ProgressReader {
    * is held ends early at a task that did not succeed.
    */
   void read(Collection<JobRef> jobs, long holdMs, Consumer<Pass> then) {
+    read(jobs, holdMs, true, then);
+  }
+
+  /** Unlike {@link #read}, it does not make the jobs keep their counts. */
+  void peek(Collection<JobRef> jobs, Consumer<Pass> then) {
+    read(jobs, 0, false, then);
+  }
+
+  private void read(Collection<JobRef> jobs, long holdMs, boolean awaited, Consumer<Pass> then) {
     if (jobs.isEmpty()) {
       then.accept(new Pass(Map.of(), null));
       return;
     }
     fresh.then(
         Reply.of(_ -> {}, error -> then.accept(new Pass(Map.of(), error))),
-        view -> new Reading(holdMs, then).ask(view.charter().lanes(), jobs));
+        view -> new Reading(holdMs, awaited, then).ask(view.charter().lanes(), jobs));
   }
 
   private final class Reading {
     private final long holdMs;
+    private final boolean awaited;
     private final Map<JobRef, JobProgress> sums = new LinkedHashMap<>();
     private final Countdown end;
     private @Nullable ApiError gap;
 
-    Reading(long holdMs, Consumer<Pass> then) {
+    Reading(long holdMs, boolean awaited, Consumer<Pass> then) {
+      this.awaited = awaited;
       this.holdMs = holdMs;
       end = new Countdown(1, () -> then.accept(new Pass(new LinkedHashMap<>(sums), gap)));
     }
@@ -91,7 +102,9 @@ public final class ProgressReader {
           (shard, asked) ->
               rpc.call(
                   shard,
-                  new Request.AwaitJobs(lanes.version(), asked, holdMs),
+                  awaited
+                      ? new Request.AwaitJobs(lanes.version(), asked, holdMs)
+                      : new Request.PeekJobs(lanes.version(), asked),
                   holdMs,
                   Response.JobsProgress.class,
                   answer -> {

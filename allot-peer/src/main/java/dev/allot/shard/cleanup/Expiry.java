@@ -10,7 +10,6 @@ import dev.allot.shard.ShardState;
 import dev.allot.shard.job.JobRows;
 import dev.allot.shard.result.ResultBlock;
 import dev.allot.shard.result.Results;
-import dev.allot.shard.store.QueueRow;
 import dev.allot.shard.store.RowKeys;
 import dev.allot.shard.store.ShardBatch;
 import dev.allot.task.TaskId;
@@ -33,12 +32,12 @@ public final class Expiry {
 
   private static final long MAX_CREDIT_BYTES = 32 << 20;
   private static final long LONGEST_REST_MS = 30_000;
-  private static final int RESTS_PER_SWEEP = 20;
 
   private final ShardState state;
   private final ShardBatch batch;
   private final Results results;
   private final JobRows jobs;
+  private final JobSweep sweep;
   private final Pace pace;
   private long keepMs;
   private long creditBytes;
@@ -49,17 +48,18 @@ public final class Expiry {
   private long oldestAgeMs;
 
   private long restUntilAgeMs;
-  private byte[] sweepFrom = firstQueue();
-  private long sweptToBlock;
-  private long sweepBeganAgeMs = -1;
-  private long nextSweepAgeMs;
 
   public Expiry(ShardState state, ShardBatch batch, Results results, JobRows jobs, Pace pace) {
     this.jobs = jobs;
+    sweep = new JobSweep(state, batch, jobs);
     this.pace = pace;
     this.state = state;
     this.batch = batch;
     this.results = results;
+  }
+
+  public JobSweep sweep() {
+    return sweep;
   }
 
   /** Call it with an empty batch, as it scans. */
@@ -70,7 +70,7 @@ public final class Expiry {
     creditedBytes = results.bytesRecorded();
     // Credit that was saved up while nothing was due would be spent in a burst.
     creditBytes = anyDue() ? Math.clamp(creditBytes + earned, 0, MAX_CREDIT_BYTES) : 0;
-    sweepQueues();
+    sweep.tick(restMs(), keepMs / 4);
     if (!stepping) {
       step();
     }
@@ -156,40 +156,5 @@ public final class Expiry {
             step();
           }
         });
-  }
-
-  /** A page of the jobs' counts, which are in order of name and so must all be looked at. */
-  private void sweepQueues() {
-    if (sweepBeganAgeMs < 0) {
-      boolean anyMayGo = state.firstBlock > sweptToBlock || jobs.anyOutlastResults;
-      if (!anyMayGo || state.ageMs < nextSweepAgeMs) {
-        return;
-      }
-      sweepBeganAgeMs = state.ageMs;
-      sweptToBlock = state.firstBlock;
-      jobs.anyOutlastResults = false;
-    }
-    List<Store.Row> rows =
-        batch.scan(sweepFrom, RowKeys.afterQueuesOf(Integer.MAX_VALUE), STEP_ROWS, STEP_BYTES);
-    for (Store.Row row : rows) {
-      QueueRow counts = Codec.PLAIN.decode(row.value(), QueueRow.class);
-      if (jobs.expired(counts)) {
-        batch.delete(row);
-      } else {
-        jobs.anyOutlastResults |= counts.lastBlock() < state.firstBlock;
-      }
-    }
-    if (rows.size() > 1) {
-      sweepFrom = rows.getLast().key();
-      return;
-    }
-    sweepFrom = firstQueue();
-    long tookMs = state.ageMs - sweepBeganAgeMs;
-    nextSweepAgeMs = state.ageMs + Math.clamp(RESTS_PER_SWEEP * tookMs, restMs(), keepMs / 4);
-    sweepBeganAgeMs = -1;
-  }
-
-  private static byte[] firstQueue() {
-    return RowKeys.queue(0, "", 0);
   }
 }

@@ -11,7 +11,7 @@ import java.util.function.Consumer;
 
 /**
  * Tells those who wait for jobs how far this shard's parts of them have got. A job that is asked
- * about keeps its counts, or one that outlasts the retention would lose its first tasks' outcomes.
+ * about keeps its counts, so that they are there for as long as a task waits for it.
  */
 public final class AwaitedJobs {
   private final ShardState state;
@@ -36,7 +36,7 @@ public final class AwaitedJobs {
       List<JobProgress> open =
           jobs.stream()
               .flatMap(job -> rows.openQueuesOf(job.lane(), job.job()).stream())
-              .map(queue -> JobProgress.of(queue.row()))
+              .map(queue -> rows.progressOf(queue.row()))
               .toList();
       return loop.nowMs() >= untilMs || settled(open);
     }
@@ -51,12 +51,18 @@ public final class AwaitedJobs {
 
   /** Answers once nothing of the jobs is unfinished here, or a task has failed, or in time. */
   public void ask(List<JobRef> jobs, long holdMs, Consumer<List<JobProgress>> reply) {
-    List<JobProgress> progress = read(jobs);
+    List<JobProgress> progress = read(jobs, true);
     if (holdMs == 0 || settled(progress)) {
       batch.afterCommit(() -> reply.accept(progress));
     } else {
       held.add(new Question(jobs, holdMs, reply));
     }
+  }
+
+  /** Answers at once, and does not make the jobs keep their counts. */
+  public void peek(List<JobRef> jobs, Consumer<List<JobProgress>> reply) {
+    List<JobProgress> progress = read(jobs, false);
+    batch.afterCommit(() -> reply.accept(progress));
   }
 
   public void tick() {
@@ -71,15 +77,17 @@ public final class AwaitedJobs {
         || parts.stream().allMatch(part -> part.succeeded() == part.tasks());
   }
 
-  private List<JobProgress> read(List<JobRef> jobs) {
+  private List<JobProgress> read(List<JobRef> jobs, boolean awaited) {
     List<JobProgress> progress = new ArrayList<>();
     for (JobRef job : jobs) {
       JobProgress sum = JobProgress.NONE;
       if (state.lanes.get(job.lane()).serial() == job.serial()) {
         for (JobRows.Cursor queues = rows.of(List.of(job.lane()), job.job()); !queues.done(); ) {
-          sum = queues.nextPage().stream().map(JobProgress::of).reduce(sum, JobProgress::plus);
+          sum = queues.nextPage().stream().map(rows::progressOf).reduce(sum, JobProgress::plus);
         }
-        rows.noteAwaited(job.lane(), job.job());
+        if (awaited) {
+          rows.noteAwaited(job.lane(), job.job());
+        }
       }
       progress.add(sum);
     }

@@ -59,7 +59,11 @@ public final class JobCounts {
       if (!row.key().job().isEmpty()) {
         Job counts = row.toJob(state.lanes.get(row.key().lane()).path());
         add(
-            new JobPart(counts, row.times(), running.getOrDefault(row.id(), JobPart.Running.NONE)),
+            new JobPart(
+                counts,
+                row.times(),
+                running.getOrDefault(row.id(), JobPart.Running.NONE),
+                jobs.remainsOf(row)),
             count.found());
       }
     }

@@ -4,7 +4,7 @@ import dev.allot.api.Job;
 import dev.allot.shard.queue.QueueTimes;
 
 /** Some of a job's tasks in one lane. */
-public record JobPart(Job counts, QueueTimes times, Running running) {
+public record JobPart(Job counts, QueueTimes times, Running running, Remains remains) {
   /** Of the tasks that are with workers. */
   public record Running(long suspended, long slowed) {
     static final Running NONE = new Running(0, 0);
@@ -20,7 +20,10 @@ public record JobPart(Job counts, QueueTimes times, Running running) {
 
   public JobPart plus(JobPart other) {
     return new JobPart(
-        counts.plus(other.counts), times.plus(other.times), running.plus(other.running));
+        counts.plus(other.counts),
+        times.plus(other.times),
+        running.plus(other.running),
+        remains.plus(other.remains));
   }
 
   /** The job as users see it, once every shard's part is in. */

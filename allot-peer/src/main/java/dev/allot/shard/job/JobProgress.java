@@ -11,10 +11,16 @@ import java.util.List;
  * @param awaited the jobs that some of its tasks still wait for
  */
 public record JobProgress(
-    long tasks, long succeeded, long unsuccessful, JobNotes notes, List<JobRef> awaited) {
-  public static final JobProgress NONE = new JobProgress(0, 0, 0, JobNotes.NONE, List.of());
+    long tasks,
+    long succeeded,
+    long unsuccessful,
+    JobNotes notes,
+    List<JobRef> awaited,
+    Remains remains) {
+  public static final JobProgress NONE =
+      new JobProgress(0, 0, 0, JobNotes.NONE, List.of(), Remains.NOTHING);
 
-  static JobProgress of(QueueRow queue) {
+  static JobProgress of(QueueRow queue, Remains remains) {
     long unsuccessful = queue.failed() + queue.cancelled() + queue.lost();
     boolean waits = !queue.gate().decided() && queue.succeeded() + unsuccessful < queue.tail();
     return new JobProgress(
@@ -22,7 +28,8 @@ public record JobProgress(
         queue.succeeded(),
         unsuccessful,
         queue.notes(),
-        waits ? queue.key().after() : List.of());
+        waits ? queue.key().after() : List.of(),
+        remains);
   }
 
   public JobProgress plus(JobProgress other) {
@@ -31,7 +38,8 @@ public record JobProgress(
         succeeded + other.succeeded,
         unsuccessful + other.unsuccessful,
         notes.merge(other.notes),
-        ImmutableSet.<JobRef>builder().addAll(awaited).addAll(other.awaited).build().asList());
+        ImmutableSet.<JobRef>builder().addAll(awaited).addAll(other.awaited).build().asList(),
+        remains.plus(other.remains));
   }
 
   /** Whether it has all the tasks that its sender meant to send, and each has succeeded. */

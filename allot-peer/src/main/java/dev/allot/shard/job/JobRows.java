@@ -63,11 +63,9 @@ public final class JobRows {
   public void shelve(TaskQueue queue) {
     byte[] key = shelfOf(queue.key().lane(), queue.key().job());
     QueueRow earlier = batch.get(key, QueueRow.class);
+    batch.put(key, earlier == null ? queue.row() : earlier.plus(queue.row()));
     // Under a short retention its results may be gone already, and the sweep with them.
-    if (!expired(queue.row())) {
-      batch.put(key, earlier == null ? queue.row() : earlier.plus(queue.row()));
-      anyOutlastResults |= queue.row().lastBlock() < state.firstBlock;
-    }
+    anyOutlastResults |= queue.row().lastBlock() < state.firstBlock;
     state.removeQueue(queue);
   }
 
@@ -86,10 +84,18 @@ public final class JobRows {
     }
   }
 
-  /** Whether counts may go: their results have, and no task has waited for their job for long. */
-  public boolean expired(QueueRow counts) {
-    return counts.lastBlock() < state.firstBlock
-        && !awaitedWithin(Math.max(LEAST_KEEP_AWAITED_MS, retentionMs), counts.notes());
+  public Remains remainsOf(QueueRow counts) {
+    long unsuccessful = counts.failed() + counts.cancelled() + counts.lost();
+    if (counts.succeeded() + unsuccessful < counts.tail()
+        || counts.lastBlock() >= state.firstBlock
+        || awaitedWithin(Math.max(LEAST_KEEP_AWAITED_MS, retentionMs), counts.notes())) {
+      return Remains.CURRENT;
+    }
+    return unsuccessful > 0 ? Remains.FAILURES : Remains.SUCCESSES;
+  }
+
+  JobProgress progressOf(QueueRow counts) {
+    return JobProgress.of(counts, remainsOf(counts));
   }
 
   private boolean awaitedWithin(long ms, JobNotes notes) {

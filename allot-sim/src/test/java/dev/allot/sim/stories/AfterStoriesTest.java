@@ -177,6 +177,44 @@ class AfterStoriesTest {
   }
 
   @Test
+  void aJobThatNothingWaitsForKeepsItsFailuresUntilAllOfItExpires() {
+    keepResultsFor("10s");
+    cancel(stage.submit(20, task("a", "compile", 600_000).build()));
+    stage.submit(40, task("a", "compile", 10).build());
+    submit(task("a", "compile", 900_000));
+    stage.world.runForMs(400_000);
+    stage.pool.host(1).machine().crash();
+    stage.pool.start(stage.pool.host(1));
+    stage.world.runForMs(200_000);
+
+    assertThat(stage.jobs("compile")).map(Job::succeeded).containsExactly(40L);
+    for (int second = 0; second < 3_000 && !stage.jobs("compile").isEmpty(); second++) {
+      assertThat(stage.jobs("compile")).allMatch(job -> job.cancelled() == 20);
+      stage.world.runForMs(1_000);
+    }
+    stage.world.runForMs(120_000);
+    submit(task("a", "compile", 10));
+    assertThat(stage.jobs("compile")).map(Job::cancelled).containsExactly(0L);
+  }
+
+  @Test
+  void aLateLinkIsCancelledByAnExpiredFailureInAnotherLaneOfItsJob() {
+    keepResultsFor("10s");
+    cancel(List.of(submit(task("b", "compile", 600_000).jobLanes(2))));
+    submit(task("a", "compile", 900_000).jobLanes(2));
+    stage.world.runForMs(600_000);
+
+    assertThat(stage.jobs("compile")).map(Job::cancelled).containsExactly(0L, 1L);
+    String link = submit(link("a", "compile"));
+    stage.world.runForMs(2_000);
+    assertThat(stage.task(link).state()).isEqualTo(Task.State.CANCELLED);
+  }
+
+  private void cancel(List<String> ids) {
+    ids.forEach(id -> stage.<Task>call((api, reply) -> api.cancel(id, reply)));
+  }
+
+  @Test
   void aResendGetsItsIdAfterTheJobHasExpired() {
     keepResultsFor("10s");
     stage.submit(1, task("a", "compile", 10).build());

@@ -1,0 +1,19 @@
+package dev.allot.shard.job;
+
+/**
+ * What is left of a job, or of a part of it. Shards drop their parts one by one, from the last of
+ * these kinds to the first, so that what is left of a job that failed never looks like a success.
+ */
+public enum Remains {
+  NOTHING,
+  /** Only counts, with a task that did not succeed. */
+  FAILURES,
+  /** Only counts, and in some part every task succeeded. */
+  SUCCESSES,
+  /** An unfinished task, a result, or a task that waits for it. No part may go. */
+  CURRENT;
+
+  public Remains plus(Remains other) {
+    return compareTo(other) >= 0 ? this : other;
+  }
+}
