@@ -148,6 +148,31 @@ Found in the first builds that slow:
 - `machine-never-returns` forced shards 8 s after a restart, when some were still coming back. It now waits until none does.
 - A logged speed of 0 was taken for a pause, and a count of lost tasks read only the first page of a listing.
 
+## Drawn mixes
+
+Every share that was checked from outside came from a story that someone had chosen. `drawn-mix` draws four peers and four lanes from its seed, runs real commands for 10 minutes,
+and works out the due itself. Twelve seeds ran on `65be58e`, four to a machine of 8 cores. The seven that failed ran again on `c99603f`, on a crowded machine of 32.
+
+| seeds | result |
+| --- | --- |
+| 2, 6, 8, 12, 14 | Within 5%. Before a mend, seed 8 gave a lane that needs a label 1.7 of its 3 slots. |
+| 9, 13 | Up to 9% and 6% short the first time, and within 5% the second. |
+| 1, 4 | A lane of whole-peer tasks is 9 to 12% short, both times. |
+| 15, 17 | Lanes are 6 to 14% short together, both times, so slots idle. |
+| 16 | A narrow lane gets twice its due, both times. The second time, the lane of whole-peer tasks that are never slowed got 4.4 of 7.3 slots. |
+
+Each of the five seeds that failed twice has whole-peer tasks of 0.3 to 1.5 s. Neither run had spare CPU, which adds to the gap between tasks.
+
+## Allowances that were narrowed
+
+| allowance | it excused | now |
+| --- | --- | --- |
+| Lenders may fill a peer for 30 s. | Any borrower at any time, in three scenarios. | Only while a wide or labelled task of another lane runs on that peer. |
+| A lane is repaid for 25 s. | Anything in that time. | The lane must have at least its due, and no slot may idle. |
+| A slow peer holds no replica. | A minute's wait before every check of the spread. | The wait is made only if the machine is short of CPU. Two scenarios on 8 cores often are. |
+
+The check of sure shares was wrong the other way: it ignored caps and the peers that a task fits, and so failed `cap-changes` and `memory-placement`.
+
 ## What it found
 
 On a shared 32-core machine with a load average of 40 to 200, which matters for the times.
@@ -156,6 +181,7 @@ On a shared 32-core machine with a load average of 40 to 200, which matters for 
 | --- | --- |
 | With no fault, equally busy peers kept giving up their shards to each other. | 3 to 8 epochs a second; in the same build, a failover of 9.9 s and a lane 16.7% under its share. Later builds: 0.3 to 0.4 s, and 1.0%. |
 | A peer on the small side of a split held submissions rather than refusing them. | No reply in 4 s, still 12 s into the split. Later builds refuse. |
+| The status blamed healthy peers for commands that fail everywhere. | Dozens of scenarios, once every status was judged. After two mends, none of 124. |
 | A lane took more than its `max_waiting`. | 52 of 50. |
 | An at-most-once command that a full disk kept from starting was recorded as failed. | Exit code 126, with no side effect. |
 | Failover after a silent death takes about the whole 3 s allowed. | 3.03 s and 3.25 s, of which 2.2 s and 2.7 s passed before suspicion. With quicker detection, 2.14 s. |
