@@ -122,3 +122,5 @@ A new fault does what SIGTERM does: the peers drain, and end their tasks within 
 
 - **A pool that nobody could speak for** (1182704, 1223823, 1224539, 1234999). Peers were shut down until two members were left, and both then lost their disks. The others said only that they were not members, though `allot recover` works on them. They now name the peers that they left the pool to, and that command.
 - **Charges on a day to come** (1230778). A worker's clock and its owner's were both two days ahead. A report with no end stopped at tomorrow, and left three results out. It now reads as far as it is asked.
+
+26,000 more seeds on nearby commits had one more of each kind, and one mistake of the checker's (20642 on `0cd17395`). A key had been used in three successive lanes of one name, and a resend gave one task two stories, of which only one got the result.

@@ -167,7 +167,12 @@ public final class TaskCheck {
       story.id = id;
       checkNotDenied(story);
     }
-    return id.equals(story.id) ? story : inLaterLane(story, id);
+    if (id.equals(story.id)) {
+      return story;
+    }
+    // What was sent again may itself be a later lane's task, and each id must have one story.
+    TaskStory first = requireNonNull(byKey.get(story.key()));
+    return id.equals(first.id) ? first : inLaterLane(first, id);
   }
 
   /** A resend makes a second task only in a new lane that has taken the name of the first one's. */
