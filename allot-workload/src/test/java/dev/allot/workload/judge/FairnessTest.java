@@ -176,6 +176,17 @@ class FairnessTest {
   }
 
   @Test
+  void aBusyMomentWithoutAStartDoesNotMakeALaneFarOff() {
+    Scene scene =
+        twoLanes("", "", "", 0).runs(0, "000011", 0, END, 0.5).runs(1, "11222", 0, END, 5);
+    scene.runs(1, "2", 0, 302, 5).runs(1, "2", 304, END, 5);
+    IntStream.rangeClosed(1, END)
+        .forEach(s -> scene.runs.cpuRead(Workload.micros(s), s == 303 ? 1 : 0.5));
+
+    assertThat(scene.report().lanes()).allMatch(lane -> Math.abs(lane.error()) < 0.01);
+  }
+
+  @Test
   void aFullCpuDoesNotExcuseHoldingBackLongTasks() {
     Scene scene = twoLanes("", "", "", 0).runs(0, "012", 0, END, 0.5).runs(1, "012", 0, END, 300);
     IntStream.rangeClosed(1, END).forEach(s -> scene.runs.cpuRead(Workload.micros(s), 1));
