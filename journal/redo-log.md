@@ -64,3 +64,19 @@ The next step would be to hold a lap's rows back from RocksDB, so that those whi
 
 Four peers on four machines, with journalled disks, all lost their power three times while eight clients submitted. All 27,275 accepted tasks were there afterwards, no store reported damage, and the ledger balanced.
 Those disks never write half a block, so torn records are tried only by `RedoLogTest` and by the black box's `torn-logs`.
+
+## 0.5.0 beside 0.4.0
+
+3b71660 and 253aa842 in turn, on an otherwise idle machine with 32 cores and no journal. `main-job` was cut to 36 s and `short-tasks` to 20 s, with windows of 16 and 8 s. No run had a violation.
+
+| | 0.4.0 | 0.5.0 |
+| --- | --- | --- |
+| `main-job`: median start wait, ms | 5.6, 5.5, 4.7 | 4.6, 4.6, 4.0 |
+| Its p99 | 14.1, 12.9, 12.3 | 11.6, 11.2, 10.0 |
+| Its worst share error | 2.7, 4.1, 5.8% | 10.1, 11.5, 12.2% |
+| `short-tasks`: thousands a second | 122.7, 121.6, 123.0 | 108.2, 106.1, 107.3 |
+| CPU a task, ms | 0.117, 0.111, 0.112 | 0.142, 0.142, 0.145 |
+| Its worst share error | 6.0, 5.4, 9.6% | 12.1, 8.9, 9.5% |
+
+Starts are quicker, but **short tasks are 13% slower and cost 27% more CPU**. [The fourth copy](four-disks.md) alone cost about a fifth more CPU when it was timed, so it is the likely cause of most of that.
+Shares over so short a window are further off than in 0.4.0. They were already so at c03224a8, before the redo log and the fourth copy; the cause was not looked for. The promise is for ten minutes, which these runs do not test.
