@@ -23,7 +23,7 @@ The price is that the hash of keys is now part of the interface, and is written 
 - **Past the home** (`e55c3c73`). A peer that is sent a second task for an owner within a minute dials that owner, and sends tasks directly once a message has got through. Answers still return through the home, as no start waits for them.
   An owner drops a submission that a later one has overtaken, so the peer changes over only when none is on its way through the home. `ShortcutStoriesTest` shows that the hop is gone. Its gain in time was not measured alone.
 - **One trip to the loop** (`cb7ce858`). A team's token was looked up on the protocol thread before the request was read, which made two more wake-ups. The HTTP thread now admits a token that the last view holds, and the loop checks it again with the call.
-  Trusting the copy alone would have let a token work for a moment after its revocation was answered. This gain was not measured alone either.
+  Trusting the copy alone would have let a token work for a moment after its revocation was answered. **It made no difference that we could measure.** On 8 peers whose commands kept 32 cores busy, the median acknowledgement took 5.4, 7.7 and 6.6 ms before, and 5.6, 6.8 and 15.7 after; the host was short of CPU in the last run. It should go if separate machines show no gain either.
 
 ## A waking team's acceptance
 

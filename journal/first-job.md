@@ -24,7 +24,17 @@ Three runs of each, in turn. Times are ms of CPU, and an owner's is that of the 
 | **And codecs built at the start, and a dry run of HTTP** (`37bbedd5`) | 48, 44, 37 | 13, 12, 11 | 16, 12, 14 |
 | After 60 more jobs, in one other run of `c03224a8` | 4 to 7 | 2 | 5 to 7 |
 
-The second row's HTTP thread is slower than the first's. We believe that the old codec had warmed the method handles that JSON still uses, but did not check. The dry run hides it.
+On a quiet machine of 32 cores, `blackbox/starts --sleep --job 64` then ran on 16 peers of 20 slots, three times each and in turn. Times are in ms.
+
+| | `ed3161bf` | `37bbedd5` |
+| --- | --- | --- |
+| The acknowledgement, in nine jobs | 64 to 88 | 30 to 54 |
+| The last start of the team's first job | 160, 111, 136 | 110, 114, 120 |
+| The last start of its second and third | 78 to 101 | 48 to 66 |
+
+The first job's launches took 36 to 67 ms at the median, probably as all 64 need new cells from one kernel.
+
+In the first table, the second row's HTTP thread is slower than the first's. We believe that the old codec had warmed the method handles that JSON still uses, but did not check. The dry run hides it.
 
 Warm code costs the same as before: a `TaskRequest` took 159 to 212 ns to encode and 322 to 411 to decode, against 143 to 213 and 325 to 457. We saw no change in a peer's CPU or memory in its first 20 s beyond the noise of about 20 MB.
 An accessor is defined in its record's nest, so records must be on the codec's own class path.
