@@ -16,16 +16,18 @@ The token goes only to a URL that the user gave, or to an HTTPS peer that the po
 
 Only single tasks are sent this way, as a job waits for all its owners anyway. `allot submit` uses the same client, but one call has no earlier reply to learn from. Keeping owners on disk would save 2 ms of its 220, so we did not.
 
+On [80 machines](eighty-machines.md), the Python client's median acknowledgement took 12.0 ms and its wait 16.7, against 14.1 and 17.6 for a plain client in the same run. They used different lanes, and so different owners.
+
 The price is that the hash of keys is now part of the interface, and is written in both clients. Stored keys had fixed it already.
 
 ## Plain HTTP clients
 
 - **Past the home** (`e55c3c73`). A peer that is sent a second task for an owner within a minute dials that owner, and sends tasks directly once a message has got through. Answers still return through the home, as no start waits for them.
-  An owner drops a submission that a later one has overtaken, so the peer changes over only when none is on its way through the home. `ShortcutStoriesTest` shows that the hop is gone. Its gain in time was not measured alone.
+  An owner drops a submission that a later one has overtaken, so the peer changes over only when none is on its way through the home. `ShortcutStoriesTest` shows that the hop is gone. Its gain in time was not measured alone. `BusyLinks` has since opened direct links between busy workers and owners, and the two should become one mechanism.
 - **One trip to the loop** (`cb7ce858`). A team's token was looked up on the protocol thread before the request was read, which made two more wake-ups. The HTTP thread now admits a token that the last view holds, and the loop checks it again with the call.
   Trusting the copy alone would have let a token work for a moment after its revocation was answered. **It made no difference that we could measure.** On 8 peers whose commands kept 32 cores busy, the median acknowledgement took 5.4, 7.7 and 6.6 ms before, and 5.6, 6.8 and 15.7 after; the host was short of CPU in the last run. It should go if separate machines show no gain either.
 
 ## A waking team's acceptance
 
 In 0.4.0, 29,000 tasks were accepted at 1,500 a second on 4,000 crowded peers. We profiled the simulator with 2,000 peers and 14,400 waking tasks. Placing took 3.6 s of CPU for 31,400 tasks, and more than half of that was walking the ring.
-With 1,000 peers, the first 8,000 placements took under three steps each. The last tasks of a lane that is due 90% of the pool were then sent and given back 30,000 times in 7 s, at some 700 steps each. So that cost comes at the end of a take-back, and does not explain a slow beginning. We changed nothing for it.
+With 1,000 peers, the first 8,000 placements took under three steps each. The last tasks of a lane that is due 90% of the pool were then sent and given back 30,000 times in 7 s, at some 700 steps each. So that cost comes at the end of a take-back, and does not explain a slow beginning. We changed nothing for it. On [4,000 peers](peak.md), a take-back of 27,600 slots has since taken 20 s, against a target of 10.
