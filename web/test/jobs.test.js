@@ -84,6 +84,8 @@ test("a task's key, job, command and output stay text", async (t) => {
   const page = await visit(t);
   await follow(page, "Jobs");
   await follow(page, HOSTILE);
+  // The list of jobs stays until the job has loaded.
+  await page.locator("tbody a").nth(1).waitFor({ state: "detached" });
   await page.locator("tbody a").click();
   await see(page, /Attempt 1 on \S+: exit code 3/);
   await see(fact(page, "Exit code"), "3");
