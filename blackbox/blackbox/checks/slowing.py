@@ -81,7 +81,8 @@ def steady_lanes_are_hardly_slowed(history: History) -> Iterator[str]:
 
 
 def _pool_sizes(history: History) -> list[float]:
-    return [call.reply["slots"] for call in history.replies("/v1/status")]
+    """A peer that knows no pool yet reports no slots."""
+    return [call.reply["slots"] for call in history.replies("/v1/status") if call.reply["slots"]]
 
 
 def _memory_lent_at(history: History, task: Json) -> float:
