@@ -28,9 +28,12 @@ final class LaneHistory {
     blockedAtMs.put(new Blocked(lane, shape), nowMs);
   }
 
-  /** The peers on which other lanes have lately found no room. */
-  BitSet wantedByOthers(int lane, Ring ring, long nowMs) {
+  void forgetOldBlocks(long nowMs) {
     blockedAtMs.values().removeIf(atMs -> nowMs - atMs > REMEMBERED_MS);
+  }
+
+  /** The peers on which other lanes have lately found no room. */
+  BitSet wantedByOthers(int lane, Ring ring) {
     BitSet places = new BitSet();
     blockedAtMs.keySet().stream()
         .filter(each -> each.lane != lane)

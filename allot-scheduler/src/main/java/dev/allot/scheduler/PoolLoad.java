@@ -72,15 +72,17 @@ public final class PoolLoad {
     double slots = (double) ring.slots();
     dues = scarcity.divide(tree, demand, slots);
 
+    history.forgetOldBlocks(nowMs);
     boolean anyBlocked = false;
     for (int lane = 0; lane < lanes.length; lane++) {
-      anyBlocked |= blocked(lane);
-      if (blocked(lane)) {
+      boolean blocked = blocked(lane);
+      anyBlocked |= blocked;
+      if (blocked) {
         for (Shape shape : lanes[lane].blocked) {
           history.blocked(lane, shape, nowMs);
         }
       }
-      if (blocked(lane) || due(lane) < demand[lane] * (1 - OFF)) {
+      if (blocked || due(lane) < demand[lane] * (1 - OFF)) {
         history.waited(lane, demand[lane], nowMs);
       }
     }
@@ -171,7 +173,7 @@ public final class PoolLoad {
       Shares contested = scarcity.divide(tree, back, slots).shares;
       for (int lane = 0; lane < lanes.length; lane++) {
         if (lanes[lane].debtor) {
-          keptFrom.put(lane, history.wantedByOthers(lane, ring, nowMs));
+          keptFrom.put(lane, history.wantedByOthers(lane, ring));
         }
         if (lanes[lane].debtor && contested.share(lane) < due(lane) * (1 - OFF)) {
           allowed[lane] = contested.share(lane);

@@ -251,8 +251,9 @@ final class RunQueue {
   private void rebalance(int lender) {
     promote();
     List<Tenant> sharing = unpaused(soft);
-    givenSlots = runningFirmSlots();
-    starvation.update(runningFirmSlots(), !sharing.isEmpty(), loop.nowMs());
+    int runningFirm = runningFirmSlots();
+    givenSlots = runningFirm;
+    starvation.update(runningFirm, !sharing.isEmpty(), loop.nowMs());
     double[] speeds = Speeds.of(sharing, slots - givenSlots);
     anySlowed = false;
     for (int i = 0; i < speeds.length; i++) {
