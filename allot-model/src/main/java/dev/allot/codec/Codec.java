@@ -37,7 +37,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Codec {
   /** Stands in every data folder. Raise it when an older release could misread what is stored. */
-  public static final int FORMAT_VERSION = 3;
+  public static final int FORMAT_VERSION = 4;
 
   public static final Codec PLAIN = new Codec(List.of());
 
