@@ -98,7 +98,7 @@ public final class Purse {
       return given;
     }
     // What the lane has already put in escrow becomes a loan.
-    long taken = Math.min(-units, deposits.sourceBalance() + rootMs());
+    long taken = Math.min(-units, raisableMs());
     long lacking = Math.max(0, taken - deposits.sourceBalance());
     loans.move(lacking);
     refunds.move(lacking);
@@ -111,9 +111,13 @@ public final class Purse {
     floatMs = Math.max(0, floatMs + delegate(-deposits.sourceBalance()));
   }
 
-  /** Whether the lane's units, with a loan from the root, cover this much. */
   public boolean canRaise(long units) {
-    return deposits.sourceBalance() + rootMs() >= units;
+    return raisableMs() >= units;
+  }
+
+  /** The lane's units, with all that the root could lend it. */
+  public long raisableMs() {
+    return deposits.sourceBalance() + rootMs();
   }
 
   /** Puts units in escrow, borrowing from the root what the lane lacks. */

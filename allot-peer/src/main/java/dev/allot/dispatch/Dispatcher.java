@@ -172,7 +172,7 @@ public final class Dispatcher {
       case DispatchMessage.AskForFunds request -> {
         OwnedShard donor = shards.get(request.donor());
         if (donor != null) {
-          donor.shard.guarded(() -> treasury.give(donor.shard, donor.neededSlots(), request));
+          donor.shard.guarded(() -> treasury.give(donor.shard, donor.need(), request));
         }
       }
       case DispatchMessage.AskForOffers request -> scheduler.hear(request.shard(), request.want());
@@ -253,6 +253,7 @@ public final class Dispatcher {
     if (!gossip.publish(report, scheduler.load().idle())) {
       hear();
     }
+    treasury.ration();
     loads.forEach(treasury::askIfLow);
     if (chores) {
       transfers.resend();

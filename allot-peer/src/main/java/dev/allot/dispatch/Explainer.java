@@ -117,7 +117,7 @@ final class Explainer {
           use(lane),
           behind(ahead));
     }
-    if (!owned.shard.backlogOf(lanePart).canFund(fit.width())) {
+    if (!owned.shard.backlogOf(lanePart).canFund()) {
       return say(
           Cause.NO_ALLOWANCE,
           "Shard %d has spent its allowance, and waits for the pool to mint more.",

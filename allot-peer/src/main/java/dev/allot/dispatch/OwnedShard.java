@@ -68,13 +68,14 @@ final class OwnedShard {
     }
   }
 
-  long neededSlots() {
-    long slots = 0;
+  ShardLoad.Need need() {
+    long running = 0;
+    long waiting = 0;
     for (Map.Entry<LanePart, ScheduledPart> entry : scheduledParts.entrySet()) {
-      slots +=
-          Math.round(entry.getKey().meter().heldSlots()) + entry.getValue().wantedSlots(_ -> true);
+      running += Math.round(entry.getKey().meter().heldSlots());
+      waiting += entry.getValue().wantedSlots(_ -> true);
     }
-    return Math.max(slots, (long) Math.ceil(sureSlots));
+    return new ShardLoad.Need(running, Math.max(waiting, (long) Math.ceil(sureSlots) - running));
   }
 
   /** Gives each lane part its tick, and reports on them all. */
@@ -98,7 +99,7 @@ final class OwnedShard {
         shard.freeMs(),
         floatsMs,
         charter.mint().mintedMs().get(shard.id()),
-        neededSlots(),
+        need(),
         lanes,
         permits.wants(this),
         charter.lanes().version(),

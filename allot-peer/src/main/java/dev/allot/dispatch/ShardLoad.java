@@ -10,7 +10,6 @@ import java.util.List;
  * @param freeMs its undelegated units
  * @param floatsMs those that its lanes keep ahead of need
  * @param mintedMs all that it had been minted when it reported
- * @param neededSlots the slots that it runs, or may have to start at once
  * @param lanes those with work, or that had some a moment ago
  * @param lanesVersion the version of the tree, and so of the caps, that it follows
  * @param spentMs all that it has ever charged
@@ -20,11 +19,14 @@ public record ShardLoad(
     long freeMs,
     long floatsMs,
     long mintedMs,
-    long neededSlots,
+    Need need,
     List<LanePartLoad> lanes,
     List<PermitWant> permitWants,
     long lanesVersion,
     long spentMs) {
+
+  /** The slots that a shard runs, and those that it may have to start at once. */
+  public record Need(long running, long waiting) {}
 
   /** Permits that the shard lacks under one limit. */
   public record PermitWant(Currency currency, float deadlineMs, long count) {}

@@ -3,7 +3,6 @@ package dev.allot.dispatch;
 import dev.allot.env.Loop;
 import dev.allot.ledger.Currency;
 import dev.allot.ledger.Mint;
-import dev.allot.ledger.Purse;
 import dev.allot.routing.Router;
 import dev.allot.shard.Shard;
 import dev.allot.view.Amendment;
@@ -19,6 +18,10 @@ import java.util.function.IntPredicate;
 
 /**
  * Keeps each shard's root in slot-time: from richer shards at once, and from the mint by rounds.
+ *
+ * <p>One of the two ways is always open. What shards keep from each other and what the mint counts
+ * of their floats add up to less than the rounds ahead. So while it mints nothing, some shard can
+ * give.
  */
 final class Treasury {
   // How long a shard's undelegated units would pay for the slots that it needs.
@@ -26,6 +29,10 @@ final class Treasury {
   private static final long DONOR_KEEPS_MS = 30_000;
   private static final long ASK_UP_TO_MS = 45_000;
 
+  private static final double MOST_ROUNDS_KEPT = 1.5;
+  private static final double MOST_ROUNDS_IN_FLOATS = 0.25;
+
+  private static final long LEAST_TRANSFER_MS = 1_000;
   private static final long ASK_EVERY_MS = 200;
 
   /** A new owner hears the others for this long before it judges that the pool is short. */
@@ -37,6 +44,7 @@ final class Treasury {
   private final Transfers transfers;
   private final Consumer<Amendment> propose;
   private final Map<Integer, Long> askedAtMs = new HashMap<>();
+  private Rations rations = Rations.IN_FULL;
   private long listeningSinceMs;
   private long lookedAtMs;
 
@@ -55,22 +63,29 @@ final class Treasury {
     lookedAtMs = loop.nowMs();
   }
 
+  /** Follows the needs that the shards in reach last reported. */
+  void ration() {
+    rations =
+        Rations.of(
+            loadTable.shards().stream().map(posted -> posted.load.need()).toList(),
+            MOST_ROUNDS_KEPT * (double) Mint.roundMs(router.view().slots()) / DONOR_KEEPS_MS);
+  }
+
   void askIfLow(ShardLoad load) {
     int shard = load.shard();
     long freeMs = load.freeMs();
-    long neededSlots = load.neededSlots();
     Long lastMs = askedAtMs.get(shard);
-    if (freeMs >= ASK_BELOW_MS * (neededSlots + 1)
+    if (freeMs >= enoughFor(ASK_BELOW_MS, load.need())
         || (lastMs != null && loop.nowMs() - lastMs < ASK_EVERY_MS)) {
       return;
     }
     askedAtMs.put(shard, loop.nowMs());
-    long lacking = ASK_UP_TO_MS * (neededSlots + 1) - freeMs;
+    long lacking = enoughFor(ASK_UP_TO_MS, load.need()) - freeMs;
     List<LoadTable.Posted> donors = loadTable.shards();
-    donors.sort(Comparator.<LoadTable.Posted>comparingLong(Treasury::surplus).reversed());
+    donors.sort(Comparator.<LoadTable.Posted>comparingLong(this::surplus).reversed());
     for (LoadTable.Posted donor : donors) {
       long units = Math.min(lacking, surplus(donor));
-      if (units >= Purse.DEPOSIT_MS && donor.load.shard() != shard) {
+      if (units >= LEAST_TRANSFER_MS && donor.load.shard() != shard) {
         router.send(
             router.ownerOf(donor.load.shard()),
             new DispatchMessage.AskForFunds(donor.load.shard(), shard, units));
@@ -80,8 +95,8 @@ final class Treasury {
     }
   }
 
-  void give(Shard donor, long neededSlots, DispatchMessage.AskForFunds request) {
-    long units = Math.min(request.units(), surplus(donor.freeMs(), neededSlots));
+  void give(Shard donor, ShardLoad.Need need, DispatchMessage.AskForFunds request) {
+    long units = Math.min(request.units(), surplus(donor.freeMs(), need));
     if (units > 0 && donor.writable()) {
       transfers.pay(donor, Currency.SLOT_TIME, request.shard(), units);
     }
@@ -100,15 +115,18 @@ final class Treasury {
     Mint mint = router.view().charter().mint();
     long roundMs = Mint.roundMs(router.view().slots());
     long freeMs = reachable.stream().mapToLong(posted -> freeMs(posted.load, mint)).sum();
-    long floatsMs = reachable.stream().mapToLong(posted -> posted.load.floatsMs()).sum();
+    long floatsMs =
+        Math.min(
+            (long) (MOST_ROUNDS_IN_FLOATS * (double) roundMs),
+            reachable.stream().mapToLong(posted -> posted.load.floatsMs()).sum());
     if (freeMs + floatsMs >= Mint.ROUNDS_AHEAD * roundMs) {
       return;
     }
     double allSlots =
-        reachable.stream().mapToDouble(posted -> (double) (posted.load.neededSlots() + 1)).sum();
+        reachable.stream().mapToDouble(posted -> rations.slots(posted.load.need())).sum();
     List<Long> needs = new ArrayList<>(Collections.nCopies(mint.mintedMs().size(), 0L));
     for (LoadTable.Posted posted : reachable) {
-      long fairMs = (long) ((freeMs + roundMs) * ((posted.load.neededSlots() + 1) / allSlots));
+      long fairMs = (long) ((freeMs + roundMs) * (rations.slots(posted.load.need()) / allSlots));
       needs.set(posted.load.shard(), Math.max(0, fairMs - freeMs(posted.load, mint)));
     }
     propose.accept(new CharterAmendment.Minted(mint.nextRound(needs, router.view().slots())));
@@ -132,11 +150,15 @@ final class Treasury {
     return load.freeMs() + mint.mintedMs().get(load.shard()) - load.mintedMs();
   }
 
-  private static long surplus(LoadTable.Posted posted) {
-    return surplus(posted.freeMs, posted.load.neededSlots());
+  private long surplus(LoadTable.Posted posted) {
+    return surplus(posted.freeMs, posted.load.need());
   }
 
-  private static long surplus(long freeMs, long neededSlots) {
-    return freeMs - DONOR_KEEPS_MS * (neededSlots + 1);
+  private long surplus(long freeMs, ShardLoad.Need need) {
+    return freeMs - enoughFor(DONOR_KEEPS_MS, need);
+  }
+
+  private long enoughFor(long timeMs, ShardLoad.Need need) {
+    return (long) ((double) timeMs * rations.slots(need));
   }
 }

@@ -37,8 +37,11 @@ public interface Backlog {
 
   long waitingTasks();
 
-  /** Whether a claim of this many slots could be paid for and stored now. */
-  boolean canFund(int slots);
+  /**
+   * Whether a claim could be given a deposit and stored now. A wide task's may be short, as shards
+   * cannot all keep a whole one; it is topped up once the task counts as running.
+   */
+  boolean canFund();
 
   /** Tells a run's worker its standing, with a top-up unless that is 0. */
   void renew(Run run, Standing standing, long topUpMs);

@@ -406,6 +406,6 @@ public final class ScheduledPart {
         && (Deadlines.pays(deadlineMs(line)) || !pool.load().barred(lane))
         && !meter.windowFull()
         && (meter.heldSlots() < pace.mostSlots() || !queuesForCpu())
-        && backlog.canFund(slots);
+        && backlog.canFund();
   }
 }

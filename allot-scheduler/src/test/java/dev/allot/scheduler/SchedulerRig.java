@@ -142,7 +142,7 @@ final class SchedulerRig implements Scheduler.Outbox {
     }
 
     @Override
-    public boolean canFund(int slots) {
+    public boolean canFund() {
       called();
       return true;
     }

@@ -83,14 +83,15 @@ public final class Claims {
     this.loop = loop;
   }
 
-  /** Gives a queue's next task to a worker, with a deposit that the shard must have. */
+  /** Gives a queue's next task to a worker, with as much of a deposit as the shard can raise. */
   public void grant(
       TaskQueue queue, PeerId worker, int slots, Standing standing, Urgency urgency, long offer) {
     OpenTask task = backlog.take(queue);
     Claim waiting = requireNonNullElse(state.claims.get(task.ref()), Claim.first(task.ref()));
     Member member = router.view().member(worker);
     String host = member == null ? null : member.host();
-    long allowanceMs = Retries.atMostOnce(task.request()) ? 0 : slots * Purse.FIRST_ALLOWANCE_MS;
+    long wantedMs = Retries.atMostOnce(task.request()) ? 0 : slots * Purse.FIRST_ALLOWANCE_MS;
+    long allowanceMs = Math.min(wantedMs, queue.lanePart.purse().raisableMs());
     Claim claim =
         waiting.granted(state.nextClaim++, worker, host, slots, allowanceMs, loop.wallMs());
     queue.lanePart.purse().deposit(claim.allowanceMs());
@@ -123,10 +124,11 @@ public final class Claims {
   }
 
   /** Its worker hears of a top-up once that is committed, so it never spends what was not given. */
-  public void renew(Run run, Standing standing, long topUpMs) {
+  public void renew(Run run, Standing standing, long wantedMs) {
     Claim claim = claimOf(run.task());
     Purse purse = state.queueOf(run.task()).lanePart.purse();
-    boolean paid = topUpMs > 0 && !inArrears() && purse.canRaise(topUpMs);
+    long topUpMs = Math.min(wantedMs, purse.raisableMs());
+    boolean paid = topUpMs > 0 && !inArrears();
     if (paid) {
       purse.deposit(topUpMs);
       claim = claim.holding(claim.allowanceMs() + topUpMs, claim.slots());

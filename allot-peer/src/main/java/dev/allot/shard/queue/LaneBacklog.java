@@ -70,11 +70,11 @@ public final class LaneBacklog implements Backlog {
   }
 
   @Override
-  public boolean canFund(int slots) {
+  public boolean canFund() {
     return batch.writable()
         && log.room().atLeast(Room.LOW)
         && claims.mayGrant()
-        && lanePart.purse().canRaise(slots * Purse.FIRST_ALLOWANCE_MS);
+        && lanePart.purse().canRaise(Purse.DEPOSIT_MS);
   }
 
   @Override

@@ -55,6 +55,6 @@ class GossipStoriesTest {
         new LanePartLoad(
             lane, serving, 1, 1, 0, -1, 0, 1, List.of(), 0, 0, 0, false, false, false, null,
             List.of());
-    return new ShardLoad(shard, 0, 0, 0, 1, List.of(part), List.of(), 1, 0);
+    return new ShardLoad(shard, 0, 0, 0, new ShardLoad.Need(1, 0), List.of(part), List.of(), 1, 0);
   }
 }
