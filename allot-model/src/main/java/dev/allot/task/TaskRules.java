@@ -210,7 +210,7 @@ public final class TaskRules {
           + " characters, and the limit is "
           + MAX_CHARS;
     }
-    return null;
+    return LaunchLimits.problem(task);
   }
 
   /** The characters of the parts that can be large. */

@@ -3,8 +3,12 @@ package dev.allot.task;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.allot.api.TaskRequest;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -18,6 +22,27 @@ class TaskRulesTest {
     assertThat(TaskRules.problem(echo().env(Map.of("a=b", "")).build())).startsWith("env:");
     assertThat(TaskRules.problem(echo().cwd("/a\0").build())).startsWith("cwd:");
     assertThat(TaskRules.problem(echo().key("a\0").build())).startsWith("key:");
+  }
+
+  @Test
+  void whatNoPeerCouldStartIsRefused() {
+    String longest = "x".repeat(LaunchLimits.MAX_WORD_BYTES);
+    String folders =
+        IntStream.rangeClosed(0, LaunchLimits.MAX_PATH_FOLDERS)
+            .mapToObj(Integer::toString)
+            .collect(Collectors.joining(":"));
+    List<String> many = new ArrayList<>(Collections.nCopies(LaunchLimits.MAX_WORDS + 1, ""));
+    many.set(0, "echo");
+
+    assertThat(TaskRules.problem(echo().command(List.of("echo", longest)).build())).isNull();
+    assertThat(TaskRules.problem(echo().command(List.of("echo", longest + "x")).build()))
+        .startsWith("command: Linux takes no word");
+    assertThat(TaskRules.problem(echo().command(many).build())).startsWith("command:");
+    assertThat(TaskRules.problem(echo().env(Map.of("A", "日".repeat(50_000))).build()))
+        .startsWith("env: Linux takes no variable");
+    assertThat(TaskRules.problem(echo().env(Map.of("PATH", folders)).build()))
+        .startsWith("env: PATH");
+    assertThat(TaskRules.problem(echo().cwd("/a".repeat(2_048)).build())).startsWith("cwd:");
   }
 
   @Test

@@ -10,10 +10,12 @@ import dev.allot.exec.linux.FileStatus;
 import dev.allot.exec.linux.Linux;
 import dev.allot.exec.linux.Syscall;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -76,10 +78,13 @@ final class SharedMemory {
     }
     lastClean = Stamp.of(Path.of("/proc/" + firstPid + "/root" + FOLDER));
     FileStatus status = lastClean.status();
-    try {
-      return status == null
-          || (status.mode() == MODE && Folders.list(lastClean.path()).size() == shared.size());
-    } catch (IOException _) {
+    if (status == null || status.mode() != MODE) {
+      return status == null;
+    }
+    // A task can leave more names than the peer has memory for.
+    try (Stream<Path> entries = Files.list(lastClean.path())) {
+      return entries.limit(shared.size() + 1L).count() == shared.size();
+    } catch (IOException | UncheckedIOException _) {
       return false;
     }
   }

@@ -4,6 +4,7 @@ package dev.allot.exec.run;
 public final class CannotRun extends Exception {
   static final int CODE = 126;
   static final int NOT_FOUND_CODE = 127;
+  private static final int KEPT_AT_EACH_END = 500;
   private static final long serialVersionUID = 1;
 
   private final int code;
@@ -13,8 +14,18 @@ public final class CannotRun extends Exception {
   }
 
   CannotRun(int code, String reason) {
-    super(reason, null, false, false);
+    super(shortened(reason), null, false, false);
     this.code = code;
+  }
+
+  /** It can quote a task's own words, between what failed and why. */
+  private static String shortened(String reason) {
+    int[] points = reason.codePoints().toArray();
+    return points.length <= 2 * KEPT_AT_EACH_END
+        ? reason
+        : new String(points, 0, KEPT_AT_EACH_END)
+            + "..."
+            + new String(points, points.length - KEPT_AT_EACH_END, KEPT_AT_EACH_END);
   }
 
   int code() {

@@ -13,10 +13,12 @@ import dev.allot.exec.linux.CallList;
 import dev.allot.exec.linux.Libc;
 import dev.allot.exec.linux.Linux;
 import dev.allot.exec.linux.Syscall;
+import dev.allot.task.LaunchLimits;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +27,11 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Command {
   private static final String SHELL = "/bin/sh";
+
+  /** The shell finds the file again by itself, so one array of words serves every candidate. */
+  private static final List<String> BY_SHELL = List.of(SHELL, "-c", "exec \"$0\" \"$@\"");
+
+  private static final int MAX_NAME_CHARS = 255;
 
   private record Step(CallList.Call call, String purpose) {}
 
@@ -135,26 +142,24 @@ public final class Command {
     List<String> variables = new ArrayList<>();
     environment.forEach((name, value) -> variables.add(name + "=" + value));
     int variablesAt = list.texts(variables);
-    long[] pointers = new long[words.size() + 2];
-    pointers[0] = list.text(SHELL);
-    for (int i = 0; i < words.size(); i++) {
-      pointers[i + 1] = list.text(words.get(i));
-    }
-    int arguments = list.words(pointers) + Long.BYTES;
+    int shellWords = list.texts(Stream.concat(BY_SHELL.stream(), words.stream()).toList());
+    int arguments = shellWords + BY_SHELL.size() * Long.BYTES;
     int noHeader = list.words(-Linux.ENOEXEC);
+    CallList.Label byShell = new CallList.Label();
     for (String file : files()) {
       CallList.Label next = new CallList.Label();
-      pointers[1] = list.text(file);
-      CallList.Call exists = list.call(Syscall.FACCESSAT, Linux.AT_FDCWD, pointers[1]).ifLess(next);
-      CallList.Call exec = list.call(Syscall.EXECVE, pointers[1], arguments, variablesAt);
-      exec.comparedWith(noHeader).ifLess(next).ifGreater(next);
+      int path = list.text(file);
+      CallList.Call exists = list.call(Syscall.FACCESSAT, Linux.AT_FDCWD, path).ifLess(next);
+      CallList.Call exec = list.call(Syscall.EXECVE, path, arguments, variablesAt);
+      // The shell would take such a name for an option.
+      exec.comparedWith(noHeader).ifEqual(words.getFirst().startsWith("-") ? next : byShell);
       candidates.add(new Candidate(exists, exec));
-      CallList.Call shell =
-          list.call(Syscall.EXECVE, pointers[0], list.words(pointers), variablesAt);
-      shell.then(failed);
-      steps.add(new Step(shell, "cannot run " + file + " with " + SHELL));
       list.mark(next);
     }
+    list.call(Syscall.GETPID).then(failed);
+    list.mark(byShell);
+    CallList.Call shell = list.call(Syscall.EXECVE, list.text(SHELL), shellWords, variablesAt);
+    steps.add(new Step(shell, "cannot run " + words.getFirst() + " with " + SHELL));
   }
 
   private List<String> files() {
@@ -162,9 +167,11 @@ public final class Command {
     if (program.contains("/") || program.isEmpty()) {
       return List.of(program);
     }
-    return Splitter.on(':')
-        .splitToStream(requireNonNull(environment.get("PATH")))
-        .map(entry -> (entry.isEmpty() ? "." : entry) + "/" + program)
+    if (program.length() > MAX_NAME_CHARS) {
+      return List.of();
+    }
+    return LaunchLimits.foldersOf(requireNonNull(environment.get("PATH")))
+        .map(entry -> entry + "/" + program)
         .toList();
   }
 
@@ -192,8 +199,8 @@ public final class Command {
             refusal + (exec == -Linux.ENOENT ? "its interpreter is missing" : describe(exec)));
       }
     }
-    long exists = reply.of(candidates.getFirst().exists());
-    if (program.contains("/") && exists != -Linux.ENOENT && exists != -Linux.ENOTDIR) {
+    long exists = program.contains("/") ? reply.of(candidates.getFirst().exists()) : -Linux.ENOENT;
+    if (exists != -Linux.ENOENT && exists != -Linux.ENOTDIR) {
       return new CannotRun(refusal + describe(exists));
     }
     return new CannotRun(CannotRun.NOT_FOUND_CODE, "command not found: " + program);

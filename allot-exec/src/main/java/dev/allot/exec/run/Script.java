@@ -13,12 +13,22 @@ public record Script(String text) {
 
   public static Script of(String sent) {
     String text = sent.startsWith("\uFEFF") ? sent.substring(1) : sent;
-    if (!text.contains("\n")) {
-      // With old Mac line ends, all of it would be the #! line, and it would succeed unrun.
-      return new Script(text.replace('\r', '\n'));
+    if (hasMacLines(text)) {
+      return new Script(text.replace("\r\n", "\n").replace('\r', '\n'));
     }
     boolean windowsLines = text.startsWith("\r\n", text.indexOf('\n') - 1);
     return new Script(windowsLines ? text.replace("\r\n", "\n") : text);
+  }
+
+  /**
+   * Left as they are, the first line would swallow the rest, which would succeed unrun. A carriage
+   * return in a command among Unix lines may be meant.
+   */
+  private static boolean hasMacLines(String text) {
+    String firstLine = Splitter.on('\n').limit(2).splitToList(text.strip()).getFirst();
+    boolean broken = firstLine.stripTrailing().contains("\r");
+    return !text.contains("\n")
+        || (broken && (firstLine.startsWith("#") || firstLine.equals(text.strip())));
   }
 
   /**

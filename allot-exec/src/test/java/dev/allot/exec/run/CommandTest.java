@@ -13,14 +13,17 @@ import dev.allot.exec.Folders;
 import dev.allot.exec.RunnerCase;
 import dev.allot.exec.TestRunner;
 import dev.allot.exec.output.OutputFile;
+import dev.allot.task.LaunchLimits;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Base64;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -63,11 +66,51 @@ public class CommandTest extends RunnerCase {
   }
 
   @Test
+  void manyArgumentsOnALongPathCostTheirSumAndNotTheirProduct() throws IOException {
+    Path bin = Folders.create(folder.resolve("bin"), "rwxr-xr-x");
+    Folders.replace(bin.resolve("count"), "printf %s $#", "rwxr-xr-x");
+    String missing =
+        IntStream.range(1, LaunchLimits.MAX_PATH_FOLDERS)
+            .mapToObj(number -> "/m" + number + ":")
+            .collect(Collectors.joining());
+    Map<String, String> env = Map.of("PATH", missing + "/m1:".repeat(20_000) + bin);
+    List<String> words = new ArrayList<>(Collections.nCopies(36_001, "a"));
+
+    words.set(0, "count");
+    assertEnded(peer.run(request(words, env, null, null)), 0, "36000");
+    for (int letters : new int[] {255, 100_000}) {
+      words.set(0, "x".repeat(letters));
+      Runner.Exit exit = peer.run(request(words, env, null, null));
+      assertThat(exit.code()).isEqualTo(127);
+      assertThat(exit.reason()).startsWith("command not found: x").hasSizeLessThan(2_000);
+    }
+  }
+
+  @Test
+  void theLargestCommandsThatAreAcceptedRun() {
+    String longest = "x".repeat(LaunchLimits.MAX_WORD_BYTES);
+    List<String> most = new ArrayList<>(Collections.nCopies(LaunchLimits.MAX_WORDS, ""));
+    most.set(0, "true");
+
+    assertEnded(peer.run(request(List.of("true", longest), null, null, null)), 0, "");
+    Map<String, String> env = Map.of("A", longest.substring(2));
+    assertEnded(peer.run(request(List.of("true"), env, null, null)), 0, "");
+    most.replaceAll(word -> word.isEmpty() ? "日" : word);
+    assertEnded(peer.run(request(most, null, null, null)), 0, "");
+  }
+
+  @Test
   void aScriptRunsByItsFirstLineAndLeavesTheInputFree() {
     String body = "ls -A; cat; printf '%s|' \"$@\"\nfalse\necho not reached\n";
     assertEnded(script("#!/bin/sh -e\n" + body), 1, "in|a b|");
     assertEnded(script("\uFEFF#! /bin/sh -e \r\n" + body.replace("\n", "\r\n")), 1, "in|a b|");
     assertEnded(script("#!/bin/sh -e\r" + body.replace("\n", "\r")), 1, "in|a b|");
+    assertEnded(script("#!/bin/sh -e\r" + body.replace("\n", "\r") + "\n"), 1, "in|a b|");
+    assertEnded(script("# a note\rprintf ran\rexit 3\n"), 3, "ran");
+    assertEnded(script("printf ran\rexit 3\r\n"), 3, "ran");
+    assertEnded(script("#!/bin/sh\rprintf ran\nexit 3\n"), 3, "ran");
+    assertEnded(script("#!/bin/sh\nprintf 'a\rb'\n"), 0, "a\rb");
+    assertEnded(script("printf 'a\rb'\nexit 3\n"), 3, "a\rb");
     assertEnded(script("[[ $1 == 'a b' ]] && printf bash"), 0, "bash");
     assertThat(script("#!/no/such\n").reason()).isEqualTo("command not found: /no/such");
     assertEnded(peer.sh("test ! -e ../script"), 0, "");

@@ -1,0 +1,27 @@
+# One valid command ended every peer that took it
+
+Ids: tasks-22 and tasks-14. A model tester of running commands found both.
+
+**How it showed.** `true` with 36,000 arguments and a `PATH` of 50,000 entries is 170 KB, and was accepted. The peer that took it ran out of heap. The task then went
+to the next peer. Milder commands failed with 126 after they had been accepted: 35,000 arguments on a `PATH` of 46 folders, and one variable of 140,000 bytes.
+
+**Cause.** The launcher cannot build strings, so the peer sends it one `execve` for each folder of `PATH`. A file with no header is run by `/bin/sh`, whose array of words
+names that file, so each folder got a copy of all the arguments. Each also got a copy of the program's name. Whether the list fitted was asked only after it was built.
+Nothing checked Linux's own bounds when the task was sent.
+
+**Fix.** All folders share one array. A file with no header goes to `sh -c 'exec "$0" "$@"'`, which finds it again by itself. A folder is tried once, and a name that no
+file can have is not looked for, so a launch of a task that is already stored takes about 20 MB at worst. `LaunchLimits` refuses, when the task is sent, a word or variable
+of 128 KiB, over 150,000 of them, a `cwd` beyond `PATH_MAX` and a `PATH` of over 4,096 folders. A reason that quotes a task's words is cut to 1,000 characters.
+
+| other option | why not |
+| --- | --- |
+| Throw as soon as the list outgrows the launcher | It saves the peer, but the command with 46 folders still fails. |
+| Write the file's address into the array in the launcher | It has no instruction that copies a word. `set_robust_list` and `get_robust_list` would do it, but nobody could read that. |
+| Search `PATH` in the peer | The task has other rights and other mounts. |
+
+**The same mistake elsewhere.** After each task the peer read all the names in its `/dev/shm` into a list, to count them. It now stops at the first one too many.
+That was found by reading, and has no test, as it takes millions of files to show.
+
+**Cost.** A headerless script whose name begins with `-` now fails with 126.
+
+**Tests.** `CommandTest.manyArgumentsOnALongPathCostTheirSumAndNotTheirProduct`, `theLargestCommandsThatAreAcceptedRun` and `TaskRulesTest.whatNoPeerCouldStartIsRefused`.
