@@ -6,12 +6,17 @@
  * the empty batch that starts term t, and bit 2t+1 the batch that a client is told about. Each
  * message is one step that may come at any later time, or never, and the owners of old terms keep
  * running. Any peer may restart at any time, and up to LOSSES of them come back with an old or an empty disk.
+ *
+ * With ADDRESSES, a restarted peer may also be anywhere. Any other peer may then answer at its old
+ * address, and so may a new disk, which counts as one of the LOSSES though the old one may return.
  */
 #ifndef WIDTH
 #define WIDTH 4 /* seats in a set */
 #endif
 #define DISKS (WIDTH + 1)
+#ifndef TERMS
 #define TERMS 3
+#endif
 #ifndef LOSSES
 #define LOSSES 2
 #endif
@@ -29,12 +34,13 @@
 
 byte log[DISKS];
 byte durable[DISKS]; /* behind the log only on an owner's disk, which need not be among the three */
-byte taking[TERMS]; /* the seats that have neither restarted nor heard of a later term */
-byte original[TERMS]; /* the seats whose incarnation has not restarted since the term was decided */
+byte taking[3]; /* the seats that have neither restarted nor heard of a later term */
+byte original[3]; /* the seats whose incarnation has not restarted since the term was decided */
 byte decided;
 byte committed;
-byte chosen[TERMS]; /* the log that each term starts from */
+byte chosen[3]; /* the log that each term starts from */
 byte losses;
+byte replaced; /* the disks at whose addresses a new disk has joined */
 
 #ifdef SKIP_FENCE
 #define ACCEPTS(d, t) HAS(original[t], d)
@@ -62,7 +68,23 @@ byte losses;
 #elif defined(ALL_BUT_ONE)
 #define SEALED(u) (COUNT(heard & SEATS(u)) >= WIDTH - 1)
 #else
-#define SEALED(u) (witnesses[u] == NEEDED || (heard & SEATS(u)) == SEATS(u))
+#define SEALED(u) (witnesses[u] == NEEDED || (INTACT(u) >= NEEDED && (ANSWERED(u) & SEATS(u)) == SEATS(u)))
+#endif
+
+/* The seats whose addresses another disk can have. */
+#define VACATED(u) (SEATS(u) & ~original[u] & ~heard)
+
+#ifdef TRUST_ADDRESS
+#define ANSWERED(u) (heard | replaced | VACATED(u))
+#else
+#define ANSWERED(u) (heard | replaced)
+#endif
+
+/* A disk of the set that has moved to another seat's address is of the right term for both. */
+#ifdef COUNT_TWICE
+#define INTACT(u) (COUNT(heard & SEATS(u)) + (VACATED(u) != 0 && (heard & SEATS(u) & ~original[u]) != 0))
+#else
+#define INTACT(u) COUNT(heard & SEATS(u))
 #endif
 
 /* A set needs no seal if a disk shows that a later term has written. */
@@ -176,6 +198,9 @@ inline restart(d) {
   if
   :: skip
   :: log[d] != durable[d] -> log[d] = durable[d]
+#ifdef ADDRESSES
+  :: losses < LOSSES && !HAS(replaced, d) -> losses++; replaced = replaced | (1 << d)
+#endif
   :: losses < LOSSES && log[d] != 0 -> losses++; log[d] = 0
   :: losses < LOSSES && log[d] >= BATCH(0) -> losses++; log[d] = log[d] & START(0)
   :: losses < LOSSES && log[d] >= BATCH(1) -> losses++; log[d] = log[d] & (BATCH(1) - 1)

@@ -55,19 +55,40 @@ def founding(stage: Stage) -> None:
     stage.begin()
 
 
-@scenario(peers=3)
-def last_two(stage: Stage) -> None:
-    """One of three is drained. A second asks to leave, and may only once the first is back."""
+@scenario(peers=5)
+def last_three(stage: Stage) -> None:
+    """Two of three are drained. Each may go only when another has come, and is then wiped."""
+    old, new = stage.pool.peers[:3], stage.pool.peers[3:]
+    stage.found(old)
+    stage.load.mix(stage.lanes)
+    stage.recorder.mark("orderly")
+    stage.wait(3)
+    for leaver, successor in zip(old[1:], new, strict=True):
+        stage.pool.drain(leaver)
+        stage.wait(10)
+        stage.require("drain", leaver.is_running(), "the last three members stay")
+        reasons = str(stage.pool.status(old[0])["waiting_for"])
+        stage.require("drain", "Add a peer" in reasons, f"the status says why: {reasons}")
+        stage.pool.start(successor)
+        stage.pool.await_exit(leaver)
+        disk.wipe(leaver)
+    stage.pool.await_health([old[0], *new])
+
+
+@scenario()
+def orderly_stop(stage: Stage) -> None:
+    """A busy pool is stopped peer after peer, and comes back without the last one's disk."""
     stage.begin()
     stage.recorder.mark("orderly")
-    first, second = stage.pick(2)
-    stage.pool.drain(first)
-    stage.pool.await_exit(first)
-    stage.pool.drain(second)
-    stage.wait(10)
-    stage.require("drain", second.is_running(), "the last two members stay")
-    first.start()
-    stage.pool.await_exit(second)
+    stage.store([stage.tasks.command("batch", 4000) for _ in range(10)])
+    stage.wait(1)
+    order = stage.pick(5)
+    for peer in order:
+        peer.terminate()
+        stage.pool.await_exit(peer)
+    disk.wipe(order[-1])
+    stage.pool.start(*order)
+    stage.pool.await_health()
 
 
 @scenario()

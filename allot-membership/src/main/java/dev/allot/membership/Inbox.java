@@ -30,6 +30,7 @@ final class Inbox {
   private final Parts parts;
   private final ViewInstaller installer;
   @Nullable Address dismissedBy;
+  boolean dismissedAsDrained;
 
   Inbox(Self self, Parts parts, ViewInstaller installer) {
     this.self = self;
@@ -61,7 +62,8 @@ final class Inbox {
       case WholeView whole -> parts.feed.receive(whole);
       case NewerView newer -> parts.feed.heardOf(newer.epoch(), newer.holder());
       case FetchView fetch -> parts.feed.receive(from, fetch);
-      case Dismissed(Address by) -> {
+      case Dismissed(Address by, boolean drained) -> {
+        dismissedAsDrained = drained;
         dismissedBy = by;
         installer.end("the pool has removed this incarnation");
       }

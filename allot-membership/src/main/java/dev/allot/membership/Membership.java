@@ -46,8 +46,20 @@ public interface Membership {
   /** Asks to be marked as draining, and keeps asking. */
   void drain();
 
-  /** Asks to be removed. The peer calls it once it is drained. */
+  /** The same, for a peer that only stops, and is expected back with its disk. */
+  void stop();
+
+  /** Asks to be removed as soon as the pool can do without this peer. Its tasks must be over. */
   void leave();
+
+  /** Whether this peer's data folder belongs to a pool. */
+  boolean knowsPool();
+
+  /** Whether the pool has let this incarnation go after a drain, and needs its disk no more. */
+  boolean drained();
+
+  /** Whether the pool cannot work without those that are stopping, or cannot decide at all. */
+  boolean halting();
 
   /**
    * False well before the others may remove this peer. It reads the clock, so it is false at once
@@ -80,7 +92,7 @@ public interface Membership {
     /** A later view that has this incarnation as a member. Epochs may be skipped. */
     void viewChanged(View view);
 
-    /** This incarnation is over. The peer starts a new one, unless it asked to leave. */
+    /** This incarnation is over. The peer starts a new one, unless it is drained or stopping. */
     void removed();
   }
 }

@@ -86,8 +86,12 @@ public sealed interface MembershipMessage extends Message {
   record FetchView(long pool, long epoch, long viewId, boolean admitted, Address replyTo)
       implements MembershipMessage {}
 
-  /** The receiving incarnation is not a member, and never will be again. */
-  record Dismissed(Address by) implements MembershipMessage {}
+  /**
+   * The receiving incarnation is not a member, and never will be again.
+   *
+   * @param drained the pool let it go after a drain
+   */
+  record Dismissed(Address by, boolean drained) implements MembershipMessage {}
 
   /**
    * A peer that is not a member looks for the pool.

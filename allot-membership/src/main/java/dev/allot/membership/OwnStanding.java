@@ -4,6 +4,7 @@ import com.google.common.collect.Maps;
 import dev.allot.env.PeerId;
 import dev.allot.membership.Petition.Plea;
 import dev.allot.membership.Petition.Resignation;
+import dev.allot.membership.consensus.LeaveRules;
 import dev.allot.membership.consensus.PetitionForwarder;
 import dev.allot.membership.detector.Heartbeats;
 import dev.allot.membership.detector.LocalHealth;
@@ -39,6 +40,7 @@ public final class OwnStanding {
   private final PetitionForwarder forwarder;
   private final ViewFeed feed;
   private boolean draining;
+  private boolean stopping;
   private boolean leaving;
   private boolean suspect;
   private long inTouchAtMs;
@@ -70,9 +72,16 @@ public final class OwnStanding {
     askNow();
   }
 
+  void stop() {
+    stopping = true;
+    drain();
+  }
+
   void leave() {
-    leaving = true;
-    askNow();
+    if (!leaving) {
+      leaving = true;
+      askNow();
+    }
   }
 
   private void askNow() {
@@ -92,6 +101,13 @@ public final class OwnStanding {
     }
     suspect = self.is(State.SUSPECT);
     noteTouch();
+    resignIfFree();
+  }
+
+  private void resignIfFree() {
+    if (leaving && new LeaveRules(self.view()).mayGo(self.member())) {
+      forwarder.submit(new Resignation(self.id()));
+    }
   }
 
   /** A suspect is on its way to removal however well it hears, so for it the time stands still. */
@@ -114,17 +130,16 @@ public final class OwnStanding {
   private void ask() {
     long now = self.nowMs();
     nextAskAtMs = now + ASK_EVERY_MS;
-    if (leaving) {
-      forwarder.submit(new Resignation(self.id()));
-    }
+    resignIfFree();
     State wanted = draining ? State.DRAINING : State.UP;
-    if (suspect || (draining && !self.is(wanted))) {
+    if (suspect || (draining && !self.is(wanted)) || stopping != self.member().stopping()) {
       boolean steady = now - unsteadyAtMs >= holdMs;
       forwarder.submit(
           new Plea(
               self.id(),
               self.epoch(),
               wanted,
+              stopping,
               steady,
               heartbeats.heardByMost(),
               health.starved(now)));
@@ -169,9 +184,14 @@ public final class OwnStanding {
       reasons.add(
           "Other peers lost touch with this one, so it gets no work until its links are steady. If this lasts, check its network and its load.");
     }
+    LeaveRules rules = new LeaveRules(self.view());
+    reasons.addAll(rules.waitingFor());
     if (leaving) {
+      long shards = rules.holdings(self.member()).count();
       reasons.add(
-          "This peer has asked to leave, and can once most of the other peers run. If this lasts, start them, or add a peer.");
+          shards > 0
+              ? "This peer has asked to leave, and %d shards still need its disk.".formatted(shards)
+              : "This peer has asked to leave, and can once most of the other peers run. If this lasts, start them, or add a peer.");
     }
     return reasons;
   }

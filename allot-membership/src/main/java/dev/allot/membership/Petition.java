@@ -41,6 +41,7 @@ public sealed interface Petition {
   /**
    * A member asks for a state other than the one that it has in that epoch.
    *
+   * @param stopping it drains only to stop
    * @param steady its neighbours have been answering it
    * @param heardByMost at least more than half of them do
    * @param starved it has lately run late, or seen others do so
@@ -49,12 +50,13 @@ public sealed interface Petition {
       PeerId member,
       long epoch,
       Member.State state,
+      boolean stopping,
       boolean steady,
       boolean heardByMost,
       boolean starved)
       implements Petition {}
 
-  /** A member asks to be removed. */
+  /** A draining member whose tasks are over asks to be removed. */
   record Resignation(PeerId member) implements Petition {}
 
   /** A change that does not concern membership. */

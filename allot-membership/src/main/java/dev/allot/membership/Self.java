@@ -81,7 +81,9 @@ public final class Self {
         false,
         0,
         config.deviceCounts(),
-        List.of());
+        List.of(),
+        false,
+        disk.pool() == 0);
   }
 
   public void hold(AgreedView next) {
@@ -113,6 +115,11 @@ public final class Self {
 
   public boolean admitted() {
     return member != null;
+  }
+
+  /** This incarnation as the view that admits it has it. */
+  public Member member() {
+    return requireNonNull(member);
   }
 
   public boolean is(Member.State state) {

@@ -8,6 +8,7 @@ import dev.allot.env.Context;
 import dev.allot.env.PeerConfig;
 import dev.allot.env.PeerId;
 import dev.allot.membership.Petition.Amend;
+import dev.allot.membership.consensus.LeaveRules;
 import dev.allot.membership.consensus.VoterDisk;
 import dev.allot.membership.detector.Heartbeats;
 import dev.allot.membership.spread.ViewInstaller;
@@ -186,8 +187,29 @@ public final class ViewKeeper implements Membership {
   }
 
   @Override
+  public void stop() {
+    parts.standing.stop();
+  }
+
+  @Override
   public void leave() {
     parts.standing.leave();
+  }
+
+  @Override
+  public boolean knowsPool() {
+    return self.pool() != 0;
+  }
+
+  @Override
+  public boolean drained() {
+    return inbox.dismissedAsDrained
+        || (self.hasView() && new LeaveRules(self.view()).drained(self.id()));
+  }
+
+  @Override
+  public boolean halting() {
+    return parts.standing.adrift() || new LeaveRules(self.view()).halting();
   }
 
   @Override

@@ -7,16 +7,19 @@ import dev.allot.env.Address;
 import dev.allot.env.Envelope;
 import dev.allot.env.PeerId;
 import dev.allot.membership.MembershipMessage.Knock;
+import dev.allot.testkit.Fabric;
 import dev.allot.testkit.Machine;
 import dev.allot.testkit.Observer;
 import dev.allot.view.Member;
 import dev.allot.view.ShardAmendment;
 import dev.allot.view.ShardTable;
 import dev.allot.view.View;
+import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -103,6 +106,36 @@ class JoinAndLeaveTest {
     pool.settlesWithinMs(15_000);
     assertThat(pool.agreement.suspicions()).isZero();
     assertThat(pool.agreement.removed()).containsExactlyInAnyOrderElementsOf(leaverIds);
+  }
+
+  @Test
+  void votersThatDrainTogetherCannotLetEachOtherGoUnknownToTheRest() {
+    MembershipPool pool = MembershipPool.running(10, 9);
+    List<Machine> leavers = IntStream.range(0, 5).mapToObj(pool::voter).toList();
+    Fabric.Split cut = pool.world.network().split(leavers);
+    leavers.forEach(leaver -> leaver.run(pool.host(leaver)::leave));
+    pool.world.runForMs(1000);
+
+    assertThat(leavers).noneMatch(leaver -> pool.host(leaver).left());
+    cut.heal();
+    pool.withinMs(10_000, () -> leavers.stream().allMatch(leaver -> pool.host(leaver).left()));
+    assertThat(leavers).allMatch(leaver -> pool.host(leaver).keeper().drained());
+    leavers.forEach(Machine::powerOff);
+    pool.settlesWithinMs(5000);
+  }
+
+  @Test
+  void aStoppedPeerKeepsANeededVoteForADay() {
+    MembershipPool pool = MembershipPool.running(11, 4);
+    Machine stopped = pool.voter(0);
+    stopped.run(pool.host(stopped)::stop);
+    pool.withinMs(1000, pool.host(stopped)::left);
+    stopped.crash();
+
+    pool.world.runForMs(Duration.ofHours(23).toMillis());
+    assertThat(pool.latest().voters()).hasSize(4);
+    pool.world.runForMs(Duration.ofHours(2).toMillis());
+    assertThat(pool.latest().voters()).hasSize(3);
   }
 
   @Test

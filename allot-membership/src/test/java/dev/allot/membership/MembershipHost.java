@@ -12,6 +12,8 @@ import dev.allot.env.PeerConfig;
 import dev.allot.env.PeerId;
 import dev.allot.env.StateFile;
 import dev.allot.view.Member.State;
+import dev.allot.view.ReplicaSet;
+import dev.allot.view.ShardAmendment;
 import dev.allot.view.View;
 
 /** A process that runs nothing but membership, and replaces an incarnation that is removed. */
@@ -68,6 +70,11 @@ final class MembershipHost implements Network.Listener, Membership.Listener {
     keeper.drain();
   }
 
+  void stop() {
+    leaving = true;
+    keeper.stop();
+  }
+
   boolean leaving() {
     return leaving;
   }
@@ -82,6 +89,13 @@ final class MembershipHost implements Network.Listener, Membership.Listener {
     view = next;
     if (leaving && next.member(id).state() == State.DRAINING) {
       keeper.leave();
+      // No replicas run here to say that they have copied its shards.
+      for (int shard = 0; shard < next.shards().count(); shard++) {
+        ReplicaSet set = next.shards().set(shard);
+        if (!set.whole()) {
+          keeper.propose(new ShardAmendment.Whole(shard, set.term()));
+        }
+      }
     }
   }
 

@@ -11,6 +11,7 @@ import dev.allot.env.PeerId;
 import java.lang.ref.WeakReference;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -30,6 +31,7 @@ public final class AgreedView implements View {
   private final long epoch;
   private final Roster roster;
   private final List<Member> voters;
+  private final List<Member> stoppedVoters;
   private final List<Removal> removals;
   private final ShardTable shards;
   private final Charter charter;
@@ -52,10 +54,12 @@ public final class AgreedView implements View {
       List<Removal> removals,
       ShardTable shards,
       Charter charter,
-      List<Member> gone) {
-    /** Data format 2 lists no peers that are gone. */
+      List<Member> gone,
+      List<Member> stoppedVoters) {
+    /** Data format 2 lists no peers that are gone, and 3 no stopped voters. */
     public Image {
       gone = requireNonNullElse(gone, List.of());
+      stoppedVoters = requireNonNullElse(stoppedVoters, List.of());
     }
   }
 
@@ -69,7 +73,13 @@ public final class AgreedView implements View {
     pool = image.pool();
     id = image.id();
     epoch = image.epoch();
-    voters = image.voters().stream().map(voter -> requireNonNull(roster.get(voter))).toList();
+    stoppedVoters = image.stoppedVoters();
+    voters =
+        Stream.concat(
+                image.voters().stream().map(roster::get).filter(Objects::nonNull),
+                stoppedVoters.stream())
+            .toList();
+    checkArgument(voters.size() == image.voters().size(), "a voter is unknown");
     removals = image.removals();
     shards = image.shards();
     charter = image.charter();
@@ -92,6 +102,7 @@ public final class AgreedView implements View {
             List.of(),
             new ShardTable(sets, decree.sidelined()),
             requireNonNull(decree.charter()),
+            List.of(),
             List.of()));
   }
 
@@ -111,17 +122,21 @@ public final class AgreedView implements View {
     for (CharterAmendment amendment : decree.amendments()) {
       amended = amended.amend(amendment, members.slots());
     }
+    List<PeerId> nextVoters = decree.voters().isEmpty() ? voterIds() : decree.voters();
     Image image =
         new Image(
             pool,
             decree.id(),
             decree.epoch(),
             members.all(),
-            decree.voters().isEmpty() ? voterIds() : decree.voters(),
+            nextVoters,
             removalsAfter(decree),
             shardsAfter(decree),
             amended,
-            goneAfter(decree));
+            goneAfter(decree),
+            voters.stream()
+                .filter(voter -> members.get(voter.id()) == null && nextVoters.contains(voter.id()))
+                .toList());
     return new AgreedView(image, members);
   }
 
@@ -147,7 +162,7 @@ public final class AgreedView implements View {
   }
 
   private static Member asGone(Member member, long wallMs) {
-    return member.state() == Member.State.SUSPECT
+    return member.state() == Member.State.SUSPECT && !member.stopping()
         ? member.in(Member.State.SUSPECT, member.sinceMs() == 0 ? wallMs : member.sinceMs())
         : member.in(Member.State.DRAINING, wallMs);
   }
@@ -165,7 +180,8 @@ public final class AgreedView implements View {
 
   @JsonValue
   public Image image() {
-    return new Image(pool, id, epoch, roster.all(), voterIds(), removals, shards, charter, gone);
+    return new Image(
+        pool, id, epoch, roster.all(), voterIds(), removals, shards, charter, gone, stoppedVoters);
   }
 
   /** The id of the pool's first view. */
@@ -182,9 +198,14 @@ public final class AgreedView implements View {
     return roster;
   }
 
-  /** The members that decide the next view, in the order in which they offer to propose it. */
+  /** The peers that decide the next view, in the order in which they offer to propose it. */
   public List<Member> voters() {
     return voters;
+  }
+
+  /** The last of the voters: those that are members no more, but are expected back. */
+  public List<Member> stoppedVoters() {
+    return stoppedVoters;
   }
 
   public List<PeerId> voterIds() {

@@ -14,10 +14,13 @@ import java.util.Map;
  * @param memoryMb the memory that its tasks may use in all, or 0 if that is not known
  * @param host its machine's name, for people
  * @param url where it serves clients, or empty if that is not known
- * @param cordoned whether one of the {@link Charter#cordons} is of this peer
+ * @param cordoned whether one of the {@link Charter#cordons} is of this peer, or the whole pool is
+ *     coming to a stop
  * @param sinceMs the wall time at which it got a state other than up, only for people to read
  * @param devices how many it has of each kind
  * @param refusedAccounts those of the pool's Unix accounts that it cannot run tasks as, in order
+ * @param stopping whether it drains only to stop, and is expected back with its data folder
+ * @param newDisk whether its data folder had never been in the pool before this incarnation
  */
 public record Member(
     PeerId id,
@@ -33,7 +36,9 @@ public record Member(
     boolean cordoned,
     long sinceMs,
     Map<String, Integer> devices,
-    List<String> refusedAccounts) {
+    List<String> refusedAccounts,
+    boolean stopping,
+    boolean newDisk) {
 
   /** A member that was stored without a host name goes by its address. */
   public Member {
@@ -65,7 +70,9 @@ public record Member(
         false,
         0,
         Map.of(),
-        List.of());
+        List.of(),
+        false,
+        false);
   }
 
   /** For people: its host, and its address too, as a host may run several peers. */
@@ -84,21 +91,26 @@ public record Member(
   }
 
   public Member in(State newState, long wallMs) {
-    return with(newState, cordoned, newState == State.UP ? 0 : wallMs, refusedAccounts);
+    return with(newState, cordoned, newState == State.UP ? 0 : wallMs, refusedAccounts, stopping);
   }
 
   public Member withCordon(boolean on) {
-    return with(state, on, sinceMs, refusedAccounts);
+    return with(state, on, sinceMs, refusedAccounts, stopping);
   }
 
   public Member refusing(List<String> accounts) {
-    return with(state, cordoned, sinceMs, accounts);
+    return with(state, cordoned, sinceMs, accounts, stopping);
   }
 
-  private Member with(State newState, boolean cordon, long atMs, List<String> refused) {
+  public Member asStopping() {
+    return with(state, cordoned, sinceMs, refusedAccounts, true);
+  }
+
+  private Member with(
+      State newState, boolean cordon, long atMs, List<String> refused, boolean stops) {
     return new Member(
         id, address, disk, slots, labels, zone, newState, memoryMb, host, url, cordon, atMs,
-        devices, refused);
+        devices, refused, stops, newDisk);
   }
 
   /** A suspect and a draining peer get no new tasks and give up their shard duties. */

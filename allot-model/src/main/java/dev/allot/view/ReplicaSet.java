@@ -1,8 +1,10 @@
 package dev.allot.view;
 
+import dev.allot.env.Address;
 import dev.allot.env.PeerId;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -75,6 +77,22 @@ public record ReplicaSet(
     List<Earlier> sets = new ArrayList<>(earlier);
     sets.add(new Earlier(term, seats));
     return new ReplicaSet(newTerm, newSeats, List.copyOf(sets), wholeTerm, byForce, null, null);
+  }
+
+  /** Notes new disks, by their addresses, as the replacements of the disks that were there. */
+  public ReplicaSet withReplacements(Map<Address, Long> newDisks) {
+    List<Earlier> sets =
+        earlier.stream().map(set -> new Earlier(set.term, replace(set.seats, newDisks))).toList();
+    ReplicaSet noted =
+        new ReplicaSet(
+            term, replace(seats, newDisks), sets, wholeTerm, forced, waiting, quarantine);
+    return noted.equals(this) ? this : noted;
+  }
+
+  private static List<Seat> replace(List<Seat> seats, Map<Address, Long> newDisks) {
+    return seats.stream()
+        .map(seat -> seat.replacedBy(newDisks.getOrDefault(seat.address(), seat.disk())))
+        .toList();
   }
 
   public ReplicaSet madeWhole() {

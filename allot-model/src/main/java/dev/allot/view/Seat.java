@@ -8,14 +8,23 @@ import dev.allot.env.PeerId;
  *
  * @param whole whether its disk is believed to hold the shard's history; it guides only the choice
  *     of an owner, and no promise rests on it
+ * @param replacement the new disk that has since joined at this address, or 0
  */
-public record Seat(PeerId id, long disk, Address address, boolean whole) {
-  public Seat withWhole(boolean value) {
-    return new Seat(id, disk, address, value);
+public record Seat(PeerId id, long disk, Address address, boolean whole, long replacement) {
+  public Seat(PeerId id, long disk, Address address, boolean whole) {
+    this(id, disk, address, whole, 0);
   }
 
-  /** Whether the member has this seat's disk, or has taken its place with another. */
+  public Seat withWhole(boolean value) {
+    return new Seat(id, disk, address, value, replacement);
+  }
+
+  Seat replacedBy(long newDisk) {
+    return newDisk == disk ? this : new Seat(id, disk, address, whole, newDisk);
+  }
+
+  /** Whether the member has this seat's disk, or the one that has replaced it. */
   public boolean answeredBy(Member member) {
-    return member.disk() == disk || member.address().equals(address);
+    return member.disk() == disk || (replacement != 0 && member.disk() == replacement);
   }
 }

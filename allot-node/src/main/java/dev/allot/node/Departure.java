@@ -11,13 +11,10 @@ final class Departure {
   /** Time for the last messages and replies to leave. */
   private static final long LINGER_MS = 100;
 
-  /** The end of a grace period that is kept for leaving, after tasks have been stopped. */
-  private static final long LEAVE_MS = 3000;
-
   private final Peer peer;
   private final NettyLoop loop;
   private final Log log;
-  private final CompletableFuture<Void> over = new CompletableFuture<>();
+  private final CompletableFuture<Boolean> over = new CompletableFuture<>();
   private boolean draining;
 
   Departure(Peer peer, NettyLoop loop, Log log) {
@@ -33,32 +30,38 @@ final class Departure {
           if (!draining) {
             draining = true;
             log.say("draining: finishing tasks and handing over duties");
-            peer.leave(() -> loop.afterMs(LINGER_MS, () -> end("drained; exiting")));
+            peer.drain(this::end);
           }
         });
   }
 
-  /** Drains, but is over when the grace period is, even if the pool cannot agree to it. */
+  /** Is over when the grace period is, even if the pool cannot agree to it. */
   void within(Duration grace) {
-    drain();
-    long leaveMs = Math.min(LEAVE_MS, grace.toMillis() / 2);
     loop.execute(
         () -> {
-          peer.stopTasks(grace.toMillis() - leaveMs);
-          loop.afterMs(
-              grace.toMillis(),
-              () -> end("the grace period is over; exiting before the pool has let this peer go"));
+          log.say("stopping: finishing tasks and handing over duties");
+          peer.stop(grace.toMillis(), this::end);
         });
   }
 
-  private void end(String reason) {
-    if (!over.isDone()) {
-      log.say(reason);
-      over.complete(null);
-    }
+  private void end(Peer.Exit exit) {
+    String reason =
+        switch (exit) {
+          case DRAINED -> "drained; exiting";
+          case STOPPED -> "stopped; exiting. Keep the data folder, as the pool may need it";
+          case OUT_OF_TIME ->
+              "the grace period is over; exiting. Keep the data folder, as the pool may need it";
+        };
+    loop.afterMs(
+        LINGER_MS,
+        () -> {
+          log.say(reason);
+          over.complete(exit == Peer.Exit.DRAINED || !draining);
+        });
   }
 
-  void await() {
-    over.join();
+  /** Waits for the end, and tells whether the peer did as it was asked. */
+  boolean await() {
+    return over.join();
   }
 }

@@ -39,6 +39,9 @@ public final class Node implements AutoCloseable {
   /** EX_SOFTWARE. A supervisor should start the peer again. */
   private static final int EXIT_BROKEN = 70;
 
+  /** EX_TEMPFAIL. It was stopped in the middle of a drain, so its machine must not be wiped. */
+  private static final int EXIT_NOT_DRAINED = 75;
+
   private final Log log;
   private final Deque<AutoCloseable> opened = new ArrayDeque<>();
   private final Departure departure;
@@ -196,7 +199,7 @@ public final class Node implements AutoCloseable {
     if (!closed.isDone()) {
       departure.within(config.grace());
       closed.join();
-      Runtime.getRuntime().halt(0);
+      Runtime.getRuntime().halt(departure.await() ? 0 : EXIT_NOT_DRAINED);
     }
   }
 

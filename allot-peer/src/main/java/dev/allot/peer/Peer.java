@@ -8,17 +8,34 @@ import dev.allot.env.PeerConfig;
 import dev.allot.env.PeerId;
 import dev.allot.gateway.PoolApi;
 import dev.allot.view.View;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The whole protocol of one process. When an incarnation is removed, the next one asks to join. */
 public final class Peer implements Network.Listener {
   private static final long LEAVE_CHECK_MS = 100;
 
+  /** The end of a grace period that is kept for leaving, after tasks have been stopped. */
+  private static final long LEAVE_MS = 3000;
+
   private final PeerConfig config;
   private final Environment world;
   private final PoolApi api;
   private Incarnation present;
-  private @Nullable Runnable onLeft;
+  private boolean draining;
+  private @Nullable Lull lull;
+  private Consumer<Exit> onExit = _ -> {};
+  private boolean over;
+
+  /** How a peer that was asked to go came to its end. */
+  public enum Exit {
+    /** The pool has let it go, and does not need its disk. */
+    DRAINED,
+    /** It has done what it could for the pool, which may still need its disk. */
+    STOPPED,
+    /** As {@link #STOPPED}, but it was not done when its grace ended. */
+    OUT_OF_TIME
+  }
 
   public Peer(PeerConfig config, Environment world) {
     this.config = config;
@@ -54,39 +71,72 @@ public final class Peer implements Network.Listener {
     return present.membership.slow();
   }
 
-  /** Lets running tasks finish, hands over its shards, and has itself removed. */
-  public void leave(Runnable whenLeft) {
-    if (onLeft != null) {
+  /**
+   * Lets running tasks finish, hands over its shards, and has itself removed, however long that
+   * takes. If it is removed for another reason, it joins again and goes on draining.
+   */
+  public void drain(Consumer<Exit> then) {
+    if (draining || lull != null) {
       return;
     }
-    onLeft = whenLeft;
-    Duties duties = present.duties();
-    if (duties == null) {
+    draining = true;
+    onExit = then;
+    if (present.membership.knowsPool() || world.store().exists()) {
+      prepareToLeave(present);
+    } else {
+      exit(Exit.DRAINED);
       present.removed();
-      return;
     }
-    duties.worker.drain();
-    present.membership.drain();
-    present
-        .context
-        .loop()
-        .everyMs(
-            LEAVE_CHECK_MS,
-            () -> {
-              if (duties.worker.idle() && present.replication.handedOver()) {
-                present.membership.leave();
-              }
-            });
   }
 
   /**
-   * Ends the running tasks of a peer that is leaving, within this time. They run again elsewhere
-   * once it has left.
+   * Ends within this time, and stops its tasks toward the end. They run again elsewhere once it has
+   * been removed. If the pool cannot work without it, it serves until no task runs anywhere.
    */
-  public void stopTasks(long withinMs) {
+  public void stop(long graceMs, Consumer<Exit> then) {
+    if (lull != null) {
+      return;
+    }
+    lull = new Lull(world.loop(), api);
+    onExit = then;
     Duties duties = present.duties();
-    if (duties != null) {
-      duties.worker.abandonTasks(withinMs);
+    if (duties == null) {
+      present.removed();
+      exit(Exit.STOPPED);
+      return;
+    }
+    present.membership.stop();
+    duties.worker.abandonTasks(graceMs - Math.min(LEAVE_MS, graceMs / 2));
+    world.loop().afterMs(graceMs, () -> exit(Exit.OUT_OF_TIME));
+    if (!draining) {
+      prepareToLeave(present);
+    }
+  }
+
+  private void prepareToLeave(Incarnation life) {
+    life.membership.drain();
+    leaveIfIdle(life);
+    life.context.loop().everyMs(LEAVE_CHECK_MS, () -> leaveIfIdle(life));
+  }
+
+  private void leaveIfIdle(Incarnation life) {
+    Duties duties = life.duties();
+    if (duties == null) {
+      return;
+    }
+    duties.worker.drain();
+    if (duties.worker.idle()) {
+      life.membership.leave();
+      if (lull != null && life.membership.halting() && lull.hasCome()) {
+        exit(Exit.STOPPED);
+      }
+    }
+  }
+
+  private void exit(Exit how) {
+    if (!over) {
+      over = true;
+      world.loop().atEndOfTurn(() -> onExit.accept(how));
     }
   }
 
@@ -101,22 +151,25 @@ public final class Peer implements Network.Listener {
   }
 
   private void ended() {
-    if (onLeft != null) {
-      world.loop().atEndOfTurn(onLeft);
+    if (present.membership.drained()) {
+      exit(Exit.DRAINED);
+    } else if (lull != null) {
+      exit(Exit.STOPPED);
+    } else if (!over) {
+      world.trace().log("incarnation " + id() + " was removed; joining again");
+      world.loop().atEndOfTurn(this::joinAgain);
+    }
+  }
+
+  private void joinAgain() {
+    if (over) {
       return;
     }
-    world.trace().log("incarnation " + id() + " was removed; joining again");
-    world
-        .loop()
-        .atEndOfTurn(
-            () -> {
-              if (onLeft == null) {
-                Address member = present.membership.dismissedBy();
-                present = new Incarnation(config, world, this::ended);
-                present.membership.start(member);
-              } else {
-                onLeft.run();
-              }
-            });
+    Address member = present.membership.dismissedBy();
+    present = new Incarnation(config, world, this::ended);
+    present.membership.start(member);
+    if (draining) {
+      prepareToLeave(present);
+    }
   }
 }

@@ -109,11 +109,6 @@ public final class ReplicaManager implements Replication {
   }
 
   @Override
-  public boolean handedOver() {
-    return view == null || new ShardOverview(view).handedOver(context.self());
-  }
-
-  @Override
   public void forceRecovery(int shard, boolean confirmed, Reply<String> whatCouldBeLost) {
     if (view == null) {
       whatCouldBeLost.fail(

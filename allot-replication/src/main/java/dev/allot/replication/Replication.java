@@ -15,9 +15,6 @@ public interface Replication {
   /** See {@link dev.allot.env.Network.Listener#refused}. */
   void refused(Address address);
 
-  /** True when no shard needs this peer's disk any more, so that a draining peer may leave. */
-  boolean handedOver();
-
   /** The operator's word on a shard that waits for disks: go on with what can be reached. */
   void forceRecovery(int shard, boolean confirmed, Reply<String> whatCouldBeLost);
 

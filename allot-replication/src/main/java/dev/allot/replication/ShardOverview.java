@@ -10,7 +10,6 @@ import dev.allot.view.ReplicaSet;
 import dev.allot.view.Seat;
 import dev.allot.view.ShardTable;
 import dev.allot.view.View;
-import dev.allot.view.plan.ReplicaPlacement;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -23,23 +22,6 @@ import org.jspecify.annotations.Nullable;
 
 /** What a view says about the shards as a whole, and about one peer's place among them. */
 public record ShardOverview(View view) {
-  /**
-   * A peer may go with a copy only if the set is whole and nobody is left to hand it to. Its disk
-   * then keeps its data. A suspect may yet be restored, so it is waited for.
-   */
-  boolean handedOver(PeerId peer) {
-    Member self = requireNonNull(view.member(peer));
-    List<Member> heirs =
-        view.members().stream()
-            .filter(member -> !member.id().equals(peer))
-            .filter(member -> ReplicaPlacement.mayInherit(member, view.shards().room(member.id())))
-            .limit(ReplicaSet.COPIES)
-            .toList();
-    return sets()
-        .filter(set -> set.lists(self))
-        .allMatch(set -> set.whole() && heirs.stream().allMatch(heir -> set.seated(heir.id())));
-  }
-
   /** Whether every shard is whole without the peer's disk. */
   boolean unneeded(Member peer) {
     return sets().allMatch(set -> set.whole() && !set.lists(peer));

@@ -100,8 +100,10 @@ final class ReplicationRig implements Observer {
   }
 
   void start(Machine machine) {
+    boolean newDisk = !disks.containsKey(machine);
     long disk = disks.computeIfAbsent(machine, _ -> random.nextLong());
-    RigHost host = machine.start(environment -> new RigHost(this, machine, disk, environment));
+    RigHost host =
+        machine.start(environment -> new RigHost(this, machine, disk, newDisk, environment));
     hosts.put(machine, host);
     views.admit(host);
   }

@@ -68,16 +68,16 @@ class ReplicationUnfitReplicaTest {
     ReplicationRig rig = ReplicationRig.founded(5, 1);
     rig.addBacklog(0, 20_000);
     Machine leaving = rig.machinesOf(0).getFirst();
-    ReplicaManager replicas = rig.host(leaving).replicas();
+    Member member = rig.host(leaving).member();
 
     rig.views().mark(rig.host(leaving).id(), Member.State.DRAINING);
     rig.world().runForMs(30);
     assertThat(rig.machinesOf(0)).doesNotContain(leaving);
-    assertThat(replicas.handedOver()).isFalse();
+    assertThat(rig.set(0).lists(member)).isTrue();
     assertThat(ReplicationRig.rowsOn(leaving)).isGreaterThan(20_000);
 
     rig.awaitHealthy(2000);
-    assertThat(replicas.handedOver()).isTrue();
+    assertThat(rig.set(0).lists(member)).isFalse();
     assertThat(ReplicationRig.rowsOn(leaving)).isZero();
   }
 

@@ -32,11 +32,29 @@ final class RigHost implements Network.Listener, ShardLog.Listener, Membership {
   private long epoch;
   private boolean dead;
 
-  RigHost(ReplicationRig rig, Machine machine, long disk, Environment environment) {
+  RigHost(
+      ReplicationRig rig, Machine machine, long disk, boolean newDisk, Environment environment) {
     this.rig = rig;
     this.machine = machine;
     PeerId id = new PeerId(environment.random().nextLong());
-    member = new Member(id, machine.address(), disk, 1, List.of(), "", Member.State.UP);
+    member =
+        new Member(
+            id,
+            machine.address(),
+            disk,
+            1,
+            List.of(),
+            "",
+            Member.State.UP,
+            0,
+            machine.address().host(),
+            "",
+            false,
+            0,
+            Map.of(),
+            List.of(),
+            false,
+            newDisk);
     Context context =
         new Context(
             id,
@@ -156,6 +174,26 @@ final class RigHost implements Network.Listener, ShardLog.Listener, Membership {
 
   @Override
   public void leave() {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public void stop() {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public boolean knowsPool() {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public boolean drained() {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public boolean halting() {
     throw new UnsupportedOperationException();
   }
 

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 public final class Machine {
   private final World world;
   private final int index;
-  private final Address address;
+  private Address address;
   private final SplittableRandom random;
   private final Disk disk;
   private final Traffic traffic = new Traffic();
@@ -46,6 +46,11 @@ public final class Machine {
 
   public Address address() {
     return address;
+  }
+
+  void moveTo(Address other) {
+    checkState(!running(), "%s still runs", this);
+    address = other;
   }
 
   public Disk disk() {

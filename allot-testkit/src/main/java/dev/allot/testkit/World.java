@@ -71,6 +71,15 @@ public final class World {
     return byAddress.get(address);
   }
 
+  /** Gives two machines that are down each other's addresses. */
+  public void swapAddresses(Machine one, Machine other) {
+    Address first = one.address();
+    one.moveTo(other.address());
+    other.moveTo(first);
+    byAddress.put(one.address(), one);
+    byAddress.put(other.address(), other);
+  }
+
   public Fabric network() {
     return network;
   }

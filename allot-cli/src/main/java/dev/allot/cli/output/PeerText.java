@@ -52,7 +52,7 @@ public final class PeerText {
           "It does not answer, and is removed if that lasts. Check the machine and its network.";
       case "unreachable" -> "The asked peer does not hear it. Start it, or check the network.";
       case "draining" ->
-          "It leaves once its tasks have ended; `allot queue --host HOST` lists them.";
+          "It leaves once its tasks have ended and its shards are copied; `allot queue --host HOST` lists the tasks.";
       default -> "It starts nothing new until `allot uncordon HOST`.";
     };
   }

@@ -38,6 +38,9 @@ final class DecreeText {
   private static String verb(Member member, AgreedView before) {
     Member earlier = before.member(member.id());
     if (earlier != null && earlier.state() == member.state()) {
+      if (earlier.stopping() != member.stopping()) {
+        return "notes the stop of";
+      }
       if (earlier.cordoned() == member.cordoned()) {
         return "notes the accounts of";
       }
@@ -46,7 +49,7 @@ final class DecreeText {
     return switch (member.state()) {
       case UP -> earlier == null ? "admits" : "restores";
       case SUSPECT -> "suspects";
-      case DRAINING -> "drains";
+      case DRAINING -> member.stopping() ? "notes the stop of" : "drains";
     };
   }
 

@@ -176,7 +176,8 @@ public final class Proposer implements PaxosRound.Question {
       round = null;
     }
     if (self.viewId() == draftId) {
-      weighed.forEach(requests::remove);
+      // A resignation takes two views, and the second must not give the seat back.
+      weighed.stream().filter(done -> !(done instanceof Resignation)).forEach(requests::remove);
     }
     lowestBallotSpent = false;
     installedAtMs = self.nowMs();
@@ -269,7 +270,7 @@ public final class Proposer implements PaxosRound.Question {
     for (Petition request : weighed) {
       switch (request) {
         case Plea plea -> removalPolicy.weigh(plea, suspicionPolicy.manyAccused(), draft);
-        case Resignation(PeerId member) -> draft.remove(member);
+        case Resignation(PeerId member) -> draft.resign(member);
         case Amend(ShardAmendment.Sideline sideline)
             when !sideline.broken() && suspicionPolicy.sheltered(sideline.replica()) -> {}
         case Amend(Amendment amendment) -> draft.amend(amendment);

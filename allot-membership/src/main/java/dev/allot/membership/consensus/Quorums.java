@@ -17,6 +17,9 @@ public final class Quorums {
   /** A pool with fewer members leaves seats vacant, so that one peer never decides alone. */
   public static final int MIN = 3;
 
+  /** The fewest voters that recover without two of their disks, and without one. */
+  private static final List<Integer> SPARING = List.of(8, 4);
+
   private static final Comparator<Member> BY_LOT =
       Comparator.comparingLong(Member::disk).thenComparing(Member::id);
 
@@ -29,6 +32,23 @@ public final class Quorums {
   /** How many voters must answer if restarted ones are among them. */
   static int recoveryQuorum(int voters) {
     return Math.max(majority(voters), Math.ceilDiv(3 * voters, 4));
+  }
+
+  /** The fewest seats that can spare as many disks as this many can, up to two. */
+  static int seatsToKeep(int voters) {
+    return SPARING.stream().filter(seats -> seats <= voters).findFirst().orElse(0);
+  }
+
+  /**
+   * How many stopped peers keep their seats beside this many members. Without them, a pool whose
+   * peers stop one by one would come to depend on every disk of the last few.
+   */
+  static int stoppedSeats(int members, int stopped) {
+    int seats = seatsToKeep(members + stopped);
+    while (seats > members && majority(seats) > members) {
+      seats = seatsToKeep(seats - 1);
+    }
+    return Math.max(0, seats - members);
   }
 
   /**

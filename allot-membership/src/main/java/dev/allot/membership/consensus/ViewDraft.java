@@ -26,6 +26,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The next view in the making. It holds the rules that every view keeps, whoever proposes it. */
@@ -37,6 +38,7 @@ public final class ViewDraft {
   private final long wallMs;
   private final Map<PeerId, Member> changed = new LinkedHashMap<>();
   private final Set<PeerId> removed = new LinkedHashSet<>();
+  private final Set<PeerId> unseated = new HashSet<>();
   private final Set<Address> addressesTaken = new HashSet<>();
   private final Set<Long> disksTaken = new HashSet<>();
   private final List<Amendment> amendments = new ArrayList<>();
@@ -89,19 +91,45 @@ public final class ViewDraft {
     }
   }
 
-  /** Removes the member, unless too few that answer would be left to decide anything again. */
-  public void remove(PeerId id) {
+  public void markStopping(PeerId id) {
     Member member = member(id);
-    if (member == null) {
-      return;
+    if (member != null && !member.stopping()) {
+      changed.put(id, member.asStopping());
     }
-    int needed =
-        member.state() == State.SUSPECT
-            ? MIN_TRUSTED
-            : Quorums.majority(Math.min(size - 1, Quorums.MAX));
-    if (trusted - trust(member.state()) >= needed) {
+  }
+
+  /** Removes a suspect, unless too few that answer would be left to decide anything again. */
+  public void removeSuspect(PeerId id) {
+    Member member = member(id);
+    if (member != null && member.state() == State.SUSPECT && trusted >= MIN_TRUSTED) {
       drop(member);
     }
+  }
+
+  /**
+   * Lets a member go, if the view allows it and most of the others answer. One that drains first
+   * loses its vote. The voters that stay then decide its removal, so they have stored a view that
+   * does without its disk.
+   */
+  void resign(PeerId id) {
+    Member member = member(id);
+    int going = unseated.size() + 1;
+    if (member == null
+        || !member.equals(base.member(id))
+        || !new LeaveRules(base).mayGo(member)
+        || trusted - going < Quorums.majority(Math.min(size - going, Quorums.MAX))) {
+      return;
+    }
+    if (member.stopping() || base.voterOn(member.disk()) == null) {
+      drop(member);
+    } else {
+      unseat(id);
+    }
+  }
+
+  /** Gives that peer no seat in the next view. */
+  public void unseat(PeerId id) {
+    unseated.add(id);
   }
 
   private void drop(Member member) {
@@ -139,11 +167,11 @@ public final class ViewDraft {
 
   /** The decree for the next epoch, or null if it would change nothing. */
   @Nullable Decree finish(long id) {
-    return finish(id, base.epoch() + 1, base.voterIds());
+    return finish(id, base.epoch() + 1, base.voters());
   }
 
   /** As {@link #finish(long)}, where only the given voters have a claim to their seats. */
-  @Nullable Decree finish(long id, long epoch, List<PeerId> sitting) {
+  @Nullable Decree finish(long id, long epoch, List<Member> sitting) {
     if (sameMembers() && amendments.isEmpty()) {
       return null;
     }
@@ -168,14 +196,14 @@ public final class ViewDraft {
         }
       }
     }
-    followCordons(charter);
     Roster roster = base.roster().with(changed.values(), removed);
+    List<PeerId> voters = sameMembers() ? base.voterIds() : drawVoters(roster, sitting);
+    followCordons(charter, LeaveRules.halting(roster.all(), voters.size()));
     ShardTable before = base.shards();
     ShardTable table = ShardPlanner.next(before, roster.all(), ofShards, epoch);
     if (sameMembers() && ofCharter.isEmpty() && table.equals(before)) {
       return null;
     }
-    List<PeerId> voters = sameMembers() ? base.voterIds() : Quorums.draw(roster.all(), sitting);
     Decree decree =
         new Decree(
             id,
@@ -196,17 +224,37 @@ public final class ViewDraft {
   }
 
   private boolean sameMembers() {
-    return changed.isEmpty() && removed.isEmpty();
+    return changed.isEmpty() && removed.isEmpty() && unseated.isEmpty();
   }
 
-  private void followCordons(Charter charter) {
+  private List<PeerId> drawVoters(Roster roster, List<Member> sitting) {
+    List<PeerId> members =
+        Quorums.draw(
+            roster.all().stream().filter(member -> !unseated.contains(member.id())).toList(),
+            sitting.stream().map(Member::id).toList());
+    List<PeerId> stopped =
+        sitting.stream()
+            .filter(voter -> voter.stopping() && !unseated.contains(voter.id()))
+            .filter(
+                voter ->
+                    roster.incumbents(voter).stream()
+                        .noneMatch(now -> now.disk() == voter.disk() || now.newDisk()))
+            .map(Member::id)
+            .toList();
+    int kept = Quorums.stoppedSeats(members.size(), stopped.size());
+    return Stream.concat(members.stream(), stopped.stream().limit(kept)).toList();
+  }
+
+  /** A pool that is about to halt starts no tasks, as it could not record their results. */
+  private void followCordons(Charter charter, boolean halting) {
     List<Member> affected = new ArrayList<>(changed.values());
-    if (!charter.cordons().equals(base.charter().cordons())) {
+    if (!charter.cordons().equals(base.charter().cordons())
+        || halting != new LeaveRules(base).halting()) {
       affected.addAll(base.members());
     }
     for (Member each : affected) {
       Member member = member(each.id());
-      if (member != null && member.cordoned() != charter.cordons(member)) {
+      if (member != null && member.cordoned() != (halting || charter.cordons(member))) {
         changed.put(member.id(), member.withCordon(!member.cordoned()));
       }
     }

@@ -9,8 +9,11 @@ import dev.allot.membership.Self;
 import dev.allot.membership.consensus.ViewDraft;
 import dev.allot.view.Member;
 import dev.allot.view.Member.State;
+import java.time.Duration;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /** A voter's opinion on the suspects: who is fit again, and whose time is up. */
 public final class RemovalPolicy {
@@ -22,6 +25,9 @@ public final class RemovalPolicy {
 
   /** A member that loses this many quarrels in a row is removed, unless it is starved. */
   private static final int MAX_QUARRELS = 3;
+
+  /** A pool that has worked this long without a stopped voter no longer expects it back. */
+  private static final long SEAT_KEPT_MS = Duration.ofDays(1).toMillis();
 
   private static final long MEMORY_MS = 120_000;
   private static final int MAX_REMEMBERED = 65_536;
@@ -39,6 +45,8 @@ public final class RemovalPolicy {
   private final Expiring<PeerId, Integer> quarrels;
 
   private Map<PeerId, Suspicion> suspicions = new LinkedHashMap<>();
+
+  private final Map<PeerId, Long> stoppedAtMs = new LinkedHashMap<>();
 
   /** Runs only while a suspect could have been heard: this peer is awake and hears a majority. */
   private long clockMs;
@@ -60,6 +68,9 @@ public final class RemovalPolicy {
   public void viewChanged() {
     Map<PeerId, Suspicion> before = suspicions;
     suspicions = new LinkedHashMap<>();
+    List<PeerId> stopped = self.view().stoppedVoters().stream().map(Member::id).toList();
+    stoppedAtMs.keySet().retainAll(stopped);
+    stopped.forEach(voter -> stoppedAtMs.putIfAbsent(voter, clockMs));
     if (!self.seated()) {
       return;
     }
@@ -114,6 +125,9 @@ public final class RemovalPolicy {
 
   /** Grants a member's wish to drain, or a suspect's to be restored. */
   public void weigh(Plea plea, boolean manyAccused, ViewDraft draft) {
+    if (plea.stopping()) {
+      draft.markStopping(plea.member());
+    }
     Member member = draft.member(plea.member());
     Suspicion suspicion = suspicions.get(plea.member());
     if (member == null || member.state() != State.SUSPECT) {
@@ -177,9 +191,16 @@ public final class RemovalPolicy {
   }
 
   public boolean anyOverdue() {
-    return !suspicions.isEmpty()
+    return !(suspicions.isEmpty() && stoppedAtMs.isEmpty())
         && !self.is(State.SUSPECT)
-        && suspicions.values().stream().anyMatch(suspicion -> suspicion.ranOut(clockMs));
+        && (suspicions.values().stream().anyMatch(suspicion -> suspicion.ranOut(clockMs))
+            || longStopped().findAny().isPresent());
+  }
+
+  private Stream<PeerId> longStopped() {
+    return stoppedAtMs.entrySet().stream()
+        .filter(voter -> clockMs - voter.getValue() >= SEAT_KEPT_MS)
+        .map(Map.Entry::getKey);
   }
 
   public void removeOverdue(ViewDraft draft) {
@@ -187,11 +208,12 @@ public final class RemovalPolicy {
       return;
     }
     probeSilent();
+    longStopped().forEach(draft::unseat);
     boolean crowded = crowding.level() > 0;
     suspicions.forEach(
         (id, suspicion) -> {
-          if (suspicion.warrantsRemoval(crowded, clockMs) && !draft.trusts(id)) {
-            draft.remove(id);
+          if (suspicion.warrantsRemoval(crowded, clockMs)) {
+            draft.removeSuspect(id);
           }
         });
   }

@@ -108,7 +108,7 @@ public final class JoinSponsor {
       return;
     }
     if (application != null && view.mayHaveRemoved(peer.id(), application.sinceEpoch())) {
-      reply(peer, new Dismissed(self.address()));
+      reply(peer, new Dismissed(self.address(), false));
       return;
     }
     if (view.roster().incumbents(peer).stream().anyMatch(other -> isOriginalOf(peer, other))) {

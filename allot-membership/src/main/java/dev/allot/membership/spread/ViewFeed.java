@@ -12,6 +12,7 @@ import dev.allot.membership.MembershipMessage.FetchView;
 import dev.allot.membership.MembershipMessage.NewerView;
 import dev.allot.membership.MembershipMessage.WholeView;
 import dev.allot.membership.Self;
+import dev.allot.membership.consensus.LeaveRules;
 import dev.allot.view.AgreedView;
 import dev.allot.view.Decree;
 import dev.allot.view.Member;
@@ -146,7 +147,8 @@ public final class ViewFeed {
       return;
     }
     if (fetch.admitted() && self.view().member(from) == null) {
-      self.send(fetch.replyTo(), from, new Dismissed(self.address()));
+      boolean drained = new LeaveRules(self.view()).drained(from);
+      self.send(fetch.replyTo(), from, new Dismissed(self.address(), drained));
       return;
     }
     List<Decree> steps =

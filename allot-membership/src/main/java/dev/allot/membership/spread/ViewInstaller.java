@@ -23,7 +23,10 @@ public final class ViewInstaller {
   public void install(AgreedView next, List<Decree> steps) {
     boolean wasAdmitted = self.admitted();
     boolean wasSeated = self.seated();
-    boolean sameMembers = wasAdmitted && self.view().roster().equals(next.roster());
+    boolean sameMembers =
+        wasAdmitted
+            && self.view().roster().equals(next.roster())
+            && self.view().voters().equals(next.voters());
     if (wasAdmitted) {
       parts.heartbeats.noteArrivals(self.view(), steps);
     }

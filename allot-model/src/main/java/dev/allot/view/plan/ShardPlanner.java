@@ -2,6 +2,7 @@ package dev.allot.view.plan;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import dev.allot.env.Address;
 import dev.allot.env.PeerId;
 import dev.allot.env.Room;
 import dev.allot.view.Member;
@@ -16,6 +17,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
@@ -66,9 +68,13 @@ public final class ShardPlanner {
       Collection<Member> members,
       List<ShardAmendment> amendments,
       long newEpoch) {
+    Map<Address, Long> newDisks =
+        members.stream()
+            .filter(Member::newDisk)
+            .collect(Collectors.toMap(Member::address, Member::disk));
     List<SetDraft> drafts =
         IntStream.range(0, previous.count())
-            .mapToObj(s -> new SetDraft(s, previous.set(s)))
+            .mapToObj(s -> new SetDraft(s, previous.set(s).withReplacements(newDisks)))
             .toList();
     Set<PeerId> sidelined = new TreeSet<>(previous.sidelined());
     Map<PeerId, Room> rooms = new TreeMap<>();

@@ -15,7 +15,9 @@ final class Blockage {
     String cause =
         unheard.isEmpty()
             ? "finds all its disks empty, damaged or old, and waits for a good one"
-            : "waits for the disks at " + unheard + ", as those it has heard may be old";
+            : "waits for the disks at "
+                + unheard
+                + ", as those it has heard may be old. If one is lost, start a peer on an empty folder at its address";
     return cause + ". " + lossByForce(survey);
   }
 

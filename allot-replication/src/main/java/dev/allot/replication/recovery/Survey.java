@@ -1,5 +1,6 @@
 package dev.allot.replication.recovery;
 
+import com.google.common.collect.Iterables;
 import dev.allot.env.PeerId;
 import dev.allot.replication.storage.Lapses;
 import dev.allot.replication.storage.Position;
@@ -7,11 +8,15 @@ import dev.allot.replication.storage.ReplicaState;
 import dev.allot.view.Member;
 import dev.allot.view.ReplicaSet;
 import dev.allot.view.Seat;
+import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -22,7 +27,8 @@ import java.util.stream.Stream;
  * of a set of four. That many witnesses therefore end their term, and hold every committed batch. A
  * witness still has all that it synced, which is certain only of the very incarnation that was
  * seated. The term's owner is enough by itself, as no batch exists that it did not write. After
- * restarts any two disks may be old ones, so all must be heard.
+ * restarts any two disks may be old ones, so all must be heard. A new disk at a seat's address
+ * stands for a lost one. A disk that has only moved there does not, and none stands for two seats.
  */
 record Survey(ReplicaSet set, List<Report> reports) {
   /** One disk's answer. */
@@ -32,9 +38,9 @@ record Survey(ReplicaSet set, List<Report> reports) {
     }
 
     /** A folder whose other files were damaged has a new id, but its store shows what it is. */
-    boolean hasDiskOf(Seat seat, long term) {
-      return member.disk() == seat.disk()
-          || (seat.answeredBy(member) && copy.vouched().term() >= term);
+    boolean isIntact(Seat seat, long term) {
+      return lapses.sameDiskSince(term)
+          && (member.disk() == seat.disk() || copy.vouched().term() >= term);
     }
   }
 
@@ -122,18 +128,31 @@ record Survey(ReplicaSet set, List<Report> reports) {
         old.seats().stream()
             .filter(seat -> any(report -> report.from(seat) && report.lapses().unbrokenSince(term)))
             .count();
+    Map<Seat, Report> heard = match(old.seats());
     long intact =
-        old.seats().stream()
-            .filter(
-                seat ->
-                    any(
-                        report ->
-                            report.lapses().sameDiskSince(term) && report.hasDiskOf(seat, term)))
+        heard.entrySet().stream()
+            .filter(each -> each.getValue().isIntact(each.getKey(), term))
             .count();
     Seat owner = old.seats().getFirst();
     return witnesses >= needed
         || any(report -> report.from(owner) && report.lapses().faultlessSince(term))
-        || (intact >= needed && old.seats().stream().allMatch(this::heard));
+        || (intact >= needed && heard.size() == old.seats().size());
+  }
+
+  /** Gives seats and reports to each other one to one, each seat's own disk first. */
+  private Map<Seat, Report> match(List<Seat> seats) {
+    Map<Seat, Report> matched = new HashMap<>();
+    List<Report> free = new ArrayList<>(reports);
+    for (ToLongFunction<Seat> disk : List.<ToLongFunction<Seat>>of(Seat::disk, Seat::replacement)) {
+      for (Seat seat : seats) {
+        int at =
+            Iterables.indexOf(free, report -> report.member().disk() == disk.applyAsLong(seat));
+        if (at >= 0 && !matched.containsKey(seat)) {
+          matched.put(seat, free.remove(at));
+        }
+      }
+    }
+    return matched;
   }
 
   private boolean any(Predicate<Report> test) {

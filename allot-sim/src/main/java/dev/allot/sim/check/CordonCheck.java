@@ -5,10 +5,11 @@ import static dev.allot.sim.check.Promise.PLACEMENT;
 import dev.allot.api.TaskRequest;
 import dev.allot.env.PeerId;
 import dev.allot.membership.MembershipFact;
+import dev.allot.membership.consensus.LeaveRules;
 import dev.allot.testkit.Machine;
 import dev.allot.testkit.Observer;
+import dev.allot.view.AgreedView;
 import dev.allot.view.Member;
-import dev.allot.view.View;
 import java.util.HashSet;
 import java.util.Set;
 
@@ -18,12 +19,12 @@ public final class CordonCheck implements Observer {
 
   @Override
   public void fact(Machine machine, PeerId peer, Record fact) {
-    if (fact instanceof MembershipFact.ViewInstalled(View view)) {
+    if (fact instanceof MembershipFact.ViewInstalled(AgreedView view)) {
       Member self = view.member(peer);
       cordoned.remove(peer);
       if (self != null) {
-        PLACEMENT.require(
-            self.cordoned() == view.charter().cordons(self), "%s has lost track of %s", view, self);
+        boolean due = view.charter().cordons(self) || new LeaveRules(view).halting();
+        PLACEMENT.require(self.cordoned() == due, "%s has lost track of %s", view, self);
         if (self.cordoned()) {
           cordoned.add(peer);
         }

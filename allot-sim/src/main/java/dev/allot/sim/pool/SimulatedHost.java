@@ -75,24 +75,29 @@ public final class SimulatedHost {
     machine.run(started::start);
   }
 
-  /** Asks the peer to leave, and ends its process once it has. */
-  public void leave(Runnable onLeft) {
+  /** Asks the peer to drain, and ends its process once it has. */
+  public void leave(Runnable onDrained) {
     Peer leaving = requireNonNull(peer);
-    Runnable exit =
-        () -> {
-          if (leaving.equals(peer)) {
-            machine.crash();
-            onLeft.run();
-          }
-        };
-    machine.run(() -> leaving.leave(() -> world.afterMicros(CLIENT_ONE_WAY_MICROS, exit)));
+    machine.run(() -> leaving.drain(exit -> end(leaving, exit, onDrained)));
   }
 
-  /** Asks the peer to leave, and to end its tasks within this time. */
-  public void shutDown(long withinMs) {
+  /** Asks the peer to stop within this time, as SIGTERM does. */
+  public void shutDown(long graceMs) {
     Peer stopping = requireNonNull(peer);
-    leave(() -> {});
-    machine.run(() -> stopping.stopTasks(withinMs));
+    machine.run(() -> stopping.stop(graceMs, exit -> end(stopping, exit, () -> {})));
+  }
+
+  private void end(Peer ending, Peer.Exit exit, Runnable onDrained) {
+    world.afterMicros(
+        CLIENT_ONE_WAY_MICROS,
+        () -> {
+          if (ending.equals(peer)) {
+            machine.crash();
+            if (exit == Peer.Exit.DRAINED) {
+              onDrained.run();
+            }
+          }
+        });
   }
 
   /** Makes a call over the network. No split stands between a client and a peer. */

@@ -77,7 +77,12 @@ public final class SimulatedPool {
 
   /** Starts a host's peer, with the first three hosts in service as its join list. */
   public void start(SimulatedHost host) {
-    host.start(inService.stream().limit(FOUNDERS).map(seed -> seed.machine().address()).toList());
+    start(host, inService);
+  }
+
+  /** The same, with the first three of these. */
+  public void start(SimulatedHost host, List<SimulatedHost> seeds) {
+    host.start(seeds.stream().limit(FOUNDERS).map(seed -> seed.machine().address()).toList());
   }
 
   /** Founds the pool on three hosts, then starts the others, and runs until all are members. */

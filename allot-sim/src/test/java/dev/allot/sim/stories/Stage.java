@@ -9,6 +9,7 @@ import dev.allot.api.ApiException;
 import dev.allot.api.Explanation;
 import dev.allot.api.Job;
 import dev.allot.api.Lanes;
+import dev.allot.api.PoolStatus;
 import dev.allot.api.Reply;
 import dev.allot.api.Result;
 import dev.allot.api.Submission;
@@ -163,6 +164,28 @@ final class Stage implements Observer {
 
   View view() {
     return requireNonNull(requireNonNull(pool.host(0).peer()).view());
+  }
+
+  /** The hosts of a shard's replicas, owner first. */
+  List<SimulatedHost> replicas(int shard) {
+    return view().shards().set(shard).seats().stream()
+        .map(seat -> pool.host(requireNonNull(world.machineAt(seat.address())).index()))
+        .toList();
+  }
+
+  /** Asks the last host in service, as the first may be gone. */
+  List<Task.State> states(List<String> ids) {
+    return ids.stream()
+        .map(
+            id ->
+                this.<Task>call(pool.hosts().getLast(), (api, reply) -> api.task(id, 0, reply))
+                    .state())
+        .toList();
+  }
+
+  /** What that host's status says is stuck. */
+  String waitingFor(SimulatedHost host) {
+    return String.join(" ", this.<PoolStatus>call(host, PoolApi::status).waitingFor());
   }
 
   /** The hosts that hold no shard. */

@@ -54,8 +54,7 @@ class WorkerStoriesTest {
     SimulatedHost host = stage.pool.host(8);
     long stoppedAtMs = stage.world.nowMs();
 
-    host.leave(() -> {});
-    host.machine().run(() -> host.peer().stopTasks(57_000));
+    host.shutDown(60_000);
     stage.world.runForMs(70_000);
 
     assertThat(stage.task(brief).state()).isEqualTo(Task.State.SUCCEEDED);
@@ -74,8 +73,7 @@ class WorkerStoriesTest {
     stage.world.runForMs(1_000);
     SimulatedHost host = stage.pool.host(8);
 
-    host.leave(() -> {});
-    host.machine().run(() -> host.peer().stopTasks(200_000));
+    host.shutDown(203_000);
     stage.world.runForMs(1_000);
     // A shard's new owner asks the workers about their claims.
     for (int peer = 1; peer < 6; peer++) {

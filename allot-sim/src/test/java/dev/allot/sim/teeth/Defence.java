@@ -35,7 +35,7 @@ enum Defence {
               boolean current =
               """))),
   WAIT_FOR_TASKS(
-      Ordeal.CHURN, Ordeal.REPEATS, new Patch("peer/Peer", "duties.worker.idle() && ", "")),
+      Ordeal.CHURN, Ordeal.REPEATS, new Patch("peer/Peer", "duties.worker.idle()", "true")),
   /** A new copy counts as whole at once, so the old one is dropped before its rows are across. */
   COPY_BEFORE_DROPPING(
       Ordeal.CHURN,

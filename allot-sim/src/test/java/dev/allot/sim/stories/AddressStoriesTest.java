@@ -1,0 +1,91 @@
+package dev.allot.sim.stories;
+
+import static dev.allot.sim.stories.Stage.lane;
+import static dev.allot.sim.stories.Stage.peers;
+import static dev.allot.sim.stories.Stage.sleep;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.allot.api.Submission;
+import dev.allot.api.Task;
+import dev.allot.api.TaskRequest;
+import dev.allot.sim.pool.SimulatedHost;
+import dev.allot.testkit.Disk;
+import dev.allot.testkit.Machine;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** After a power cut, peers come back at each other's addresses, and some come late. */
+class AddressStoriesTest {
+  private final Stage stage = new Stage(1, Map.of("a", lane(1)), peers(12, 1));
+  private final List<SimulatedHost> set = stage.replicas(0);
+  private final List<SimulatedHost> strangers = stage.plainWorkers();
+
+  @Test
+  void aLaggingDiskAtAnothersAddressCountsOnce() {
+    List<String> ids = storeWithoutTheFourthAndCutPower();
+    swap(set.get(0), set.get(3));
+    swap(set.get(1), strangers.get(0));
+    swap(set.get(2), strangers.get(1));
+
+    startAllButLate(set.subList(0, 3));
+
+    assertThat(stage.states(ids)).containsOnly(Task.State.SUCCEEDED);
+  }
+
+  @Test
+  void strangersDoNotMakeAnOldDiskAndALaggingOneEnough() {
+    Disk.Snapshot old = set.get(2).machine().disk().snapshot();
+    List<String> ids = storeWithoutTheFourthAndCutPower();
+    set.get(2).machine().disk().restore(old);
+    swap(set.get(0), strangers.get(0));
+    swap(set.get(1), strangers.get(1));
+
+    startAllButLate(set.subList(0, 2));
+
+    assertThat(stage.states(ids)).containsOnly(Task.State.SUCCEEDED);
+  }
+
+  @Test
+  void aNewDiskStandsForTheLostOneAlsoAfterARestart() {
+    List<String> ids = storeWithoutTheFourthAndCutPower();
+    Machine emptied = set.get(0).machine();
+    emptied.disk().wipe();
+    stage.pool.hosts().stream().filter(host -> !host.equals(set.get(1))).forEach(stage.pool::start);
+    stage.world.runForMs(20_000);
+    assertThat(set.get(0).ready()).isTrue();
+    emptied.crash();
+
+    set.subList(0, 2).forEach(stage.pool::start);
+    stage.world.runForMs(30_000);
+
+    assertThat(stage.states(ids)).containsOnly(Task.State.SUCCEEDED);
+  }
+
+  private List<String> storeWithoutTheFourthAndCutPower() {
+    stage.submit(1, sleep("a", 1));
+    stage.world.runForMs(1_000);
+    set.get(3).machine().pause();
+    List<TaskRequest> tasks =
+        IntStream.range(0, 20).mapToObj(key -> sleep("a", 1).withKey("last" + key)).toList();
+    List<Submission> answers = stage.call(set.get(0), (api, reply) -> api.submit(tasks, reply));
+    stage.pool.hosts().forEach(host -> host.machine().powerOff());
+    return answers.stream().map(answer -> requireNonNull(answer.id())).toList();
+  }
+
+  private void swap(SimulatedHost one, SimulatedHost other) {
+    stage.world.swapAddresses(one.machine(), other.machine());
+  }
+
+  private void startAllButLate(List<SimulatedHost> late) {
+    List<SimulatedHost> early =
+        stage.pool.hosts().stream().filter(host -> !late.contains(host)).toList();
+    early.forEach(host -> stage.pool.start(host, early));
+    stage.world.runForMs(40_000);
+    assertThat(early).allMatch(SimulatedHost::ready);
+    late.forEach(stage.pool::start);
+    stage.world.runForMs(30_000);
+  }
+}

@@ -1,0 +1,20 @@
+# Peers said "drained" and left with the only copies
+
+Ids: history-10, operator-12, history-8, operator-1. Model testers of clients' records under faults and of the operator's tools found them.
+
+**How it showed.** Seven peers were drained before their successors had started. Five logged `drained; exiting`, and with those machines retired, 67 to 631 of 640 tasks were gone.
+Three peers that were drained during a cut did the same when it healed.
+
+**Cause.** The leaver judged itself, by a test that was true when there were no heirs at all, as when every other peer was draining or short of disk.
+Any removal then counted as the end of the drain, also one for silence, and so did not being a member yet.
+
+**Fix.** The proposer grants a drain, by `LeaveRules`: no shard lists the disk, and three members stay. The peer counts as drained only if the view, or the member
+that dismisses it, says that this was the reason. Otherwise it joins again and goes on. Every peer's status says when a drain lacks peers or room, and SIGTERM in the middle of a drain gives status 75.
+
+While reading I found the same mistake with votes. Five leavers of nine voters could decide their own removal behind a cut, be wiped, and leave four who knew nothing of it.
+A leaver now loses its vote in one view, and the others remove it in the next. My first version dropped the request after the first view. Any other change then drew the voters
+again and gave the seat back, so the request now stands until it is granted.
+
+**Cost.** One peer of three cannot drain until a fourth has joined. A drain takes one more view. The black box's `last-two` asked for the old behaviour, and became `last-three`.
+
+**Tests.** `DrainStoriesTest`, which wipes each peer the moment it says that it is drained, and `JoinAndLeaveTest.votersThatDrainTogetherCannotLetEachOtherGoUnknownToTheRest`.
