@@ -676,6 +676,14 @@ components:
         job_size: {type: integer, description: "How many tasks its job has in this lane. No task starts after a job that has fewer. By default, those in this request."}
         job_lanes: {type: integer, default: 1, description: How many lanes have a part of its job.}
         sender: {readOnly: true, description: "The pool's own note of the token. It is never shown, and is refused in a request."}
+        first_sender: {$ref: "#/components/schemas/FirstSender"}
+    FirstSender:
+      type: object
+      description: Who sent the task that this one repeats. The pool shows it in a task's `request`. Sent back with the admin token, it makes the task run as that sender. Any other token must have the same account.
+      required: [name]
+      properties:
+        name: {type: string, description: The token's name.}
+        account: {type: string, description: "The token's Unix account, or empty for none. By default, the one that it has now."}
     Outcomes:
       type: object
       required: [tasks]

@@ -34,6 +34,8 @@ import org.jspecify.annotations.Nullable;
  * @param maxRunning the most tasks of its job that run at once
  * @param jobSize how many tasks its job has in this lane; no task starts after a job that has fewer
  * @param jobLanes how many lanes have a part of its job, if more than one
+ * @param firstSender set in the request of a task that may be rerun, so that the rerun keeps its
+ *     rights
  */
 public record TaskRequest(
     String lane,
@@ -64,7 +66,8 @@ public record TaskRequest(
     @Nullable List<String> after,
     @Nullable Integer maxRunning,
     @Nullable Integer jobSize,
-    @Nullable Integer jobLanes) {
+    @Nullable Integer jobLanes,
+    @Nullable FirstSender firstSender) {
 
   public static final long DEFAULT_GRACE_MS = 10_000;
 
@@ -109,6 +112,7 @@ public record TaskRequest(
         .maxRunning(maxRunning)
         .jobSize(jobSize)
         .jobLanes(jobLanes)
+        .firstSender(firstSender)
         .followed(followed)
         .sender(sender);
   }
@@ -119,6 +123,16 @@ public record TaskRequest(
 
   public TaskRequest sentBy(@Nullable Sender who) {
     return toBuilder().sender(who).build();
+  }
+
+  /** As it is shown to those who may run it again. */
+  public TaskRequest forRerun() {
+    return toBuilder().sender(null).firstSender(FirstSender.of(sender)).build();
+  }
+
+  /** The Unix account of its sender's token, or empty if that has none. */
+  public String accountOrNone() {
+    return sender == null || sender.account() == null ? "" : sender.account();
   }
 
   public int slotsOrDefault() {
@@ -185,6 +199,7 @@ public record TaskRequest(
     private @Nullable Integer maxRunning;
     private @Nullable Integer jobSize;
     private @Nullable Integer jobLanes;
+    private @Nullable FirstSender firstSender;
 
     private Builder(String lane) {
       this.lane = lane;
@@ -335,6 +350,11 @@ public record TaskRequest(
       return this;
     }
 
+    public Builder firstSender(@Nullable FirstSender firstSender) {
+      this.firstSender = firstSender;
+      return this;
+    }
+
     public TaskRequest build() {
       return new TaskRequest(
           lane,
@@ -365,7 +385,8 @@ public record TaskRequest(
           after,
           maxRunning,
           jobSize,
-          jobLanes);
+          jobLanes,
+          firstSender);
     }
   }
 }

@@ -61,7 +61,7 @@ public final class TeamApi implements PoolApi {
   @Override
   public void conflicts(List<TaskRequest> tasks, Reply<List<Integer>> reply) {
     if (allAllowed(tasks, reply)) {
-      pool.conflicts(tasks, reply);
+      pool.conflicts(tasks.stream().map(task -> task.sentBy(sender)).toList(), reply);
     }
   }
 

@@ -126,7 +126,7 @@ public final class JobSender {
 
   /** Each task says how large the job is, so that nothing starts after a part of it. */
   private TaskRequest inJob(JobSource.Item item, String job) {
-    int spanned = sizeByLane.size();
+    int spanned = Math.max(sizeByLane.size(), requireNonNullElse(item.task().jobLanes(), 0));
     return Templates.inJob(item.task(), job, item.number()).toBuilder()
         .jobSize(
             Math.max(
@@ -151,7 +151,7 @@ public final class JobSender {
       throw new ApiException(
           ApiError.Code.CONFLICT,
           batch.get(conflicts.getFirst()).origin().get()
-              + ": conflict: the lane has a different task under its key, "
+              + ": conflict: the lane has a different task, or another account's, under its key, "
               + batchIn(job).get(conflicts.getFirst()).key()
               + "\nNothing was sent. A job's tasks cannot change, and new lines go at the end of"
               + " its file. To run these as a new job, give another name with --job.");

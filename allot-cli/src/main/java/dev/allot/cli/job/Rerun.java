@@ -1,7 +1,9 @@
 package dev.allot.cli.job;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
+import dev.allot.api.FirstSender;
 import dev.allot.api.Task;
 import dev.allot.api.TaskRequest;
 import java.util.List;
@@ -60,9 +62,17 @@ public final class Rerun implements JobSource {
                   requireNonNull(task.request()).toBuilder()
                       .key(name + ":" + task.id())
                       .after(afterFor(task))
+                      .firstSender(firstSenderOf(task))
                       .build();
               action.accept(new Item(0, () -> "task " + task.id(), again));
             });
+  }
+
+  /** The results that release 0.5.0 stored have only the token's name, and older ones nothing. */
+  private static FirstSender firstSenderOf(Task task) {
+    return requireNonNullElse(
+        requireNonNull(task.request()).firstSender(),
+        new FirstSender(requireNonNullElse(task.submitter(), ""), null));
   }
 
   /** A task that has started is past its wait, for jobs that may have expired since. */

@@ -103,6 +103,8 @@ public final class Templates {
         .graceMs(either(task.graceMs(), defaults.graceMs()))
         .after(either(task.after(), defaults.after()))
         .jobSize(task.jobSize())
+        .jobLanes(task.jobLanes())
+        .firstSender(task.firstSender())
         .maxRunning(either(task.maxRunning(), defaults.maxRunning()))
         .build();
   }

@@ -32,7 +32,7 @@ public final class JobPlanner {
     if (tasks.stream().allMatch(task -> task.afterOrDefault().isEmpty())) {
       List<Integer> all = IntStream.range(0, tasks.size()).boxed().toList();
       List<After> none = Collections.nCopies(tasks.size(), After.NOTHING);
-      reply.ok(new JobPlan(sent::notesOf, none, List.of(all)));
+      reply.ok(new JobPlan(sent::notesOf, none, Map.of(), List.of(all)));
       return;
     }
     Reply<AfterResolver.Resolved> next =
@@ -50,7 +50,12 @@ public final class JobPlanner {
         resolved.problems().keySet().stream().map(sent.tasks()::get).toList(),
         resent -> {
           if (problem == null || resent) {
-            reply.ok(new JobPlan(sent::notesOf, resolved.afters(), sent.stages(resolved.afters())));
+            reply.ok(
+                new JobPlan(
+                    sent::notesOf,
+                    resolved.afters(),
+                    resolved.problems(),
+                    sent.stages(resolved.afters())));
           } else {
             String cause = "tasks[" + problem.getKey() + "]." + problem.getValue();
             reply.fail(new ApiError(ApiError.Code.INVALID, cause));

@@ -41,7 +41,8 @@ public final class KeyConflicts {
   public void find(List<TaskRequest> tasks, Reply<List<Integer>> reply) {
     TaskRules.checkCount(tasks.size());
     // An older tree may lack the lane, or the shards to which it has spread.
-    fresh.then(reply, view -> find(tasks, view.charter().lanes(), reply));
+    fresh.then(
+        reply, view -> find(Senders.settle(tasks, view.charter()), view.charter().lanes(), reply));
   }
 
   private void find(List<TaskRequest> tasks, LaneTree lanes, Reply<List<Integer>> reply) {

@@ -62,7 +62,7 @@ public final class Submitter {
     if (tasks.isEmpty()) {
       reply.ok(List.of());
     } else if (windows.hasRoom(tasks.getFirst().lane())) {
-      new Sending(tasks, reply).check(0, true);
+      new Sending(Senders.settle(tasks, router.view().charter()), reply).check(0, true);
     } else {
       ApiError error = RpcClient.Failure.OVERLOADED.toError();
       reply.ok(
@@ -215,7 +215,8 @@ public final class Submitter {
       long origin = firstOrigin + index;
       // Every task has a key, as that is what makes this peer's own retries harmless.
       TaskRequest keyed = task.key() != null ? task : withMadeUpKey(task, lane, origin);
-      Item item = new Item(index, plan.taskFor(index, lane, origin, keyed), NewTask.cost(task));
+      NewTask sent = plan.taskFor(index, lane, origin, keyed, Admissibility.problem(task, lanes));
+      Item item = new Item(index, sent, NewTask.cost(task));
       // A key that was made just now can be on no other shard.
       if (task.key() == null || lane.formerWidths().isEmpty()) {
         add(pieces, lane.shardOf(item.key()), item);
@@ -323,12 +324,12 @@ public final class Submitter {
 
   private static Submission answer(int shard, Item item, Admitted admitted) {
     if (admitted.task() == null) {
-
-      return new Submission(
-          null,
-          item.key(),
-          admitted.status(),
-          new ApiError(ApiError.Code.LANE_FULL, requireNonNull(admitted.refusal())));
+      String refusal = requireNonNull(admitted.refusal());
+      ApiError error =
+          refusal.equals(item.task().problemIfNew())
+              ? new ApiError(ApiError.Code.INVALID, "tasks[" + item.index() + "]." + refusal)
+              : new ApiError(ApiError.Code.LANE_FULL, refusal);
+      return new Submission(null, item.key(), admitted.status(), error);
     }
     String id = new TaskId(shard, admitted.task()).toString();
     boolean conflict = admitted.status() == Submission.Status.CONFLICT;
@@ -338,7 +339,7 @@ public final class Submitter {
                 ApiError.Code.CONFLICT,
                 "tasks["
                     + item.index()
-                    + "].key: the lane has a different task under this key, "
+                    + "].key: the lane has a different task, or another account's, under this key, "
                     + id)
             : null;
     return new Submission(id, item.key(), admitted.status(), error);

@@ -5,14 +5,22 @@ import dev.allot.shard.job.After;
 import dev.allot.shard.job.JobNotes;
 import dev.allot.task.TaskRules;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A valid task, with a key, on its way to its shard.
  *
  * @param origin is the same in every retry of one submission
  * @param notes what its sender says of its job
+ * @param problemIfNew why it is invalid, unless its shard has it already
  */
-public record NewTask(int lane, long origin, TaskRequest request, JobNotes notes, After after) {
+public record NewTask(
+    int lane,
+    long origin,
+    TaskRequest request,
+    JobNotes notes,
+    After after,
+    @Nullable String problemIfNew) {
   private static final int CHARS_PER_UNIT = 1_024;
 
   /** The work of storing a task, in units of a small one's. */

@@ -49,7 +49,7 @@ public final class ShardBacklog {
     long digest = TaskRules.digest(request);
     KeyRow known = batch.get(keyRow, KeyRow.class);
     if (known != null) {
-      return new Admitted(statusOfRepeat(known, digest, task.origin()), known.task(), null);
+      return new Admitted(statusOfRepeat(known, digest, task), known.task(), null);
     }
     Lane lane = state.lanes.get(task.lane());
     if (lane.open() && lane.shardOf(request.key()) != state.shard) {
@@ -57,7 +57,7 @@ public final class ShardBacklog {
     }
     QueueKey key = QueueKey.of(task);
     TaskQueue queue = state.queuesByKey.get(key);
-    String refusal = refusal(key, queue);
+    String refusal = task.problemIfNew() != null ? task.problemIfNew() : refusal(key, queue);
     if (refusal != null) {
       return new Admitted(Submission.Status.REFUSED, null, refusal);
     }
@@ -65,7 +65,7 @@ public final class ShardBacklog {
       queue = state.addQueue(QueueRow.empty(state.nextQueue++, key));
     }
     TaskRef ref = queue.append(request, nowMs);
-    batch.insert(keyRow, new KeyRow(ref, digest, task.origin()));
+    batch.insert(keyRow, new KeyRow(ref, digest, task.origin(), request.accountOrNone()));
     queue.notes = queue.notes.merge(task.notes());
     queue.gate = queue.gate.awaiting(task.after().tasks());
     state.changed(queue);
@@ -122,11 +122,13 @@ public final class ShardBacklog {
     return true;
   }
 
-  private static Submission.Status statusOfRepeat(KeyRow known, long digest, long origin) {
-    if (known.digest() != digest) {
+  private static Submission.Status statusOfRepeat(KeyRow known, long digest, NewTask task) {
+    if (!known.matches(digest, task.request().accountOrNone())) {
       return Submission.Status.CONFLICT;
     }
-    return known.origin() == origin ? Submission.Status.ACCEPTED : Submission.Status.DUPLICATE;
+    return known.origin() == task.origin()
+        ? Submission.Status.ACCEPTED
+        : Submission.Status.DUPLICATE;
   }
 
   private @Nullable String refusal(QueueKey key, @Nullable TaskQueue queue) {

@@ -85,7 +85,7 @@ public final class Results {
         result,
         request.job(),
         resultNamesPeer ? null : attempts.stream().map(PeerId::toString).toList(),
-        mayBeRerun ? request.sentBy(null) : null,
+        mayBeRerun ? request.forRerun() : null,
         (running && state.suspended(task.ref())) ? true : null,
         running ? Double.valueOf(speedOf(claim)) : null,
         CommandText.of(request),

@@ -1,11 +1,18 @@
 package dev.allot.shard.store;
 
 import dev.allot.task.TaskRef;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a key was first used for.
  *
  * @param digest tells a resend from a different task under the same key
  * @param origin tells a peer's own retry, which is still an acceptance, from a client's resend
+ * @param account its sender's, or empty for none; null before data format 4
  */
-public record KeyRow(TaskRef task, long digest, long origin) {}
+public record KeyRow(TaskRef task, long digest, long origin, @Nullable String account) {
+  /** Whether a task is this one. Under another account, the same command is another task. */
+  public boolean matches(long otherDigest, String otherAccount) {
+    return digest == otherDigest && (account == null || account.equals(otherAccount));
+  }
+}

@@ -218,7 +218,7 @@ class ShardBacklogTest {
   }
 
   private NewTask newTask(TaskRequest.Builder task) {
-    return new NewTask(lane, keys, task.build(), JobNotes.NONE, After.NOTHING);
+    return new NewTask(lane, keys, task.build(), JobNotes.NONE, After.NOTHING, null);
   }
 
   private TaskRef accept(TaskRequest.Builder task) {

@@ -178,7 +178,7 @@ class QuarantineStoriesTest {
     List<RuntimeException> errors = expectErrors();
     var keyless =
         new Request.Submit(
-            List.of(new NewTask(1, 1, Stage.sleep("a", 1), JobNotes.NONE, After.NOTHING)));
+            List.of(new NewTask(1, 1, Stage.sleep("a", 1), JobNotes.NONE, After.NOTHING, null)));
 
     for (int shard = 0; shard < 4; shard++) {
       var call = new CallMessage.Call(shard - 4, stage.view().epoch(), shard, keyless);

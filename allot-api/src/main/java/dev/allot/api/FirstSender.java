@@ -1,0 +1,20 @@
+package dev.allot.api;
+
+import static java.util.Objects.requireNonNullElse;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Who sent the task that another one repeats.
+ *
+ * @param name the token's; empty if the task is from before tokens were recorded
+ * @param account the Unix account that the token had, or empty if it had none. Null means the one
+ *     that it has now.
+ */
+public record FirstSender(String name, @Nullable String account) {
+  public static FirstSender of(@Nullable Sender sender) {
+    return sender == null
+        ? new FirstSender("", "")
+        : new FirstSender(sender.name(), requireNonNullElse(sender.account(), ""));
+  }
+}

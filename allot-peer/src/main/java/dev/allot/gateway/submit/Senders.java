@@ -1,0 +1,73 @@
+package dev.allot.gateway.submit;
+
+import dev.allot.api.ApiError;
+import dev.allot.api.ApiException;
+import dev.allot.api.FirstSender;
+import dev.allot.api.Sender;
+import dev.allot.api.TaskRequest;
+import dev.allot.lane.LaneRules;
+import dev.allot.task.TaskRules;
+import dev.allot.view.Charter;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.IntStream;
+
+/**
+ * Keeps a task that is run again under the account that it had. The admin's rerun counts as the
+ * first sender's, and any other token must have that sender's account.
+ */
+final class Senders {
+  private Senders() {}
+
+  /** The tasks with the senders as which they run. Throws {@link ApiException} if one may not. */
+  static List<TaskRequest> settle(List<TaskRequest> tasks, Charter charter) {
+    return IntStream.range(0, tasks.size())
+        .mapToObj(place -> settle(tasks.get(place), "tasks[" + place + "].first_sender: ", charter))
+        .toList();
+  }
+
+  private static TaskRequest settle(TaskRequest task, String field, Charter charter) {
+    FirstSender first = task.firstSender();
+    if (first == null) {
+      return task;
+    }
+    String account = first.account() != null ? first.account() : accountOf(first.name(), charter);
+    if (!isPossible(first.name(), account)) {
+      throw ApiException.invalid(field + "must be as the task's request shows it");
+    }
+    TaskRequest again = task.toBuilder().firstSender(null).build();
+    if (Sender.ADMIN.equals(task.sender())) {
+      return again.sentBy(
+          first.name().isEmpty()
+              ? null
+              : new Sender(first.name(), account.isEmpty() ? null : account));
+    }
+    if (!account.equals(task.accountOrNone())) {
+      throw new ApiException(
+          ApiError.Code.FORBIDDEN,
+          field
+              + "the task ran under %s, and this token's tasks run under %s; its submitter or the admin can run it again"
+                  .formatted(describe(account), describe(task.accountOrNone())));
+    }
+    return again;
+  }
+
+  private static boolean isPossible(String name, String account) {
+    return name != null
+        && TaskRules.nameProblem("name", name.isEmpty() ? null : name) == null
+        && (account.isEmpty() || (LaneRules.isAccountName(account) && !account.equals("root")));
+  }
+
+  private static String accountOf(String token, Charter charter) {
+    return charter.tokens().stream()
+        .filter(each -> each.name().equals(token))
+        .map(Charter.TeamToken::account)
+        .filter(Objects::nonNull)
+        .findFirst()
+        .orElse("");
+  }
+
+  private static String describe(String account) {
+    return account.isEmpty() ? "the lane's identity" : "the account " + account;
+  }
+}

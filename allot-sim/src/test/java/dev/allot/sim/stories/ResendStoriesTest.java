@@ -1,0 +1,105 @@
+package dev.allot.sim.stories;
+
+import static dev.allot.sim.stories.Stage.assertFails;
+import static dev.allot.sim.stories.Stage.lane;
+import static dev.allot.sim.stories.Stage.peers;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.allot.api.ApiError;
+import dev.allot.api.FirstSender;
+import dev.allot.api.Sender;
+import dev.allot.api.Submission;
+import dev.allot.api.Task;
+import dev.allot.api.TaskRequest;
+import dev.allot.api.Token;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Tasks that are sent again, under their keys or as reruns. */
+class ResendStoriesTest {
+  private final Stage stage = new Stage(4, Map.of("a", lane(1)), peers(3, 4));
+
+  @BeforeEach
+  void addTokens() {
+    stage.addToken(new Token("team", "a", null));
+    stage.addToken(new Token("ann", "a", null, null, null, "ann"));
+    stage.addToken(new Token("ann2", "a", null, null, null, "ann"));
+    stage.addToken(new Token("bob", "a", null, null, null, "bob"));
+  }
+
+  @Test
+  void theAdminsRerunRunsAsTheFirstSender() {
+    TaskRequest anns = cancelledTaskOf("ann");
+    TaskRequest teams = cancelledTaskOf("team");
+    stage.<List<Token>>call((api, reply) -> api.revokeToken("ann", reply));
+    TaskRequest old = teams.toBuilder().firstSender(new FirstSender("bob", null)).build();
+
+    stage.submit(
+        List.of(
+            anns.withKey("again1").sentBy(Sender.ADMIN),
+            teams.withKey("again2").sentBy(Sender.ADMIN),
+            old.withKey("again3").sentBy(Sender.ADMIN)));
+    stage.world.runForMs(2_000);
+
+    assertThat(stage.runs(run -> requireNonNull(run.request().key()).startsWith("again")))
+        .map(run -> run.request().sender())
+        .containsExactlyInAnyOrder(
+            new Sender("ann", "ann"), new Sender("team", null), new Sender("bob", "bob"));
+  }
+
+  @Test
+  void aTeamsRerunNeedsTheFirstSendersAccount() {
+    TaskRequest anns = cancelledTaskOf("ann").withKey("again1");
+    TaskRequest teams = cancelledTaskOf("team").withKey("again2");
+
+    assertFails(() -> send("bob", anns), ApiError.Code.FORBIDDEN);
+    assertFails(() -> send("team", anns), ApiError.Code.FORBIDDEN);
+    assertFails(() -> send("ann", teams), ApiError.Code.FORBIDDEN);
+    assertThat(send("ann2", anns)).map(Submission::status).containsOnly(Submission.Status.ACCEPTED);
+  }
+
+  @Test
+  void underAnotherAccountTheSameKeyIsAConflict() {
+    TaskRequest task = TaskRequest.sleep("a", "setup:1", 10);
+    send("ann", task);
+
+    assertThat(send("bob", task)).map(Submission::status).containsOnly(Submission.Status.CONFLICT);
+    assertThat(send("ann2", task))
+        .map(Submission::status)
+        .containsOnly(Submission.Status.DUPLICATE);
+    assertThat(conflicts("ann2", task)).isEmpty();
+  }
+
+  @Test
+  void aResendDoesNotLetAnInvalidTaskInBesideIt() {
+    TaskRequest.Builder first = TaskRequest.builder("a").job("x").sleepMs(600_000L);
+    send("team", first.key("x:1").build());
+    send("team", TaskRequest.builder("a").job("y").sleepMs(1L).after(List.of("x")).build());
+    first.after(List.of("y"));
+
+    List<Submission> answers = send("team", first.key("x:1").build(), first.key("x:2").build());
+
+    assertThat(answers.getFirst().id()).isNotNull();
+    assertThat(answers.getLast().status()).isEqualTo(Submission.Status.REFUSED);
+    ApiError error = requireNonNull(answers.getLast().error());
+    assertThat(error.code()).isEqualTo(ApiError.Code.INVALID);
+    assertThat(error.message()).contains("tasks[1].after", "cycle");
+  }
+
+  private TaskRequest cancelledTaskOf(String token) {
+    String id = requireNonNull(send(token, Stage.sleep("a", 600_000)).getFirst().id());
+    stage.<Task>call((api, reply) -> api.cancel(id, reply));
+    return requireNonNull(stage.task(id).request());
+  }
+
+  private List<Submission> send(String token, TaskRequest... tasks) {
+    return stage.as(token, (api, reply) -> api.submit(List.of(tasks), reply));
+  }
+
+  private List<Integer> conflicts(String token, TaskRequest task) {
+    return stage.as(token, (api, reply) -> api.conflicts(List.of(task), reply));
+  }
+}
