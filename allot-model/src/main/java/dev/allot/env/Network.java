@@ -7,6 +7,12 @@ public interface Network {
   /** How long a process has to answer a {@link #probe}. */
   long PROBE_TIMEOUT_MS = 8000;
 
+  /**
+   * A larger message is never delivered. Senders stay far below this, but a disk may hold a batch
+   * of hundreds of megabytes from data format 3, and its shard opens only once that is copied.
+   */
+  int MAX_MESSAGE_BYTES = 1 << 30;
+
   /** Never blocks: past a bounded queue, messages are dropped. */
   void send(Address to, Envelope envelope);
 

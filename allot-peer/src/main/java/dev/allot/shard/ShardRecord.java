@@ -39,6 +39,24 @@ public record ShardRecord(
     retiredLanes = requireNonNullElse(retiredLanes, List.of());
   }
 
+  public ShardRecord withClaims(List<Claim> others) {
+    return new ShardRecord(
+        sequence,
+        ageMs,
+        fencedEpoch,
+        nextClaim,
+        nextQueue,
+        firstBlock,
+        nextBlock,
+        queues,
+        shelvedQueues,
+        others,
+        closedClaims,
+        laneParts,
+        books,
+        retiredLanes);
+  }
+
   /**
    * A lane's cumulative due on this shard, and its float.
    *

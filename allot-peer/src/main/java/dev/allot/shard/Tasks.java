@@ -134,6 +134,10 @@ public final class Tasks {
    * Answers once the task has a result, or else once it is sure to get one and has had a moment.
    */
   public void cancel(TaskRef ref, Consumer<@Nullable Task> reply) {
+    batch.whenThereIsRoom(reply, () -> cancelNow(ref, reply));
+  }
+
+  private void cancelNow(TaskRef ref, Consumer<@Nullable Task> reply) {
     Task task = find(ref);
     if (task != null && task.result() == null) {
       new Watcher(ref, Cancellations.WORKER_PATIENCE_MS, reply).watch();

@@ -20,6 +20,7 @@ public final class MemoryLog implements ShardLog {
   private final NavigableMap<byte[], byte[]> rows = new TreeMap<>(Arrays::compareUnsigned);
   private final Deque<Runnable> uncommitted = new ArrayDeque<>();
   public int rowsRead;
+  public int largestBatchBytes;
 
   public void commit() {
     while (!uncommitted.isEmpty()) {
@@ -56,6 +57,7 @@ public final class MemoryLog implements ShardLog {
   @Override
   public void append(List<Change> changes, Runnable onCommitted) {
     changes.forEach(change -> rows.compute(change.key(), (_, _) -> change.after()));
+    largestBatchBytes = Math.max(largestBatchBytes, changes.stream().mapToInt(Change::bytes).sum());
     uncommitted.add(onCommitted);
   }
 

@@ -34,6 +34,8 @@ public interface ShardLog {
    *
    * <p>An empty batch writes nothing, but still proves that no later owner had opened the shard
    * when it was appended, which makes a read linearizable.
+   *
+   * <p>A batch that is too large to send is not written, and quarantines the shard.
    */
   void append(List<Change> batch, Runnable onCommitted);
 

@@ -2,6 +2,7 @@ package dev.allot.node.net;
 
 import dev.allot.codec.Codec;
 import dev.allot.env.Address;
+import dev.allot.env.Network;
 import dev.allot.peer.Wire;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
@@ -18,8 +19,6 @@ import org.jspecify.annotations.Nullable;
  * place.
  */
 final class PeerConnection extends ByteToMessageDecoder {
-  static final int MAX_FRAME_BYTES = 64 << 20;
-
   /** Says "I hear you" when there is nothing else to say. */
   private static final int ACK = 0;
 
@@ -41,6 +40,8 @@ final class PeerConnection extends ByteToMessageDecoder {
   private final Channel channel;
   private final Events events;
   private final @Nullable Hello dialledWith;
+  private byte @Nullable [] frame;
+  private int filled;
   private boolean versionRead;
   private boolean greeted;
   private boolean closed;
@@ -148,9 +149,11 @@ final class PeerConnection extends ByteToMessageDecoder {
     ticksUnanswered = 0;
     if (closed) {
       in.skipBytes(in.readableBytes());
+    } else if (frame != null) {
+      fill(frame, in);
     } else if (in.readableBytes() >= Integer.BYTES) {
       if (versionRead) {
-        readFrame(in);
+        readLength(in);
       } else {
         readVersion(in);
       }
@@ -168,28 +171,40 @@ final class PeerConnection extends ByteToMessageDecoder {
     versionRead = true;
   }
 
-  private void readFrame(ByteBuf in) throws ProtocolException {
-    int length = in.getInt(in.readerIndex());
-    if (length < KEEP || length > MAX_FRAME_BYTES) {
+  private void readLength(ByteBuf in) throws ProtocolException {
+    int length = in.readInt();
+    if (length < KEEP || length > Network.MAX_MESSAGE_BYTES) {
       throw new ProtocolException("it sent a frame of " + length + " bytes");
     }
     if (length != ACK) {
-      // Part of a frame counts too: a big one on a slow network is not silence.
-      owesAck = true;
-      ticksSinceData = 0;
+      heardData();
+      frame = length == KEEP ? null : new byte[length];
+      filled = 0;
     }
-    if (length == ACK || length == KEEP) {
-      in.skipBytes(Integer.BYTES);
-    } else if (in.readableBytes() >= Integer.BYTES + length) {
-      byte[] frame = new byte[length];
-      in.skipBytes(Integer.BYTES).readBytes(frame);
-      if (greeted) {
-        events.received(frame);
-      } else {
-        greeted = true;
-        events.greeted(this, Codec.PLAIN.decode(frame, Hello.class));
-      }
+  }
+
+  /** Takes bytes as they come, since Netty would copy a large frame anew each time it grows. */
+  private void fill(byte[] begun, ByteBuf in) {
+    heardData();
+    int bytes = Math.min(in.readableBytes(), begun.length - filled);
+    in.readBytes(begun, filled, bytes);
+    filled += bytes;
+    if (filled < begun.length) {
+      return;
     }
+    frame = null;
+    if (greeted) {
+      events.received(begun);
+    } else {
+      greeted = true;
+      events.greeted(this, Codec.PLAIN.decode(begun, Hello.class));
+    }
+  }
+
+  /** Part of a frame counts too: a big one on a slow network is not silence. */
+  private void heardData() {
+    owesAck = true;
+    ticksSinceData = 0;
   }
 
   @Override

@@ -104,7 +104,7 @@ public final class TlsNetwork implements Network, AutoCloseable {
       return;
     }
     byte[] frame = codec.encode(envelope);
-    if (frame.length > PeerConnection.MAX_FRAME_BYTES) {
+    if (frame.length > MAX_MESSAGE_BYTES) {
       drop(to, envelope, "it takes " + frame.length + " bytes");
       return;
     }

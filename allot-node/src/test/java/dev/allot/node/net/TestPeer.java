@@ -1,5 +1,6 @@
 package dev.allot.node.net;
 
+import com.google.common.base.Splitter;
 import dev.allot.codec.Codec;
 import dev.allot.env.Address;
 import dev.allot.env.Envelope;
@@ -18,7 +19,8 @@ import java.util.concurrent.LinkedBlockingQueue;
 final class TestPeer implements Network.Listener, AutoCloseable {
   sealed interface TestMessage extends Message {}
 
-  record Text(String text) implements TestMessage {}
+  /** In parts, as the codec refuses a very long string. */
+  record Text(List<String> parts) implements TestMessage {}
 
   final TestLoop test = new TestLoop();
   final Address address;
@@ -42,7 +44,12 @@ final class TestPeer implements Network.Listener, AutoCloseable {
     test.run(
         () -> {
           for (String text : texts) {
-            network.send(to, new Envelope(new PeerId(1), PeerId.ANY, new Text(text)));
+            network.send(
+                to,
+                new Envelope(
+                    new PeerId(1),
+                    PeerId.ANY,
+                    new Text(Splitter.fixedLength(1 << 20).splitToList(text))));
           }
         });
   }
@@ -59,7 +66,7 @@ final class TestPeer implements Network.Listener, AutoCloseable {
 
   @Override
   public void receive(Envelope envelope) {
-    received.add(((Text) envelope.body()).text());
+    received.add(String.join("", ((Text) envelope.body()).parts()));
   }
 
   @Override

@@ -70,6 +70,18 @@ class TlsNetworkTest {
     assertThat(a.network.connectionCount()).isEqualTo(1);
   }
 
+  /** A shard that holds such a batch from data format 3 opens only once it has been copied. */
+  @Test
+  void aMessageLargerThanALinksQueueArrives() throws Exception {
+    TestPeer a = start(LinkLimits.DEFAULT);
+    TestPeer b = start(LinkLimits.DEFAULT);
+    String huge = "x".repeat(70 << 20);
+
+    a.send(b.address, huge);
+
+    assertThat(b.next().equals(huge)).isTrue();
+  }
+
   @Test
   void peersThatDialEachOtherAtOnceLoseNothingAndKeepOneConnection() throws Exception {
     var limits = new LinkLimits(100, 10_000, 10_000, MIB, MIB);

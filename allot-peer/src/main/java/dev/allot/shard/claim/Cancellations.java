@@ -122,9 +122,9 @@ public final class Cancellations {
     }
     long silentMs = claims.askAgain(claim) ? 0 : silentBeforeMs + ASK_AGAIN_MS;
     if (silentMs >= WORKER_PATIENCE_MS) {
-      claims.cancel(backlog.load(task), "cancelled while its peer did not answer");
+      claims.cancelUnanswered(claim, "cancelled while its peer did not answer");
     } else if (leftMs <= 0) {
-      claims.cancel(backlog.load(task), "cancelled, but its peer could not end its processes");
+      claims.cancelUnanswered(claim, "cancelled, but its peer could not end its processes");
     } else {
       askAgainSoon(task, silentMs, leftMs);
     }

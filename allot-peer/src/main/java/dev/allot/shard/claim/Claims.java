@@ -33,6 +33,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Every move in the life of a {@link Claim}, each with its movement in the ledger. */
@@ -65,6 +66,16 @@ public final class Claims {
   private final Map<TaskRef, Outcome> unpaid = new LinkedHashMap<>();
 
   private record Unconfirmed(TaskRef task, long sinceMs) {}
+
+  private enum Step {
+    RECORD,
+    RECLAIM,
+    CANCEL,
+    FENCE
+  }
+
+  /** Names work that waits for room in a batch, by the number of its claim or its view. */
+  private record Deferred(Step step, long number) {}
 
   public Claims(
       ShardState state,
@@ -186,8 +197,9 @@ public final class Claims {
         state.claims.values().stream()
             .filter(claim -> claim.worker() != null && view.member(claim.worker()) == null)
             .toList();
-    orphans.forEach(this::reclaim);
-    state.fencedEpoch = view.epoch();
+    orphans.forEach(orphan -> whileOpen(Step.RECLAIM, orphan, this::reclaim));
+    state.cache.batch.whenThereIsRoom(
+        new Deferred(Step.FENCE, view.epoch()), () -> state.fencedEpoch = view.epoch());
     return !orphans.isEmpty();
   }
 
@@ -218,6 +230,23 @@ public final class Claims {
     state.setClaim(task.ref(), stopping);
     results.finish(task, Task.State.CANCELLED, claim, verdict(claim, reason));
     check(stopping);
+  }
+
+  /** Cancels a task without its worker's word, unless that comes first. */
+  void cancelUnanswered(Claim claim, String reason) {
+    whileOpen(Step.CANCEL, claim, _ -> cancel(backlog.load(claim.task()), reason));
+  }
+
+  /** A result may hold its task's whole request, and any number may fall due at once. */
+  private void whileOpen(Step step, Claim claim, Consumer<Claim> work) {
+    state.cache.batch.whenThereIsRoom(
+        new Deferred(step, claim.number()),
+        () -> {
+          Claim now = state.claims.get(claim.task());
+          if (now != null && now.number() == claim.number()) {
+            work.accept(now);
+          }
+        });
   }
 
   /** After a takeover, nothing is known of which assignments arrived. */
@@ -264,11 +293,19 @@ public final class Claims {
     Claim claim = state.claims.get(outcome.task());
     boolean current =
         claim != null && claim.number() == outcome.claim() && worker.equals(claim.worker());
-    if (current && !apply(requireNonNull(claim), outcome)) {
-      unpaid.put(outcome.task(), outcome);
-      return;
+    if (current) {
+      whileOpen(Step.RECORD, requireNonNull(claim), open -> record(worker, open, outcome));
+    } else {
+      outbox.to(worker).recorded().add(outcome.claim());
     }
-    outbox.to(worker).recorded().add(outcome.claim());
+  }
+
+  private void record(PeerId worker, Claim claim, Outcome outcome) {
+    if (apply(claim, outcome)) {
+      outbox.to(worker).recorded().add(outcome.claim());
+    } else {
+      unpaid.put(outcome.task(), outcome);
+    }
   }
 
   /** Answers false, having changed nothing, if the charge cannot be paid yet. */

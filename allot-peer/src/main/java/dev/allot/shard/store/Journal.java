@@ -2,8 +2,10 @@ package dev.allot.shard.store;
 
 import dev.allot.codec.Codec;
 import dev.allot.env.Store;
+import dev.allot.replication.Change;
 import dev.allot.shard.ShardRecord;
 import dev.allot.shard.ShardState;
+import dev.allot.shard.claim.Claim;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -16,6 +18,9 @@ public final class Journal {
   private static final int MIN_BYTES_BETWEEN_SNAPSHOTS = 32 << 10;
   private static final int SNAPSHOTS_WORTH_BETWEEN = 4;
   private static final int ROWS_PER_READ = 512;
+
+  /** Nothing bounds the number of claims, so those of a larger record go in {@link ClaimPages}. */
+  private static final int MAX_BYTES_WITH_CLAIMS = 2 << 20;
 
   private final ShardBatch batch;
 
@@ -46,7 +51,8 @@ public final class Journal {
           return records;
         }
         sequence = entry.sequence();
-        records.add(entry);
+        List<Claim> paged = records.isEmpty() ? ClaimPages.read(batch, sequence) : List.of();
+        records.add(paged.isEmpty() ? entry : entry.withClaims(paged));
       }
       if (rows.isEmpty()) {
         return records;
@@ -60,22 +66,33 @@ public final class Journal {
   public ShardRecord write(ShardState state) {
     ShardRecord changes = state.takeChanges(++sequence);
     if (bytesUntilSnapshot > 0 && changes.retiredLanes().isEmpty()) {
-      bytesUntilSnapshot -= store(++place, changes);
-      return changes;
+      byte[] row = Codec.PLAIN.encode(changes);
+      if (row.length <= MAX_BYTES_WITH_CLAIMS) {
+        store(++place, row);
+        bytesUntilSnapshot -= row.length;
+        return changes;
+      }
     }
     place = 0;
-    long bytes = store(place, state.snapshot(sequence));
-    bytesUntilSnapshot = Math.max(MIN_BYTES_BETWEEN_SNAPSHOTS, SNAPSHOTS_WORTH_BETWEEN * bytes);
+    ShardRecord snapshot = state.snapshot(sequence);
+    byte[] row = Codec.PLAIN.encode(snapshot);
+    bytesUntilSnapshot =
+        Math.max(MIN_BYTES_BETWEEN_SNAPSHOTS, (long) SNAPSHOTS_WORTH_BETWEEN * row.length);
+    if (row.length > MAX_BYTES_WITH_CLAIMS) {
+      ClaimPages.write(batch, sequence, snapshot.claims());
+      row = Codec.PLAIN.encode(snapshot.withClaims(List.of()));
+    }
+    store(place, row);
     return changes;
   }
 
-  private int store(int at, ShardRecord entry) {
+  private void store(int at, byte[] row) {
     byte[] key = RowKeys.journal(at);
     if (at == written.size()) {
-      written.add(batch.replace(key, batch.read(key), entry));
+      batch.add(new Change(key, batch.read(key), row));
+      written.add(row);
     } else {
-      written.set(at, batch.replace(key, written.get(at), entry));
+      batch.add(new Change(key, written.set(at, row), row));
     }
-    return written.get(at).length;
   }
 }

@@ -9,6 +9,8 @@ import java.nio.ByteBuffer;
 public final class RowKeys {
   private static final byte CHARGES_MARK = 'B';
   private static final byte CHARGES = 'C';
+  private static final byte CLAIM_PAGES = 'D';
+  private static final byte CLAIM_PAGE = 'E';
   private static final byte JOURNAL = 'J';
   private static final byte KEY = 'K';
   private static final byte PERMITS = 'P';
@@ -24,6 +26,14 @@ public final class RowKeys {
 
   static byte[] journal(long place) {
     return numbered(JOURNAL, place);
+  }
+
+  static byte[] claimPages() {
+    return new byte[] {CLAIM_PAGES};
+  }
+
+  static byte[] claimPage(boolean odd, int page) {
+    return numbered(CLAIM_PAGE, 2L * page + (odd ? 1 : 0));
   }
 
   public static byte[] permits(int shard) {

@@ -10,8 +10,10 @@ import dev.allot.replication.ShardLog;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -23,9 +25,16 @@ public final class ShardBatch {
 
   private static final int MAX_GATHERED_BYTES = 256 << 10;
 
+  /**
+   * Work that can wait does so past this much that is not committed. It is more than new tasks may
+   * take, which thus never keep results out, and less than what makes the log refuse all calls.
+   */
+  private static final int MAX_UNCOMMITTED_BYTES = 12 << 20;
+
   private final ShardLog log;
   private final Runnable onDue;
   private final Map<ByteBuffer, Change> latest = new HashMap<>();
+  private final SequencedMap<Object, Runnable> deferred = new LinkedHashMap<>();
   private List<Change> changes = new ArrayList<>();
   private List<Runnable> onCommit = new ArrayList<>();
   private long number;
@@ -168,6 +177,28 @@ public final class ShardBatch {
     add(new Change(row.key(), row.value(), null));
   }
 
+  /**
+   * Does one task's share of work that may come for any number of tasks at once. That is now, or
+   * else in turn as earlier writes commit, so no batch grows without bound. Work that still waits
+   * under an equal name makes this a repeat, which is dropped.
+   */
+  public void whenThereIsRoom(Object name, Runnable work) {
+    if (deferred.isEmpty() && hasRoom()) {
+      work.run();
+    } else {
+      deferred.putIfAbsent(name, work);
+    }
+  }
+
+  private boolean hasRoom() {
+    return uncommittedBytes() < MAX_UNCOMMITTED_BYTES;
+  }
+
+  /** Writes a row in a batch of its own, ahead of the open one, which must not have that row. */
+  void putAhead(byte[] key, Object value) {
+    log.append(List.of(new Change(key, log.get(key), Codec.PLAIN.encode(value))), () -> {});
+  }
+
   /** Runs once all that the shard now knows is on three disks, and it is still the owner. */
   public void afterCommit(Runnable action) {
     onCommit.add(action);
@@ -224,6 +255,9 @@ public final class ShardBatch {
     appendedBytes -= size;
     uncommitted--;
     actions.forEach(this::guarded);
+    while (!deferred.isEmpty() && hasRoom()) {
+      guarded(deferred.pollFirstEntry().getValue());
+    }
     if (due()) {
       onDue.run();
     }
@@ -234,7 +268,7 @@ public final class ShardBatch {
     return pending == null ? log.get(key) : pending.after();
   }
 
-  private void add(Change change) {
+  void add(Change change) {
     changes.add(change);
     bytes += change.bytes();
     latest.put(ByteBuffer.wrap(change.key()), change);

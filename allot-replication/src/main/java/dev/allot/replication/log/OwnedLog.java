@@ -2,6 +2,7 @@ package dev.allot.replication.log;
 
 import dev.allot.env.Context;
 import dev.allot.env.DiskException;
+import dev.allot.env.Network;
 import dev.allot.env.PeerId;
 import dev.allot.env.Room;
 import dev.allot.env.Store;
@@ -34,6 +35,9 @@ import org.jspecify.annotations.Nullable;
 public final class OwnedLog implements ShardLog {
   /** New work is refused past this much that is not yet committed. */
   public static final long WINDOW_BYTES = 16 << 20;
+
+  /** A copy that misses a batch is sent its rows as they are by then, which may be larger. */
+  public static final long MAX_BATCH_BYTES = Network.MAX_MESSAGE_BYTES / 4;
 
   /**
    * A busy shard waits for a replica that still advances, once it is this far behind. Its backlog
@@ -220,6 +224,11 @@ public final class OwnedLog implements ShardLog {
     }
     if (batch.isEmpty()) {
       confirm(onCommitted);
+      return;
+    }
+    if (batch.stream().mapToLong(Change::bytes).sum() > MAX_BATCH_BYTES) {
+      // On this disk alone, it would keep every later term from opening.
+      quarantine(new IllegalStateException("a batch is too large to send"));
       return;
     }
     List<Change> stored = new ArrayList<>(batch.size());
