@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param slowedMs the part of that time for which its speed was under 1
  * @param slowedFor the paths of a few lanes for which it was slowed; null if it never was
  * @param meanSpeed its speed from start to finish, from 0 to 1; null if it was never slowed
- * @param outputLost true if it started, and its peer never reported what it printed
+ * @param outputLost true if it started, and the result lacks what it printed
  */
 public record Result(
     @Nullable Integer exitCode,

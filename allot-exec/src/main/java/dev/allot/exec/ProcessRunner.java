@@ -2,6 +2,7 @@ package dev.allot.exec;
 
 import dev.allot.api.OutputQuery;
 import dev.allot.api.TaskRequest;
+import dev.allot.env.Address;
 import dev.allot.env.Runner;
 import dev.allot.exec.cell.CellMaker;
 import dev.allot.exec.cell.CellPool;
@@ -11,6 +12,7 @@ import dev.allot.exec.limit.Capacity;
 import dev.allot.exec.limit.Cgroups;
 import dev.allot.exec.limit.CpuPriority;
 import dev.allot.exec.limit.ScratchWatch;
+import dev.allot.exec.output.FirstAddress;
 import dev.allot.exec.output.OutputStore;
 import dev.allot.exec.output.RunOutput;
 import dev.allot.exec.run.CommandRun;
@@ -41,6 +43,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ProcessRunner implements Runner, AutoCloseable {
   private static final int REVIEW_PERIOD_SECONDS = 5;
+  private static final int HIDING_PERIOD_MS = 200;
   private static final int REHEARSAL_MEMORY_MB = 64;
 
   private final ExecConfig config;
@@ -70,6 +73,7 @@ public final class ProcessRunner implements Runner, AutoCloseable {
       Executors.newSingleThreadScheduledExecutor(threads("allot-cells"));
 
   private volatile @Nullable Launcher launcher;
+  private @Nullable String place;
   private boolean closed;
 
   /** Asked at the first command, and again for as long as it fails. */
@@ -134,6 +138,9 @@ public final class ProcessRunner implements Runner, AutoCloseable {
     var _ =
         runner.timer.scheduleWithFixedDelay(
             runner::review, REVIEW_PERIOD_SECONDS, REVIEW_PERIOD_SECONDS, TimeUnit.SECONDS);
+    var _ =
+        runner.timer.scheduleWithFixedDelay(
+            runner::keepHidden, HIDING_PERIOD_MS, HIDING_PERIOD_MS, TimeUnit.MILLISECONDS);
     return runner;
   }
 
@@ -142,7 +149,7 @@ public final class ProcessRunner implements Runner, AutoCloseable {
     TaskRequest request = TaskRequest.command("", null, List.of("true"));
     Launch rehearsal = new Launch("rehearsal", 0, request, 0, null, REHEARSAL_MEMORY_MB, 1);
     // If it fails, the first real command tries again, and reports the fault.
-    new Attempt(rehearsal).begin().go(1, _ -> {});
+    new Attempt(rehearsal).begin().go(1, _ -> outputs.forget(rehearsal.taskId(), 0));
   }
 
   @Override
@@ -205,7 +212,7 @@ public final class ProcessRunner implements Runner, AutoCloseable {
     }
 
     private void report(Exit exit, Consumer<Exit> onExit) {
-      outputs.end(output, exit.code() == 0);
+      outputs.end(output, exit.code() == 0 && !exit.killed());
       answer(() -> onExit.accept(run.timed(exit)));
     }
   }
@@ -240,6 +247,24 @@ public final class ProcessRunner implements Runner, AutoCloseable {
     outputs.read(taskId, query, output -> answer(() -> onRead.accept(output)));
   }
 
+  @Override
+  public void resultRecorded(String taskId, int attempt) {
+    outputs.forget(taskId, attempt);
+  }
+
+  @Override
+  public String placeOfOutput(Address listen) {
+    try {
+      if (place == null) {
+        place = FirstAddress.in(config.folder().resolve("first-address"), listen);
+      }
+      return place;
+    } catch (IOException e) {
+      log.say("tasks' output may be out of reach once this peer's address changes: " + e);
+      return listen.toString();
+    }
+  }
+
   private Exit execute(CommandRun run, boolean mayTryAgain) {
     Launcher used = null;
     try {
@@ -253,7 +278,7 @@ public final class ProcessRunner implements Runner, AutoCloseable {
       String cause = e.getClass() == IOException.class ? e.getMessage() : e.toString();
       String fault =
           "this peer cannot run commands" + (config.isolate() ? " in isolation: " : ": ") + cause;
-      return Exit.ofPeerFault(fault, run.mayHaveRun());
+      return run.faulted(fault);
     }
   }
 
@@ -296,6 +321,13 @@ public final class ProcessRunner implements Runner, AutoCloseable {
     if (ready != null) {
       ready.cells().expire();
       ready.cellMaker().leftovers().review();
+    }
+  }
+
+  private void keepHidden() {
+    Launcher ready = launcher;
+    if (ready != null) {
+      ready.cells().keepHidden(log);
     }
   }
 

@@ -39,6 +39,10 @@ public final class TestRunner implements AutoCloseable {
 
   public final Path key;
   public final Path data;
+
+  /** Is hidden too, and does not exist at first. */
+  public final Path secret;
+
   public final ProcessRunner runner;
 
   public TestRunner(Path folder, Isolation isolation) throws IOException {
@@ -61,9 +65,11 @@ public final class TestRunner implements AutoCloseable {
     key = Folders.replace(folder.resolve("pool key"), "SECRET", "rw-r--r--");
     data = Folders.create(folder.resolve("data"), "rwxr-xr-x");
     Folders.replace(data.resolve("store"), "SECRET", "rw-r--r--");
+    secret = folder.resolve("secrets/current");
+    List<Path> hidden = List.of(key, data, secret);
     boolean isolate = means.isolation() != Isolation.NONE;
     ExecConfig config =
-        new ExecConfig(data.resolve("tasks"), List.of(key, data), slots, isolate, users, limits);
+        new ExecConfig(data.resolve("tasks"), hidden, slots, isolate, users, limits);
     runner =
         ProcessRunner.open(
             config, means::isolation, means.cgroups(), Runnable::run, new Log(System.err::println));
@@ -127,12 +133,16 @@ public final class TestRunner implements AutoCloseable {
   }
 
   static Process startJava(Class<?> main, Object... arguments) throws IOException {
+    return new ProcessBuilder(java(main, arguments)).start();
+  }
+
+  static List<String> java(Class<?> main, Object... arguments) {
     List<String> command = new ArrayList<>();
     command.add(ProcessHandle.current().info().command().orElseThrow());
     command.add("--enable-native-access=ALL-UNNAMED");
     command.addAll(List.of("-cp", System.getProperty("java.class.path"), main.getName()));
     Arrays.stream(arguments).map(Object::toString).forEach(command::add);
-    return new ProcessBuilder(command).start();
+    return command;
   }
 
   /** What a script prints outside any cell. */

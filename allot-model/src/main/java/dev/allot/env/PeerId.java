@@ -18,14 +18,17 @@ public record PeerId(@JsonValue long bits) implements Comparable<PeerId> {
   @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
   public PeerId {}
 
-  /** A new id, all of whose bits look random, that still tells where the peer listens. */
-  public static PeerId draw(RandomGenerator random, Address listen) {
+  /** A new id, all of whose bits look random, that still tells the {@link Runner#placeOfOutput}. */
+  public static PeerId draw(RandomGenerator random, String placeOfOutput) {
     long high = random.nextLong(PLACE_MASK + 1, Long.MAX_VALUE) & ~PLACE_MASK;
-    long place = Hashing.murmur3_128().hashUnencodedChars(listen.toString()).asLong();
+    long place = Hashing.murmur3_128().hashUnencodedChars(placeOfOutput).asLong();
     return new PeerId(high | ((place ^ scramble(high)) & PLACE_MASK));
   }
 
-  /** True for two lives of one peer, and by chance for one other pair in eight million. */
+  /**
+   * True for two lives of one peer, for peers that began at one address, and by chance for one
+   * other pair in eight million.
+   */
   public boolean mayShareDiskWith(PeerId other) {
     return place() == other.place();
   }

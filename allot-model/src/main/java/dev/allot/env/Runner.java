@@ -43,6 +43,14 @@ public interface Runner {
   /** Reads what this peer kept of the run that the query names, or answers null if it has none. */
   void readOutput(String taskId, OutputQuery query, Consumer<@Nullable Output> onRead);
 
+  /** Says that the task's result has this attempt's tails, so that they need no file here. */
+  default void resultRecorded(String taskId, int attempt) {}
+
+  /** Names where this peer keeps output. It stays the same when the peer's address changes. */
+  default String placeOfOutput(Address listen) {
+    return listen.toString();
+  }
+
   /**
    * One attempt at a task. The worker, not the runner, enforces the time limit.
    *

@@ -9,14 +9,19 @@ public sealed interface WorkerMessage extends Message {
    * Sent by a shard's owner once all that it says is committed.
    *
    * @param recorded claims whose outcomes the worker may forget
+   * @param results the commands among those whose outcomes have become their tasks' results
    */
   record Orders(
       int shard,
       List<Assignment> assignments,
       List<Long> recorded,
       List<Check> checks,
-      List<Renewal> renewals)
+      List<Renewal> renewals,
+      List<Decisive> results)
       implements WorkerMessage {}
+
+  /** The attempt whose outcome is its task's result. */
+  record Decisive(TaskRef task, int attempt) {}
 
   /**
    * Tells of claims that are not committed yet, and that the worker has not asked for. It answers

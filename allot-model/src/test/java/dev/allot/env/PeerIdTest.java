@@ -14,9 +14,10 @@ class PeerIdTest {
     RandomGenerator random = new SplittableRandom(1);
     List<Address> addresses =
         IntStream.range(0, 4_000).mapToObj(host -> new Address("node" + host, 7000)).toList();
-    List<PeerId> present = addresses.stream().map(each -> PeerId.draw(random, each)).toList();
+    List<PeerId> present =
+        addresses.stream().map(each -> PeerId.draw(random, each.toString())).toList();
 
-    PeerId earlier = PeerId.draw(random, addresses.get(17));
+    PeerId earlier = PeerId.draw(random, addresses.get(17).toString());
 
     assertThat(present).doesNotContain(earlier).allMatch(id -> id.bits() > 0);
     assertThat(present).filteredOn(earlier::mayShareDiskWith).containsExactly(present.get(17));

@@ -39,7 +39,7 @@ final class Incarnation implements Membership.Listener, ShardLog.Listener {
     runner = world.runner();
     scope = new Scope(world.loop());
     ScopedDisk disk = new ScopedDisk(world.store(), world.stateFile(), scope);
-    PeerId id = PeerId.draw(world.random(), config.listen());
+    PeerId id = PeerId.draw(world.random(), runner.placeOfOutput(config.listen()));
     context = new Context(id, scope, world.network(), disk, disk, world.random(), world.trace());
     membership = new ViewKeeper(context, config, runner.memoryMb(), this);
     replication = new ReplicaManager(context, membership, this);

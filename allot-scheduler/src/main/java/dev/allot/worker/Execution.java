@@ -30,9 +30,6 @@ final class Execution implements Tenant {
   final Assignment assignment;
   final long arrivedAtMs;
 
-  /** Its peer is stopping, and it will run again elsewhere. */
-  boolean abandoned;
-
   /** It has asked for its first allowance, and so may be lost in a crash. */
   boolean asked;
 

@@ -24,6 +24,9 @@ import org.jspecify.annotations.Nullable;
  * not from when the peer looked.
  */
 final class TaskRun {
+  /** The reason of a run that nothing but its peer's stop ended, and that is to run again. */
+  static final String PEER_STOPPED = "its peer stopped";
+
   private static final int KILLED_EXIT_CODE = 137;
   private static final int TIME_LIMIT_EXIT_CODE = 124;
   private static final int LENDERS_NAMED = 3;
@@ -201,8 +204,10 @@ final class TaskRun {
     }
     boolean first = stop == null;
     long graceMs = Math.min(withinMs, assignment.request().graceMsOrDefault());
-    if (first) {
+    if (stop == null) {
       stop = new Stop(reason, exitCode, now());
+    } else if (!stopsForItself()) {
+      stop = new Stop(reason, exitCode, stop.told());
     }
     if (process == null) {
       if (!endSleepIfDue()) {
@@ -217,6 +222,10 @@ final class TaskRun {
     } else if (withinMs < Long.MAX_VALUE) {
       loop.afterMs(withinMs, process::kill);
     }
+  }
+
+  private boolean stopsForItself() {
+    return stop != null && !stop.reason().equals(PEER_STOPPED);
   }
 
   private static TaskRequest asLaunched(Assignment assignment, Map<String, String> environment) {
@@ -328,8 +337,8 @@ final class TaskRun {
     RunClock.Reading told = stop == null ? last : stop.told();
     long overMicros =
         Math.max(0, -limitLeftMicros(told, exit.keptFromCpuMs(), exit.heldUpMicros()));
-    if (stop == null && overMicros > 0 && exit.peerFault() == null) {
-      stop = new Stop(overLimit(), TIME_LIMIT_EXIT_CODE, last);
+    if (!stopsForItself() && overMicros > 0 && exit.peerFault() == null) {
+      stop = new Stop(overLimit(), TIME_LIMIT_EXIT_CODE, told);
     }
     double freeMicros = 0;
     if (overMicros + exit.heldUpMicros() >= STALL_MICROS) {

@@ -10,6 +10,7 @@ import dev.allot.task.Obstacle;
 import dev.allot.task.Offer;
 import dev.allot.task.Outcome;
 import dev.allot.task.OwnerMessage;
+import dev.allot.task.TaskId;
 import dev.allot.task.Urgency;
 import dev.allot.task.WorkerMessage;
 import dev.allot.view.Member;
@@ -93,6 +94,9 @@ public final class Worker {
   public void receive(WorkerMessage.Orders orders) {
     ShardLink link = links.to(orders.shard());
     orders.recorded().forEach(link::recorded);
+    for (WorkerMessage.Decisive result : orders.results()) {
+      runner.resultRecorded(new TaskId(orders.shard(), result.task()).toString(), result.attempt());
+    }
     for (Assignment assignment : orders.assignments()) {
       take(link, assignment);
       if (!link.executions.containsKey(assignment.claim())) {
@@ -163,8 +167,7 @@ public final class Worker {
 
   private void abandon(Execution execution, long graceMs) {
     if (execution.started()) {
-      execution.abandoned = true;
-      stop(execution, "its peer stopped", graceMs);
+      stop(execution, TaskRun.PEER_STOPPED, graceMs);
     }
   }
 
@@ -220,6 +223,8 @@ public final class Worker {
 
   private void renew(ShardLink link, List<WorkerMessage.Renewal> renewals) {
     boolean borrows = false;
+    // A peer that wakes from a pause reads its mail before it reviews anything.
+    boolean mayStart = !frozen && inTouch.getAsBoolean();
     for (WorkerMessage.Renewal renewal : renewals) {
       Execution execution = link.executions.get(renewal.claim());
       if (execution != null) {
@@ -228,7 +233,7 @@ public final class Worker {
         queue.regraded(execution);
         if (execution.paused()) {
           pauseOrResume(List.of(execution));
-        } else if (execution.funded() && !frozen && reservations.remove(execution)) {
+        } else if (execution.funded() && mayStart && reservations.remove(execution)) {
           start(execution);
         }
       }
@@ -382,7 +387,7 @@ public final class Worker {
   private void ended(Execution execution, Outcome outcome) {
     queue.remove(execution);
     ShardLink link = links.to(execution.shard);
-    if (execution.abandoned) {
+    if (TaskRun.PEER_STOPPED.equals(outcome.reason())) {
       link.abandon(outcome.claim());
       return;
     }

@@ -1,8 +1,11 @@
 package dev.allot.testkit;
 
 import dev.allot.api.TaskRequest;
+import dev.allot.env.Address;
+import java.util.HashSet;
 import java.util.Set;
 import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
 
 /** How commands fare on one machine, across restarts of its process. */
 public final class Commands {
@@ -14,6 +17,8 @@ public final class Commands {
   int prepared;
   boolean slowable = true;
   Set<String> refusedAccounts = Set.of();
+  @Nullable String placeOfOutput;
+  final Set<String> keptOutput = new HashSet<>();
   long memoryMb = DEFAULT_MEMORY_MB;
   ToLongFunction<TaskRequest> useMb = _ -> DEFAULT_USE_MB;
 
@@ -45,5 +50,15 @@ public final class Commands {
   /** Sets the Unix accounts that the machine cannot run tasks as. */
   public void refuseAccounts(String... accounts) {
     refusedAccounts = Set.of(accounts);
+  }
+
+  /** The attempts whose output is kept here, as {@code ID#ATTEMPT}. */
+  public Set<String> keptOutput() {
+    return keptOutput;
+  }
+
+  /** Makes the machine one that began at that address, from the process's next start. */
+  public void setFirstAddress(Address first) {
+    placeOfOutput = first.toString();
   }
 }

@@ -2,9 +2,11 @@ package dev.allot.testkit;
 
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import dev.allot.api.OutputQuery;
 import dev.allot.api.TaskRequest;
+import dev.allot.env.Address;
 import dev.allot.env.Loop;
 import dev.allot.env.Runner;
 import java.util.List;
@@ -16,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * Pretends to run commands. {@code sleep SECONDS} takes that long, as does {@code stubborn
  * SECONDS}, which ignores SIGTERM. {@code compute SECONDS} takes longer if it is slowed, and prints
  * the microsecond at which it began, {@code false} exits with 1, and anything else succeeds at
- * once. No output is kept.
+ * once. What is kept of an attempt that has no result is always empty.
  */
 final class SimulatedRunner implements Runner {
   private static final long SPAWN_MICROS = 3000;
@@ -68,7 +70,12 @@ final class SimulatedRunner implements Runner {
     };
   }
 
-  private Command command(Launch launch, Consumer<Exit> onExit) {
+  private Command command(Launch launch, Consumer<Exit> listener) {
+    Consumer<Exit> onExit =
+        exit -> {
+          commands.keptOutput.add(launch.taskId() + "#" + launch.attempt());
+          listener.accept(exit);
+        };
     if (commands.launchesFail) {
       Exit fault = Exit.ofPeerFault("this peer cannot run commands", false);
       return new Command(0, 0, () -> 0, false, _ -> onExit.accept(fault));
@@ -117,7 +124,18 @@ final class SimulatedRunner implements Runner {
 
   @Override
   public void readOutput(String taskId, OutputQuery query, Consumer<@Nullable Output> onRead) {
-    loop.afterMicros(0, () -> onRead.accept(null));
+    boolean kept = commands.keptOutput.contains(taskId + "#" + query.attempt());
+    loop.afterMicros(0, () -> onRead.accept(kept ? new Output(0, new byte[0], true) : null));
+  }
+
+  @Override
+  public void resultRecorded(String taskId, int attempt) {
+    commands.keptOutput.remove(taskId + "#" + attempt);
+  }
+
+  @Override
+  public String placeOfOutput(Address listen) {
+    return requireNonNullElse(commands.placeOfOutput, listen.toString());
   }
 
   private final class Command implements Run {

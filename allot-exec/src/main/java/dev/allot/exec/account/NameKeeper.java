@@ -6,10 +6,9 @@ import static java.nio.file.StandardWatchEventKinds.ENTRY_DELETE;
 import dev.allot.exec.Stamp;
 import dev.allot.exec.cell.CellFiles;
 import dev.allot.exec.cell.Zygote;
+import dev.allot.exec.isolation.Namespaces;
 import dev.allot.exec.linux.CallList;
-import dev.allot.exec.linux.Linux;
 import dev.allot.exec.linux.Proxy;
-import dev.allot.exec.linux.Syscall;
 import dev.allot.exec.linux.UnixAccount;
 import dev.allot.log.Log;
 import java.io.IOException;
@@ -132,8 +131,7 @@ public final class NameKeeper implements AutoCloseable {
   private void renew(CellFiles cell, Named named) {
     try (Proxy visitor = zygote.fork(0)) {
       CallList list = new CallList();
-      list.open(list.text("/proc/" + named.firstPid() + "/ns/mnt"), Linux.O_RDONLY).require("open");
-      list.call(Syscall.SETNS, CallList.FIRST_FREE).require("setns");
+      Namespaces.join(list, named.firstPid());
       LaneNames.mountCopies(list, named.lane(), cell);
       list.end();
       var _ = visitor.run(list);

@@ -96,6 +96,11 @@ public final class Cell {
     return plan.equals(currentPlan) && confinement.holds() && files.holds() && !first.hasEnded();
   }
 
+  /** See {@link Confinement#hideMore}. */
+  void hideMore(FilePlan now) throws IOException {
+    confinement.hideMore(now, zygote, first.pid());
+  }
+
   /** Comes after a task that left the cell empty. Returns false if it must not serve another. */
   boolean vacate() {
     return confinement.vacate(first);

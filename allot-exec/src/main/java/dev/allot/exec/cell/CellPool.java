@@ -1,12 +1,18 @@
 package dev.allot.exec.cell;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.allot.exec.account.TaskUser;
 import dev.allot.exec.isolation.FilePlan;
+import dev.allot.log.Log;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.Iterator;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +41,7 @@ public final class CellPool implements AutoCloseable {
   private final Deque<Idle> idle = new ArrayDeque<>();
 
   private final Deque<Cell> spares = new ArrayDeque<>();
+  private final Map<Cell, Tenant> busy = new ConcurrentHashMap<>();
   private boolean makingSpares;
   private boolean closed;
 
@@ -45,7 +52,14 @@ public final class CellPool implements AutoCloseable {
     mostSpares = Math.min(slots, MOST_SPARES);
   }
 
+  /** The cell must then be given back or destroyed here. */
   public Cell take(Tenant tenant) throws IOException {
+    Cell cell = find(tenant);
+    busy.put(cell, tenant);
+    return cell;
+  }
+
+  private Cell find(Tenant tenant) throws IOException {
     boolean forRoot = tenant.user().isRoot();
     FilePlan plan = cellMaker.currentPlan(forRoot);
     for (Cell ready = takeReady(tenant); ready != null; ready = takeReady(tenant)) {
@@ -58,12 +72,37 @@ public final class CellPool implements AutoCloseable {
   }
 
   public void giveBack(Cell cell, Tenant tenant) {
+    busy.remove(cell);
     if (cell.vacate()) {
       keep(cell, tenant);
     } else {
       // At once, so that the memory which its task left is free for the next.
       cellMaker.destroy(cell);
     }
+  }
+
+  public void destroy(Cell taken) {
+    busy.remove(taken);
+    cellMaker.destroy(taken);
+  }
+
+  /** Covers, in the cells that are in use, the secrets that have been made or replaced. */
+  public void keepHidden(Log log) {
+    Map<Boolean, FilePlan> plans = new HashMap<>();
+    busy.forEach(
+        (cell, tenant) -> {
+          boolean forRoot = tenant.user().isRoot();
+          try {
+            if (!plans.containsKey(forRoot)) {
+              plans.put(forRoot, cellMaker.currentPlan(forRoot));
+            }
+            cell.hideMore(requireNonNull(plans.get(forRoot)));
+          } catch (IOException | RuntimeException e) {
+            if (busy.containsKey(cell)) {
+              log.sayRarely("hide", "a running task may see a secret that was replaced: " + e);
+            }
+          }
+        });
   }
 
   private synchronized void keep(Cell cell, Tenant tenant) {
@@ -99,16 +138,27 @@ public final class CellPool implements AutoCloseable {
     return tenant.user().isRoot() ? null : spares.poll();
   }
 
-  /** Tries again if the plan has changed meanwhile, as when a neighbour's data was deleted. */
+  /** Tries again if the plan has changed meanwhile, as when a secret was replaced or deleted. */
   private Cell create(FilePlan plan, boolean forRoot, int triesLeft) throws IOException {
     try {
-      return cellMaker.createCell(plan);
+      Cell cell = cellMaker.createCell(plan);
+      if (triesLeft == 1 || isCurrent(plan, forRoot)) {
+        return cell;
+      }
+      discard(cell);
     } catch (IOException e) {
-      FilePlan now = cellMaker.currentPlan(forRoot);
-      if (triesLeft == 1 || now.equals(plan)) {
+      if (triesLeft == 1 || isCurrent(plan, forRoot)) {
         throw e;
       }
-      return create(now, forRoot, triesLeft - 1);
+    }
+    return create(cellMaker.currentPlan(forRoot), forRoot, triesLeft - 1);
+  }
+
+  private boolean isCurrent(FilePlan plan, boolean forRoot) {
+    try {
+      return cellMaker.currentPlan(forRoot).equals(plan);
+    } catch (IOException _) {
+      return false;
     }
   }
 

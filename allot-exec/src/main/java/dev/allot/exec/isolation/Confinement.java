@@ -1,6 +1,7 @@
 package dev.allot.exec.isolation;
 
 import dev.allot.exec.account.TaskUser;
+import dev.allot.exec.cell.Zygote;
 import dev.allot.exec.linux.CallList;
 import dev.allot.exec.linux.Proxy;
 import java.io.IOException;
@@ -25,6 +26,9 @@ public interface Confinement {
 
   /** Adds the calls that a task's process makes before it gives up its privileges. */
   default void enter(CallList list) {}
+
+  /** Hides from a running task what has become a secret since it began. One thread calls it. */
+  default void hideMore(FilePlan now, Zygote zygote, long firstPid) throws IOException {}
 
   /** Comes after a task. False if it left something, so that the cell must be replaced. */
   default boolean vacate(Proxy first) {

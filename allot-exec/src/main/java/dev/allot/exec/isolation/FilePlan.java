@@ -1,5 +1,7 @@
 package dev.allot.exec.isolation;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.allot.exec.account.TaskUser;
 import dev.allot.exec.linux.FileStatus;
 import java.io.IOException;
@@ -10,9 +12,13 @@ import java.util.List;
 /**
  * How a cell's view of the files differs from the host's. A cell serves only while its plan equals
  * the present one.
+ *
+ * @param shielded the folders of which the cell has a {@link Shield}, outer ones first
+ * @param hostMounts see {@link MountChanges#count}
  */
-public record FilePlan(List<Cover> covers, List<Path> readOnly) {
-  public static final FilePlan NONE = new FilePlan(List.of(), List.of());
+public record FilePlan(
+    List<Cover> covers, List<Path> readOnly, List<Path> shielded, long hostMounts) {
+  public static final FilePlan NONE = new FilePlan(List.of(), List.of(), List.of(), 0);
   private static final int GROUP_AND_OTHER_BITS = 0077;
 
   /** A path to hide. Inode and birth reveal a replaced file, whose mount the kernel drops. */
@@ -23,20 +29,45 @@ public record FilePlan(List<Cover> covers, List<Path> readOnly) {
    *
    * @param forRoot for a task that runs as root, from which modes hide nothing
    */
-  public static FilePlan of(List<Path> hidden, boolean forRoot) throws IOException {
-    if (TaskUser.PEER_IS_ROOT && !forRoot) {
-      return new FilePlan(covers(hidden, false), List.of());
+  public static FilePlan of(List<Route> hidden, boolean forRoot) throws IOException {
+    long hostMounts = MountChanges.count();
+    List<Path> all = new ArrayList<>();
+    hidden.forEach(route -> all.add(route.target()));
+    if (!TaskUser.PEER_IS_ROOT || forRoot) {
+      all.add(HiddenPaths.REGISTRY);
     }
-    List<Path> all = new ArrayList<>(hidden);
-    all.add(HiddenPaths.REGISTRY);
-    if (forRoot) {
-      return new FilePlan(covers(all, true), List.of());
+    if (!TaskUser.PEER_IS_ROOT) {
+      // Tasks have the peer's rights to files, so take away the ways to act outside the cell too.
+      all.add(Path.of("/run/user/" + TaskUser.PEER_UID));
+      all.add(Path.of("/sys/fs/cgroup"));
+      all.add(Path.of(System.getProperty("user.home"), ".ssh").toAbsolutePath());
     }
-    // Tasks have the peer's rights to files, so take away the ways to act outside the cell too.
-    all.add(Path.of("/run/user/" + TaskUser.PEER_UID));
-    all.add(Path.of("/sys/fs/cgroup"));
-    all.add(Path.of(System.getProperty("user.home"), ".ssh").toAbsolutePath());
-    return new FilePlan(covers(HiddenPaths.outermost(all), false), Installation.WRITABLE_PATHS);
+    List<Cover> covers = covers(HiddenPaths.outermost(all), forRoot);
+    return new FilePlan(
+        covers,
+        TaskUser.PEER_IS_ROOT ? List.of() : Installation.WRITABLE_PATHS,
+        forRoot ? List.of() : shielded(hidden, covers),
+        hostMounts);
+  }
+
+  /** The folders in which one rename on the host would uncover a secret. */
+  private static List<Path> shielded(List<Route> hidden, List<Cover> covers) {
+    List<Path> names = new ArrayList<>();
+    for (Cover cover : covers) {
+      if (!cover.folder()) {
+        names.add(cover.path());
+      }
+      hidden.stream()
+          .filter(route -> route.target().startsWith(cover.path()))
+          .forEach(route -> names.addAll(route.links()));
+    }
+    return names.stream()
+        .map(name -> requireNonNull(name.getParent()))
+        .distinct()
+        .filter(folder -> covers.stream().noneMatch(cover -> folder.startsWith(cover.path())))
+        .filter(Shield::suits)
+        .sorted()
+        .toList();
   }
 
   private static List<Cover> covers(List<Path> hidden, boolean forRoot) throws IOException {

@@ -41,7 +41,7 @@ public final class HiddenPaths implements AutoCloseable {
   private boolean closed;
 
   public HiddenPaths(List<Path> paths) {
-    own = outermost(paths.stream().map(HiddenPaths::resolve).toList());
+    own = paths.stream().map(Path::toAbsolutePath).toList();
   }
 
   public void publish() throws IOException {
@@ -66,8 +66,24 @@ public final class HiddenPaths implements AutoCloseable {
     return Hashing.sha256().hashString(path.toString(), UTF_8).toString();
   }
 
-  /** The listed paths, some of which may not exist. Every launch asks. */
-  public List<Path> current() throws IOException {
+  /** Where the listed paths lead just now. Every launch asks. */
+  public List<Route> current() throws IOException {
+    List<Path> paths = given();
+    List<Route> routes = Route.ofAll(paths);
+    // A secret stays one when its link moves on. But nobody else may add to the list for good.
+    List<Path> targets =
+        routes.stream()
+            .filter(route -> !paths.contains(route.target()) && route.hasTrustedLinks())
+            .map(Route::target)
+            .toList();
+    if (!targets.isEmpty()) {
+      publish(targets);
+    }
+    return routes;
+  }
+
+  /** The listed paths, some of which may not exist. */
+  private List<Path> given() throws IOException {
     Listing known = last;
     if (known != null
         && known.registry().holds()
@@ -85,7 +101,7 @@ public final class HiddenPaths implements AutoCloseable {
       listed.addAll(known == null ? List.of() : known.paths());
       publish(listed);
     }
-    List<Path> paths = outermost(listed);
+    List<Path> paths = listed.stream().distinct().toList();
     last = new Listing(stamp, paths, ownMissing);
     return paths;
   }

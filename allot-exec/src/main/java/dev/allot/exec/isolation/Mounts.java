@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Splitter;
 import dev.allot.exec.linux.CallList;
+import dev.allot.exec.linux.Linux;
 import dev.allot.exec.linux.Syscall;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -50,6 +51,20 @@ public final class Mounts {
         .require("cannot hide " + folder);
   }
 
+  /** Needs no file of the peer's. It does nothing if the cell has no such path. */
+  static void coverLate(CallList list, FilePlan.Cover cover) {
+    CallList.Label done = new CallList.Label();
+    list.call(Syscall.FACCESSAT, Linux.AT_FDCWD, list.path(cover.path())).ifLess(done);
+    if (cover.folder()) {
+      cover(list, cover.path());
+    } else {
+      // Nobody can open a device on such a mount.
+      bind(list, Path.of("/dev/null"), cover.path());
+      remountReadOnly(list, cover.path());
+    }
+    list.mark(done);
+  }
+
   static void makeReadOnly(CallList list, Path folder) throws IOException {
     bind(list, folder, folder);
     remountReadOnly(list, folder);
@@ -57,7 +72,7 @@ public final class Mounts {
   }
 
   /** A user namespace may not drop the host's {@code noexec}, so the second try keeps it. */
-  private static void remountReadOnly(CallList list, Path point) {
+  static void remountReadOnly(CallList list, Path point) {
     int flags = REMOUNT | BIND | RDONLY | NOSUID_AND_NODEV;
     CallList.Label done = new CallList.Label();
     list.call(Syscall.MOUNT, 0, list.path(point), 0, flags).ifEqual(done);

@@ -10,6 +10,7 @@ import dev.allot.exec.account.TaskUser;
 import dev.allot.exec.cell.Cell;
 import dev.allot.exec.cell.CellFiles;
 import dev.allot.exec.cell.PidRange;
+import dev.allot.exec.cell.Zygote;
 import dev.allot.exec.linux.CallList;
 import dev.allot.exec.linux.Kernel;
 import dev.allot.exec.linux.Linux;
@@ -48,6 +49,7 @@ public final class Namespaces implements Confinement {
   /** Null until the first task. */
   private @Nullable PidRange pids;
 
+  private List<FilePlan.Cover> covered;
   private long firstPid;
   private long namesCheckedAt;
 
@@ -56,6 +58,7 @@ public final class Namespaces implements Confinement {
    */
   public Namespaces(FilePlan plan, CellFiles files, Path blank, NameKeeper names) {
     this.plan = plan;
+    covered = plan.covers();
     this.files = files;
     this.blank = blank;
     this.names = names;
@@ -83,6 +86,9 @@ public final class Namespaces implements Confinement {
   @Override
   public void setUp(CallList list) throws IOException {
     create(list);
+    for (Path folder : plan.shielded()) {
+      beneath.add(Shield.mount(list, folder, plan.covers()));
+    }
     for (Path folder : pinned()) {
       Mounts.bind(list, folder, folder);
     }
@@ -161,6 +167,34 @@ public final class Namespaces implements Confinement {
   public void beforeFork(CallList list) {
     String last = Long.toString(firstPid - 1);
     list.call(Syscall.PWRITE64, CURSOR_DESCRIPTOR, list.text(last), last.length());
+  }
+
+  /** The cell's first process is waiting for its task, so another one enters the cell's mounts. */
+  @Override
+  public void hideMore(FilePlan now, Zygote zygote, long pid) throws IOException {
+    List<FilePlan.Cover> more =
+        now.covers().stream()
+            .filter(cover -> !covered.contains(cover) && !cover.path().equals(files.inside()))
+            .toList();
+    if (!more.isEmpty()) {
+      CallList list = new CallList();
+      join(list, pid);
+      more.forEach(cover -> Mounts.coverLate(list, cover));
+      list.end();
+      try (Proxy visitor = zygote.fork(0)) {
+        var _ = visitor.run(list);
+      }
+    }
+    covered = now.covers();
+  }
+
+  /** Adds the calls by which a process enters the mounts of the cell with this first process. */
+  public static void join(CallList list, long pid) {
+    for (String kind : TaskUser.PEER_IS_ROOT ? List.of("mnt") : List.of("user", "mnt")) {
+      list.open(list.text("/proc/" + pid + "/ns/" + kind), Linux.O_RDONLY).require("open");
+      list.call(Syscall.SETNS, CallList.FIRST_FREE).require("setns");
+      list.call(Syscall.CLOSE, CallList.FIRST_FREE);
+    }
   }
 
   @Override

@@ -28,6 +28,7 @@ public final class Descriptor implements AutoCloseable {
   private static final int NO_CHANGE_EVER = 0xF;
   private static final int MFD_CLOEXEC_AND_SEALING = 3;
   private static final short POLLIN = 1;
+  private static final short POLLPRI = 2;
   private static final int POLL_ENTRY_BYTES = 8;
   private static final int CONTROL_HEADER_BYTES = 16;
 
@@ -102,6 +103,13 @@ public final class Descriptor implements AutoCloseable {
       ready |= buffer.getShort((i + 1) * POLL_ENTRY_BYTES - Short.BYTES) == 0 ? 0 : 1 << i;
     }
     return ready;
+  }
+
+  /** Whether one of the kernel's files tells of a change since the last call. */
+  public boolean takeAlert() throws IOException {
+    Libc.buffer().putInt(number).putShort(POLLPRI).putShort((short) 0).putLong(0).putLong(0);
+    long entry = Libc.bufferAddress();
+    return check("poll", syscall(Syscall.PPOLL, entry, 1, entry + POLL_ENTRY_BYTES)) > 0;
   }
 
   public int number() {

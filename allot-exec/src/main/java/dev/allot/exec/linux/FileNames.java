@@ -2,6 +2,7 @@ package dev.allot.exec.linux;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import java.net.URI;
 import java.net.URLDecoder;
 import java.nio.file.Path;
 
@@ -13,8 +14,9 @@ final class FileNames {
   static byte[] bytes(Path path) {
     String text = path.toString();
     if (text.chars().anyMatch(character -> character > Byte.MAX_VALUE)) {
-      String escaped = path.toUri().getRawPath().replace("+", "%2B").replaceFirst("/$", "");
-      text = URLDecoder.decode(escaped, ISO_8859_1);
+      URI uri = Path.of("/").resolve(path).toUri();
+      String escaped = uri.getRawPath().replace("+", "%2B").replaceFirst("/$", "");
+      text = URLDecoder.decode(escaped.substring(path.isAbsolute() ? 0 : 1), ISO_8859_1);
     }
     return text.getBytes(ISO_8859_1);
   }

@@ -51,6 +51,7 @@ public enum Syscall {
   SOCKETPAIR(53, 199),
   STATFS(137, 43),
   STATX(332, 291),
+  SYMLINKAT(266, 36),
   UMASK(95, 166),
   UNSHARE(272, 97),
   WAIT4(61, 260),

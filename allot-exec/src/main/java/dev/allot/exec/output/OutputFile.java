@@ -7,6 +7,7 @@ import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -14,21 +15,29 @@ import org.jspecify.annotations.Nullable;
  * One stream on disk: a header, the stream's start, and a ring of its latest bytes. The header has
  * a checksum, the file's state and the count of bytes printed.
  *
- * <p>The file is never synced, so after a power cut only its checksum tells that it is sound.
+ * <p>The file is never synced, so after a power cut only its checksum tells that it is sound. Until
+ * it is ended, that covers the blocks that can be read, and leaves out the ring's oldest block,
+ * which is overwritten before the header says so.
  */
 public final class OutputFile implements Closeable {
   public static final int HEAD_BYTES = 1 << 20;
   public static final int RING_BYTES = 7 << 20;
   private static final int HEADER_BYTES = 2 * Integer.BYTES + Long.BYTES;
+  private static final int BLOCK_BYTES = 64 << 10;
   private static final int MOST_READ_BYTES = 256 << 10;
 
   /** As data format 1 has it. */
   private static final int ENDED_WITHOUT_CHECKSUM = 1;
 
-  private static final int OPEN = 2;
+  /** As data formats up to 3 have it. */
+  private static final int OPEN_WITHOUT_CHECKSUM = 2;
+
   private static final int ENDED = 3;
+  private static final int OPEN = 4;
 
   private final RandomAccessFile file;
+  private final int[] blockChecksums = new int[(HEAD_BYTES + RING_BYTES) / BLOCK_BYTES];
+  private final CRC32C lastBlock = new CRC32C();
   private int checksum;
   private int state = OPEN;
   private long totalBytes;
@@ -58,12 +67,20 @@ public final class OutputFile implements Closeable {
   void append(ByteBuffer output) throws IOException {
     FileChannel channel = file.getChannel();
     while (output.hasRemaining()) {
-      int count = (int) Math.min(output.remaining(), contiguousBytes(totalBytes));
-      int written = channel.write(output.slice().limit(count), position(totalBytes));
+      int count = (int) Math.min(output.remaining(), BLOCK_BYTES - totalBytes % BLOCK_BYTES);
+      ByteBuffer piece = output.slice().limit(count);
+      int written = channel.write(piece, position(totalBytes));
       output.position(output.position() + written);
+      lastBlock.update(piece.flip());
+      blockChecksums[blockAt(totalBytes)] = (int) lastBlock.getValue();
       totalBytes += written;
+      if (totalBytes % BLOCK_BYTES == 0) {
+        lastBlock.reset();
+        blockChecksums[blockAt(totalBytes)] = 0;
+      }
+      checksum = Arrays.hashCode(blockChecksums);
+      writeHeader();
     }
-    writeHeader();
   }
 
   /** Records that nothing follows. */
@@ -73,11 +90,13 @@ public final class OutputFile implements Closeable {
     writeHeader();
   }
 
-  /** Reads the whole file. One that was never ended has nothing to check. */
+  /** Reads the whole file. */
   boolean isSound() throws IOException {
-    return state == ENDED
-        ? checksum == checksumOfContents()
-        : state == OPEN || state == ENDED_WITHOUT_CHECKSUM;
+    return switch (state) {
+      case ENDED -> checksum == checksumOfContents();
+      case OPEN -> checksum == checksumOfBlocks();
+      default -> state == OPEN_WITHOUT_CHECKSUM || state == ENDED_WITHOUT_CHECKSUM;
+    };
   }
 
   /**
@@ -85,17 +104,18 @@ public final class OutputFile implements Closeable {
    */
   Runner.@Nullable Output read(long offset) throws IOException {
     long start = Math.clamp(offset, 0, totalBytes);
-    if (start == totalBytes && state == OPEN) {
+    boolean open = state == OPEN || state == OPEN_WITHOUT_CHECKSUM;
+    if (start == totalBytes && open) {
       return null;
     }
     if (start >= HEAD_BYTES) {
-      start = Math.max(start, totalBytes - RING_BYTES);
+      start = Math.max(start, totalBytes - RING_BYTES + (open ? BLOCK_BYTES : 0));
     }
     long available = Math.min(totalBytes - start, contiguousBytes(start));
     byte[] bytes = new byte[(int) Math.min(available, MOST_READ_BYTES)];
     file.seek(position(start));
     file.readFully(bytes);
-    return new Runner.Output(start, bytes, state != OPEN && start + bytes.length == totalBytes);
+    return new Runner.Output(start, bytes, !open && start + bytes.length == totalBytes);
   }
 
   long size() {
@@ -122,6 +142,26 @@ public final class OutputFile implements Closeable {
       crc.update(buffer, 0, count);
     }
     return (int) crc.getValue();
+  }
+
+  private int checksumOfBlocks() throws IOException {
+    int[] found = new int[blockChecksums.length];
+    byte[] block = new byte[BLOCK_BYTES];
+    for (int index = 0; index < found.length; index++) {
+      long at = HEADER_BYTES + (long) index * BLOCK_BYTES;
+      long bytes = index == blockAt(totalBytes) ? totalBytes % BLOCK_BYTES : size() - at;
+      int count = Math.clamp(bytes, 0, BLOCK_BYTES);
+      file.seek(at);
+      file.readFully(block, 0, count);
+      var crc = new CRC32C();
+      crc.update(block, 0, count);
+      found[index] = (int) crc.getValue();
+    }
+    return Arrays.hashCode(found);
+  }
+
+  private static int blockAt(long offset) {
+    return (int) ((position(offset) - HEADER_BYTES) / BLOCK_BYTES);
   }
 
   private static long position(long offset) {

@@ -99,9 +99,9 @@ public final class OutputLog {
     wake();
   }
 
-  /** Returns false, with no reply, if the stream has ended and must be read from the store. */
+  /** Returns false, with no reply, if the stream has ended and must be read from its file. */
   synchronized boolean read(OutputQuery query, Consumer<Runner.@Nullable Output> reply) {
-    if (ended) {
+    if (isArchived()) {
       return false;
     }
     long nowMs = clock.millis();
@@ -126,10 +126,15 @@ public final class OutputLog {
     waiting.removeIf(this::answerIfDue);
   }
 
+  synchronized boolean isArchived() {
+    return ended && file != null;
+  }
+
   /**
-   * Returns the bytes that the log takes on disk, or 0 if it has no file.
+   * Returns the bytes that the log takes on disk, or 0 if it has no file. It may then be ended
+   * again.
    *
-   * @param inResult the run's result will hold the tail
+   * @param inResult the run's result is likely to hold the tail
    */
   synchronized long end(boolean inResult) {
     if (!inResult || !Tail.isWhole(tail.text())) {

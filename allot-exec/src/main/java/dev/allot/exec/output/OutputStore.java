@@ -23,13 +23,15 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The output of this peer's runs, while they run and after. Output that fits in a result is served
- * from there once the run has ended, and never has a file.
+ * from there, and never has a file. It stays in memory until that result is known to be recorded,
+ * and gets a file after all if no such word comes soon.
  */
 public final class OutputStore implements AutoCloseable {
   public static final long BUDGET_BYTES = 1L << 30;
 
   private static final int THREADS = 2;
   private static final long WAKE_PERIOD_MS = 1_000;
+  static final int MOST_WAKES_HELD = 5;
   private static final long EXPIRY_PERIOD_MS = 60_000;
 
   private record Attempt(String taskId, int number) {
@@ -48,6 +50,11 @@ public final class OutputStore implements AutoCloseable {
   private final InstantSource clock;
   private final Log log;
   private final Map<Attempt, RunOutput> running = new ConcurrentHashMap<>();
+
+  /** Those of them that have ended, and for how many wakes. */
+  private final Map<Attempt, Integer> held = new ConcurrentHashMap<>();
+
+  private volatile boolean closed;
   private final ScheduledExecutorService keeper =
       new ScheduledThreadPoolExecutor(
           THREADS,
@@ -75,18 +82,41 @@ public final class OutputStore implements AutoCloseable {
   /** May write to the disk. */
   public void end(RunOutput output, boolean succeeded) {
     Runner.Launch launch = output.launch();
-    boolean mayBeRetried = !succeeded && launch.request().hasRetries();
+    archive(output, succeeded || !launch.request().hasRetries());
+    held.put(Attempt.of(launch), 0);
+    if (closed) {
+      keep(Attempt.of(launch));
+    }
+  }
+
+  /** For an ended attempt whose tails nobody will ask this peer for. */
+  public void forget(String taskId, int number) {
+    var attempt = new Attempt(taskId, number);
+    if (held.remove(attempt) != null) {
+      running.remove(attempt);
+    }
+  }
+
+  private void keep(Attempt attempt) {
+    RunOutput output = running.get(attempt);
+    if (output != null) {
+      archive(output, false);
+    }
+    forget(attempt.taskId(), attempt.number());
+  }
+
+  private void archive(RunOutput output, boolean inResult) {
+    Runner.Launch launch = output.launch();
     for (Output.Stream stream : Output.Stream.values()) {
       OutputLog ending = output.of(stream);
       // A read that finds the log ended must find its file in the archive.
       synchronized (ending) {
-        long size = ending.end(!mayBeRetried);
+        long size = ending.isArchived() ? 0 : ending.end(inResult);
         if (size > 0) {
           archive.add(launch.request().lane(), Attempt.of(launch).fileName(stream), size);
         }
       }
     }
-    running.remove(Attempt.of(launch));
   }
 
   /** Does not block. The reply comes on a thread of the store's, with null if nothing is kept. */
@@ -112,10 +142,18 @@ public final class OutputStore implements AutoCloseable {
 
   @Override
   public void close() {
+    closed = true;
+    held.keySet().forEach(this::keep);
     keeper.shutdown();
   }
 
-  private void wake() {
+  void wake() {
+    for (Attempt attempt : held.keySet()) {
+      Integer wakes = held.computeIfPresent(attempt, (_, before) -> before + 1);
+      if (wakes != null && wakes >= MOST_WAKES_HELD) {
+        keep(attempt);
+      }
+    }
     for (RunOutput output : running.values()) {
       output.stdout().wake();
       output.stderr().wake();

@@ -173,7 +173,7 @@ public final class CommandRun implements Runner.Run {
         launcher.cells().giveBack(cell, tenant);
       } else {
         Cgroup sharing = cell.groups().spareIfSharing();
-        launcher.cellMaker().destroy(cell);
+        launcher.cells().destroy(cell);
         if (sharing != null) {
           launcher.cellMaker().leftovers().adopt(launch.laneId(), sharing);
         }
@@ -250,6 +250,14 @@ public final class CommandRun implements Runner.Run {
         0,
         0,
         0);
+  }
+
+  /** The end of a run that the peer failed, with what it had printed. */
+  public Runner.Exit faulted(String fault) {
+    String out = output.stdout().tail();
+    String err = output.stderr().tail();
+    return new Runner.Exit(
+        CannotRun.CODE, out, err, null, 0, 0, fault, mayHaveRun(), false, 0, 0, 0);
   }
 
   /** Adds the times, as they are at this moment. */

@@ -18,7 +18,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class IsolationTest extends RunnerCase {
   @Test
@@ -87,6 +90,88 @@ class IsolationTest extends RunnerCase {
     Path next = Folders.replace(folder.resolve("next"), "SECRET", "rw-r--r--");
     Files.move(next, peer.key, StandardCopyOption.ATOMIC_MOVE);
     assertThat(peer.said("cat \"$1\"", peer.key)).contains("Permission denied");
+  }
+
+  @Test
+  void aLinkStaysHiddenWhereverItLeadsAndSoDoesWhatItLedTo() throws IOException {
+    Path first = newSecret("first");
+    Files.createSymbolicLink(peer.secret, first);
+    try (TestRunner restarted = restart()) {
+      assertThat(restarted.said("cat $1", peer.secret)).contains("Permission denied");
+      Path second = newSecret("second");
+      pointAt(second);
+      assertThat(restarted.said("cat $1", peer.secret)).contains("Permission denied");
+      pointAt(newSecret("third"));
+
+      assertThat(restarted.said("cat $1 $2 $3", peer.secret, first, second))
+          .doesNotContain("SECRET");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aTaskThatPriesWithoutPauseMissesEveryRotation(boolean link)
+      throws IOException, InterruptedException {
+    assumeTrue(TaskUser.PEER_IS_ROOT);
+    Path first = newSecret(link ? "first" : "current");
+    if (link) {
+      Files.createSymbolicLink(peer.secret, first);
+    }
+    Folders.replace(peer.secret.resolveSibling("notes"), "ordinary\n", "rw-r--r--");
+    TestRunner.Started task = pry("cat ${1%/*}/notes", "read line <$1 && echo $line", "");
+
+    for (int rotation = 0; rotation < 20; rotation++) {
+      Path next = newSecret("next" + rotation);
+      if (link) {
+        pointAt(next);
+      } else {
+        Files.move(next, peer.secret, StandardCopyOption.ATOMIC_MOVE);
+      }
+      Thread.sleep(5);
+    }
+    Files.createFile(folder.resolve("done"));
+
+    assertThat(task.exit().join().output()).isEqualTo("ordinary\n");
+  }
+
+  @Test
+  void aSecretThatIsReplacedInAFolderThatTasksMayWriteIsHiddenAgain()
+      throws IOException, InterruptedException {
+    newSecret("current");
+    Folders.create(peer.secret.getParent(), "rwxrwxrwx");
+    TestRunner.Started task = pry("echo begun", "sleep 0.01", "while cat $1; do sleep 0.01; done");
+
+    Files.move(newSecret("next"), peer.secret, StandardCopyOption.ATOMIC_MOVE);
+    Files.createFile(folder.resolve("done"));
+
+    assertThat(task.exit()).succeedsWithin(Duration.ofSeconds(20));
+    assertThat(task.exit().join().errors()).contains("Permission denied");
+  }
+
+  private TestRunner restart() throws IOException {
+    peer.close();
+    return new TestRunner(peer.key.getParent(), isolation());
+  }
+
+  /** Returns once the first script has printed. The second repeats until there is a file "done". */
+  private TestRunner.Started pry(String first, String repeated, String last)
+      throws InterruptedException {
+    String script = first + "; until [ -e $2 ]; do " + repeated + "; done 2>/dev/null; " + last;
+    TestRunner.Started task = peer.start(shell("a", script, peer.secret, folder.resolve("done")));
+    await(() -> !peer.printed(task).isEmpty());
+    return task;
+  }
+
+  private Path newSecret(String name) throws IOException {
+    if (Files.notExists(peer.secret.getParent())) {
+      Folders.create(peer.secret.getParent(), "rwxr-xr-x");
+    }
+    return Folders.replace(peer.secret.resolveSibling(name), "SECRET\n", "rw-r--r--");
+  }
+
+  private void pointAt(Path target) throws IOException {
+    Path link = Files.createSymbolicLink(peer.secret.resolveSibling("link"), target.getFileName());
+    Files.move(link, peer.secret, StandardCopyOption.ATOMIC_MOVE);
   }
 
   @Test

@@ -28,6 +28,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class OutputTest {
@@ -71,6 +73,60 @@ class OutputTest {
         .asString()
         .isEqualTo("why");
     assertThat(read(store, "retried", 0).bytes()).isEmpty();
+  }
+
+  @Test
+  void aSuccessThatIsNotSaidToBeTheResultSoonGetsAFile() {
+    OutputStore store = open();
+    RunOutput run = begin(store, launch("task", TaskRequest.builder("a")));
+    run.stdout().append(UTF_8.encode("saved"));
+    store.end(run, true);
+    assertThat(read(store, "task", 0).ended()).isTrue();
+
+    for (int wake = 0; wake < OutputStore.MOST_WAKES_HELD; wake++) {
+      store.wake();
+    }
+
+    Runner.Output afterCrash = read(open(), "task", 0);
+    assertThat(afterCrash.bytes()).asString().isEqualTo("saved");
+    assertThat(afterCrash.ended()).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {8 << 20, (8 << 20) - 1, 15 << 20, 20_000_003})
+  void aCrashBetweenAWriteAndItsHeaderServesNoWrongByte(int counted) throws IOException {
+    byte[] printed = noise(counted + 1);
+    RunOutput run = begin(open(), launch("task", TaskRequest.builder("a")));
+    run.stdout().append(ByteBuffer.wrap(printed, 0, counted));
+    try (var file = new RandomAccessFile(onlyFile().toFile(), "rw")) {
+      byte[] header = new byte[16];
+      file.readFully(header);
+      run.stdout().append(ByteBuffer.wrap(printed, counted, 1));
+      file.seek(0);
+      file.write(header);
+    }
+
+    OutputStore restarted = open();
+
+    for (int next = 0; next < counted; ) {
+      Runner.Output piece = read(restarted, "task", next);
+      next = (int) piece.offset() + piece.bytes().length;
+      byte[] exact = Arrays.copyOfRange(printed, (int) piece.offset(), next);
+      assertThat(Arrays.mismatch(piece.bytes(), exact)).isEqualTo(-1);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {10_000, 20_000_003})
+  void anUnendedFileThatAPowerCutLeftWithAHoleIsGone(int bytes) throws IOException {
+    RunOutput run = begin(open(), launch("task", TaskRequest.builder("a")));
+    run.stdout().append(ByteBuffer.wrap(noise(bytes)));
+    try (var file = new RandomAccessFile(onlyFile().toFile(), "rw")) {
+      file.seek(file.length() - 4096);
+      file.write(new byte[4096]);
+    }
+
+    assertThat(read(open(), "task", 0)).isNull();
   }
 
   @Test
@@ -227,6 +283,7 @@ class OutputTest {
     RunOutput run = begin(store, launch(id, TaskRequest.builder(lane)));
     assertThat(run.stdout().append(ByteBuffer.wrap(printed))).isTrue();
     store.end(run, true);
+    store.forget(id, 1);
   }
 
   private static CompletableFuture<Runner.Output> ask(

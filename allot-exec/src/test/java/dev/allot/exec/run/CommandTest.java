@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.hash.Hashing;
 import dev.allot.api.TaskRequest;
+import dev.allot.env.Address;
 import dev.allot.env.Runner;
 import dev.allot.exec.Folders;
 import dev.allot.exec.RunnerCase;
@@ -291,7 +292,21 @@ public class CommandTest extends RunnerCase {
     assertThat(task.exit().join())
         .extracting("code", "killed", "output", "errors", "reason")
         .containsExactly(137, true, "started", "", null);
+    peer.runner.resultRecorded(task.id(), 2);
     assertThat(peer.read(task, 0)).as("the result has it all").isNull();
+  }
+
+  @Test
+  void theOutputOfASuccessThatIsNoResultOutlastsARestartAtAnotherAddress() throws IOException {
+    String place = peer.runner.placeOfOutput(new Address("old", 1));
+    TestRunner.Started task = peer.start(shell("a", "printf saved"));
+    assertEnded(task.exit().join(), 0, "saved");
+    peer.close();
+
+    peer = new TestRunner(folder.resolve("pool/peer"), means());
+
+    assertThat(peer.printed(task)).isEqualTo("saved");
+    assertThat(peer.runner.placeOfOutput(new Address("new", 2))).isEqualTo(place);
   }
 
   @Test

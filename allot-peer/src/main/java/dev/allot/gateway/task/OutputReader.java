@@ -15,8 +15,12 @@ import dev.allot.routing.Router;
 import dev.allot.rpc.CallMessage;
 import dev.allot.rpc.Response;
 import dev.allot.rpc.RpcClient;
+import dev.allot.task.Outcome;
 import dev.allot.view.Member;
+import java.util.Comparator;
 import java.util.HexFormat;
+import java.util.Iterator;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Fetches what an attempt printed: from its result if that has it all, or else from its peer. */
@@ -42,7 +46,10 @@ public final class OutputReader {
         Reply.of(
             task -> {
               int wanted = requireNonNullElse(query.attempt(), task.attempts());
-              if (wanted < 1 || wanted > task.attempts()) {
+              if (wanted == task.attempts() + 1 && task.result() == null) {
+                // A peer can give an attempt back unstarted, and the next then has its number.
+                reply.ok(nothingYet(wanted, query));
+              } else if (wanted < 1 || wanted > task.attempts()) {
                 reply.fail(
                     new ApiError(
                         ApiError.Code.NOT_FOUND,
@@ -69,10 +76,7 @@ public final class OutputReader {
 
   private void fetch(Task task, int attempt, OutputQuery query, Reply<Output> reply) {
     Output recorded = fromResult(task, attempt, query);
-    // In older data, a result with no exit code may be the owner's and not say that output is lost.
-    if (recorded != null
-        && recorded.offset() <= query.offset()
-        && requireNonNull(task.result()).exitCode() != null) {
+    if (recorded != null && recorded.offset() <= query.offset()) {
       reply.ok(recorded);
       return;
     }
@@ -80,11 +84,20 @@ public final class OutputReader {
         task.peers() != null
             ? task.peers().get(attempt - 1)
             : requireNonNull(requireNonNull(task.result()).peer());
-    PeerId worker = presentLifeOf(new PeerId(HexFormat.fromHexDigitsToLong(ranOn)));
-    if (worker == null) {
+    Iterator<PeerId> holders = holders(new PeerId(HexFormat.fromHexDigitsToLong(ranOn))).iterator();
+    var exact =
+        new OutputQuery(attempt, query.stream(), query.offset(), query.waitMs(), query.reader());
+    askNext(holders, task, exact, reply);
+  }
+
+  private void askNext(
+      Iterator<PeerId> holders, Task task, OutputQuery query, Reply<Output> reply) {
+    int attempt = requireNonNull(query.attempt());
+    if (!holders.hasNext()) {
       answerWithoutWorker(task, attempt, query, reply);
       return;
     }
+    PeerId worker = holders.next();
     // A silent peer is likely dead, and the reader should soon hear of the next attempt.
     boolean answers = router.answers(worker);
     long holdMs = answers ? Math.min(query.waitMs(), MAX_HOLD_MS) : 0;
@@ -103,21 +116,28 @@ public final class OutputReader {
             Runner.Output piece = printed.output();
             reply.ok(new Output(attempt, piece.offset(), piece.bytes(), piece.ended()));
           } else {
-            answerWithoutWorker(task, attempt, query, reply);
+            askNext(holders, task, query, reply);
           }
         });
   }
 
-  /** A restarted peer has a new id, and the output that it kept before. */
-  private @Nullable PeerId presentLifeOf(PeerId worker) {
+  /**
+   * The members that may have what this worker kept, those that answer first. A restarted peer has
+   * a new id, and the output that it kept before.
+   */
+  private List<PeerId> holders(PeerId worker) {
     if (router.answers(worker)) {
-      return worker;
+      return List.of(worker);
     }
     return router.view().members().stream()
         .map(Member::id)
-        .filter(id -> id.mayShareDiskWith(worker) && router.answers(id))
-        .findFirst()
-        .orElse(router.view().member(worker) == null ? null : worker);
+        .filter(worker::mayShareDiskWith)
+        .sorted(Comparator.comparing(id -> !router.answers(id)))
+        .toList();
+  }
+
+  private static Output nothingYet(int attempt, OutputQuery query) {
+    return new Output(attempt, query.offset(), new byte[0], false);
   }
 
   /** The result's tail is all that is left once the worker's copy is gone. */
@@ -127,7 +147,7 @@ public final class OutputReader {
     if (recorded != null) {
       reply.ok(recorded);
     } else if (attempt == task.attempts() && task.state() == Task.State.RUNNING) {
-      reply.ok(new Output(attempt, query.offset(), new byte[0], false));
+      reply.ok(nothingYet(attempt, query));
     } else {
       reply.fail(
           new ApiError(
@@ -139,10 +159,11 @@ public final class OutputReader {
   /** The bytes that the result has from the query's offset on; null unless they are exact. */
   private static @Nullable Output fromResult(Task task, int attempt, OutputQuery query) {
     Result result = task.result();
-    if (result == null
-        || attempt != task.attempts()
-        || task.state() == Task.State.LOST
-        || Boolean.TRUE.equals(result.outputLost())) {
+    if (result == null || attempt != task.attempts()) {
+      return null;
+    }
+    // Any other result is the owner's own, and its empty tails say nothing.
+    if (result.exitCode() == null && !Outcome.CANCELLED.equals(result.reason())) {
       return null;
     }
     return result.output(query.stream(), query.offset());

@@ -331,6 +331,10 @@ public final class Claims {
     }
     if (again == null) {
       results.finish(task, outcome.ending(), claim, resultOf(claim, outcome, chargeMs));
+      if (task.request().sleepMs() == null) {
+        var result = new WorkerMessage.Decisive(claim.task(), claim.attempts().size());
+        outbox.to(requireNonNull(claim.worker())).results().add(result);
+      }
     }
     return true;
   }
@@ -477,7 +481,7 @@ public final class Claims {
         null,
         null,
         null,
-        /* outputLost= */ worker == null ? null : Boolean.TRUE);
+        /* outputLost= */ claim.attempts().isEmpty() ? null : Boolean.TRUE);
   }
 
   private Claim claimOf(TaskRef task) {

@@ -57,7 +57,12 @@ public final class WorkerOrders {
         worker,
         _ ->
             new WorkerMessage.Orders(
-                shard, new ArrayList<>(), new ArrayList<>(), new ArrayList<>(), new ArrayList<>()));
+                shard,
+                new ArrayList<>(),
+                new ArrayList<>(),
+                new ArrayList<>(),
+                new ArrayList<>(),
+                new ArrayList<>()));
   }
 
   /** Large tasks go in several messages: one too large for a link would be lost again and again. */
@@ -90,7 +95,9 @@ public final class WorkerOrders {
   /** Sends an order again, which has waited for its commit already. */
   void repeat(PeerId worker, WorkerMessage.Check check) {
     router.send(
-        worker, new WorkerMessage.Orders(shard, List.of(), List.of(), List.of(check), List.of()));
+        worker,
+        new WorkerMessage.Orders(
+            shard, List.of(), List.of(), List.of(check), List.of(), List.of()));
   }
 
   private void sendRegrades() {
@@ -98,7 +105,8 @@ public final class WorkerOrders {
         (worker, renewals) ->
             router.send(
                 worker,
-                new WorkerMessage.Orders(shard, List.of(), List.of(), List.of(), renewals)));
+                new WorkerMessage.Orders(
+                    shard, List.of(), List.of(), List.of(), renewals, List.of())));
     regrades.clear();
   }
 

@@ -10,9 +10,12 @@ import dev.allot.api.Job;
 import dev.allot.api.Task;
 import dev.allot.api.TaskRequest;
 import dev.allot.sim.pool.SimulatedHost;
+import dev.allot.task.Outcome;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Cancels of tasks that use up their grace period. */
 class GraceStoriesTest {
@@ -63,9 +66,37 @@ class GraceStoriesTest {
     assertThat(stage.jobs("j")).map(Job::cancelled).containsExactly(7L);
   }
 
+  @Test
+  void aTaskThatPassesItsLimitOnAStoppingPeerFailsAndPays() {
+    String id = startOnWorker(TaskRequest.builder("a").timeLimitMs(50_000L));
+
+    worker.shutDown(60_000);
+    stage.world.runForMs(200_000);
+
+    assertThat(stage.runs(run -> run.id().equals(id))).hasSize(1);
+    assertThat(resultOf(stage.task(id)).exitCode()).isEqualTo(124);
+    assertThat(resultOf(stage.task(id)).chargedMs()).isGreaterThan(50_000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {45_000, 55_000})
+  void aTaskThatIsCancelledOnAStoppingPeerPays(long afterMs) {
+    String id = startOnWorker(TaskRequest.builder("a"));
+
+    worker.shutDown(60_000);
+    stage.world.runForMs(afterMs);
+    Task cancelled = cancel(id);
+
+    assertThat(resultOf(cancelled).reason()).isEqualTo(Outcome.CANCELLED);
+    assertThat(resultOf(cancelled).chargedMs()).isGreaterThan(afterMs);
+  }
+
   private String startOnWorker(long graceMs) {
-    List<String> command = List.of("stubborn", "600");
-    stage.submit(7, TaskRequest.builder("a").job("j").command(command).graceMs(graceMs).build());
+    return startOnWorker(TaskRequest.builder("a").graceMs(graceMs));
+  }
+
+  private String startOnWorker(TaskRequest.Builder task) {
+    stage.submit(7, task.job("j").command(List.of("stubborn", "600")).build());
     stage.world.runForMs(5_000);
     return stage.runs(run -> run.machine().equals(worker.machine())).getFirst().id();
   }

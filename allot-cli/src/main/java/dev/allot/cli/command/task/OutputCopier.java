@@ -35,7 +35,6 @@ final class OutputCopier {
 
   /** Copies what there is by now or, when following, all until the attempt ends. */
   void copy(String id, int attempt, boolean follow) throws IOException {
-    whole = true;
     List<Copy> copies =
         List.of(
             new Copy(id, attempt, Output.Stream.STDOUT, stdio.out()),
@@ -52,7 +51,7 @@ final class OutputCopier {
     }
   }
 
-  /** Whether nothing was missing from the attempt that was copied last. */
+  /** Whether nothing was missing from any attempt that was copied. */
   boolean wasWhole() {
     return whole;
   }

@@ -1,0 +1,25 @@
+# Tasks read a hidden path once the secret there was rotated
+
+Ids: tasks-7, and part of K40. A model tester of running commands found it.
+
+**How it showed.** A `--hide` link was pointed at a new file, and every later task read it. A hidden file was replaced with `mv`, and a running task read it. The pool key is hidden in the same way.
+
+**Cause.** Links were followed once, at the peer's start. And the kernel drops a mount in every namespace when the host replaces the file under it.
+
+**Fix.** Paths are listed as they were given, and followed at each launch. Earlier targets stay listed, if root or the peer made the links; anyone else could use that to hide `/usr` for good. For running tasks:
+
+| option | verdict |
+| --- | --- |
+| Mount the cover again after a change | Built, every 200 ms. Alone it is no fix: a task that reads in a loop wins the race. |
+| **Give the cell its own copy of the folder's names** | Built, as `Shield`. The host never replaces those, so there is no race. |
+| Landlock within the namespaces | It can only allow, so a replaced `/etc/resolv.conf` would be unreadable for running tasks. |
+| Refuse to hide a file that others may read | Peers that ran on 0.5.0 would not start. |
+
+A shield freezes the folder's other names for the task's life, and takes no new ones. So it is used only for a secret whose mode does not guard it, in a small folder of root's that is not one of the system's top folders.
+A key with mode 600 under a root peer needs neither. Landlock never had the gap for running tasks.
+
+**Left.** Elsewhere, such as in a user's home, a running task has up to 200 ms to read a replaced secret whose mode allows it. The same goes for a hidden folder that is renamed and made anew, and for a hidden path that did not exist.
+
+**Cost.** A `realpath` of each hidden path at each launch, and five times a second while commands run.
+
+**Tests.** In `IsolationTest`: `aLinkStaysHiddenWhereverItLeadsAndSoDoesWhatItLedTo`, `aTaskThatPriesWithoutPauseMissesEveryRotation` and `aSecretThatIsReplacedInAFolderThatTasksMayWriteIsHiddenAgain`.

@@ -1,0 +1,13 @@
+# A task past its time limit ran again if its peer was stopping
+
+Id: leads-5. A model tester of suspected bugs found it.
+
+**How it showed.** A task with no retries reached its limit on a stopping peer, and took 8 s to save. It ran again elsewhere and succeeded. Cancelled instead, it was charged nothing for 54 s.
+
+**Cause.** When a stopping peer's time was up, it marked every task as abandoned and dropped its outcome, whatever ended it. That included a command that had already succeeded, and whose scratch folder was still being wiped.
+
+**Fix.** The mark is gone. An outcome is dropped only if its reason is the peer's stop. A cancel that comes during that stop replaces the reason, and so does a limit that had passed before it.
+
+While reading `Worker`, we also made it ask afresh whether it is in touch before it starts an at-most-once task. It had used a flag that is stale after a pause. That has no test.
+
+**Tests.** `GraceStoriesTest.aTaskThatPassesItsLimitOnAStoppingPeerFailsAndPays` and `aTaskThatIsCancelledOnAStoppingPeerPays`.
