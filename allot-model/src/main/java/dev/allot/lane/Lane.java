@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param capVersion the tree version that last changed the cap
  * @param shards where a leaf's tasks live; empty for a group
  * @param open false once it has left the lane file: it takes no tasks, but runs those that it has.
- *     It never opens again.
+ *     It never opens again, unless it is {@link LaneTree#dormant}.
  * @param account its own setting; see {@link LaneTree#accountOf}
  * @param timeLimitMs its own setting; see {@link LaneTree#timeLimitMsOf}
  * @param serial counts the lanes that the pool has made, so no two ever share one
@@ -97,6 +97,26 @@ public record Lane(
         serial,
         formerWidths,
         neverSlowed);
+  }
+
+  /** This leaf under a group of its own path, from which it inherits every setting. */
+  Lane dormantUnder(Lane group, double newWeight, long treeVersion) {
+    return new Lane(
+        id,
+        group.id(),
+        path,
+        newWeight,
+        NO_CAP,
+        cap == NO_CAP ? capVersion : treeVersion,
+        false,
+        shards,
+        maxWaiting,
+        false,
+        null,
+        null,
+        serial,
+        formerWidths,
+        false);
   }
 
   /**

@@ -4,17 +4,17 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.allot.api.Lanes;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.BiFunction;
 
 /** Works out how a lane file changes the tree: it lists some lanes, and so removes the others. */
 final class LaneEdit {
   private final LaneTree before;
   private final SortedMap<Integer, Lane> next;
-  private final Map<String, Lane> listed = new HashMap<>();
+  private final Map<String, Lane> listed = new TreeMap<>();
 
   private LaneEdit(LaneTree before, Lanes wanted, List<Lane> continued, int shardCount) {
     this.before = before;
@@ -23,10 +23,10 @@ final class LaneEdit {
   }
 
   static LaneTree.Change of(LaneTree before, Lanes wanted, int shardCount) {
-    List<Lane> open = before.all().stream().filter(Lane::open).toList();
-    LaneEdit edit = new LaneEdit(before, wanted, open, shardCount);
+    List<Lane> kept = before.all().stream().filter(lane -> !before.removed(lane)).toList();
+    LaneEdit edit = new LaneEdit(before, wanted, kept, shardCount);
     edit.spread(wanted.lanes(), "", shardCount);
-    return edit.close(LaneEdit::removed);
+    return edit.close(LaneEdit::unlisted);
   }
 
   /** Gives lanes the further shards that the file asks for, where their keys allow it. */
@@ -65,11 +65,21 @@ final class LaneEdit {
     return new LaneTree.Change(changed, List.of());
   }
 
-  /** A leaf that was given children is paused and resumed with them. Any other keeps its pause. */
-  private Lane removed(Lane lane) {
+  /** A leaf that was given children counts as an average one of them. Any other stays as it was. */
+  private Lane unlisted(Lane lane) {
     String path = pathOf(lane);
-    int parent = parentOf(lane, path);
-    return lane.closed(parent, path, lane.paused() && parent == lane.parent());
+    Lane group = listed.get(path);
+    return lane.leaf() && group != null
+        ? lane.dormantUnder(group, meanWeightUnder(group), before.version() + 1)
+        : lane.closed(lane.parent(), path, lane.paused());
+  }
+
+  private double meanWeightUnder(Lane group) {
+    return listed.values().stream()
+        .filter(lane -> lane.parent() == group.id())
+        .mapToDouble(Lane::weight)
+        .average()
+        .orElseThrow();
   }
 
   private int parentOf(Lane closed, String path) {
@@ -92,7 +102,6 @@ final class LaneEdit {
         }
       }
     }
-    Lane heir = listed.get(path);
-    return heir != null && heir.leaf() && closed.leaf() ? path + mark : path;
+    return closed.leaf() && before.removed(closed) && listed.containsKey(path) ? path + mark : path;
   }
 }

@@ -190,6 +190,20 @@ public final class LaneTree {
     return passedOn.contains(path);
   }
 
+  /**
+   * Whether this is a leaf that was given children. It keeps its tasks, keys and identity under the
+   * group of its path, and opens again if that group becomes a leaf.
+   */
+  boolean dormant(Lane lane) {
+    Lane parent = get(lane.parent());
+    return lane.leaf() && parent.open() && parent.path().equals(lane.path());
+  }
+
+  /** Whether the lane is closed for good, and so may die. */
+  public boolean removed(Lane lane) {
+    return !lane.open() && !dormant(lane);
+  }
+
   /** Whether a removed lane is paused for good: the lane file no longer has what pauses it. */
   public boolean stranded(int id) {
     return lineage(id).stream().anyMatch(lane -> lane.paused() && !lane.open());

@@ -49,8 +49,8 @@ public final class LaneReaper {
   }
 
   private boolean onDuty() {
-    return router.ownerOf(0).equals(context.self())
-        && !router.view().charter().lanes().all().stream().allMatch(Lane::open);
+    LaneTree tree = router.view().charter().lanes();
+    return router.ownerOf(0).equals(context.self()) && tree.all().stream().anyMatch(tree::removed);
   }
 
   private void roundEnded() {
@@ -87,7 +87,10 @@ public final class LaneReaper {
     List<Lane> lanes =
         tree.all().stream()
             .filter(
-                lane -> lane.id() > lastAsked && !lane.open() && tree.children(lane.id()).isEmpty())
+                lane ->
+                    lane.id() > lastAsked
+                        && tree.removed(lane)
+                        && tree.children(lane.id()).isEmpty())
             .limit(LANES_PER_ROUND)
             .toList();
     lastAsked = lanes.size() < LANES_PER_ROUND ? Lane.ROOT : lanes.getLast().id();

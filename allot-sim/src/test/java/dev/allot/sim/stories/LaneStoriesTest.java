@@ -58,6 +58,56 @@ class LaneStoriesTest {
   }
 
   @Test
+  void aLaneThatLosesItsChildrenAgainIsTheSameLane() {
+    Lanes.Node capped = new Lanes.Node(1, 2, null, null, null);
+    apply(Map.of("a", capped));
+    stage.addToken(new Token("team", "a", null));
+    List<String> ids = stage.submit(List.of(STORED, STORED.withKey("second")));
+    stage.world.runForMs(3_000);
+
+    apply(Map.of("a", capped.withChildren(Map.of("x", lane(1)))));
+    stage.world.runForMs(3_000);
+    apply(Map.of("a", capped));
+    String third = stage.submit(List.of(NEW)).getFirst();
+    stage.world.runForMs(20_000);
+
+    assertThat(send(STORED)).map(Submission::id).containsExactly(ids.getFirst());
+    assertThat(stage.<Task>as("team", (api, reply) -> api.task(ids.getFirst(), 0, reply)).state())
+        .isEqualTo(Task.State.RUNNING);
+    assertThat(stage.task(third).state()).isEqualTo(Task.State.WAITING);
+
+    stage.world.runForMs(60_000);
+    assertThat(stage.task(third).state()).isEqualTo(Task.State.SUCCEEDED);
+    LedgerReport audit = stage.call(PoolApi::ledger);
+    assertThat(audit.lanes().get("a").spentMs()).isEqualTo(120_010);
+    assertThat(audit.spentMs() + audit.heldMs()).isEqualTo(audit.mintedMs());
+  }
+
+  @Test
+  void aLaneWithChildrenKeepsItsIdentityAfterItsResultsHaveExpired() {
+    Lane before = stage.view().charter().lanes().open("a");
+    Lanes split = new Lanes(Map.of("a", Lanes.Node.group(1, Map.of("x", lane(1)))), "10s");
+    stage.<Lanes>call((api, reply) -> api.setLanes(split, reply));
+    stage.world.runForMs(90_000);
+    apply(Map.of("a", lane(1)));
+
+    assertThat(stage.view().charter().lanes().open("a")).isEqualTo(before);
+  }
+
+  @Test
+  void theTasksOfALaneThatWasGivenChildrenFollowTheLaneFile() {
+    apply(Map.of("a", new Lanes.Node(60, 1, true, null, null).withTimeLimit("2s")));
+    List<String> ids = stage.submit(30, sleep("a", 20_000));
+    apply(Map.of("a", Lanes.Node.group(60, Map.of("x", lane(1)))));
+    stage.submit(200, sleep("a/x", 2_000));
+    stage.world.runForMs(40_000);
+
+    assertThat(stage.slotsUsed(30_000, "a/x")).isBetween(5.0, 7.0);
+    stage.world.runForMs(120_000);
+    assertThat(stage.states(ids)).containsOnly(Task.State.SUCCEEDED);
+  }
+
+  @Test
   void aNumberOfShardsThatWouldMoveKeysBetweenThemIsRefused() {
     Lanes before = apply(Map.of("b", onShards(4), "c", onShards(2)));
 
