@@ -59,7 +59,14 @@ public final class Dispatcher {
     transfers = new Transfers(router, this::shard);
     treasury = new Treasury(context.loop(), router, loadTable, transfers, propose);
     permits =
-        new Permits(context.loop(), router, loadTable, transfers, scheduler, this::scheduleRound);
+        new Permits(
+            context.loop(),
+            router,
+            loadTable,
+            transfers,
+            scheduler,
+            this::shard,
+            this::scheduleRound);
     gossip = new Gossip(context, router, loadTable);
     homed = new Homed(context.loop());
     mail = new OfferMail(router);

@@ -96,6 +96,17 @@ final class Explainer {
     if (fit.peers() == 0) {
       return explainNoPeer(shape);
     }
+    for (Limit cap : permits.capsOn(lane.id())) {
+      if (cap.lane().cap() < fit.width()) {
+        return say(
+            Cause.CAPPED,
+            "Lane %s is capped at %s, and this task needs %d. It cannot start unless the cap is"
+                + " raised.",
+            cap.lane().path(),
+            count(cap.lane().cap(), "slot"),
+            fit.width());
+      }
+    }
     Limit limit = permits.blocking(owned, lane.id(), shape, fit.width());
     if (limit != null && limit.currency().pinned()) {
       return say(

@@ -2,7 +2,6 @@ package dev.allot.dispatch;
 
 import dev.allot.lane.Lane;
 import dev.allot.ledger.Currency;
-import dev.allot.scheduler.Meter;
 import dev.allot.task.Shape;
 
 /**
@@ -26,8 +25,8 @@ record Limit(Lane lane, Currency currency, long permits, long permitsForSlot) {
     return !currency.pinned() || shape.pinned();
   }
 
-  long usedBy(Meter meter) {
-    return currency.pinned() ? price(meter.pinnedSlots()) : meter.claimedSlots();
+  long usedBy(LimitedParts parts) {
+    return currency.pinned() ? price(parts.pinnedSlots) : parts.claimedSlots;
   }
 
   /** A task that is wider than the whole sure share runs alone, or it never would. */

@@ -12,10 +12,12 @@ import dev.allot.shard.LanePart;
 import dev.allot.shard.Shard;
 import dev.allot.view.Charter;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** A shard, joined to the scheduler: a {@link ScheduledPart} for each {@link LanePart}. */
 final class OwnedShard {
@@ -24,6 +26,10 @@ final class OwnedShard {
 
   private final Scheduler scheduler;
   private final Permits permits;
+
+  /** By the lane that has the limit: each lane here, and each capped group above one. */
+  private final Map<Integer, LimitedParts> limited = new HashMap<>();
+
   private long lanePartsVersion = -1;
   private double sureSlots;
 
@@ -56,10 +62,49 @@ final class OwnedShard {
                   shape ->
                       permits.headroom(this, requireNonNull(scheduledParts.get(lanePart)), shape)));
     }
+    groupByLimit();
+  }
+
+  LimitedParts under(Limit limit) {
+    return limited.getOrDefault(limit.lane().id(), LimitedParts.NONE);
+  }
+
+  private void groupByLimit() {
+    limited.clear();
+    scheduledParts.forEach(
+        (lanePart, scheduledPart) -> {
+          List<LimitedParts> groups = groupsOf(lanePart);
+          groups.forEach(group -> group.all.add(scheduledPart));
+          LimitedParts own = groups.getFirst();
+          lanePart
+              .meter()
+              .tellClaims(
+                  (shape, slots) -> {
+                    own.pinnedSlots += shape.pinned() ? slots : 0;
+                    groups.forEach(group -> group.claimedSlots += slots);
+                  });
+          notePassing(lanePart, scheduledPart);
+        });
+  }
+
+  /** Its own lane's comes first. */
+  private List<LimitedParts> groupsOf(LanePart lanePart) {
+    int lane = lanePart.lane();
+    return Stream.concat(Stream.of(lane), permits.capsOn(lane).stream().map(cap -> cap.lane().id()))
+        .distinct()
+        .map(id -> limited.computeIfAbsent(id, _ -> new LimitedParts()))
+        .toList();
+  }
+
+  private void notePassing(LanePart lanePart, ScheduledPart scheduledPart) {
+    if (scheduledPart.hasPassedLine()) {
+      groupsOf(lanePart).forEach(group -> group.passed.add(scheduledPart));
+    }
   }
 
   /** The root keeps what it takes to start the sure share of every lane here, busy or not. */
   void followLanes(LaneTree tree) {
+    groupByLimit();
     sureSlots = 0;
     for (Lane lane : tree.all()) {
       if (lane.shards().contains(shard.id())) {
@@ -84,8 +129,10 @@ final class OwnedShard {
     List<LanePartLoad> lanes = new ArrayList<>();
     long spentMs = shard.ledgers().spentByDeadMs();
     long floatsMs = 0;
+    limited.values().forEach(group -> group.passed.clear());
     for (Map.Entry<LanePart, ScheduledPart> entry : scheduledParts.entrySet()) {
       LanePartLoad load = scheduler.tick(entry.getValue(), topUps);
+      notePassing(entry.getKey(), entry.getValue());
       if (load != null) {
         lanes.add(load);
       }

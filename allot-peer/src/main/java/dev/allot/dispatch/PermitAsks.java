@@ -1,10 +1,14 @@
 package dev.allot.dispatch;
 
+import com.google.common.collect.HashBasedTable;
+import com.google.common.collect.Streams;
+import com.google.common.collect.Table;
+import com.google.common.graph.Traverser;
 import dev.allot.env.Loop;
+import dev.allot.lane.Lane;
+import dev.allot.lane.LaneTree;
 import dev.allot.ledger.Currency;
 import dev.allot.routing.Router;
-import java.util.HashMap;
-import java.util.Map;
 import java.util.function.Predicate;
 
 /**
@@ -19,9 +23,7 @@ final class PermitAsks {
   private final Loop loop;
   private final Router router;
   private final Runnable again;
-  private final Map<Asker, Asked> asked = new HashMap<>();
-
-  private record Asker(int shard, Currency currency) {}
+  private final Table<Integer, Currency, Asked> asked = HashBasedTable.create();
 
   private record Asked(long atMs, long waitMs) {}
 
@@ -32,22 +34,23 @@ final class PermitAsks {
   }
 
   void ask(int shard, Limit limit, ShardLoad.PermitWant want) {
-    Asker asker = new Asker(shard, limit.currency());
-    Asked last = asked.get(asker);
+    Asked last = asked.get(shard, limit.currency());
     if (last != null && loop.nowMs() < last.atMs + last.waitMs) {
       return;
     }
     long waitMs = last == null ? FIRST_AGAIN_MS : Math.min(GOSSIP_TELLS_MS, 2 * last.waitMs);
-    asked.put(asker, new Asked(loop.nowMs(), waitMs));
+    asked.put(shard, limit.currency(), new Asked(loop.nowMs(), waitMs));
     loop.afterMs(waitMs, again);
-    router.view().charter().lanes().leavesWithin(limit.lane().path()).stream()
-        .flatMap(leaf -> leaf.shards().stream())
+    LaneTree tree = router.view().charter().lanes();
+    Streams.stream(
+            Traverser.<Lane>forTree(lane -> tree.children(lane.id())).breadthFirst(limit.lane()))
+        .flatMap(lane -> lane.shards().stream())
         .map(router::ownerOf)
         .distinct()
         .forEach(owner -> router.send(owner, new DispatchMessage.AskForPermits(shard, want)));
   }
 
   void forget(int shard, Predicate<Currency> met) {
-    asked.keySet().removeIf(asker -> asker.shard == shard && met.test(asker.currency));
+    asked.row(shard).keySet().removeIf(met);
   }
 }

@@ -8,7 +8,7 @@ import dev.allot.routing.Router;
 import dev.allot.scheduler.Deadlines;
 import dev.allot.scheduler.ScheduledPart;
 import dev.allot.scheduler.Scheduler;
-import dev.allot.shard.LanePart;
+import dev.allot.shard.Shard;
 import dev.allot.task.Shape;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,6 +32,9 @@ final class Permits {
   /** After a limit is lowered, permits first cover the tasks that already run. */
   private static final float OVERDRAWN = -Float.MAX_VALUE;
 
+  /** Next come those of a wide task that narrow ones would otherwise pass for ever. */
+  private static final float AWAITED = OVERDRAWN / 2;
+
   private static final Comparator<Lack> EARLIEST_FIRST =
       Comparator.<Lack>comparingDouble(lack -> lack.deadlineMs)
           .thenComparingInt(lack -> lack.shard);
@@ -40,6 +44,7 @@ final class Permits {
   private final LoadTable loadTable;
   private final Transfers transfers;
   private final Scheduler scheduler;
+  private final IntFunction<@Nullable Shard> ownShard;
   private final Set<Currency> settled = new HashSet<>();
   private final Map<Integer, List<Limit>> capsByLane = new HashMap<>();
 
@@ -70,12 +75,14 @@ final class Permits {
       LoadTable loadTable,
       Transfers transfers,
       Scheduler scheduler,
+      IntFunction<@Nullable Shard> ownShard,
       Runnable again) {
     this.loop = loop;
     asks = new PermitAsks(loop, router, again);
     this.loadTable = loadTable;
     this.transfers = transfers;
     this.scheduler = scheduler;
+    this.ownShard = ownShard;
     tree = router.view().charter().lanes();
     follow(tree);
   }
@@ -100,6 +107,17 @@ final class Permits {
       }
     }
     lacks.values().forEach(all -> all.sort(EARLIEST_FIRST));
+    lacks.keySet().forEach(this::mintIfPinned);
+  }
+
+  private void mintIfPinned(Currency currency) {
+    Limit limit = currency.pinned() ? limitOf(currency) : null;
+    if (limit != null && !limit.lane().shards().isEmpty()) {
+      Shard first = ownShard.apply(limit.lane().shards().getFirst());
+      if (first != null) {
+        first.ledgers().mintPinnedPermits(limit.lane());
+      }
+    }
   }
 
   void receive(DispatchMessage.AskForPermits request) {
@@ -107,21 +125,22 @@ final class Permits {
     all.removeIf(lack -> lack.shard == request.shard());
     all.add(new Lack(request.shard(), request.want(), loop.nowMs() + PermitAsks.GOSSIP_TELLS_MS));
     all.sort(EARLIEST_FIRST);
+    mintIfPinned(request.want().currency());
   }
 
   /** Asks the shards that may hold the permits for which a modest lane waits. */
   void askIfPressed(OwnedShard owned) {
     asks.forget(owned.shard.id(), currency -> met(owned, currency));
+    Set<Limit> limits = new LinkedHashSet<>();
     for (ScheduledPart scheduledPart : owned.scheduledParts.values()) {
-      if (!scheduledPart.modest() || scheduledPart.widestSlots(_ -> true) == 0) {
-        continue;
+      if (scheduledPart.modest() && scheduledPart.widestSlots(_ -> true) > 0) {
+        limits.addAll(limitsOn(scheduledPart.lane(), scheduledPart.widestSlots(Shape::pinned) > 0));
       }
-      for (Limit limit :
-          limitsOn(scheduledPart.lane(), scheduledPart.widestSlots(Shape::pinned) > 0)) {
-        ShardLoad.PermitWant want = want(owned, limit);
-        if (want != null) {
-          asks.ask(owned.shard.id(), limit, want);
-        }
+    }
+    for (Limit limit : limits) {
+      ShardLoad.PermitWant want = want(owned, limit);
+      if (want != null) {
+        asks.ask(owned.shard.id(), limit, want);
       }
     }
   }
@@ -143,8 +162,12 @@ final class Permits {
   long headroom(OwnedShard owned, ScheduledPart scheduledPart, Shape shape) {
     long slots = Long.MAX_VALUE;
     for (Limit limit : limitsOn(scheduledPart.lane(), shape.pinned())) {
-      boolean leaves = firstBefore(owned, limit, scheduledPart) != null;
-      slots = Math.min(slots, leaves ? 0 : limit.slotsFor(usable(owned, limit)));
+      long permits = usable(owned, limit);
+      if (!scheduledPart.mayUseKept(shape)) {
+        boolean leaves = firstBefore(owned, limit, scheduledPart) != null;
+        permits = leaves ? 0 : Math.max(0, permits - kept(owned, limit));
+      }
+      slots = Math.min(slots, limit.slotsFor(permits));
     }
     return slots;
   }
@@ -166,10 +189,14 @@ final class Permits {
     if (unused < 0) {
       return new ShardLoad.PermitWant(limit.currency(), OVERDRAWN, -unused);
     }
+    long spare = unused - kept(owned, limit);
+    if (spare < 0) {
+      return new ShardLoad.PermitWant(limit.currency(), AWAITED, -spare);
+    }
     ScheduledPart first = firstInLine(owned, limit);
     long needed = needed(limit, first);
-    return first != null && needed > unused
-        ? new ShardLoad.PermitWant(limit.currency(), first.permitDeadlineMs(), needed - unused)
+    return first != null && needed > spare
+        ? new ShardLoad.PermitWant(limit.currency(), first.permitDeadlineMs(), needed - spare)
         : null;
   }
 
@@ -179,20 +206,45 @@ final class Permits {
 
   /** Passes unused permits to shards whose tasks stand ahead of this one's. */
   void passOn(OwnedShard owned) {
-    for (Currency currency : lacks.keySet()) {
-      Limit limit = limitOf(currency);
-      while (limit != null && owned.shard.writable() && unused(owned, limit) > 0) {
-        ScheduledPart local = firstInLine(owned, limit);
-        long surplus = unused(owned, limit) - needed(limit, local);
-        Lack lack = firstBefore(owned, limit, surplus > 0 ? null : local);
-        if (lack == null) {
-          break;
-        }
-        long count = Math.min(surplus > 0 ? surplus : unused(owned, limit), lack.count);
-        lack.count -= count;
-        transfers.pay(owned.shard, currency, lack.shard, count);
+    if (lacks.isEmpty()) {
+      return;
+    }
+    for (Currency currency : owned.shard.ledgers().currencies()) {
+      Limit limit = lacks.containsKey(currency) ? limitOf(currency) : null;
+      if (limit != null) {
+        passOn(owned, limit);
       }
     }
+  }
+
+  private void passOn(OwnedShard owned, Limit limit) {
+    while (owned.shard.writable() && unused(owned, limit) > 0) {
+      long spare = unused(owned, limit) - kept(owned, limit);
+      ScheduledPart local = firstInLine(owned, limit);
+      long surplus = spare - needed(limit, local);
+      Lack lack =
+          spare < 0
+              ? awaitedBefore(owned, limit)
+              : firstBefore(owned, limit, surplus > 0 ? null : local);
+      if (lack == null || spare == 0) {
+        return;
+      }
+      long count =
+          Math.min(spare < 0 ? unused(owned, limit) : surplus > 0 ? surplus : spare, lack.count);
+      lack.count -= count;
+      transfers.pay(owned.shard, limit.currency(), lack.shard, count);
+    }
+  }
+
+  /** Shards that each keep a part of a limit for a wide task give it to the first of them. */
+  private @Nullable Lack awaitedBefore(OwnedShard owned, Limit limit) {
+    int shard = owned.shard.id();
+    return lacks.getOrDefault(limit.currency(), List.of()).stream()
+        .filter(lack -> lack.count > 0 && lack.shard != shard)
+        .filter(
+            lack -> lack.deadlineMs < AWAITED || (lack.deadlineMs == AWAITED && lack.shard < shard))
+        .findFirst()
+        .orElse(null);
   }
 
   /** The first other shard that should have a permit before this lane part does. */
@@ -224,17 +276,20 @@ final class Permits {
     return local.runs() ? Deadlines.toBeat(local.permitDeadlineMs()) : local.permitDeadlineMs();
   }
 
+  List<Limit> capsOn(int lane) {
+    return !anyCap
+        ? List.of()
+        : capsByLane.computeIfAbsent(
+            lane,
+            _ ->
+                tree.lineage(lane).stream()
+                    .filter(node -> node.cap() != Lane.NO_CAP)
+                    .map(Limit::capOf)
+                    .toList());
+  }
+
   private List<Limit> limitsOn(int lane, boolean pinned) {
-    List<Limit> caps =
-        !anyCap
-            ? List.of()
-            : capsByLane.computeIfAbsent(
-                lane,
-                _ ->
-                    tree.lineage(lane).stream()
-                        .filter(node -> node.cap() != Lane.NO_CAP)
-                        .map(Limit::capOf)
-                        .toList());
+    List<Limit> caps = capsOn(lane);
     if (!pinned) {
       return caps;
     }
@@ -278,9 +333,8 @@ final class Permits {
 
   private @Nullable ScheduledPart firstInLine(OwnedShard owned, Limit limit) {
     ScheduledPart first = null;
-    for (ScheduledPart scheduledPart : owned.scheduledParts.values()) {
-      if (under(scheduledPart.lane(), limit)
-          && scheduledPart.widestSlots(limit::covers) > 0
+    for (ScheduledPart scheduledPart : owned.under(limit).all) {
+      if (scheduledPart.widestSlots(limit::covers) > 0
           && (first == null || scheduledPart.permitDeadlineMs() < first.permitDeadlineMs())) {
         first = scheduledPart;
       }
@@ -292,16 +346,15 @@ final class Permits {
     if (limit.currency().pinned()) {
       owned.shard.ledgers().mintPinnedPermits(limit.lane());
     }
-    long permits = owned.shard.ledgers().balance(limit.currency());
-    for (LanePart lanePart : owned.shard.laneParts()) {
-      permits -= under(lanePart.lane(), limit) ? limit.usedBy(lanePart.meter()) : 0;
-    }
-    return permits;
+    return owned.shard.ledgers().balance(limit.currency()) - limit.usedBy(owned.under(limit));
   }
 
-  private boolean under(int lane, Limit limit) {
-    return limit.currency().pinned()
-        ? lane == limit.lane().id()
-        : limitsOn(lane, false).contains(limit);
+  /** The permits that wide tasks here have waited for, of which the widest may use all. */
+  private static long kept(OwnedShard owned, Limit limit) {
+    int slots = 0;
+    for (ScheduledPart scheduledPart : owned.under(limit).passed) {
+      slots = Math.max(slots, scheduledPart.keptSlots(limit::covers));
+    }
+    return limit.price(slots);
   }
 }

@@ -128,7 +128,7 @@ public final class LanePart {
   public void ended(TaskQueue queue, Claim claim, Outcome outcome, long nowMs) {
     PeerId worker = requireNonNull(claim.worker());
     if (outcome.kind() == Outcome.Kind.GIVEN_BACK) {
-      refusals.add(new Refusal(worker, outcome.obstacle()));
+      refusals.add(new Refusal(worker, shapeOf(queue), outcome.obstacle()));
       if (Outcome.FAILS_HERE.equals(outcome.reason())) {
         queue.failingPeers().warned(worker, nowMs);
       }

@@ -29,7 +29,13 @@ public final class ShardLedgers {
 
   /** The units at the shard's root. */
   public long balance(Currency currency) {
-    return ledger(currency).balance(Account.root(shard));
+    Ledger ledger = ledgers.get(currency);
+    return ledger == null ? 0 : ledger.balance(Account.root(shard));
+  }
+
+  /** Those that the shard has ever held, and that are not outdated. */
+  public List<Currency> currencies() {
+    return List.copyOf(ledgers.keySet());
   }
 
   /**

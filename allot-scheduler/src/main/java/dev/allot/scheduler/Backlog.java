@@ -16,6 +16,9 @@ public interface Backlog {
 
     long tasks();
 
+    /** That of the first task. */
+    int priority();
+
     /** The first task's point on the ring. */
     long point();
 
@@ -30,7 +33,7 @@ public interface Backlog {
   }
 
   /** That a worker gave a claim back, and why if it had no room. */
-  record Refusal(PeerId worker, @Nullable Obstacle obstacle) {}
+  record Refusal(PeerId worker, Shape shape, @Nullable Obstacle obstacle) {}
 
   /** Those that could start, in the order in which the lane wants them to. */
   List<Line> lines();

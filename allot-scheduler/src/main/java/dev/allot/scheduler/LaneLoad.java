@@ -22,9 +22,11 @@ final class LaneLoad {
   double slowed;
   final Set<Integer> lenders = new TreeSet<>();
   final List<Shape> blocked = new ArrayList<>(0);
+  final List<LanePartLoad.Start> starts = new ArrayList<>(0);
   long suspended;
   long demand;
   long waitingTasks;
+  long passedSinceMs = Long.MAX_VALUE;
   long lagMs;
   boolean congested;
   boolean holdsFast;
@@ -47,9 +49,13 @@ final class LaneLoad {
     if (load.lender() >= 0 && load.slowed() > Shares.ROUNDING) {
       lenders.add(load.lender());
     }
+    if (load.start() != null) {
+      starts.add(load.start());
+    }
     suspended += load.suspended();
     demand += load.demand();
     waitingTasks += load.waitingTasks();
+    passedSinceMs = Math.min(passedSinceMs, load.passedSinceMs());
     lagMs += load.lagMs();
     congested |= load.congested();
     holdsFast |= load.holdsFast();

@@ -16,6 +16,8 @@ import org.jspecify.annotations.Nullable;
  * @param demand those that it could use, the claimed ones included
  * @param special the parts of that demand that not every slot can meet
  * @param waitsSinceMs the wall time at which it woke, or one of its tasks last ended
+ * @param start its latest in the last tick, if any
+ * @param passedSinceMs see {@link PassedLine#sinceWallMs}
  * @param lagMs how far its balance is above its float
  * @param congested its claims queue inside the peers, and its owner is short of CPU
  * @param holdsFast it has tasks that a lender cannot squeeze
@@ -35,6 +37,8 @@ public record LanePartLoad(
     List<Demand> special,
     long waitingTasks,
     long waitsSinceMs,
+    @Nullable Start start,
+    long passedSinceMs,
     long lagMs,
     boolean congested,
     boolean holdsFast,
@@ -65,6 +69,13 @@ public record LanePartLoad(
       return new Demand(shape, slots + other.slots, held + other.held);
     }
   }
+
+  /**
+   * A task that it has sent to a peer.
+   *
+   * @param shape null if it is plain
+   */
+  public record Start(int priority, @Nullable Shape shape) {}
 
   /**
    * The slots that it would take for tasks of one shape.

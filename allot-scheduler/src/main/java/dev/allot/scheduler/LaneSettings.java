@@ -6,15 +6,19 @@ import dev.allot.task.Shape;
 import java.util.List;
 
 /** What the lane tree says of one lane, with what it inherits from the nodes above. */
-record LaneSettings(List<Integer> shards, boolean paused, boolean capped, boolean maySlow) {
-  static final LaneSettings UNKNOWN = new LaneSettings(List.of(), false, false, false);
+record LaneSettings(List<Integer> shards, boolean paused, int cap, boolean maySlow) {
+  static final LaneSettings UNKNOWN = new LaneSettings(List.of(), false, Lane.NO_CAP, false);
 
   static LaneSettings of(LaneTree tree, int lane) {
     return new LaneSettings(
         tree.get(lane).shards(),
         tree.lineage(lane).stream().anyMatch(Lane::paused),
-        tree.lineage(lane).stream().anyMatch(node -> node.cap() != Lane.NO_CAP),
+        tree.lineage(lane).stream().mapToInt(Lane::cap).min().orElse(Lane.NO_CAP),
         tree.maySlow(lane));
+  }
+
+  boolean capped() {
+    return cap != Lane.NO_CAP;
   }
 
   boolean slowable(Shape shape) {

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** A lane part's waiting tasks, by shape, as last read, and the slots that they could use. */
 final class Lines {
@@ -24,16 +25,25 @@ final class Lines {
     this.ring = ring;
   }
 
-  /** Keeps those that some peer fits. */
-  void read(List<Backlog.Line> all, long nowMs) {
+  /** Keeps those that some peer fits and the cap admits. The others are no demand. */
+  void read(List<Backlog.Line> all, int cap, long nowMs) {
     mixedUntilMs = all.size() > 1 ? nowMs + MIXED_FOR_MS : mixedUntilMs;
     lines = all;
     for (Backlog.Line line : all) {
-      if (fit(line).peers() == 0) {
-        lines = all.stream().filter(each -> fit(each).peers() > 0).toList();
+      if (!canStart(line, cap)) {
+        lines = all.stream().filter(each -> canStart(each, cap)).toList();
         return;
       }
     }
+  }
+
+  private boolean canStart(Backlog.Line line, int cap) {
+    Ring.Fit fit = fit(line);
+    return fit.peers() > 0 && fit.width() <= cap;
+  }
+
+  Backlog.@Nullable Line of(Shape shape) {
+    return lines.stream().filter(line -> line.shape().equals(shape)).findFirst().orElse(null);
   }
 
   List<Backlog.Line> all() {

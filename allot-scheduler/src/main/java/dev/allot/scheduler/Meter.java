@@ -15,6 +15,7 @@ import dev.allot.task.Standing;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,6 +39,7 @@ public final class Meter {
   /** The slots at full speed at each worker, of all the lane parts that share the count. */
   private Multiset<PeerId> ownersSlots = HashMultiset.create();
 
+  private ObjLongConsumer<Shape> onClaimed = (_, _) -> {};
   private long runningSlots;
   private long suspendedSlots;
   private long pinnedSlots;
@@ -66,16 +68,24 @@ public final class Meter {
             Math.clamp(ageMs * run.slots, 0, Math.max(0, givenMs - run.slots * Purse.DEPOSIT_MS));
     runs.put(run.claim, run);
     slotsByWorker.add(run.worker, run.slots);
+    onClaimed.accept(run.shape, run.slots);
     count(run, 1);
   }
 
   public void close(long claim) {
     Run run = requireNonNull(runs.remove(claim));
     slotsByWorker.remove(run.worker, run.slots);
+    onClaimed.accept(run.shape, -run.slots);
     count(run, -1);
     // Rounding must not add up over the years.
     givenSlots = runningSlots == 0 ? 0 : givenSlots;
     usedMs = runs.isEmpty() ? 0 : usedMs;
+  }
+
+  /** Tells of the slots of each claim so far, and from now on of each change. */
+  public void tellClaims(ObjLongConsumer<Shape> listener) {
+    onClaimed = listener;
+    runs.values().forEach(run -> listener.accept(run.shape, run.slots));
   }
 
   public void told(long claim, Standing standing) {

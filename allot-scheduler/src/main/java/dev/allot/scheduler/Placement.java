@@ -94,7 +94,8 @@ final class Placement {
     if (peer == null && lanePart.refusals.beginInsisting()) {
       peer = walk(first, lanePart, line, couldHold);
     }
-    return peer;
+    // The tasks that pass it may be on every peer, and must then make way on one.
+    return peer == null && lanePart.awaits(line) ? walk(first, lanePart, line, _ -> true) : peer;
   }
 
   private @Nullable Member walk(

@@ -91,6 +91,10 @@ final class Refusals {
     return (blockedTicks > 0 || gatheringAt != null) && !gatheredInTick;
   }
 
+  boolean gatheredInTick() {
+    return gatheredInTick;
+  }
+
   @Nullable PeerId gatheringAt() {
     return gatheringAt;
   }

@@ -34,6 +34,7 @@ public final class ScheduledPart {
   private final Allowance allowance;
   private final Arrears arrears = new Arrears();
   private final StartPace pace = new StartPace();
+  private final PassedLine passed;
   private final Lines lines;
   private final LineOrder order;
   private final SureUse sureUse;
@@ -43,6 +44,10 @@ public final class ScheduledPart {
 
   private LaneSettings rules = LaneSettings.UNKNOWN;
   private @Nullable PoolLoad followed;
+
+  /** The line that has been passed for too long, and for which room and permits are kept. */
+  private Backlog.@Nullable Line awaited;
+
   private long demand;
   private long tickedAtMs;
   private long wokeAtMs;
@@ -71,6 +76,7 @@ public final class ScheduledPart {
     allowance = new Allowance(purse, meter, loop.nowMs());
     lines = new Lines(pool::ring);
     order = new LineOrder(shard, lane, meter, allowance, lines, pool);
+    passed = new PassedLine(lane, lines, pool, loop);
     sureUse = new SureUse(lane, meter, allowance, pool);
     renewals = new Renewals(meter, backlog);
     tickedAtMs = loop.nowMs();
@@ -104,6 +110,26 @@ public final class ScheduledPart {
     long waiting = lines.slots(which);
     double paidFor = (allowance.target() - meter.heldSlots() - 1) / meter.efficiency() + 1;
     return waiting == 0 ? 0 : Math.max(widestSlots(which), Math.min(waiting, (long) paidFor));
+  }
+
+  /** Whether its narrow tasks start before a wide one, so that it may soon keep permits. */
+  public boolean hasPassedLine() {
+    return passed.sinceWallMs() != Long.MAX_VALUE;
+  }
+
+  /** The slots of the task for which it keeps what comes free, if that is such a task. */
+  public int keptSlots(Predicate<Shape> which) {
+    return awaited != null && which.test(awaited.shape()) ? lines.width(awaited) : 0;
+  }
+
+  /** Whether such a task is the one for which it keeps permits, or goes before that one. */
+  public boolean mayUseKept(Shape shape) {
+    Backlog.Line line = awaited == null ? null : lines.of(shape);
+    return line != null && (awaits(line) || passed.outrankedBy(line));
+  }
+
+  boolean awaits(Backlog.Line line) {
+    return awaited != null && awaited.shape().equals(line.shape());
   }
 
   /** Whether its lane asks for no more than its share, or has only just woken. */
@@ -150,7 +176,7 @@ public final class ScheduledPart {
    */
   boolean refresh(boolean shrink) {
     follow(pool.load());
-    backlog.takeRefusals().forEach(refusal -> refusals.refused(refusal, modest(), loop.nowMs()));
+    takeRefusals();
     boolean hadNone = lines.isEmpty();
     readLines();
     if (hadNone && lines.isEmpty() && !shrink) {
@@ -260,24 +286,24 @@ public final class ScheduledPart {
     return pays(line, peer) ? Urgency.PAYS : Urgency.BORROWS;
   }
 
-  /**
-   * Gathering idles slots, so a lane does it on no more peers than it is short of, and on one if
-   * its own narrower tasks keep passing this one.
-   */
+  /** Whether it is time to ask a peer again to gather room for a line that has been passed. */
+  boolean gathersForPassed(Backlog.Line line) {
+    return awaits(line) && !refusals.gatheredInTick() && mayStart(line, lines.width(line));
+  }
+
+  /** Gathering idles slots, so a lane does it on no more peers than it is short of. */
   boolean gathersFor(Backlog.Line line) {
     if (!refusals.mayGather() || (lines.width(line) == 1 && !line.shape().needsSeveralDevices())) {
       return false;
     }
     double shortfall = pool.load().due(lane) - pool.load().of(lane).held;
-    boolean passed = lines.all().size() > 1 && line.equals(lines.all().getFirst());
-    return order.hasQuota(line)
-        || allowance.rank() * lines.width(line) < shortfall
-        || (passed && allowance.rank() == 0);
+    return order.hasQuota(line) || allowance.rank() * lines.width(line) < shortfall;
   }
 
   void grant(Backlog.Line line, Member peer, long offer, Urgency urgency) {
     int slots = line.shape().slotsOn(peer);
     float weight = allowance.weight(slots * meter.efficiency());
+    passed.granted(line);
     line.grant(
         peer.id(),
         slots,
@@ -289,6 +315,13 @@ public final class ScheduledPart {
     }
     readLines();
     order.refresh();
+  }
+
+  private void takeRefusals() {
+    for (Backlog.Refusal refusal : backlog.takeRefusals()) {
+      refusals.refused(refusal, modest(), loop.nowMs());
+      passed.refused(refusal.shape());
+    }
   }
 
   /** Delegates, renews the runs, and gives what there is to gossip. */
@@ -308,10 +341,11 @@ public final class ScheduledPart {
     }
     allowance.delegate(nowMs);
     backlog.accrueDue(allowance.dueMs(load.due(lane), elapsedMs, obstacle() != null));
-    backlog.takeRefusals().forEach(refusal -> refusals.refused(refusal, modest(), nowMs));
+    takeRefusals();
     refusals.tick(nowMs, lines.mixed(nowMs));
     meter.countStranded(Math.min(1, allowance.weight(0)));
     refresh(true);
+    passed.hearStarts();
     sureUse.tick(nowMs);
     renewals.renew(standings(nowMs), topUps, nowMs);
     return new LanePartLoad(
@@ -326,6 +360,8 @@ public final class ScheduledPart {
         lines.specialDemand(meter.activeSlots()),
         backlog.waitingTasks(),
         Math.max(wokeAtWallMs, meter.endedAtWallMs()),
+        passed.takeStart(),
+        passed.sinceWallMs(),
         allowance.lagMs(),
         queuesForCpu(),
         order.holdsFast(),
@@ -375,7 +411,8 @@ public final class ScheduledPart {
   }
 
   private void readLines() {
-    lines.read(rules.paused() ? List.of() : backlog.lines(), loop.nowMs());
+    lines.read(rules.paused() ? List.of() : backlog.lines(), rules.cap(), loop.nowMs());
+    awaited = passed.overdue();
   }
 
   private boolean queuesForCpu() {

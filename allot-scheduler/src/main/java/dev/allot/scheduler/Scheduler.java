@@ -285,6 +285,9 @@ public final class Scheduler {
 
   private boolean pushOne(ScheduledPart lanePart, Predicate<Backlog.Line> which) {
     for (Backlog.Line line : lanePart.lines()) {
+      if (lanePart.gathersForPassed(line) && which.test(line) && gather(lanePart, line)) {
+        return true;
+      }
       boolean mayCall = lanePart.mayCall(line);
       // On a full pool every lane would pounce on each vacancy, so offers fill those.
       if ((load.full() && !mayCall) || !lanePart.mayPush(line) || !which.test(line)) {

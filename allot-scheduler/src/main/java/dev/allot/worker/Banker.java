@@ -15,6 +15,7 @@ import java.util.Set;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Divides a peer's memory when its tasks' limits add up to more, by Dijkstra's banker's rule.
@@ -49,16 +50,16 @@ final class Banker {
     return ceilingsSet && tasks.stream().anyMatch(task -> task.atCeilingForMs() >= 0);
   }
 
-  /** Whether it fits, with {@code keptMb} left over. */
-  boolean admits(Tenant newcomer, long keptMb) {
-    // What is kept is for a task that calls.
-    boolean calls = keptMb > 0 || newcomer.urgency().atLeast(Urgency.CALLS);
+  /** Whether it fits, with room left over for the task that is {@code awaited}. */
+  boolean admits(Tenant newcomer, @Nullable Tenant awaited) {
+    long keptMb = awaited == null ? 0 : awaited.limitMb();
+    // What is kept counts only if the awaited task could take it.
+    Tenant taker = awaited == null ? newcomer : awaited;
+    boolean calls = taker.urgency().atLeast(Urgency.CALLS);
     long neededMb =
         Shape.roomMb(newcomer.limitMb(), memoryMb.getAsLong(), newcomer.pausable()) + keptMb;
     Predicate<Tenant> squeezable =
-        task ->
-            task.borrows()
-                || (calls && !task.firm() && (keptMb > 0 || task.lane() != newcomer.lane()));
+        task -> task.borrows() || (calls && !task.firm() && task.lane() != taker.lane());
     return limitsMb + neededMb <= memoryMb.getAsLong() || neededMb <= roomMb(squeezable);
   }
 

@@ -66,7 +66,7 @@ final class RunQueue {
   /** Gives a new task its speed, ceiling and devices, or answers why it has no room for it. */
   @Nullable Obstacle admit(Tenant task) {
     Tenant before = awaited();
-    boolean same = before != null && before.lane() == task.lane() && before.slots() == task.slots();
+    boolean same = before != null && alike(before, task);
     boolean first =
         before == null || same || (task.standing().modest() && !before.standing().modest());
     Obstacle obstacle = obstacleTo(task, first ? null : before);
@@ -168,7 +168,7 @@ final class RunQueue {
     }
     // Lanes that are due part of a slot could otherwise use up all the room for lenders.
     boolean crowds = task.borrows() && freeSlots() < 0 && !banker.halfFree();
-    if (crowds || !banker.admits(task, before == null ? 0 : before.limitMb())) {
+    if (crowds || !banker.admits(task, before)) {
       return Obstacle.MEMORY;
     }
     return task.slots() <= freeSlots() || fitsBeside(task) ? null : Obstacle.SLOTS;
@@ -306,12 +306,22 @@ final class RunQueue {
 
   private int firmRoom(@Nullable Tenant before) {
     int kept = !soft.isEmpty() && starvation.due(loop.nowMs()) ? 1 : 0;
-    return slots - firmSlots - kept - (before != null && before.firm() ? before.slots() : 0);
+    int forAwaited =
+        before == null ? 0 : before.firm() ? before.slots() : Math.ceilDiv(before.slots(), 2);
+    return slots - firmSlots - kept - forAwaited;
   }
 
   private @Nullable Tenant awaited() {
     awaited = loop.nowMs() < awaitedUntilMs ? awaited : null;
     return awaited;
+  }
+
+  private static boolean alike(Tenant one, Tenant other) {
+    return one.lane() == other.lane()
+        && one.slots() == other.slots()
+        && one.limitMb() == other.limitMb()
+        && one.slowable() == other.slowable()
+        && one.devices().equals(other.devices());
   }
 
   private static Map<String, Integer> devicesOf(@Nullable Tenant task) {

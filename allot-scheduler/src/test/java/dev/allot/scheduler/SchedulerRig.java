@@ -175,6 +175,11 @@ final class SchedulerRig implements Scheduler.Outbox {
     }
 
     @Override
+    public int priority() {
+      return 0;
+    }
+
+    @Override
     public boolean near() {
       return near;
     }

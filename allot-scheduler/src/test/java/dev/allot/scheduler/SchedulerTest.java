@@ -197,8 +197,25 @@ class SchedulerTest {
           float slots = rate.floatValue();
           loads.add(
               new LanePartLoad(
-                  team.lane, slots, slots, slots, 0, -1, 0, SLOTS, List.of(), 2_000, 0, 0, false,
-                  false, false, null, List.of()));
+                  team.lane,
+                  slots,
+                  slots,
+                  slots,
+                  0,
+                  -1,
+                  0,
+                  SLOTS,
+                  List.of(),
+                  2_000,
+                  0,
+                  null,
+                  Long.MAX_VALUE,
+                  0,
+                  false,
+                  false,
+                  false,
+                  null,
+                  List.of()));
         });
     rig.scheduler.hear(Map.of(0, loads), List.of());
   }

@@ -120,6 +120,11 @@ public final class LaneBacklog implements Backlog {
     }
 
     @Override
+    public int priority() {
+      return queue.key().priority();
+    }
+
+    @Override
     public long point() {
       OpenTask first = first();
       return first == null

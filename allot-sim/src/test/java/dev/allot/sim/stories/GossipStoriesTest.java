@@ -53,7 +53,24 @@ class GossipStoriesTest {
   private static ShardLoad load(int shard, int lane, float serving) {
     var part =
         new LanePartLoad(
-            lane, serving, 1, 1, 0, -1, 0, 1, List.of(), 0, 0, 0, false, false, false, null,
+            lane,
+            serving,
+            1,
+            1,
+            0,
+            -1,
+            0,
+            1,
+            List.of(),
+            0,
+            0,
+            null,
+            Long.MAX_VALUE,
+            0,
+            false,
+            false,
+            false,
+            null,
             List.of());
     return new ShardLoad(shard, 0, 0, 0, new ShardLoad.Need(1, 0), List.of(part), List.of(), 1, 0);
   }

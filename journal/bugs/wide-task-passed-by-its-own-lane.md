@@ -1,0 +1,20 @@
+# A wide task never started behind its own lane's backlog (shares-2, shares-6)
+
+**Found by** a model tester of fairness, on three real peers.
+
+**How it showed.** A task of priority 10 needed half a peer's memory, four GPUs, a whole peer at full speed, or a few slots under a cap. Hundreds of one-slot tasks of priority 0 passed it, for as long as the lane had any.
+
+**Cause.** Room and permits come free one task at a time, and went to the first line that fitted. Gathering was meant for a lane that is behind, and this lane had its due. Four more things stood in the way.
+
+- `Placement` chose no peer that the lane's own tasks filled.
+- The worker took any task of the same lane and slots for the awaited one, so a task of one GPU took what was kept for four.
+- The worker kept memory that the awaited task could not take, as it may not squeeze its own lane. It kept no slots for a task that can be slowed.
+- Nothing gathered permits.
+
+**Fix.** `PassedLine` notes when a narrower task of no higher priority starts before a wide one. After 2 s the wide task gathers on one peer, whatever its deadline. Its width then counts as used under its limits, and its shard's lack of permits goes before every deadline. Two shards that gather under one cap give way to the lower number, or each could keep half for ever. Only the lane's longest wait gathers, and not while the lane is over 30% beyond its due. This replaces an older special case, which applied only to a lane that was behind.
+
+**Wrong guess.** I first counted only the starts of the wide task's own shard. With a task as wide as the whole cap, one story of 19 still failed: that shard gave its permits away and started nothing, while the lane's other shards did the passing. Gossip now carries each lane part's latest start.
+
+**Cost.** A lane idles up to one wide task's room while it gathers. Each lane part's report has two more fields.
+
+**Tests.** `WideTaskStoriesTest` has eight kinds of need, each at a higher and at an equal priority. All sixteen failed before the fix.
