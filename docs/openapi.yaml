@@ -936,7 +936,7 @@ components:
         file: {type: string, description: "The file on the peer that took this stream, if the task named one."}
     Job:
       type: object
-      required: [lane, job, waiting, running, succeeded, failed, cancelled, lost]
+      required: [lane, job, waiting, running, succeeded, failed, cancelled, lost, state, missing, missing_lanes]
       properties:
         lane: {type: string}
         job: {type: string}
@@ -950,8 +950,12 @@ components:
         slowed: {type: integer, description: Those of the running tasks that get only a part of their slots.}
         charged_ms: {type: integer, description: The slot-milliseconds that its finished tasks were charged. Missing if the job began before release 0.5.0.}
         accepted_at_ms: {type: integer, description: When its first task was accepted.}
-        finished_at_ms: {type: integer, description: When its last task finished. Missing while it has unfinished ones.}
+        finished_at_ms: {type: integer, description: When its last task finished. Missing until it has ended.}
         expected_finish_at_ms: {type: integer, description: When it will likely finish if no new work comes. Missing if that cannot be told.}
+        state: {type: string, enum: [unfinished, incomplete, failed, unknown, succeeded], description: "Whether it has ended, and how. The first two have not. A job of several parts has the first of their states in this order."}
+        missing: {type: integer, description: How many of the tasks that its sender declared have not arrived.}
+        missing_lanes: {type: integer, description: "How many of the lanes that it spans have no part yet. It is 0 if the call named this part's own lane."}
+        rerun: {type: string, description: "The job that repeats exactly those of its tasks that did not succeed. `state` is then that job's."}
     Charges:
       type: object
       required: [from_ms, to_ms, rows, unreachable_shards]

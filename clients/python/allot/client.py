@@ -216,10 +216,13 @@ class Client:
         return _jobs(self._get("/v1/jobs", lane=lane, job=job))
 
     def wait_for_job(self, lane: str, job: str) -> list[Job]:
-        """Waits until none of the job's tasks waits or runs. Returns nothing if it has no tasks."""
+        """Waits until the job has ended, which needs all the tasks that were declared.
+
+        It has succeeded if each part's `state` says so. Returns nothing if it has no tasks.
+        """
         while True:
             parts = self.jobs(lane, job)
-            if not any(part.unfinished for part in parts):
+            if all(part.ended for part in parts):
                 return parts
             time.sleep(_POLL_INTERVAL_S)
 

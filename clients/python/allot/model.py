@@ -66,6 +66,7 @@ class TaskRequest:
     max_running: int | None = None
     job_size: int | None = None
     job_lanes: int | None = None
+    first_sender: Mapping[str, str] | None = None
 
     @staticmethod
     def from_json(body: Json) -> "TaskRequest":
@@ -222,7 +223,8 @@ class Job:
     """How many of a job's tasks in one lane are in each state.
 
     `suspended` and `slowed` are among the `running`. `expected_finish_at_ms` is when it will likely
-    end if no new work comes, or None if that cannot be told.
+    end if no new work comes, or None if that cannot be told. `state` says whether it has ended, and
+    how, counting its `rerun` and the `missing` tasks that were declared and have not arrived.
     """
 
     lane: str
@@ -239,6 +241,14 @@ class Job:
     accepted_at_ms: int | None = None
     finished_at_ms: int | None = None
     expected_finish_at_ms: int | None = None
+    state: Literal["unfinished", "incomplete", "failed", "unknown", "succeeded"] = "unknown"
+    missing: int = 0
+    missing_lanes: int = 0
+    rerun: str | None = None
+
+    @property
+    def ended(self) -> bool:
+        return self.state not in ("unfinished", "incomplete")
 
     @property
     def unfinished(self) -> int:

@@ -34,6 +34,14 @@ class JobSizesTest(unittest.TestCase):
             missing.append(size - len(keys))
         return missing
 
+    def test_a_job_in_two_lanes_says_so_in_a_list_or_a_stream(self) -> None:
+        tasks = [TaskRequest(lane, sleep_ms=1, job="j") for lane in ("a", "b")]
+        self.client.submit(tasks)
+        self.client.submit(iter(tasks))
+
+        lanes = [task.get("job_lanes") for request in self.requests for task in request]
+        self.assertEqual(lanes, [2] * 4)
+
     def test_each_request_says_how_large_the_whole_job_is(self) -> None:
         steps = [TaskRequest("batch", sleep_ms=1, job="j")] * 10_000
         twice = [TaskRequest("batch", sleep_ms=1, job="j", key="twice")] * 2

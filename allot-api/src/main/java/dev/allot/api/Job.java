@@ -14,6 +14,12 @@ import org.jspecify.annotations.Nullable;
  * @param finishedAtMs when its last task finished; null while it has unfinished ones
  * @param expectedFinishAtMs when it will likely finish, given the work now in the pool; null if
  *     that cannot be told
+ * @param state the one word on whether it has ended, and how
+ * @param missing how many of the tasks that its sender declared have not arrived
+ * @param missingLanes how many of the lanes that it spans have no part yet; 0 if the call named
+ *     this part's own lane
+ * @param rerun the job that repeats exactly those of its tasks that did not succeed. The state is
+ *     then that job's.
  */
 public record Job(
     String lane,
@@ -29,7 +35,32 @@ public record Job(
     @Nullable Long chargedMs,
     @Nullable Long acceptedAtMs,
     @Nullable Long finishedAtMs,
-    @Nullable Long expectedFinishAtMs) {
+    @Nullable Long expectedFinishAtMs,
+    State state,
+    long missing,
+    int missingLanes,
+    @Nullable String rerun) {
+
+  /** A job of several parts has the first of their states. */
+  public enum State {
+    /** Some task waits or runs. */
+    UNFINISHED,
+    /** Its tasks have finished, and more are to be sent. */
+    INCOMPLETE,
+    /** Some task did not succeed, or it was cancelled before all were sent. */
+    FAILED,
+    /** It took tasks after others had expired, so the pool cannot tell whether all have arrived. */
+    UNKNOWN,
+    SUCCEEDED;
+
+    public boolean ended() {
+      return this != UNFINISHED && this != INCOMPLETE;
+    }
+
+    public State plus(State other) {
+      return compareTo(other) <= 0 ? this : other;
+    }
+  }
 
   /** A job of which only the counts by state are known. */
   public Job(
@@ -42,7 +73,23 @@ public record Job(
       long cancelled,
       long lost) {
     this(
-        lane, job, waiting, running, succeeded, failed, cancelled, lost, 0, 0, null, null, null,
+        lane,
+        job,
+        waiting,
+        running,
+        succeeded,
+        failed,
+        cancelled,
+        lost,
+        0,
+        0,
+        null,
+        null,
+        null,
+        null,
+        State.UNKNOWN,
+        0,
+        0,
         null);
   }
 
@@ -86,7 +133,11 @@ public record Job(
         ended ? either(finishedAtMs, other.finishedAtMs, Math::max) : null,
         endIsUnknown() || other.endIsUnknown()
             ? null
-            : either(expectedFinishAtMs, other.expectedFinishAtMs, Math::max));
+            : either(expectedFinishAtMs, other.expectedFinishAtMs, Math::max),
+        state.plus(other.state),
+        missing + other.missing,
+        Math.max(missingLanes, other.missingLanes),
+        rerun != null ? rerun : other.rerun);
   }
 
   public Job expectedToFinishAt(@Nullable Long atMs) {
@@ -104,7 +155,11 @@ public record Job(
         chargedMs,
         acceptedAtMs,
         finishedAtMs,
-        atMs);
+        atMs,
+        state,
+        missing,
+        missingLanes,
+        rerun);
   }
 
   private boolean endIsUnknown() {

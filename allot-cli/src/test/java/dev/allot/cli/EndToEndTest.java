@@ -272,12 +272,13 @@ class EndToEndTest {
         "echo $ALLOT_TASK_KEY | grep -v ^flaky:2");
     assertThat(shell.run("job wait flaky").exitCode()).isEqualTo(1);
 
+    shell.run("submit --lane batch --job early --after flaky --wait -- true");
+    assertThat(shell.ok("why early")).contains("cancelled", "job flaky", "rerun");
+
     shell.ok("job rerun flaky");
     shell.ok("job wait flaky");
     assertThat(shell.ok("job logs flaky")).matches("flaky:1\nflaky.rerun-1:\\S+");
-
-    shell.run("submit --lane batch --job later --after flaky --wait -- true");
-    assertThat(shell.ok("why later")).contains("cancelled", "job flaky", "rerun");
+    shell.ok("submit --lane batch --job later --after flaky --wait -- true");
   }
 
   @Test

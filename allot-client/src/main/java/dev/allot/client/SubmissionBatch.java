@@ -92,7 +92,14 @@ final class SubmissionBatch {
             .add(requireNonNullElseGet(task.key(), Object::new));
       }
     }
+    Map<String, Integer> lanes = new HashMap<>();
+    members.keySet().forEach(part -> lanes.merge(part.getLast(), 1, Integer::sum));
     return tasks.stream()
+        .map(
+            task ->
+                lanes.getOrDefault(task.job(), 1) == 1 || task.jobLanes() != null
+                    ? task
+                    : task.toBuilder().jobLanes(lanes.get(task.job())).build())
         .map(
             task -> {
               Set<Object> job = members.get(Arrays.asList(task.lane(), task.job()));

@@ -94,7 +94,12 @@ public final class Gateway {
     forecasts = new Forecasts(context.loop(), router, rpc);
     ProgressReader progress = new ProgressReader(rpc, fresh);
     submitter =
-        new Submitter(context, router, rpc, fresh, new JobPlanner(router, rpc, progress, jobs));
+        new Submitter(
+            context,
+            router,
+            rpc,
+            fresh,
+            new JobPlanner(context.loop(), router, rpc, progress, jobs));
     auditor = new Auditor(context.loop(), router, rpc, fresh);
     usage = new UsageReader(context.loop(), router, rpc);
     waits = new WaitsReader(context.loop(), router, rpc);

@@ -21,8 +21,9 @@ public sealed interface Request {
   /** Answered with {@link Response.KeysFound}, by an owner that knows this version of the tree. */
   record FindKeys(long laneVersion, List<LaneKey> keys) implements Request {}
 
-  /** Each key comes with a task's digest. Answered with {@link Response.Conflicts}. */
-  record CompareKeys(List<LaneKey> keys, List<Long> digests) implements Request {}
+  /** Each key comes with a task's digest and account. Answered with {@link Response.Conflicts}. */
+  record CompareKeys(List<LaneKey> keys, List<Long> digests, List<String> accounts)
+      implements Request {}
 
   /** Answered with {@link Response.Found}. */
   record Read(TaskRef task, long waitMs) implements Request {}
@@ -86,4 +87,9 @@ public sealed interface Request {
 
   /** As {@link AwaitJobs}, but it is answered at once and does not keep the jobs' counts. */
   record PeekJobs(long laneVersion, List<JobRef> jobs) implements Request {}
+
+  /**
+   * For a shard that has just answered about these jobs. Answered with {@link Response.Forgotten}.
+   */
+  record ForgetJobs(List<JobRef> jobs, List<Long> lastBlocks) implements Request {}
 }

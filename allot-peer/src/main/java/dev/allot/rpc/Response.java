@@ -67,6 +67,8 @@ public sealed interface Response {
   /** In the order of the jobs asked about. */
   record JobsProgress(List<JobProgress> jobs) implements Response {}
 
+  record Forgotten(boolean all) implements Response {}
+
   /** For each part of the report, the permits that are added to those that it keeps. */
   record Permits(List<Integer> more) implements Response {}
 

@@ -212,7 +212,9 @@ public final class RpcClient {
         fail("this peer is cut off from most of the pool");
       } else if (loop.nowMs() >= deadlineMs) {
         fail(reason != null ? reason : silenceOf(set));
-      } else if ((request instanceof Request.Submit || request instanceof Request.FindKeys)
+      } else if ((request instanceof Request.Submit
+              || request instanceof Request.FindKeys
+              || request instanceof Request.PeekJobs)
           && set.waiting() != null) {
         // That can last for minutes, and answers from the lane's other shards wait for this one.
         fail("shard " + shard + " " + set.waiting());

@@ -150,6 +150,7 @@ public final class RpcServer {
       case Request.ReadCharges read -> read.laneVersion() <= lanes.version();
       case Request.CountJobs count -> count.lanes().stream().allMatch(lane -> lane < known);
       case Request.CancelJob cancel -> cancel.lane() < known;
+      case Request.ForgetJobs forget -> forget.jobs().stream().allMatch(job -> job.lane() < known);
       default -> true;
     };
   }
@@ -181,6 +182,7 @@ public final class RpcServer {
           tasks.compareKeys(
               compare.keys(),
               compare.digests(),
+              compare.accounts(),
               places -> reply.accept(new Response.Conflicts(places)));
       case Request.Read read ->
           tasks.read(read.task(), read.waitMs(), task -> reply.accept(new Response.Found(task)));
@@ -200,9 +202,17 @@ public final class RpcServer {
       case Request.CountJobs count ->
           tasks.countJobs(
               count.lanes(), count.job(), jobs -> reply.accept(new Response.Jobs(jobs)));
-      case Request.CancelJob cancel ->
-          tasks.cancelJob(
-              cancel.lane(), cancel.job(), jobs -> reply.accept(new Response.Jobs(jobs)));
+      case Request.CancelJob cancel -> {
+        shard.awaited().close(cancel.lane(), cancel.job());
+        tasks.cancelJob(cancel.lane(), cancel.job(), jobs -> reply.accept(new Response.Jobs(jobs)));
+      }
+      case Request.ForgetJobs forget ->
+          shard
+              .awaited()
+              .forget(
+                  forget.jobs(),
+                  forget.lastBlocks(),
+                  all -> reply.accept(new Response.Forgotten(all)));
       case Request.AwaitJobs await ->
           shard
               .awaited()

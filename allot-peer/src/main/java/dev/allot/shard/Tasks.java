@@ -170,12 +170,16 @@ public final class Tasks {
         });
   }
 
-  /** Answers with the places of the keys that were accepted with other digests than these. */
-  public void compareKeys(List<LaneKey> keys, List<Long> digests, Consumer<List<Integer>> reply) {
+  /** Answers with the places of the keys that were accepted with other digests or accounts. */
+  public void compareKeys(
+      List<LaneKey> keys,
+      List<Long> digests,
+      List<String> accounts,
+      Consumer<List<Integer>> reply) {
     List<Integer> places = new ArrayList<>();
     for (int i = 0; i < keys.size(); i++) {
       KeyRow known = batch.get(RowKeys.key(keys.get(i).lane(), keys.get(i).key()), KeyRow.class);
-      if (known != null && known.digest() != digests.get(i)) {
+      if (known != null && !known.matches(digests.get(i), accounts.get(i))) {
         places.add(i);
       }
     }

@@ -1,5 +1,6 @@
 package dev.allot.cli.job;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -9,6 +10,7 @@ import dev.allot.api.ApiError;
 import dev.allot.api.ApiException;
 import dev.allot.api.Json;
 import dev.allot.api.Submission;
+import dev.allot.api.TaskQuery;
 import dev.allot.api.TaskRequest;
 import dev.allot.cli.command.ExitGuard;
 import dev.allot.cli.output.ProgressBar;
@@ -69,8 +71,18 @@ public final class JobSender {
     source.forEach(
         item -> {
           survey(item, name);
-          sizes.add(item.task());
+          sizes.add(
+              item.task().lane(),
+              Templates.keyIn(item.task(), requireNonNullElse(name, UNNAMED), item.number()));
         });
+    List<String> resumed =
+        name == null
+            ? List.of()
+            : sizes.lanes().stream().filter(lane -> isKnown(lane, name)).toList();
+    // A job that is extended has its earlier tasks too, which must not make up for missing ones.
+    resumed.stream()
+        .flatMap(lane -> client.tasks(TaskQuery.ALL.inLane(lane).ofJob(name)))
+        .forEach(task -> sizes.add(task.lane(), requireNonNull(task.key())));
     sizeByLane.putAll(sizes.byLane());
     if (total == 0) {
       throw ApiException.invalid("the job has no tasks");
@@ -79,7 +91,8 @@ public final class JobSender {
       throw ApiException.invalid("max_running: a job that has a limit must be in one lane");
     }
     String job = name != null ? name : newName();
-    if (total > 1 && (withOwnKeys > 0 || (name != null && isKnown(name)))) {
+    if (total > 1
+        && (withOwnKeys > 0 || !resumed.isEmpty() || (name != null && total <= BATCH_TASKS))) {
       inBatches(() -> check(job));
     }
     try (var _ = new ExitGuard(() -> err.println("\nallot: " + standing(job) + howToResume(job)));
@@ -100,10 +113,17 @@ public final class JobSender {
     return "job-" + fingerprint.hash().toString().substring(0, NAME_DIGITS);
   }
 
-  /** A large job that is new need not be read by the pool twice. */
-  private boolean isKnown(String job) {
-    return total <= BATCH_TASKS
-        || sizeByLane.keySet().stream().anyMatch(lane -> !client.jobs(lane, job).isEmpty());
+  /** A lane that does not exist is for the submission to refuse, which names the line. */
+  private boolean isKnown(String lane, String job) {
+    try {
+      return client.jobs(lane, job).stream().anyMatch(part -> part.lane().equals(lane));
+    } catch (ApiException e) {
+      if (e.error().code() == ApiError.Code.INVALID
+          || e.error().code() == ApiError.Code.FORBIDDEN) {
+        return false;
+      }
+      throw e;
+    }
   }
 
   private void inBatches(Runnable onBatch) throws IOException {

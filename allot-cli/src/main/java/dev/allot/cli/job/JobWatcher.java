@@ -10,7 +10,6 @@ import dev.allot.cli.output.LateNotice;
 import dev.allot.cli.output.ProgressBar;
 import dev.allot.cli.output.Text;
 import dev.allot.client.AllotClient;
-import dev.allot.task.TaskRules;
 import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.List;
@@ -45,12 +44,12 @@ public final class JobWatcher {
     return parts.stream().reduce(Job::plus).orElseThrow();
   }
 
-  /** Reads the counts until nothing waits or runs, and returns the last. */
+  /** Reads the counts until the job has ended, with any rerun, and returns the last. */
   public static Job watch(Supplier<Job> counts, Consumer<Job> observer) {
     for (long pauseMs = FIRST_PAUSE_MS; ; pauseMs = Math.min(pauseMs * 3 / 2, LONGEST_PAUSE_MS)) {
       Job job = counts.get();
       observer.accept(job);
-      if (job.unfinished() == 0) {
+      if (job.state().ended()) {
         return job;
       }
       LockSupport.parkNanos(Duration.ofMillis(pauseMs).toNanos());
@@ -58,45 +57,79 @@ public final class JobWatcher {
   }
 
   /**
-   * Shows progress, then the counts, and returns whether the job has {@link #succeeded}.
+   * Shows progress, then the counts, and returns whether the job has succeeded.
    *
    * @param parts reads the job's counts in each of its lanes
    */
   public static boolean await(AllotClient client, Supplier<List<Job>> parts, PrintWriter err) {
     Job ended;
     List<Job> atFirst = parts.get();
-    try (var progress = new ProgressBar(err, "finished", sum(atFirst).total());
+    var gaps = new GapNotice(err);
+    try (var progress =
+            new ProgressBar(err, "finished", sum(atFirst).total() + sum(atFirst).missing());
         var _ =
             LateNotice.ofStuckTask(client, () -> firstWaiting(client, atFirst.getFirst()), err)) {
-      ended = watch(() -> sum(parts.get()), job -> progress.show(job.total() - job.unfinished()));
+      ended =
+          watch(
+              () -> sum(parts.get()),
+              job -> {
+                progress.show(job.total() - job.unfinished());
+                gaps.see(job);
+              });
     }
     err.println(JobText.summary(ended));
     return succeeded(client, ended, parts, err);
   }
 
-  /**
-   * Whether every task of a job that has ended succeeded: in the job itself, or when {@code allot
-   * job rerun} ran it again, which this waits for.
-   */
+  /** Whether a job that has ended has succeeded. It says what the counts alone do not. */
   public static boolean succeeded(
       AllotClient client, Job ended, Supplier<List<Job>> parts, PrintWriter err) {
-    long unsuccessful = ended.total() - ended.succeeded();
-    if (unsuccessful == 0) {
-      return true;
-    }
-    String rerun = Rerun.nameAfter(ended.job());
-    List<String> lanes = parts.get().stream().map(Job::lane).toList();
-    Supplier<List<Job>> rerunParts =
-        () -> lanes.stream().flatMap(lane -> client.jobs(lane, rerun).stream()).toList();
-    if (TaskRules.nameProblem("job", rerun) != null
-        || rerunParts.get().stream().mapToLong(Job::total).sum() != unsuccessful) {
-      if (ended.failed() > 0) {
-        tellOfSlowing(client, ended.job(), lanes, err);
+    if (ended.rerun() != null) {
+      List<Job> reruns =
+          parts.get().stream()
+              .filter(part -> part.rerun() != null)
+              .flatMap(part -> client.jobs(part.lane(), part.rerun()).stream())
+              .toList();
+      if (!reruns.isEmpty()) {
+        err.println(
+            "What did not succeed was run again, as " + Text.printable(ended.rerun()) + ":");
+        err.println(JobText.summary(sum(reruns)));
+        var _ = succeeded(client, sum(reruns), () -> reruns, err);
       }
-      return false;
+    } else if (ended.state() == Job.State.UNKNOWN) {
+      err.println("allot: " + JobText.IN_DOUBT);
+    } else if (ended.failed() > 0) {
+      tellOfSlowing(client, ended.job(), parts.get().stream().map(Job::lane).toList(), err);
     }
-    err.println("What did not succeed was run again, as " + Text.printable(rerun) + ":");
-    return await(client, rerunParts, err);
+    return ended.state() == Job.State.SUCCEEDED;
+  }
+
+  /** Says once that a job lacks tasks, if none has come for a while. */
+  private static final class GapNotice {
+    private static final Duration PATIENCE = Duration.ofSeconds(3);
+
+    private final PrintWriter err;
+    private long tasks;
+    private long sinceNanos = System.nanoTime();
+    private boolean told;
+
+    GapNotice(PrintWriter err) {
+      this.err = err;
+    }
+
+    void see(Job job) {
+      if (job.total() != tasks) {
+        tasks = job.total();
+        sinceNanos = System.nanoTime();
+      }
+      boolean stalled = System.nanoTime() - sinceNanos > PATIENCE.toNanos();
+      if (stalled && !told && !JobText.gaps(job).isEmpty()) {
+        told = true;
+        err.println(
+            "allot: waiting, with %s. If the job's sender has stopped, send it again under its name, or cancel it."
+                .formatted(JobText.gaps(job)));
+      }
+    }
   }
 
   private static Optional<String> firstWaiting(AllotClient client, Job job) {

@@ -6,25 +6,25 @@ import static java.util.Objects.requireNonNullElse;
 import dev.allot.api.FirstSender;
 import dev.allot.api.Task;
 import dev.allot.api.TaskRequest;
+import dev.allot.task.Reruns;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The tasks of a job that ended in certain states, as a job of their own. */
 public final class Rerun implements JobSource {
-  private static final Pattern RERUN_NAME = Pattern.compile("(.*)\\.rerun-(\\d{1,9})");
-
   private final Supplier<Stream<Task>> finished;
   private final Set<Task.State> states;
   private final String name;
   private final @Nullable List<String> after;
 
-  /** {@code after} replaces the jobs that the tasks waited for, unless it is null. */
+  /**
+   * Unless {@code after} is null, it replaces the jobs that the tasks waited for. If it names only
+   * their reruns, the waits stay as they were.
+   */
   public Rerun(
       Supplier<Stream<Task>> finished,
       Set<Task.State> states,
@@ -36,21 +36,6 @@ public final class Rerun implements JobSource {
     this.name = name;
   }
 
-  /** The same job always gives the same name, so that a rerun too is safe to repeat. */
-  public static String nameAfter(String job) {
-    Matcher earlier = RERUN_NAME.matcher(job);
-    return earlier.matches()
-        ? earlier.group(1) + ".rerun-" + (Integer.parseInt(earlier.group(2)) + 1)
-        : job + ".rerun-1";
-  }
-
-  /** The id of the task that this one of a rerun repeats; null if it is no such task. */
-  public static @Nullable String repeatedBy(Task task) {
-    String prefix = task.job() + ":";
-    String key = task.key();
-    return key != null && key.startsWith(prefix) ? key.substring(prefix.length()) : null;
-  }
-
   @Override
   public void forEach(Consumer<Item> action) {
     finished
@@ -60,7 +45,7 @@ public final class Rerun implements JobSource {
             task -> {
               TaskRequest again =
                   requireNonNull(task.request()).toBuilder()
-                      .key(name + ":" + task.id())
+                      .key(Reruns.keyOf(name, task.id()))
                       .after(afterFor(task))
                       .firstSender(firstSenderOf(task))
                       .build();
@@ -77,6 +62,19 @@ public final class Rerun implements JobSource {
 
   /** A task that has started is past its wait, for jobs that may have expired since. */
   private @Nullable List<String> afterFor(Task task) {
-    return after != null || task.attempts() > 0 ? after : requireNonNull(task.request()).after();
+    List<String> before = requireNonNull(task.request()).afterOrDefault();
+    if (task.attempts() > 0 || before.isEmpty()) {
+      return after;
+    }
+    // The pool follows a job to its rerun itself, if that repeats all that did not succeed.
+    return after == null || after.stream().allMatch(job -> isRerunOfAny(job, before))
+        ? before
+        : after;
+  }
+
+  private static boolean isRerunOfAny(String job, List<String> others) {
+    return !others.contains(job)
+        && !job.equals(Reruns.firstOf(job))
+        && others.stream().map(Reruns::firstOf).anyMatch(Reruns.firstOf(job)::equals);
   }
 }

@@ -110,8 +110,11 @@ public final class Templates {
   }
 
   static TaskRequest inJob(TaskRequest task, String job, long number) {
-    String key = requireNonNullElse(task.key(), job + ":" + number);
-    return task.toBuilder().job(job).key(key).followed(null).build();
+    return task.toBuilder().job(job).key(keyIn(task, job, number)).followed(null).build();
+  }
+
+  static String keyIn(TaskRequest task, String job, long number) {
+    return requireNonNullElse(task.key(), job + ":" + number);
   }
 
   private static @Nullable Map<String, String> mergeVariables(

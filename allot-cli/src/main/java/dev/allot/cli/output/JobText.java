@@ -16,8 +16,12 @@ import org.jspecify.annotations.Nullable;
 /** Jobs for people. */
 public final class JobText {
   private static final Comparator<Job> UNFINISHED_THEN_LATEST =
-      Comparator.comparing((Job job) -> job.unfinished() == 0)
+      Comparator.comparing((Job job) -> job.state().ended())
           .thenComparingLong(job -> -requireNonNullElse(job.acceptedAtMs(), 0L));
+
+  public static final String IN_DOUBT =
+      "the job took tasks after others had expired, so the pool cannot tell whether it has them"
+          + " all; send it under a new name";
 
   private JobText() {}
 
@@ -34,7 +38,8 @@ public final class JobText {
             ">LOST",
             ">SLOWED",
             ">SUSPENDED",
-            ">TIME LEFT");
+            ">TIME LEFT",
+            "STATE");
     for (Job job : jobs.stream().sorted(UNFINISHED_THEN_LATEST).toList()) {
       Stream<String> counts =
           Stream.of(Task.State.values()).map(state -> Text.count(count(job, state)));
@@ -42,10 +47,28 @@ public final class JobText {
           Stream.of(
               Text.count(job.slowed()),
               Text.count(job.suspended()),
-              requireNonNullElse(timeLeft(job), "-"));
+              requireNonNullElse(timeLeft(job), "-"),
+              stateOf(job));
       table.add(Streams.concat(Stream.of(job.job(), job.lane()), counts, rest).toArray());
     }
     table.print(out);
+  }
+
+  private static String stateOf(Job job) {
+    String more = job.rerun() != null ? "in its rerun" : gaps(job);
+    return Text.word(job.state()) + (more.isEmpty() ? "" : " (" + more + ")");
+  }
+
+  /** What its sender has declared and not sent. Empty if it is all there. */
+  public static String gaps(Job job) {
+    List<String> gaps = new ArrayList<>();
+    if (job.missing() > 0) {
+      gaps.add(Text.count(job.missing(), "task"));
+    }
+    if (job.missingLanes() > 0) {
+      gaps.add("the tasks of " + Text.count(job.missingLanes(), "lane"));
+    }
+    return gaps.isEmpty() ? "" : String.join(" and ", gaps) + " not sent";
   }
 
   /** The counts that are not zero. */
@@ -61,6 +84,9 @@ public final class JobText {
       if (running && job.suspended() > 0) {
         parts.add(Text.count(job.suspended()) + " suspended");
       }
+    }
+    if (!gaps(job).isEmpty()) {
+      parts.add(gaps(job));
     }
     return String.join(", ", parts);
   }

@@ -2,7 +2,6 @@ package dev.allot.cli.job;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.allot.api.TaskRequest;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -11,10 +10,9 @@ class JobSizesTest {
   @Test
   void aKeyCountsOnceInEachLane() {
     var sizes = new JobSizes();
-    Stream.of("k", null, "other", null, "k")
-        .forEach(key -> sizes.add(TaskRequest.sleep("a", key, 1)));
-    sizes.add(TaskRequest.sleep("b", "k", 1));
+    Stream.of("k", "other", "k").forEach(key -> sizes.add("a", key));
+    sizes.add("b", "k");
 
-    assertThat(sizes.byLane()).isEqualTo(Map.of("a", 4, "b", 1));
+    assertThat(sizes.byLane()).isEqualTo(Map.of("a", 2, "b", 1));
   }
 }

@@ -30,7 +30,10 @@ const STATES = /** @type {const} */ ([
 ]);
 
 /** @param {Job} job */
-export const size = (job) => sum(STATES.map((state) => job[state]));
+export const size = (job) => sum(STATES.map((state) => job[state])) + job.missing;
+
+/** @param {Job} job */
+export const finished = (job) => job.succeeded + job.failed + job.lost + job.cancelled;
 
 /** @param {Job} job */
 export const unfinished = (job) => job.waiting + job.running;
@@ -48,10 +51,16 @@ export const progressBar = (job) => splitBar(stateCounts(job), size(job));
 
 /** @param {Job} job */
 export function jobBadge(job) {
-  if (unfinished(job) > 0) {
-    return badge(job.running > 0 ? "running" : "waiting");
+  switch (job.state) {
+    case "unfinished":
+      return badge(job.running > 0 || unfinished(job) === 0 ? "running" : "waiting");
+    case "failed":
+      return badge(job.failed + job.lost > 0 ? "failed" : "cancelled");
+    case "succeeded":
+      return badge("succeeded");
+    default:
+      return badge(job.state, "waiting");
   }
-  return badge(job.failed + job.lost > 0 ? "failed" : job.cancelled ? "cancelled" : "succeeded");
 }
 
 /**
@@ -79,7 +88,7 @@ const COLUMNS = [
   {
     title: "Finished",
     class: "number",
-    cell: (job) => `${amount(size(job) - unfinished(job))} of ${amount(size(job))}`,
+    cell: (job) => `${amount(finished(job))} of ${amount(size(job))}`,
   },
   {
     title: "Failed",

@@ -47,7 +47,7 @@ function progress(job) {
     `${amount(failures)} failed`,
   );
   return [
-    `${amount(all - jobs.unfinished(job))} of ${counted(all, "task")} finished`,
+    `${amount(jobs.finished(job))} of ${counted(all, "task")} finished`,
     ...(failures > 0 ? [", of which ", html("span", { class: "bad-links" }, failed)] : []),
   ];
 }
@@ -61,6 +61,8 @@ function details(job) {
     Submitted: fromMs ? moment(fromMs) : undefined,
     "Likely finish": jobs.unfinished(job) > 0 && (jobs.finish(job) ?? "cannot be told yet"),
     Finished: fromMs && toMs ? `${moment(toMs)}, after ${duration(toMs - fromMs)}` : undefined,
+    "Not sent": job.missing > 0 && counted(job.missing, "task"),
+    Rerun: job.rerun ? link({ job: job.rerun, lane: job.lane }, job.rerun) : undefined,
     Slowed: !!slowed && amount(slowed) + ofRunning,
     Suspended: !!suspended && amount(suspended) + ofRunning,
     Charged: !!job.charged_ms && slotTime(job.charged_ms),

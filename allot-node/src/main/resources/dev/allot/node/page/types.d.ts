@@ -179,6 +179,10 @@ export interface Job {
   accepted_at_ms?: number;
   finished_at_ms?: number;
   expected_finish_at_ms?: number;
+  state: "unfinished" | "incomplete" | "failed" | "unknown" | "succeeded";
+  missing: number;
+  missing_lanes: number;
+  rerun?: string;
 }
 
 export interface Charges {

@@ -7,7 +7,6 @@ import com.google.common.collect.SetMultimap;
 import dev.allot.api.ApiError;
 import dev.allot.api.Job;
 import dev.allot.api.Reply;
-import dev.allot.api.Sender;
 import dev.allot.api.TaskRequest;
 import dev.allot.lane.Lane;
 import dev.allot.lane.LaneTree;
@@ -27,12 +26,14 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the jobs that one request's tasks name in {@code after}. A name means the job in the task's
  * own lane. If there is none, or it says that it spans lanes, it means the jobs of that name in all
- * lanes that the sender's token can see.
+ * lanes that the sender's token can see. A job whose failures have all been rerun stands for that
+ * rerun.
  */
 final class AfterResolver {
   private static final int MAX_NAMES = 1_000;
@@ -72,20 +73,7 @@ final class AfterResolver {
     this.reader = reader;
     this.jobs = jobs;
     this.reply = reply;
-    visible = visibleTo(tasks.getFirst(), charter);
-  }
-
-  private static String visibleTo(TaskRequest task, Charter charter) {
-    Sender sender = task.sender();
-    if (sender == null || sender.equals(Sender.ADMIN)) {
-      return "";
-    }
-    return charter.tokens().stream()
-        .filter(token -> token.name().equals(sender.name()))
-        .map(Charter.TeamToken::lane)
-        .filter(lane -> Lane.within(task.lane(), lane))
-        .findFirst()
-        .orElse(task.lane());
+    visible = sent.visibleIn(charter);
   }
 
   void start() {
@@ -117,9 +105,8 @@ final class AfterResolver {
   /** Reads the jobs that are not known yet, and then those that are complete once more. */
   private void learn(Collection<JobRef> some, Runnable then) {
     List<JobRef> unknown = some.stream().filter(job -> !known.containsKey(job)).toList();
-    reader.read(
+    reader.peek(
         unknown,
-        0,
         pass -> {
           unknown.forEach(job -> known.put(job, pass.of(job)));
           // A job that some shard knows of can be waited for, whatever the others would say.
@@ -129,9 +116,8 @@ final class AfterResolver {
           }
           List<JobRef> complete =
               unknown.stream().filter(job -> pass.of(job).complete() && !sent.has(job)).toList();
-          reader.read(
+          reader.peek(
               pass.gap() == null ? complete : List.of(),
-              0,
               again -> {
                 complete.stream().filter(job -> again.confirms(pass, job)).forEach(done::add);
                 then.run();
@@ -143,8 +129,9 @@ final class AfterResolver {
     return meanings.containsKey(job) && !exists(job);
   }
 
+  /** The shards drop an expired job one by one, so what is left of it may not be whole. */
   private boolean exists(JobRef job) {
-    return sent.has(job) || progress(job).tasks() > 0;
+    return sent.has(job) || progress(job).remains().kept();
   }
 
   private JobProgress progress(JobRef job) {
@@ -166,7 +153,32 @@ final class AfterResolver {
         return;
       }
     }
-    followWaits(edges());
+    followReruns();
+  }
+
+  private void followReruns() {
+    List<JobRef> failed =
+        meanings.values().stream()
+            .flatMap(List::stream)
+            .filter(job -> !sent.has(job) && progress(job).needsRerun())
+            .distinct()
+            .toList();
+    learn(
+        failed.stream().map(JobRef::rerun).toList(),
+        () -> {
+          Set<JobRef> rerun =
+              failed.stream()
+                  .filter(job -> progress(job).isRerunBy(progress(job.rerun())))
+                  .collect(Collectors.toSet());
+          if (rerun.isEmpty()) {
+            followWaits(edges());
+            return;
+          }
+          meanings.replaceAll(
+              (_, parts) ->
+                  parts.stream().map(job -> rerun.contains(job) ? job.rerun() : job).toList());
+          followReruns();
+        });
   }
 
   private void settle(JobRef name, List<Job> counted, Runnable then) {
@@ -182,15 +194,17 @@ final class AfterResolver {
     learn(
         parts,
         () -> {
-          parts.removeIf(part -> exists(name) && lanesSpanned(part) <= 1);
+          boolean ownFound = parts.contains(name);
+          parts.removeIf(part -> ownFound && !part.equals(name) && lanesSpanned(part) <= 1);
           int spanned = parts.stream().mapToInt(this::lanesSpanned).max().orElse(0);
-          if (parts.size() < spanned) {
+          long seen = parts.stream().filter(part -> lanesSpanned(part) > 1).count();
+          if (spanned > 1 && seen < spanned) {
             reply.fail(
                 new ApiError(
                     ApiError.Code.UNAVAILABLE,
                     ("after: job '%s' spans %d lanes, and this token sees it in %d; it is still"
                             + " being sent, or the rest is in other teams' lanes")
-                        .formatted(name.job(), spanned, parts.size())));
+                        .formatted(name.job(), spanned, seen)));
             return;
           }
           if (parts.isEmpty()) {

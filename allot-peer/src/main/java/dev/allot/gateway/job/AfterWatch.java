@@ -1,11 +1,14 @@
 package dev.allot.gateway.job;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.allot.env.Scope;
 import dev.allot.routing.Router;
 import dev.allot.shard.Shard;
 import dev.allot.shard.job.Gates;
 import dev.allot.shard.job.JobProgress;
 import dev.allot.shard.job.JobRef;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,12 +20,16 @@ final class AfterWatch {
   private static final long FIRST_PAUSE_MS = 50;
   private static final long LONGEST_PAUSE_MS = 2_000;
 
+  /** A job that is sent anew after it has expired is gone for a moment. */
+  private static final long LOSS_PATIENCE_MS = 5_000;
+
   private final Shard shard;
   private final Gates.Waiters waiters;
   private final ProgressReader reader;
   private final Router router;
   private final Scope loop;
   private long pauseMs = FIRST_PAUSE_MS;
+  private @Nullable Long lostAtMs;
 
   AfterWatch(Shard shard, Gates.Waiters waiters, ProgressReader reader, Router router, Scope loop) {
     this.shard = shard;
@@ -52,12 +59,21 @@ final class AfterWatch {
     // A task that came during the pass may have been sent after tasks that the pass missed.
     boolean coversAll = arrivals == waiters.arrivals();
     String failure = failureIn(pass);
-    if (failure == null && coversAll) {
-      failure = lossIn(pass);
+    boolean lost = isLoss(pass);
+    lostAtMs = lost ? requireNonNullElse(lostAtMs, loop.nowMs()) : null;
+    if (failure == null
+        && coversAll
+        && lostAtMs != null
+        && loop.nowMs() - lostAtMs >= LOSS_PATIENCE_MS) {
+      failure =
+          "it was to run after %s, but the pool no longer knows how all of that ended"
+              .formatted(
+                  String.join(" and ", waiters.jobs().stream().map(this::describe).toList()));
     }
     if (failure != null) {
       waiters.decide(failure);
     } else if (pass.gap() != null
+        || lost
         || !waiters.jobs().stream().allMatch(j -> pass.of(j).complete())) {
       waiters.note(obstacleIn(pass));
       loop.afterMs(pauseMs, () -> shard.guarded(() -> look(null)));
@@ -72,27 +88,35 @@ final class AfterWatch {
   }
 
   private @Nullable String failureIn(ProgressReader.Pass pass) {
-    return waiters.jobs().stream()
-        .filter(job -> pass.of(job).unsuccessful() > 0)
-        .map(
-            job ->
-                "it was to run after "
-                    + describe(job)
-                    + ", a task of which did not succeed; once that job has a rerun, wait for the rerun instead")
-        .findFirst()
-        .orElse(null);
+    for (JobRef job : waiters.jobs()) {
+      String failure = failureOf(pass.of(job), pass.gap() == null);
+      if (failure != null) {
+        return "it was to run after " + describe(job) + ", " + failure;
+      }
+    }
+    return null;
   }
 
-  /** Tasks that the pool has forgotten may have failed. */
-  private @Nullable String lossIn(ProgressReader.Pass pass) {
-    long tasks = pass.jobs().values().stream().mapToLong(JobProgress::tasks).sum();
-    boolean lost =
-        tasks < waiters.tasksAwaited()
-            || waiters.jobs().stream().anyMatch(job -> pass.of(job).tasks() == 0);
-    return pass.gap() == null && lost
-        ? "it was to run after %s, but the pool no longer knows how all of that ended"
-            .formatted(String.join(" and ", waiters.jobs().stream().map(this::describe).toList()))
-        : null;
+  private static @Nullable String failureOf(JobProgress job, boolean ofAllShards) {
+    if (job.unsuccessful() > 0) {
+      return "a task of which did not succeed; rerun that job, and then this task";
+    }
+    return switch (job.state(false)) {
+      case FAILED -> ofAllShards ? "which was cancelled before all its tasks were sent" : null;
+      case UNKNOWN ->
+          ofAllShards
+              ? "which took tasks after others had expired, so the pool cannot tell whether it has them all"
+              : null;
+      case UNFINISHED, INCOMPLETE, SUCCEEDED -> null;
+    };
+  }
+
+  /** Tasks that the pool has forgotten may have failed, unless they are being sent anew. */
+  private boolean isLoss(ProgressReader.Pass pass) {
+    List<JobProgress> jobs = waiters.jobs().stream().map(pass::of).toList();
+    long tasks = jobs.stream().mapToLong(job -> job.tasks() + job.missing()).sum();
+    return pass.gap() == null
+        && (tasks < waiters.tasksAwaited() || jobs.stream().anyMatch(job -> job.tasks() == 0));
   }
 
   private String obstacleIn(ProgressReader.Pass pass) {
@@ -101,9 +125,9 @@ final class AfterWatch {
     }
     for (JobRef job : waiters.jobs()) {
       JobProgress progress = pass.of(job);
-      if (progress.tasks() < progress.notes().size()) {
+      if (progress.missing() > 0) {
         return ("The pool has %d of the %d tasks of job %s. If its sender has stopped, send the job"
-                + " again under that name.")
+                + " again under that name, or cancel it.")
             .formatted(progress.tasks(), progress.notes().size(), job.job());
       }
     }

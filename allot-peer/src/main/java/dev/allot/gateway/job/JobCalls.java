@@ -14,15 +14,10 @@ import dev.allot.rpc.Request;
 import dev.allot.rpc.Response;
 import dev.allot.rpc.RpcClient;
 import dev.allot.shard.Tasks;
-import dev.allot.shard.job.JobPart;
-import dev.allot.shard.job.Remains;
+import dev.allot.task.Reruns;
 import dev.allot.task.TaskRules;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
-import java.util.TreeMap;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Counts and cancels the tasks of jobs. */
@@ -43,29 +38,7 @@ public final class JobCalls {
 
   public void count(String lane, @Nullable String job, Reply<List<Job>> reply) {
     TaskRules.checkName("job", job);
-    fresh.withLatestLeaves(lane, reply, leaves -> count(lane, leaves, job, reply));
-  }
-
-  private void count(String lane, List<Lane> leaves, @Nullable String job, Reply<List<Job>> reply) {
-    List<Gather.Question> questions = new ArrayList<>();
-    Gather.byShard(leaves)
-        .forEach(
-            (shard, lanes) ->
-                questions.add(new Gather.Question(shard, new Request.CountJobs(lanes, job))));
-    Sums sums = new Sums(job == null, reply);
-    long jobs = job == null ? (long) questions.size() * Tasks.MAX_JOBS_LISTED : leaves.size();
-    gate.pass(
-        lane,
-        jobs * BYTES_PER_JOB,
-        release ->
-            new Gather<>(rpc, Response.Jobs.class, sums::add)
-                .staggered(
-                    loop,
-                    questions,
-                    unreachable -> {
-                      sums.answer(unreachable);
-                      release.run();
-                    }));
+    fresh.withLatestLeaves(lane, reply, leaves -> new Counting(lane, job, reply).ask(leaves, job));
   }
 
   public void cancel(String lane, String job, Reply<List<Job>> reply) {
@@ -88,37 +61,58 @@ public final class JobCalls {
         leaf.shards().stream()
             .map(shard -> new Gather.Question(shard, new Request.CancelJob(leaf.id(), job)))
             .toList();
-    Sums sums = new Sums(false, reply);
-    new Gather<>(rpc, Response.Jobs.class, sums::add)
-        .atOnce(questions, CANCEL_HOLD_MS, sums::answer);
+    Counting counting = new Counting(leaf.path(), job, reply);
+    new Gather<>(rpc, Response.Jobs.class, counting::add)
+        .atOnce(questions, CANCEL_HOLD_MS, away -> counting.answer(List.of(leaf), job, away));
   }
 
-  /** Adds up the shards' counts. The answer is whole, or an error. */
-  private static final class Sums {
-    private final boolean everyJob;
+  /** The count of one job with its reruns, or of all jobs. The answer is whole, or an error. */
+  private final class Counting {
+    private final String scope;
+    private final @Nullable String job;
     private final Reply<List<Job>> reply;
-    private final Map<String, JobPart> byName = new TreeMap<>();
+    private final JobSums sums = new JobSums();
     private boolean tooMany;
 
-    Sums(boolean everyJob, Reply<List<Job>> reply) {
-      this.everyJob = everyJob;
+    Counting(String scope, @Nullable String job, Reply<List<Job>> reply) {
+      this.scope = scope;
+      this.job = job;
       this.reply = reply;
     }
 
-    void add(Response.Jobs answer) {
-      tooMany |= everyJob && answer.jobs().size() > Tasks.MAX_JOBS_LISTED;
+    void ask(List<Lane> leaves, @Nullable String name) {
+      List<Gather.Question> questions = new ArrayList<>();
+      Gather.byShard(leaves)
+          .forEach(
+              (shard, lanes) ->
+                  questions.add(new Gather.Question(shard, new Request.CountJobs(lanes, name))));
+      long jobs = name == null ? (long) questions.size() * Tasks.MAX_JOBS_LISTED : leaves.size();
+      gate.pass(
+          scope,
+          jobs * BYTES_PER_JOB,
+          release ->
+              new Gather<>(rpc, Response.Jobs.class, this::add)
+                  .staggered(
+                      loop,
+                      questions,
+                      unreachable -> {
+                        answer(leaves, name, unreachable);
+                        release.run();
+                      }));
+    }
 
+    void add(Response.Jobs answer) {
+      tooMany |= job == null && answer.jobs().size() > Tasks.MAX_JOBS_LISTED;
       if (!tooMany) {
-        answer
-            .jobs()
-            .forEach(
-                part ->
-                    byName.merge(
-                        part.counts().lane() + " " + part.counts().job(), part, JobPart::plus));
+        answer.jobs().forEach(sums::add);
       }
     }
 
-    void answer(List<Integer> unreachable) {
+    void answer(List<Lane> leaves, @Nullable String name, List<Integer> unreachable) {
+      List<Lane> failed =
+          leaves.stream()
+              .filter(leaf -> name != null && sums.needsRerun(leaf.path(), name))
+              .toList();
       if (!unreachable.isEmpty()) {
         reply.fail(new ApiError(ApiError.Code.UNAVAILABLE, Outage.ofShards(unreachable)));
       } else if (tooMany) {
@@ -126,18 +120,10 @@ public final class JobCalls {
             new ApiError(
                 ApiError.Code.TOO_LARGE,
                 "job: there are too many jobs to list; name one, or a narrower lane"));
+      } else if (name != null && !failed.isEmpty()) {
+        ask(failed, Reruns.nameAfter(name));
       } else {
-        // The shards drop an expired job one by one, so what is left of it may not be whole.
-        Set<String> current =
-            byName.values().stream()
-                .filter(part -> part.remains() == Remains.CURRENT)
-                .map(part -> part.counts().job())
-                .collect(Collectors.toSet());
-        reply.ok(
-            byName.values().stream()
-                .filter(part -> current.contains(part.counts().job()))
-                .map(JobPart::toJob)
-                .toList());
+        reply.ok(sums.jobs(scope, job));
       }
     }
   }

@@ -3,32 +3,55 @@ package dev.allot.gateway.job;
 import dev.allot.api.ApiError;
 import dev.allot.api.Reply;
 import dev.allot.api.TaskRequest;
+import dev.allot.env.Loop;
 import dev.allot.gateway.submit.Admissibility;
 import dev.allot.lane.LaneTree;
 import dev.allot.routing.Router;
 import dev.allot.rpc.RpcClient;
 import dev.allot.shard.job.After;
+import dev.allot.shard.job.JobRef;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 
-/** Makes the {@link JobPlan} of a request. That takes no call unless some task waits for a job. */
+/** Makes the {@link JobPlan} of a request. */
 public final class JobPlanner {
   private final Router router;
   private final RpcClient rpc;
   private final ProgressReader progress;
   private final JobCalls jobs;
+  private final JobRenewal renewal;
 
-  public JobPlanner(Router router, RpcClient rpc, ProgressReader progress, JobCalls jobs) {
+  public JobPlanner(
+      Loop loop, Router router, RpcClient rpc, ProgressReader progress, JobCalls jobs) {
     this.router = router;
     this.rpc = rpc;
     this.progress = progress;
     this.jobs = jobs;
+    renewal = new JobRenewal(loop, router, rpc, progress);
   }
 
   public void plan(List<TaskRequest> tasks, LaneTree lanes, Reply<JobPlan> reply) {
     RequestJobs sent = new RequestJobs(tasks, lanes);
+    renewal.renew(
+        sent,
+        error -> {
+          if (error == null) {
+            plan(sent, reply);
+          } else {
+            reply.fail(error);
+          }
+        });
+  }
+
+  /** Notes that a job has taken a new task, which was sent no earlier than this. */
+  public void accepted(JobRef job, long sentAtMs) {
+    renewal.accepted(job, sentAtMs);
+  }
+
+  private void plan(RequestJobs sent, Reply<JobPlan> reply) {
+    List<TaskRequest> tasks = sent.tasks();
     if (tasks.stream().allMatch(task -> task.afterOrDefault().isEmpty())) {
       List<Integer> all = IntStream.range(0, tasks.size()).boxed().toList();
       List<After> none = Collections.nCopies(tasks.size(), After.NOTHING);

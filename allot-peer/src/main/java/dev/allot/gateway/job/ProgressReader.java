@@ -1,5 +1,6 @@
 package dev.allot.gateway.job;
 
+import com.google.common.collect.Lists;
 import dev.allot.api.ApiError;
 import dev.allot.api.Reply;
 import dev.allot.env.Countdown;
@@ -22,15 +23,19 @@ import org.jspecify.annotations.Nullable;
 
 /** Adds up how far jobs have got, over all the shards that their lanes have now. */
 public final class ProgressReader {
+  /** A shard reads all of a question in one turn of its loop. */
+  private static final int JOBS_PER_QUESTION = 250;
+
   private final RpcClient rpc;
   private final FreshViews fresh;
 
   /**
    * One pass over the shards, which answer at different moments.
    *
+   * @param parts what the sums are made of
    * @param gap why some shard's part is left out, or null if none is
    */
-  record Pass(Map<JobRef, JobProgress> jobs, @Nullable ApiError gap) {
+  record Pass(Map<JobRef, JobProgress> jobs, List<Part> parts, @Nullable ApiError gap) {
     JobProgress of(JobRef job) {
       return jobs.getOrDefault(job, JobProgress.NONE);
     }
@@ -47,6 +52,9 @@ public final class ProgressReader {
           && of(job).tasks() == earlier.of(job).tasks();
     }
   }
+
+  /** What one shard has of a job. */
+  record Part(int shard, JobRef job, JobProgress progress) {}
 
   public ProgressReader(RpcClient rpc, FreshViews fresh) {
     this.rpc = rpc;
@@ -66,13 +74,18 @@ public final class ProgressReader {
     read(jobs, 0, false, then);
   }
 
+  /** As {@link #peek}, without asking whether the lanes have spread since this tree. */
+  void glance(LaneTree lanes, Collection<JobRef> jobs, Consumer<Pass> then) {
+    new Reading(0, false, then).ask(lanes, jobs);
+  }
+
   private void read(Collection<JobRef> jobs, long holdMs, boolean awaited, Consumer<Pass> then) {
     if (jobs.isEmpty()) {
-      then.accept(new Pass(Map.of(), null));
+      then.accept(new Pass(Map.of(), List.of(), null));
       return;
     }
     fresh.then(
-        Reply.of(_ -> {}, error -> then.accept(new Pass(Map.of(), error))),
+        Reply.of(_ -> {}, error -> then.accept(new Pass(Map.of(), List.of(), error))),
         view -> new Reading(holdMs, awaited, then).ask(view.charter().lanes(), jobs));
   }
 
@@ -80,13 +93,16 @@ public final class ProgressReader {
     private final long holdMs;
     private final boolean awaited;
     private final Map<JobRef, JobProgress> sums = new LinkedHashMap<>();
+    private final List<Part> found = new ArrayList<>();
     private final Countdown end;
     private @Nullable ApiError gap;
 
     Reading(long holdMs, boolean awaited, Consumer<Pass> then) {
       this.awaited = awaited;
       this.holdMs = holdMs;
-      end = new Countdown(1, () -> then.accept(new Pass(new LinkedHashMap<>(sums), gap)));
+      end =
+          new Countdown(
+              1, () -> then.accept(new Pass(new LinkedHashMap<>(sums), List.copyOf(found), gap)));
     }
 
     void ask(LaneTree lanes, Collection<JobRef> jobs) {
@@ -97,29 +113,39 @@ public final class ProgressReader {
           byShard.computeIfAbsent(shard, _ -> new ArrayList<>()).add(job);
         }
       }
-      Countdown answers = new Countdown(byShard.size(), end::done);
+      List<Map.Entry<Integer, List<JobRef>>> questions = new ArrayList<>();
       byShard.forEach(
-          (shard, asked) ->
-              rpc.call(
-                  shard,
-                  awaited
-                      ? new Request.AwaitJobs(lanes.version(), asked, holdMs)
-                      : new Request.PeekJobs(lanes.version(), asked),
-                  holdMs,
-                  Response.JobsProgress.class,
-                  answer -> {
-                    add(asked, answer.jobs());
-                    answers.done();
-                  },
-                  failure -> {
-                    gap = failure.toError();
-                    answers.done();
-                  }));
+          (shard, all) ->
+              Lists.partition(all, JOBS_PER_QUESTION)
+                  .forEach(some -> questions.add(Map.entry(shard, List.copyOf(some)))));
+      Countdown answers = new Countdown(questions.size(), end::done);
+      questions.forEach(question -> ask(lanes, question.getKey(), question.getValue(), answers));
     }
 
-    private void add(List<JobRef> asked, List<JobProgress> parts) {
+    private void ask(LaneTree lanes, int shard, List<JobRef> asked, Countdown answers) {
+      rpc.call(
+          shard,
+          awaited
+              ? new Request.AwaitJobs(lanes.version(), asked, holdMs)
+              : new Request.PeekJobs(lanes.version(), asked),
+          holdMs,
+          Response.JobsProgress.class,
+          answer -> {
+            add(shard, asked, answer.jobs());
+            answers.done();
+          },
+          failure -> {
+            gap = failure.toError();
+            answers.done();
+          });
+    }
+
+    private void add(int shard, List<JobRef> asked, List<JobProgress> parts) {
       for (int i = 0; i < asked.size(); i++) {
         sums.merge(asked.get(i), parts.get(i), JobProgress::plus);
+        if (parts.get(i).tasks() > 0) {
+          found.add(new Part(shard, asked.get(i), parts.get(i)));
+        }
       }
       if (holdMs > 0 && parts.stream().anyMatch(part -> part.unsuccessful() > 0)) {
         gap = new ApiError(ApiError.Code.UNAVAILABLE, "the other shards were not waited for");

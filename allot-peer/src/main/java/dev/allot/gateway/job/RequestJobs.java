@@ -3,11 +3,16 @@ package dev.allot.gateway.job;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import dev.allot.api.Sender;
 import dev.allot.api.TaskRequest;
+import dev.allot.lane.Lane;
 import dev.allot.lane.LaneTree;
 import dev.allot.shard.job.After;
 import dev.allot.shard.job.JobNotes;
 import dev.allot.shard.job.JobRef;
+import dev.allot.view.Charter;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -41,6 +46,28 @@ final class RequestJobs {
         part.lanes = Math.max(part.lanes, requireNonNullElse(task.jobLanes(), 0));
       }
     }
+    Multiset<String> lanesByName = HashMultiset.create();
+    parts.keySet().forEach(job -> lanesByName.add(job.job()));
+    parts.forEach((job, part) -> part.lanes = Math.max(part.lanes, lanesByName.count(job.job())));
+  }
+
+  Set<JobRef> jobs() {
+    return parts.keySet();
+  }
+
+  /** The lane or group that its sender's token can see. */
+  String visibleIn(Charter charter) {
+    TaskRequest task = tasks.getFirst();
+    Sender sender = task.sender();
+    if (sender == null || sender.equals(Sender.ADMIN)) {
+      return "";
+    }
+    return charter.tokens().stream()
+        .filter(token -> token.name().equals(sender.name()))
+        .map(Charter.TeamToken::lane)
+        .filter(lane -> Lane.within(task.lane(), lane))
+        .findFirst()
+        .orElse(task.lane());
   }
 
   List<TaskRequest> tasks() {
@@ -63,12 +90,14 @@ final class RequestJobs {
     return parts.keySet().stream().filter(job -> job.job().equals(name)).toList();
   }
 
-  /** A job has at least the tasks of this request, which reach their shards one by one. */
+  /**
+   * A job has at least the tasks and lanes of this request, which reach their shards one by one.
+   */
   JobNotes notesOf(JobRef job) {
     Part part = parts.get(job);
     return part == null
         ? JobNotes.NONE
-        : new JobNotes(Math.max(part.count, part.size), part.lanes, 0);
+        : JobNotes.declared(Math.max(part.count, part.size), part.lanes);
   }
 
   /**

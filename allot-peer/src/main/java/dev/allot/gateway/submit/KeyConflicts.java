@@ -26,7 +26,7 @@ import java.util.TreeMap;
 public final class KeyConflicts {
   private static final int MAX_KEYS_PER_PIECE = 250;
 
-  private record Item(int place, LaneKey key, long digest) {}
+  private record Item(int place, LaneKey key, long digest, String account) {}
 
   private record Piece(int shard, List<Item> items) {}
 
@@ -55,7 +55,12 @@ public final class KeyConflicts {
       }
       Lane lane = lanes.leaf(task.lane());
       if (lane != null && task.key() != null) {
-        Item item = new Item(i, new LaneKey(lane.id(), task.key()), TaskRules.digest(task));
+        Item item =
+            new Item(
+                i,
+                new LaneKey(lane.id(), task.key()),
+                TaskRules.digest(task),
+                task.accountOrNone());
         for (int shard : lane.shardsOf(task.key())) {
           byShard.computeIfAbsent(shard, _ -> new ArrayList<>()).add(item);
         }
@@ -79,7 +84,9 @@ public final class KeyConflicts {
     rpc.call(
         piece.shard(),
         new Request.CompareKeys(
-            items.stream().map(Item::key).toList(), items.stream().map(Item::digest).toList()),
+            items.stream().map(Item::key).toList(),
+            items.stream().map(Item::digest).toList(),
+            items.stream().map(Item::account).toList()),
         0,
         Response.Conflicts.class,
         conflicts -> {

@@ -17,6 +17,7 @@ import dev.allot.routing.Router;
 import dev.allot.rpc.Request;
 import dev.allot.rpc.Response;
 import dev.allot.rpc.RpcClient;
+import dev.allot.shard.job.JobRef;
 import dev.allot.shard.queue.Admitted;
 import dev.allot.shard.queue.NewTask;
 import dev.allot.shard.store.LaneKey;
@@ -80,6 +81,7 @@ public final class Submitter {
     private final Map<Integer, Piece> pieces = new LinkedHashMap<>();
     private final List<Item> toSearchFor = new ArrayList<>();
     private final long firstOrigin = context.random().nextLong();
+    private final long beganAtMs = context.loop().nowMs();
     private LaneTree lanes = router.view().charter().lanes();
     private int unanswered;
     private JobPlan plan = JobPlan.NONE;
@@ -278,6 +280,11 @@ public final class Submitter {
                 moved.add(items.get(i));
               } else {
                 answers[items.get(i).index()] = answer(shard, items.get(i), admitted);
+              }
+              NewTask task = items.get(i).task();
+              if (admitted.status() == Submission.Status.ACCEPTED && task.request().job() != null) {
+                planner.accepted(
+                    JobRef.of(lanes.get(task.lane()), task.request().job()), beganAtMs);
               }
             }
             answered(items.size() - moved.size(), false);

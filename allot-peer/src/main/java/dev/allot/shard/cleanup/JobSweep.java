@@ -98,7 +98,7 @@ public final class JobSweep {
     for (Store.Row row : rows) {
       from = Arrays.copyOf(row.key(), row.key().length + 1);
       QueueRow counts = Codec.PLAIN.decode(row.value(), QueueRow.class);
-      if (jobs.remainsOf(counts) == Remains.CURRENT) {
+      if (jobs.remainsOf(counts).kept()) {
         jobs.anyOutlastResults |= counts.lastBlock() < state.firstBlock;
       } else if (counts.key().job().isEmpty()) {
         batch.delete(row);
@@ -137,7 +137,7 @@ public final class JobSweep {
   private void settle(Candidate candidate) {
     if (answer != null
         && remainsOfJob(candidate, answer).compareTo(jobs.remainsOf(candidate.counts())) <= 0
-        && jobs.remainsOf(candidate.counts()) != Remains.CURRENT
+        && !jobs.remainsOf(candidate.counts()).kept()
         && candidate.counts().equals(batch.get(candidate.row().key(), QueueRow.class))) {
       batch.delete(candidate.row());
     } else {
@@ -148,7 +148,7 @@ public final class JobSweep {
   private static Remains remainsOfJob(Candidate candidate, Map<JobRef, JobProgress> sums) {
     return candidate.elsewhere().stream()
         .map(job -> sums.getOrDefault(job, JobProgress.NONE))
-        .filter(part -> part.notes().lanes() > 1)
+        .filter(JobProgress::spansLanes)
         .map(JobProgress::remains)
         .reduce(sums.getOrDefault(candidate.job(), JobProgress.NONE).remains(), Remains::plus);
   }

@@ -65,6 +65,29 @@ public final class AwaitedJobs {
     batch.afterCommit(() -> reply.accept(progress));
   }
 
+  /** Notes that a job was cancelled, which ends the wait for tasks that were never sent. */
+  public void close(int lane, String job) {
+    rows.close(lane, job);
+  }
+
+  /**
+   * Deletes the counts of expired jobs, and answers whether all are gone. Counts stay if they have
+   * changed since they were seen, each with the given block as its last.
+   */
+  public void forget(List<JobRef> jobs, List<Long> lastBlocks, Consumer<Boolean> reply) {
+    List<JobProgress> progress = read(jobs, false);
+    List<JobRef> left = new ArrayList<>();
+    for (int i = 0; i < jobs.size(); i++) {
+      JobRef job = jobs.get(i);
+      JobProgress now = progress.get(i);
+      boolean asSeen = now.remains() != Remains.CURRENT && now.lastBlock() == lastBlocks.get(i);
+      if (now.tasks() > 0 && !(asSeen && rows.forget(job.lane(), job.job()))) {
+        left.add(job);
+      }
+    }
+    batch.afterCommit(() -> reply.accept(left.isEmpty()));
+  }
+
   public void tick() {
     for (Question question : held.stream().filter(Question::due).toList()) {
       held.remove(question);

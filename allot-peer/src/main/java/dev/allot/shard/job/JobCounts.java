@@ -63,7 +63,7 @@ public final class JobCounts {
                 counts,
                 row.times(),
                 running.getOrDefault(row.id(), JobPart.Running.NONE),
-                jobs.remainsOf(row)),
+                jobs.progressOf(row)),
             count.found());
       }
     }

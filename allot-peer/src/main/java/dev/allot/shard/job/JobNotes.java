@@ -1,19 +1,62 @@
 package dev.allot.shard.job;
 
+import com.google.common.hash.Hashing;
+
 /**
- * What a shard keeps of a job beside its counts, for the tasks that come after it.
+ * What a shard keeps of a job beside its counts, by which the pool tells how the job has ended. The
+ * last four are 0 before data format 4.
  *
  * @param size the most tasks that a sender has said it has in this lane
  * @param lanes the most lanes that a sender has said it spans
  * @param awaitedAtAgeMs the shard's age when a task last waited for it, or 0 if none has
+ * @param doubtful how many of its tasks may be resends of expired ones, and so count twice
+ * @param closed how many tasks it had when it was last cancelled
+ * @param unsuccessfulIds the sum of the hashed ids of its tasks that did not succeed
+ * @param repeatedIds the same of the tasks that its own repeat, if it is a rerun
  */
-public record JobNotes(long size, int lanes, long awaitedAtAgeMs) {
-  public static final JobNotes NONE = new JobNotes(0, 0, 0);
+public record JobNotes(
+    long size,
+    int lanes,
+    long awaitedAtAgeMs,
+    long doubtful,
+    long closed,
+    long unsuccessfulIds,
+    long repeatedIds) {
+  public static final JobNotes NONE = declared(0, 0);
+  static final JobNotes ONE_DOUBTFUL = new JobNotes(0, 0, 0, 1, 0, 0, 0);
+
+  public static JobNotes declared(long size, int lanes) {
+    return new JobNotes(size, lanes, 0, 0, 0, 0, 0);
+  }
+
+  public static JobNotes unsuccessful(String taskId) {
+    return new JobNotes(0, 0, 0, 0, 0, hash(taskId), 0);
+  }
+
+  static JobNotes repeating(String taskId) {
+    return new JobNotes(0, 0, 0, 0, 0, 0, hash(taskId));
+  }
+
+  static JobNotes awaitedAt(long ageMs) {
+    return new JobNotes(0, 0, ageMs, 0, 0, 0, 0);
+  }
+
+  static JobNotes closing(long tasks) {
+    return new JobNotes(0, 0, 0, 0, tasks, 0, 0);
+  }
 
   public JobNotes merge(JobNotes other) {
     return new JobNotes(
         Math.max(size, other.size),
         Math.max(lanes, other.lanes),
-        Math.max(awaitedAtAgeMs, other.awaitedAtAgeMs));
+        Math.max(awaitedAtAgeMs, other.awaitedAtAgeMs),
+        doubtful + other.doubtful,
+        closed + other.closed,
+        unsuccessfulIds + other.unsuccessfulIds,
+        repeatedIds + other.repeatedIds);
+  }
+
+  private static long hash(String taskId) {
+    return Hashing.murmur3_128().hashUnencodedChars(taskId).asLong();
   }
 }

@@ -2,9 +2,10 @@ package dev.allot.shard.job;
 
 import dev.allot.api.Job;
 import dev.allot.shard.queue.QueueTimes;
+import org.jspecify.annotations.Nullable;
 
 /** Some of a job's tasks in one lane. */
-public record JobPart(Job counts, QueueTimes times, Running running, Remains remains) {
+public record JobPart(Job counts, QueueTimes times, Running running, JobProgress progress) {
   /** Of the tasks that are with workers. */
   public record Running(long suspended, long slowed) {
     static final Running NONE = new Running(0, 0);
@@ -23,11 +24,11 @@ public record JobPart(Job counts, QueueTimes times, Running running, Remains rem
         counts.plus(other.counts),
         times.plus(other.times),
         running.plus(other.running),
-        remains.plus(other.remains));
+        progress.plus(other.progress));
   }
 
   /** The job as users see it, once every shard's part is in. */
-  public Job toJob() {
+  public Job toJob(Job.State state, int missingLanes, @Nullable String rerun) {
     boolean timed = times.acceptedAtMs() > 0;
     return new Job(
         counts.lane(),
@@ -42,7 +43,13 @@ public record JobPart(Job counts, QueueTimes times, Running running, Remains rem
         running.slowed(),
         timed ? Long.valueOf(times.chargedMs()) : null,
         timed ? Long.valueOf(times.acceptedAtMs()) : null,
-        timed && counts.unfinished() == 0 ? Long.valueOf(times.finishedAtMs()) : null,
-        null);
+        timed && progress.state(missingLanes > 0).ended()
+            ? Long.valueOf(times.finishedAtMs())
+            : null,
+        null,
+        state,
+        progress.missing(),
+        missingLanes,
+        rerun);
   }
 }

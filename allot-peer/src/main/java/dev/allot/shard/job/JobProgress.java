@@ -1,6 +1,7 @@
 package dev.allot.shard.job;
 
 import com.google.common.collect.ImmutableSet;
+import dev.allot.api.Job;
 import dev.allot.shard.store.QueueRow;
 import java.util.List;
 
@@ -9,6 +10,7 @@ import java.util.List;
  *
  * @param unsuccessful its tasks that failed, were cancelled or were lost
  * @param awaited the jobs that some of its tasks still wait for
+ * @param lastBlock that of its latest result, which means something only on one shard
  */
 public record JobProgress(
     long tasks,
@@ -16,9 +18,10 @@ public record JobProgress(
     long unsuccessful,
     JobNotes notes,
     List<JobRef> awaited,
-    Remains remains) {
+    Remains remains,
+    long lastBlock) {
   public static final JobProgress NONE =
-      new JobProgress(0, 0, 0, JobNotes.NONE, List.of(), Remains.NOTHING);
+      new JobProgress(0, 0, 0, JobNotes.NONE, List.of(), Remains.NOTHING, 0);
 
   static JobProgress of(QueueRow queue, Remains remains) {
     long unsuccessful = queue.failed() + queue.cancelled() + queue.lost();
@@ -29,7 +32,8 @@ public record JobProgress(
         unsuccessful,
         queue.notes(),
         waits ? queue.key().after() : List.of(),
-        remains);
+        remains,
+        queue.lastBlock());
   }
 
   public JobProgress plus(JobProgress other) {
@@ -39,11 +43,53 @@ public record JobProgress(
         unsuccessful + other.unsuccessful,
         notes.merge(other.notes),
         ImmutableSet.<JobRef>builder().addAll(awaited).addAll(other.awaited).build().asList(),
-        remains.plus(other.remains));
+        remains.plus(other.remains),
+        Math.max(lastBlock, other.lastBlock));
+  }
+
+  /** The one test of how a job has ended, but for its reruns. It needs the sum of all shards. */
+  public Job.State state(boolean lanesMissing) {
+    boolean partial = missing() > 0 || lanesMissing;
+    if (succeeded + unsuccessful < tasks) {
+      return Job.State.UNFINISHED;
+    }
+    if (tasks == 0 || (partial && notes.closed() < tasks)) {
+      return Job.State.INCOMPLETE;
+    }
+    if (partial || unsuccessful > 0) {
+      return Job.State.FAILED;
+    }
+    return surelyWhole() ? Job.State.SUCCEEDED : Job.State.UNKNOWN;
   }
 
   /** Whether it has all the tasks that its sender meant to send, and each has succeeded. */
   public boolean complete() {
-    return tasks > 0 && succeeded == tasks && tasks >= notes.size();
+    return state(false) == Job.State.SUCCEEDED;
+  }
+
+  public long missing() {
+    return Math.max(0, notes.size() - tasks);
+  }
+
+  /** Whether all that it lacks is the success of some finished tasks. */
+  public boolean needsRerun() {
+    return unsuccessful > 0 && succeeded + unsuccessful == tasks && surelyWhole();
+  }
+
+  /** Whether the other job repeats each of its tasks that did not succeed, and nothing else. */
+  public boolean isRerunBy(JobProgress other) {
+    return needsRerun()
+        && other.remains.kept()
+        && other.tasks == unsuccessful
+        && notes.unsuccessfulIds() != 0
+        && other.notes.repeatedIds() == notes.unsuccessfulIds();
+  }
+
+  public boolean spansLanes() {
+    return notes.lanes() > 1;
+  }
+
+  private boolean surelyWhole() {
+    return tasks - notes.doubtful() >= notes.size();
   }
 }

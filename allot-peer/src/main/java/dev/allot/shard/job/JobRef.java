@@ -2,6 +2,7 @@ package dev.allot.shard.job;
 
 import dev.allot.lane.Lane;
 import dev.allot.lane.LaneTree;
+import dev.allot.task.Reruns;
 import java.util.Comparator;
 
 /**
@@ -15,6 +16,10 @@ public record JobRef(int lane, long serial, String job) {
 
   public static JobRef of(Lane lane, String job) {
     return new JobRef(lane.id(), lane.serial(), job);
+  }
+
+  public JobRef rerun() {
+    return new JobRef(lane, serial, Reruns.nameAfter(job));
   }
 
   public String describe(LaneTree lanes) {

@@ -7,11 +7,13 @@ import dev.allot.env.Store;
 import dev.allot.lane.Lane;
 import dev.allot.shard.LanePart;
 import dev.allot.shard.ShardState;
+import dev.allot.shard.queue.NewTask;
 import dev.allot.shard.queue.TaskQueue;
 import dev.allot.shard.result.FeedPart;
 import dev.allot.shard.store.QueueRow;
 import dev.allot.shard.store.RowKeys;
 import dev.allot.shard.store.ShardBatch;
+import dev.allot.task.Reruns;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
@@ -19,6 +21,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,6 +46,16 @@ public final class JobRows {
 
   /** Whether the shelf may have counts that were kept past their results, and are yet to go. */
   public boolean anyOutlastResults;
+
+  /** That of the job which took the latest task, as the next is mostly of the same job. */
+  private @Nullable Doubt doubt;
+
+  /** How many more of a job's tasks are in doubt, until further results expire. */
+  private record Doubt(int lane, String job, long firstBlock, long tasks) {
+    boolean isOf(int otherLane, String otherJob, long otherBlock) {
+      return lane == otherLane && job.equals(otherJob) && firstBlock == otherBlock;
+    }
+  }
 
   /**
    * Where a job's results are: from one block up to another, in some lanes.
@@ -71,7 +84,7 @@ public final class JobRows {
 
   /** Notes that a task waits for the job, which keeps its counts. It writes only now and then. */
   void noteAwaited(int lane, String job) {
-    JobNotes now = new JobNotes(0, 0, state.ageMs + 1);
+    JobNotes now = JobNotes.awaitedAt(state.ageMs + 1);
     for (TaskQueue queue : openQueuesOf(lane, job)) {
       if (!awaitedWithin(NOTE_EVERY_MS, queue.notes)) {
         queue.notes = queue.notes.merge(now);
@@ -84,12 +97,89 @@ public final class JobRows {
     }
   }
 
+  /** Notes that no more tasks are to come. The next one that does come takes that back. */
+  public void close(int lane, String job) {
+    for (TaskQueue queue : List.copyOf(openQueuesOf(lane, job))) {
+      queue.notes = queue.notes.merge(closing(queue.row()));
+      state.changed(queue);
+    }
+    for (Store.Row row : shelvedRowsOf(lane, job)) {
+      QueueRow shelved = decode(row);
+      batch.replace(row.key(), row.value(), shelved.noting(closing(shelved)));
+    }
+  }
+
+  private static JobNotes closing(QueueRow counts) {
+    return JobNotes.closing(counts.tail() - counts.notes().closed());
+  }
+
+  /** Deletes a job's counts, and answers false if some queue of it is still in use. */
+  boolean forget(int lane, String job) {
+    List<TaskQueue> open = List.copyOf(openQueuesOf(lane, job));
+    if (!open.stream().allMatch(TaskQueue::idle)) {
+      return false;
+    }
+    shelvedRowsOf(lane, job).forEach(batch::delete);
+    open.forEach(state::removeQueue);
+    doubt = null;
+    return true;
+  }
+
+  private List<Store.Row> shelvedRowsOf(int lane, String job) {
+    flush.run();
+    byte[] end = RowKeys.queue(lane, job, Integer.MAX_VALUE);
+    return batch.scan(shelfOf(lane, job), end, Integer.MAX_VALUE, Integer.MAX_VALUE);
+  }
+
+  /** What a new task adds to the notes of its job. */
+  public JobNotes notesOf(NewTask task) {
+    String job = task.request().job();
+    if (job == null) {
+      return JobNotes.NONE;
+    }
+    String repeated = Reruns.repeatedBy(job, task.request().key());
+    JobNotes notes =
+        repeated == null ? task.notes() : task.notes().merge(JobNotes.repeating(repeated));
+    return mayBeResend(task.lane(), job) ? notes.merge(JobNotes.ONE_DOUBTFUL) : notes;
+  }
+
+  /** An expired key is accepted again, so each expired task puts one later task in doubt. */
+  private boolean mayBeResend(int lane, String job) {
+    if (doubt == null || !doubt.isOf(lane, job, state.firstBlock)) {
+      doubt = new Doubt(lane, job, state.firstBlock, expiredBeyondDoubts(lane, job));
+    }
+    boolean may = doubt.tasks() > 0;
+    if (may) {
+      doubt = new Doubt(lane, job, state.firstBlock, doubt.tasks() - 1);
+    }
+    return may;
+  }
+
+  /** At most. A queue knows only whether its first result has expired, and not how many have. */
+  private long expiredBeyondDoubts(int lane, String job) {
+    if (state.firstBlock == 1) {
+      return 0;
+    }
+    return Stream.concat(
+            openQueuesOf(lane, job).stream().map(TaskQueue::row),
+            Stream.ofNullable(batch.get(shelfOf(lane, job), QueueRow.class)))
+        .mapToLong(
+            row ->
+                (requireNonNullElse(row.firstBlock(), FeedPart.OLDEST) < state.firstBlock
+                        ? row.succeeded() + row.failed() + row.cancelled() + row.lost()
+                        : 0)
+                    - row.notes().doubtful())
+        .sum();
+  }
+
   public Remains remainsOf(QueueRow counts) {
     long unsuccessful = counts.failed() + counts.cancelled() + counts.lost();
     if (counts.succeeded() + unsuccessful < counts.tail()
-        || counts.lastBlock() >= state.firstBlock
-        || awaitedWithin(Math.max(LEAST_KEEP_AWAITED_MS, retentionMs), counts.notes())) {
+        || counts.lastBlock() >= state.firstBlock) {
       return Remains.CURRENT;
+    }
+    if (awaitedWithin(Math.max(LEAST_KEEP_AWAITED_MS, retentionMs), counts.notes())) {
+      return Remains.AWAITED;
     }
     return unsuccessful > 0 ? Remains.FAILURES : Remains.SUCCESSES;
   }

@@ -10,8 +10,15 @@ public enum Remains {
   FAILURES,
   /** Only counts, and in some part every task succeeded. */
   SUCCESSES,
-  /** An unfinished task, a result, or a task that waits for it. No part may go. */
+  /** Only counts, which stay for a task that waits for it, unless the name is used again. */
+  AWAITED,
+  /** An unfinished task or a result. */
   CURRENT;
+
+  /** Whether no part may go, so that the counts are whole. */
+  public boolean kept() {
+    return compareTo(AWAITED) >= 0;
+  }
 
   public Remains plus(Remains other) {
     return compareTo(other) >= 0 ? this : other;

@@ -66,7 +66,7 @@ public final class ShardBacklog {
     }
     TaskRef ref = queue.append(request, nowMs);
     batch.insert(keyRow, new KeyRow(ref, digest, task.origin(), request.accountOrNone()));
-    queue.notes = queue.notes.merge(task.notes());
+    queue.notes = queue.notes.merge(jobs.notesOf(task));
     queue.gate = queue.gate.awaiting(task.after().tasks());
     state.changed(queue);
     state.acceptedInTerm++;

@@ -11,6 +11,7 @@ import dev.allot.env.PeerId;
 import dev.allot.lane.Lane;
 import dev.allot.shard.ShardState;
 import dev.allot.shard.claim.Claim;
+import dev.allot.shard.job.JobNotes;
 import dev.allot.shard.job.JobRows;
 import dev.allot.shard.queue.OpenTask;
 import dev.allot.shard.queue.TaskQueue;
@@ -109,6 +110,9 @@ public final class Results {
     Task finished = describe(task, finalState, claim, result);
     batch.replace(RowKeys.task(task.ref()), task.row(), new TaskRow(null, 0, state.nextBlock));
     queue.finished(finalState, state.nextBlock);
+    if (finalState != Task.State.SUCCEEDED) {
+      queue.notes = queue.notes.merge(JobNotes.unsuccessful(finished.id()));
+    }
     long nowMs = loop.wallMs();
     queue.timed(nowMs, result.chargedMs(), workMs(claim, result, nowMs));
     state.changed(queue);

@@ -62,10 +62,24 @@ public final class JobCheck implements Observer {
           awaitedBy(story.request()).stream().allMatch(each -> ended(each, Task.State.SUCCEEDED));
       JOB_ORDER.require(due || story.runs.isEmpty(), "%s ran after a job that failed", story);
       JOB_ORDER.require(
-          !due || !ended(story, Task.State.CANCELLED) || tasks.cancelWasAsked(story),
+          !due
+              || !ended(story, Task.State.CANCELLED)
+              || tasks.cancelWasAsked(story)
+              || followsJobCutShort(story),
           "%s was cancelled, though all before it succeeded",
           story);
     }
+  }
+
+  /** A job that is cancelled while it is being sent ends the wait, though the rest may yet come. */
+  private boolean followsJobCutShort(TaskStory story) {
+    String reason = String.valueOf(requireNonNull(requireNonNull(story.outcome).result()).reason());
+    return reason.endsWith("was cancelled before all its tasks were sent")
+        && awaitedBy(story.request()).stream()
+            .anyMatch(
+                each ->
+                    tasks.jobWasCancelled(each)
+                        && reason.contains("job " + each.request().job() + " "));
   }
 
   private static boolean ended(TaskStory story, Task.State state) {

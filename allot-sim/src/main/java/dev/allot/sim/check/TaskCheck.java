@@ -252,10 +252,13 @@ public final class TaskCheck {
   }
 
   boolean cancelWasAsked(TaskStory story) {
-    JobName job = new JobName(story.request().lane(), story.request().job());
     return story.cancelAsked
-        || cancelledJobs.contains(job)
+        || jobWasCancelled(story)
         || ownLaneWas(story, ViewCheck.Leaf::stranded);
+  }
+
+  boolean jobWasCancelled(TaskStory story) {
+    return cancelledJobs.contains(new JobName(story.request().lane(), story.request().job()));
   }
 
   /** The tasks that may be stored, and that the feed has not yielded. */

@@ -22,6 +22,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Tasks that start after other jobs. */
@@ -283,5 +284,92 @@ class AfterStoriesTest {
 
   private List<Stage.Run> runsOf(String job) {
     return stage.runs(run -> job.equals(run.request().job()));
+  }
+
+  @Test
+  void anExpiredJobsFailureStaysOutOfTheNextUseOfItsName() {
+    keepResultsFor("60s");
+    cancel(stage.submit(10, task("a", "weekly", 600_000).build()));
+    while (!stage.jobs("weekly").isEmpty()) {
+      stage.world.runForMs(50);
+    }
+    stage.submit(20, task("a", "weekly", 10).build());
+    String link = submit(link("a", "weekly"));
+    stage.world.runForMs(3_000);
+
+    assertThat(stage.jobs("weekly")).map(Job::total).containsExactly(20L);
+    assertThat(stage.task(link).state()).isEqualTo(Task.State.SUCCEEDED);
+  }
+
+  @Test
+  void anAwaitedJobsExpiredTasksDoNotMakeUpForMissingOnes() {
+    keepResultsFor("10s");
+    stage.submit(items(0, 2, 4));
+    String link = submit(link("a", "compile"));
+    stage.world.runForMs(40_000);
+    stage.submit(items(0, 2, 4));
+    stage.world.runForMs(4_000);
+    assertThat(stage.task(link).state()).isEqualTo(Task.State.WAITING);
+
+    stage.submit(items(2, 4, 4));
+    stage.world.runForMs(4_000);
+    assertThat(stage.task(link).state()).isEqualTo(Task.State.SUCCEEDED);
+  }
+
+  @Test
+  void aJobThatMayCountTasksTwiceEndsWhatFollowsIt() {
+    keepResultsFor("10s");
+    stage.submit(items(0, 2, 5));
+    submit(task("a", "compile", 60_000).jobSize(5));
+    String link = submit(link("a", "compile"));
+    stage.world.runForMs(40_000);
+    stage.submit(items(0, 2, 5));
+    stage.world.runForMs(24_000);
+
+    assertThat(stage.task(link).state()).isEqualTo(Task.State.CANCELLED);
+    assertThat(resultOf(stage.task(link)).reason()).contains("cannot tell");
+  }
+
+  @Test
+  void cancellingAHalfSentJobEndsTheWaitForIt() {
+    stage.submit(items(0, 10, 40));
+    String link = submit(link("a", "compile"));
+    stage.world.runForMs(60_000);
+    stage.<List<Job>>call((api, reply) -> api.cancelJob("a", "compile", reply));
+    stage.world.runForMs(5_000);
+
+    assertThat(stage.task(link).state()).isEqualTo(Task.State.CANCELLED);
+    assertThat(resultOf(stage.task(link)).reason()).contains("before all its tasks were sent");
+  }
+
+  @Test
+  void anotherLanesJobIsNotTakenForAMissingPart() {
+    stage.forceLanes(Map.of("a", lane(1), "b", lane(1), "other", lane(1)));
+    submit(task("other", "compile", 10));
+    submit(task("b", "compile", 10).jobLanes(2));
+    stage.world.runForMs(1_000);
+
+    assertThat(send(List.of(link("a", "compile").build())))
+        .map(Submission::status)
+        .containsExactly(Submission.Status.REFUSED);
+  }
+
+  @Test
+  void aRequestWithOneJobInTwoLanesIsWaitedForInBoth() {
+    stage.submit(
+        List.of(
+            task("a", "compile", 10).build(),
+            task("b", "compile", 5_000).build(),
+            link("a", "compile").build()));
+    stage.world.runForMs(10_000);
+
+    assertThat(startOf("link")).isGreaterThanOrEqualTo(endOf("compile"));
+  }
+
+  /** Some of the tasks of a compile job of that size. */
+  private static List<TaskRequest> items(int from, int to, int size) {
+    return IntStream.range(from, to)
+        .mapToObj(item -> task("a", "compile", 10).key("compile:" + item).jobSize(size).build())
+        .toList();
   }
 }

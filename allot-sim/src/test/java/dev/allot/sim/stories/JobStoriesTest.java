@@ -3,11 +3,13 @@ package dev.allot.sim.stories;
 import static dev.allot.sim.stories.Stage.lane;
 import static dev.allot.sim.stories.Stage.peers;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
 import com.google.common.collect.Lists;
 import dev.allot.api.ApiError;
 import dev.allot.api.Job;
 import dev.allot.api.ResultPage;
+import dev.allot.api.Task;
 import dev.allot.api.TaskRequest;
 import java.util.ArrayList;
 import java.util.List;
@@ -67,5 +69,40 @@ class JobStoriesTest {
       stage.submit(some);
       stage.world.runForMs(500);
     }
+  }
+
+  @Test
+  void aJobOverTwoLanesIsIncompleteUntilBothHaveTheirParts() {
+    stage.forceLanes(Map.of("a", lane(1), "b", lane(1)));
+    stage.submit(1, Stage.inJob("a", "build").toBuilder().jobLanes(2).build());
+    stage.world.runForMs(1_000);
+    assertThat(stage.jobs("build"))
+        .map(Job::state, Job::missingLanes)
+        .containsExactly(tuple(Job.State.INCOMPLETE, 1));
+
+    stage.submit(1, Stage.inJob("b", "build").toBuilder().jobLanes(2).build());
+    stage.world.runForMs(1_000);
+    assertThat(stage.jobs("build")).map(Job::state).containsOnly(Job.State.SUCCEEDED);
+  }
+
+  @Test
+  void onlyARerunOfTheVeryTasksMendsAJob() {
+    String failed = cancelledTaskOf("x");
+    cancelledTaskOf("y");
+    stage.submit(List.of(Stage.inJob("a", "x.rerun-1").withKey("x.rerun-1:" + failed)));
+    stage.submit(List.of(Stage.inJob("a", "y.rerun-1").withKey("y.rerun-1:" + failed)));
+    stage.world.runForMs(45_000);
+
+    assertThat(stage.jobs("x")).map(Job::state).containsExactly(Job.State.SUCCEEDED);
+    assertThat(stage.jobs(null))
+        .map(Job::job, Job::state, Job::rerun)
+        .contains(tuple("x", Job.State.SUCCEEDED, "x.rerun-1"), tuple("y", Job.State.FAILED, null));
+  }
+
+  private String cancelledTaskOf(String job) {
+    TaskRequest endless = Stage.inJob("a", job).toBuilder().sleepMs(600_000L).build();
+    String id = stage.submit(1, endless).getFirst();
+    stage.<Task>call((api, reply) -> api.cancel(id, reply));
+    return id;
   }
 }

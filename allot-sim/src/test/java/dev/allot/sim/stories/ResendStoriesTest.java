@@ -67,6 +67,7 @@ class ResendStoriesTest {
     send("ann", task);
 
     assertThat(send("bob", task)).map(Submission::status).containsOnly(Submission.Status.CONFLICT);
+    assertThat(conflicts("bob", task)).containsExactly(0);
     assertThat(send("ann2", task))
         .map(Submission::status)
         .containsOnly(Submission.Status.DUPLICATE);

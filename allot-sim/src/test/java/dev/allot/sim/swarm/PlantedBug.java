@@ -81,7 +81,7 @@ enum PlantedBug {
       Promise.CONSERVATION),
   SKIP_THE_MEMORY_CHECK("worker/RunQueue", "return Obstacle.MEMORY;", "", Promise.PLACEMENT),
   START_AFTER_A_PART_OF_A_JOB(
-      "shard/job/JobProgress", " && tasks >= notes.size()", "", Promise.JOB_ORDER),
+      "gateway/job/RequestJobs", "Math.max(part.count, part.size)", "0", Promise.JOB_ORDER),
   FORGET_PERMITS_AT_A_TAKEOVER(
       "shard/job/PermitIssuer",
       "record(Codec.PLAIN.decode(row.value(), PermitReport.class));",

@@ -11,17 +11,20 @@ import dev.allot.cli.command.ConnectionOptions;
 import dev.allot.cli.command.Subcommand;
 import dev.allot.cli.job.ItemOrder;
 import dev.allot.cli.job.JobWatcher;
-import dev.allot.cli.job.Rerun;
+import dev.allot.cli.output.JobText;
 import dev.allot.cli.output.Text;
 import dev.allot.client.AllotClient;
+import dev.allot.task.Reruns;
 import dev.allot.task.TaskRules;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -35,6 +38,8 @@ import picocli.CommandLine.Option;
 final class JobLogsCommand extends Subcommand {
   /** Past this, output is not kept from the listing, and is read again in its turn. */
   private static final long MAX_BYTES_KEPT = 128 << 20;
+
+  private static final Duration PAUSE = Duration.ofMillis(500);
 
   @Mixin final NamedJob job = new NamedJob();
 
@@ -66,6 +71,12 @@ final class JobLogsCommand extends Subcommand {
   public Integer call() throws IOException {
     AllotClient client = connection.open(host());
     List<Job> parts = job.partsToChange(client);
+    // Until all tasks are there, it is not known which comes first.
+    while (follow && awaitsTasks(JobWatcher.sum(parts))) {
+      LockSupport.parkNanos(PAUSE.toNanos());
+      parts = job.parts(client);
+    }
+    Job counts = JobWatcher.sum(parts);
     String lane = parts.size() == 1 ? parts.getFirst().lane() : job.lane;
     Map<ItemOrder, Listed> tasks = new TreeMap<>();
     client
@@ -77,10 +88,17 @@ final class JobLogsCommand extends Subcommand {
       print(client, Text.printable(entry.getKey().key()), entry.getValue(), out);
     }
     out.flush();
-    complain(JobWatcher.sum(parts).total() - tasks.size(), "had expired");
+    complain(counts.total() - tasks.size(), "had expired");
+    if (!JobText.gaps(counts).isEmpty()) {
+      complain("the job is not whole: " + JobText.gaps(counts));
+    }
     complain(unfinished, "had not finished; --follow waits for them");
     complain(unsuccessful, "did not succeed; `allot job tasks` shows why");
     return whole ? OK : FAILED;
+  }
+
+  private static boolean awaitsTasks(Job counts) {
+    return !counts.state().ended() && !JobText.gaps(counts).isEmpty();
   }
 
   /** Puts each task that {@code allot job rerun} made in the place of the one that it repeats. */
@@ -93,17 +111,27 @@ final class JobLogsCommand extends Subcommand {
             places.put(task.id(), place);
           }
         });
-    String rerun = Rerun.nameAfter(name);
+    String rerun = Reruns.nameAfter(name);
     if (places.isEmpty()
         || TaskRules.nameProblem("job", rerun) != null
         || client.jobs(lane, rerun).isEmpty()) {
       return;
     }
-    err().println("What did not succeed was run again, as " + Text.printable(rerun) + ".");
+    Map<ItemOrder, Listed> repeats = new HashMap<>();
     client
         .tasks(TaskQuery.ALL.inLane(lane).ofJob(rerun))
-        .filter(task -> places.containsKey(Rerun.repeatedBy(task)))
-        .forEach(task -> tasks.put(places.get(Rerun.repeatedBy(task)), keep(task)));
+        .forEach(
+            task -> {
+              ItemOrder place = places.get(Reruns.repeatedBy(task.job(), task.key()));
+              if (place != null) {
+                repeats.put(place, keep(task));
+              }
+            });
+    if (repeats.isEmpty()) {
+      return;
+    }
+    err().println("What did not succeed was run again, as " + Text.printable(rerun) + ".");
+    tasks.putAll(repeats);
     takeFromRerun(client, lane, rerun, tasks);
   }
 
@@ -152,8 +180,12 @@ final class JobLogsCommand extends Subcommand {
 
   private void complain(long tasks, String what) {
     if (tasks > 0) {
-      whole = false;
-      err().println("allot: " + Text.count(tasks, "task") + " " + what);
+      complain(Text.count(tasks, "task") + " " + what);
     }
+  }
+
+  private void complain(String message) {
+    whole = false;
+    err().println("allot: " + message);
   }
 }

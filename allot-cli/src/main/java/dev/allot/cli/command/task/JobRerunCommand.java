@@ -4,6 +4,8 @@ import static java.util.Objects.requireNonNullElse;
 
 import dev.allot.api.Job;
 import dev.allot.api.Task;
+import dev.allot.api.TaskQuery;
+import dev.allot.cli.command.CommandException;
 import dev.allot.cli.command.ConnectionOptions;
 import dev.allot.cli.command.Subcommand;
 import dev.allot.cli.job.JobSender;
@@ -11,11 +13,15 @@ import dev.allot.cli.job.JobWatcher;
 import dev.allot.cli.job.Rerun;
 import dev.allot.cli.job.SentJob;
 import dev.allot.cli.output.JobText;
+import dev.allot.cli.output.Text;
 import dev.allot.client.AllotClient;
+import dev.allot.task.Reruns;
 import java.io.IOException;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -62,15 +68,72 @@ final class JobRerunCommand extends Subcommand {
     AllotClient client = connection.open(host());
     List<Job> parts = job.partsToChange(client);
     Job counts = JobWatcher.sum(parts);
-    if (states.stream().allMatch(state -> counts.count(state) == 0)) {
+    checkEnded(counts);
+    long wanted = states.stream().mapToLong(counts::count).sum();
+    if (wanted == 0) {
       err().println("Nothing to run again: " + JobText.summary(counts) + ".");
-      return OK;
+      return !wait || counts.state() == Job.State.SUCCEEDED ? OK : FAILED;
     }
-    String name = requireNonNullElse(newName, Rerun.nameAfter(job.name));
+    String name = requireNonNullElse(newName, Reruns.nameAfter(job.name));
     // Naming the lane spares the pool a reading of every other lane's results.
     String lane = parts.size() == 1 ? parts.getFirst().lane() : job.lane;
+    checkKept(client, lane, wanted);
+    if (newName == null) {
+      checkFree(client, lane, name);
+    }
+    long others = counts.total() - counts.succeeded() - wanted;
+    if (others > 0) {
+      err()
+          .println(
+              "allot: this leaves out %s that did not succeed; --state failed,cancelled,lost takes all"
+                  .formatted(Text.count(others, "task")));
+    }
     var source = new Rerun(() -> client.finished(lane, job.name), states, name, after);
     SentJob sent = JobSender.send(client, source, name, err());
     return sent.report(client, wait, out(), err()) ? OK : FAILED;
+  }
+
+  /** A rerun stands for the job, so it must not miss a failure that is still to come. */
+  private static void checkEnded(Job counts) {
+    if (counts.unfinished() > 0) {
+      throw new CommandException(
+          "the job has not ended (%s); wait for it with `allot job wait`, or cancel it"
+              .formatted(JobText.summary(counts)));
+    }
+    if (!JobText.gaps(counts).isEmpty()) {
+      throw new CommandException(
+          "the job is not whole (%s); send it again under its name first"
+              .formatted(JobText.summary(counts)));
+    }
+  }
+
+  private void checkKept(AllotClient client, @Nullable String lane, long wanted) {
+    long kept =
+        client.finished(lane, job.name).filter(task -> states.contains(task.state())).count();
+    if (kept < wanted) {
+      throw new CommandException(
+          "%s of the %s to run again had expired, so nothing was sent; submit the work under a new name"
+              .formatted(Text.count(wanted - kept), Text.count(wanted, "task")));
+    }
+  }
+
+  /** An earlier job of this name may have expired, and its rerun not yet. */
+  private void checkFree(AllotClient client, @Nullable String lane, String rerun) {
+    if (client.jobs(lane, rerun).isEmpty()) {
+      return;
+    }
+    Set<String> unsuccessful =
+        client
+            .finished(lane, job.name)
+            .filter(task -> task.state() != Task.State.SUCCEEDED)
+            .map(Task::id)
+            .collect(Collectors.toCollection(HashSet::new));
+    if (!client
+        .tasks(TaskQuery.ALL.inLane(lane).ofJob(rerun))
+        .allMatch(task -> unsuccessful.contains(Reruns.repeatedBy(task.job(), task.key())))) {
+      throw new CommandException(
+          "the job '%s' has other tasks, perhaps of an earlier '%s'; give another name with --as"
+              .formatted(rerun, job.name));
+    }
   }
 }

@@ -1,0 +1,69 @@
+package dev.allot.gateway.job;
+
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Multimaps;
+import dev.allot.api.Job;
+import dev.allot.shard.job.JobPart;
+import dev.allot.shard.job.JobProgress;
+import dev.allot.task.Reruns;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** Adds up the shards' parts of jobs, and judges each job with its other lanes and its reruns. */
+final class JobSums {
+  private final Map<String, JobPart> byName = new TreeMap<>();
+
+  void add(JobPart part) {
+    byName.merge(nameOf(part.counts().lane(), part.counts().job()), part, JobPart::plus);
+  }
+
+  /** Whether the job's state in this lane depends on a rerun. */
+  boolean needsRerun(String lane, String job) {
+    JobPart part = byName.get(nameOf(lane, job));
+    return part != null && part.progress().needsRerun();
+  }
+
+  /** One job, or all if it is null. {@code scope} is the lane or group that was asked about. */
+  List<Job> jobs(String scope, @Nullable String job) {
+    ListMultimap<String, JobPart> spanning =
+        Multimaps.index(
+            byName.values().stream().filter(part -> part.progress().spansLanes()).toList(),
+            part -> part.counts().job());
+    return byName.values().stream()
+        .filter(part -> job == null || job.equals(part.counts().job()))
+        .<Job>mapMulti(
+            (part, jobs) -> {
+              List<JobPart> whole =
+                  part.progress().spansLanes() ? spanning.get(part.counts().job()) : List.of(part);
+              // The shards drop an expired job one by one, so what is left of it may not be whole.
+              if (whole.stream().anyMatch(each -> each.progress().remains().kept())) {
+                int lacking = Math.max(0, part.progress().notes().lanes() - whole.size());
+                jobs.accept(judge(part, scope.equals(part.counts().lane()) ? 0 : lacking));
+              }
+            })
+        .toList();
+  }
+
+  private Job judge(JobPart part, int missingLanes) {
+    JobPart rerun = missingLanes > 0 ? null : rerunOf(part);
+    if (rerun == null) {
+      return part.toJob(part.progress().state(missingLanes > 0), missingLanes, null);
+    }
+    return part.toJob(judge(rerun, 0).state(), 0, rerun.counts().job());
+  }
+
+  private @Nullable JobPart rerunOf(JobPart part) {
+    JobProgress progress = part.progress();
+    JobPart next =
+        progress.needsRerun()
+            ? byName.get(nameOf(part.counts().lane(), Reruns.nameAfter(part.counts().job())))
+            : null;
+    return next != null && progress.isRerunBy(next.progress()) ? next : null;
+  }
+
+  private static String nameOf(String lane, String job) {
+    return lane + " " + job;
+  }
+}
