@@ -4,7 +4,6 @@ from blackbox.checks.replies import HTTP_OF_STATUS
 from blackbox.history import History
 from blackbox.record import AUDITOR, Call, Effect, Event, Json, LoggedStart, Mark, Pause, Speed
 from blackbox.tasks import exit_code_of
-from blackbox.timing import DAY_S
 
 TREE = {"lanes": {"a": {"weight": 1}, "b": {"weight": 1, "cap": 1, "time_limit": "120s"}}}
 HOSTS = {"10.0.0.1:7400": "peer1", "10.0.0.2:7400": "peer2"}
@@ -128,10 +127,9 @@ class Sample:
         self.call(end, f"GET /v1/tasks/{id}", self.feed[-1])
         return self.feed[-1]
 
-    def age(self, days: int) -> None:
-        """Days pass at 10 s, after which lane `a` may forget task 1."""
-        self.mark("clock", 10, host="peer1", ahead_s=days * DAY_S, timers=True)
-        self.mark("aged", 30, lanes=["a"])
+    def age(self, kept_s: int) -> None:
+        """Task 1 ended in the first 5 s, and lane `a` keeps it for so long."""
+        self.mark("aged", 5, lanes=["a"], since=0, kept_s=kept_s)
         self.run(9, "b", 40, 41)
 
     def audit(self, at: float, actor: str = "auditor", **changes: Json) -> None:

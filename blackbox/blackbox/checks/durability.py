@@ -4,11 +4,12 @@ from collections import Counter
 from collections.abc import Iterator
 
 from blackbox.history import History
-from blackbox.timing import DAY_S
+from blackbox.record import Mark
 
 # Until a peer has noticed that it is cut off, it may answer `unknown` in place of `refused`.
 NOTICE_S = 5.0
-KEPT_DAYS = 7
+# The most that a pause, or a leap of its timers, ages a shard.
+LONGEST_TICK_S = 1.0
 
 
 def accepted_gets_result(history: History) -> Iterator[str]:
@@ -68,25 +69,39 @@ def no_false_not_found(history: History) -> Iterator[str]:
 
 
 def expiry_is_on_time(history: History) -> Iterator[str]:
-    """An `aged` lane's tasks ended on day 0. They are kept for 7 days, and never run again."""
+    """An `aged` lane's tasks are kept for as long as the mark says, and never run again."""
+    for mark in history.marks("aged"):
+        yield from _expiry_is_on_time(history, mark)
 
-    def day(at: float) -> float:
-        leaps = (mark.data["ahead_s"] for mark in history.marks("clock") if mark.at < at)
-        return float(max(leaps, default=0)) / DAY_S
 
-    lanes = {lane for mark in history.marks("aged") for lane in mark.data["lanes"]}
+def _expiry_is_on_time(history: History, aged: Mark) -> Iterator[str]:
+    """The tasks ended between the mark's `since` and its own time."""
+    lanes, kept_s = aged.data["lanes"], aged.data["kept_s"]
+
+    def spent_s(kind: str, until: float) -> float:
+        spans = (min(mark.at, until) - mark.data["since"] for mark in history.marks(kind))
+        return float(sum(max(0.0, span) for span in spans))
+
+    def too_early(at: float) -> bool:
+        most_s = at - aged.data["since"] - spent_s("stood-still", at)
+        gaps = sum(mark.data["since"] < at for mark in history.marks("disturbed"))
+        return bool(most_s + gaps * LONGEST_TICK_S < kept_s)
+
+    def too_late(at: float) -> bool:
+        return bool(at - aged.at - spent_s("disturbed", at) > kept_s * 8 / 7)
+
     ids = set()
     for first, *again in history.submissions.values():
         if first.request["lane"] in lanes:
             ids.add(first.id)
             for repeat in again:
-                if repeat.status == "accepted" and day(repeat.call.answered) < KEPT_DAYS:
+                if repeat.status == "accepted" and too_early(repeat.call.answered):
                     yield f"{history.cite(repeat.call)} had forgotten the key of task {first.id}"
     for call in history.calls:
         if call.method == "GET" and call.path.removeprefix("/v1/tasks/") in ids:
-            early = call.status == 404 and day(call.answered) < KEPT_DAYS
-            if early or (call.status == 200 and day(call.sent) > KEPT_DAYS + 1):
-                yield f"{history.cite(call)} gave {call.status} on day {day(call.sent):.0f}"
+            early = call.status == 404 and too_early(call.answered)
+            if early or (call.status == 200 and too_late(call.sent)):
+                yield f"{history.cite(call)} gave {call.status} after {call.sent - aged.at:.0f} s"
     for id, count in Counter(e.id for e in history.effects if e.phase == "start").items():
         if id in ids and count > 1:
             yield f"task {id} started {count} times"

@@ -2,12 +2,13 @@
 
 from blackbox.rig.clock import Clock
 from blackbox.scenarios.stage import Stage, scenario
-from blackbox.timing import DAY_S
+from blackbox.timing import DAY_S, now
 from blackbox.tree import with_settings
 
 AGEING_TREE = {
     "lanes": {"old": {"weight": 1}, "held": {"weight": 1, "paused": True}, "new": {"weight": 1}}
 }
+KEPT_S = 70
 JUMPS_S = [-400 * DAY_S, -3600, -5, 5, 3600, 30 * DAY_S]
 
 
@@ -40,32 +41,49 @@ def wrong_timers(stage: Stage) -> None:
 
 @scenario(peers=4, tree=AGEING_TREE)
 def expiry(stage: Stage) -> None:
-    """Nine days pass, with a crash. Results go after seven; a task that waits does not."""
+    """Results go when their retention is over, and not for a leap of days, a crash or a pause."""
     clocks = [Clock(peer, stage.recorder, timers_too=True) for peer in stage.pool.peers]
     stage.found()
+    stage.apply(AGEING_TREE | {"retention": f"{KEPT_S}s"})
     first_cursor = stage.ask("GET", "/v1/results", lane="old").reply["next"]
     stage.store([stage.tasks.command("held", 10) for _ in range(10)])
     requests = [stage.tasks.command("old", 10) for _ in range(20)]
+    began = now()
     ids = stage.store(requests)
     stage.finish(ids)
-    for day in range(1, 10):
+    stage.recorder.mark("aged", lanes=["old"], since=began, kept_s=KEPT_S)
+
+    def leap() -> None:
         for clock in clocks:
-            clock.set(day * DAY_S)
+            clock.set(9 * DAY_S)
         stage.wait(2.5)
-        if day == 3:
-            stage.pool.kill(*stage.pick(1))
+
+    def stand_still() -> None:
+        for peer in stage.pool.peers:
+            peer.pause()
+        since = now()
+        stage.wait(KEPT_S / 2)
+        stage.recorder.mark("stood-still", since=since)
+
+    faults = {1: leap, 3: lambda: stage.pool.kill(*stage.pick(1)), 4: stand_still}
+    for step in range(1, 10):
+        if step in faults:
+            since = now()
+            faults[step]()
             stage.pool.heal()
-        if day == 6:
+            stage.recorder.mark("disturbed", since=since)
+        if step == 5:
             stage.store(requests)
-        for id in ids:
-            stage.ask("GET", f"/v1/tasks/{id}")
-    stage.recorder.mark("aged", lanes=["old"])
+        for _ in range(4):
+            stage.wait(KEPT_S / 28)
+            for id in ids:
+                stage.ask("GET", f"/v1/tasks/{id}")
     stale = stage.ask("GET", "/v1/results", lane="old", after=first_cursor)
     stage.require("expiry", stale.status == 410, f"an old cursor gets 410: {stale.reply}")
     again = stage.ask("POST", "/v1/tasks", {"tasks": requests[:1]}).reply["tasks"][0]
     stage.require("expiry", again["status"] == "accepted", f"an old key is free again: {again}")
     stage.load.forget(["old"])
-    stage.apply(with_settings(AGEING_TREE, "held", paused=False))
+    stage.apply(with_settings(AGEING_TREE, "held", paused=False) | {"retention": "7d"})
     stage.load.mix(["new"])
     stage.pool.kill(*stage.pool.peers)
     stage.pool.heal()

@@ -43,31 +43,39 @@ def stored_and_not_found(s: Sample) -> None:
 
 @breaks("expiry_is_on_time")
 def result_goes_early(s: Sample) -> None:
-    s.age(6)
+    s.age(21)
+    s.fail(20, "GET /v1/tasks/t1", 404)
+
+
+@breaks("expiry_is_on_time")
+def result_goes_for_a_pause(s: Sample) -> None:
+    s.age(15)
+    s.mark("stood-still", 16, since=8)
+    s.mark("disturbed", 17, since=8)
     s.fail(20, "GET /v1/tasks/t1", 404)
 
 
 @breaks("expiry_is_on_time")
 def key_goes_early(s: Sample) -> None:
-    s.age(6)
+    s.age(21)
     s.submit(20, request(1), "accepted", "t5")
 
 
 @breaks("expiry_is_on_time")
 def result_stays_for_good(s: Sample) -> None:
-    s.age(9)
+    s.age(13)
     s.call(20, "GET /v1/tasks/t1", s.task)
 
 
 @breaks("expiry_is_on_time")
 def expired_task_runs_again(s: Sample) -> None:
-    s.age(9)
+    s.age(13)
     s.effect("start", 1, 1, "peer1", 20)
 
 
 @allowed
 def result_goes_in_time(s: Sample) -> None:
-    s.age(7)
+    s.age(20)
     s.fail(20, "GET /v1/tasks/t1", 404)
 
 

@@ -47,8 +47,9 @@ import org.jspecify.annotations.Nullable;
  * atomic batch; whatever tells the world of them waits until that batch is on three disks.
  */
 public final class Shard {
-  /** An idle shard still saves its age this often, or restarts would put off expiry for good. */
-  private static final long SAVE_AGE_MS = 600_000;
+  // An idle shard still saves its age now and then, or restarts would put off expiry for good.
+  private static final long LONGEST_UNSAVED_MS = 600_000;
+  private static final int SAVES_PER_RETENTION = 20;
 
   private final int id;
   private final Context context;
@@ -72,7 +73,7 @@ public final class Shard {
   private final ShardMetrics metrics;
   private final AwaitedJobs awaited;
   private final PermitIssuer issuer;
-  private long tickedAtMs;
+  private final Ageing ageing;
   private long sampledAtAgeMs;
   private long savedAtAgeMs;
   private long savedFirstBlock;
@@ -109,7 +110,7 @@ public final class Shard {
     metrics = new ShardMetrics(state, this::writable, loop);
     awaited = new AwaitedJobs(state, batch, jobs, loop);
     issuer = new PermitIssuer(batch, loop);
-    tickedAtMs = loop.nowMs();
+    ageing = new Ageing(state, batch, log, loop);
     sampledAtAgeMs = state.ageMs;
     savedAtAgeMs = state.ageMs;
     // If the disk failed under the reading, this state is not the shard's, and it closes first.
@@ -277,14 +278,12 @@ public final class Shard {
   }
 
   private void doChores() {
-    long elapsedMs = loop.nowMs() - tickedAtMs;
-    tickedAtMs += elapsedMs;
-    state.ageMs += elapsedMs;
+    long retentionMs = router.view().charter().retentionMs();
+    ageing.tick(retentionMs);
     flush();
     // A deletion takes room before it gives any back, and the reserve is for cancels.
     boolean roomForChores = log.room().atLeast(Room.SHORT);
     if (roomForChores) {
-      long retentionMs = router.view().charter().retentionMs();
       charges.sweep();
       history.expire(loop.wallMs(), retentionMs);
       if (!batch.withheld()) {
@@ -307,7 +306,7 @@ public final class Shard {
     state.limits.tick();
     issuer.tick();
     backlog.shelveIdleQueues();
-    if (ageUnsaved()) {
+    if (roomForChores && ageUnsaved()) {
       batch.use();
     }
   }
@@ -337,6 +336,8 @@ public final class Shard {
   }
 
   private boolean ageUnsaved() {
-    return state.firstBlock < state.nextBlock && state.ageMs - savedAtAgeMs > SAVE_AGE_MS;
+    long everyMs =
+        Math.min(LONGEST_UNSAVED_MS, router.view().charter().retentionMs() / SAVES_PER_RETENTION);
+    return state.firstBlock < state.nextBlock && state.ageMs - savedAtAgeMs > everyMs;
   }
 }

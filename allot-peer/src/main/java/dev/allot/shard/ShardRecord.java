@@ -8,6 +8,7 @@ import dev.allot.shard.claim.Claim;
 import dev.allot.shard.store.QueueRow;
 import dev.allot.task.TaskRef;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One journal entry: the new value of everything that changed. A snapshot has the same shape and
@@ -17,6 +18,8 @@ import java.util.List;
  * @param fencedEpoch peers that this view lacks hold no claims
  * @param retiredLanes lanes whose accounts were folded away before these changes. Such an entry is
  *     stored as a snapshot.
+ * @param upgradedAtAgeMs its age when it was first opened in data format 4, before which rows of
+ *     usage and charges bear no age
  */
 public record ShardRecord(
     long sequence,
@@ -32,7 +35,8 @@ public record ShardRecord(
     List<TaskRef> closedClaims,
     List<LanePartRow> laneParts,
     List<Book> books,
-    List<Integer> retiredLanes) {
+    List<Integer> retiredLanes,
+    @Nullable Long upgradedAtAgeMs) {
 
   /** Data format 1 has no retired lanes. */
   public ShardRecord {
@@ -54,7 +58,8 @@ public record ShardRecord(
         closedClaims,
         laneParts,
         books,
-        retiredLanes);
+        retiredLanes,
+        upgradedAtAgeMs);
   }
 
   /**

@@ -1,6 +1,7 @@
 package dev.allot.shard;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import dev.allot.env.Loop;
 import dev.allot.env.PeerId;
@@ -51,6 +52,7 @@ public final class ShardState {
 
   public LaneTree lanes;
   public long ageMs;
+  private long upgradedAtAgeMs;
   public long fencedEpoch;
   public long nextClaim;
   public long nextQueue;
@@ -102,6 +104,11 @@ public final class ShardState {
             .silence(claim.number(), !answers.test(claim.worker()));
       }
     }
+  }
+
+  /** How long the shard has at least been served since it wrote a row that bears this age. */
+  public long servedSinceMs(@Nullable Long writtenAtAgeMs) {
+    return ageMs - requireNonNullElse(writtenAtAgeMs, upgradedAtAgeMs);
   }
 
   public LanePart lanePart(int lane) {
@@ -271,7 +278,8 @@ public final class ShardState {
         closed,
         someLaneParts.stream().map(LanePart::row).toList(),
         counters,
-        List.copyOf(retiredLanes));
+        List.copyOf(retiredLanes),
+        upgradedAtAgeMs);
   }
 
   private void count(TaskQueue queue, Claim claim, int sign) {
@@ -307,6 +315,7 @@ public final class ShardState {
         lanePart(row.lane()).dueMs = (double) row.dueMs();
       }
       ageMs = entry.ageMs();
+      upgradedAtAgeMs = requireNonNullElse(entry.upgradedAtAgeMs(), ageMs);
       fencedEpoch = entry.fencedEpoch();
       nextClaim = entry.nextClaim();
       nextQueue = entry.nextQueue();

@@ -29,6 +29,9 @@ public final class ChargeHistory {
   /** A month is kept until its first day is older than this. */
   public static final int KEEP_DAYS = 400;
 
+  /** By then a month's last day is at least this old. */
+  private static final int LEAST_KEEP_DAYS = KEEP_DAYS - 31;
+
   /** The rest leaves room for clocks that differ. */
   private static final int MERGE_AFTER_DAYS = DAYS_APART + 2;
 
@@ -129,28 +132,29 @@ public final class ChargeHistory {
   }
 
   /**
-   * One step of merging and deleting. Call it with an empty batch, as it scans. The shard must have
-   * been served for as long as it takes, so that no jump of a clock loses a young pool's rows.
+   * One step of merging and deleting. Call it with an empty batch, as it scans. A row must be old
+   * both by the date and by the shard's age, so that no wrong date loses or moves it.
    */
   public void sweep() {
     // A reading could miss a row that moved behind it.
-    if (state.ageMs < Math.max(nextSweepAgeMs, MERGE_AFTER_DAYS * DAY_MS) || !readings.isEmpty()) {
+    if (state.ageMs < Math.max(nextSweepAgeMs, DAYS_APART * DAY_MS) || !readings.isEmpty()) {
       return;
     }
     long today = loop.wallMs() / DAY_MS;
-    long keptFrom = state.ageMs < KEEP_DAYS * DAY_MS ? 0 : today - KEEP_DAYS;
     List<Store.Row> rows =
         batch.scan(
             sweepFrom, RowKeys.charges(today - MERGE_AFTER_DAYS, 0), ROWS_PER_STEP, BYTES_PER_STEP);
     for (Store.Row row : rows) {
       long day = RowKeys.dayOfCharges(row.key());
-      if (firstOfMonth(day) < keptFrom) {
+      LaneCharges ofDay = Codec.PLAIN.decode(row.value(), LaneCharges.class);
+      long servedMs = state.servedSinceMs(ofDay.writtenAtAgeMs());
+      if (firstOfMonth(day) < today - KEEP_DAYS && servedMs >= LEAST_KEEP_DAYS * DAY_MS) {
         batch.delete(row);
-      } else if (firstOfMonth(day) != day) {
-        LaneCharges ofDay = Codec.PLAIN.decode(row.value(), LaneCharges.class);
+      } else if (firstOfMonth(day) != day && servedMs >= DAYS_APART * DAY_MS) {
         byte[] key = RowKeys.charges(firstOfMonth(day), ofDay.serial());
         LaneCharges ofMonth = batch.get(key, LaneCharges.class);
-        batch.put(key, ofMonth == null ? ofDay : ofMonth.plus(ofDay.entries()));
+        batch.put(
+            key, ofMonth == null ? ofDay : ofMonth.plus(ofDay.entries(), state.ageMs - servedMs));
         batch.delete(row);
       }
     }

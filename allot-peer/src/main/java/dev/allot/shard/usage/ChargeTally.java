@@ -88,7 +88,9 @@ public final class ChargeTally {
           LaneCharges none = LaneCharges.none(state.lanes, place.lane());
           byte[] key = RowKeys.charges(place.day(), none.serial());
           batch.put(
-              key, requireNonNullElse(batch.get(key, LaneCharges.class), none).plus(sums.values()));
+              key,
+              requireNonNullElse(batch.get(key, LaneCharges.class), none)
+                  .plus(sums.values(), state.ageMs));
         });
     batch.put(RowKeys.chargesMark(), new Mark(nextBlock));
     anyStored = true;

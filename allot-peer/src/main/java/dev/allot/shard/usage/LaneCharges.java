@@ -1,5 +1,7 @@
 package dev.allot.shard.usage;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.allot.lane.Lane;
 import dev.allot.lane.LaneTree;
 import java.util.ArrayList;
@@ -7,6 +9,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a lane's tasks on one shard were charged in a day or a month, by job and submitter.
@@ -16,8 +19,11 @@ import java.util.Map;
  * the entry for no job. So a job with over a hundredth of the total always has an entry.
  *
  * @param lineage the serials of the lanes from the top level down to this one, as it may die first
+ * @param writtenAtAgeMs the shard's age when the latest of them was added; null before data format
+ *     4
  */
-public record LaneCharges(int lane, String path, List<Long> lineage, List<Entry> entries) {
+public record LaneCharges(
+    int lane, String path, List<Long> lineage, List<Entry> entries, @Nullable Long writtenAtAgeMs) {
   static final int MAX_JOBS = 100;
 
   /** An empty job is none, and an empty submitter is not known. */
@@ -41,14 +47,14 @@ public record LaneCharges(int lane, String path, List<Long> lineage, List<Entry>
 
   static LaneCharges none(LaneTree lanes, int lane) {
     List<Long> lineage = lanes.lineage(lane).stream().map(Lane::serial).toList();
-    return new LaneCharges(lane, lanes.get(lane).sentTo(), lineage, List.of());
+    return new LaneCharges(lane, lanes.get(lane).sentTo(), lineage, List.of(), null);
   }
 
   long serial() {
     return lineage.getLast();
   }
 
-  LaneCharges plus(Iterable<Entry> more) {
+  LaneCharges plus(Iterable<Entry> more, long addedAtAgeMs) {
     Map<Payer, Entry> sums = new LinkedHashMap<>();
     entries.forEach(entry -> sums.put(entry.payer(), entry));
     List<Entry> named = entries.stream().filter(Entry::named).toList();
@@ -67,7 +73,8 @@ public record LaneCharges(int lane, String path, List<Long> lineage, List<Entry>
       sums.merge(
           rest, new Entry(rest, small.tasks(), small.chargedMs(), small.cpuMs(), 0), Entry::plus);
     }
-    return new LaneCharges(lane, path, lineage, List.copyOf(sums.values()));
+    long ageMs = Math.max(addedAtAgeMs, requireNonNullElse(writtenAtAgeMs, 0L));
+    return new LaneCharges(lane, path, lineage, List.copyOf(sums.values()), ageMs);
   }
 
   /** Its path now. A lane that has died is marked, as another may have its name. */

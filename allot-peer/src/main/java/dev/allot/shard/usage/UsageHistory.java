@@ -39,7 +39,7 @@ public final class UsageHistory {
     UsageSample present = present();
     lastSampleWallMs = wallMs;
     if (!present.equals(lastSample)) {
-      batch.put(RowKeys.usage(wallMs), lastSample);
+      batch.put(RowKeys.usage(wallMs), new UsageSample(lastSample.lanes(), state.ageMs));
       lastSample = present;
     }
   }
@@ -73,7 +73,10 @@ public final class UsageHistory {
     return Codec.PLAIN.decode(row.value(), UsageSample.class);
   }
 
-  /** Deletes a bounded number of old samples. Call it with an empty batch, as it scans. */
+  /**
+   * Deletes a bounded number of samples that are old both by the date and by the shard's age. Call
+   * it with an empty batch, as it scans.
+   */
   public void expire(long wallMs, long retentionMs) {
     long keepMs = Math.max(retentionMs, LEAST_KEEP_MS);
     if (state.ageMs >= keepMs && state.ageMs >= nextExpiryAgeMs) {
@@ -81,6 +84,8 @@ public final class UsageHistory {
       batch
           .scan(
               RowKeys.usage(0), RowKeys.usage(wallMs - keepMs), MAX_ROWS_EXPIRED, MAX_BYTES_EXPIRED)
+          .stream()
+          .filter(row -> state.servedSinceMs(sampleIn(row).storedAtAgeMs()) >= keepMs)
           .forEach(batch::delete);
     }
   }

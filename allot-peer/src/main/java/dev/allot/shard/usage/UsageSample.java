@@ -3,9 +3,18 @@ package dev.allot.shard.usage;
 import com.google.common.collect.Maps;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
-/** Each lane's cumulative due and service on one shard, at one moment. */
-public record UsageSample(List<Total> lanes) {
+/**
+ * Each lane's cumulative due and service on one shard, at one moment.
+ *
+ * @param storedAtAgeMs the shard's age; null unless it is stored, and before data format 4
+ */
+public record UsageSample(List<Total> lanes, @Nullable Long storedAtAgeMs) {
+  UsageSample(List<Total> lanes) {
+    this(lanes, null);
+  }
+
   /** Slot-milliseconds since the lane first used the shard. It goes by its serial, not its id. */
   public record Total(long lane, long dueMs, long serviceMs) {}
 

@@ -68,6 +68,20 @@ class ChargeHistoryTest {
   }
 
   @Test
+  void aWrongDateNeitherDeletesNorMergesTheChargesOfAnOldShard() {
+    IntStream.range(0, 450).forEach(this::passADay);
+    List<Charges.Row> year = read(Charges.By.LANE, ChargeHistory.firstOfMonth(450 - 330), 450);
+    List<Charges.Row> yesterday = read(Charges.By.LANE, 449, 450);
+
+    loop.runForMs(730 * DAY_MS);
+    state.ageMs += DAY_MS;
+    sweep();
+
+    assertThat(read(Charges.By.LANE, ChargeHistory.firstOfMonth(450 - 330), 450)).isEqualTo(year);
+    assertThat(read(Charges.By.LANE, 449, 450)).isNotEmpty().isEqualTo(yesterday);
+  }
+
+  @Test
   void aLongJobThatComesInSmallPartsGetsAnEntryInAFullRow() {
     record(
         IntStream.range(0, LaneCharges.MAX_JOBS)
@@ -83,13 +97,13 @@ class ChargeHistoryTest {
 
   @Test
   void aNewLaneOfTheSameNameDoesNotSeeADeadOnesCharges() {
-    LaneCharges dead = new LaneCharges(lane, "a", List.of(77L), List.of());
+    LaneCharges dead = new LaneCharges(lane, "a", List.of(77L), List.of(), null);
 
     assertThat(dead.within(lanes, "a")).isFalse();
     assertThat(dead.within(lanes, "")).isTrue();
     assertThat(dead.pathIn(lanes)).isEqualTo("a~77");
     assertThat(
-            new LaneCharges(9, "a/x", List.of(lanes.get(lane).serial(), 77L), List.of())
+            new LaneCharges(9, "a/x", List.of(lanes.get(lane).serial(), 77L), List.of(), null)
                 .within(lanes, "a"))
         .isTrue();
   }
@@ -100,6 +114,10 @@ class ChargeHistoryTest {
     record(tasks);
     loop.runForMs(DAY_MS);
     state.ageMs += DAY_MS;
+    sweep();
+  }
+
+  private void sweep() {
     for (int tick = 0; tick < 10; tick++) {
       history.sweep();
       batch.append();

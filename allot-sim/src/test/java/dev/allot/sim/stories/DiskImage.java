@@ -2,14 +2,17 @@ package dev.allot.sim.stories;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.allot.codec.Codec;
 import dev.allot.env.Address;
 import dev.allot.env.Envelope;
 import dev.allot.env.Environment;
 import dev.allot.env.Mutation;
 import dev.allot.env.Network;
 import dev.allot.env.Store;
+import dev.allot.shard.ShardRecord;
 import dev.allot.testkit.Machine;
 import dev.allot.testkit.World;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
@@ -18,6 +21,8 @@ import java.util.TreeMap;
 
 /** The state files and rows of one stopped peer. Row keys are in hex. */
 record DiskImage(SortedMap<String, byte[]> files, SortedMap<String, byte[]> rows) {
+  private static final int SHARD_DIGITS = 4;
+  private static final String JOURNAL = "4a";
   private static final List<String> FILES = List.of("membership", "view");
 
   static DiskImage of(Machine machine) {
@@ -29,6 +34,17 @@ record DiskImage(SortedMap<String, byte[]> files, SortedMap<String, byte[]> rows
     FILES.forEach(name -> image.files.put(name, requireNonNull(disk.stateFile().read(name))));
     machine.crash();
     return image;
+  }
+
+  /** Changes the rows so that each shard has been served for this much longer. */
+  void age(Duration time) {
+    rows.replaceAll((key, row) -> key.startsWith(JOURNAL, SHARD_DIGITS) ? aged(row, time) : row);
+  }
+
+  private static byte[] aged(byte[] entry, Duration time) {
+    Object[] components = Codec.PLAIN.decode(entry, Object[].class);
+    components[1] = Codec.PLAIN.decode(entry, ShardRecord.class).ageMs() + time.toMillis();
+    return Codec.PLAIN.encode(components);
   }
 
   void writeTo(Machine machine, World world) {

@@ -35,6 +35,7 @@ class ExpiryStoriesTest {
   private static final TaskRequest KEYED = TaskRequest.sleep("a", "once", 10);
 
   private final Stage stage = new Stage(4, Map.of("a", lane(1)), peers(3, 8));
+  private List<String> finished = List.of();
 
   @Test
   void resultsAndKeysExpireAndNothingRunsAgain() {
@@ -45,11 +46,11 @@ class ExpiryStoriesTest {
     stage.world.runForMs(5_000);
     String caughtUp = page(early).next();
 
-    age(KEPT.minus(MARGIN));
+    stage.age(KEPT.minus(MARGIN));
     assertThat(page(early).tasks()).hasSize(201);
     assertThat(resend().status()).isEqualTo(Submission.Status.DUPLICATE);
 
-    age(MARGIN);
+    stage.age(MARGIN);
     restartAll();
     assertFails(() -> stage.task(id), ApiError.Code.NOT_FOUND);
     assertFails(() -> page(early), ApiError.Code.CURSOR_EXPIRED);
@@ -74,13 +75,58 @@ class ExpiryStoriesTest {
   }
 
   @Test
+  void anOutageAgesNothing() {
+    finishUnderAShortRetention();
+    stage.pool.host(2).machine().crash();
+    stage.world.runForMs(300_000);
+    stage.pool.start(stage.pool.host(2));
+
+    assertKeptForTheRestOfTheRetentionOnly();
+  }
+
+  @Test
+  void aSplitThatLeavesEveryOwnerAloneAgesNothing() {
+    finishUnderAShortRetention();
+    stage.world.machines().forEach(machine -> stage.world.network().split(List.of(machine)));
+    stage.world.runForMs(300_000);
+    stage.world.network().heal();
+
+    assertKeptForTheRestOfTheRetentionOnly();
+  }
+
+  /** To a peer, a jump of its monotonic clock looks the same. */
+  @Test
+  void aPauseAgesNothing() {
+    finishUnderAShortRetention();
+    stage.world.machines().forEach(Machine::pause);
+    stage.world.runForMs(KEPT.toMillis());
+    stage.world.machines().forEach(Machine::resume);
+
+    assertKeptForTheRestOfTheRetentionOnly();
+  }
+
+  @Test
+  void aJumpOfEveryClockDeletesNoUsageOfAnOldPool() {
+    stage.submit(40, sleep("a", 10));
+    stage.world.runForMs(20_000);
+    stage.age(KEPT.plus(MARGIN));
+    stage.submit(40, sleep("a", 10));
+    stage.world.runForMs(20_000);
+
+    stage.world.machines().forEach(machine -> machine.moveWallClockMs(2 * KEPT.toMillis()));
+    stage.world.runForMs(70_000);
+
+    assertThat(kindsOfRows()).contains('U');
+  }
+
+  @Test
   void expiryLeavesOnlyTheJournalAndChargesInTheStore() {
     stage.submit(
         IntStream.range(0, 3_000).mapToObj(i -> Stage.inJob("a", "job" + i % 100)).toList());
     stage.world.runForMs(60_000);
     assertThat(kindsOfRows()).contains('K', 'Q', 'R', 'T', 'U');
 
-    age(KEPT.plus(MARGIN));
+    stage.age(KEPT.plus(MARGIN));
 
     assertThat(kindsOfRows()).containsOnly('B', 'C', 'J');
     assertThat(stage.jobs(null)).isEmpty();
@@ -111,7 +157,7 @@ class ExpiryStoriesTest {
     stage.world.runForMs(60_000);
     assertThat(rowsHolding("a-secret-key")).isPositive();
 
-    age(KEPT.plus(MARGIN));
+    stage.age(KEPT.plus(MARGIN));
     stage.world.runForMs(600_000);
 
     assertThat(rowsHolding("a-secret-key")).isZero();
@@ -128,12 +174,17 @@ class ExpiryStoriesTest {
     return machine.disk().scan(new byte[] {0, 0}, new byte[] {0, 4}).stream();
   }
 
-  /** Monotonic clocks run on through a pause, so one of the whole pool ages it with no events. */
-  private void age(Duration time) {
-    stage.world.machines().forEach(Machine::pause);
-    stage.world.runForMs(time.toMillis());
-    stage.world.machines().forEach(Machine::resume);
-    stage.world.runForMs(130_000);
+  private void finishUnderAShortRetention() {
+    stage.<Lanes>call((api, reply) -> api.setLanes(new Lanes(Map.of("a", lane(1)), "60s"), reply));
+    finished = stage.submit(40, sleep("a", 10));
+    stage.world.runForMs(5_000);
+  }
+
+  private void assertKeptForTheRestOfTheRetentionOnly() {
+    stage.world.runForMs(45_000);
+    assertThat(finished).allMatch(id -> stage.task(id).state() == Task.State.SUCCEEDED);
+    stage.world.runForMs(45_000);
+    finished.forEach(id -> assertFails(() -> stage.task(id), ApiError.Code.NOT_FOUND));
   }
 
   private void restartAll() {

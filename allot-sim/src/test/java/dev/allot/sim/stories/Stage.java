@@ -26,6 +26,7 @@ import dev.allot.testkit.Observer;
 import dev.allot.testkit.World;
 import dev.allot.view.View;
 import dev.allot.workload.format.Workload;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -133,6 +134,22 @@ final class Stage implements Observer {
     List<Submission> answers = call((api, reply) -> api.submit(tasks, reply));
     assertThat(answers).allMatch(answer -> answer.status() == Submission.Status.ACCEPTED);
     return answers.stream().map(answer -> requireNonNull(answer.id())).toList();
+  }
+
+  /**
+   * Restarts the pool as if it had been served for this long meanwhile, which is too slow to
+   * simulate. The time that it was served since its shards last wrote is lost.
+   */
+  void age(Duration time) {
+    world.machines().forEach(Machine::crash);
+    for (Machine machine : world.machines()) {
+      DiskImage disk = DiskImage.of(machine);
+      disk.age(time);
+      disk.writeTo(machine, world);
+      machine.moveWallClockMs(time.toMillis());
+    }
+    pool.hosts().forEach(pool::start);
+    world.runForMs(130_000);
   }
 
   Lanes forceLanes(Map<String, Lanes.Node> nodes) {
