@@ -1,39 +1,128 @@
 package dev.allot.cli.job;
 
 import dev.allot.api.ApiException;
+import dev.allot.api.TaskRequest;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
-/** A file whose lines are commands for bash, each of them a task. */
-final class CommandList {
-  /** An odd count of backslashes, or an operator that awaits its right side. */
-  private static final Pattern CONTINUED =
-      Pattern.compile("(?<!\\\\)(?:\\\\\\\\)*+\\\\\\z|(?<!\\\\)(?:&&|\\|)[ \\t]*\\z");
+/**
+ * A file of commands for bash, each of them a task. Bash itself says where a command ends, and what
+ * is a comment or an assignment.
+ */
+final class CommandList implements LineFile.Parser {
+  private static final Pattern ENDS_IN_BACKSLASH =
+      Pattern.compile("(?<!\\\\)(?:\\\\\\\\)*+\\\\\\z");
+  private static final Pattern IN_BACKGROUND = Pattern.compile("(?<!\\\\)&\\s*\\z");
+  private static final Pattern OPERATOR = Pattern.compile("&&|\\|\\||[;|\\n]|&(?!>)");
+  private static final Pattern ASSIGNMENT = Pattern.compile("\\w+\\+?=");
+  private static final Pattern EXIT = Pattern.compile("exit(?!\\S)");
 
-  private static final Pattern IN_BACKGROUND = Pattern.compile("(?<![\\\\&])&[ \\t]*\\z");
-  private static final Pattern ONLY_SETS_UP =
-      Pattern.compile("\\s*(?:cd\\s|export\\s|\\w+=(?=\\S*\\s*$))[^;&|(`>\\n]*");
+  /** The commands that change only the shell that runs them. */
+  private static final Pattern SETTING =
+      Pattern.compile(
+          "(?<![\\w./-])(?:cd|pushd|popd|export|declare|readonly|unset|set|shopt|umask|ulimit|source|\\.)(?![^\\s;&|])");
 
-  private CommandList() {}
+  private final BashParser bash = new BashParser();
+  private final TaskRequest template;
 
-  static boolean isComment(String line) {
-    return line.stripLeading().startsWith("#");
+  CommandList(TaskRequest template) {
+    this.template = template;
   }
 
-  /** Whether bash would read the next line as part of this one. */
-  static boolean isContinued(String line) {
-    return CONTINUED.matcher(line).find();
+  @Override
+  public boolean skips(String line) {
+    return line.isBlank() || line.stripLeading().startsWith("#");
   }
 
-  static List<String> commandOf(String line) {
-    if (ONLY_SETS_UP.matcher(line).matches()) {
+  @Override
+  public boolean joinsNext(String lines) {
+    return bash.wantsMore(lines)
+        || (ENDS_IN_BACKSLASH.matcher(lines).find() && !endsInComment(lines));
+  }
+
+  /** A command makes no file name, so there the placeholder is the task's place. */
+  @Override
+  public TaskRequest parse(String text, long number) {
+    if (!bash.parses(text)) {
+      throw ApiException.invalid("bash cannot read it: " + bash.complaintAbout(text));
+    }
+    if (onlySetsUp(text)) {
       throw ApiException.invalid(
           "each line is a task of its own, so '"
-              + line.strip()
+              + text.strip()
               + "' would not reach the others; use --cwd, --env or --script");
     }
     // A task ends with its main process, which would kill the work and call that success.
-    String script = IN_BACKGROUND.matcher(line).find() ? line + "\nwait $! && wait" : line;
-    return List.of("bash", "-c", script);
+    String script =
+        IN_BACKGROUND.matcher(withoutComment(text)).find() ? text + "\nwait $! && wait" : text;
+    TaskRequest numbered = Templates.filled(template, Long.toString(number)).build();
+    return Templates.forItem(numbered, text, List.of("bash", "-c", script));
+  }
+
+  @Override
+  public void close() {
+    bash.close();
+  }
+
+  /** After a whole command, a closing bracket parses only within a comment. */
+  private boolean endsInComment(String text) {
+    return text.contains("#") && bash.parses(text + " )");
+  }
+
+  private String withoutComment(String text) {
+    for (int at = text.indexOf('#', text.lastIndexOf('\n') + 1);
+        at >= 0;
+        at = text.indexOf('#', at + 1)) {
+      if (endsInComment(text.substring(0, at + 1))) {
+        return text.substring(0, at);
+      }
+    }
+    return text;
+  }
+
+  /** Whether it sets something that none of its own commands would use. */
+  private boolean onlySetsUp(String text) {
+    if (!SETTING.matcher(text).find() && !ASSIGNMENT.matcher(text).find()) {
+      return false;
+    }
+    boolean sets = false;
+    boolean used = false;
+    for (String command : commandsOf(text)) {
+      if (isSetting(command)) {
+        sets = true;
+      } else if (EXIT.matcher(command).lookingAt()) {
+        used |= sets && command.contains("$");
+      } else {
+        used |= sets;
+      }
+    }
+    return sets && !used;
+  }
+
+  /** An array can be assigned only where no command has begun. */
+  private boolean isSetting(String command) {
+    return SETTING.matcher(command).lookingAt()
+        || (ASSIGNMENT.matcher(command).lookingAt() && bash.parses(command + " x=(1)"));
+  }
+
+  /** Cuts it at the operators that are not within quotes, brackets or comments. */
+  private List<String> commandsOf(String text) {
+    List<String> commands = new ArrayList<>();
+    int from = 0;
+    for (Matcher operator = OPERATOR.matcher(text); operator.find(); ) {
+      String command = text.substring(from, operator.start());
+      if (bash.parses(command)
+          && (operator.group().equals("\n") ? !joinsNext(command) : !endsInComment(command))) {
+        commands.add(command);
+        from = operator.end();
+      }
+    }
+    commands.add(text.substring(from));
+    return commands.stream()
+        .map(command -> withoutComment(command).replace("\\\n", "").strip())
+        .filter(command -> !command.isEmpty())
+        .toList();
   }
 }

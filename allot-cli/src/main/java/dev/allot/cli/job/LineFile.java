@@ -21,7 +21,7 @@ public final class LineFile implements AutoCloseable {
   private static final int MAX_LINE_CHARS = 1 << 20;
 
   /** Makes tasks from lines. */
-  interface Parser {
+  interface Parser extends AutoCloseable {
     /** Throws {@link ApiException} for a bad line. The number is the task's place, from 1. */
     TaskRequest parse(String line, long number);
 
@@ -29,10 +29,14 @@ public final class LineFile implements AutoCloseable {
       return line.isBlank();
     }
 
-    /** Whether the next line belongs to the same task. */
-    default boolean joinsNext(String line) {
+    /** Whether the next line belongs to the same task as these. */
+    default boolean joinsNext(String lines) {
       return false;
     }
+
+    /** Ends one reading. Another may follow. */
+    @Override
+    default void close() {}
   }
 
   private final String name;
@@ -69,7 +73,7 @@ public final class LineFile implements AutoCloseable {
   /** A task for each line that is not blank. Blank lines are not numbered, so they move no key. */
   JobSource asTasks(Parser parser) {
     return action -> {
-      try {
+      try (parser) {
         read(parser, action);
       } catch (CharacterCodingException e) {
         throw ApiException.invalid(name + " is not UTF-8 text");
@@ -100,7 +104,7 @@ public final class LineFile implements AutoCloseable {
           continue;
         }
         var whole = new StringBuilder(line);
-        while (parser.joinsNext(line)
+        while (parser.joinsNext(whole.toString())
             && whole.length() < MAX_LINE_CHARS
             && (line = readBoundedLine(reader)) != null) {
           whole.append('\n').append(line);

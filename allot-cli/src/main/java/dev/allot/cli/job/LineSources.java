@@ -7,10 +7,18 @@ import dev.allot.api.ApiException;
 import dev.allot.api.TaskRequest;
 import dev.allot.node.http.StrictJson;
 import java.util.List;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /** The jobs whose tasks come from a file's lines. */
 public final class LineSources {
+  /** A shell or an interpreter and its options, of which one says that the next word is code. */
+  private static final Pattern BEFORE_CODE =
+      Pattern.compile(
+          "(?:^|[ /])(?:(?:(?:a|ba|da|fi|k|mk|z|c|tc)?sh|su|python[\\d.]*)(?: [-+]\\S*| \\w+)*? (?:-[a-zA-Z]*c[a-zA-Z]*|--command)"
+              + "|(?:perl|ruby|node|Rscript)(?: -\\S*)*? -[a-zA-Z]*[eE])"
+              + "(?: [-+][a-zA-Z]*[oO] \\S+| [-+]\\S*)*\\z");
+
   private LineSources() {}
 
   /**
@@ -19,10 +27,12 @@ public final class LineSources {
    */
   public static JobSource eachLine(LineFile file, TaskRequest template) {
     if (template.command() == null && template.script() == null && template.sleepMs() == null) {
-      return commandList(file, template);
+      return file.asTasks(new CommandList(template));
     }
     List<String> command = requireNonNullElse(template.command(), List.of());
-    command.forEach(LineSources::checkIsNoScript);
+    for (int i = 0; i < command.size(); i++) {
+      checkIsNoScript(command.get(i), command.subList(0, i));
+    }
     boolean hasPlaceholder =
         command.stream().anyMatch(argument -> argument.contains(JobSource.PLACEHOLDER));
     List<String> pattern =
@@ -31,28 +41,6 @@ public final class LineSources {
             : Stream.concat(command.stream(), Stream.of(JobSource.PLACEHOLDER)).toList();
     return file.asTasks(
         (line, _) -> Templates.forItem(template, line, Templates.fill(pattern, line)));
-  }
-
-  /** A command makes no file name, so there the placeholder is the task's place. */
-  private static JobSource commandList(LineFile file, TaskRequest template) {
-    return file.asTasks(
-        new LineFile.Parser() {
-          @Override
-          public TaskRequest parse(String line, long number) {
-            TaskRequest numbered = Templates.filled(template, Long.toString(number)).build();
-            return Templates.forItem(numbered, line, CommandList.commandOf(line));
-          }
-
-          @Override
-          public boolean skips(String line) {
-            return line.isBlank() || CommandList.isComment(line);
-          }
-
-          @Override
-          public boolean joinsNext(String line) {
-            return CommandList.isContinued(line);
-          }
-        });
   }
 
   /** Each line is a task as in {@code POST /v1/tasks}; the options give what it leaves out. */
@@ -82,8 +70,12 @@ public final class LineSources {
   }
 
   /** A line pasted into a script would run as code, so a file name could do anything. */
-  private static void checkIsNoScript(String argument) {
-    if (argument.contains(JobSource.PLACEHOLDER) && !argument.matches("[^\\s;|&<>()$`'\"]*")) {
+  private static void checkIsNoScript(String argument, List<String> before) {
+    boolean isCode =
+        !argument.matches("[^\\s;|&<>()$`'\"]*")
+            || (!argument.equals(JobSource.PLACEHOLDER)
+                && BEFORE_CODE.matcher(String.join(" ", before)).find());
+    if (argument.contains(JobSource.PLACEHOLDER) && isCode) {
       throw ApiException.invalid(
           "{} in '"
               + argument

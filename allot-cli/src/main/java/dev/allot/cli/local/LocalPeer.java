@@ -1,7 +1,8 @@
 package dev.allot.cli.local;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.base.Splitter;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.HttpURLConnection;
@@ -69,14 +70,23 @@ public final class LocalPeer {
       return own.isAlive() ? Optional.of(own.toHandle()) : Optional.empty();
     }
     try {
-      // Process ids are reused, so the id counts only while its process has this peer's arguments.
+      // Process ids are reused, and a copy of the folder has the original's id and address.
       String pid = Files.readString(dir.resolve("pid"));
-      String commandLine = Files.readString(Path.of("/proc", pid, "cmdline"), ISO_8859_1);
-      boolean isThisPeer = commandLine.contains("\0--listen\0" + address() + "\0");
+      String commandLine = new String(Files.readAllBytes(Path.of("/proc", pid, "cmdline")), UTF_8);
+      boolean isThisPeer =
+          commandLine.contains("\0--listen\0" + address() + "\0")
+              && !usesAnotherFolder(commandLine);
       return isThisPeer ? ProcessHandle.of(Long.parseLong(pid)) : Optional.empty();
     } catch (IOException gone) {
       return Optional.empty();
     }
+  }
+
+  /** A folder that is gone was moved, so the process is still this peer. */
+  private boolean usesAnotherFolder(String commandLine) throws IOException {
+    List<String> words = Splitter.on('\0').splitToList(commandLine);
+    Path its = Path.of(words.get(words.indexOf("--data") + 1)).resolveSibling("");
+    return Files.exists(its) && !Files.isSameFile(its, dir);
   }
 
   public boolean isAlive() {

@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -107,12 +108,82 @@ class JobSourcesTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"cd /data", "export A=1", "OUT=/data"})
+  @ValueSource(
+      strings = {
+        "cd /data",
+        "export A=1",
+        "OUT=/data",
+        "OUT=\"my results\"",
+        "YEAR=$(date +%Y)",
+        "A=1 B=2",
+        "export D=$(pwd; pwd)",
+        "cd \"$(dirname a/b)\" >/dev/null",
+        "cd a || exit 1",
+        "mkdir a && cd a",
+        ". env/bin/activate"
+      })
   void aLineThatOnlySetsUpTheNextIsRefused(String line) throws IOException {
     try (LineFile file = file(line + " && run\n" + line + "\nrun")) {
       JobSource source = LineSources.eachLine(file, TaskRequest.builder("batch").build());
 
       assertThatThrownBy(() -> itemsOf(source)).hasMessageStartingWith("input, line 2: each line");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "test -e backup &&  # only then\n  rm data",
+        "test -e backup &&\n  # now it is safe\n\n  rm data",
+        "a # ends in |",
+        "a # ends in \\",
+        "a '#' \\\n b",
+        "echo 'one\n\n# two'",
+        "for x in 1 2; do\n  a $x\ndone",
+        "cat <<END\ncd a\nEND",
+        "cd a && make && cd ..",
+        "A=\"1 2\" run # cd",
+        "run; code=$?; exit $code",
+        "find . -name cd"
+      })
+  void aCommandIsOneTaskWhateverItsCommentsAndQuotes(String command) throws IOException {
+    try (LineFile file = file(command + "\nnext\n")) {
+      assertThat(itemsOf(LineSources.eachLine(file, TaskRequest.builder("batch").build())))
+          .extracting(item -> item.task().command().getLast())
+          .containsExactly(command, "next");
+    }
+  }
+
+  @Test
+  void workInTheBackgroundIsWaitedForThoughACommentFollows() throws IOException {
+    try (LineFile file = file("slow '#' &  # one\n")) {
+      assertThat(itemsOf(LineSources.eachLine(file, TaskRequest.builder("batch").build())))
+          .extracting(item -> item.task().command().getLast())
+          .containsExactly("slow '#' &  # one\nwait $! && wait");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"a &&", "echo 'open", "a )", "OUT=x  # results", "cd /tmp;"})
+  void aListThatBashWouldReadOtherwiseIsRefusedAndNotRun(String last, @TempDir Path dir)
+      throws IOException {
+    try (LineFile file = file("touch " + dir + "/a $(touch " + dir + "/b)\n" + last + "\n")) {
+      JobSource source = LineSources.eachLine(file, TaskRequest.builder("batch").build());
+
+      assertThatThrownBy(() -> itemsOf(source)).hasMessageStartingWith("input, line 2: ");
+      assertThat(dir).isEmptyDirectory();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"sh -c ./t/{}", "env /bin/bash -o pipefail -ec -- t/{}", "python3 -c x={}"})
+  void aLineIsNotPastedIntoCodeOfOneWord(String words) throws IOException {
+    try (LineFile file = file("a; b\n")) {
+      assertThatThrownBy(() -> LineSources.eachLine(file, command(words.split(" ", -1))))
+          .hasMessageContaining("would run each line as code");
+      assertThat(itemsOf(LineSources.eachLine(file, command("sh", "t.sh", "-c", "t/{}"))))
+          .hasSize(1);
     }
   }
 

@@ -6,6 +6,7 @@ import dev.allot.cli.local.LocalPool;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -17,7 +18,8 @@ public final class DownCommand extends Subcommand {
   @Option(
       names = "--dir",
       paramLabel = "DIR",
-      description = "The --dir of `allot up`. Default: the pool started last.")
+      description =
+          "The --dir of `allot up`, or the folder that it printed. Default: the pool started last.")
   @Nullable Path dir;
 
   @Override
@@ -26,7 +28,10 @@ public final class DownCommand extends Subcommand {
     Optional<LocalPool> pool =
         dir == null
             ? pools.current()
-            : Optional.of(pools.folderIn(dir)).filter(LocalPool::existsIn).map(LocalPool::open);
+            : Stream.of(pools.folderIn(dir), dir)
+                .filter(LocalPool::existsIn)
+                .findFirst()
+                .map(LocalPool::open);
     pool.ifPresent(LocalPool::destroy);
     pools.forgetIfGone();
     err()

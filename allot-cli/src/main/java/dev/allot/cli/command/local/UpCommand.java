@@ -25,6 +25,7 @@ import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -61,7 +62,8 @@ public final class UpCommand extends Subcommand {
 
   @Parameters(
       paramLabel = "PEER_OPTION",
-      description = "After `--`: more options for every peer, such as --label gpu.")
+      description =
+          "After `--`: more options for every peer, such as --label gpu. Only the first gets a --device.")
   List<String> peerArguments = new ArrayList<>();
 
   @Override
@@ -101,16 +103,38 @@ public final class UpCommand extends Subcommand {
     if (!peerArguments.contains(NO_ISOLATION)) {
       warnIfCommandsWillBeRefused();
     }
-    List<String> arguments = new ArrayList<>(peerArguments);
+    var given = new DeviceArguments();
+    new CommandLine(given)
+        .setUnmatchedOptionsArePositionalParams(true)
+        .setExpandAtFiles(false)
+        .parseArgs(peerArguments.toArray(String[]::new));
+    List<PeerSpec> specs = specsWith(given.devices);
+    List<String> arguments = new ArrayList<>(given.others);
     arguments.add("--owner-home=" + host().home());
     LocalPool pool = LocalPool.create(folder, new PoolOptions(List.of(), arguments, true));
     try (var _ = new ExitGuard(pool::destroy)) {
-      pool.found(lanes, Collections.nCopies(peers, PeerSpec.withSlots(slots)));
+      pool.found(lanes, specs);
       return pool;
     } catch (RuntimeException e) {
       pool.destroy();
       throw e;
     }
+  }
+
+  /** The peers' options, with the machine's devices set apart. */
+  private static final class DeviceArguments {
+    @Option(names = "--device")
+    List<String> devices = new ArrayList<>();
+
+    @Parameters List<String> others = new ArrayList<>();
+  }
+
+  /** One peer gets all devices. Each would hand out the same, and a task may need several. */
+  private List<PeerSpec> specsWith(List<String> devices) {
+    List<PeerSpec> specs = new ArrayList<>(Collections.nCopies(peers, PeerSpec.withSlots(slots)));
+    List<String> arguments = devices.stream().map(device -> "--device=" + device).toList();
+    specs.set(0, new PeerSpec(slots, List.of(), null, arguments));
+    return specs;
   }
 
   private void warnIfCommandsWillBeRefused() {

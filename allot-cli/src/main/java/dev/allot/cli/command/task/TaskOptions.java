@@ -8,6 +8,7 @@ import dev.allot.api.TaskRequest;
 import dev.allot.cli.command.CommandException;
 import dev.allot.cli.command.CommandHost;
 import dev.allot.cli.input.DeviceOption;
+import dev.allot.cli.input.MakeFlags;
 import dev.allot.cli.input.Sizes;
 import dev.allot.cli.input.SystemText;
 import dev.allot.cli.input.TimeLimits;
@@ -181,7 +182,7 @@ final class TaskOptions {
         .key(key)
         .command(command.isEmpty() ? null : command)
         .sleepMs(sleep == null ? null : sleep.toMillis())
-        .env(variables.isEmpty() ? null : environment(host))
+        .env(environment(host))
         .cwd(cwd == null ? null : UserFiles.absolute(cwd))
         .script(scriptFile == null ? null : readScript(scriptFile, host))
         .stdin(stdinText)
@@ -206,8 +207,8 @@ final class TaskOptions {
         .build();
   }
 
-  private Map<String, String> environment(CommandHost host) {
-    var environment = new TreeMap<String, String>();
+  private @Nullable Map<String, String> environment(CommandHost host) {
+    var environment = new TreeMap<>(MakeFlags.passedOn(host.environment()));
     for (String variable : variables) {
       String[] parts = variable.split("=", 2);
       String value = parts.length == 2 ? parts[1] : host.environment().get(variable);
@@ -217,7 +218,7 @@ final class TaskOptions {
       }
       environment.put(parts[0], SystemText.exact("--env " + parts[0], value));
     }
-    return environment;
+    return environment.isEmpty() ? null : environment;
   }
 
   /** A script that was saved on Windows would otherwise name an interpreter that ends in CR. */

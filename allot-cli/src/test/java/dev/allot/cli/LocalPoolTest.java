@@ -1,0 +1,94 @@
+package dev.allot.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.allot.cli.local.LocalPeer;
+import dev.allot.cli.local.LocalPool;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** What the command line takes from the machine that it runs on. */
+@Timeout(180)
+class LocalPoolTest {
+  @TempDir static Path home;
+  private static Shell shell;
+  private static LocalPool pool;
+
+  @BeforeAll
+  static void up() {
+    shell = new Shell(home);
+    shell.ok("up --peers 3 -- --label x --device gpu=0,1");
+    pool = LocalPool.open(home.resolve(".local/state/allot/pool"));
+  }
+
+  @AfterAll
+  static void down() {
+    shell.ok("down --dir", pool.dir().toString());
+    boolean gone = !Files.exists(pool.dir());
+    shell.ok("down");
+    assertThat(gone).isTrue();
+  }
+
+  @Test
+  void noTwoTasksGetOneDevice() throws IOException {
+    Path work = Files.createDirectory(home.resolve("work"));
+
+    shell.ok(
+        "submit --lane batch --array 1-6 --needs x --device gpu=1 --wait --cwd",
+        work.toString(),
+        "--",
+        "sh",
+        "-c",
+        "mkdir $CUDA_VISIBLE_DEVICES && sleep 1 && rmdir $CUDA_VISIBLE_DEVICES");
+  }
+
+  @Test
+  void takingDownACopyLeavesTheOriginalsPeers() throws IOException {
+    Path copy = Files.createDirectories(home.resolve("copy/pool"));
+    for (String file : List.of("pool.json", "peer-0/pid", "peer-1/pid", "peer-2/pid")) {
+      Files.createDirectories(copy.resolve(file).getParent());
+      Files.copy(pool.dir().resolve(file), copy.resolve(file));
+    }
+
+    shell.ok("down --dir", home.resolve("copy").toString());
+
+    assertThat(copy).doesNotExist();
+    assertThat(pool.peers()).allMatch(LocalPeer::isAlive);
+  }
+
+  @Test
+  void aMakeWithinAMakeGetsItsOptionsAndVariables() {
+    String flags =
+        "n -j32 --jobserver-auth=3,4 -- MODE=a\\ b .SHELLFLAGS=submit\\ --wait\\ --\\ sh\\ -c SHELL=allot";
+
+    assertThat(
+            shell.with("MAKEFLAGS", flags).ok("submit --lane batch --wait -- printenv MAKEFLAGS"))
+        .isEqualTo("n -- MODE=a\\ b");
+  }
+
+  @Test
+  void theStartScriptLeavesTheCallersVariablesAlone(@TempDir Path jdk)
+      throws IOException, InterruptedException {
+    Path java = Files.createDirectory(jdk.resolve("bin")).resolve("java");
+    Files.writeString(java, "#!/bin/sh\necho $home $java $class_path $flags $collectors $chosen\n");
+    assertThat(java.toFile().setExecutable(true)).isTrue();
+    var start = new ProcessBuilder("../packaging/bin/allot", "submit");
+    start.environment().put("ALLOT_JAVA_HOME", jdk.toString());
+    List.of("home", "java", "class_path", "flags", "collectors", "chosen")
+        .forEach(name -> start.environment().put(name, "mine"));
+
+    Process process = start.start();
+
+    assertThat(new String(process.getInputStream().readAllBytes(), UTF_8))
+        .isEqualTo("mine mine mine mine mine mine\n");
+    assertThat(process.waitFor()).isZero();
+  }
+}

@@ -1,0 +1,13 @@
+# A recursive make lost its flags (clients-24)
+
+**Found by.** A model tester of the clients.
+
+**How it showed.** Under the make recipe, `make -n clean` deleted files, and `make MODE=release` built the default.
+
+**Cause.** Make hands both to an inner make in `MAKEFLAGS`, and a task has a clean environment.
+
+**Fix.** If `MAKEFLAGS` shows that allot is make's shell, `submit` passes it on, without the shell and the job server. Adding `--env MAKEFLAGS` to the
+recipe would have made the inner make call allot with no token, and a wrapper script would have left the recipe that people already use wrong. A
+Makefile that sets `.SHELLFLAGS` itself is not recognized.
+
+**Test.** `LocalPoolTest.aMakeWithinAMakeGetsItsOptionsAndVariables`.
