@@ -93,12 +93,11 @@ final class JobRenewal {
       ProgressReader.Pass pass,
       Consumer<@Nullable ApiError> then) {
     if (pass.gap() != null) {
-      String why =
-          "the pool cannot tell whether an earlier job '%s' has expired, so wait or use another name: %s";
       then.accept(
           new ApiError(
               ApiError.Code.UNAVAILABLE,
-              why.formatted(expired.getFirst().job(), pass.gap().message())));
+              "the pool cannot tell whether an earlier job '%s' has expired, so wait or use another name: %s"
+                  .formatted(expired.getFirst().job(), pass.gap().message())));
       return;
     }
     Set<JobRef> doomed = new LinkedHashSet<>();
