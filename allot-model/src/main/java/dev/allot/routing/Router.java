@@ -2,6 +2,7 @@ package dev.allot.routing;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Streams;
 import com.google.common.hash.Hashing;
 import dev.allot.env.Address;
 import dev.allot.env.Context;
@@ -17,17 +18,22 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.stream.Stream;
 
 /**
  * Shard owners talk to each other directly. In a large pool every other peer talks through its
  * home, an owner that consistent hashing picks. So the links that a task's start needs are always
- * open already. Heavy traffic between a worker and an owner takes {@link BusyLinks}.
+ * open already. Heavy traffic between a worker and an owner takes {@link BusyLinks}, and a message
+ * goes around {@link BrokenLinks}.
  */
 public final class Router {
   /**
    * Peers whose views differ may disagree about homes; after this many hops a message goes direct.
    */
   private static final int MAX_HOPS = 2;
+
+  /** The way around a broken link may have another. */
+  private static final int MAX_HOPS_WITH_DETOURS = MAX_HOPS + 3;
 
   /**
    * In the largest pool an owner has about this many links for each shard anyway: one to its owner,
@@ -40,6 +46,7 @@ public final class Router {
   private final Set<PeerId> owners = new LinkedHashSet<>();
   private final StandingLinks links;
   private final BusyLinks busyLinks;
+  private final BrokenLinks brokenLinks;
   private View view;
 
   public Router(Context context, View view, BiConsumer<PeerId, Message> local) {
@@ -48,6 +55,8 @@ public final class Router {
     this.view = view;
     links = new StandingLinks(context);
     busyLinks = new BusyLinks(context.loop(), this::openLink);
+    brokenLinks =
+        new BrokenLinks(context, this::answers, to -> transmit(to, new RoutingMessage.Ping()));
     findOwners();
     links.keep(nextHopsToOwners());
   }
@@ -116,22 +125,32 @@ public final class Router {
         && busyLinks.has(to)) {
       next = to;
     }
-    sendDirect(
-        next, next.equals(to) ? message : new RoutingMessage.Relay(context.self(), to, 1, message));
+    sendBy(next, to, message);
   }
 
-  public void receive(RoutingMessage.Relay relay) {
+  public void receive(PeerId from, RoutingMessage message) {
+    switch (message) {
+      case RoutingMessage.Relay relay -> forward(from, relay);
+      case RoutingMessage.Ping _ -> transmit(from, new RoutingMessage.Pong());
+      case RoutingMessage.Pong _ -> brokenLinks.answered(from);
+    }
+  }
+
+  private void forward(PeerId from, RoutingMessage.Relay relay) {
     if (relay.to().equals(context.self())) {
       local.accept(relay.from(), relay.body());
       return;
     }
     PeerId next = relay.hops() < MAX_HOPS ? nextHop(relay.to()) : relay.to();
-    sendDirect(
-        next, new RoutingMessage.Relay(relay.from(), relay.to(), relay.hops() + 1, relay.body()));
+    PeerId way = relay.hops() < MAX_HOPS_WITH_DETOURS ? working(next, relay.to(), from) : next;
+    transmit(way, relay(relay.from(), relay.to(), relay.hops() + 1, way, next, relay.body()));
   }
 
   /** Call it for each message that comes on a link of the sender's own. */
   public void heardDirectly(PeerId from, Message message) {
+    if (!(message instanceof RoutingMessage.Ping)) {
+      brokenLinks.heard(from);
+    }
     if (message instanceof OwnerMessage && !nextHop(from).equals(from)) {
       busyLinks.keep(from);
     }
@@ -148,6 +167,40 @@ public final class Router {
 
   /** Past any home, on a link that may have to be opened first. */
   public void sendDirect(PeerId to, Message message) {
+    sendBy(to, to, message);
+  }
+
+  private void sendBy(PeerId next, PeerId to, Message message) {
+    PeerId way = working(next, to, context.self());
+    transmit(way, way.equals(to) ? message : relay(context.self(), to, 1, way, next, message));
+  }
+
+  /** After a detour it passes no home, which could send it back to the broken link. */
+  private static RoutingMessage.Relay relay(
+      PeerId from, PeerId to, int hops, PeerId way, PeerId usual, Message body) {
+    return new RoutingMessage.Relay(
+        from, to, way.equals(usual) ? hops : Math.max(hops, MAX_HOPS), body);
+  }
+
+  /**
+   * The usual next hop, or another if the link to it is broken. The choice lasts, so that messages
+   * stay in order.
+   */
+  private PeerId working(PeerId usual, PeerId to, PeerId cameFrom) {
+    if (!brokenLinks.wanted(usual)) {
+      return usual;
+    }
+    PeerId way =
+        Streams.concat(Stream.of(to), owners.stream(), view.members().stream().map(Member::id))
+            .filter(peer -> !peer.equals(context.self()) && !peer.equals(cameFrom))
+            .filter(peer -> answers(peer) && !brokenLinks.broken(peer))
+            .findFirst()
+            .orElse(usual);
+    brokenLinks.wanted(way);
+    return way;
+  }
+
+  private void transmit(PeerId to, Message message) {
     Member member = view.member(to);
     if (member != null) {
       context.send(member.address(), to, message);

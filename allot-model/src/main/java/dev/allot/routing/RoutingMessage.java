@@ -5,6 +5,11 @@ import dev.allot.env.PeerId;
 
 /** The messages of routing. */
 public sealed interface RoutingMessage extends Message {
-  /** A message on its way through a home. */
+  /** A message on its way through a home, or around a broken link. */
   record Relay(PeerId from, PeerId to, int hops, Message body) implements RoutingMessage {}
+
+  /** Asks whether the link on which it comes works both ways. */
+  record Ping() implements RoutingMessage {}
+
+  record Pong() implements RoutingMessage {}
 }

@@ -91,7 +91,7 @@ final class Duties {
 
   void receive(PeerId from, Message message) {
     switch (message) {
-      case RoutingMessage.Relay relay -> router.receive(relay);
+      case RoutingMessage routed -> router.receive(from, routed);
       case OwnerMessage news -> dispatcher.receive(from, news);
       case DispatchMessage news -> dispatcher.receive(from, news);
       case WorkerMessage.Orders orders -> worker.receive(orders);

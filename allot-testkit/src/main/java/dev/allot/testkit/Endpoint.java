@@ -50,7 +50,7 @@ final class Endpoint implements Network {
       observer.sent(machine, to, envelope);
     }
     Link link = loop.alive() ? use(to) : null;
-    if (link == null || !fabric.reaches(machine, link.far.machine)) {
+    if (link == null || !fabric.reaches(machine, link.far.machine) || fabric.loses(envelope)) {
       return;
     }
     Envelope arriving = fabric.transcode(envelope, machine.traffic());

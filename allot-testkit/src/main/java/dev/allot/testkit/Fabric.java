@@ -12,6 +12,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The network between all machines: its delays and its faults. */
@@ -32,6 +33,7 @@ public final class Fabric {
   private final Map<Machine, SlowSender> slowSenders = new HashMap<>();
   private final Map<Machine, Long> viewLagsMicros = new HashMap<>();
   private final List<Split> splits = new ArrayList<>();
+  private Predicate<Envelope> lost = _ -> false;
   private Weather weather = Weather.CALM;
   private long extraDelayMicros;
   private long gossipLagMicros;
@@ -106,9 +108,19 @@ public final class Fabric {
     viewLagsMicros.put(machine, lagMs * 1000);
   }
 
-  /** Ends every split, delay and lag, and calms the weather. */
+  /** Loses every such message, on whichever link it travels. */
+  public void lose(Predicate<Envelope> which) {
+    lost = which;
+  }
+
+  boolean loses(Envelope envelope) {
+    return lost.test(envelope);
+  }
+
+  /** Ends every split, loss, delay and lag, and calms the weather. */
   public void heal() {
     splits.clear();
+    lost = _ -> false;
     slowSenders.clear();
     viewLagsMicros.clear();
     weather = Weather.CALM;

@@ -3,14 +3,17 @@ package dev.allot.sim.stories;
 import static dev.allot.sim.stories.Stage.lane;
 import static dev.allot.sim.stories.Stage.peers;
 import static dev.allot.sim.stories.Stage.sleep;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
 import dev.allot.api.Lanes;
 import dev.allot.api.LedgerReport;
+import dev.allot.env.PeerId;
 import dev.allot.gateway.PoolApi;
 import dev.allot.ledger.Mint;
 import dev.allot.ledger.Purse;
+import dev.allot.routing.RoutingMessage;
 import dev.allot.sim.pool.SimulatedHost;
 import dev.allot.testkit.Machine;
 import java.util.HashSet;
@@ -160,5 +163,14 @@ public enum Means {
             .map(SimulatedHost::machine)
             .toList();
     stage.world.network().cut(List.of(worker.machine()), owners);
+    // Its messages would otherwise go around the cut.
+    PeerId id = requireNonNull(worker.peer()).id();
+    stage
+        .world
+        .network()
+        .lose(
+            envelope ->
+                envelope.body() instanceof RoutingMessage.Relay relay
+                    && (relay.from().equals(id) || relay.to().equals(id)));
   }
 }
