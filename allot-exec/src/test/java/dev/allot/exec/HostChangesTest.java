@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.allot.exec.account.TaskUser;
+import dev.allot.exec.account.TaskUsers;
 import dev.allot.exec.isolation.Isolation;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -14,8 +15,17 @@ import org.junit.jupiter.api.Test;
 
 /** Changes to the host under a running peer. Each story runs in a JVM with mounts of its own. */
 class HostChangesTest extends RunnerCase {
+  private static final String CROWDED_HOST =
+      """
+      for folder in /run /var/tmp /var/local /var/opt /var/empty /usr/local/games; do
+        [ -d $folder ] && mount -t tmpfs own $folder && touch $folder/something
+      done
+      """;
+
   private enum Story {
-    LATE_MOUNT
+    LATE_MOUNT,
+    CLEANED_VAR_TMP,
+    LOST_ACCOUNT
   }
 
   @Test
@@ -35,16 +45,51 @@ class HostChangesTest extends RunnerCase {
     return TestRunner.onHost("cat $1/out", shared);
   }
 
+  @Test
+  void cleaningVarTmpSparesScratchFoldersThoughNoSystemFolderIsEmpty() throws IOException {
+    assertThat(tell(Story.CLEANED_VAR_TMP)).isEqualTo("work\n");
+  }
+
+  private static String cleanedVarTmp(TestRunner peer, Path folder)
+      throws InterruptedException, IOException {
+    String keep = "echo work >f; echo; until [ -e $1 ]; do sleep 0.01; done; cat $TMPDIR/f";
+    Path go = folder.resolve("go");
+    TestRunner.Started task = peer.start(TestRunner.shell("a", keep, go));
+    TestRunner.await(() -> !peer.printed(task).isEmpty());
+    TestRunner.onHost("rm -r /var/tmp/*; touch $1", go);
+    return task.exit().join().output().stripLeading();
+  }
+
+  @Test
+  void theAccountThatThePeerGivesOutlastsAGapInTheHostsLists() throws IOException {
+    assertThat(tell(Story.LOST_ACCOUNT)).isEqualTo("1\n");
+  }
+
+  private static String lostAccount(Path folder) throws IOException {
+    TaskUsers users = TaskUsers.parse(List.of("daemon"), List.of(), null);
+    var means = new TestRunner.Means(Isolation.NAMESPACES, true);
+    try (var peer =
+        new TestRunner(folder.resolve("pool/given"), means, users, TaskLimits.DEFAULT)) {
+      String hide = "grep -v ^daemon: /etc/passwd >$1 && mount --bind $1 /etc/passwd";
+      return TestRunner.onHost(hide, folder.resolve("passwd")) + peer.said("id -u");
+    }
+  }
+
   private static String cellOf(TestRunner peer) {
     return peer.said("cut -d' ' -f22 /proc/1/stat; readlink /proc/self/ns/mnt");
   }
 
-  public static void main(String[] arguments) throws IOException {
+  public static void main(String[] arguments) throws IOException, InterruptedException {
     Path folder = Path.of(arguments[1]);
+    if (!TestRunner.onHost(CROWDED_HOST).isEmpty()) {
+      throw new IOException("the story has no mounts of its own");
+    }
     try (var peer = new TestRunner(folder.resolve("pool/inner"), Isolation.NAMESPACES)) {
       System.out.print(
           switch (Story.valueOf(arguments[0])) {
             case LATE_MOUNT -> lateMount(peer, folder);
+            case CLEANED_VAR_TMP -> cleanedVarTmp(peer, folder);
+            case LOST_ACCOUNT -> lostAccount(folder);
           });
     }
   }

@@ -14,6 +14,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
@@ -262,6 +263,21 @@ public class LifetimeTest extends RunnerCase {
 
       assertThat(task.exit().join().code()).isEqualTo(137);
       assertThat(sleepers(seconds)).isEmpty();
+    }
+  }
+
+  @Test
+  void sigtermReachesProcessesThatAreBornAtThatMoment() throws InterruptedException {
+    String storm =
+        "for a in 1 2 3 4; do for i in $(seq 100); do sleep $1 & done & done; wait; sleep $1";
+    for (int round = 0; round < 10; round++) {
+      TestRunner.Started task =
+          peer.start(shell("a", "echo; " + storm, TestRunner.uniqueSeconds()));
+      await(() -> !peer.printed(task).isEmpty());
+
+      task.run().terminate();
+
+      assertThat(task.exit()).succeedsWithin(Duration.ofSeconds(20));
     }
   }
 }

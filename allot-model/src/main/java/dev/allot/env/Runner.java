@@ -177,6 +177,19 @@ public interface Runner {
       return 0;
     }
 
+    /** How long it waited for a reader of its output, up to the wait for one that has gone. */
+    default long heldBackMs() {
+      return 0;
+    }
+
+    /**
+     * Whether the peer fault that ended it says nothing of the peer's other runs: its account is
+     * missing, or it was killed for what others use.
+     */
+    default boolean evicted() {
+      return false;
+    }
+
     /** How long ago it was amid its last wait for an absent peer, or 0 if it had none. */
     default long heldUpAgoMicros() {
       return 0;

@@ -55,7 +55,11 @@ public record Outcome(
     /**
      * The worker failed before the command began, so even a task that runs at most once can move.
      */
-    NOT_LAUNCHED
+    NOT_LAUNCHED,
+    /** The worker is sound, but found as it began that it cannot have the task's account. */
+    DECLINED,
+    /** The worker is sound, but the command was killed for what others use. */
+    EVICTED
   }
 
   /** The task's state if this outcome becomes its result. */

@@ -32,7 +32,10 @@ public sealed interface WorkerMessage extends Message {
   /**
    * Asks whether the worker has a claim, whose assignment may have been lost, or tells it to stop.
    */
-  record Check(TaskRef task, long claim, boolean stop) {}
+  record Check(TaskRef task, long claim, boolean stop) {
+    /** Being slowed or suspended makes a task's grace period at most this many times as long. */
+    public static final int MOST_GRACE_STRETCH = 10;
+  }
 
   /**
    * A claim's new standing, and perhaps a top-up.

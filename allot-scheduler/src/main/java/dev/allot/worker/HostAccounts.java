@@ -18,6 +18,7 @@ import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds out which of the pool's Unix accounts this peer can run tasks as, and keeps the view told,
@@ -34,7 +35,7 @@ public final class HostAccounts {
   /** An account stays here when its token is revoked, as its tasks may still wait. */
   private final SortedSet<String> known = new TreeSet<>();
 
-  private Set<String> usable = Set.of();
+  private Set<String> usable = new HashSet<>();
   private long revision = -1;
   private boolean checking;
 
@@ -61,12 +62,22 @@ public final class HostAccounts {
 
   /** False also until the host has been asked about the task's account. */
   boolean allow(Assignment assignment) {
-    String account = Shape.of(assignment.request()).inLaneOf(assignment.team().account()).account();
+    String account = accountOf(assignment);
     if (account == null || usable.contains(account)) {
       return true;
     }
     learn(List.of(account));
     return false;
+  }
+
+  /** A launch has found the task's account gone, before the next check could. */
+  void lost(Assignment assignment) {
+    usable.remove(accountOf(assignment));
+    check();
+  }
+
+  private static @Nullable String accountOf(Assignment assignment) {
+    return Shape.of(assignment.request()).inLaneOf(assignment.team().account()).account();
   }
 
   private void learn(List<String> accounts) {

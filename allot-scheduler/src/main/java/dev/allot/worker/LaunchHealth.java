@@ -43,9 +43,11 @@ final class LaunchHealth {
 
   /** Launches that fail together count once. */
   void note(TaskRequest request, Outcome outcome) {
+    boolean sound =
+        outcome.kind() == Outcome.Kind.DECLINED || outcome.kind() == Outcome.Kind.EVICTED;
     if (outcome.kind() == Outcome.Kind.RAN) {
       setAsideForMs = request.sleepMs() == null ? 0 : setAsideForMs;
-    } else if (!setAside()) {
+    } else if (!sound && !setAside()) {
       reason = outcome.reason();
       setAsideForMs = Math.clamp(2 * setAsideForMs, FIRST_SET_ASIDE_MS, MAX_SET_ASIDE_MS);
       setAsideUntilMs = context.loop().nowMs() + setAsideForMs;

@@ -11,6 +11,7 @@ import dev.allot.task.Assignment;
 import dev.allot.task.Outcome;
 import dev.allot.task.Standing;
 import dev.allot.task.TaskId;
+import dev.allot.task.WorkerMessage;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -29,6 +30,7 @@ final class TaskRun {
 
   private static final int KILLED_EXIT_CODE = 137;
   private static final int TIME_LIMIT_EXIT_CODE = 124;
+  private static final long LEAST_GRACE_STEP_MICROS = 1_000;
   private static final int LENDERS_NAMED = 3;
 
   /** A shorter delay is part of any launch, and no stall of the peer. */
@@ -218,10 +220,29 @@ final class TaskRun {
     } else if (first) {
       process.terminate();
       cancelTimer();
-      timer = loop.afterMs(graceMs, process::kill);
+      long lastMicros =
+          loop.nowMicros()
+              + Math.min(withinMs, WorkerMessage.Check.MOST_GRACE_STRETCH * graceMs) * 1000;
+      killAfterGrace(process, ownMicros(process) + graceMs * 1000, lastMicros);
     } else if (withinMs < Long.MAX_VALUE) {
       loop.afterMs(withinMs, process::kill);
     }
+  }
+
+  /** Kills it once it has had that much time of its own, or else at the last moment. */
+  private void killAfterGrace(Runner.Run run, long ownMicros, long lastMicros) {
+    long leftMicros = Math.min(ownMicros - ownMicros(run), lastMicros - loop.nowMicros());
+    if (leftMicros <= 0) {
+      run.kill();
+    } else {
+      long waitMicros = Math.max(leftMicros, LEAST_GRACE_STEP_MICROS);
+      timer = loop.afterMicros(waitMicros, () -> killAfterGrace(run, ownMicros, lastMicros));
+    }
+  }
+
+  /** The time for which it was neither suspended nor kept from a CPU. */
+  private long ownMicros(Runner.Run run) {
+    return now().activeMicros() - run.keptFromCpuMs() * 1000;
   }
 
   private boolean stopsForItself() {
@@ -290,9 +311,10 @@ final class TaskRun {
   }
 
   private long limitLeftMicros(RunClock.Reading reading, long keptFromCpuMs, long heldUpMicros) {
+    long heldBackMs = process == null ? 0 : process.heldBackMs();
     return timeLimitMs == null
         ? Long.MAX_VALUE
-        : (timeLimitMs + keptFromCpuMs) * 1000 + heldUpMicros - reading.activeMicros();
+        : (timeLimitMs + keptFromCpuMs + heldBackMs) * 1000 + heldUpMicros - reading.activeMicros();
   }
 
   private String overLimit() {
@@ -407,9 +429,12 @@ final class TaskRun {
     return Math.round(micros * assignment.slots() / 1000);
   }
 
-  private static Outcome.Kind kindOf(Runner.Exit exit) {
+  private Outcome.Kind kindOf(Runner.Exit exit) {
     if (exit.peerFault() == null) {
       return Outcome.Kind.RAN;
+    }
+    if (process != null && process.evicted()) {
+      return exit.mayHaveRun() ? Outcome.Kind.EVICTED : Outcome.Kind.DECLINED;
     }
     return exit.mayHaveRun() ? Outcome.Kind.PEER_FAULT : Outcome.Kind.NOT_LAUNCHED;
   }

@@ -394,6 +394,9 @@ public final class Worker {
     // A task that runs at most once holds up the next such task until its outcome is recorded.
     links.finishRun(link, outcome, execution.atMostOnce() ? 0 : held.slots());
     link.freed += execution.slots();
+    if (outcome.kind() == Outcome.Kind.DECLINED) {
+      accounts.lost(execution.assignment);
+    }
     health.note(execution.assignment.request(), outcome);
     if (failures.note(execution.assignment, outcome)) {
       link.chronic.add(outcome.task());

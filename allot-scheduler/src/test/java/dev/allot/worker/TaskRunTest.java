@@ -20,11 +20,14 @@ import dev.allot.task.TaskRef;
 import dev.allot.task.Urgency;
 import dev.allot.testkit.ManualLoop;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** What a run is charged and how it is dated, when its peer is late to look. */
 class TaskRunTest {
@@ -33,6 +36,8 @@ class TaskRunTest {
 
   private final ManualLoop loop = new ManualLoop();
   private final List<Outcome> outcomes = new ArrayList<>();
+  private final List<String> calls = new ArrayList<>();
+  private final Map<String, Long> figures = new HashMap<>();
   private Consumer<Runner.Exit> onExit = _ -> {};
 
   @Test
@@ -92,6 +97,47 @@ class TaskRunTest {
 
     assertThat(outcome().meteredMs()).isEqualTo(50 + 1_000);
     assertThat(slowing().meanSpeed()).isCloseTo(0.55, within(1e-6));
+  }
+
+  @Test
+  void theGracePeriodLeavesOutTimeKeptFromACpuAndTimeSuspended() {
+    TaskRun run = start(COMMAND.toBuilder().graceMs(6_000L).build(), 0.5);
+    figures.put("keptFromCpuMs", 50_000L);
+    run.stop(Outcome.CANCELLED, Long.MAX_VALUE);
+    figures.put("keptFromCpuMs", 53_000L);
+    run.setPaused(true);
+    loop.runForMs(1_000);
+    run.setPaused(false);
+
+    loop.runForMs(8_900);
+    assertThat(calls).doesNotContain("kill");
+    loop.runForMs(200);
+    assertThat(calls).contains("kill");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"8000, 8000", "9223372036854775807, 60000"})
+  void aGracePeriodEndsThoughTheTaskNeverGetsACpu(long withinMs, long killedAfterMs) {
+    TaskRun run = start(COMMAND.toBuilder().graceMs(6_000L).build(), 0.5);
+    run.stop(Outcome.CANCELLED, withinMs);
+    figures.put("keptFromCpuMs", 1_000_000L);
+
+    loop.runForMs(killedAfterMs - 1);
+    assertThat(calls).doesNotContain("kill");
+    loop.runForMs(2);
+    assertThat(calls).contains("kill");
+  }
+
+  @Test
+  void theTimeLimitLeavesOutAWaitForAReaderWhichIsStillCharged() {
+    start(COMMAND.toBuilder().timeLimitMs(30_000L).build(), 1);
+    figures.put("heldBackMs", 60_000L);
+    loop.stallMs(64_000);
+
+    exit(false, 0, 0);
+
+    assertThat(outcome().exitCode()).isZero();
+    assertThat(outcome().meteredMs()).isEqualTo(64_000);
   }
 
   /** Once a millisecond, to a mean speed of a half. */
@@ -157,7 +203,12 @@ class TaskRunTest {
         Runner.class,
         (_, _, arguments) -> {
           onExit = (Consumer<Runner.Exit>) arguments[1];
-          return idle(Runner.Run.class);
+          return Reflection.newProxy(
+              Runner.Run.class,
+              (_, method, _) -> {
+                calls.add(method.getName());
+                return figures.getOrDefault(method.getName(), 0L);
+              });
         });
   }
 

@@ -14,6 +14,7 @@ public final class Commands {
 
   boolean launchesFail;
   boolean failing;
+  boolean evicting;
   int prepared;
   boolean slowable = true;
   Set<String> refusedAccounts = Set.of();
@@ -40,6 +41,11 @@ public final class Commands {
   /** Makes every command fail at once, as if the machine lacked something that they need. */
   public void setFailing(boolean fail) {
     failing = fail;
+  }
+
+  /** Has every command killed as it begins, as if others had used up the machine's memory. */
+  public void setEvicting(boolean evict) {
+    evicting = evict;
   }
 
   /** Takes away the means of slowing commands. It counts from the process's next start. */

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.allot.api.OutputQuery;
+import dev.allot.api.Sender;
 import dev.allot.api.TaskRequest;
 import dev.allot.env.Address;
 import dev.allot.env.Loop;
@@ -80,6 +81,17 @@ final class SimulatedRunner implements Runner {
       Exit fault = Exit.ofPeerFault("this peer cannot run commands", false);
       return new Command(0, 0, () -> 0, false, _ -> onExit.accept(fault));
     }
+    Sender sender = launch.request().sender();
+    String account =
+        sender == null || sender.account() == null ? launch.account() : sender.account();
+    boolean refused = account != null && commands.refusedAccounts.contains(account);
+    if (refused || commands.evicting) {
+      Exit fault =
+          Exit.ofPeerFault(refused ? "no such account" : "its peer ran out of memory", !refused);
+      Command evicted = new Command(0, 0, () -> 0, false, _ -> onExit.accept(fault));
+      evicted.evicted = true;
+      return evicted;
+    }
     LongSupplier useMb = () -> commands.useMb.applyAsLong(launch.request());
     long limitMb = launch.memoryMb();
     if (useMb.getAsLong() > limitMb) {
@@ -150,6 +162,7 @@ final class SimulatedRunner implements Runner {
     private long ceilingMb = Long.MAX_VALUE;
     private double speed = 1;
     private boolean ignoresTerm;
+    private boolean evicted;
     private boolean frozen;
     private boolean killed;
     private boolean ended;
@@ -229,6 +242,11 @@ final class SimulatedRunner implements Runner {
     @Override
     public long heldUpMicros() {
       return 0;
+    }
+
+    @Override
+    public boolean evicted() {
+      return evicted;
     }
 
     @Override

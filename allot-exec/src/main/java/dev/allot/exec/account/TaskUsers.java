@@ -8,12 +8,10 @@ import dev.allot.api.Sender;
 import dev.allot.env.Runner;
 import dev.allot.exec.account.TaskUser.Role;
 import dev.allot.exec.linux.UnixAccount;
-import dev.allot.exec.run.CannotRun;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -39,8 +37,8 @@ public final class TaskUsers {
   private static final UnixAccount PEER =
       UnixAccount.of(System.getProperty("user.name"), TaskUser.PEER_UID);
 
-  /** The names of accounts, by the path of a lane or group. */
-  private final Map<String, String> bySubtree;
+  /** Accounts as they were last found, by the path of a lane or group. */
+  private final Map<String, UnixAccount> bySubtree;
 
   /** The accounts, and groups of accounts, that a token or the lane file may name. */
   private final List<String> allowed;
@@ -50,7 +48,7 @@ public final class TaskUsers {
   private final Map<Integer, TaskUser> lanes = new ConcurrentHashMap<>();
 
   private TaskUsers(
-      Map<String, String> bySubtree, List<String> allowed, @Nullable PoolOwner owner) {
+      Map<String, UnixAccount> bySubtree, List<String> allowed, @Nullable PoolOwner owner) {
     this.bySubtree = bySubtree;
     this.allowed = allowed;
     this.owner = owner;
@@ -66,7 +64,7 @@ public final class TaskUsers {
    */
   public static TaskUsers parse(List<String> words, List<String> allowed, @Nullable Path ownerHome)
       throws IOException {
-    Map<String, String> bySubtree = new HashMap<>();
+    Map<String, UnixAccount> bySubtree = new ConcurrentHashMap<>();
     for (String word : words) {
       int equals = word.indexOf('=');
       String lane = word.substring(0, Math.max(0, equals));
@@ -80,7 +78,7 @@ public final class TaskUsers {
         throw new IOException("--task-user: " + noAccount(name));
       }
       check("--task-user", account);
-      bySubtree.put(lane, name);
+      bySubtree.put(lane, account);
     }
     var users =
         new TaskUsers(
@@ -137,12 +135,12 @@ public final class TaskUsers {
     try {
       requireAllowed("token", name);
       return false;
-    } catch (IOException | CannotRun _) {
+    } catch (AccountRefused _) {
       return true;
     }
   }
 
-  public TaskUser of(Runner.Launch launch) throws IOException, CannotRun {
+  public TaskUser of(Runner.Launch launch) throws IOException, AccountRefused {
     Sender sender = launch.request().sender();
     if (sender != null && sender.account() != null) {
       NameService.User person = requireAllowed("token", sender.account());
@@ -159,8 +157,7 @@ public final class TaskUsers {
     }
     String subtree = nearest(launch.request().lane());
     if (subtree != null) {
-      UnixAccount account = find(requireNonNull(bySubtree.get(subtree))).account();
-      return given(account, subtree.equals(ALL_LANES) ? Role.COMMON : Role.TEAM);
+      return given(accountOf(subtree), subtree.equals(ALL_LANES) ? Role.COMMON : Role.TEAM);
     }
     int uid = TaskUser.PEER_IS_ROOT ? laneUid(launch.laneId()) : -1;
     if (owner != null && owner.isNeededBy(launch.request(), uid)) {
@@ -180,12 +177,15 @@ public final class TaskUsers {
     return new TaskUser(account, role, Map.of(), TaskUser.PEER_IS_ROOT ? wayOut : "");
   }
 
-  private NameService.User requireAllowed(String namedBy, String name)
-      throws IOException, CannotRun {
-    if (isAllowed(name)) {
-      return find(name);
+  private NameService.User requireAllowed(String namedBy, String name) throws AccountRefused {
+    try {
+      if (isAllowed(name)) {
+        return find(name);
+      }
+    } catch (IOException e) {
+      throw new AccountRefused(String.valueOf(e.getMessage()));
     }
-    throw new CannotRun(
+    throw new AccountRefused(
         "its %s's account is %s, and %s"
             .formatted(
                 namedBy,
@@ -216,15 +216,27 @@ public final class TaskUsers {
     return entry.startsWith(GROUP_MARK) ? names.group(entry.substring(1)) : null;
   }
 
-  /** A missing account fails the task. As the peer's fault, it would hold up every lane. */
-  private NameService.User find(String name) throws IOException, CannotRun {
+  /** The pool does not place tasks by these accounts, so a gap in the host's lists is bridged. */
+  private UnixAccount accountOf(String subtree) {
+    UnixAccount last = requireNonNull(bySubtree.get(subtree));
+    try {
+      UnixAccount found = find(last.name()).account();
+      bySubtree.put(subtree, found);
+      return found;
+    } catch (IOException | AccountRefused _) {
+      return last;
+    }
+  }
+
+  private NameService.User find(String name) throws IOException, AccountRefused {
     NameService.User user = names.user(name);
     if (user == null) {
-      throw new CannotRun(noAccount(name) + "; add it there, or mend the host's directory service");
+      throw new AccountRefused(
+          noAccount(name) + "; add it there, or mend the host's directory service");
     }
     String problem = problemWith(user.account());
     if (problem != null) {
-      throw new CannotRun(problem);
+      throw new AccountRefused(problem);
     }
     return user;
   }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.allot.exec.account.TaskUser;
 import dev.allot.exec.isolation.FilePlan;
+import dev.allot.exec.limit.CellGroups;
 import dev.allot.log.Log;
 import java.io.IOException;
 import java.time.Duration;
@@ -53,22 +54,29 @@ public final class CellPool implements AutoCloseable {
   }
 
   /** The cell must then be given back or destroyed here. */
-  public Cell take(Tenant tenant) throws IOException {
-    Cell cell = find(tenant);
+  public Cell take(Tenant tenant, CellGroups.Limits limits) throws IOException {
+    Cell cell = find(tenant, limits);
     busy.put(cell, tenant);
     return cell;
   }
 
-  private Cell find(Tenant tenant) throws IOException {
+  private Cell find(Tenant tenant, CellGroups.Limits limits) throws IOException {
     boolean forRoot = tenant.user().isRoot();
     FilePlan plan = cellMaker.currentPlan(forRoot);
     for (Cell ready = takeReady(tenant); ready != null; ready = takeReady(tenant)) {
-      if (ready.canServe(plan)) {
+      if (ready.canServe(plan) && ready.groups().limitAgain(limits)) {
         return ready;
       }
       discard(ready);
     }
-    return create(plan, forRoot, MOST_TRIES);
+    Cell made = create(plan, forRoot, MOST_TRIES);
+    try {
+      made.groups().limit(limits);
+      return made;
+    } catch (IOException e) {
+      discard(made);
+      throw e;
+    }
   }
 
   public void giveBack(Cell cell, Tenant tenant) {

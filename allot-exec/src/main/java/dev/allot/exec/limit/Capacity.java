@@ -18,7 +18,7 @@ public final class Capacity {
   private static final int MOST_OVERDRAFT = 4;
   private static final long PEER_MB_OUTSIDE_HEAP = 512;
   private static final long MOST_SLOT_PROCESSES = 4096;
-  private static final long LEAST_SLOT_PROCESSES = 512;
+  private static final long LEAST_SLOT_PROCESSES = 64;
   private static final long MOST_PIDS = 1 << 22;
 
   private Capacity() {}

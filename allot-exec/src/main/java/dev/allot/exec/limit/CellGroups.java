@@ -26,6 +26,14 @@ public final class CellGroups {
   private static final String IDLE = "cpu.idle";
   private static final String INNER = "task";
 
+  /** Files in a tmpfs pin the kernel's memory, and nothing tells those from its caches. */
+  private static final long MOST_KERNEL_BYTES_KEPT = 8 << 20;
+
+  private static final int LIMIT_PER_KERNEL_BYTES_KEPT = 16;
+
+  /** Of one task. */
+  public record Limits(long memoryBytes, long processes) {}
+
   /** An idle group has no weight of its own, so the weight lies one level above the processes. */
   private final Cgroups outer;
 
@@ -36,12 +44,15 @@ public final class CellGroups {
   private final List<Descriptor> opened = new ArrayList<>();
   private @Nullable Descriptor memoryEvents;
   private @Nullable Descriptor memoryStatistics;
+  private @Nullable Descriptor kernelMemory;
   private @Nullable Descriptor processEvents;
   private @Nullable Descriptor processCount;
   private @Nullable Descriptor cpuStatistics;
   private @Nullable Descriptor ownShortages;
   private @Nullable Descriptor widerShortages;
   private @Nullable Cgroup spared;
+  private long ownShortageCount;
+  private long widerShortageCount;
   private double weight;
   private boolean idle;
   private long brakeBytes = Long.MAX_VALUE;
@@ -78,8 +89,10 @@ public final class CellGroups {
       if (memory.unified()) {
         memory.write("memory.oom.group", "1");
       } else {
-        ownShortages = countShortages(memory);
+        kernelMemory = memory.has(Cgroup.KERNEL_USAGE) ? open(memory, Cgroup.KERNEL_USAGE) : null;
+        // In this order, a shortage in between is not taken for the task's own.
         widerShortages = countShortages(memory.parent());
+        ownShortages = countShortages(memory);
       }
     }
     Cgroup pids = groups.pids();
@@ -128,7 +141,24 @@ public final class CellGroups {
     }
   }
 
-  public void limit(long memoryBytes, long processes) throws IOException {
+  /** Returns false if what earlier tasks left could count against this one. */
+  public boolean limitAgain(Limits limits) {
+    try {
+      if (limits.processes() < processLimit
+          || kernelBytes() > limits.memoryBytes() / LIMIT_PER_KERNEL_BYTES_KEPT) {
+        return false;
+      }
+      limit(limits);
+      return true;
+    } catch (IOException _) {
+      // Version 1 refuses a limit below what it cannot reclaim at once.
+      return false;
+    }
+  }
+
+  public void limit(Limits limits) throws IOException {
+    long memoryBytes = limits.memoryBytes();
+    long processes = limits.processes();
     brakeAt(Long.MAX_VALUE);
     if (memoryBytes != memoryLimitBytes) {
       groups.limitMemory(memoryBytes, memoryLimitBytes);
@@ -208,17 +238,30 @@ public final class CellGroups {
     return freezer != null;
   }
 
+  /** False while the freezer has yet to stop some process. */
+  public boolean hasStopped() throws IOException {
+    Cgroup freezer = groups.freezer();
+    return freezer == null || new Counters(freezer.read("cgroup.events")).sum("frozen") > 0;
+  }
+
   public boolean ranOutOfMemory() throws IOException {
     return read(memoryEvents).sum("oom_kill") > 0;
   }
 
-  /** Whether that was at its own limit, and not for a shortage all around. It answers once. */
-  public boolean ranOutAtOwnLimit() throws IOException {
+  /** Can be read as soon as version 1 is about to kill some process for memory. */
+  public @Nullable Descriptor shortageAlarm() {
+    return widerShortages == null ? null : ownShortages;
+  }
+
+  /** Whether it ran out at its own limit, and not for a shortage all around. Resets the alarm. */
+  public boolean reachedOwnMemoryLimit() throws IOException {
     if (ownShortages != null && widerShortages != null) {
-      return takeCount(ownShortages) > takeCount(widerShortages);
+      // The parent hears of its shortage first, so it is read last.
+      ownShortageCount += takeCount(ownShortages);
+      widerShortageCount += takeCount(widerShortages);
+      return ownShortageCount > widerShortageCount;
     }
-    Cgroup memory = groups.memory();
-    return memory == null || !memory.unified() || read(memoryEvents).sum("oom") > 0;
+    return ranOutOfMemory() && (!hasBrake() || read(memoryEvents).sum("oom") > 0);
   }
 
   private static long takeCount(Descriptor event) throws IOException {
@@ -230,7 +273,27 @@ public final class CellGroups {
     return read(processEvents).sum("max") > 0;
   }
 
-  public boolean holdsSharedMemory() throws IOException {
+  /** A refused fork counts here even if the limit was that of all tasks. */
+  public boolean reachedOwnProcessLimit() throws IOException {
+    Cgroup pids = groups.pids();
+    return pids != null
+        && ranOutOfProcesses()
+        && (!pids.has("pids.peak")
+            || Long.parseLong(pids.read("pids.peak").strip()) >= processLimit);
+  }
+
+  /** Whether its tasks have left it too little memory to matter to the next. */
+  public boolean isClean() throws IOException {
+    return !holdsSharedMemory() && kernelBytes() <= MOST_KERNEL_BYTES_KEPT;
+  }
+
+  private long kernelBytes() throws IOException {
+    return kernelMemory != null
+        ? Long.parseLong(kernelMemory.reread().strip())
+        : read(memoryStatistics).sum("slab");
+  }
+
+  private boolean holdsSharedMemory() throws IOException {
     return read(memoryStatistics).sum("shmem") >= Leftovers.LEAST_BYTES;
   }
 
@@ -248,12 +311,12 @@ public final class CellGroups {
   public long heldBytes() throws IOException {
     Cgroup memory = groups.memory();
     Counters statistics = read(memoryStatistics);
-    if (memory == null || memory.unified()) {
-      return statistics.sum(
-          "anon", "shmem", "kernel_stack", "pagetables", "sock", "slab_unreclaimable");
-    }
+    // These lists have shared memory too, and files that are locked in memory.
+    long pageBytes = statistics.sum("active_anon", "inactive_anon", "unevictable");
     // Version 1 cannot tell the kernel's own memory from its caches, which can be far larger.
-    return statistics.sum("rss", "shmem");
+    return memory == null || !memory.unified()
+        ? pageBytes
+        : pageBytes + statistics.sum("kernel_stack", "pagetables", "sock", "slab_unreclaimable");
   }
 
   private static Counters read(@Nullable Descriptor file) throws IOException {

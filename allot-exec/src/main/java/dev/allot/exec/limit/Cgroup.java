@@ -14,6 +14,9 @@ public record Cgroup(Path folder, boolean unified) {
   /** In place of a controller, names version 2 even where version 1 is mounted beside it. */
   public static final String UNIFIED = "unified";
 
+  /** Of version 1. Version 2 has {@code slab} among its statistics. */
+  static final String KERNEL_USAGE = "memory.kmem.usage_in_bytes";
+
   private static final Path MOUNTS = Path.of("/sys/fs/cgroup");
 
   public static Cgroup ofPeer(String controller) throws IOException {

@@ -71,10 +71,12 @@ public final class Leftovers {
     this.allTasksBytes = allTasksBytes;
   }
 
-  /** Takes over the memory group of a cell that has been destroyed. */
+  /**
+   * Takes over the memory group of a cell that has been destroyed. Call {@link #limitAllTasks}
+   * next.
+   */
   public void adopt(int laneId, Cgroup group) {
     lanes.computeIfAbsent(laneId, _ -> ConcurrentHashMap.newKeySet()).add(new Left(group));
-    limitAllTasks();
   }
 
   /** Returns what a task must count as its own, of what no other task of its lane already does. */
@@ -140,11 +142,13 @@ public final class Leftovers {
   }
 
   /** Keeps leftovers out of the limit for all tasks together. */
-  private synchronized void limitAllTasks() {
+  public synchronized void limitAllTasks() {
     totalBytes = lanes.values().stream().flatMap(Set::stream).mapToLong(left -> left.bytes).sum();
     Cgroup root = roots.memory();
     // The root's count has the scraps too.
-    long limitBytes = allTasksBytes + (root == null ? 0 : Math.max(totalBytes, bytesOf(root)));
+    long limitBytes =
+        allTasksBytes
+            + (root == null ? 0 : Math.max(totalBytes, bytesOf(root)) + kernelBytesOf(root));
     try {
       if (limitBytes != rootLimitBytes) {
         roots.limitMemory(limitBytes, rootLimitBytes);
@@ -157,6 +161,17 @@ public final class Leftovers {
 
   public long totalMb() {
     return totalBytes >> 20;
+  }
+
+  /** Names in a tmpfs are among it. No lane can be blamed for those, but the tmpfs bounds them. */
+  private static long kernelBytesOf(Cgroup group) {
+    try {
+      return group.unified()
+          ? new Counters(group.read("memory.stat")).sum("slab")
+          : Long.parseLong(group.read(Cgroup.KERNEL_USAGE).strip());
+    } catch (IOException _) {
+      return 0;
+    }
   }
 
   private static long bytesOf(Cgroup group) {

@@ -76,6 +76,17 @@ public final class LimitWatch {
     return dueAtNanos - now;
   }
 
+  /** Version 1 kills one process, and says so first. The others must not take their next step. */
+  public void onShortage() throws IOException {
+    if (cell.groups().reachedOwnMemoryLimit()) {
+      cell.groups().setFrozen(true);
+      wishes.kill();
+    } else {
+      // Whose process the kernel picks shows only afterwards.
+      dueAtNanos = System.nanoTime() + LEAST_PERIOD_NANOS;
+    }
+  }
+
   /** Has the task frozen if the peer stays away until it could have used up the margin. */
   private void guard(long safeNanos) throws IOException {
     DeadMansSwitch guard = cell.deadMansSwitch();

@@ -46,7 +46,9 @@ public final class OutputLog {
   private final OutputTail tail = new OutputTail();
   private final List<Waiting> waiting = new ArrayList<>(0);
   private @Nullable OutputFile file;
-  private @Nullable Runnable onRoom;
+  private volatile @Nullable Runnable onRoom;
+  private volatile long heldSinceMs;
+  private volatile long earlierHeldMs;
   private long readUpTo;
   private long readerUntilMs;
   private boolean released;
@@ -84,8 +86,14 @@ public final class OutputLog {
 
   /** Runs the action once, on a thread of the store. */
   synchronized void whenRoom(Runnable action) {
+    heldSinceMs = clock.millis();
     onRoom = action;
     wake();
+  }
+
+  /** How long in all it had no room. It takes no lock, which a slow disk could hold. */
+  long heldBackMs() {
+    return earlierHeldMs + (onRoom == null ? 0 : Math.max(0, clock.millis() - heldSinceMs));
   }
 
   /** The text of the result's {@link Tail}. */
@@ -120,6 +128,7 @@ public final class OutputLog {
    */
   synchronized void wake() {
     if (onRoom != null && hasRoom()) {
+      earlierHeldMs = heldBackMs();
       callbacks.execute(onRoom);
       onRoom = null;
     }

@@ -2,6 +2,7 @@ package dev.allot.exec.run;
 
 import dev.allot.env.Runner;
 import dev.allot.exec.Launcher;
+import dev.allot.exec.account.AccountRefused;
 import dev.allot.exec.account.TaskUser;
 import dev.allot.exec.cell.Cell;
 import dev.allot.exec.cell.CellPool;
@@ -26,6 +27,7 @@ public final class CommandRun implements Runner.Run {
   private final Wishes wishes = new Wishes();
   private final RunTimes times = new RunTimes();
   private volatile @Nullable Supervision supervision;
+  private volatile boolean evicted;
   private long leftoverBytes;
   private boolean refusedByCell;
 
@@ -109,6 +111,16 @@ public final class CommandRun implements Runner.Run {
     return times.heldUpAgoMicros();
   }
 
+  @Override
+  public long heldBackMs() {
+    return output.heldBackMs();
+  }
+
+  @Override
+  public boolean evicted() {
+    return evicted;
+  }
+
   /** False if the command surely never began. */
   public boolean mayHaveRun() {
     Supervision seen = supervision;
@@ -136,6 +148,9 @@ public final class CommandRun implements Runner.Run {
       }
     } catch (CannotRun e) {
       return new Runner.Exit(e.code(), "", "", e.getMessage(), 0, 0, null, true, false, 0, 0, 0);
+    } catch (AccountRefused e) {
+      evicted = true;
+      return faulted(String.valueOf(e.getMessage()));
     } catch (InterruptedException _) {
       throw new InterruptedIOException();
     }
@@ -143,14 +158,14 @@ public final class CommandRun implements Runner.Run {
 
   private Runner.Exit executeFor(CellPool.Tenant tenant, Launcher launcher)
       throws IOException, CannotRun, InterruptedException {
-    Cell cell = launcher.cells().take(tenant);
+    long processLimit = launcher.cellMaker().processLimit(launch.request().slotsOrDefault());
+    long memoryBytes = (launch.memoryMb() << 20) - leftoverBytes;
+    Cell cell = launcher.cells().take(tenant, new CellGroups.Limits(memoryBytes, processLimit));
     ScratchWatch.User scratch = new Scratch(cell);
     boolean reusable = false;
     try {
       launcher.scratch().add(scratch);
-      long processLimit = launcher.cellMaker().processLimit(scratch.slots());
       Command command = new Command(launch, tenant.user(), cell.files());
-      cell.groups().limit((launch.memoryMb() << 20) - leftoverBytes, processLimit);
       cell.files().prepare(tenant.user().account(), launch.request().script());
       Spawn spawn =
           cell.prepare(command, tenant.user(), launcher.cellMaker().priority(), wishes.held());
@@ -159,13 +174,20 @@ public final class CommandRun implements Runner.Run {
       Supervision begun = new Supervision(cell, spawn, wishes, times, share, limits);
       supervision = begun;
       begun.run(launch.request().stdinBytes(), output);
-      if (spawn.peerFault() != null) {
+      // A limit too small even for the launch is the task's own.
+      String breach = breach(cell.groups(), processLimit);
+      String shortage = breach == null ? shortage(cell.groups()) : null;
+      if (spawn.peerFault() != null && breach == null && shortage == null) {
         refusedByCell = true;
         throw new IOException(spawn.peerFault());
       }
+      // One that was being stopped anyway has that for its end.
+      if (shortage != null && !begun.terminated()) {
+        evicted = true;
+        return faulted(shortage);
+      }
       boolean diskFull = spawn.code() != 0 && launcher.scratch().isFull();
-      String breach = breach(cell.groups(), processLimit);
-      reusable = spawn.leftCellReady() && breach == null && clear(cell);
+      reusable = spawn.leftCellReady() && breach == null && shortage == null && clear(cell);
       return exit(spawn, tenant.user(), breach, diskFull, begun);
     } finally {
       launcher.scratch().remove(scratch);
@@ -177,24 +199,32 @@ public final class CommandRun implements Runner.Run {
         if (sharing != null) {
           launcher.cellMaker().leftovers().adopt(launch.laneId(), sharing);
         }
+        launcher.cellMaker().leftovers().limitAllTasks();
       }
     }
   }
 
   /** The limit that the run went over, whatever its main process made of that. */
   private @Nullable String breach(CellGroups groups, long processLimit) throws IOException {
-    if (groups.ranOutOfMemory()) {
-      return outOfMemory(groups.ranOutAtOwnLimit());
+    if (groups.reachedOwnMemoryLimit()) {
+      return outOfMemory();
     }
-    return groups.ranOutOfProcesses() ? overProcesses(processLimit) : wishes.breach();
+    return groups.reachedOwnProcessLimit() ? overProcesses(processLimit) : wishes.breach();
   }
 
-  private String outOfMemory(boolean atOwnLimit) {
-    String limit = launch.memoryMb() + " MiB";
-    if (!atOwnLimit) {
-      return "killed because its peer ran out of memory, though it was within its limit of "
-          + limit;
+  /** What all tasks together ran out of, if that struck this one. */
+  private @Nullable String shortage(CellGroups groups) throws IOException {
+    if (groups.ranOutOfMemory()) {
+      return "killed because its peer ran out of memory, though it was within its limit of %d MiB"
+          .formatted(launch.memoryMb());
     }
+    return groups.ranOutOfProcesses()
+        ? "killed because its peer ran out of processes, though it was within its own limit"
+        : null;
+  }
+
+  private String outOfMemory() {
+    String limit = launch.memoryMb() + " MiB";
     return "killed for lack of memory; its limit is "
         + limit
         + (leftoverBytes == 0
@@ -211,7 +241,7 @@ public final class CommandRun implements Runner.Run {
   private static boolean clear(Cell emptied) {
     try {
       emptied.files().clear();
-      return !emptied.groups().holdsSharedMemory();
+      return emptied.groups().isClean();
     } catch (IOException _) {
       return false;
     }

@@ -14,6 +14,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /** Stays with a task's processes from their start until none is left, on one thread. */
 final class Supervision {
@@ -22,6 +23,9 @@ final class Supervision {
 
   /** After this, the whole cell is killed: sure, but the task's CPU time is lost. */
   private static final long KILL_PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+  /** A process that waits in the kernel may not stop for long, and forks nothing meanwhile. */
+  private static final long FREEZE_PATIENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
   private static final Path NO_INPUT = Path.of("/dev/null");
 
@@ -40,6 +44,7 @@ final class Supervision {
   private boolean killing;
   private long giveUpAtNanos;
   private long killAtNanos;
+  private @Nullable Long signalByNanos;
 
   Supervision(
       Cell cell, Spawn spawn, Wishes wishes, RunTimes times, CpuShare share, LimitWatch limits) {
@@ -126,7 +131,11 @@ final class Supervision {
               cell.first().connection(),
               stdout.toWatch(),
               stderr.toWatch(),
-              alarm);
+              alarm,
+              cell.groups().shortageAlarm());
+      if ((ready & 16) != 0) {
+        limits.onShortage();
+      }
       if ((ready & 1) != 0 && !spawn.receive(cell.first())) {
         return;
       }
@@ -172,12 +181,26 @@ final class Supervision {
     return KILL_PERIOD_NANOS;
   }
 
+  /** Freezes the task, as a signal would miss a process that is being born. */
+  private boolean standsStill() throws IOException {
+    long now = System.nanoTime();
+    if (signalByNanos == null) {
+      signalByNanos = now + FREEZE_PATIENCE_NANOS;
+      cpu.hurry();
+    }
+    frozen = true;
+    boolean still = cell.processes().freeze() && cell.groups().hasStopped();
+    return still || now - signalByNanos > 0;
+  }
+
   /** Returns how long to wait. */
   private long steer() throws IOException {
     CellProcesses processes = cell.processes();
     if (wishes.terminateWanted()) {
       // An unread reply may tell that it has ended by itself.
-      if (Descriptor.poll(0, cell.first().connection()) != 0 || !processes.signal(Linux.SIGTERM)) {
+      if (!standsStill()
+          || Descriptor.poll(0, cell.first().connection()) != 0
+          || !processes.signal(Linux.SIGTERM)) {
         return RETRY_NANOS;
       }
       terminated = true;

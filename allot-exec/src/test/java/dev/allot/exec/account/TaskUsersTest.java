@@ -38,6 +38,12 @@ public class TaskUsersTest extends RunnerCase {
     return shell("a", script, arguments).toBuilder().cwd(cwd.toString()).build().sentBy(sender);
   }
 
+  private static void assertDeclined(TestRunner.Started task, String why) {
+    assertThat(task.exit().join().peerFault()).contains(why);
+    assertThat(task.exit().join().mayHaveRun()).isFalse();
+    assertThat(task.run().evicted()).isTrue();
+  }
+
   private static void assertRefused(Runner.Exit exit, String why) {
     assertThat(exit.code()).isEqualTo(126);
     assertThat(exit.reason()).contains(why);
@@ -51,7 +57,7 @@ public class TaskUsersTest extends RunnerCase {
       assertEnded(teams.run(WHO), 0, "daemon\n0027\n");
       assertEnded(teams.run(shell("bb", "id -un; umask")), 0, "nobody\n0022\n");
       assertEnded(teams.start(launch(WHO, "bin")).exit().join(), 0, "bin\n0027\n");
-      assertRefused(teams.start(launch(WHO, "daemon")).exit().join(), "no --allow-account daemon");
+      assertDeclined(teams.start(launch(WHO, "daemon")), "no --allow-account daemon");
     }
   }
 
@@ -63,10 +69,10 @@ public class TaskUsersTest extends RunnerCase {
       assertEnded(
           people.start(launch(as("daemon", WHO), "bin")).exit().join(), 0, "daemon\n0027\n");
       assertEnded(people.run(as("bin", shell("a", "[ $HOME = $TMPDIR ]"))), 0, "");
-      assertRefused(
-          people.run(as("nobody", WHO)), "token's account is nobody, and this peer has no");
-      assertRefused(people.run(as("root", WHO)), "never run as root");
-      assertRefused(people.run(as("no-such", WHO)), "no account named no-such");
+      assertDeclined(
+          people.start(as("nobody", WHO)), "token's account is nobody, and this peer has no");
+      assertDeclined(people.start(as("root", WHO)), "never run as root");
+      assertDeclined(people.start(as("no-such", WHO)), "no account named no-such");
     }
   }
 

@@ -23,7 +23,8 @@ class CapacityTest {
   void noOneSlotCanTakeAllOfTheProcesses() {
     assertThat(Capacity.slotProcesses(3_000_000, 8)).isEqualTo(4096);
     assertThat(Capacity.slotProcesses(24_000, 16)).isEqualTo(1500);
-    assertThat(Capacity.slotProcesses(24_000, 400)).isEqualTo(512);
+    assertThat(Capacity.slotProcesses(24_000, 400)).isEqualTo(64);
+    assertThat(Capacity.slotProcesses(1536, 8)).isEqualTo(192);
     assertThat(Capacity.slotProcesses(300, 1)).isEqualTo(150);
   }
 }

@@ -16,6 +16,7 @@ import dev.allot.exec.TaskLimits;
 import dev.allot.exec.TestRunner;
 import dev.allot.exec.account.TaskUsers;
 import dev.allot.exec.isolation.Isolation;
+import dev.allot.exec.linux.Architecture;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -47,6 +48,83 @@ public class LimitsTest extends RunnerCase {
       assertThat(exit.code()).isEqualTo(137);
       assertThat(exit.reason()).isEqualTo("killed for lack of memory; its limit is 64 MiB");
     }
+  }
+
+  @Test
+  void aScriptDoesNotGoOnAfterAStepThatWasKilledForMemory() throws IOException {
+    assumeCgroup("memory");
+    Path shared = Folders.create(folder.resolve("shared"), "rwxrwxrwx");
+
+    for (int run = 0; run < 10; run++) {
+      // Under cgroup v1 the peer races the script, and a loaded machine must not decide that.
+      assertThat(within(64, taking(200) + "; sleep 0.03; touch $1/done", shared).code())
+          .isEqualTo(137);
+    }
+
+    assertThat(shared).isEmptyDirectory();
+  }
+
+  @Test
+  void emptyFilesLeftInMemoryHarmNoLaterTask() throws IOException {
+    assumeCgroup("memory");
+    Path memory = Folders.create(folder.resolve("memory"), "rwxr-xr-x");
+    assumeTrue(onHost("mount -t tmpfs -o nr_inodes=1m left $1", memory).isEmpty(), "no mounts");
+    try (TestRunner small = open(folder, new TaskLimits(24, null, null))) {
+      String leave = "mkdir $1/$2 && cd $1/$2 && seq $3 | xargs touch";
+      assertEnded(small.run(limited("a", 100, leave, memory, "few", 6_000)), 0, "");
+      assertEnded(small.run(limited("a", 4, "true")), 0, "");
+      for (int round = 0; round < 3; round++) {
+        assertEnded(small.run(limited("a", 100, leave, memory, round, 50_000)), 0, "");
+      }
+
+      assertEnded(small.run(limited("b", 200, taking(150))), 0, "");
+    } finally {
+      onHost("umount --lazy $1", memory);
+    }
+  }
+
+  @Test
+  void theSmallestLimitsAreNoFaultOfThePeer() throws IOException {
+    assumeCgroup("memory");
+    for (int memoryMb : new int[] {1, 2, 4, 1}) {
+      peer.sh("ls -lR /usr/share >/dev/null");
+      assertThat(within(memoryMb, "true").peerFault()).isNull();
+    }
+  }
+
+  @Test
+  void aFileThatIsLockedInMemoryIsHeld() throws IOException, InterruptedException {
+    assumeCgroup("memory");
+    assumeTrue(
+        onHost("[ $(ulimit -l) = unlimited ] || [ $(ulimit -l) -ge 8000 ] && echo yes")
+            .equals("yes"));
+    int mmap = Architecture.HOST == Architecture.X86_64 ? 9 : 222;
+    String lock =
+        "open F, shift; $| = 1; syscall(%d, 0, 7 << 20, 1, 0x2001, fileno F, 0); print 1; sleep";
+    String eight = "for i in $(seq 8); do truncate -s 7M $i; perl -e \"$1\" $i & done; wait";
+    TestRunner.Started task = peer.start(shell("a", eight, lock.formatted(mmap)));
+    await(() -> peer.printed(task).length() == 8);
+
+    task.measure();
+
+    assertThat(task.run().memoryMb()).isBetween(50L, 90L);
+  }
+
+  @Test
+  void aTaskThatFindsThePeerOutOfProcessesIsNotBlamed() throws IOException, InterruptedException {
+    assumeCgroup("pids");
+    peer.start(shell("a", "sleep $1", seconds));
+    await(() -> sleepers(seconds).size() == 1);
+    Path memberships = Path.of("/proc/" + sleepers(seconds).getFirst().pid(), "cgroup");
+    Cgroup group = Cgroup.of("pids", Files.readAllLines(memberships), Path.of("/sys/fs/cgroup"));
+    assumeTrue(!group.unified() && group.has("pids.peak"));
+    group.parent().write("pids.max", "10");
+
+    TestRunner.Started task = peer.start(shell("b", "for i in $(seq 20); do sleep 9 & done; wait"));
+
+    assertThat(task.exit().join().peerFault())
+        .startsWith("killed because its peer ran out of proc");
+    assertThat(task.run().evicted()).isTrue();
   }
 
   @Test
@@ -102,12 +180,14 @@ public class LimitsTest extends RunnerCase {
   }
 
   @Test
-  void aTaskThatDiesWithinItsLimitIsToldThatThePeerRanOut() throws IOException {
+  void aTaskThatDiesWithinItsLimitIsEvictedAndNotFailed() throws IOException {
     assumeCgroup("memory");
     try (TestRunner small = open(folder, new TaskLimits(32, null, null))) {
-      assertThat(small.run(limited("a", 1000, taking(300))).reason())
+      TestRunner.Started task = small.start(limited("a", 1000, taking(300)));
+      assertThat(task.exit().join().peerFault())
           .isEqualTo(
               "killed because its peer ran out of memory, though it was within its limit of 1000 MiB");
+      assertThat(task.run().evicted()).isTrue();
     }
   }
 

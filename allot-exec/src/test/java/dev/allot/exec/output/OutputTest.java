@@ -181,9 +181,12 @@ class OutputTest {
     run.stdout().whenRoom(() -> room.complete(true));
     assertThat(room).isNotDone();
 
+    now = now.plusSeconds(20);
+    assertThat(run.heldBackMs()).isEqualTo(20_000);
     now = now.plus(OutputLog.READER_LEASE);
 
     assertThat(room.join()).isTrue();
+    assertThat(run.heldBackMs()).isBetween(60_000L, 65_000L);
     assertThat(run.stdout().append(ByteBuffer.allocate(OutputFile.RING_BYTES))).isTrue();
   }
 

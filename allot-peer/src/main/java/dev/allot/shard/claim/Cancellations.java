@@ -14,6 +14,7 @@ import dev.allot.shard.result.Results;
 import dev.allot.shard.store.QueueRow;
 import dev.allot.shard.store.ShardBatch;
 import dev.allot.task.TaskRef;
+import dev.allot.task.WorkerMessage;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -111,15 +112,17 @@ public final class Cancellations {
 
   /** It counts questions and not time, so that a pause of this peer is not the worker's silence. */
   private void askAgainSoon(TaskRef task, long silentMs, long leftMs) {
-    loop.afterMs(
-        ASK_AGAIN_MS, () -> batch.guarded(() -> askAgain(task, silentMs, leftMs - ASK_AGAIN_MS)));
+    loop.afterMs(ASK_AGAIN_MS, () -> batch.guarded(() -> askAgain(task, silentMs, leftMs)));
   }
 
-  private void askAgain(TaskRef task, long silentBeforeMs, long leftMs) {
+  private void askAgain(TaskRef task, long silentBeforeMs, long leftBeforeMs) {
     Claim claim = state.claims.get(task);
     if (claim == null) {
       return;
     }
+    boolean slowed = state.speed(task) < 1;
+    long leftMs =
+        leftBeforeMs - ASK_AGAIN_MS / (slowed ? WorkerMessage.Check.MOST_GRACE_STRETCH : 1);
     long silentMs = claims.askAgain(claim) ? 0 : silentBeforeMs + ASK_AGAIN_MS;
     if (silentMs >= WORKER_PATIENCE_MS) {
       claims.cancelUnanswered(claim, "cancelled while its peer did not answer");

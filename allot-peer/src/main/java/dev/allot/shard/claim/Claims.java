@@ -252,6 +252,15 @@ public final class Claims {
   /** After a takeover, nothing is known of which assignments arrived. */
   public void checkAll() {
     state.claims.values().stream().filter(claim -> claim.worker() != null).forEach(this::check);
+    state.claims.values().forEach(this::pauseIfSuspect);
+  }
+
+  /** Its owner may be what it takes down next, so every new owner takes up this pause. */
+  private void pauseIfSuspect(@Nullable Claim claim) {
+    if (claim != null && claim.worker() == null) {
+      long pauseMs = Retries.pauseAfterLossesMs(claim, loop.wallMs());
+      pause(state.queueOf(claim.task()), claim.task(), pauseMs);
+    }
   }
 
   public void checkOverdue() {
@@ -326,8 +335,8 @@ public final class Claims {
         claim,
         chargeMs,
         again == null ? null : again.waitingSince(loop.wallMs(), endOf(claim, outcome)));
-    if (again != null && again.failures() > claim.failures()) {
-      pause(queue, claim.task(), Retries.pauseMs(again));
+    if (again != null) {
+      pause(queue, claim.task(), Retries.pauseMs(again, outcome));
     }
     if (again == null) {
       results.finish(task, outcome.ending(), claim, resultOf(claim, outcome, chargeMs));
@@ -350,7 +359,7 @@ public final class Claims {
 
   /** A new owner does not know of the pause, which only costs the task a try sooner. */
   private void pause(TaskQueue queue, TaskRef task, long pauseMs) {
-    if (queue.returned.remove(task)) {
+    if (pauseMs > 0 && queue.returned.remove(task)) {
       queue.pausing.add(task);
       state.changed(queue);
       loop.afterMs(pauseMs, () -> state.cache.batch.guarded(() -> endPause(queue, task)));
@@ -423,8 +432,9 @@ public final class Claims {
             claim.grantedAtMs(),
             loop.wallMs(),
             null,
-            "its peer was removed");
+            Retries.PEER_REMOVED);
     end(claim, 0, again ? claim.blameless().waitingSince(loop.wallMs(), lost) : null);
+    pauseIfSuspect(state.claims.get(claim.task()));
     if (task != null && !again) {
       results.finish(
           task,

@@ -2,6 +2,7 @@ package dev.allot.shard.claim;
 
 import static java.util.Objects.requireNonNullElse;
 
+import dev.allot.api.Attempt;
 import dev.allot.api.Task;
 import dev.allot.api.TaskRequest;
 import dev.allot.env.PeerId;
@@ -11,13 +12,22 @@ import org.jspecify.annotations.Nullable;
 
 /** Decides whether a task waits for another attempt, by whose fault the last one ended. */
 public final class Retries {
+  static final String PEER_REMOVED = "its peer was removed";
+
   private static final int MAX_PEER_FAULTS = 3;
+  private static final int SUSPECT_AFTER_LOSSES = 3;
+
+  /** Longer than it takes to remove a peer that hangs. */
+  private static final long SUSPECT_WITHIN_MS = 300_000;
 
   /**
    * On a full pool a broken peer has the only free slots, and draws the same task again and again.
    * That counts as one fault, up to this many attempts, which take it three hours.
    */
   private static final int MAX_LAUNCHES = 200;
+
+  /** The task may itself be what no peer has room for. */
+  private static final int MAX_EVICTIONS = 20;
 
   private static final long FIRST_PAUSE_MS = 250;
   private static final long MAX_PAUSE_MS = 30_000;
@@ -41,13 +51,50 @@ public final class Retries {
         boolean sameFault = claim.workerTriedBefore() && claim.attempts().size() < MAX_LAUNCHES;
         yield sameFault ? claim.blameless() : afterPeerFault(claim);
       }
+      case DECLINED -> claim.attempts().size() < MAX_LAUNCHES ? claim.blameless() : null;
+      case EVICTED ->
+          atMostOnce(request) || blamelessAttempts(claim) >= MAX_EVICTIONS
+              ? null
+              : claim.blameless();
     };
   }
 
-  /** It doubles with each failure, so that a few retries outlast a passing fault. */
-  static long pauseMs(Claim failed) {
-    return Math.min(
-        MAX_PAUSE_MS, (long) Math.scalb((double) FIRST_PAUSE_MS, failed.failures() - 1));
+  /** How long a task waits after this outcome before it may start again. */
+  static long pauseMs(Claim again, Outcome outcome) {
+    return switch (outcome.kind()) {
+      case RAN -> pauseMs(again.failures());
+      case EVICTED -> pauseMs(blamelessAttempts(again));
+      default -> 0;
+    };
+  }
+
+  /** It doubles each time, so that a few retries outlast a passing fault. */
+  private static long pauseMs(int times) {
+    return Math.min(MAX_PAUSE_MS, (long) Math.scalb((double) FIRST_PAUSE_MS, times - 1));
+  }
+
+  /**
+   * What is left of the pause of a task whose last peers all fell soon after they took it. It may
+   * be the cause, and must not take down peer after peer. It may be innocent, and must not fail.
+   */
+  static long pauseAfterLossesMs(Claim waiting, long nowMs) {
+    List<Attempt> ends = requireNonNullElse(waiting.ends(), List.of());
+    long losses =
+        ends.reversed().stream()
+            .takeWhile(
+                end ->
+                    PEER_REMOVED.equals(end.reason())
+                        && end.endedAtMs() - end.startedAtMs() < SUSPECT_WITHIN_MS)
+            .count();
+    if (losses < SUSPECT_AFTER_LOSSES) {
+      return 0;
+    }
+    long pauseMs = MAX_PAUSE_MS << (losses - SUSPECT_AFTER_LOSSES);
+    return Math.clamp(ends.getLast().endedAtMs() + pauseMs - nowMs, 0, pauseMs);
+  }
+
+  private static int blamelessAttempts(Claim claim) {
+    return claim.attempts().size() - claim.failures();
   }
 
   /** Whether a task that waits again should not go back to this peer. */
@@ -55,7 +102,7 @@ public final class Retries {
     List<PeerId> tried = waiting.attempts();
     List<PeerId> latest = tried.subList(Math.max(0, tried.size() - fittingPeers + 1), tried.size());
     return latest.contains(worker)
-        && Math.abs(nowMs - waiting.grantedAtMs()) < pauseMs(waiting) + ELSEWHERE_MS;
+        && Math.abs(nowMs - waiting.grantedAtMs()) < pauseMs(waiting.failures()) + ELSEWHERE_MS;
   }
 
   static boolean atMostOnce(TaskRequest request) {

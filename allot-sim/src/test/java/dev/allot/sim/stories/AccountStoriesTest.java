@@ -36,6 +36,25 @@ class AccountStoriesTest {
   }
 
   @Test
+  void tasksWaitWhileEveryHostLacksTheirAccountAndOtherLanesRunOn() {
+    stage.addToken(new Token("ann", "a", null, null, null, "ann"));
+    List<String> ids = submitAs("ann", 400, "0.1");
+    stage.world.runForMs(1_250);
+
+    refuse("ann", 0, 1, 2, 3);
+    stage.world.runForMs(200);
+    List<String> others = stage.submit(16, TaskRequest.command("b", null, List.of("true")));
+    stage.world.runForMs(500);
+    assertThat(others).map(id -> stage.task(id).state()).containsOnly(Task.State.SUCCEEDED);
+    stage.world.runForMs(5_000);
+    stage.world.machines().forEach(machine -> machine.commands().refuseAccounts());
+    stage.world.runForMs(30_000);
+
+    assertThat(ids).map(id -> stage.task(id).state()).containsOnly(Task.State.SUCCEEDED);
+    assertThat(ids).map(id -> stage.task(id).attempts()).contains(2).allMatch(count -> count <= 5);
+  }
+
+  @Test
   void aTaskThatNoPeerMayRunSaysSoAndStartsOnceOneMay() {
     refuse("ann", 0, 1, 2, 3);
     stage.addToken(new Token("ann", "a", null, null, null, "ann"));

@@ -1,0 +1,22 @@
+# Tasks within their limits failed for what others used
+
+Ids: leads-8, K5 and tasks-10. Model testers of suspected bugs and of running commands found them.
+
+**How it showed.** Twenty tasks each mapped 160 of their 192 MiB in one call, and 5 to 7 failed for good with 137. On a host with 2,048 processes, a task with 61 was killed as "over its limit of 512".
+
+**Cause.** Under cgroup v1 nothing holds a ceiling within one system call, so the kernel killed at the limit of all tasks, and that counted as the victim's failure. Each slot was promised 512 processes
+though the host had no room for that, and v1 counts a refused fork in the group that tried it, whichever limit refused it.
+
+**Fix.** A task that dies within its own limit is `EVICTED`. It runs again after a growing pause, with no charge and no retry used, and its peer is not set aside. After 20 times it fails with the true reason, as it may be what no peer has room for.
+`pids.peak` tells whose limit a fork met. A slot gets its part of the host's processes, and at least 64.
+
+| other option | why not |
+| --- | --- |
+| Keep the sum of tasks' memory limits within the host | A lender could no longer start at once beside small borrowers. |
+| Keep 512 processes for a slot, and evict the task that has the most | A task within its limit would lose days of work to a newcomer. |
+
+**Cost.** Where the host allows under 683 processes for each slot, the default limit is lower than in 0.5.0. `--slot-processes` raises it.
+
+**Left.** The kill itself remains under v1, and a task that runs at most once fails by it. Before Linux 6.1 there is no `pids.peak`, so a task that finds the peer out of processes is still blamed.
+
+**Tests.** `EvictionStoriesTest`, `CapacityTest`, and in `LimitsTest`, `aTaskThatDiesWithinItsLimitIsEvictedAndNotFailed` and `aTaskThatFindsThePeerOutOfProcessesIsNotBlamed`.

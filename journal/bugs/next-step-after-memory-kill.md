@@ -1,0 +1,15 @@
+# A script went on after a step was killed for memory
+
+Id: tasks-18. A model tester of running commands found it.
+
+**How it showed.** Under cgroup v1, `dd ... bs=300M; touch done` with a limit of 64 MiB ended with 137, and had marked its work as done.
+
+**Cause.** Version 1 kills one process, and the peer looked only every 100 ms.
+
+**Fix.** The kernel signals an event before it kills. The run's thread now waits on that too, and freezes the task at once. The victim must first free its memory, which takes longer.
+
+`oom_kill_disable` was the tester's idea. It makes only page faults wait: [memory-ceiling.md](../memory-ceiling.md) saw `dd` get "Bad address" under it, and the script would go on with no event at all.
+
+**Left.** It is a race, which a stalled peer loses. Version 1 has no way to kill a group whole; version 2 does it in the kernel. A refused fork also returns before the peer hears of it.
+
+**Test.** `LimitsTest.aScriptDoesNotGoOnAfterAStepThatWasKilledForMemory`.
