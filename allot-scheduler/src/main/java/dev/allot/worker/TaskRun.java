@@ -359,7 +359,7 @@ final class TaskRun {
     RunClock.Reading told = stop == null ? last : stop.told();
     long overMicros =
         Math.max(0, -limitLeftMicros(told, exit.keptFromCpuMs(), exit.heldUpMicros()));
-    if (!stopsForItself() && overMicros > 0 && exit.peerFault() == null) {
+    if (process != null && !stopsForItself() && overMicros > 0 && exit.peerFault() == null) {
       stop = new Stop(overLimit(), TIME_LIMIT_EXIT_CODE, told);
     }
     double freeMicros = 0;

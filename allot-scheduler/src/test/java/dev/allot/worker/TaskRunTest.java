@@ -140,6 +140,16 @@ class TaskRunTest {
     assertThat(outcome().meteredMs()).isEqualTo(64_000);
   }
 
+  @Test
+  void aSlowedSleepThatItsPeerStopsHasNotMetItsLimit() {
+    TaskRun run = start(TaskRequest.builder("a").sleepMs(900L).timeLimitMs(1_000L).build(), 0.5);
+    loop.runForMs(1_500);
+
+    run.stop(TaskRun.PEER_STOPPED, 0);
+
+    assertThat(outcome().reason()).isEqualTo(TaskRun.PEER_STOPPED);
+  }
+
   /** Once a millisecond, to a mean speed of a half. */
   private void changeOften(TaskRun run, int times) {
     for (int i = 0; i < times; i++) {

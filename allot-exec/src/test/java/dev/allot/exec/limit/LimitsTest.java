@@ -99,10 +99,11 @@ public class LimitsTest extends RunnerCase {
         onHost("[ $(ulimit -l) = unlimited ] || [ $(ulimit -l) -ge 8000 ] && echo yes")
             .equals("yes"));
     int mmap = Architecture.HOST == Architecture.X86_64 ? 9 : 222;
-    String lock =
-        "open F, shift; $| = 1; syscall(%d, 0, 7 << 20, 1, 0x2001, fileno F, 0); print 1; sleep";
+    String locker =
+        "open F, shift; $| = 1; syscall(%d, 0, 7 << 20, 1, 0x2001, fileno F, 0); print 1; sleep"
+            .formatted(mmap);
     String eight = "for i in $(seq 8); do truncate -s 7M $i; perl -e \"$1\" $i & done; wait";
-    TestRunner.Started task = peer.start(shell("a", eight, lock.formatted(mmap)));
+    TestRunner.Started task = peer.start(shell("a", eight, locker));
     await(() -> peer.printed(task).length() == 8);
 
     task.measure();
