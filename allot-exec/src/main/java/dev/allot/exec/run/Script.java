@@ -12,12 +12,8 @@ public record Script(String text) {
       Files.isExecutable(Path.of("/bin/bash")) ? "/bin/bash" : "/bin/sh";
 
   public static Script of(String sent) {
-    String text = sent.startsWith("\uFEFF") ? sent.substring(1) : sent;
-    if (hasMacLines(text)) {
-      return new Script(text.replace("\r\n", "\n").replace('\r', '\n'));
-    }
-    boolean windowsLines = text.startsWith("\r\n", text.indexOf('\n') - 1);
-    return new Script(windowsLines ? text.replace("\r\n", "\n") : text);
+    String text = (sent.startsWith("\uFEFF") ? sent.substring(1) : sent).replace("\r\n", "\n");
+    return new Script(hasMacLines(text) ? text.replace('\r', '\n') : text);
   }
 
   /**

@@ -107,6 +107,7 @@ public class CommandTest extends RunnerCase {
     assertEnded(script("\uFEFF#! /bin/sh -e \r\n" + body.replace("\n", "\r\n")), 1, "in|a b|");
     assertEnded(script("#!/bin/sh -e\r" + body.replace("\n", "\r")), 1, "in|a b|");
     assertEnded(script("#!/bin/sh -e\r" + body.replace("\n", "\r") + "\n"), 1, "in|a b|");
+    assertEnded(script("#!/bin/sh\nprintf ran\r\nexit 3\r\n"), 3, "ran");
     assertEnded(script("# a note\rprintf ran\rexit 3\n"), 3, "ran");
     assertEnded(script("printf ran\rexit 3\r\n"), 3, "ran");
     assertEnded(script("#!/bin/sh\rprintf ran\nexit 3\n"), 3, "ran");
