@@ -13,6 +13,10 @@ import org.jspecify.annotations.Nullable;
 public record OutputQuery(
     @Nullable Integer attempt, Output.Stream stream, long offset, long waitMs, boolean reader) {
 
+  public OutputQuery asOnlooker() {
+    return new OutputQuery(attempt, stream, offset, waitMs, false);
+  }
+
   /** What there is by now. */
   public static OutputQuery of(@Nullable Integer attempt, Output.Stream stream, long offset) {
     return new OutputQuery(attempt, stream, offset, 0, false);

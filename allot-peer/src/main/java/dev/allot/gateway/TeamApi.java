@@ -26,6 +26,7 @@ import dev.allot.api.Usage;
 import dev.allot.api.Waits;
 import dev.allot.gateway.pool.PeerReadings;
 import dev.allot.lane.Lane;
+import dev.allot.lane.LaneTree;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -60,7 +61,8 @@ public final class TeamApi implements PoolApi {
 
   @Override
   public void conflicts(List<TaskRequest> tasks, Reply<List<Integer>> reply) {
-    if (allAllowed(tasks, reply)) {
+    // Its answer would confirm a guess at a sealed value.
+    if (mayChange(reply) && allAllowed(tasks, reply)) {
       pool.conflicts(tasks.stream().map(task -> task.sentBy(sender)).toList(), reply);
     }
   }
@@ -107,7 +109,7 @@ public final class TeamApi implements PoolApi {
 
   @Override
   public void output(String id, OutputQuery query, Reply<Output> reply) {
-    ifOwn(id, reply, _ -> pool.output(id, query, reply));
+    ifOwn(id, reply, _ -> pool.output(id, readOnly ? query.asOnlooker() : query, reply));
   }
 
   @Override
@@ -194,8 +196,18 @@ public final class TeamApi implements PoolApi {
 
   @Override
   public void previewLanes(Lanes lanes, boolean force, Reply<Lanes> reply) {
-    // A refusal would name other teams' lanes and tokens.
-    pool.previewLanes(lanes, force || !subtree.isEmpty(), reply.mapping(this::ownLanes));
+    if (subtree.isEmpty()) {
+      pool.previewLanes(lanes, force, reply);
+      return;
+    }
+    // A refusal would tell of other teams' lanes and tokens, so only the team's part is tried.
+    LaneTree.validate(lanes);
+    Lanes own = new Lanes(ownNodes(lanes.lanes(), ""), lanes.retention());
+    if (own.lanes().isEmpty()) {
+      reply.ok(ownLanes(own));
+    } else {
+      pool.previewLanes(own, true, reply.mapping(this::ownLanes));
+    }
   }
 
   @Override

@@ -63,7 +63,7 @@ final class PoolRoutes {
         Route.post("/v1/recover", Access.ADMIN, PoolRoutes::recover),
         Route.post("/v1/cordon", Access.ADMIN, in -> cordon(in, true)),
         Route.post("/v1/uncordon", Access.ADMIN, in -> cordon(in, false)),
-        Route.post("/v1/drain", Access.ADMIN, _ -> drain()));
+        Route.post("/v1/drain", Access.ADMIN, this::drain));
   }
 
   private static Lanes lanesOf(ApiRequest request) {
@@ -75,7 +75,10 @@ final class PoolRoutes {
   private static CompletableFuture<ApiResponse> setLanes(ApiRequest request) {
     Lanes lanes = lanesOf(request);
     boolean force = request.flag("force");
-    return request.pool().<Lanes>json((api, reply) -> api.setLanes(lanes, force, reply));
+    return request
+        .pool()
+        .<Lanes>change((api, reply) -> api.setLanes(lanes, force, reply))
+        .thenApply(ApiResponse::json);
   }
 
   private static CompletableFuture<ApiResponse> previewLanes(ApiRequest request) {
@@ -104,7 +107,7 @@ final class PoolRoutes {
     String token = foundingToken();
     return request
         .pool()
-        .<Peers>call((api, reply) -> api.found(lanes, Tokens.hash(token), shards, reply))
+        .<Peers>change((api, reply) -> api.found(lanes, Tokens.hash(token), shards, reply))
         .thenApply(_ -> handOut(token));
   }
 
@@ -124,7 +127,7 @@ final class PoolRoutes {
     Recovery recovery = request.json(Recovery.class);
     return request
         .pool()
-        .<String>call(
+        .<String>change(
             (api, reply) -> api.forceRecovery(recovery.shard(), recovery.confirm(), reply))
         .thenApply(message -> ApiResponse.json(new Notice(message)));
   }
@@ -134,14 +137,20 @@ final class PoolRoutes {
     ApiRequest.required(peer, "peer");
     return request
         .pool()
-        .<Changed>json((api, reply) -> api.cordon(peer, on, reply.mapping(Changed::new)));
+        .<List<Peers.Peer>>change((api, reply) -> api.cordon(peer, on, reply))
+        .thenApply(peers -> ApiResponse.json(new Changed(peers)));
   }
 
-  private CompletableFuture<ApiResponse> drain() {
-    drain.run();
-    return CompletableFuture.completedFuture(
-        ApiResponse.json(
-            new Notice(
-                "draining; the peer exits once its tasks have finished. GET /v1/tasks?state=running&host=HOST lists them")));
+  private CompletableFuture<ApiResponse> drain(ApiRequest request) {
+    var notice =
+        new Notice(
+            "draining; the peer exits once its tasks have finished. GET /v1/tasks?state=running&host=HOST lists them");
+    return request
+        .pool()
+        .change(
+            (_, reply) -> {
+              drain.run();
+              reply.ok(ApiResponse.json(notice));
+            });
   }
 }

@@ -24,7 +24,7 @@ public final class Routes {
 
   private Routes() {}
 
-  /** The functions are called off the loop. */
+  /** The functions must be quick, and safe to call on any thread. */
   public static List<Route> all(
       Metrics metrics,
       BooleanSupplier ready,
@@ -41,7 +41,7 @@ public final class Routes {
         Route.get(
             "/v1/keys",
             Access.TEAM,
-            _ -> CompletableFuture.completedFuture(ApiResponse.json(new Keys(keyIds.get())))));
+            in -> in.pool().<Keys>json((_, reply) -> reply.ok(new Keys(keyIds.get())))));
     routes.add(Route.get("/healthz", Access.ANYONE, _ -> health()));
     routes.add(Route.get("/readyz", Access.ANYONE, _ -> readiness(ready)));
     routes.add(

@@ -3,18 +3,22 @@ package dev.allot.node.api;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.hash.Hashing;
 import com.google.common.primitives.Bytes;
 import dev.allot.api.ApiException;
+import dev.allot.api.FirstSender;
 import dev.allot.api.Task;
 import dev.allot.api.TaskRequest;
 import dev.allot.codec.Codec;
+import java.io.UncheckedIOException;
 import java.security.GeneralSecurityException;
 import java.util.Arrays;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
@@ -27,16 +31,17 @@ import org.jspecify.annotations.Nullable;
 /**
  * Keeps a failed task's passwords from the others who hold its lane's token, and still lets them
  * run it again. Its request is shown with those variables encrypted, and they are decrypted only
- * for a submission that would run the same program on the same input.
+ * for a submission that would run the same program on the same input, under the same account. For
+ * that it must keep its {@code first_sender}, which the gateway holds it to.
  */
 final class Secrets {
-  /** Its value is a job's index or line, by which people tell the failures apart. */
-  private static final String ITEM_VARIABLE = "ALLOT_ITEM";
+  /** The first holds a job's index or line, by which people tell the failures apart. */
+  private static final Set<String> NEVER_SECRET = Set.of("ALLOT_ITEM", "PWD");
 
   private static final Pattern SECRET_NAME =
-      Pattern.compile("(?i)secret|pass|pw(?![a-z])|.pwd|token|key|cred|auth|cookie|private|dsn");
+      Pattern.compile("(?i)secret|pass|pw|token|key|cred|auth|cookie|private|dsn");
   private static final Pattern SECRET_VALUE =
-      Pattern.compile("(?i)://[^/@\\s:]*+:[^/@\\s]++@|password=|PRIVATE KEY-----");
+      Pattern.compile("(?i)://[^/\\s:]*+:[^/@\\s]++@|password=|PRIVATE KEY( BLOCK)?-----");
   private static final String PREFIX = "allot-sealed:";
   private static final Pattern SEALED = Pattern.compile(PREFIX + "([^:]+):([\\w-]+)");
   private static final int NONCE_BYTES = 12;
@@ -62,10 +67,17 @@ final class Secrets {
       return task;
     }
     secret.keySet().forEach(name -> open.put(name, PREFIX));
-    byte[] key = keyFor(poolSecrets.get().getFirst(), task.id(), request, open);
+    TaskRequest shown = request.toBuilder().firstSender(firstSenderOf(task, request)).build();
+    byte[] key = keyFor(poolSecrets.get().getFirst(), task.id(), shown, open);
     secret.forEach(
         (name, value) -> open.put(name, PREFIX + task.id() + ":" + encrypt(key, name, value)));
-    return task.withRequest(request.toBuilder().env(open).build());
+    return task.withRequest(shown.toBuilder().env(open).build());
+  }
+
+  /** Results of data format 3 have only the token's name, and older ones nothing. */
+  private static FirstSender firstSenderOf(Task task, TaskRequest request) {
+    return requireNonNullElse(
+        request.firstSender(), new FirstSender(requireNonNullElse(task.submitter(), ""), null));
   }
 
   /**
@@ -81,15 +93,15 @@ final class Secrets {
     for (String poolSecret : poolSecrets.get()) {
       try {
         return request.toBuilder().env(open(request, shape, poolSecret)).build();
-      } catch (GeneralSecurityException | IllegalArgumentException _) {
-        // Another key may have sealed it.
+      } catch (GeneralSecurityException | IllegalArgumentException | UncheckedIOException _) {
+        // Another key may have sealed it. None has sealed a text that cannot be encoded.
       }
     }
     throw ApiException.invalid(
         "tasks["
             + place
             + "].env: a sealed value serves only the task that it came with, and this"
-            + " one's lane, command, input, files or variables differ; give the value itself");
+            + " one's first_sender, lane, command, input, files or variables differ; give the value itself");
   }
 
   private static Map<String, String> open(
@@ -110,7 +122,7 @@ final class Secrets {
   }
 
   private static boolean isSecret(String name, String value) {
-    return !name.equals(ITEM_VARIABLE)
+    return !NEVER_SECRET.contains(name)
         && (SECRET_NAME.matcher(name).find() || SECRET_VALUE.matcher(value).find());
   }
 
@@ -121,6 +133,7 @@ final class Secrets {
         Arrays.asList(
             "allot sealed variables",
             taskId,
+            task.firstSender(),
             task.lane(),
             task.command(),
             task.script(),

@@ -95,7 +95,7 @@ final class TaskRoutes {
     List<TaskRequest> tasks = tasksOf(request);
     return request
         .pool()
-        .<List<Submission>>call((api, reply) -> api.submit(tasks, reply))
+        .<List<Submission>>change((api, reply) -> api.submit(tasks, reply))
         .thenApply(
             answers -> {
               if (!tasks.isEmpty()) {

@@ -3,7 +3,6 @@ package dev.allot.node.api;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.allot.api.ApiException;
-import dev.allot.api.Reply;
 import dev.allot.api.Times;
 import dev.allot.api.Token;
 import dev.allot.gateway.PoolApi;
@@ -15,7 +14,6 @@ import dev.allot.node.http.Tokens;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Tokens. A secret is made here, and only its hash goes further. */
@@ -35,7 +33,10 @@ final class TokenRoutes {
 
   static List<Route> routes() {
     return List.of(
-        Route.get("/v1/tokens", Access.ADMIN, request -> list(request, PoolApi::tokens)),
+        Route.get(
+            "/v1/tokens",
+            Access.ADMIN,
+            in -> in.pool().call(PoolApi::tokens).thenApply(TokenRoutes::listing)),
         Route.post("/v1/tokens", Access.ADMIN, TokenRoutes::add),
         Route.delete("/v1/tokens/{name}", Access.ADMIN, TokenRoutes::revoke),
         Route.post("/v1/admin-token", Access.ADMIN, TokenRoutes::replaceAdmin));
@@ -54,7 +55,7 @@ final class TokenRoutes {
     String secret = Tokens.newToken();
     return request
         .pool()
-        .<Token>call((api, reply) -> api.addToken(wanted, Tokens.hash(secret), reply))
+        .<Token>change((api, reply) -> api.addToken(wanted, Tokens.hash(secret), reply))
         .thenApply(added -> ApiResponse.json(added.withSecret(secret)));
   }
 
@@ -70,16 +71,18 @@ final class TokenRoutes {
     String secret = Tokens.newToken();
     return request
         .pool()
-        .<Boolean>call((api, reply) -> api.replaceAdminToken(Tokens.hash(secret), reply))
+        .<Boolean>change((api, reply) -> api.replaceAdminToken(Tokens.hash(secret), reply))
         .thenApply(_ -> ApiResponse.json(new AdminToken(secret)));
   }
 
   private static CompletableFuture<ApiResponse> revoke(ApiRequest request) {
-    return list(request, (api, reply) -> api.revokeToken(request.path("name"), reply));
+    return request
+        .pool()
+        .<List<Token>>change((api, reply) -> api.revokeToken(request.path("name"), reply))
+        .thenApply(TokenRoutes::listing);
   }
 
-  private static CompletableFuture<ApiResponse> list(
-      ApiRequest request, BiConsumer<PoolApi, Reply<List<Token>>> call) {
-    return request.pool().call(call).thenApply(tokens -> ApiResponse.json(new Listing(tokens)));
+  private static ApiResponse listing(List<Token> tokens) {
+    return ApiResponse.json(new Listing(tokens));
   }
 }

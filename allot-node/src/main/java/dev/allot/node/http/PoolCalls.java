@@ -3,7 +3,6 @@ package dev.allot.node.http;
 import dev.allot.api.ApiException;
 import dev.allot.api.Reply;
 import dev.allot.gateway.PoolApi;
-import dev.allot.gateway.TeamApi;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.Collection;
 import java.util.concurrent.CompletableFuture;
@@ -11,40 +10,63 @@ import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 
-/** Carries a call from an HTTP thread to the protocol loop, and its outcome back. */
+/**
+ * Carries a call from an HTTP thread to the protocol loop, and its outcome back. A token may end at
+ * any time, so each call has it judged anew, on the loop.
+ */
 public final class PoolCalls {
+  /** Answers with the part of the pool that the caller may use now. */
+  interface Judge {
+    void admit(PoolApi pool, Reply<PoolApi> allowed);
+  }
+
   private final Executor loop;
   private final PoolApi api;
-  private final @Nullable String unconfirmedToken;
+  private final Judge judge;
 
   public PoolCalls(Executor loop, PoolApi api) {
-    this(loop, api, null);
+    this(loop, api, (pool, allowed) -> allowed.ok(pool));
   }
 
-  private PoolCalls(Executor loop, PoolApi api, @Nullable String unconfirmedToken) {
+  private PoolCalls(Executor loop, PoolApi api, Judge judge) {
     this.loop = loop;
     this.api = api;
-    this.unconfirmedToken = unconfirmedToken;
+    this.judge = judge;
   }
 
-  /** The future ends on the loop, so what is chained to it must be quick. */
+  PoolCalls judgedBy(Judge other) {
+    return new PoolCalls(loop, api, other);
+  }
+
+  /**
+   * The answer is withheld if the token has ended by then. The future ends on the loop, so what is
+   * chained to it must be quick.
+   */
   public <T> CompletableFuture<T> call(BiConsumer<PoolApi, Reply<T>> call) {
+    return change(
+        (allowed, reply) ->
+            call.accept(
+                allowed, Reply.of(value -> admit(reply, _ -> reply.ok(value)), reply::fail)));
+  }
+
+  /**
+   * As {@link #call}, for a change whose answer tells only what it did. That is never withheld, as
+   * a refusal would say that nothing was done.
+   */
+  public <T> CompletableFuture<T> change(BiConsumer<PoolApi, Reply<T>> call) {
     var outcome = new CompletableFuture<T>();
     Reply<T> reply =
         Reply.of(
             outcome::complete, error -> outcome.completeExceptionally(new ApiException(error)));
-    Consumer<PoolApi> make = allowed -> failing(reply, () -> call.accept(allowed, reply));
-    loop.execute(
-        () -> {
-          if (unconfirmedToken == null) {
-            make.accept(api);
-          } else {
-            failing(reply, () -> api.forTeam(unconfirmedToken, Reply.of(make, reply::fail)));
-          }
-        });
+    loop.execute(() -> admit(reply, allowed -> call.accept(allowed, reply)));
     return outcome;
+  }
+
+  private void admit(Reply<?> reply, Consumer<PoolApi> action) {
+    Reply<PoolApi> judged =
+        Reply.of(allowed -> failing(reply, () -> action.accept(allowed)), reply::fail);
+    failing(reply, () -> judge.admit(api, judged));
   }
 
   private static void failing(Reply<?> reply, Runnable call) {
@@ -70,20 +92,5 @@ public final class PoolCalls {
   public <T> CompletableFuture<ApiResponse> largeJson(BiConsumer<PoolApi, Reply<T>> call) {
     int ok = HttpResponseStatus.OK.code();
     return call(call).thenApply(value -> ApiResponse.json(ok, value, Integer.MAX_VALUE));
-  }
-
-  /** False for the admin and the operator. */
-  boolean limited() {
-    return api instanceof TeamApi;
-  }
-
-  /** As {@link #forTeam}, but each call looks the token up on its own trip to the loop. */
-  PoolCalls forLikelyTeam(String tokenHash) {
-    return new PoolCalls(loop, api, tokenHash);
-  }
-
-  CompletableFuture<PoolCalls> forTeam(String tokenHash) {
-    return this.<PoolApi>call((pool, reply) -> pool.forTeam(tokenHash, reply))
-        .thenApply(team -> new PoolCalls(loop, team));
   }
 }

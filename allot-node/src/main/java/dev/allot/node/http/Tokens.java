@@ -5,6 +5,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.hash.Hashing;
 import dev.allot.api.ApiError;
 import dev.allot.api.ApiException;
+import dev.allot.api.Reply;
+import dev.allot.gateway.PoolApi;
+import dev.allot.gateway.TeamApi;
 import java.security.MessageDigest;
 import java.security.SecureRandom;
 import java.util.HexFormat;
@@ -18,6 +21,11 @@ import org.jspecify.annotations.Nullable;
 public final class Tokens {
   private static final String BEARER = "Bearer ";
   private static final int SECRET_BYTES = 24;
+
+  private static final ApiError NEEDS_KEY =
+      new ApiError(
+          ApiError.Code.UNAUTHORIZED,
+          "this call needs the pool key that is in the peer's --key file");
 
   private final PoolCalls pool;
   private final Supplier<List<String>> operatorTokens;
@@ -50,8 +58,8 @@ public final class Tokens {
   }
 
   /**
-   * The pool as the Authorization header may use it. Only an unknown token is looked up on the loop
-   * first; the others are decided at once. Fails with {@link ApiException}.
+   * The pool as the Authorization header may use it. This first look only spares reading a
+   * stranger's body, and needs the loop only for an unknown token. Fails with {@link ApiException}.
    */
   CompletableFuture<PoolCalls> admit(Access needed, @Nullable String header) {
     if (needed == Access.ANYONE) {
@@ -62,13 +70,12 @@ public final class Tokens {
           ApiError.Code.UNAUTHORIZED, "no token: send the header `Authorization: Bearer TOKEN`");
     }
     String given = hash(header.substring(BEARER.length()).strip());
-    if (operatorTokens.get().stream().anyMatch(token -> same(given, hash(token)))) {
-      return CompletableFuture.completedFuture(pool);
+    PoolCalls calls = pool.judgedBy((api, allowed) -> judge(needed, given, api, allowed));
+    if (isOperator(given)) {
+      return CompletableFuture.completedFuture(calls);
     }
     if (needed == Access.OPERATOR) {
-      return refuse(
-          ApiError.Code.UNAUTHORIZED,
-          "this call needs the pool key that is in the peer's --key file");
+      return CompletableFuture.failedFuture(new ApiException(NEEDS_KEY));
     }
     String admin = adminHash.get();
     if (admin == null) {
@@ -78,19 +85,39 @@ public final class Tokens {
           "this peer has not joined a pool yet, so it cannot check the token;"
               + " a new pool needs `allot init`");
     }
-    if (same(given, admin)) {
-      return CompletableFuture.completedFuture(pool);
+    if (same(given, admin) || (needed == Access.TEAM && isTeamHash.test(given))) {
+      return CompletableFuture.completedFuture(calls);
     }
-    if (needed == Access.TEAM && isTeamHash.test(given)) {
-      return CompletableFuture.completedFuture(pool.forLikelyTeam(given));
+    return calls.change((_, reply) -> reply.ok(calls));
+  }
+
+  private void judge(Access needed, String given, PoolApi api, Reply<PoolApi> reply) {
+    String admin = adminHash.get();
+    if (isOperator(given)) {
+      reply.ok(api);
+    } else if (needed == Access.OPERATOR) {
+      reply.fail(NEEDS_KEY);
+    } else if (admin != null && same(given, admin)) {
+      reply.ok(api);
+    } else {
+      // It may also be a new admin token, of which this peer has yet to hear.
+      api.forTeam(
+          given,
+          Reply.of(
+              allowed -> {
+                if (needed == Access.ADMIN && allowed instanceof TeamApi) {
+                  reply.fail(
+                      new ApiError(ApiError.Code.FORBIDDEN, "this call needs the admin token"));
+                } else {
+                  reply.ok(allowed);
+                }
+              },
+              reply::fail));
     }
-    // It may also be a new admin token, of which this peer has yet to hear.
-    return pool.forTeam(given)
-        .thenCompose(
-            team ->
-                needed == Access.TEAM || !team.limited()
-                    ? CompletableFuture.completedFuture(team)
-                    : refuse(ApiError.Code.FORBIDDEN, "this call needs the admin token"));
+  }
+
+  private boolean isOperator(String given) {
+    return operatorTokens.get().stream().anyMatch(token -> same(given, hash(token)));
   }
 
   private static CompletableFuture<PoolCalls> refuse(ApiError.Code code, String message) {

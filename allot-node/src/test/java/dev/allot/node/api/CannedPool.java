@@ -73,7 +73,8 @@ final class CannedPool implements PoolApi {
   final BlockingQueue<Object> asked = new LinkedBlockingQueue<>();
   final BlockingQueue<Reply<Task>> held = new LinkedBlockingQueue<>();
   volatile ApiError foundingFailure;
-  private String teamHash;
+  String teamHash;
+  OutputQuery lastOutputQuery;
 
   @Override
   public void found(Lanes lanes, String adminTokenHash, int shards, Reply<Peers> reply) {
@@ -205,6 +206,7 @@ final class CannedPool implements PoolApi {
 
   @Override
   public void output(String id, OutputQuery query, Reply<Output> reply) {
+    lastOutputQuery = query;
     asked.add(query.attempt() + " " + query.offset());
     reply.ok(new Output(1, query.offset(), new byte[] {-1, 0}, true));
   }

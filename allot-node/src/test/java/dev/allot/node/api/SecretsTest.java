@@ -3,12 +3,17 @@ package dev.allot.node.api;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.allot.api.ApiException;
+import dev.allot.api.FirstSender;
 import dev.allot.api.Task;
 import dev.allot.api.TaskRequest;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class SecretsTest {
   private static final Map<String, String> ENV =
@@ -48,6 +53,43 @@ class SecretsTest {
     }
   }
 
+  @Test
+  void theyOpenOnlyForTheSenderThatTheRequestShows() {
+    FirstSender ann = new FirstSender("ann", "ann");
+    TaskRequest anns = shown("1-0-0", TaskRequest.builder("a").firstSender(ann).env(ENV));
+
+    assertThat(secrets.open(anns, 0).env()).isEqualTo(ENV);
+    for (FirstSender other : Arrays.asList(null, new FirstSender("ann", "bob"))) {
+      assertThatThrownBy(() -> secrets.open(anns.toBuilder().firstSender(other).build(), 0))
+          .hasMessageStartingWith("tasks[0].env: a sealed value");
+    }
+    assertThatThrownBy(() -> secrets.open(shown.toBuilder().firstSender(null).build(), 0))
+        .hasMessageStartingWith("tasks[0].env: a sealed value");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "DB_PWORD, hunter",
+    "PWD_DB, hunter",
+    "PWD2, hunter",
+    "ADMINPWHASH, hunter",
+    "MAIL, smtp://ann@example.invalid:hunter@mail.invalid",
+    "SIGNER, -----BEGIN PGP PRIVATE KEY BLOCK----- hunter"
+  })
+  void allThatTheManualNamesIsSealed(String name, String value) {
+    TaskRequest request = shown("1-0-0", TaskRequest.builder("a").env(Map.of(name, value)));
+
+    assertThat(request.env().get(name)).doesNotContain("hunter");
+  }
+
+  @Test
+  void halfACharacterIsTheSendersMistake() {
+    for (TaskRequest.Builder task :
+        List.of(with("DB", "allot-sealed:\ud800:AAAA"), shown.toBuilder().stdin("\ud800"))) {
+      assertThatThrownBy(() -> secrets.open(task.build(), 0)).isInstanceOf(ApiException.class);
+    }
+  }
+
   private TaskRequest.Builder with(String name, String value) {
     Map<String, String> env = new HashMap<>(shown.env());
     env.put(name, value);
@@ -55,7 +97,11 @@ class SecretsTest {
   }
 
   private TaskRequest shown(String id) {
-    TaskRequest sent = TaskRequest.builder("a").command(List.of("bash")).env(ENV).build();
+    return shown(id, TaskRequest.builder("a").env(ENV));
+  }
+
+  private TaskRequest shown(String id, TaskRequest.Builder task) {
+    TaskRequest sent = task.command(List.of("bash")).build();
     var failed = new Task(id, "k", "a", Task.State.FAILED, 0, 1, null, null);
     return secrets.seal(failed.withRequest(sent)).request();
   }

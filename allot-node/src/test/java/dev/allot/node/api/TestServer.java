@@ -36,6 +36,7 @@ final class TestServer implements AutoCloseable {
   final AtomicBoolean ready = new AtomicBoolean(true);
   final AtomicBoolean draining = new AtomicBoolean();
   final AtomicReference<String> adminHash = new AtomicReference<>(Tokens.hash(ADMIN));
+  final AtomicReference<List<String>> operatorTokens = new AtomicReference<>(List.of(OPERATOR));
   final Set<String> knownTeamHashes = ConcurrentHashMap.newKeySet();
   final List<Route> routes;
   final URI url;
@@ -60,7 +61,7 @@ final class TestServer implements AutoCloseable {
     server =
         new HttpServer(
             served,
-            new Tokens(calls, () -> List.of(OPERATOR), adminHash::get, knownTeamHashes::contains),
+            new Tokens(calls, operatorTokens::get, adminHash::get, knownTeamHashes::contains),
             () -> false,
             metrics,
             test.log);

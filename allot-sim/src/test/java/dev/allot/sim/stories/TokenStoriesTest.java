@@ -91,6 +91,18 @@ class TokenStoriesTest {
   }
 
   @Test
+  void aPreviewTellsATeamNothingOfOtherLanes() {
+    stage.addToken(new Token("team", "g/x", null));
+    Lanes.Node narrow = new Lanes.Node(1, null, null, 3, null);
+
+    for (Map<String, Lanes.Node> probe :
+        List.of(Map.of("a", narrow), Map.of("g", Lanes.Node.group(2, Map.of("y", narrow))))) {
+      Lanes shown = as("team", (api, reply) -> api.previewLanes(new Lanes(probe), false, reply));
+      assertThat(shown.partial()).isTrue();
+    }
+  }
+
+  @Test
   void aReadOnlyTokenChangesNothing() {
     stage.addToken(new Token("watch", "", null, true, null));
     stage.addToken(new Token("guest", "a", null, true, null));
