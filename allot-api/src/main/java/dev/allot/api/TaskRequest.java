@@ -71,6 +71,10 @@ public record TaskRequest(
 
   public static final long DEFAULT_GRACE_MS = 10_000;
 
+  public TaskRequest {
+    command = command == null ? null : PackedWords.of(command);
+  }
+
   /** Starts a task of this lane, with every other field at its default. */
   public static Builder builder(String lane) {
     return new Builder(lane);

@@ -1,5 +1,6 @@
 package dev.allot.task;
 
+import java.util.function.ToIntFunction;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
 
@@ -21,8 +22,14 @@ import org.jspecify.annotations.Nullable;
 public final class TaskRules {
   public static final int MAX_TASKS_PER_CALL = 10_000;
 
-  /** See {@link #size}. */
+  /** Of the parts that can be large. */
   public static final int MAX_CHARS = 256 << 10;
+
+  private static final int MAX_VARIABLES = 10_000;
+
+  // Beside their text, in memory and in work.
+  private static final int BYTES_PER_WORD = 16;
+  private static final int BYTES_PER_VARIABLE = 128;
 
   private static final int MAX_NAME_CHARS = 200;
   private static final int MAX_SLOTS = 65_536;
@@ -192,6 +199,9 @@ public final class TaskRules {
     if (task.env() != null && !validEnv(task.env())) {
       return "env: a name is not empty and has no '=', and names and values are text with no NUL";
     }
+    if (task.env() != null && task.env().size() > MAX_VARIABLES) {
+      return "env: at most " + MAX_VARIABLES + " variables";
+    }
     if (task.cwd() != null && !(task.cwd().startsWith("/") && plain(task.cwd()))) {
       return "cwd: must be an absolute path";
     }
@@ -204,29 +214,50 @@ public final class TaskRules {
           + MAX_NAME_CHARS
           + " characters each";
     }
-    if (size(task) > MAX_CHARS) {
+    if (characters(task) > MAX_CHARS) {
       return "command: with env, script and stdin, it has "
-          + size(task)
+          + characters(task)
           + " characters, and the limit is "
           + MAX_CHARS;
     }
     return LaunchLimits.problem(task);
   }
 
-  /** The characters of the parts that can be large. */
+  /** About the bytes that the parts which can be large take, in memory or in a message. */
   public static int size(TaskRequest task) {
-    int chars = length(task.stdin()) + length(task.cwd()) + length(task.script());
-    chars += length(task.stdinBase64()) / 4 * 3 + length(task.stdout()) + length(task.stderr());
+    int names = 0;
+    for (String job : task.afterOrDefault()) {
+      names += BYTES_PER_WORD + mostBytes(job);
+    }
+    return names + measure(task, TaskRules::mostBytes, BYTES_PER_WORD, BYTES_PER_VARIABLE);
+  }
+
+  private static int characters(TaskRequest task) {
+    return measure(task, TaskRules::length, 1, 1);
+  }
+
+  private static int measure(
+      TaskRequest task, ToIntFunction<@Nullable String> text, int perWord, int perVariable) {
+    int sum = length(task.stdinBase64()) / 4 * 3;
+    sum += text.applyAsInt(task.stdin()) + text.applyAsInt(task.cwd());
+    sum += text.applyAsInt(task.script());
+    sum += text.applyAsInt(task.stdout()) + text.applyAsInt(task.stderr());
     if (task.command() != null) {
-      chars += task.command().stream().mapToInt(word -> word.length() + 1).sum();
+      for (String word : task.command()) {
+        sum += text.applyAsInt(word) + perWord;
+      }
     }
     if (task.env() != null) {
-      chars +=
-          task.env().entrySet().stream()
-              .mapToInt(each -> each.getKey().length() + each.getValue().length() + 1)
-              .sum();
+      for (Map.Entry<String, String> each : task.env().entrySet()) {
+        sum += text.applyAsInt(each.getKey()) + text.applyAsInt(each.getValue()) + perVariable;
+      }
     }
-    return chars;
+    return sum;
+  }
+
+  /** Outside ASCII, a character takes up to three in UTF-8, and the whole text two on the heap. */
+  private static int mostBytes(@Nullable String text) {
+    return text == null || ASCII.matchesAllOf(text) ? length(text) : 3 * text.length();
   }
 
   /**

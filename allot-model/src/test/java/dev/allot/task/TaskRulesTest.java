@@ -1,5 +1,6 @@
 package dev.allot.task;
 
+import dev.allot.codec.Codec;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.allot.api.TaskRequest;
@@ -22,6 +23,33 @@ class TaskRulesTest {
     assertThat(TaskRules.problem(echo().env(Map.of("a=b", "")).build())).startsWith("env:");
     assertThat(TaskRules.problem(echo().cwd("/a\0").build())).startsWith("cwd:");
     assertThat(TaskRules.problem(echo().key("a\0").build())).startsWith("key:");
+  }
+
+  @Test
+  void aTasksSizeCountsWordsVariablesAndWideCharacters() {
+    List<String> words = Collections.nCopies(100_000, "a");
+    TaskRequest wide = echo().stdin("\u20ac".repeat(TaskRules.MAX_CHARS - 100)).build();
+
+    assertThat(TaskRules.size(echo().command(words).build())).isGreaterThan(600_000);
+    assertThat(TaskRules.size(echo().env(variables(5_000)).build())).isGreaterThan(500_000);
+    assertThat(TaskRules.size(wide)).isGreaterThan(750_000);
+    assertThat(TaskRules.problem(wide)).isNull();
+    assertThat(TaskRules.problem(echo().env(variables(10_001)).build())).startsWith("env: at most");
+  }
+
+  private static Map<String, String> variables(int count) {
+    return IntStream.range(0, count).boxed().collect(Collectors.toMap(i -> "V" + i, _ -> ""));
+  }
+
+  @Test
+  void aCommandOfManyWordsIsKeptPacked() {
+    List<String> words = IntStream.range(0, 100_000).mapToObj(i -> "\u00e9".repeat(i % 3)).toList();
+    TaskRequest task = echo().command(words).build();
+    TaskRequest stored = Codec.PLAIN.decode(Codec.PLAIN.encode(task), TaskRequest.class);
+
+    assertThat(stored.command()).isEqualTo(words);
+ assertThat(stored.command().getClass().getSimpleName()).isEqualTo("PackedWords");
+    assertThat(stored).isEqualTo(task);
   }
 
   @Test

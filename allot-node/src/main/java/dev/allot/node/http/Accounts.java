@@ -1,5 +1,6 @@
 package dev.allot.node.http;
 
+import java.util.function.IntSupplier;
 import dev.allot.env.SharedSpace;
 import io.netty.channel.Channel;
 import java.util.Collections;
@@ -18,8 +19,6 @@ import org.jspecify.annotations.Nullable;
  * whoever is greedy or slow is the one who waits or is refused. Only for the HTTP thread.
  */
 final class Accounts {
-  static final int MAX_CONNECTIONS = 10_000;
-
   /** A token's further requests wait for one of these to end. */
   private static final int MAX_TURNS = 64;
 
@@ -45,6 +44,11 @@ final class Accounts {
           .toArray(SharedSpace[]::new);
   private final Map<String, Account> byToken = new HashMap<>(Map.of("", strangers));
   private final Map<Channel, Account> byConnection = new HashMap<>();
+  private final IntSupplier mostConnections;
+
+  Accounts(IntSupplier mostConnections) {
+    this.mostConnections = mostConnections;
+  }
 
   /** Null unless the token has proved valid, and is still in use. */
   @Nullable Account known(String tokenHash) {
@@ -58,7 +62,7 @@ final class Accounts {
 
   /** Answers false if that took the place of the stalest connection of the greediest token. */
   boolean opened(Channel connection) {
-    boolean room = byConnection.size() < MAX_CONNECTIONS;
+    boolean room = byConnection.size() < mostConnections.getAsInt();
     if (!room) {
       Comparator<Account> greed = Comparator.comparingInt(account -> account.connections.size());
       Channel stalest = Collections.max(byToken.values(), greed).connections.getFirst();

@@ -1,5 +1,6 @@
 package dev.allot.node.http;
 
+import dev.allot.node.net.OpenFiles;
 import dev.allot.env.Address;
 import dev.allot.log.Log;
 import dev.allot.node.loop.Threads;
@@ -33,7 +34,7 @@ public final class HttpServer implements AutoCloseable {
   private final Log log;
   private final EventLoopGroup thread = Threads.eventLoop("http");
   private final ExecutorService longWork = Threads.onDemand("json", 2);
-  private final Accounts accounts = new Accounts();
+  private final Accounts accounts = new Accounts(OpenFiles::forClients);
 
   public HttpServer(
       List<Route> routes, Tokens tokens, BooleanSupplier slow, Observer observer, Log log) {
@@ -55,7 +56,7 @@ public final class HttpServer implements AutoCloseable {
       log.sayRarely(
           "connections",
           "at %d connections, closing the stalest of the token that has the most"
-              .formatted(Accounts.MAX_CONNECTIONS));
+              .formatted(OpenFiles.forClients()));
     }
     if (tls != null) {
       channel.pipeline().addLast(new TlsOnly(tls));

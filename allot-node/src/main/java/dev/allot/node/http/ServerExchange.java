@@ -41,6 +41,7 @@ final class ServerExchange {
   private static final int BYTES_PER_REQUEST = 2 << 10;
   private static final int BYTES_PER_HEADER = 150;
   private static final int BYTES_PER_ITEM = 300;
+  private static final int BYTES_PER_STRING = 50;
   private static final int MAX_ITEMS_COUNTED = 100_000;
 
   private static final String UNREAD = "replies that it has not read";
@@ -56,6 +57,7 @@ final class ServerExchange {
   private final RequestRouter.Outcome routed;
   private final Tab tab;
   private ByteArrayOutputStream body = new ByteArrayOutputStream();
+  private int quotes;
   private boolean hasBody;
   private boolean decided;
   private boolean inTurn;
@@ -128,17 +130,25 @@ final class ServerExchange {
           ApiResponse.error(new ApiError(ApiError.Code.INVALID, "the body is cut or malformed")));
     } else if (body.size() + bytes > MAX_BODY_BYTES) {
       refuseAsTooLarge();
-    } else if (bytes > 0 && !tab.hasRoom(use)) {
+    } else if (body.size() + bytes > 0 && !tab.hasRoom(use)) {
       refuse(overloaded("requests in progress; nothing was stored"));
     } else if (use == Use.LONG_BODIES && !tab.hasRoom(Use.LONG_REPLIES)) {
       refuse(overloaded(UNREAD + "; nothing was stored"));
     } else {
-      tab.add(use, bytes);
-      body.writeBytes(
-          ByteBufUtil.getBytes(content.content(), content.content().readerIndex(), bytes));
+      keep(ByteBufUtil.getBytes(content.content(), content.content().readerIndex(), bytes), use);
       if (content instanceof LastHttpContent) {
+        // Only now, or one body could shut out its own end.
+        tab.add(use, BYTES_PER_STRING * Math.min(quotes / 2, (long) StrictJson.MAX_TOKENS));
         serve((RequestRouter.Match) routed);
       }
+    }
+  }
+
+  private void keep(byte[] piece, Use use) {
+    tab.add(use, piece.length);
+    body.writeBytes(piece);
+    for (byte each : piece) {
+      quotes += each == '"' ? 1 : 0;
     }
   }
 

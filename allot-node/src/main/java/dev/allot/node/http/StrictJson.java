@@ -38,7 +38,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class StrictJson {
   /** A body of tiny objects would otherwise take thirty times its size on the heap. */
-  private static final int MAX_TOKENS = 1_000_000;
+  static final int MAX_TOKENS = 1_000_000;
 
   private static final int MAX_DEPTH = 100;
   private static final ObjectMapper MAPPER = newMapper();

@@ -73,6 +73,7 @@ public final class Sockets {
       String reason = Failures.reason(bound.cause());
       throw new IOException("cannot listen on " + address + ": " + reason, bound.cause());
     }
+    bound.channel().pipeline().addLast(new KeepListening());
     return bound.channel();
   }
 
@@ -80,6 +81,7 @@ public final class Sockets {
   void accept(
       Function<Channel, PeerConnection> newConnection, BiConsumer<String, Throwable> onFailure)
       throws IOException {
+    var callers = new Callers(OpenFiles::forHandshakes);
     listen(
         handshakes.next(),
         listen,
@@ -87,7 +89,9 @@ public final class Sockets {
           String caller = caller(channel);
           var handover =
               new Handover(loop, newConnection, cause -> onFailure.accept(caller, cause));
-          secure(channel, tls.asServer(channel), handover);
+          SslHandler handler = tls.asServer(channel);
+          callers.add(channel, handler.handshakeFuture());
+          secure(channel, handler, handover);
         });
   }
 
@@ -196,6 +200,12 @@ public final class Sockets {
         setUp.accept(channel);
       }
     };
+  }
+
+  /** Netty accepts again a second after a failure. Its logger would need a file to report it. */
+  private static final class KeepListening extends ChannelInboundHandlerAdapter {
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {}
   }
 
   /** Without it, Netty would log a failure that no handler takes. */

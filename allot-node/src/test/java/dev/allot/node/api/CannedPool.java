@@ -86,11 +86,13 @@ final class CannedPool implements PoolApi {
     }
   }
 
-  /** A task's key names the outcome that it gets. */
+  /** A task's key names the outcome that it gets; "slow" gets none. */
   @Override
   public void submit(List<TaskRequest> tasks, Reply<List<Submission>> reply) {
     asked.add(tasks);
-    reply.ok(tasks.stream().map(task -> outcome(task.key())).toList());
+    if (tasks.stream().noneMatch(task -> "slow".equals(task.key()))) {
+      reply.ok(tasks.stream().map(task -> outcome(task.key())).toList());
+    }
   }
 
   private static Submission outcome(String key) {

@@ -46,7 +46,10 @@ class HttpLimitsTest {
     for (int i = 0; i < 30; i++) {
       open(head("GET /v1/results?lane=large", ADMIN, 0).repeat(4));
     }
-    await(503, () -> server.get("/v1/results?lane=large").statusCode());
+    // Replies are refused by their estimates, which may leave room once the real sizes are known.
+    while (server.get("/v1/results?lane=large").statusCode() != 503) {
+      open(head("GET /v1/results?lane=large", ADMIN, 0).repeat(4));
+    }
 
     assertThat(server.send("GET", "/v1/results?lane=large", OPERATOR, "").statusCode())
         .isEqualTo(200);
@@ -66,6 +69,19 @@ class HttpLimitsTest {
     assertThat(submitLong(OPERATOR)).isEqualTo(200);
     hangUp();
     await(200, () -> submitLong(ADMIN));
+  }
+
+  @Test
+  void aBodyCountsWhatItTakesOnceParsed() throws Exception {
+    String words = "\"a\",".repeat(900_000);
+    String body = "{\"tasks\": [{\"lane\": \"a\", \"key\": \"slow\", \"command\": [" + words + "\"a\"]}]}";
+    for (int i = 0; i < 2; i++) {
+      open(head("POST /v1/tasks", ADMIN, body.length()) + body);
+      assertThat(TestLoop.next(server.pool.asked)).isNotNull();
+    }
+
+    assertThat(submitLong(ADMIN)).isEqualTo(503);
+    assertThat(submitLong(OPERATOR)).isEqualTo(200);
   }
 
   @Test

@@ -8,14 +8,16 @@ import io.netty.channel.embedded.EmbeddedChannel;
 import org.junit.jupiter.api.Test;
 
 class AccountsTest {
-  private final Accounts accounts = new Accounts();
+  private static final int MOST = 100;
+
+  private final Accounts accounts = new Accounts(() -> MOST);
 
   @Test
   void atTheLimitANewConnectionReplacesTheStalestOfTheGreediestToken() {
     Channel modest = open("modest");
     Channel busy = open("greedy");
     Channel stale = open("greedy");
-    for (int i = 3; i < Accounts.MAX_CONNECTIONS; i++) {
+    for (int i = 3; i < MOST; i++) {
       open("greedy");
     }
     accounts.of("greedy").used(busy);

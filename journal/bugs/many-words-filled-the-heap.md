@@ -1,0 +1,21 @@
+# Commands of many short words filled every heap (tasks-23, leads-7, K44)
+
+**Found by.** The model testers of running commands and of suspected bugs.
+
+**How it showed.** Four teams sent commands of 120,000 one-letter words, and a fifth had no task accepted for 38 s. One team's reads of twelve such
+results ended peers with `OutOfMemoryError`.
+
+**Cause.** Every bound counted characters or encoded bytes. A one-letter word is 2 of those, and about 50 bytes on the heap. Text outside ASCII takes up
+to three times its characters.
+
+**Fix.** Counting better was the first idea, but replies, read-ahead and running tasks are bounded before they are decoded, and each would have needed
+its own estimate. So the cost itself is cut: a `TaskRequest` keeps a long command in one text with an array of offsets, at 4 bytes a word. Variables are
+not packed, and are limited to 10,000. `TaskRules.size`, which paces the intake and cuts messages and blocks, now counts 16 bytes a word, 128 a variable
+and 3 for each character of a text outside ASCII. The limit of 256 KiB on a task is measured as before. A request's body counts 50 bytes for each string
+in it against its token, from the moment that it is whole.
+
+**Cost.** A task with over 10,000 variables is refused. A token can have fewer large batches in progress on one peer before it gets 503: about 8 of
+10,000 small commands.
+
+**Test.** `TaskRulesTest.aTasksSizeCountsWordsVariablesAndWideCharacters`, `aCommandOfManyWordsIsKeptPacked`, and
+`HttpLimitsTest.aBodyCountsWhatItTakesOnceParsed`.
