@@ -184,7 +184,7 @@ public final class AgreedView implements View {
         pool, id, epoch, roster.all(), voterIds(), removals, shards, charter, gone, stoppedVoters);
   }
 
-  /** The id of the pool's first view. */
+  @Override
   public long pool() {
     return pool;
   }

@@ -8,6 +8,9 @@ import org.jspecify.annotations.Nullable;
 
 /** One agreed state of the pool. Epochs count up by one, except that a forced recovery leaps. */
 public interface View {
+  /** The id of the pool's first view. */
+  long pool();
+
   long epoch();
 
   /** Null if that incarnation was removed, or is not admitted yet in this view. */

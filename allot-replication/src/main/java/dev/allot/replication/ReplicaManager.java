@@ -15,6 +15,7 @@ import dev.allot.replication.log.Quarantines;
 import dev.allot.replication.repair.HistoryPacer;
 import dev.allot.replication.storage.DiskHealth;
 import dev.allot.replication.storage.GroupCommit;
+import dev.allot.replication.storage.PoolMark;
 import dev.allot.view.Member;
 import dev.allot.view.ReplicaSet;
 import dev.allot.view.Seat;
@@ -31,6 +32,7 @@ public final class ReplicaManager implements Replication {
   private final Context context;
   private final Membership membership;
   private final DiskHealth diskHealth;
+  private final PoolMark mark;
   private final GroupCommit disk;
   private final Site site;
   private final StandingLinks links;
@@ -42,8 +44,9 @@ public final class ReplicaManager implements Replication {
   public ReplicaManager(Context context, Membership membership, ShardLog.Listener listener) {
     this.context = context;
     this.membership = membership;
-    this.disk = new GroupCommit(context, this::diskFaulted);
-    this.diskHealth = new DiskHealth(context, disk);
+    this.mark = new PoolMark(context.store());
+    this.disk = new GroupCommit(context, mark, this::diskFaulted);
+    this.diskHealth = new DiskHealth(context, disk, mark);
     this.links = new StandingLinks(context);
     Outbox outbox = new Outbox(context);
     HistoryPacer pacer = new HistoryPacer(context.loop());
@@ -62,6 +65,7 @@ public final class ReplicaManager implements Replication {
   @Override
   public void viewChanged(View later) {
     if (view == null) {
+      mark.joined(later.pool(), requireNonNull(later.member(context.self())).newDisk());
       // What failed earlier is thrown at the store's first use.
       context.store().onFailure(disk::fault);
       context.store().onRoomChanged(this::roomChanged);

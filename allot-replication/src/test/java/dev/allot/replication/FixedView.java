@@ -12,6 +12,11 @@ import org.jspecify.annotations.Nullable;
 /** A view with only what replication reads. */
 record FixedView(long epoch, SortedMap<PeerId, Member> byId, ShardTable shards) implements View {
   @Override
+  public long pool() {
+    return 1;
+  }
+
+  @Override
   public @Nullable Member member(PeerId id) {
     return byId.get(id);
   }

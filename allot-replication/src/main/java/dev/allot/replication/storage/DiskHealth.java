@@ -27,6 +27,7 @@ public final class DiskHealth {
 
   private final Context context;
   private final GroupCommit disk;
+  private final PoolMark mark;
   private @Nullable String failure;
   private @Nullable Damage damage;
   private boolean damageRead;
@@ -37,7 +38,8 @@ public final class DiskHealth {
   private boolean sidelined;
   private boolean roomMade;
 
-  public DiskHealth(Context context, GroupCommit disk) {
+  public DiskHealth(Context context, GroupCommit disk, PoolMark mark) {
+    this.mark = mark;
     this.context = context;
     this.disk = disk;
   }
@@ -118,11 +120,12 @@ public final class DiskHealth {
 
   /** A full store cannot even write deletions, so the only way to make room is to erase it. */
   public boolean makeRoom() {
-    if (failure == null || roomMade) {
+    if (failure == null || roomMade || mark.foreign()) {
       return false;
     }
     roomMade = true;
     attempt(context.store()::erase);
+    mark.forget();
     return true;
   }
 
@@ -133,6 +136,7 @@ public final class DiskHealth {
     }
     nextProbeMs = context.loop().nowMs() + PROBE_PERIOD_MS;
     if (context.store().reopen()) {
+      mark.forget();
       lapses = new Lapses(lapses.damagedEpoch(), epoch, lapses.faultedEpoch());
       onReopened.run();
     }
@@ -173,7 +177,11 @@ public final class DiskHealth {
 
   public List<String> complaints() {
     List<String> complaints = new ArrayList<>();
-    if (failure != null) {
+    if (mark.foreign()) {
+      complaints.add(
+          "This peer's store holds the shards of another pool, so it keeps no part of this pool's"
+              + " task store. Stop the peer, and move `store` out of its data folder.");
+    } else if (failure != null) {
       complaints.add(
           "This peer's disk cannot be written ("
               + failure

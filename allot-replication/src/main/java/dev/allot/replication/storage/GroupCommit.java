@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 public final class GroupCommit {
   private final Context context;
   private final Store store;
+  private final PoolMark mark;
   private final Consumer<DiskException> onFault;
   private List<Mutation> unwritten = new ArrayList<>();
   private List<Runnable> awaitingSync = new ArrayList<>();
@@ -26,7 +27,8 @@ public final class GroupCommit {
   private boolean faulted;
   private int faults;
 
-  public GroupCommit(Context context, Consumer<DiskException> onFault) {
+  public GroupCommit(Context context, PoolMark mark, Consumer<DiskException> onFault) {
+    this.mark = mark;
     this.context = context;
     this.store = context.store();
     this.onFault = onFault;
@@ -42,18 +44,15 @@ public final class GroupCommit {
   }
 
   public byte @Nullable [] get(byte[] key) {
-    write();
-    return store.get(key);
+    return readable().get(key);
   }
 
   public List<Store.Row> scan(byte[] from, byte[] to, int maxRows, int maxBytes) {
-    write();
-    return store.scan(from, to, maxRows, maxBytes);
+    return readable().scan(from, to, maxRows, maxBytes);
   }
 
   public void fetch(List<byte[]> keys, Consumer<List<Store.Row>> onFound) {
-    write();
-    store.fetch(keys, rows -> guard(() -> onFound.accept(rows)));
+    readable().fetch(keys, rows -> guard(() -> onFound.accept(rows)));
   }
 
   /** What is added between two reads is atomic. */
@@ -97,8 +96,15 @@ public final class GroupCommit {
               awaitingSync = new ArrayList<>();
               scheduled = false;
               faulted = false;
+              mark.forget();
               onFault.accept(cause);
             });
+  }
+
+  private Store readable() {
+    mark.beforeRead();
+    write();
+    return store;
   }
 
   private void schedule() {
@@ -112,6 +118,7 @@ public final class GroupCommit {
     if (!unwritten.isEmpty() && !faulted) {
       List<Mutation> mutations = unwritten;
       unwritten = new ArrayList<>(mutations.size());
+      mark.beforeWrite();
       store.write(mutations);
     }
   }

@@ -69,7 +69,16 @@ final class Stage implements Observer {
       Map<String, Lanes.Node> lanes,
       Consumer<SimulatedHost> setUp,
       Workload.Group... groups) {
-    world = new World(1);
+    this(new World(1), shards, lanes, setUp, groups);
+  }
+
+  Stage(
+      World world,
+      int shards,
+      Map<String, Lanes.Node> lanes,
+      Consumer<SimulatedHost> setUp,
+      Workload.Group... groups) {
+    this.world = world;
     pool = new SimulatedPool(world);
     world.watch(this);
     for (Workload.Group group : groups) {
