@@ -18,3 +18,5 @@
 **Cost.** A lane idles up to one wide task's room while it gathers. Each lane part's report has two more fields.
 
 **Tests.** `WideTaskStoriesTest` has eight kinds of need, each at a higher and at an equal priority. All sixteen failed before the fix.
+
+**Shares.** Of the share seeds 7001 to 7200, 28 fail both before and after. One failure went and one came. Nine others grew, the most from 2.2 to 6.9 times its limit (seed 7071), and two shrank. Those were not traced. The scripts' wide tasks now start after 3.0 to 6.5 s, behind tasks of up to 5 s.

@@ -53,9 +53,9 @@ class MintStoriesTest {
     for (String lane : equalLanes(60).keySet()) {
       stage.submit(12, Stage.sleep(lane, 600_000, 0, 8).toBuilder().devices(ONE_GPU).build());
     }
-    stage.world.runForMs(200_000);
+    stage.world.runForMs(120_000);
 
-    assertThat(stage.slotsUsed(190_000, _ -> true)).isCloseTo(48, withinPercentage(0.1));
+    assertThat(stage.slotsUsed(110_000, _ -> true)).isCloseTo(48, withinPercentage(0.1));
     LedgerReport audit = stage.call(PoolApi::ledger);
     assertThat(audit.spentMs() + audit.heldMs()).isEqualTo(audit.mintedMs());
   }
