@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * lives, and its shards are only added to. Once it has died, a new lane may get its id.
  *
  * @param cap the most slots in use under it, or {@link #NO_CAP}
- * @param capVersion the tree version that last changed the cap
+ * @param capVersion the tree version that last changed the cap, or that a forced recovery made
  * @param shards where a leaf's tasks live; empty for a group
  * @param open false once it has left the lane file: it takes no tasks, but runs those that it has.
  *     It never opens again, unless it is {@link LaneTree#dormant}.
@@ -92,6 +92,25 @@ public record Lane(
         shards,
         maxWaiting,
         false,
+        account,
+        timeLimitMs,
+        serial,
+        formerWidths,
+        neverSlowed);
+  }
+
+  Lane withCapVersion(long version) {
+    return new Lane(
+        id,
+        parent,
+        path,
+        weight,
+        cap,
+        version,
+        paused,
+        shards,
+        maxWaiting,
+        open,
         account,
         timeLimitMs,
         serial,

@@ -20,6 +20,9 @@ import org.jspecify.annotations.Nullable;
  * their results. Then it dies, and its id is vacant until a new lane gets it.
  */
 public final class LaneTree {
+  /** The high half of a version is the epoch of the last forced recovery. */
+  private static final long VERSIONS_PER_ERA = 1L << 32;
+
   private final Stored stored;
   private final List<Lane> byId = new ArrayList<>();
   private final List<List<Lane>> children = new ArrayList<>();
@@ -135,6 +138,18 @@ public final class LaneTree {
   /** The same lanes, as if this many versions had passed, and as many lanes had come and gone. */
   public LaneTree leap(int steps) {
     return new LaneTree(new Stored(version() + steps, all(), size(), lastSerial() + steps));
+  }
+
+  /** The same lanes in a new era, which outdates every permit. */
+  public LaneTree recoveredIn(long epoch) {
+    long next = epoch * VERSIONS_PER_ERA;
+    List<Lane> renewed = all().stream().map(lane -> lane.withCapVersion(next)).toList();
+    return new LaneTree(new Stored(next, renewed, size(), lastSerial()));
+  }
+
+  /** The version at which the era of this one began: 0 until a recovery has been forced. */
+  public static long eraOf(long version) {
+    return version - version % VERSIONS_PER_ERA;
   }
 
   @JsonValue

@@ -1,12 +1,13 @@
 package dev.allot.ledger;
 
 import dev.allot.lane.Lane;
+import dev.allot.lane.LaneTree;
 
 /**
  * What a ledger counts: slot-time, or the permits to run tasks under a lane. Permits move between
  * shards just as slot-time does, which is why a limit holds in a split.
  *
- * @param capVersion the cap's version; for pinned permits, the lane's serial
+ * @param capVersion the cap's version; for pinned permits, the lane's serial within its era
  * @param pinned the permits are for tasks that ask never to be slowed, and not for a cap
  */
 public record Currency(int cappedLane, long capVersion, boolean pinned) {
@@ -20,11 +21,12 @@ public record Currency(int cappedLane, long capVersion, boolean pinned) {
   }
 
   public static Currency pinnedPermitsOf(Lane lane) {
-    return new Currency(lane.id(), lane.serial(), true);
+    return new Currency(lane.id(), LaneTree.eraOf(lane.capVersion()) + lane.serial(), true);
   }
 
   /** Whether the lane that now has its id has left these permits behind. */
   public boolean outdatedBy(Lane lane) {
-    return capVersion < (pinned ? lane.serial() : lane.capVersion());
+    return !equals(SLOT_TIME)
+        && capVersion < (pinned ? pinnedPermitsOf(lane) : permitsOf(lane)).capVersion;
   }
 }

@@ -116,20 +116,24 @@ public record Charter(
               lanes, next, adminTokenHash, tokens, revision, recentChanges, retentionMs, cordons);
       case CharterAmendment.Revised change when change.fromRevision() == revision ->
           revise(change.id(), change.parts());
-      case CharterAmendment.Leap(int steps) ->
-          new Charter(
-              lanes.leap(steps),
-              mint,
-              adminTokenHash,
-              tokens,
-              revision + steps,
-              recentChanges,
-              retentionMs,
-              cordons);
+      case CharterAmendment.Leap(int steps) -> withLanes(lanes.leap(steps), steps);
+      case CharterAmendment.Recovered(long epoch) -> withLanes(lanes.recoveredIn(epoch), 1);
       case CharterAmendment.MintRound old -> amend(StoredInputs.outcome(old, mint, slots), slots);
       case CharterAmendment.Revise old -> amend(StoredInputs.outcome(old, this), slots);
       default -> this;
     };
+  }
+
+  private Charter withLanes(LaneTree next, int revisions) {
+    return new Charter(
+        next,
+        mint,
+        adminTokenHash,
+        tokens,
+        revision + revisions,
+        recentChanges,
+        retentionMs,
+        cordons);
   }
 
   /** The next revision. The id is that of the change. */

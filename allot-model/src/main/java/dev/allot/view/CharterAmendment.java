@@ -36,6 +36,9 @@ public sealed interface CharterAmendment extends Amendment {
   /** A forced recovery passes over the revisions and serials that lost views may have used. */
   record Leap(int steps) implements CharterAmendment {}
 
+  /** A view or a shard was forced, so shards may have forgotten what they gave out. */
+  record Recovered(long epoch) implements CharterAmendment {}
+
   /** A round as 0.3.0 stored it. Nothing proposes one; see {@link StoredInputs}. */
   record MintRound(long round, List<Long> needs) implements CharterAmendment {}
 

@@ -1,9 +1,9 @@
 package dev.allot.task;
 
-import dev.allot.codec.Codec;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.allot.api.TaskRequest;
+import dev.allot.codec.Codec;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -48,7 +48,7 @@ class TaskRulesTest {
     TaskRequest stored = Codec.PLAIN.decode(Codec.PLAIN.encode(task), TaskRequest.class);
 
     assertThat(stored.command()).isEqualTo(words);
- assertThat(stored.command().getClass().getSimpleName()).isEqualTo("PackedWords");
+    assertThat(stored.command().getClass().getSimpleName()).isEqualTo("PackedWords");
     assertThat(stored).isEqualTo(task);
   }
 

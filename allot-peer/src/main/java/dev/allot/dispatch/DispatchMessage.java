@@ -40,6 +40,6 @@ public sealed interface DispatchMessage extends Message {
   /** A committed counter from one shard's root to another's. */
   record Transfer(Currency currency, Counter counter) implements DispatchMessage {}
 
-  /** The receiving shard has committed that counter, so it need not be sent again. */
+  /** The receiving shard has committed this counter, so none up to it need be sent again. */
   record TransferMerged(Currency currency, Counter counter) implements DispatchMessage {}
 }

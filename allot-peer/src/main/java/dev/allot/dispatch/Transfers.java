@@ -51,18 +51,19 @@ final class Transfers {
       shard.receiveTransfer(
           transfer.currency(),
           transfer.counter(),
-          () ->
-              router.send(
-                  from,
-                  new DispatchMessage.TransferMerged(transfer.currency(), transfer.counter())));
+          held -> router.send(from, new DispatchMessage.TransferMerged(transfer.currency(), held)));
     }
   }
 
   void receive(DispatchMessage.TransferMerged merged) {
     Counter counter = merged.counter();
-    unmerged.remove(
+    unmerged.computeIfPresent(
         new Route(merged.currency(), counter.from(), counter.to()),
-        new DispatchMessage.Transfer(merged.currency(), counter));
+        (_, sent) -> sent.counter().total() <= counter.total() ? null : sent);
+    Shard giver = owned.apply(counter.from().shard());
+    if (giver != null) {
+      giver.catchUpWith(merged.currency(), counter);
+    }
   }
 
   void resend() {

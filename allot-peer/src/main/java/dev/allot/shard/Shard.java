@@ -240,13 +240,30 @@ public final class Shard {
     batch.afterCommit(() -> onCommitted.accept(counter));
   }
 
-  /** Takes in another shard's committed counter. */
-  public void receiveTransfer(Currency currency, Counter counter, Runnable onCommitted) {
+  /** Takes in another shard's committed counter, and gives the one that it then has. */
+  public void receiveTransfer(Currency currency, Counter counter, Consumer<Counter> onCommitted) {
     batch.guarded(
         () -> {
-          state.ledgers.ledger(currency).merge(counter);
+          Ledger ledger = state.ledgers.ledger(currency);
+          ledger.merge(counter);
           claims.payArrears();
-          batch.afterCommit(onCommitted);
+          Counter held = ledger.counter(counter.from(), counter.to());
+          batch.afterCommit(() -> onCommitted.accept(held));
+        });
+  }
+
+  /**
+   * Raises an outgoing counter, as far as the root can pay, to what its receiver has. It is lower
+   * only if a forced recovery made the shard forget gifts, and any more would vanish in the gap.
+   */
+  public void catchUpWith(Currency currency, Counter received) {
+    batch.guarded(
+        () -> {
+          if (currency.equals(Currency.SLOT_TIME)) {
+            Ledger ledger = state.ledgers.ledger(currency);
+            long gap = received.total() - ledger.counter(received.from(), received.to()).total();
+            ledger.move(received.from(), received.to(), Math.max(0, Math.min(gap, freeMs())));
+          }
         });
   }
 

@@ -20,6 +20,8 @@ import org.jspecify.annotations.Nullable;
  *     stored as a snapshot.
  * @param upgradedAtAgeMs its age when it was first opened in data format 4, before which rows of
  *     usage and charges bear no age
+ * @param era see {@link dev.allot.lane.LaneTree#eraOf}; queues with lower numbers take no more
+ *     tasks
  */
 public record ShardRecord(
     long sequence,
@@ -36,7 +38,8 @@ public record ShardRecord(
     List<LanePartRow> laneParts,
     List<Book> books,
     List<Integer> retiredLanes,
-    @Nullable Long upgradedAtAgeMs) {
+    @Nullable Long upgradedAtAgeMs,
+    long era) {
 
   /** Data format 1 has no retired lanes. */
   public ShardRecord {
@@ -59,7 +62,8 @@ public record ShardRecord(
         laneParts,
         books,
         retiredLanes,
-        upgradedAtAgeMs);
+        upgradedAtAgeMs,
+        era);
   }
 
   /**

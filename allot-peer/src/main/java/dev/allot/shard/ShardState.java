@@ -53,6 +53,7 @@ public final class ShardState {
   public LaneTree lanes;
   public long ageMs;
   private long upgradedAtAgeMs;
+  private long era;
   public long fencedEpoch;
   public long nextClaim;
   public long nextQueue;
@@ -91,6 +92,21 @@ public final class ShardState {
     if (charter.lanes().version() != lanes.version()) {
       lanes = charter.lanes();
       laneParts.values().forEach(lanePart -> lanePart.follow(lanes));
+    }
+    followEra();
+  }
+
+  /**
+   * After a forced recovery the shard may have forgotten tasks. So later ones go in new queues,
+   * whose numbers it cannot have used, and no id names two tasks.
+   */
+  private void followEra() {
+    long latest = LaneTree.eraOf(lanes.version());
+    if (latest > era) {
+      era = latest;
+      nextQueue = Math.max(nextQueue, era);
+      queuesByKey.clear();
+      limits.reportAll();
     }
   }
 
@@ -149,7 +165,7 @@ public final class ShardState {
   public TaskQueue addQueue(QueueRow row) {
     TaskQueue queue = new TaskQueue(row, lanePart(row.key().lane()), cache);
     queues.put(queue.id, queue);
-    if (!row.gate().decided()) {
+    if (!row.gate().decided() && row.id() >= era) {
       queuesByKey.put(row.key(), queue);
     }
     limits.add(queue, lanes.get(row.key().lane()));
@@ -279,7 +295,8 @@ public final class ShardState {
         someLaneParts.stream().map(LanePart::row).toList(),
         counters,
         List.copyOf(retiredLanes),
-        upgradedAtAgeMs);
+        upgradedAtAgeMs,
+        era);
   }
 
   private void count(TaskQueue queue, Claim claim, int sign) {
@@ -316,6 +333,7 @@ public final class ShardState {
       }
       ageMs = entry.ageMs();
       upgradedAtAgeMs = requireNonNullElse(entry.upgradedAtAgeMs(), ageMs);
+      era = entry.era();
       fencedEpoch = entry.fencedEpoch();
       nextClaim = entry.nextClaim();
       nextQueue = entry.nextQueue();

@@ -148,6 +148,7 @@ public final class ForcedRecovery {
     // Drawn at random, in case an earlier forced view was itself lost.
     long epoch = base.epoch() + self.random().nextLong(EPOCH_LEAP, 2 * EPOCH_LEAP);
     draft.amend(new CharterAmendment.Leap(self.random().nextInt(SERIAL_LEAP, 2 * SERIAL_LEAP)));
+    draft.amend(new CharterAmendment.Recovered(epoch));
     return heard < 2 ? null : draft.finish(self.random().nextLong(), epoch, List.of());
   }
 

@@ -201,6 +201,9 @@ public final class ViewDraft {
     followCordons(charter, LeaveRules.halting(roster.all(), voters.size()));
     ShardTable before = base.shards();
     ShardTable table = ShardPlanner.next(before, roster.all(), ofShards, epoch);
+    if (table.sets().stream().anyMatch(set -> set.forced() && set.term() == epoch)) {
+      ofCharter.add(new CharterAmendment.Recovered(epoch));
+    }
     if (sameMembers() && ofCharter.isEmpty() && table.equals(before)) {
       return null;
     }

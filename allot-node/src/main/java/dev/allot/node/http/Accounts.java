@@ -1,6 +1,5 @@
 package dev.allot.node.http;
 
-import java.util.function.IntSupplier;
 import dev.allot.env.SharedSpace;
 import io.netty.channel.Channel;
 import java.util.Collections;
@@ -11,6 +10,7 @@ import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.SequencedSet;
 import java.util.Set;
+import java.util.function.IntSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 

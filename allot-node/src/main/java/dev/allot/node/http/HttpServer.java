@@ -1,9 +1,9 @@
 package dev.allot.node.http;
 
-import dev.allot.node.net.OpenFiles;
 import dev.allot.env.Address;
 import dev.allot.log.Log;
 import dev.allot.node.loop.Threads;
+import dev.allot.node.net.OpenFiles;
 import dev.allot.node.net.Sockets;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoopGroup;

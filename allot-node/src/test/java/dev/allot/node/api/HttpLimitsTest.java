@@ -74,7 +74,8 @@ class HttpLimitsTest {
   @Test
   void aBodyCountsWhatItTakesOnceParsed() throws Exception {
     String words = "\"a\",".repeat(900_000);
-    String body = "{\"tasks\": [{\"lane\": \"a\", \"key\": \"slow\", \"command\": [" + words + "\"a\"]}]}";
+    String body =
+        "{\"tasks\": [{\"lane\": \"a\", \"key\": \"slow\", \"command\": [" + words + "\"a\"]}]}";
     for (int i = 0; i < 2; i++) {
       open(head("POST /v1/tasks", ADMIN, body.length()) + body);
       assertThat(TestLoop.next(server.pool.asked)).isNotNull();

@@ -14,7 +14,9 @@ class CallersTest {
   void theOldestUnfinishedHandshakeMakesRoom() {
     Callers callers = new Callers(() -> 2);
     List<EmbeddedChannel> sockets =
-        Stream.generate(() -> new EmbeddedChannel(DefaultChannelId.newInstance())).limit(4).toList();
+        Stream.generate(() -> new EmbeddedChannel(DefaultChannelId.newInstance()))
+            .limit(4)
+            .toList();
 
     callers.add(sockets.getFirst(), sockets.getFirst().newSucceededFuture());
     sockets.subList(1, 4).forEach(socket -> callers.add(socket, socket.newPromise()));

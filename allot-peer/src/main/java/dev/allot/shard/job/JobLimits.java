@@ -50,6 +50,11 @@ public final class JobLimits {
     issuer.reportSoon();
   }
 
+  /** For when the issuers may have forgotten what this shard holds. */
+  public void reportAll() {
+    issuers.keySet().forEach(this::reportTo);
+  }
+
   public void add(TaskQueue queue, Lane lane) {
     if (queue.key().maxRunning() > 0) {
       // The tasks of a dead lane are only there to be cancelled.

@@ -1,15 +1,14 @@
 package dev.allot.cli.command.operate;
 
+import com.google.common.base.Joiner;
 import dev.allot.api.ApiError;
 import dev.allot.api.ApiException;
-import dev.allot.api.PoolStatus;
 import dev.allot.cli.command.ConnectionOptions;
 import dev.allot.cli.command.OperatorKey;
 import dev.allot.cli.command.Subcommand;
 import dev.allot.cli.output.Text;
 import dev.allot.client.AllotClient;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -36,7 +35,7 @@ public final class RecoverCommand extends Subcommand {
   @Mixin final OperatorKey key = new OperatorKey();
 
   @Override
-  public Integer call() throws IOException {
+  public Integer call() throws IOException, InterruptedException {
     if (allShards && shard != null) {
       throw usage("give only one of --shard and --all-shards");
     }
@@ -51,23 +50,29 @@ public final class RecoverCommand extends Subcommand {
     return conclude();
   }
 
-  private int recoverWaitingShards(AllotClient client) {
-    var waiting = new ArrayList<Integer>();
-    for (PoolStatus.Shard each : client.status().shards()) {
-      Optional<String> risk = ifWaiting(client, each.shard(), false);
-      if (risk.isPresent()) {
-        say(risk.get());
-        waiting.add(each.shard());
-      }
-    }
-    if (waiting.isEmpty()) {
-      say("No shard waits for an operator.");
-      return OK;
-    }
+  private int recoverWaitingShards(AllotClient client) throws InterruptedException {
+    StuckShards stuck =
+        StuckShards.find(
+            () -> client.status().shards(),
+            number -> ifWaiting(client, number, false),
+            StuckShards.BETWEEN_LOOKS);
+    stuck.waiting().values().forEach(this::say);
     if (confirmed) {
-      waiting.forEach(number -> ifWaiting(client, number, true));
+      stuck.waiting().keySet().forEach(number -> ifWaiting(client, number, true));
     }
-    return conclude();
+    int code = stuck.waiting().isEmpty() ? OK : conclude();
+    if (!stuck.undecided().isEmpty()) {
+      err()
+          .println(
+              "These shards neither serve nor wait for an operator yet, and were left alone: "
+                  + Joiner.on(", ").join(stuck.undecided())
+                  + ". See `allot status`, and run this again.");
+      return FAILED;
+    }
+    if (stuck.waiting().isEmpty()) {
+      say("No shard waits for an operator.");
+    }
+    return code;
   }
 
   private static Optional<String> ifWaiting(AllotClient client, int number, boolean confirm) {

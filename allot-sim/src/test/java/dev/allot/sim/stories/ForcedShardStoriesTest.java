@@ -1,0 +1,139 @@
+package dev.allot.sim.stories;
+
+import static dev.allot.sim.stories.Stage.lane;
+import static dev.allot.sim.stories.Stage.peers;
+import static dev.allot.sim.stories.Stage.sleep;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.allot.api.Lanes;
+import dev.allot.api.Task;
+import dev.allot.api.TaskRequest;
+import dev.allot.dispatch.DispatchMessage;
+import dev.allot.env.Address;
+import dev.allot.env.Envelope;
+import dev.allot.ledger.Counter;
+import dev.allot.ledger.Currency;
+import dev.allot.sim.pool.SimulatedHost;
+import dev.allot.task.TaskId;
+import dev.allot.testkit.Machine;
+import dev.allot.testkit.Observer;
+import dev.allot.view.Seat;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A shard loses its four disks, and an operator has the pool go on without them. */
+class ForcedShardStoriesTest {
+  private static final Map<String, Lanes.Node> LANES =
+      Map.of("a", lane(1), "capped", new Lanes.Node(1, 2, null, null, null));
+
+  private static final int DONOR = 20;
+
+  private Stage stage = new Stage(4, LANES, peers(16, 4));
+
+  @Test
+  void anEmptyShardGivesOutNoIdAgain() {
+    List<String> before = stage.submit(40, sleep("a", 10));
+    stage.world.runForMs(1_000);
+
+    recover(1);
+
+    assertThat(stage.submit(40, sleep("a", 10))).doesNotContainAnyElementsOf(before);
+  }
+
+  @Test
+  void tasksThatAreNeverSlowedStillStart() {
+    TaskRequest pinned = TaskRequest.builder("a").sleepMs(100L).suspend(false).build();
+    int last = requireNonNull(TaskId.parse(stage.submit(1, pinned).getFirst())).shard();
+    stage.world.runForMs(2_000);
+
+    recover(last);
+
+    List<String> ids = stage.submit(40, pinned);
+    stage.world.runForMs(30_000);
+    assertThat(ids).allMatch(id -> stage.task(id).state() == Task.State.SUCCEEDED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3})
+  void aCapStillHoldsAndIsStillReached(int lost) {
+    for (int round = 0; round < 30; round++) {
+      stage.submit(3, sleep("capped", 120));
+      stage.world.runForMs(1_000);
+    }
+
+    recover(lost);
+
+    stage.submit(100, sleep("capped", 500));
+    int most = 0;
+    for (int look = 0; look < 400; look++) {
+      stage.world.runForMs(100);
+      most = Math.max(most, stage.running().size());
+    }
+    assertThat(most).isEqualTo(2);
+    assertThat(stage.runs(_ -> true)).hasSize(190);
+  }
+
+  @Test
+  void allowanceThatAnEmptyShardGivesDoesNotVanishInWhatItGaveBefore() {
+    stage = new Stage(32, LANES, peers(16, 4));
+    List<Counter> gifts = new ArrayList<>();
+    stage.world.watch(
+        new Observer() {
+          @Override
+          public void sent(Machine from, Address to, Envelope envelope) {
+            if (envelope.body() instanceof DispatchMessage.Transfer gift
+                && gift.currency().equals(Currency.SLOT_TIME)) {
+              gifts.add(gift.counter());
+            }
+          }
+        });
+    askForFunds(1_000_000);
+
+    recover(DONOR);
+    askForFunds(1_000);
+    askForFunds(1_000);
+
+    assertThat(gifts.getLast().total()).isEqualTo(1_001_000);
+  }
+
+  private void askForFunds(long units) {
+    Seat owner = stage.view().shards().set(DONOR).seats().getFirst();
+    Machine machine = requireNonNull(stage.world.machineAt(owner.address()));
+    var ask =
+        new Envelope(owner.id(), owner.id(), new DispatchMessage.AskForFunds(DONOR, 0, units));
+    machine.run(() -> requireNonNull(stage.pool.host(machine.index()).peer()).receive(ask));
+    stage.world.runForMs(1_000);
+  }
+
+  /** Also forces the shards, and the view, that lost too many disks with it. */
+  private void recover(int shard) {
+    List<Machine> lost =
+        stage.view().shards().set(shard).seats().stream()
+            .map(seat -> requireNonNull(stage.world.machineAt(seat.address())))
+            .toList();
+    lost.forEach(Machine::crash);
+    lost.forEach(machine -> machine.disk().wipe());
+    lost.forEach(machine -> stage.pool.start(stage.pool.host(machine.index())));
+    stage.world.runForMs(20_000);
+    SimulatedHost asked =
+        stage.pool.hosts().stream()
+            .filter(host -> !lost.contains(host.machine()))
+            .findFirst()
+            .orElseThrow();
+    stage.<String>call(asked, (api, reply) -> api.forceRecovery(null, true, reply));
+    stage.world.runForMs(40_000);
+    assertThat(stage.view().shards().set(shard).waiting()).isNotNull();
+    for (int each = 0; each < stage.view().shards().count(); each++) {
+      int waiting = each;
+      if (stage.view().shards().set(each).waiting() != null) {
+        stage.<String>call((api, reply) -> api.forceRecovery(waiting, true, reply));
+      }
+    }
+    stage.world.runForMs(20_000);
+  }
+}
