@@ -17,6 +17,6 @@ though the host had no room for that, and v1 counts a refused fork in the group 
 
 **Cost.** Where the host allows under 683 processes for each slot, the default limit is lower than in 0.5.0. `--slot-processes` raises it.
 
-**Left.** The kill itself remains under v1, and a task that runs at most once fails by it. Before Linux 6.1 there is no `pids.peak`, so a task that finds the peer out of processes is still blamed.
+**Left.** The kill itself remains under v1, and a task that runs at most once fails by it; `KnownGapsTest` shows the kill, as an expected failure. Before Linux 6.1 there is no `pids.peak`, so a task that finds the peer out of processes is still blamed.
 
 **Tests.** `EvictionStoriesTest`, `CapacityTest`, and in `LimitsTest`, `aTaskThatDiesWithinItsLimitIsEvictedAndNotFailed` and `aTaskThatFindsThePeerOutOfProcessesIsNotBlamed`.

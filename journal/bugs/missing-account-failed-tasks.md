@@ -16,6 +16,8 @@ at once, and is not set aside, so other lanes lose nothing. A name service that 
 
 The pool does not place tasks by the accounts of `--task-user`, so declining those would spin. The peer uses such an account as it last found it.
 
-**Left of K12.** A command that fails while its peer's disk is full is still its own failure, with a reason that says so. Nothing tells whether it would have failed anyway.
+**The rest of K12** is a command that fails because its peer's disk is full. That is now the peer's fault, if its errors say "No space left on device" and it wrote under 64 MiB.
+Without the first condition, a command that exits with 3 on purpose ran twice, as [launching-commands.md](../launching-commands.md) tells. Without the second, a task that fills disks would fill three.
+Any other failure on a full disk stays the task's own, with a reason that mentions the disk.
 
-**Tests.** `AccountStoriesTest.tasksWaitWhileEveryHostLacksTheirAccountAndOtherLanesRunOn`, `TaskUsersTest` and `HostChangesTest.theAccountThatThePeerGivesOutlastsAGapInTheHostsLists`.
+**Tests.** `LimitsTest.aTaskThatFailsOnADiskThatOthersFilledIsThePeersFault`, `AccountStoriesTest.tasksWaitWhileEveryHostLacksTheirAccountAndOtherLanesRunOn`, `TaskUsersTest` and `HostChangesTest.theAccountThatThePeerGivesOutlastsAGapInTheHostsLists`.

@@ -10,6 +10,6 @@ Id: tasks-18. A model tester of running commands found it.
 
 `oom_kill_disable` was the tester's idea. It makes only page faults wait: [memory-ceiling.md](../memory-ceiling.md) saw `dd` get "Bad address" under it, and the script would go on with no event at all.
 
-**Left.** It is a race, which a stalled peer loses. Version 1 has no way to kill a group whole; version 2 does it in the kernel. A refused fork also returns before the peer hears of it.
+**Left.** It is a race, which a stalled peer loses. Version 1 has no way to kill a group whole; version 2 does it in the kernel. A refused fork also returns before the peer hears of it, which `KnownGapsTest` shows as an expected failure.
 
 **Test.** `LimitsTest.aScriptDoesNotGoOnAfterAStepThatWasKilledForMemory`.

@@ -18,7 +18,7 @@ Ids: tasks-7, and part of K40. A model tester of running commands found it.
 A shield freezes the folder's other names for the task's life, and takes no new ones. So it is used only for a secret whose mode does not guard it, in a small folder of root's that is not one of the system's top folders.
 A key with mode 600 under a root peer needs neither. Landlock never had the gap for running tasks.
 
-**Left.** Elsewhere, such as in a user's home, a running task has up to 200 ms to read a replaced secret whose mode allows it. The same goes for a hidden folder that is renamed and made anew, and for a hidden path that did not exist.
+**Left.** Elsewhere, such as in a user's home, a running task has up to 200 ms to read a replaced secret whose mode allows it. The same goes for a hidden folder that is renamed and made anew, and for a hidden path that did not exist. `KnownGapsTest` shows it, as an expected failure.
 
 **Cost.** A `realpath` of each hidden path at each launch, and five times a second while commands run.
 

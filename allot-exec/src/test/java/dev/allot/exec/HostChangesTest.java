@@ -1,16 +1,21 @@
 package dev.allot.exec;
 
+import static com.google.common.base.Preconditions.checkState;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.allot.exec.account.TaskUser;
 import dev.allot.exec.account.TaskUsers;
+import dev.allot.exec.cell.PidRange;
 import dev.allot.exec.isolation.Isolation;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.StringJoiner;
 import org.junit.jupiter.api.Test;
 
 /** Changes to the host under a running peer. Each story runs in a JVM with mounts of its own. */
@@ -25,7 +30,8 @@ class HostChangesTest extends RunnerCase {
   private enum Story {
     LATE_MOUNT,
     CLEANED_VAR_TMP,
-    LOST_ACCOUNT
+    LOST_ACCOUNT,
+    WRAPPED_PIDS
   }
 
   @Test
@@ -75,6 +81,27 @@ class HostChangesTest extends RunnerCase {
     }
   }
 
+  @Test
+  void tasksMeetNoEarlierPidWhenTheHostsPidsWrap() throws IOException {
+    assumeTrue(Files.exists(PidRange.CURSOR));
+    assertThat(tell(Story.WRAPPED_PIDS, "--pid", "--fork", "--mount-proc").split(" "))
+        .hasSize(4)
+        .doesNotHaveDuplicates();
+  }
+
+  private static String wrappedPids() throws IOException {
+    checkState(ProcessHandle.current().pid() == 1, "the story has no pids of its own");
+    StringJoiner firsts = new StringJoiner(" ");
+    try (var range = new PidRange(1 << 22)) {
+      for (String last : List.of("1000", "2000", "1000", "2000")) {
+        Files.writeString(PidRange.CURSOR, last, StandardOpenOption.WRITE);
+        firsts.add(Long.toString(range.take()));
+        range.release();
+      }
+    }
+    return firsts.toString();
+  }
+
   private static String cellOf(TestRunner peer) {
     return peer.said("cut -d' ' -f22 /proc/1/stat; readlink /proc/self/ns/mnt");
   }
@@ -90,13 +117,15 @@ class HostChangesTest extends RunnerCase {
             case LATE_MOUNT -> lateMount(peer, folder);
             case CLEANED_VAR_TMP -> cleanedVarTmp(peer, folder);
             case LOST_ACCOUNT -> lostAccount(folder);
+            case WRAPPED_PIDS -> wrappedPids();
           });
     }
   }
 
-  private String tell(Story story) throws IOException {
+  private String tell(Story story, String... options) throws IOException {
     assumeTrue(TaskUser.PEER_IS_ROOT);
     List<String> command = new ArrayList<>(List.of("unshare", "--mount", "--propagation=private"));
+    command.addAll(List.of(options));
     command.addAll(TestRunner.java(HostChangesTest.class, story, folder));
     Process process =
         new ProcessBuilder(command).redirectError(folder.resolve("log").toFile()).start();

@@ -27,8 +27,11 @@ public final class PidRange implements AutoCloseable {
   private static final double GOLDEN_SECTION = 0.618034;
   private static final int FIRST_USUAL_PID = 300;
 
+  private static long hostPids;
+
   private final Descriptor locks;
   private final Descriptor load;
+  private final long hostLimit;
   private final long lowest;
   private final long widest;
 
@@ -39,7 +42,6 @@ public final class PidRange implements AutoCloseable {
    * @param limit the namespace's {@code pid_max}, which can be above the host's
    */
   public PidRange(long limit) throws IOException {
-    long hostLimit;
     try (Descriptor file = Descriptor.open(LIMIT)) {
       hostLimit = Long.parseLong(file.reread().strip());
     }
@@ -60,8 +62,7 @@ public final class PidRange implements AutoCloseable {
    * so a task meets the pid of an earlier one, and its files, no sooner than a host's process does.
    */
   public long take() throws IOException {
-    String figures = load.reread().strip();
-    long hostPid = Long.parseLong(figures.substring(figures.lastIndexOf(' ') + 1));
+    long hostPid = countHostPids(load, hostLimit);
     long first = lowest;
     for (int tried = 0; tried < TRIES; tried++) {
       // Launches that come together all see one pid of the host, so they soon need other places.
@@ -69,13 +70,22 @@ public final class PidRange implements AutoCloseable {
           tried < TRIES_PER_WIDTH
               ? hostPid * TRIES_PER_WIDTH + tried
               : ThreadLocalRandom.current().nextLong(starts);
-      first = lowest + step * (long) (starts * GOLDEN_SECTION) % starts;
+      first = lowest + step % starts * (long) (starts * GOLDEN_SECTION) % starts;
       if (locks.lockAlone(first, Math.max(1, widest >> (tried / TRIES_PER_WIDTH)))) {
         break;
       }
     }
     // Anyone can lock the whole folder. That must not stop tasks, and the pids still lie far apart.
     return first;
+  }
+
+  /** The host's last pid, counted on past its wraps, as a cell may have far more pids than it. */
+  private static synchronized long countHostPids(Descriptor load, long hostLimit)
+      throws IOException {
+    String figures = load.reread().strip();
+    long last = Long.parseLong(figures.substring(figures.lastIndexOf(' ') + 1));
+    hostPids += Math.floorMod(last - hostPids, hostLimit);
+    return hostPids;
   }
 
   public void release() {

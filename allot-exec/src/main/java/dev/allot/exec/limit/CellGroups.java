@@ -293,7 +293,7 @@ public final class CellGroups {
         : read(memoryStatistics).sum("slab");
   }
 
-  private boolean holdsSharedMemory() throws IOException {
+  public boolean holdsSharedMemory() throws IOException {
     return read(memoryStatistics).sum("shmem") >= Leftovers.LEAST_BYTES;
   }
 

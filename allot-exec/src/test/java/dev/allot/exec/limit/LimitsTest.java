@@ -277,6 +277,28 @@ public class LimitsTest extends RunnerCase {
     }
   }
 
+  @Test
+  void aTaskThatFailsOnADiskThatOthersFilledIsThePeersFault()
+      throws IOException, InterruptedException {
+    assumeTrue(isolation() == Isolation.NAMESPACES, "scratch folders are on another disk");
+    Path disk = Folders.create(folder.resolve("disk"), "rwxr-xr-x");
+    assumeTrue(onHost("mount -t tmpfs -o size=200m small $1", disk).isEmpty(), "it cannot mount");
+    try (TestRunner small = open(disk, TaskLimits.DEFAULT)) {
+      String wait = "echo; until [ -e $1/full ]; do sleep 0.01; done; ";
+      TestRunner.Started victim = small.start(shell("a", wait + "seq 99999 >a", folder));
+      TestRunner.Started faulty = small.start(shell("a", wait + "exit 3", folder));
+      await(() -> !small.printed(victim).isEmpty() && !small.printed(faulty).isEmpty());
+
+      onHost("cat /dev/zero >$1/filler; touch $2/full", disk, folder);
+
+      assertThat(victim.exit().join().peerFault()).endsWith("its disk filled up");
+      assertThat(victim.exit().join().errors()).contains("No space left");
+      assertThat(faulty.exit().join().peerFault()).isNull();
+    } finally {
+      onHost("umount --lazy $1", disk);
+    }
+  }
+
   private TestRunner open(Path parent, TaskLimits limits) throws IOException {
     return new TestRunner(parent.resolve("limited"), means(), TaskUsers.DEFAULT, limits);
   }

@@ -1,0 +1,78 @@
+package dev.allot.exec;
+
+import static dev.allot.exec.TestRunner.await;
+import static dev.allot.exec.TestRunner.shell;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeFalse;
+
+import dev.allot.exec.account.TaskUsers;
+import dev.allot.exec.limit.Cgroup;
+import dev.allot.exec.linux.Architecture;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Promises that hold only as soon as the peer has seen what the kernel did. */
+class KnownGapsTest extends RunnerCase {
+  @Test
+  @ExpectedToFail("tasks-7: in a folder that tasks may write, a replaced secret shows for a moment")
+  void aPryingTaskMissesASecretThatIsReplacedInAFolderThatItMayWrite()
+      throws IOException, InterruptedException {
+    Path secrets = Folders.create(peer.secret.getParent(), "rwxrwxrwx");
+    Folders.replace(peer.secret, "SECRET\n", "rw-r--r--");
+    String pry = "echo; until read line <$1; do :; done 2>/dev/null; echo $line";
+    TestRunner.Started task = peer.start(shell("a", pry, peer.secret));
+    await(() -> !peer.printed(task).isEmpty());
+
+    for (int rotation = 0; rotation < 1_000 && !task.exit().isDone(); rotation++) {
+      Path next = Folders.replace(secrets.resolve("next"), "SECRET\n", "rw-r--r--");
+      Files.move(next, peer.secret, StandardCopyOption.ATOMIC_MOVE);
+      Thread.sleep(10);
+    }
+
+    assertThat(peer.printed(task)).doesNotContain("SECRET");
+  }
+
+  @Test
+  @ExpectedToFail("K5: under cgroup v1, nothing holds a ceiling within one system call")
+  void aTaskThatTakesItsMemoryInOneCallWaitsAtItsCeiling()
+      throws IOException, InterruptedException {
+    assumeCgroup("memory");
+    assumeFalse(Cgroup.ofPeer("memory").unified());
+    int mmap = Architecture.HOST == Architecture.X86_64 ? 9 : 222;
+    String populate = "perl -e 'syscall(%d, 0, 900 << 20, 3, 0x8022, -1, 0)'".formatted(mmap);
+    try (TestRunner small = open(new TaskLimits(24, null, null))) {
+      String script = "until [ -e $1/go ]; do sleep 0.01; done; " + populate;
+      TestRunner.Started task = small.start(shell("a", script, folder));
+      task.run().setMemoryCeilingMb(24);
+      task.measure();
+      Files.createFile(folder.resolve("go"));
+      await(() -> task.run().atCeiling() || task.exit().isDone());
+
+      assertThat(task.exit()).failsWithin(Duration.ofSeconds(10));
+    }
+  }
+
+  @Test
+  @ExpectedToFail("tasks-18: the peer kills the rest of a task only once it hears of the breach")
+  void aTaskTakesNoFurtherStepOnceItIsOverALimit() throws IOException {
+    assumeCgroup("pids");
+    Path shared = Folders.create(folder.resolve("shared"), "rwxrwxrwx");
+    String perl = "while (defined($pid = fork)) { $pid or sleep } mkdir shift";
+    try (TestRunner tight = open(new TaskLimits(null, null, 4))) {
+      for (int run = 0; run < 5; run++) {
+        tight.sh("exec perl -e \"$1\" $2/done", perl, shared);
+      }
+    }
+
+    assertThat(shared).isEmptyDirectory();
+  }
+
+  private TestRunner open(TaskLimits limits) throws IOException {
+    return new TestRunner(folder.resolve("limited"), means(), TaskUsers.DEFAULT, limits);
+  }
+}
