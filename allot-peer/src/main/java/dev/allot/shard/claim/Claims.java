@@ -197,7 +197,7 @@ public final class Claims {
         state.claims.values().stream()
             .filter(claim -> claim.worker() != null && view.member(claim.worker()) == null)
             .toList();
-    orphans.forEach(orphan -> whileOpen(Step.RECLAIM, orphan, this::reclaim));
+    orphans.forEach(this::reclaim);
     state.cache.batch.whenThereIsRoom(
         new Deferred(Step.FENCE, view.epoch()), () -> state.fencedEpoch = view.epoch());
     return !orphans.isEmpty();
@@ -416,7 +416,11 @@ public final class Claims {
     return lanes.stream().filter(state.lanes::has).map(id -> state.lanes.get(id).path()).toList();
   }
 
-  private void reclaim(Claim claim) {
+  private void reclaim(Claim orphan) {
+    whileOpen(Step.RECLAIM, orphan, this::reclaimNow);
+  }
+
+  private void reclaimNow(Claim claim) {
     state.reclaimedInTerm++;
     OpenTask task = claim.stopping() ? null : taskOf(claim);
     if (task != null && claim.allowanceMs() == 0) {
