@@ -83,7 +83,7 @@ public record Task(
     return ITEM.matcher(number).matches() ? Long.valueOf(number) : null;
   }
 
-  public Task withRequest(TaskRequest shown) {
+  public Task withRequest(@Nullable TaskRequest shown) {
     return with(shown, cause);
   }
 

@@ -7,8 +7,11 @@ import dev.allot.api.Json;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -112,5 +115,84 @@ class JobEndingsTest {
     assertThat(job.total() + job.missing()).isEqualTo(9);
     shell.ok("job cancel more");
     shell.ok("lanes apply", shell.write("lanes.yaml", "lanes: {a: {weight: 1}}"));
+  }
+
+  @Test
+  void anEmptyNameOrLaneCancelsNothing() {
+    shell.ok("submit --lane a --job kept --needs nothing -- true");
+
+    assertThat(shell.fails("job cancel --lane a", "")).contains("empty");
+    assertThat(shell.fails("job cancel kept --lane", "")).contains("empty");
+    assertThat(shell.ok("job list kept")).contains("unfinished");
+    shell.ok("job cancel kept");
+  }
+
+  @Test
+  void anUnknownTaskDoesNotSpareTheOthersFromACancel() {
+    shell.ok("submit --lane a --job many --array 1-150 --needs nothing -- true");
+    String[] items =
+        IntStream.rangeClosed(0, 150).mapToObj(i -> "many:" + i).toArray(String[]::new);
+
+    assertThat(shell.fails("cancel", items)).contains("many:0", "other 150 tasks");
+    assertThat(shell.run("job wait many").err()).isEqualTo("150 cancelled\n");
+  }
+
+  @Test
+  void aFileWithTwoTasksUnderOneKeySendsNothing() {
+    String lines = "{\"key\": \"k\", \"sleep_ms\": 1}\n{\"key\": \"k\", \"sleep_ms\": 2}\n";
+
+    assertThat(shell.typing(lines).fails("submit --lane a --job twice --json-lines -"))
+        .contains("line 2", "different task");
+    assertThat(shell.fails("job list twice")).contains("there is no job");
+  }
+
+  @Test
+  void aLineCanSayThatItsJobSpansLanes() {
+    shell
+        .typing("{\"sleep_ms\": 1, \"job_lanes\": 2}\n")
+        .ok("submit --lane a --job wide --json-lines -");
+
+    assertThat(shell.ok("job list wide")).contains("the tasks of 1 lane not sent");
+  }
+
+  @Test
+  void aNamedJobsSingleTasksAreEachAddedOnce() {
+    String submit = "submit --lane a --job sole --sleep 1ms --env";
+    List<String> ids = Stream.of("N=1", "N=2", "N=3").map(n -> shell.ok(submit, n)).toList();
+
+    assertThat(Stream.of("N=1", "N=2", "N=3").map(n -> shell.ok(submit, n))).isEqualTo(ids);
+    assertThat(shell.run("job wait sole").err()).isEqualTo("3 succeeded\n");
+  }
+
+  @Test
+  void aScriptLosesItsCarriageReturnsThoughItsFirstLineHasNone() throws IOException {
+    String script = shell.write("mixed.sh", "#!/bin/sh\nprintf '%s.' five\r\n");
+
+    assertThat(shell.ok("submit --lane a --wait --script", script)).isEqualTo("five.");
+  }
+
+  @Test
+  void tasksThatAreLargerThanTheHeapAreListed() throws IOException, InterruptedException {
+    String script = shell.write("large.sh", "# a line\n".repeat(22_000));
+    shell.ok("submit --lane a --job large --array 1-400 --needs nothing --script", script);
+    shell.ok("job cancel large");
+    shell.run("job wait large");
+    var command =
+        new ProcessBuilder(
+            Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+            "-Xmx72m",
+            "-cp",
+            System.getProperty("java.class.path"),
+            Main.class.getName(),
+            "job",
+            "tasks",
+            "large");
+    command.environment().clear();
+    command.environment().putAll(shell.variables());
+
+    Process process = command.start();
+
+    assertThat(process.inputReader().lines().filter(line -> line.contains("large:"))).hasSize(400);
+    assertThat(process.waitFor()).isZero();
   }
 }

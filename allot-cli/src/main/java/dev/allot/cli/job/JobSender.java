@@ -21,6 +21,7 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -87,6 +88,7 @@ public final class JobSender {
     if (total == 0) {
       throw ApiException.invalid("the job has no tasks");
     }
+    checkRepeats(sizes, requireNonNullElse(name, UNNAMED));
     if (limited && sizeByLane.size() > 1) {
       throw ApiException.invalid("max_running: a job that has a limit must be in one lane");
     }
@@ -104,6 +106,28 @@ public final class JobSender {
           });
     }
     return new SentJob(job, sizeByLane.keySet(), stored.get(), known);
+  }
+
+  /** The pool would take the first of two different tasks with one key, and all the others. */
+  private void checkRepeats(JobSizes sizes, String job) throws IOException {
+    if (withOwnKeys == 0) {
+      return;
+    }
+    Map<List<String>, Long> digests = new HashMap<>();
+    source.forEach(
+        item -> {
+          String lane = item.task().lane();
+          String key = Templates.keyIn(item.task(), job, item.number());
+          if (sizes.isRepeated(lane, key)) {
+            long digest = TaskRules.digest(item.task());
+            if (digests.computeIfAbsent(List.of(lane, key), _ -> digest) != digest) {
+              throw ApiException.invalid(
+                  item.origin().get()
+                      + ": an earlier line has a different task under the key "
+                      + key);
+            }
+          }
+        });
   }
 
   private String newName() {

@@ -268,4 +268,11 @@ class JobSourcesTest {
     source.forEach(items::add);
     return items;
   }
+
+  @Test
+  void theSnakemakeProfileNeverHasAJobStartedTwice() {
+    assertThat(Path.of("../examples/snakemake/profile/config.yaml"))
+        .content()
+        .contains(" --at-most-once");
+  }
 }

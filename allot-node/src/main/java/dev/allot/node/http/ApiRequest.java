@@ -8,10 +8,12 @@ import dev.allot.api.ApiException;
 import dev.allot.api.Times;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** A request that has been routed and authorised. */
 public final class ApiRequest {
+  private static final Set<String> NAMES = Set.of("job", "key", "host");
 
   private final PoolCalls pool;
   private final Map<String, String> parameters;
@@ -33,8 +35,11 @@ public final class ApiRequest {
     return requireNonNull(parameters.get(name));
   }
 
-  /** Null if the parameter is missing or empty. */
+  /** Null if the parameter is missing or empty. An empty name must not read as all names. */
   public @Nullable String query(String name) {
+    if (NAMES.contains(name) && "".equals(parameters.get(name))) {
+      throw ApiException.invalid(name + ": must not be empty");
+    }
     return Strings.emptyToNull(parameters.get(name));
   }
 

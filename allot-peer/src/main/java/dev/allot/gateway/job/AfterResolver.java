@@ -15,7 +15,6 @@ import dev.allot.shard.job.JobProgress;
 import dev.allot.shard.job.JobRef;
 import dev.allot.view.Charter;
 import java.util.Collection;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
@@ -256,7 +255,7 @@ final class AfterResolver {
   }
 
   private void finish(SetMultimap<JobRef, JobRef> edges) {
-    Set<JobRef> stuck = stuckIn(edges);
+    Set<JobRef> stuck = Cycles.stuckIn(edges);
     SortedMap<Integer, String> problems = new TreeMap<>();
     for (int i = 0; i < tasks.size(); i++) {
       String problem = problemOf(tasks.get(i), stuck);
@@ -264,16 +263,17 @@ final class AfterResolver {
         problems.put(i, problem);
       }
     }
-    reply.ok(new Resolved(tasks.stream().map(this::afterOf).toList(), problems));
+    reply.ok(new Resolved(tasks.stream().map(this::storedAfterOf).toList(), problems));
   }
 
-  /** The jobs that are in a cycle of waits, or behind one. */
-  private static Set<JobRef> stuckIn(SetMultimap<JobRef, JobRef> edges) {
-    Set<JobRef> stuck = new LinkedHashSet<>(edges.keySet());
-    for (boolean freed = true; freed; ) {
-      freed = stuck.removeIf(job -> Collections.disjoint(stuck, edges.get(job)));
-    }
-    return stuck;
+  /** Another request may be closing a cycle at this moment, which only the shard can then find. */
+  private After storedAfterOf(TaskRequest task) {
+    After after = afterOf(task);
+    JobRef own = sent.jobOf(task);
+    boolean risky =
+        progress(own).tasks() > 0
+            && after.jobs().stream().anyMatch(job -> isNewWaitOfOldJob(Map.entry(own, job)));
+    return risky ? new After(after.jobs(), after.tasks(), true) : after;
   }
 
   private @Nullable String problemOf(TaskRequest task, Set<JobRef> stuck) {
@@ -299,7 +299,8 @@ final class AfterResolver {
         namesOf(task),
         _ -> {
           List<JobRef> awaited = awaitedBy(task);
-          return new After(awaited, awaited.stream().mapToLong(job -> progress(job).tasks()).sum());
+          return new After(
+              awaited, awaited.stream().mapToLong(job -> progress(job).tasks()).sum(), false);
         });
   }
 }

@@ -9,6 +9,8 @@ import dev.allot.shard.job.Gates;
 import dev.allot.shard.job.JobProgress;
 import dev.allot.shard.job.JobRef;
 import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * cancel them. It keeps nothing: the shard's next owner starts a watch of its own.
  */
 final class AfterWatch {
-  private static final long HOLD_MS = 20_000;
+  private static final long CYCLE_CHECK_MS = 15_000;
   private static final long FIRST_PAUSE_MS = 50;
   private static final long LONGEST_PAUSE_MS = 2_000;
 
@@ -26,31 +28,69 @@ final class AfterWatch {
   private final Shard shard;
   private final Gates.Waiters waiters;
   private final ProgressReader reader;
+  private final JobLookout lookout;
   private final Router router;
   private final Scope loop;
   private long pauseMs = FIRST_PAUSE_MS;
   private @Nullable Long lostAtMs;
 
-  AfterWatch(Shard shard, Gates.Waiters waiters, ProgressReader reader, Router router, Scope loop) {
+  AfterWatch(
+      Shard shard,
+      Gates.Waiters waiters,
+      ProgressReader reader,
+      JobLookout lookout,
+      Router router,
+      Scope loop) {
     this.shard = shard;
     this.waiters = waiters;
     this.reader = reader;
+    this.lookout = lookout;
     this.router = router;
     this.loop = loop;
   }
 
   void start() {
     loop.afterMicros(0, () -> shard.guarded(() -> look(null)));
+    loop.afterMs(LONGEST_PAUSE_MS, () -> shard.guarded(() -> seekCycle(Map.of())));
+  }
+
+  /** A sender's check for cycles misses one that two requests close at the same moment. */
+  private void seekCycle(Map<JobRef, Long> stuckBefore) {
+    if (!waiters.remain()) {
+      return;
+    }
+    Consumer<Map<JobRef, Long>> then =
+        stuck -> {
+          if (!stuck.isEmpty() && stuck.equals(stuckBefore)) {
+            waiters.decide(
+                "it was to run after %s, which would never end, as jobs wait for each other in a cycle"
+                    .formatted(describe(stuck.keySet().iterator().next())));
+          } else {
+            long restMs = stuck.isEmpty() ? CYCLE_CHECK_MS : LONGEST_PAUSE_MS;
+            loop.afterMs(restMs, () -> shard.guarded(() -> seekCycle(stuck)));
+          }
+        };
+    if (waiters.mayCloseCycle()) {
+      Cycles.find(reader, waiters.jobs(), stuck -> inTerm(() -> then.accept(stuck)));
+    } else {
+      then.accept(Map.of());
+    }
+  }
+
+  private void inTerm(Runnable action) {
+    loop.guard(() -> shard.guarded(action)).run();
   }
 
   /** Given a pass in which every job was complete, this one only confirms it. */
   private void look(ProgressReader.@Nullable Pass complete) {
     if (waiters.remain()) {
       long arrivals = waiters.arrivals();
-      reader.read(
-          waiters.jobs(),
-          complete == null ? HOLD_MS : 0,
-          pass -> loop.guard(() -> shard.guarded(() -> judge(pass, complete, arrivals))).run());
+      Consumer<ProgressReader.Pass> then = pass -> inTerm(() -> judge(pass, complete, arrivals));
+      if (complete == null) {
+        lookout.await(waiters.jobs(), then);
+      } else {
+        reader.read(waiters.jobs(), 0, then);
+      }
     }
   }
 

@@ -31,10 +31,12 @@ public final class JobErrands {
             (jobs, onAnswer) ->
                 progress.peek(
                     jobs, pass -> onAnswer.accept(pass.gap() == null ? pass.jobs() : null)));
+    JobLookout lookout = new JobLookout(progress, term);
     shard
         .tasks()
         .gates()
-        .watchWith(waiters -> new AfterWatch(shard, waiters, progress, router, term).start());
+        .watchWith(
+            waiters -> new AfterWatch(shard, waiters, progress, lookout, router, term).start());
     shard
         .limits()
         .reportBy(

@@ -8,12 +8,22 @@ import org.jspecify.annotations.Nullable;
  *
  * @param tasksAwaited see {@link After#tasks}
  * @param failure why its tasks will never start
+ * @param mayCloseCycle see {@link After#mayCloseCycle}
  */
-public record Gate(long tasksAwaited, boolean decided, @Nullable String failure) {
+public record Gate(
+    long tasksAwaited, boolean decided, @Nullable String failure, boolean mayCloseCycle) {
   public static final Gate UNDECIDED = new Gate(0, false, null);
 
-  public Gate awaiting(long tasks) {
-    return tasks <= tasksAwaited ? this : new Gate(tasks, decided, failure);
+  public Gate(long tasksAwaited, boolean decided, @Nullable String failure) {
+    this(tasksAwaited, decided, failure, false);
+  }
+
+  public Gate awaiting(After after) {
+    return new Gate(
+        Math.max(after.tasks(), tasksAwaited),
+        decided,
+        failure,
+        mayCloseCycle || after.mayCloseCycle());
   }
 
   public boolean open() {

@@ -54,6 +54,10 @@ public final class Gates {
       return queues.stream().mapToLong(queue -> queue.gate.tasksAwaited()).max().orElse(0);
     }
 
+    public boolean mayCloseCycle() {
+      return queues.stream().anyMatch(queue -> queue.gate.mayCloseCycle());
+    }
+
     /** Adds a sentence to what the tasks say when they are asked why they wait. */
     public void note(String sentence) {
       obstacle = sentence;

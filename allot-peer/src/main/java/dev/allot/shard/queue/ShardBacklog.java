@@ -67,7 +67,7 @@ public final class ShardBacklog {
     TaskRef ref = queue.append(request, nowMs);
     batch.insert(keyRow, new KeyRow(ref, digest, task.origin(), request.accountOrNone()));
     queue.notes = queue.notes.merge(jobs.notesOf(task));
-    queue.gate = queue.gate.awaiting(task.after().tasks());
+    queue.gate = queue.gate.awaiting(task.after());
     state.changed(queue);
     state.acceptedInTerm++;
     return new Admitted(Submission.Status.ACCEPTED, ref, null);

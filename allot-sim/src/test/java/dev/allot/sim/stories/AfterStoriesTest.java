@@ -4,6 +4,7 @@ import static dev.allot.sim.stories.Stage.assertFails;
 import static dev.allot.sim.stories.Stage.lane;
 import static dev.allot.sim.stories.Stage.peers;
 import static dev.allot.sim.stories.Stage.resultOf;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -16,12 +17,20 @@ import dev.allot.api.Submission;
 import dev.allot.api.Task;
 import dev.allot.api.TaskRequest;
 import dev.allot.api.Token;
+import dev.allot.env.Address;
+import dev.allot.env.Envelope;
 import dev.allot.gateway.PoolApi;
+import dev.allot.rpc.CallMessage;
+import dev.allot.rpc.Request;
+import dev.allot.testkit.Machine;
+import dev.allot.testkit.Observer;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -371,5 +380,65 @@ class AfterStoriesTest {
     return IntStream.range(from, to)
         .mapToObj(item -> task("a", "compile", 10).key("compile:" + item).jobSize(size).build())
         .toList();
+  }
+
+  @Test
+  void jobsThatComeToWaitForEachOtherAtOneMomentEndWithTheReason() {
+    submit(task("a", "x", 8_000));
+    submit(task("a", "y", 8_000));
+    List<TaskRequest> second = List.of(task("a", "y", 10).after(List.of("x")).build());
+    List<Submission> answers = new ArrayList<>();
+    answers.addAll(
+        stage.<List<Submission>>call(
+            (api, reply) -> {
+              api.submit(second, Reply.of(answers::addAll, reply::fail));
+              api.submit(List.of(task("a", "x", 10).after(List.of("y")).build()), reply);
+            }));
+    stage.world.runForMs(20_000);
+
+    assertThat(answers)
+        .hasSize(2)
+        .map(answer -> stage.task(requireNonNull(answer.id())))
+        .allMatch(task -> task.state() == Task.State.CANCELLED)
+        .anyMatch(task -> String.valueOf(resultOf(task).reason()).contains("cycle"));
+  }
+
+  @Test
+  void manyListsOfAwaitedJobsShareTheirQuestions() {
+    List<String> maps = IntStream.range(0, 60).mapToObj(i -> "map" + i).toList();
+    stage.submit(maps.stream().map(job -> task("a", job, 200_000).build()).toList());
+    Random random = new Random(1);
+    List<TaskRequest> sums = new ArrayList<>();
+    for (int i = 0; i < 300; i++) {
+      List<String> some = new ArrayList<>(maps);
+      Collections.shuffle(some, random);
+      sums.add(task("a", "sum", 10).after(some.subList(0, 30)).build());
+    }
+    stage.submit(sums);
+    stage.world.runForMs(30_000);
+
+    assertThat(jobsAskedAboutInMs(60_000)).isLessThan(40_000);
+    stage.<List<Job>>call((api, reply) -> api.cancelJob("a", "map0", reply));
+    stage.world.runForMs(5_000);
+    long doomed = sums.stream().filter(sum -> sum.afterOrDefault().contains("map0")).count();
+    assertThat(stage.jobs("sum")).map(Job::cancelled).containsExactly(doomed);
+    stage.world.runForMs(700_000);
+    assertThat(stage.jobs("sum")).map(Job::succeeded).containsExactly(sums.size() - doomed);
+  }
+
+  private long jobsAskedAboutInMs(long ms) {
+    AtomicLong jobs = new AtomicLong();
+    stage.world.watch(
+        new Observer() {
+          @Override
+          public void sent(Machine from, Address to, Envelope envelope) {
+            if (envelope.body() instanceof CallMessage.Call call
+                && call.request() instanceof Request.AwaitJobs question) {
+              jobs.addAndGet(question.jobs().size());
+            }
+          }
+        });
+    stage.world.runForMs(ms);
+    return jobs.get();
   }
 }

@@ -5,6 +5,7 @@ import dev.allot.api.Task;
 import dev.allot.api.TaskQuery;
 import dev.allot.cli.job.ItemOrder;
 import dev.allot.client.AllotClient;
+import dev.allot.task.TaskRules;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -19,6 +20,8 @@ final class JobTasksCommand extends ListingCommand {
    */
   private static final int MAX_SORTED = 20_000;
 
+  private static final long MAX_CHARS_SORTED = 80 << 20;
+
   @Mixin final NamedJob job = new NamedJob();
 
   @Override
@@ -27,12 +30,19 @@ final class JobTasksCommand extends ListingCommand {
     Iterator<Task> tasks = client.tasks(options.inLane(lane).ofJob(job.name)).iterator();
     // One that finishes meanwhile comes twice, and the later is the newer.
     Map<String, Task> first = new LinkedHashMap<>();
-    while (first.size() < MAX_SORTED && tasks.hasNext()) {
-      Task task = tasks.next();
+    for (long chars = 0;
+        first.size() < MAX_SORTED && chars < MAX_CHARS_SORTED && tasks.hasNext(); ) {
+      Task task = shown(tasks.next());
+      chars += sizeOf(task);
       first.put(task.id(), task);
     }
     return tasks.hasNext()
         ? Iterators.concat(first.values().iterator(), tasks)
         : first.values().stream().sorted(Comparator.comparing(ItemOrder::of)).iterator();
+  }
+
+  private static long sizeOf(Task task) {
+    return (task.request() == null ? 0L : TaskRules.size(task.request()))
+        + (task.result() == null ? 0 : task.result().output().length());
   }
 }

@@ -67,9 +67,9 @@ abstract class ListingCommand extends Subcommand {
     Iterator<Task> all = tasks(client, query);
     boolean watched = StatusLine.ON_TERMINAL && host().stdio().outputIsDevice();
     int most = requireNonNullElse(limit, watched ? TASKS_ON_A_TERMINAL : Integer.MAX_VALUE);
-    Iterator<Task> tasks = Iterators.limit(all, most);
+    Iterator<Task> tasks = Iterators.transform(Iterators.limit(all, most), this::shown);
     var table = new TaskTable();
-    Iterator<List<Task>> parts = Iterators.partition(tasks, TASKS_PER_PART);
+    Iterator<List<Task>> parts = Iterators.partition(tasks, json ? 1 : TASKS_PER_PART);
     do {
       List<Task> part = Iterators.getNext(parts, List.of());
       if (json) {
@@ -89,6 +89,11 @@ abstract class ListingCommand extends Subcommand {
               "There are more. `allot job list` counts them, and --limit or a pipe lists them.");
     }
     return OK;
+  }
+
+  /** A table has no use for the request, which can be most of a task's size. */
+  final Task shown(Task task) {
+    return json ? task : task.withRequest(null);
   }
 
   /** A misspelt name must not read as a machine that runs nothing, and is safe to turn off. */

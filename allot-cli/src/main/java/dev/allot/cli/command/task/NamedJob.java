@@ -31,6 +31,10 @@ final class NamedJob {
   }
 
   List<Job> parts(AllotClient client) {
+    // The pool takes it for the group of all lanes, which an unset variable must not reach.
+    if ("".equals(lane)) {
+      throw new CommandException("--lane must not be empty");
+    }
     return JobWatcher.find(client, lane, name);
   }
 

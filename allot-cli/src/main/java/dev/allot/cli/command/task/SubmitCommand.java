@@ -8,6 +8,7 @@ import dev.allot.cli.command.CommandException;
 import dev.allot.cli.command.ConnectionOptions;
 import dev.allot.cli.command.Subcommand;
 import dev.allot.cli.job.SentJob;
+import dev.allot.cli.job.SoleTask;
 import dev.allot.cli.job.Templates;
 import dev.allot.client.AllotClient;
 import java.io.IOException;
@@ -81,7 +82,14 @@ public final class SubmitCommand extends Subcommand {
 
   private int submitOne(AllotClient client, TaskRequest template) {
     TaskRequest request = Templates.withFilesLocated(template).followed(wait ? true : null).build();
-    String id = idOf(client.submit(request));
+    boolean resumes = request.job() != null && request.key() == null;
+    Submission sent = resumes ? SoleTask.send(client, request) : client.submit(request);
+    String id = idOf(sent);
+    if (resumes && sent.status() == Submission.Status.DUPLICATE) {
+      err()
+          .println(
+              "allot: the job has this task already; to run it anew, give another --job or a --key");
+    }
     if (wait) {
       return new TaskWaiter(client, host().stdio(), err()).await(id, request);
     }

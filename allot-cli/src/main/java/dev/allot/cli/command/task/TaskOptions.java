@@ -221,13 +221,11 @@ final class TaskOptions {
     return environment.isEmpty() ? null : environment;
   }
 
-  /** A script that was saved on Windows would otherwise name an interpreter that ends in CR. */
+  /** A script that was saved on Windows would otherwise have a CR in the last word of each line. */
   private static String readScript(Path file, CommandHost host) throws IOException {
     var reader = new YamlUnicodeReader(new ByteArrayInputStream(read("--script", file, host)));
     try {
-      String script = reader.readAllAsString();
-      int lineEnd = script.indexOf('\n');
-      return script.startsWith("\r", lineEnd - 1) ? script.replace("\r\n", "\n") : script;
+      return reader.readAllAsString().replace("\r\n", "\n");
     } catch (CharacterCodingException _) {
       throw new CommandException("--script " + file + " is not UTF-8 text");
     }
