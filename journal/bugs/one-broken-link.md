@@ -1,6 +1,6 @@
-# One broken link stranded results, permits and jobs (history-12, core-2, core-3, core-6)
+# One broken link stranded results, permits and jobs (history-12, core-2, core-3, core-6, core-7)
 
-**Found by** a model tester of clients' records under faults (history-12), and by a model tester of the core, who showed three more forms on real peers.
+**Found by** a model tester of clients' records under faults (history-12), and by a model tester of the core, who showed four more forms on real peers.
 
 **How it showed.** The packets between just two peers were dropped, and both stayed `up`.
 
@@ -8,6 +8,7 @@
 | --- | --- |
 | A worker and its task's owner | The result was never recorded, and a cancelled command ran on. |
 | Two owners of a capped lane | The cap's permits were all sent into the broken link, and the lane stopped. |
+| An owner and the richest shard's owner | A plain lane ran out of allowance on an idle pool. |
 | A peer and its home | The peer reached no shard, while `/readyz` said that it was ready. |
 | Two owners of one job | Tasks with `after` or `max_running` waited for ever. |
 

@@ -89,8 +89,10 @@ final class Explainer {
   private Explanation explainWait(TaskQueue queue, Lane lane, long ahead) {
     LanePart lanePart = queue.lanePart();
     Shape shape = lanePart.shapeOf(queue);
-    if (view.charter().lanes().lineage(lane.id()).stream().anyMatch(Lane::paused)) {
-      return say(Cause.PAUSED, "Lane %s is paused.", lane.path());
+    for (Lane above : view.charter().lanes().lineage(lane.id())) {
+      if (above.paused()) {
+        return say(Cause.PAUSED, "Lane %s is paused.", above.path());
+      }
     }
     Ring.Fit fit = scheduler.ring().fit(shape);
     if (fit.peers() == 0) {

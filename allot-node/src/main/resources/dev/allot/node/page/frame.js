@@ -2,10 +2,12 @@
 
 import { html } from "./dom.js";
 import { amount, counted, few, moment, percent, sentence, sum } from "./format.js";
+import { buildTree, everyLane } from "./lane-tree.js";
 import { card, note, tile } from "./parts.js";
 import { peerName, shownState } from "./peers-view.js";
 
 /** @import {Pool, Status} from "./types.js" */
+/** @import {Source} from "./sources.js" */
 
 const TABS = {
   lanes: "Lanes",
@@ -98,18 +100,23 @@ function absentPeers({ unavailable = [], shards }) {
 
 /**
  * @param {Status | undefined} status
- * @param {Error[]} failures
+ * @param {Source<any>[]} failing
  */
-export function problems(status, failures) {
+export function problems(status, failing) {
   const stuck = [
     ...(status?.waiting_for ?? []),
     ...(status?.troubles ?? []).map(({ host, peer, what }) => `${host} (peer ${peer}) ${what}`),
   ];
   // A peer that is cut off says so once, in its status, and again in each answer that it refuses.
   const explained = status?.ready === false && stuck.length > 0;
+  const failures = failing.flatMap((source) => source.failure ?? []);
   const news = failures.filter((failure) => !explained || failure.cause);
+  const oldestMs = Math.min(...failing.filter((each) => each.value).map((each) => each.readAtMs));
   const lines = [
     ...new Set(news.map((failure) => `Not up to date: ${failure.message}`)),
+    ...(oldestMs < Infinity
+      ? [`Some figures below are from ${moment(oldestMs)}, and cannot be read again now.`]
+      : []),
     ...(status?.ready === false && !explained ? ["This peer is not in touch with the pool."] : []),
     ...(status ? absentPeers(status) : []),
     ...stuck.slice(0, MAX_PROBLEMS),
@@ -160,11 +167,15 @@ function peersTile({ ready, peers, unavailable = [] }) {
 
 /** @param {Pool} pool */
 export function summary(pool) {
-  const { lanes, shards, peers } = pool.status;
+  const { shards, peers } = pool.status;
   if (peers === 0) {
     return note("This peer is not in a pool now, so it has no figures. Open another peer's page.");
   }
-  const backlogs = lanes.map((lane) => lane.waiting ?? NaN);
+  // A removed lane counts only while it is known to have work.
+  const lanes = everyLane(buildTree(pool)).filter(
+    (lane) => lane.children.length === 0 && !(lane.gone && Number.isNaN(lane.waiting)),
+  );
+  const backlogs = lanes.map((lane) => lane.waiting);
   const unknown = backlogs.filter(Number.isNaN).length;
   const tree = pool.tree.value;
   // Only the tree says whether these are all lanes, or a team's.

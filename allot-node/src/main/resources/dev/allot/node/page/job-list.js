@@ -82,8 +82,8 @@ export function finish({ finished_at_ms: atMs, expected_finish_at_ms: expectedMs
 /** @type {Column<Job>[]} */
 const COLUMNS = [
   { title: "Job", class: "words", cell: jobLink },
-  { title: "Lane", class: "extra", cell: (job) => laneLink(job.lane) },
-  { title: "State", class: "extra", cell: jobBadge },
+  { title: "Lane", class: "words", cell: (job) => laneLink(job.lane) },
+  { title: "State", cell: jobBadge },
   { title: "Progress", class: "drawing extra", cell: progressBar },
   {
     title: "Finished",

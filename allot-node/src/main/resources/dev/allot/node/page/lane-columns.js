@@ -75,10 +75,10 @@ function nameCell({ lane, depth, open, name }) {
 }
 
 /** @param {Lane} lane */
-export function laneBadges({ node, gone, earlier, slowed, suspended, status }) {
+export function laneBadges({ node, paused, gone, earlier, slowed, suspended, status }) {
   const cause = status && heldBy(status);
   return [
-    node?.paused && badge("paused"),
+    paused && badge("paused"),
     node?.cap !== undefined && badge(`cap ${amount(node.cap)}`, "plain"),
     node?.suspend === false && badge("never slowed", "plain"),
     gone && badge(earlier ? "sent before it had lanes" : "removed", "plain"),

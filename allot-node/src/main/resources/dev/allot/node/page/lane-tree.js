@@ -19,6 +19,7 @@ import { sum } from "./format.js";
  * @typedef {object} Place
  * @property {string} path
  * @property {LaneNode} [node] missing if the lane is gone, or the tree that has it was not read
+ * @property {boolean} [paused] it is, or a group above it
  * @property {boolean} [gone] its work was sent to a leaf which is no longer one
  * @property {boolean} [earlier] that leaf has become the group above this row
  * @property {LaneStatus} [status]
@@ -84,18 +85,19 @@ export function buildTree({ tree: { value: tree }, status }, usage, waits) {
       .filter((lane) => lane.running + lane.waiting + lane.suspended + received(lane) !== 0);
   }
 
-  /** @type {(path: string, node: LaneNode) => Lane} */
-  function visit(path, node) {
+  /** @type {(path: string, node: LaneNode, inPaused?: boolean) => Lane} */
+  function visit(path, node, inPaused) {
+    const paused = inPaused || node.paused;
     const below = Object.entries(node.lanes ?? {});
     if (below.length === 0) {
       unplaced.delete(path);
-      return { ...leaf(path), node };
+      return { ...leaf(path), node, paused };
     }
     const children = [
-      ...below.map(([name, child]) => visit(`${path}/${name}`, child)),
+      ...below.map(([name, child]) => visit(`${path}/${name}`, child, paused)),
       ...leftovers(path),
     ];
-    return { ...total(children), path, node, waits: waitsOf.get(path), children };
+    return { ...total(children), path, node, paused, waits: waitsOf.get(path), children };
   }
 
   if (!tree) {

@@ -20,11 +20,21 @@ const UNFOLDED_ROWS = 40;
 const ORDERS = {
   tree: { title: "Tree order" },
   slots: { title: "Most slots", rank: (lane) => lane.running },
-  behind: { title: "Furthest behind", rank: (lane) => 1 - receivedOfDue(lane) },
+  behind: { title: "Furthest behind", rank: behind },
   slowed: { title: "Most slowed", rank: (lane) => lane.slowed + lane.suspended },
   backlog: { title: "Longest backlog", rank: (lane) => lane.waiting },
-  wait: { title: "Longest wait", rank: (lane) => lane.waits?.p99_ms ?? 0 },
+  wait: { title: "Longest wait", rank: longestWaitMs },
 };
+
+/** @param {Lane} lane one that has nothing waiting misses nothing now, so it comes later */
+function behind(lane) {
+  return (lane.waiting === 0 ? -1 : 1) - receivedOfDue(lane);
+}
+
+/** @param {Lane} lane if none of its waiting tasks has started lately, its wait is not known */
+function longestWaitMs({ waits, waiting }) {
+  return waits?.p99_ms ?? (waiting === 0 ? 0 : NaN);
+}
 
 /** @type {View} */
 export function lanesView(sources, pool) {

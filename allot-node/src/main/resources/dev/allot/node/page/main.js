@@ -18,6 +18,8 @@ import { usageView } from "./usage-view.js";
 /** @import {Pool, Status, View} from "./types.js" */
 
 const POLL_MS = 250;
+/** Far longer than a token, and far shorter than a header that a peer would not read. */
+const MAX_TOKEN_CHARS = 1000;
 
 /** @type {Record<string, View>} */
 const VIEWS = {
@@ -69,13 +71,13 @@ function render(sources) {
   const pool = value && { ...value, tree: readTree(sources, value.status) };
   // Nothing else is asked until the first call has ended, as that finds out a wrong token.
   const view = (pool ? pool.status.peers > 0 : failure) && VIEWS[name](sources, pool);
-  const failures = [...sources.used].flatMap((each) => (each.refusal ? [] : (each.failure ?? [])));
+  const failing = [...sources.used].filter((each) => each.failure && !each.refusal);
   return [
     topBar(name, addresses),
     html(
       "main",
       {},
-      problems(pool?.status, failures),
+      problems(pool?.status, failing),
       pool && (!view || name === "lanes" || name === "peers") && summary(pool),
       view && html("div", { id: `view-${moves}`, class: "view" }, view),
     ),
@@ -84,6 +86,7 @@ function render(sources) {
 
 function draw() {
   update(document.body, html("body", {}, sources ? render(sources) : signIn(signInProblem)));
+  document.getElementById("token")?.focus();
 }
 
 function poll() {
@@ -115,7 +118,9 @@ function signOut(problem) {
 
 /** @param {string} token */
 function signInWith(token) {
-  if (/^[!-~]+$/.test(token)) {
+  if (token.length > MAX_TOKEN_CHARS) {
+    signOut("that is too long for a token");
+  } else if (/^[!-~]+$/.test(token)) {
     session.begin(token);
     sources = new Sources();
   } else {

@@ -15,6 +15,8 @@ const MAX_CHARS = 300_000;
 /** A task may print faster than it is read, so the page is drawn after this many pieces. */
 const PIECES_PER_TURN = 40;
 
+const FORMS = { terminal: { title: "As in a terminal" }, raw: { title: "As printed" } };
+
 class Transcript {
   text = "";
   /** Whether something before the end of the text is missing. */
@@ -63,13 +65,18 @@ export function outputCard(sources, task) {
       load: (transcript = new Transcript()) => transcript.readMore(path),
       everyMs: ({ ended, caughtUp }) => (ended ? Infinity : caughtUp ? 1000 : 0),
       version: task.state,
+      // Its peer may come back.
+      refusalsPass: true,
     });
   });
   const result = latest ? task.result : undefined;
   const common = { task, going: latest && task.state === "running", lost: result?.output_lost };
   return card(
     "Output",
-    [task.attempts > 1 && choice("attempt", "Attempt", attempts)],
+    [
+      task.attempts > 1 && choice("attempt", "Attempt", attempts),
+      choice("form", "Show output", FORMS),
+    ],
     stream("Standard output", out, { ...common, file: task.stdout_file, tail: result?.output }),
     stream("Standard error", err, { ...common, file: task.stderr_file, tail: result?.stderr }),
   );
@@ -86,6 +93,10 @@ function stream(title, source, { task, going, lost, file, tail }) {
   // The result has the end of a stream, even if its peer is gone.
   const onlyTail = !ended && !!source.failure && !!tail;
   const text = onlyTail ? tail : source.value?.text;
+  const shown =
+    chosen("form", FORMS) === "raw"
+      ? { children: [text], lostText: false }
+      : styledText(text ?? "");
 
   function remark() {
     if (file) {
@@ -114,7 +125,8 @@ function stream(title, source, { task, going, lost, file, tail }) {
     "section",
     { class: "stream", "aria-label": title },
     html("h3", {}, title),
-    !!text && html("pre", { tabindex: 0, "data-follow": true }, styledText(text)),
+    !!text && html("pre", { tabindex: 0, "data-follow": true }, shown.children),
+    shown.lostText && note('Some text was drawn over. "As printed" shows all of it.'),
     remark(),
   );
 }

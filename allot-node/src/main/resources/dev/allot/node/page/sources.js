@@ -12,6 +12,7 @@ const KEPT_UNUSED = 20;
  * @typedef {object} Recipe
  * @property {number | ((value: T) => number)} everyMs
  * @property {(last: T | undefined) => Promise<T>} [load] by default, a GET of the source's name
+ * @property {boolean} [refusalsPass] whether what is refused now may be served later
  * @property {unknown} [version] when this changes, the value is read again at once
  */
 
@@ -25,6 +26,8 @@ export class Source {
   value;
   /** @type {Error | undefined} */
   failure;
+  /** When the value was read, by the browser's date. */
+  readAtMs = 0;
   #name;
   #loading = false;
   #dueAtMs = 0;
@@ -50,7 +53,7 @@ export class Source {
   }
 
   async refresh() {
-    const { everyMs, load = () => get(this.#name), version } = this.recipe;
+    const { everyMs, load = () => get(this.#name), version, refusalsPass } = this.recipe;
     const startedAtMs = performance.now();
     let pauseMs;
     this.#loading = true;
@@ -58,11 +61,12 @@ export class Source {
     try {
       const value = await load(this.value);
       [this.value, this.failure] = [value, undefined];
+      this.readAtMs = Date.now();
       pauseMs = typeof everyMs === "number" ? everyMs : everyMs(value);
       pauseMs &&= Math.max(pauseMs, (performance.now() - startedAtMs) / BUSY_PART);
     } catch (failure) {
       this.failure = /** @type {Error} */ (failure);
-      pauseMs = this.refusal ? Infinity : RETRY_MS;
+      pauseMs = this.refusal && !refusalsPass ? Infinity : RETRY_MS;
     }
     this.#loading = false;
     this.#dueAtMs = performance.now() + pauseMs;

@@ -5,7 +5,7 @@ import { get } from "./api.js";
 import { html } from "./dom.js";
 import { amount, duration, moment, percent, since } from "./format.js";
 import * as parts from "./parts.js";
-import { plainText } from "./terminal.js";
+import { withoutEscapes } from "./terminal.js";
 
 /** @import {Task, TaskPage} from "./types.js" */
 /** @import {Column} from "./parts.js" */
@@ -32,7 +32,7 @@ const CAUSES = {
   job_limit: "its job runs as many as it may",
   paused: "its lane is paused",
   no_eligible_peer: "no peer fits it",
-  capped: "its lane is at its cap",
+  capped: "a cap leaves no room for it",
   no_allowance: "its lane has no allowance",
   no_room: "no peer has room for it now",
   over_share: "its lane has its share",
@@ -52,7 +52,7 @@ function detail({ state, cause, suspended, speed = 1, attempts, result }) {
     cause && (CAUSES[cause] ?? cause.replaceAll("_", " ")),
     !suspended && speed < 1 && `at ${percent(speed, 1)} speed`,
     !!result?.exit_code && `exit code ${result.exit_code}`,
-    state !== "succeeded" && reason && plainText(reason),
+    state !== "succeeded" && reason && withoutEscapes(reason),
     !!result?.slowed_ms && `slowed for ${duration(result.slowed_ms)}`,
     attempts > 1 && `attempt ${attempts}`,
   ]
@@ -69,7 +69,7 @@ function time({ result, started_at_ms: startedAtMs, accepted_at_ms: acceptedAtMs
 }
 
 /** @param {string} text */
-const clipped = (text = "") => html("div", { title: text }, text);
+const clipped = (text = "") => html("div", { title: text }, text.replaceAll("\n", "⏎"));
 
 /**
  * @param {{lane?: string, job?: string}} scope
@@ -141,11 +141,14 @@ export function taskList(sources, scope) {
   );
   return parts.card(
     host ? `Tasks on ${host}` : "Tasks",
-    [html("div", { class: "switch", role: "group", "aria-label": "State" }, buttons)],
+    [
+      !!host && html("button", { name: "host", value: "" }, "All hosts"),
+      html("div", { class: "switch", role: "group", "aria-label": "State" }, buttons),
+    ],
     page && (page.tasks.length > 0 || !page.unreachable_shards?.length)
       ? parts.table("task", columns(scope), page.tasks, {
           key: (task) => task.id,
-          none: `No ${shown === "all" ? "" : shown} tasks were found.`,
+          none: `No ${shown === "all" ? "" : shown} tasks were found${host && ` on ${host}`}.`,
         })
       : parts.absence(source),
     page?.next &&

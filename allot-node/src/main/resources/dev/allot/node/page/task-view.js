@@ -1,6 +1,7 @@
 // One task: why it waits, what has happened to it, and what it printed.
 
 import { setting } from "./address.js";
+import { get, Refusal } from "./api.js";
 import { html } from "./dom.js";
 import { counted, duration, few, memory, moment, percent, since, slotTime } from "./format.js";
 import { readJobs } from "./job-list.js";
@@ -12,12 +13,19 @@ import { taskBadge } from "./task-list.js";
 /** @import {Child} from "./dom.js" */
 /** @import {Source} from "./sources.js" */
 
+const DOTS = "a key of only dots cannot be looked up here, so give the task's id";
+
 /** @type {View} */
 export function taskView(sources) {
   const name = setting("task");
   const path = `tasks/${encodeURIComponent(name)}`;
   /** @type {Source<Task>} */
-  const source = sources.read(path, { everyMs: (task) => (task.result ? Infinity : 2000) });
+  const source = sources.read(path, {
+    everyMs: (task) => (task.result ? Infinity : 2000),
+    // In a URL these name a folder, however they are encoded.
+    load: () =>
+      name === "." || name === ".." ? Promise.reject(new Refusal(400, DOTS)) : get(path),
+  });
   const task = source.value;
   if (source.refusal) {
     if (readJobs(sources, { job: name }).value?.jobs.length) {

@@ -9,6 +9,9 @@ const ESCAPE = /\x1b(?:\[([0-?]*)[ -/]*([@-~]|$)|\][^\x07\x1b\n]*(?:\x07|\x1b\\|
 const TOKEN = new RegExp(`${ESCAPE.source}|\r+\n|[\r\n\x08]|[^\x1b\r\n\x08]+|\x1b`, "g");
 /* eslint-enable no-control-regex */
 
+/** A terminal stops the cursor at its edge. */
+const MAX_COLUMN = 200;
+
 const COLOURS = ["grey", "red", "green", "yellow", "blue", "magenta", "cyan", ""];
 
 /** @typedef {{colour: string, bold: boolean}} Style */
@@ -41,47 +44,103 @@ function restyle(style, parameters) {
   return { colour, bold };
 }
 
-/** @param {string} printed */
-function runsOf(printed) {
+/** One line, with its cursor. Columns are UTF-16 code units. */
+class Line {
   /** @type {Run[]} */
-  const runs = [];
-  let lineStart = 0;
-  let returned = false;
+  runs = [];
+  column = 0;
+  /** Whether any text was drawn over or erased. */
+  lostText = false;
+  #length = 0;
+
+  /**
+   * @param {string} text
+   * @param {Style} style
+   */
+  write(text, style) {
+    if (this.column > this.#length) {
+      this.#splice(this.#length, 0, " ".repeat(this.column - this.#length), PLAIN);
+    }
+    this.#splice(this.column, text.length, text, style);
+    this.column += text.length;
+  }
+
+  /** @param {number} mode 0 for from the cursor, 1 for up to it, 2 for the whole line */
+  erase(mode) {
+    const blanks = mode === 1 ? " ".repeat(Math.min(this.column + 1, this.#length)) : "";
+    const from = mode === 0 ? Math.min(this.column, this.#length) : 0;
+    this.#splice(from, mode === 1 ? blanks.length : Infinity, blanks, PLAIN);
+  }
+
+  /**
+   * @param {number} from
+   * @param {number} count
+   * @param {string} text
+   * @param {Style} style
+   */
+  #splice(from, count, text, style) {
+    if (from === this.#length) {
+      this.runs.push({ text, style });
+    } else {
+      this.lostText = true;
+      this.runs = [
+        ...this.#slice(0, from),
+        { text, style },
+        ...this.#slice(from + count, Infinity),
+      ];
+    }
+    this.#length = from + text.length + Math.max(0, this.#length - from - count);
+  }
+
+  /**
+   * @param {number} from
+   * @param {number} to
+   */
+  #slice(from, to) {
+    let at = 0;
+    return this.runs.flatMap(({ text, style }) => {
+      const part = text.slice(Math.max(0, from - at), Math.max(0, to - at));
+      at += text.length;
+      return part ? [{ text: part, style }] : [];
+    });
+  }
+}
+
+/** @param {string} printed */
+function linesOf(printed) {
+  let line = new Line();
+  const lines = [line];
   let style = PLAIN;
   for (const [token, parameters, command] of printed.matchAll(TOKEN)) {
     if (command === "m") {
       style = restyle(style, parameters);
-    } else if (token === "\r" || command === "G") {
-      returned = true;
+    } else if (command === "G") {
+      line.column = Math.min(Number(parameters) || 1, MAX_COLUMN) - 1;
+    } else if (command === "K") {
+      line.erase(Number(parameters));
+    } else if (token === "\r") {
+      line.column = 0;
     } else if (token.endsWith("\n")) {
-      lineStart = runs.push({ text: "\n", style });
-      returned = false;
+      line.runs.push({ text: "\n", style });
+      lines.push((line = new Line()));
     } else if (token === "\b") {
-      const last = runs.slice(lineStart).findLast((run) => run.text);
-      if (last) {
-        last.text = last.text.slice(0, -1);
-      }
+      line.column = Math.max(0, line.column - 1);
     } else if (!token.startsWith("\x1b")) {
-      runs.length = returned ? lineStart : runs.length;
-      runs.push({ text: token, style });
-      returned = false;
+      line.write(token, style);
     }
   }
-  return runs;
+  return lines;
 }
 
 /** @param {string} printed */
-export function plainText(printed) {
-  return runsOf(printed)
-    .map((run) => run.text)
-    .join("");
-}
+export const withoutEscapes = (printed) => printed.replaceAll(new RegExp(ESCAPE, "g"), "");
 
 /** @param {string} printed */
 export function styledText(printed) {
+  const lines = linesOf(printed);
   /** @type {{text: string, classes: string}[]} */
   const spans = [];
-  for (const { text, style } of runsOf(printed)) {
+  for (const { text, style } of lines.flatMap((line) => line.runs).filter((run) => run.text)) {
     const classes = `${style.colour && `ink-${style.colour}`} ${style.bold ? "bold" : ""}`.trim();
     const last = spans.at(-1);
     if (last?.classes === classes) {
@@ -90,7 +149,10 @@ export function styledText(printed) {
       spans.push({ text, classes });
     }
   }
-  return spans.map(({ text, classes }) =>
-    classes ? html("span", { class: classes }, text) : text,
-  );
+  return {
+    children: spans.map(({ text, classes }) =>
+      classes ? html("span", { class: classes }, text) : text,
+    ),
+    lostText: lines.some((line) => line.lostText),
+  };
 }
