@@ -279,6 +279,8 @@ public final class CommandRun implements Runner.Run {
     } else if (!told && diskFull) {
       // Nothing tells whether it would have failed anyway, so it must not run again unasked.
       reason = "its peer's disk was full, which may be the cause";
+    } else if (!told && spawn.signal() != 0) {
+      reason = "killed by signal " + spawn.signal();
     } else if (!told && code != 0) {
       reason = user.blame(output.stderr().tail());
     }

@@ -59,6 +59,7 @@ public final class Spawn {
 
   private @Nullable LaunchGate gate;
   private int code = KILLED;
+  private int mainSignal;
   private boolean mainEnded;
   private boolean cellEmpty;
   private boolean pipeFull;
@@ -228,6 +229,7 @@ public final class Spawn {
     if (!mainEnded && reply.of(reaped) == reply.at(mainPid)) {
       mainEnded = true;
       lifeNanos = wholeLifeNanos;
+      mainSignal = signal;
       code = signal != 0 ? 128 + signal : (int) (reply.at(status) >> 8) & 0xff;
       refusal = command.failure(reply, reply.of(gaveUp) > 0);
     }
@@ -281,6 +283,11 @@ public final class Spawn {
 
   boolean cellEmpty() {
     return cellEmpty;
+  }
+
+  /** That which killed the main process, or 0. */
+  int signal() {
+    return mainSignal;
   }
 
   int code() {

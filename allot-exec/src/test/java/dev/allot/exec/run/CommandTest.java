@@ -36,7 +36,10 @@ public class CommandTest extends RunnerCase {
     assertThat(exit.code()).isEqualTo(3);
     assertThat(exit.output()).isEqualTo("out\nend");
     assertThat(exit.errors()).isEqualTo("err\n");
-    assertEnded(peer.sh("kill -TERM $$"), 143, "");
+    assertThat(peer.sh("kill -TERM $$"))
+        .extracting("code", "killed", "reason", "peerFault")
+        .containsExactly(143, false, "killed by signal 15", null);
+    assertEnded(peer.sh("exit 143"), 143, "");
     assertEnded(peer.sh("exit 126"), 126, "");
   }
 
