@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 
 /**
  * Keeps each shard's root in slot-time: from richer shards at once, and from the mint by rounds.
@@ -38,6 +39,12 @@ final class Treasury {
   /** A new owner hears the others for this long before it judges that the pool is short. */
   private static final long LISTEN_FIRST_MS = 3_000;
 
+  /**
+   * It waits this long for the report of a shard that the view shows in reach. The rounds ahead
+   * last four times as long.
+   */
+  private static final long AWAIT_REPORT_MS = 30_000;
+
   private final Loop loop;
   private final Router router;
   private final LoadTable loadTable;
@@ -47,6 +54,7 @@ final class Treasury {
   private Rations rations = Rations.IN_FULL;
   private long listeningSinceMs;
   private long lookedAtMs;
+  private long heardAllAtMs;
 
   Treasury(
       Loop loop,
@@ -61,6 +69,7 @@ final class Treasury {
     this.propose = propose;
     listeningSinceMs = loop.nowMs();
     lookedAtMs = loop.nowMs();
+    heardAllAtMs = loop.nowMs();
   }
 
   /** Follows the needs that the shards in reach last reported. */
@@ -137,9 +146,15 @@ final class Treasury {
     long nowMs = loop.nowMs();
     if (nowMs - lookedAtMs > LISTEN_FIRST_MS) {
       listeningSinceMs = nowMs;
+      heardAllAtMs = nowMs;
     }
     lookedAtMs = nowMs;
-    return nowMs - listeningSinceMs >= LISTEN_FIRST_MS;
+    boolean heardAll =
+        IntStream.range(0, router.view().shards().count())
+            .allMatch(shard -> loadTable.shard(shard) != null || !router.inReach(shard));
+    heardAllAtMs = heardAll ? nowMs : heardAllAtMs;
+    return nowMs - listeningSinceMs >= LISTEN_FIRST_MS
+        && (heardAll || nowMs - heardAllAtMs >= AWAIT_REPORT_MS);
   }
 
   /**

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.withinPercentage;
 import dev.allot.api.Lanes;
 import dev.allot.api.LedgerReport;
 import dev.allot.api.Task;
+import dev.allot.dispatch.DispatchMessage;
 import dev.allot.env.PeerId;
 import dev.allot.gateway.PoolApi;
 import dev.allot.ledger.Mint;
@@ -39,6 +40,19 @@ class MintStoriesTest {
     stage.world.runForMs(10_000);
 
     assertThat(owners(stage)).anyMatch(owner -> !formerOwners.contains(owner));
+    assertThat(stage.view().charter().mint()).isEqualTo(before);
+  }
+
+  @Test
+  void reportsThatAreLateBringNoRound() {
+    Stage stage = new Stage(16, Map.of("a", Stage.lane(1)), Stage.peers(16, 4));
+    Mint before = stage.view().charter().mint();
+
+    stage.world.network().lose(envelope -> envelope.body() instanceof DispatchMessage);
+    stage.world.runForMs(15_000);
+    stage.world.network().heal();
+    stage.world.runForMs(5_000);
+
     assertThat(stage.view().charter().mint()).isEqualTo(before);
   }
 
