@@ -21,8 +21,12 @@ enum FaultKind {
   DAMAGED_DISK,
   /** A machine dies for good, and a new one joins. */
   REPLACEMENT,
+  /** Peers drain, and each disk is wiped the moment that its peer says it is drained. */
   LEAVE,
   /** Peers get SIGTERM: they end their tasks, each within its grace period, and then exit. */
   SHUTDOWN,
-  JOIN
+  JOIN,
+  /** Peers lose power, and come back at each other's addresses, some of them late. */
+  NEW_ADDRESSES,
+  BROKEN_LINK
 }

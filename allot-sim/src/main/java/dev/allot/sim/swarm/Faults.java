@@ -1,5 +1,6 @@
 package dev.allot.sim.swarm;
 
+import dev.allot.env.Loop;
 import dev.allot.sim.pool.SimulatedHost;
 import dev.allot.sim.pool.SimulatedPool;
 import dev.allot.testkit.Disk;
@@ -10,7 +11,9 @@ import dev.allot.view.ReplicaSet;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
@@ -84,9 +87,11 @@ final class Faults {
       case OLD_DISK -> rollBack(victim);
       case DAMAGED_DISK -> damage(victim);
       case REPLACEMENT -> replace(victim);
-      case LEAVE -> leave(victim);
+      case LEAVE -> drain(dice.chance(0.15) ? List.copyOf(pool.hosts()) : targets.around(victim));
       case SHUTDOWN -> shutDown(targets.around(victim));
       case JOIN -> join(victim);
+      case NEW_ADDRESSES -> dealAddresses();
+      case BROKEN_LINK -> breakLink(machine, dice.oneOf(targets.replicas()).machine());
     };
   }
 
@@ -252,12 +257,84 @@ final class Faults {
     return new Strike("replace " + victim + " by " + successor, () -> restart(successor));
   }
 
-  /** A peer that has not left by the end is killed, as at the end of its grace period. */
-  private Strike leave(SimulatedHost victim) {
-    if (victim.machine().running()) {
-      victim.leave(() -> {});
+  /** A peer that has not left by the end is killed, and forgets the drain. */
+  private Strike drain(List<SimulatedHost> hosts) {
+    for (SimulatedHost host : hosts) {
+      if (host.machine().running()) {
+        host.leave(() -> wipeFreely(host));
+      }
     }
-    return new Strike("ask " + victim + " to leave", () -> justCrash(victim).undo().run());
+    return new Strike("drain " + hosts, () -> stop("crash", hosts, Machine::crash).undo().run());
+  }
+
+  /** It counts as no loss. */
+  private void wipeFreely(SimulatedHost host) {
+    host.machine().disk().wipe();
+    losses.noteHarmed(host.machine());
+    backups.removeIf(backup -> backup.host().equals(host));
+  }
+
+  /** It does most harm if a replica that has missed some writes comes back before the others. */
+  private Strike dealAddresses() {
+    List<SimulatedHost> replicas = targets.replicas();
+    Set<SimulatedHost> movers = new LinkedHashSet<>(replicas);
+    movers.addAll(dice.someOf(pool.hosts(), dice.logBetween(1, pool.hosts().size())));
+    Fabric.Split lag = network.split(List.of(replicas.getLast().machine()));
+    Loop.Timer cut =
+        pool.world()
+            .afterMs(
+                dice.logBetween(1, LONGEST_LAG_MS),
+                () -> {
+                  lag.heal();
+                  machines(List.copyOf(movers)).forEach(Machine::powerOff);
+                  shuffleAddresses(movers.stream().filter(pool.hosts()::contains).toList());
+                  losses.noteMoved();
+                  movers.stream().skip(replicas.size() - 1).forEach(this::restartSoon);
+                });
+    return new Strike(
+        "deal the addresses of " + movers + " anew",
+        () -> {
+          cut.cancel();
+          lag.heal();
+          movers.forEach(this::restartSoon);
+        });
+  }
+
+  private void shuffleAddresses(List<SimulatedHost> hosts) {
+    for (int last = hosts.size() - 1; last > 0; last--) {
+      pool.world()
+          .swapAddresses(hosts.get(last).machine(), hosts.get(dice.between(0, last - 1)).machine());
+    }
+  }
+
+  private Strike breakLink(Machine one, Machine other) {
+    List<Machine> farEnd = one.equals(other) ? List.of() : List.of(other);
+    return new Strike(
+        "cut %s from %s".formatted(one, farEnd), network.cut(List.of(one), farEnd)::heal);
+  }
+
+  /**
+   * Stops a whole pool peer after peer, loses as many disks as it could spare after a power cut,
+   * and starts it again with the others at new addresses.
+   */
+  String stopInOrder() {
+    List<SimulatedHost> order = dice.someOf(pool.hosts(), pool.hosts().size());
+    int graceMs = dice.logBetween(1000, LONGEST_SHUTDOWN_MS);
+    int apartMs = dice.logBetween(1, LONGEST_SHUTDOWN_MS);
+    for (SimulatedHost host : order) {
+      host.shutDown(graceMs);
+      pool.world().runForMs(apartMs);
+    }
+    pool.await(() -> machines(order).stream().noneMatch(Machine::running), graceMs + 1000L);
+    int kept = order.size() - Math.min(2, order.size() / 4);
+    List<SimulatedHost> lost = order.subList(kept, order.size());
+    lost.forEach(this::wipeFreely);
+    if (dice.chance(0.3)) {
+      shuffleAddresses(order.subList(0, kept));
+    }
+    order.forEach(this::restartSoon);
+    return "stopped %s, %d ms apart and each within %d ms, and wiped %s"
+        .formatted(order, apartMs, graceMs, lost);
   }
 
   private Strike shutDown(List<SimulatedHost> hosts) {

@@ -15,6 +15,7 @@ final class Losses {
   private int disksLeftToLose;
   private int disksEmptied;
   private boolean machineLost;
+  private boolean moved;
   private boolean oldDiskUsed;
 
   /** Every shard is whole on three disks again, so more may be lost. */
@@ -23,6 +24,7 @@ final class Losses {
     disksEmptied = 0;
     harmedDisks.clear();
     machineLost = false;
+    moved = false;
     oldDiskUsed = false;
   }
 
@@ -50,13 +52,17 @@ final class Losses {
     disksEmptied++;
   }
 
+  void noteMoved() {
+    moved = true;
+  }
+
   void noteMachineLost() {
     machineLost = true;
   }
 
   /** One old disk and one empty one must heal unaided, unless the pool needs every voter. */
   boolean mayNeedOperator(int fewestMembers) {
-    return machineLost || disksEmptied > (fewestMembers > ReplicaSet.COPIES ? 1 : 0);
+    return machineLost() || disksEmptied > (fewestMembers > ReplicaSet.COPIES ? 1 : 0);
   }
 
   /** Whether each of these had its disk emptied, damaged or rolled back. */
@@ -64,7 +70,8 @@ final class Losses {
     return harmedDisks.containsAll(machines);
   }
 
+  /** An empty disk that is not at the address of the lost one cannot stand for it. */
   boolean machineLost() {
-    return machineLost;
+    return machineLost || (moved && disksEmptied > 0);
   }
 }

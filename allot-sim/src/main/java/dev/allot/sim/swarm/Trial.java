@@ -38,6 +38,7 @@ public final class Trial {
   /** In a whole pool, a lost message is repeated several times in this long. */
   private static final long SETTLE_MS = 5_000;
 
+  private static final double ORDERLY_STOPS = 0.25;
   private static final long OPERATOR_PATIENCE_MS = 20_000;
 
   /** Ample for the backlog that the teams build up, with each task's retries. */
@@ -55,6 +56,8 @@ public final class Trial {
   private final RunCheck runs;
   private final JobCheck jobs;
   private final Losses losses = new Losses();
+  private final Faults faults;
+  private final Consumer<String> log;
   private final Nemesis nemesis;
   private final Operator operator;
   private final Teams teams;
@@ -76,7 +79,7 @@ public final class Trial {
     pool = new SimulatedPool(world);
     Narrator narrator = new Narrator(world, out, detail == Detail.MESSAGES);
     boolean silent = detail == Detail.NOTHING;
-    Consumer<String> log = silent ? _ -> {} : narrator::say;
+    log = silent ? _ -> {} : narrator::say;
     if (!silent) {
       world.watch(narrator);
     }
@@ -88,7 +91,7 @@ public final class Trial {
     runs = new RunCheck(pool, tasks, views, scenario.lanes().caps());
     jobs = new JobCheck(tasks, runs);
     Dice faultDice = new Dice(world.forkRandom());
-    Faults faults = new Faults(pool, new FaultTargets(pool, views, faultDice), losses, faultDice);
+    faults = new Faults(pool, new FaultTargets(pool, views, faultDice), losses, faultDice);
     nemesis = new Nemesis(pool, scenario, faults, runs, log);
     operator = new Operator(pool, views, log);
     teams = new Teams(pool, scenario, tasks, runs, jobs, new Admin(pool, views, scenario));
@@ -144,6 +147,20 @@ public final class Trial {
       demandRecovery(stormEpoch);
       demandEveryResult();
     }
+    if (dice.chance(ORDERLY_STOPS)) {
+      demandASafeStop();
+    }
+  }
+
+  /** No operator is ever needed here, as none would be after a power cut. */
+  private void demandASafeStop() {
+    teams.setWorking(true);
+    world.runForMs(dice.logBetween(100, 3000));
+    teams.setWorking(false);
+    log.accept("fault: " + faults.stopInOrder());
+    PROGRESS.require(
+        pool.await(operator::poolIsWhole, RECOVERY_MS), "the stopped pool is not whole again");
+    demandEveryResult();
   }
 
   private void demandRecovery(long stormEpoch) {
