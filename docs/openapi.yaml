@@ -495,7 +495,7 @@ paths:
   /v1/drain:
     post:
       operationId: drain
-      summary: The answering peer finishes its tasks, hands over its duties, leaves and exits.
+      summary: The answering peer finishes its tasks, waits until peers that stay hold its data, leaves and exits.
       responses:
         "200": {$ref: "#/components/responses/Notice"}
         default: {$ref: "#/components/responses/Failure"}

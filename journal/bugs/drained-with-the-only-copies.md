@@ -18,3 +18,8 @@ again and gave the seat back, so the request now stands until it is granted.
 **Cost.** One peer of three cannot drain until a fourth has joined. A drain takes one more view. The black box's `last-two` asked for the old behaviour, and became `last-three`.
 
 **Tests.** `DrainStoriesTest`, which wipes each peer the moment it says that it is drained, and `JoinAndLeaveTest.votersThatDrainTogetherCannotLetEachOtherGoUnknownToTheRest`.
+
+**What the swarm found in the fix.** It now drains in groups, wipes each drained disk, swaps addresses and stops whole pools. On 0.5.0 that fails 290 of 1,000 seeds: 181 by the orderly stop, and 8 with lost data.
+On the fix, 2 of 6,000 failed for one more mistake. A peer that knew no pool counted as drained at once, though it had applied, and a view that it had not heard of made it a voter.
+Now only a folder that was made by this start, and has not applied, does (`aNewcomerThatHasAppliedMayBeAVoterWithoutKnowingIt`). A third seed was a pool of three voters and one leaver, which the swarm had excused by members and not by voters.
+Planted alone, a drain without heirs took 310 seeds to catch. Taking any removal for a drain, and letting an address stand for a disk, were not caught in 2,000, so only stories guard those.

@@ -40,6 +40,12 @@ public interface Membership {
   /** Best effort: the caller watches the views, and asks again if it must. */
   void propose(Amendment amendment);
 
+  /** Has most voters take the room for a change of so many bytes, or fails within a few seconds. */
+  void makeRoom(int bytes, Reply<View> reply);
+
+  /** Writes to the disk. If that hangs, this peer has itself suspected, and then removed. */
+  void testDisk();
+
   /** Answers with a view as new as any decided before the call, or fails within a few seconds. */
   void refresh(Reply<View> reply);
 
@@ -52,8 +58,8 @@ public interface Membership {
   /** Asks to be removed as soon as the pool can do without this peer. Its tasks must be over. */
   void leave();
 
-  /** Whether this peer's data folder belongs to a pool. */
-  boolean knowsPool();
+  /** Whether some view may name this peer's data folder, even one that it has not heard of. */
+  boolean mayBeListed();
 
   /** Whether the pool has let this incarnation go after a drain, and needs its disk no more. */
   boolean drained();

@@ -72,6 +72,12 @@ public sealed interface MembershipMessage extends Message {
       long nonce, long pool, long epoch, long viewId, Member peer, boolean admitted, Vote vote)
       implements MembershipMessage {}
 
+  /** Asks a voter to take the room for a large change, before that is proposed. */
+  record MakeRoom(long nonce, int bytes, Address replyTo) implements MembershipMessage {}
+
+  /** The voter on this disk has taken it. */
+  record RoomMade(long nonce, long disk) implements MembershipMessage {}
+
   /** Decided steps, in order. */
   record Decided(List<Decree> decrees, Address holder)
       implements MembershipMessage, Message.ViewNews {}
@@ -106,8 +112,14 @@ public sealed interface MembershipMessage extends Message {
    * A member will sponsor the peer that knocked.
    *
    * @param witnesses the neighbours that it must first show it can reach
+   * @param stuckBecause for an operator: why the sponsor gets no view agreed, or empty
    */
-  record Invitation(long epoch, List<PeerId> incumbents, List<Member> witnesses, Address sponsor)
+  record Invitation(
+      long epoch,
+      List<PeerId> incumbents,
+      List<Member> witnesses,
+      Address sponsor,
+      String stuckBecause)
       implements MembershipMessage {}
 
   /**

@@ -97,7 +97,10 @@ public final class OwnStanding {
       holdMs = again ? Math.min(3 * holdMs, MAX_HOLD_MS) : FIRST_HOLD_MS;
       suspectedAtMs = now;
       unsteadyAtMs = now;
-      self.log("the pool suspects this peer since epoch " + self.epoch());
+      self.log(
+          "the pool suspects this peer since epoch "
+              + self.epoch()
+              + (self.disk().hung() ? ", as its disk hangs" : ""));
     }
     suspect = self.is(State.SUSPECT);
     noteTouch();
@@ -132,7 +135,10 @@ public final class OwnStanding {
     nextAskAtMs = now + ASK_EVERY_MS;
     resignIfFree();
     State wanted = draining ? State.DRAINING : State.UP;
-    if (suspect || (draining && !self.is(wanted)) || stopping != self.member().stopping()) {
+    if (self.disk().hung()) {
+      forwarder.submit(
+          new Plea(self.id(), self.epoch(), State.SUSPECT, stopping, false, false, false));
+    } else if (suspect || (draining && !self.is(wanted)) || stopping != self.member().stopping()) {
       boolean steady = now - unsteadyAtMs >= holdMs;
       forwarder.submit(
           new Plea(
@@ -177,10 +183,11 @@ public final class OwnStanding {
     if (adrift()) {
       reasons.add(
           ("This peer has been cut off from most of the pool for %d s. Start the peers that are down,"
-                  + " or check the network between them; `allot peers` lists them.")
+                  + " or check the network between them; `allot peers` lists them. If"
+                  + " their disks are gone for good, start peers on empty folders, and see `allot recover`.")
               .formatted((self.nowMs() - liveness.majorityAtMs()) / 1000));
     }
-    if (suspect) {
+    if (suspect && !self.disk().hung()) {
       reasons.add(
           "Other peers lost touch with this one, so it gets no work until its links are steady. If this lasts, check its network and its load.");
     }

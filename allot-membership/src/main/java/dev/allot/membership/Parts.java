@@ -4,6 +4,7 @@ import dev.allot.env.Loop;
 import dev.allot.membership.consensus.Acceptor;
 import dev.allot.membership.consensus.PetitionForwarder;
 import dev.allot.membership.consensus.Proposer;
+import dev.allot.membership.consensus.RoomMaker;
 import dev.allot.membership.detector.Crowding;
 import dev.allot.membership.detector.Heartbeats;
 import dev.allot.membership.detector.LocalHealth;
@@ -32,6 +33,7 @@ public final class Parts {
   final ViewFeed feed;
   public final Joiner joiner;
   public final Acceptor acceptor;
+  final RoomMaker roomMaker;
   public final RemovalPolicy removalPolicy;
   public final Proposer proposer;
   final PetitionForwarder forwarder;
@@ -48,6 +50,7 @@ public final class Parts {
     feed = new ViewFeed(self, heartbeats::neighbours, install);
     joiner = new Joiner(self, health);
     acceptor = new Acceptor(self, feed, joiner);
+    roomMaker = new RoomMaker(self);
     Crowding crowding = new Crowding(self);
     removalPolicy = new RemovalPolicy(self, health, crowding);
     SuspicionPolicy suspicionPolicy = new SuspicionPolicy(self, witnesses, removalPolicy);

@@ -39,7 +39,8 @@ public sealed interface Petition {
       implements Petition {}
 
   /**
-   * A member asks for a state other than the one that it has in that epoch.
+   * A member asks for a state other than the one that it has in that epoch. One whose disk hangs
+   * asks to be a suspect, so that it is removed if that lasts.
    *
    * @param stopping it drains only to stop
    * @param steady its neighbours have been answering it

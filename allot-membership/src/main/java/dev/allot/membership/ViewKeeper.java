@@ -182,6 +182,16 @@ public final class ViewKeeper implements Membership {
   }
 
   @Override
+  public void makeRoom(int bytes, Reply<View> reply) {
+    parts.roomMaker.makeRoom(bytes, reply);
+  }
+
+  @Override
+  public void testDisk() {
+    self.disk().touch();
+  }
+
+  @Override
   public void drain() {
     parts.standing.drain();
   }
@@ -197,8 +207,8 @@ public final class ViewKeeper implements Membership {
   }
 
   @Override
-  public boolean knowsPool() {
-    return self.pool() != 0;
+  public boolean mayBeListed() {
+    return !self.disk().unused() || parts.joiner.applied();
   }
 
   @Override
@@ -228,7 +238,10 @@ public final class ViewKeeper implements Membership {
         new ArrayList<>(
             self.admitted() ? parts.standing.waitingFor() : List.of(parts.joiner.waitingFor()));
     parts.proposer.waitingFor().ifPresent(reasons::add);
-    if (self.disk().stalled()) {
+    if (self.disk().hung()) {
+      reasons.add(
+          "This peer's disk hangs, so it takes no part in the pool until the disk answers. Check the disk.");
+    } else if (self.disk().stalled()) {
       reasons.add(
           "This peer cannot write its membership state, so it cannot agree to changes of the pool. Free some space on its disk; its log has the error.");
     }

@@ -170,5 +170,15 @@ final class MembershipHost implements Network.Listener, Membership.Listener {
     public void write(String name, byte[] content, Runnable onDurable) {
       environment.stateFile().write(name, content, whileAlive(onDurable));
     }
+
+    @Override
+    public void reserve(String name, int bytes, Runnable onReserved) {
+      environment.stateFile().reserve(name, bytes, whileAlive(onReserved));
+    }
+
+    @Override
+    public long busyMs() {
+      return environment.stateFile().busyMs();
+    }
   }
 }

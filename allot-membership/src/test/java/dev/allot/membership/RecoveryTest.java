@@ -199,6 +199,51 @@ class RecoveryTest {
     pool.settlesWithinMs(5000);
   }
 
+  @ParameterizedTest
+  @CsvSource({"0, 1", "1, 2", "2, 3", "0, 3"})
+  void aPoolOfFourGoesOnOnceItsTwoLostDisksAreReplaced(int one, int other) {
+    MembershipPool pool = MembershipPool.running(12, 4);
+    List<Machine> lost = List.of(pool.voter(one), pool.voter(other));
+    long epoch = pool.latest().epoch();
+    lost.forEach(Machine::crash);
+    lost.forEach(machine -> machine.disk().wipe());
+    pool.start(lost.getFirst());
+    pool.world.runForMs(30_000);
+
+    assertThat(pool.latest().epoch())
+        .as("with one replaced, the other may still run")
+        .isEqualTo(epoch);
+    assertEveryPeerNamesTheRemedy(pool);
+    pool.start(lost.getLast());
+    pool.settlesWithinMs(30_000);
+  }
+
+  /** The two that are lost may have agreed on views that the third has never heard of. */
+  @Test
+  void aPoolOfThreeThatLosesTwoDisksWaitsAndEveryPeerSaysWhy() {
+    MembershipPool pool = MembershipPool.running(13, 3);
+    long epoch = pool.latest().epoch();
+    for (Machine lost : List.of(pool.voter(0), pool.voter(1))) {
+      lost.crash();
+      lost.disk().wipe();
+    }
+    pool.startAllStopped();
+    pool.world.runForMs(30_000);
+
+    assertThat(pool.latest().epoch()).isEqualTo(epoch);
+    assertEveryPeerNamesTheRemedy(pool);
+  }
+
+  private static void assertEveryPeerNamesTheRemedy(MembershipPool pool) {
+    List<Machine> running = pool.machines().stream().filter(Machine::running).toList();
+    for (int second = 0; second < 20; second++) {
+      assertThat(running)
+          .map(machine -> String.join(" ", pool.host(machine).keeper().waitingFor()))
+          .allMatch(status -> status.contains("allot recover"));
+      pool.world.runForMs(1000);
+    }
+  }
+
   /** Two disks of three are no quorum: if one were old, the other might have missed a view. */
   @Test
   void aFourthPeerIsNoHelpIfOnlyAWipedDiskKnewOfIt() {

@@ -16,4 +16,10 @@ public interface StateFile {
 
   /** Replaces the content atomically. Writes land in order. One that fails never calls back. */
   void write(String name, byte[] content, Runnable onDurable);
+
+  /** Takes the room for content of this size, in order with the writes. It may never call back. */
+  void reserve(String name, int bytes, Runnable onReserved);
+
+  /** For how long the disk has been at the present write without ending or failing it, or 0. */
+  long busyMs();
 }

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 /** The whole protocol of one process. When an incarnation is removed, the next one asks to join. */
 public final class Peer implements Network.Listener {
   private static final long LEAVE_CHECK_MS = 100;
+  private static final long DISK_TEST_MS = 10_000;
 
   /** The end of a grace period that is kept for leaving, after tasks have been stopped. */
   private static final long LEAVE_MS = 3000;
@@ -46,6 +47,15 @@ public final class Peer implements Network.Listener {
 
   public void start() {
     present.membership.start(null);
+    world.loop().everyMs(DISK_TEST_MS, this::testDisk);
+  }
+
+  /** Tasks neither start nor end on a disk that hangs, and heartbeats would never show it. */
+  private void testDisk() {
+    Duties duties = present.duties();
+    if (duties != null && !duties.worker.idle()) {
+      present.membership.testDisk();
+    }
   }
 
   public PoolApi api() {
@@ -81,7 +91,7 @@ public final class Peer implements Network.Listener {
     }
     draining = true;
     onExit = then;
-    if (present.membership.knowsPool() || world.store().exists()) {
+    if (present.membership.mayBeListed() || world.store().exists()) {
       prepareToLeave(present);
     } else {
       exit(Exit.DRAINED);

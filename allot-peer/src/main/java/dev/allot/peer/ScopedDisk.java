@@ -38,6 +38,16 @@ record ScopedDisk(Store store, StateFile stateFile, Scope scope) implements Stor
   }
 
   @Override
+  public void reserve(String name, int bytes, Runnable onReserved) {
+    stateFile.reserve(name, bytes, scope.guard(onReserved));
+  }
+
+  @Override
+  public long busyMs() {
+    return stateFile.busyMs();
+  }
+
+  @Override
   public void sync(Runnable onDurable) {
     store.sync(scope.guard(onDurable));
   }

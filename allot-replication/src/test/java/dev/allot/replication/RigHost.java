@@ -183,7 +183,7 @@ final class RigHost implements Network.Listener, ShardLog.Listener, Membership {
   }
 
   @Override
-  public boolean knowsPool() {
+  public boolean mayBeListed() {
     throw new UnsupportedOperationException();
   }
 
@@ -194,6 +194,16 @@ final class RigHost implements Network.Listener, ShardLog.Listener, Membership {
 
   @Override
   public boolean halting() {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public void makeRoom(int bytes, Reply<View> reply) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public void testDisk() {
     throw new UnsupportedOperationException();
   }
 

@@ -2,6 +2,7 @@ package dev.allot.testkit;
 
 import dev.allot.env.Mutation;
 import dev.allot.env.Room;
+import dev.allot.env.StateFile;
 import dev.allot.env.Store;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -41,6 +42,8 @@ public final class Disk {
   boolean keepsDamagedStore;
   boolean full;
   long syncs;
+  long hungUntilMicros;
+  int mostFileBytes = Integer.MAX_VALUE;
   private long extraSyncMicros;
   private long syncDelayMicros;
 
@@ -88,6 +91,16 @@ public final class Disk {
   /** Makes each sync take up to this much longer; zero ends it. */
   public void setSlowMs(long extraMs) {
     extraSyncMicros = extraMs * 1000;
+  }
+
+  /** No sync that begins before then ends before then. */
+  public void hangUntilMs(long worldMs) {
+    hungUntilMicros = worldMs * 1000;
+  }
+
+  /** Leaves the state files only the room that they keep, as a disk that has just filled does. */
+  public void stopStateFilesGrowing() {
+    mostFileBytes = StateFile.ROOM_BYTES;
   }
 
   /** Makes each sync take exactly this much longer; zero ends it. */

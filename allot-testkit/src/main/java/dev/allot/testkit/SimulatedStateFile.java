@@ -10,6 +10,7 @@ final class SimulatedStateFile implements StateFile {
   private final Disk disk;
   private final ProcessLoop loop;
   private long busyUntilMicros;
+  private long busySinceMicros;
 
   SimulatedStateFile(Disk disk, ProcessLoop loop) {
     this.disk = disk;
@@ -26,18 +27,36 @@ final class SimulatedStateFile implements StateFile {
 
   @Override
   public void write(String name, byte[] content, Runnable onDurable) {
-    if (disk.full || !loop.alive()) {
+    if (disk.full || content.length > disk.mostFileBytes || !loop.alive()) {
       return;
     }
     disk.unsyncedFiles.add(Map.entry(name, content));
+    if (busyUntilMicros <= loop.nowMicros()) {
+      busySinceMicros = loop.nowMicros();
+    }
     // An atomic replacement syncs the file, and then its folder.
     busyUntilMicros =
-        Math.max(busyUntilMicros, loop.nowMicros()) + disk.beginSync() + disk.beginSync();
+        Math.max(busyUntilMicros, Math.max(loop.nowMicros(), disk.hungUntilMicros))
+            + disk.beginSync()
+            + disk.beginSync();
     loop.inBackground(
         busyUntilMicros - loop.nowMicros(),
         () -> {
           disk.finishFileWrite();
+          busySinceMicros = loop.nowMicros();
           loop.execute(onDurable);
         });
+  }
+
+  @Override
+  public void reserve(String name, int bytes, Runnable onReserved) {
+    if (!disk.full && bytes <= disk.mostFileBytes) {
+      loop.inBackground(disk.beginSync(), () -> loop.execute(onReserved));
+    }
+  }
+
+  @Override
+  public long busyMs() {
+    return busyUntilMicros > loop.nowMicros() ? (loop.nowMicros() - busySinceMicros) / 1000 : 0;
   }
 }

@@ -85,7 +85,7 @@ final class SimulatedStore implements Store {
     long writes = rows.writes();
     int erasuresAtStart = erasures;
     loop.inBackground(
-        disk.beginSync(),
+        Math.max(0, disk.hungUntilMicros - loop.nowMicros()) + disk.beginSync(),
         () -> {
           if (erasures == erasuresAtStart) {
             finishSync(rows, writes, callbacks);

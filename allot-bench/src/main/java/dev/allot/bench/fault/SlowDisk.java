@@ -26,6 +26,16 @@ record SlowDisk(Loop loop, LongSupplier delayMs) {
       public void write(String name, byte[] content, Runnable onDurable) {
         real.write(name, content, () -> line.after(delayMs.getAsLong(), onDurable));
       }
+
+      @Override
+      public void reserve(String name, int bytes, Runnable onReserved) {
+        real.reserve(name, bytes, onReserved);
+      }
+
+      @Override
+      public long busyMs() {
+        return real.busyMs();
+      }
     };
   }
 

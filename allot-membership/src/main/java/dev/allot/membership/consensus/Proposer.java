@@ -30,6 +30,7 @@ import dev.allot.view.Decree;
 import dev.allot.view.Member;
 import dev.allot.view.ShardAmendment;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -76,6 +77,10 @@ public final class Proposer implements PaxosRound.Question {
   private final Alarm sitting;
   private final Expiring<PeerId, Application> applications;
   private final Expiring<Petition, Petition> requests;
+
+  /** The voters at whose addresses a peer on a new disk has asked to join. */
+  private final Set<PeerId> replaced = new HashSet<>();
+
   private @Nullable PaxosRound round;
   private boolean lowestBallotSpent;
   private long installedAtMs;
@@ -123,6 +128,7 @@ public final class Proposer implements PaxosRound.Question {
         case Application application -> {
           crowding.hear(application.member().id(), application.starved());
           applications.put(application.member().id(), application, PETITION_LIFE_MS);
+          noteReplacement(application);
         }
         case Inquiry inquiry -> quorumRead.take(inquiry);
         case Plea plea -> {
@@ -133,6 +139,16 @@ public final class Proposer implements PaxosRound.Question {
         case Resignation _, Amend _ -> requests.put(petition, petition, PETITION_LIFE_MS);
       }
       sitting.setWithinMs(mayWaitMs(petition));
+    }
+  }
+
+  private void noteReplacement(Application application) {
+    Member applicant = application.member();
+    Member before = applicant.newDisk() ? self.view().roster().at(applicant.address()) : null;
+    if (before != null
+        && before.disk() != applicant.disk()
+        && application.replaces().contains(before.id())) {
+      replaced.add(before.id());
     }
   }
 
@@ -179,6 +195,7 @@ public final class Proposer implements PaxosRound.Question {
       // A resignation takes two views, and the second must not give the seat back.
       weighed.stream().filter(done -> !(done instanceof Resignation)).forEach(requests::remove);
     }
+    replaced.removeIf(id -> self.view().member(id) == null);
     lowestBallotSpent = false;
     installedAtMs = self.nowMs();
     quorumRead.viewChanged();
@@ -228,7 +245,8 @@ public final class Proposer implements PaxosRound.Question {
 
   @Override
   public boolean isQuorum(Map<Long, PeerId> answers) {
-    return Quorums.isQuorum(self.view().voters(), answers);
+    List<Member> voters = self.view().voters();
+    return Quorums.isQuorum(voters, answers) || Quorums.isSurvivingHalf(voters, answers, replaced);
   }
 
   @Override

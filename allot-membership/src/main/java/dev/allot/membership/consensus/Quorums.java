@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
 
 /** Who votes, and how many votes are enough. */
@@ -67,6 +68,23 @@ public final class Quorums {
       survivors += voter.id().equals(answered) ? 1 : 0;
     }
     return survivors >= majority(voters.size()) || disks >= recoveryQuorum(voters.size());
+  }
+
+  /**
+   * Whether exactly half of the voters answer as the incarnations that the view names, and new
+   * disks have taken the addresses of all the others. That half meets every majority, and the other
+   * half, whose incarnations are over, cannot claim the same.
+   */
+  static boolean isSurvivingHalf(
+      List<Member> voters, Map<Long, PeerId> answers, Set<PeerId> replaced) {
+    long survivors =
+        voters.stream()
+            .filter(
+                voter ->
+                    voter.id().equals(answers.get(voter.disk())) && !replaced.contains(voter.id()))
+            .count();
+    long lost = voters.stream().filter(voter -> replaced.contains(voter.id())).count();
+    return voters.size() > MIN && survivors == lost && survivors + lost == voters.size();
   }
 
   /**

@@ -6,6 +6,7 @@ import dev.allot.codec.Codec;
 import dev.allot.env.Address;
 import dev.allot.env.Context;
 import dev.allot.env.DiskException;
+import dev.allot.env.StateFile;
 import dev.allot.membership.MembershipFact;
 import dev.allot.view.AgreedView;
 import dev.allot.view.Decree;
@@ -30,6 +31,9 @@ public final class VoterDisk {
   private static final int MAX_TAIL_WEIGHT = 200;
   private static final int MAX_WAITERS = 256;
   private static final long REWRITE_AFTER_MS = 3000;
+
+  /** With the time that removal takes, as long as a peer whose process hangs is given. */
+  private static final long HUNG_AFTER_MS = 30_000;
 
   /** The small file. {@code viewId} names the view that the vote follows, or is zero. */
   record Stored(
@@ -56,6 +60,7 @@ public final class VoterDisk {
   private long durableChanges;
   private boolean writing;
   private boolean stalled;
+  private boolean drawn;
 
   public VoterDisk(Context context) {
     this.context = context;
@@ -75,6 +80,7 @@ public final class VoterDisk {
           .log("membership state is unreadable, so this disk counts as empty: " + e.getMessage());
     }
     id = context.random().nextLong();
+    drawn = true;
     changed();
   }
 
@@ -109,6 +115,11 @@ public final class VoterDisk {
 
   public long id() {
     return id;
+  }
+
+  /** Whether this incarnation drew the id, and has not used it to vote or to store a view. */
+  public boolean unused() {
+    return drawn && pool == 0 && vote.equals(Vote.NONE);
   }
 
   public long pool() {
@@ -167,6 +178,23 @@ public final class VoterDisk {
   /** True if a write has been outstanding for seconds. */
   public boolean stalled() {
     return stalled;
+  }
+
+  /** True if the disk neither finishes a write nor fails it. */
+  public boolean hung() {
+    return context.stateFile().busyMs() >= HUNG_AFTER_MS;
+  }
+
+  /** Writes once more, so that a hang shows. */
+  public void touch() {
+    changed();
+  }
+
+  /** Takes the room for a vote, and for a view, that hold this much besides members and shards. */
+  public void reserve(int bytes, Runnable onReserved) {
+    int room = StateFile.ROOM_BYTES + bytes;
+    StateFile files = context.stateFile();
+    files.reserve(STATE_FILE, room, () -> files.reserve(VIEW_FILE, room, onReserved));
   }
 
   private void changed() {

@@ -123,14 +123,18 @@ public final class RemovalPolicy {
     }
   }
 
-  /** Grants a member's wish to drain, or a suspect's to be restored. */
+  /** Grants a member's wish to drain or to be suspected, or a suspect's to be restored. */
   public void weigh(Plea plea, boolean manyAccused, ViewDraft draft) {
     if (plea.stopping()) {
       draft.markStopping(plea.member());
     }
     Member member = draft.member(plea.member());
     Suspicion suspicion = suspicions.get(plea.member());
-    if (member == null || member.state() != State.SUSPECT) {
+    if (plea.state() == State.SUSPECT) {
+      if (plea.epoch() >= restoredIn(plea.member())) {
+        draft.mark(plea.member(), State.SUSPECT);
+      }
+    } else if (member == null || member.state() != State.SUSPECT) {
       if (plea.state() == State.DRAINING) {
         draft.mark(plea.member(), State.DRAINING);
       }

@@ -128,7 +128,10 @@ public final class JoinSponsor {
     // A peer that was removed may sit behind a partial cut, and would only be removed again.
     boolean wasRemoved = knock.pool() != 0 && incumbents.isEmpty();
     List<Member> witnesses = wasRemoved ? view.roster().neighbours(peer.id()) : List.of();
-    reply(peer, new Invitation(view.epoch(), incumbents, witnesses, self.address()));
+    reply(
+        peer,
+        new Invitation(
+            view.epoch(), incumbents, witnesses, self.address(), stuckBecause.get().orElse("")));
   }
 
   /**

@@ -116,6 +116,10 @@ public final class Joiner {
     if (self.admitted()) {
       return;
     }
+    if (self.disk().hung()) {
+      nextKnock.setInMs(KNOCK_EVERY_MS);
+      return;
+    }
     failures += answered ? 0 : 1;
     if (contact == null || self.nowMs() > contactUntilMs) {
       contact = nextContact();
@@ -148,7 +152,8 @@ public final class Joiner {
     invitation = offer;
     stayWith(offer.sponsor());
     if (vouchedFor(offer)) {
-      lastReason = "It has applied through " + offer.sponsor() + ".";
+      lastReason =
+          ("It has applied through " + offer.sponsor() + ". " + offer.stuckBecause()).strip();
       nextKnock.setWithinMs(news ? 0 : KNOCK_EVERY_MS);
       return;
     }
@@ -213,12 +218,19 @@ public final class Joiner {
 
   /** True if it is time for this disk to use its seat. */
   public boolean recovering() {
-    return self.seated() && !self.admitted() && self.nowMs() - startedAtMs >= RECOVER_AFTER_MS;
+    return self.seated()
+        && !self.admitted()
+        && !self.disk().hung()
+        && self.nowMs() - startedAtMs >= RECOVER_AFTER_MS;
   }
 
   /** True if no view can admit this incarnation any more. */
   public boolean hopeless() {
     return sinceEpoch >= 0 && self.view().mayHaveRemoved(self.id(), sinceEpoch);
+  }
+
+  public boolean applied() {
+    return sinceEpoch >= 0;
   }
 
   public Application application() {

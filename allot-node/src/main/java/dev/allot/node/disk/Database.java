@@ -284,7 +284,8 @@ final class Database implements AutoCloseable {
     boolean damaged =
         e instanceof RocksDBException rocks
             && ((rocks.getStatus() != null && rocks.getStatus().getCode() == Status.Code.Corruption)
-                || String.valueOf(e.getMessage()).contains("No such file"));
+                || String.valueOf(e.getMessage()).contains("No such file")
+                || BadSectors.explain(String.valueOf(e.getMessage()), folder));
     String verdict = damaged ? " is damaged: " : " cannot be used: ";
     return new DiskException(folder + verdict + Failures.reason(e), damaged, e);
   }

@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
 
 /** File operations that survive a power cut. */
 final class DurableFiles {
@@ -39,14 +40,13 @@ final class DurableFiles {
    * bytes may follow the content.
    */
   static void replaceInPlace(Path file, ByteBuffer content, int leastRoomBytes) throws IOException {
-    Path draft = file.resolveSibling(file.getFileName() + ".new");
-    Path former = file.resolveSibling(file.getFileName() + ".old");
+    Path draft = spareOf(file);
+    Path former = formerOf(file);
     long wantedBytes = Math.max(2L * content.remaining(), leastRoomBytes);
     try (FileChannel channel = openWithRoom(draft, wantedBytes)) {
       write(channel, content, 0);
       channel.force(false);
     }
-    Files.deleteIfExists(former);
     boolean first = !Files.exists(file);
     if (!first) {
       Files.createLink(former, file);
@@ -60,13 +60,43 @@ final class DurableFiles {
     openWithRoom(draft, wantedBytes).close();
   }
 
+  /** Makes sure that {@link #replaceInPlace} will need no more room for content of this size. */
+  static void reserve(Path file, int bytes) throws IOException {
+    for (Path each : List.of(spareOf(file), file)) {
+      try (FileChannel channel = FileChannel.open(each, StandardOpenOption.WRITE)) {
+        grow(channel, bytes);
+        channel.force(false);
+      }
+    }
+  }
+
+  /** Finishes a turn that a crash has cut short, as a full disk has no blocks for another spare. */
+  private static Path spareOf(Path file) throws IOException {
+    Path spare = file.resolveSibling(file.getFileName() + ".new");
+    Path former = formerOf(file);
+    if (Files.exists(former) && Files.exists(file) && !Files.isSameFile(former, file)) {
+      syncParent(file);
+      Files.move(former, spare, StandardCopyOption.ATOMIC_MOVE);
+    }
+    Files.deleteIfExists(former);
+    return spare;
+  }
+
+  private static Path formerOf(Path file) {
+    return file.resolveSibling(file.getFileName() + ".old");
+  }
+
+  private static void grow(FileChannel file, long bytes) throws IOException {
+    long size = file.size();
+    if (size < bytes) {
+      write(file, ByteBuffer.allocate(Math.toIntExact(bytes - size) + SPARE_BYTES), size);
+    }
+  }
+
   private static FileChannel openWithRoom(Path file, long bytes) throws IOException {
     var channel = FileChannel.open(file, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
     try {
-      long size = channel.size();
-      if (size < bytes) {
-        write(channel, ByteBuffer.allocate(Math.toIntExact(bytes - size) + SPARE_BYTES), size);
-      }
+      grow(channel, bytes);
     } catch (IOException _) {
       // The disk is full, and the room that the file has may do.
     }

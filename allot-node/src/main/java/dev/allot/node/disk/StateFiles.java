@@ -1,5 +1,6 @@
 package dev.allot.node.disk;
 
+import com.google.common.base.Stopwatch;
 import dev.allot.env.DiskException;
 import dev.allot.env.StateFile;
 import dev.allot.log.Log;
@@ -29,6 +30,9 @@ public final class StateFiles implements StateFile, AutoCloseable {
   private final Log log;
   private final ExecutorService writer = Threads.onDemand("state", 1);
   private final Deque<Write> waiting = new ArrayDeque<>();
+
+  /** Runs only while the writer is at a file. */
+  private volatile Stopwatch busy = Stopwatch.createUnstarted();
 
   public StateFiles(Path folder, Executor loop, Log log) {
     this.folder = folder;
@@ -72,6 +76,21 @@ public final class StateFiles implements StateFile, AutoCloseable {
     last.callbacks.add(onDurable);
   }
 
+  @Override
+  public void reserve(String name, int bytes, Runnable onReserved) {
+    writer.execute(
+        () ->
+            attempt(
+                name,
+                file -> DurableFiles.reserve(file, HEADER_BYTES + bytes),
+                List.of(onReserved)));
+  }
+
+  @Override
+  public long busyMs() {
+    return busy.elapsed().toMillis();
+  }
+
   private synchronized Write takeNext() {
     return waiting.remove();
   }
@@ -81,12 +100,26 @@ public final class StateFiles implements StateFile, AutoCloseable {
     ByteBuffer bytes = ByteBuffer.allocate(HEADER_BYTES + write.content.length);
     bytes.putInt(0).putInt(write.content.length).put(write.content);
     bytes.putInt(0, checksum(bytes.array(), write.content.length));
-    Path file = folder.resolve(write.name);
+    attempt(
+        write.name,
+        file -> DurableFiles.replaceInPlace(file, bytes.flip(), ROOM_BYTES),
+        write.callbacks);
+  }
+
+  private interface Change {
+    void applyTo(Path file) throws IOException;
+  }
+
+  private void attempt(String name, Change change, List<Runnable> onDone) {
+    Path file = folder.resolve(name);
+    busy = Stopwatch.createStarted();
     try {
-      DurableFiles.replaceInPlace(file, bytes.flip(), ROOM_BYTES);
-      write.callbacks.forEach(loop::execute);
+      change.applyTo(file);
+      onDone.forEach(loop::execute);
     } catch (IOException e) {
       log.sayRarely("state", "cannot write " + file + ": " + Failures.reason(e));
+    } finally {
+      busy = Stopwatch.createUnstarted();
     }
   }
 

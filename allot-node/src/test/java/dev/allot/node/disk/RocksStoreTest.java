@@ -589,6 +589,27 @@ class RocksStoreTest {
     expectDamage(harm, "MANIFEST-*");
   }
 
+  /** The start of a process's memory gives EIO at every read, as a worn sector does. */
+  @Test
+  void aFileThatStaysUnreadableOnAWorkingDiskIsDamage() throws Exception {
+    fill();
+    test.run(store::close);
+    Path unreadable = data.resolve("store/CURRENT");
+    Files.delete(unreadable);
+    Files.createSymbolicLink(unreadable, Path.of("/proc/self/mem"));
+    Path inTheWay = Files.createDirectory(data.resolve("store/PROBE.new"));
+
+    reopen();
+    assertThatThrownBy(() -> test.call(() -> store.get(END)))
+        .as("while nothing can be written either")
+        .hasMessageContainingAll("cannot be used", "Input/output error");
+
+    Files.delete(inTheWay);
+    reopen();
+    assertThatThrownBy(() -> test.call(() -> store.get(END)))
+        .isInstanceOfSatisfying(DiskException.class, e -> assertThat(e.damaged()).isTrue());
+  }
+
   private void turnLogIntoTable() throws InterruptedException {
     reopen();
     writeAndSync(List.of());

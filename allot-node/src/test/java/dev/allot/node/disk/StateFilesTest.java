@@ -66,6 +66,52 @@ class StateFilesTest {
     }
   }
 
+  @Test
+  void theSpareIsFoundAgainAfterACrashInTheLastRename() throws Exception {
+    try (StateFiles files = open()) {
+      files.write("view", new byte[] {1}, () -> durable.add(1));
+      TestLoop.next(durable);
+      Path former = Files.move(folder.resolve("view.new"), folder.resolve("view.old"));
+      Path witness = Files.createLink(folder.resolve("witness"), former);
+
+      files.write("view", new byte[] {2}, () -> durable.add(2));
+
+      TestLoop.next(durable);
+      assertThat(inode(folder.resolve("view"))).isEqualTo(inode(witness));
+      assertThat(files.read("view")).containsExactly(2);
+    }
+  }
+
+  @Test
+  void aReservationGrowsBothFilesAndKeepsTheContent() throws Exception {
+    try (StateFiles files = open()) {
+      files.write("view", new byte[] {1}, () -> {});
+      files.reserve("view", 3 << 20, () -> durable.add(1));
+
+      TestLoop.next(durable);
+      assertThat(Files.size(folder.resolve("view"))).isGreaterThan(3 << 20);
+      assertThat(Files.size(folder.resolve("view.new"))).isGreaterThan(3 << 20);
+      assertThat(files.read("view")).containsExactly(1);
+    }
+  }
+
+  @Test
+  void aWriteThatHangsShowsAndOneThatFailsDoesNot() throws Exception {
+    Path pipe = folder.resolve("view.new");
+    assertThat(new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor()).isZero();
+    try (StateFiles files = open()) {
+      files.write("view", new byte[1], () -> durable.add(1));
+      try {
+        TestLoop.eventually(() -> files.busyMs() > 100);
+      } finally {
+        Files.newInputStream(pipe).close();
+      }
+
+      assertThat(TestLoop.next(test.logged)).contains("cannot write");
+      TestLoop.eventually(() -> files.busyMs() == 0);
+    }
+  }
+
   private static Object inode(Path file) throws IOException {
     return Files.getAttribute(file, "unix:ino");
   }

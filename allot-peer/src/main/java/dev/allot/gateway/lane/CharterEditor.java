@@ -115,13 +115,22 @@ public final class CharterEditor {
 
     private void drafted(Charter charter, Revision parts) {
       Member full = fullDisk();
-      if (full != null && tooLargeForFullDisks(charter, parts)) {
+      if (!tooLargeForFullDisks(charter, parts)) {
+        propose(charter, parts);
+      } else if (full == null) {
+        int bytes = Codec.PLAIN.encode(List.of(parts, charter.revise(0, parts))).length;
+        membership.makeRoom(bytes, Reply.of(_ -> propose(charter, parts), this::fail));
+      } else {
         fail(
             new ApiError(
                 ApiError.Code.UNAVAILABLE,
                 "the disk of %s is too full for so large a change, so nothing was changed; free some space there and try again"
                     .formatted(full.name())));
-      } else if (pending.contains(this)) {
+      }
+    }
+
+    private void propose(Charter charter, Revision parts) {
+      if (pending.contains(this)) {
         amendment = new CharterAmendment.Revised(charter.revision(), id, parts);
         if (latest.revision() > charter.revision()) {
           draft(latest);

@@ -137,9 +137,9 @@ public final class ViewCheck implements Observer {
         .toList();
   }
 
-  public int fewestMembersSince(long epoch) {
+  public int fewestVotersSince(long epoch) {
     return views.tailMap(epoch).values().stream()
-        .mapToInt(view -> view.members().size())
+        .mapToInt(view -> view.voters().size())
         .min()
         .orElseThrow();
   }

@@ -61,8 +61,8 @@ final class Losses {
   }
 
   /** One old disk and one empty one must heal unaided, unless the pool needs every voter. */
-  boolean mayNeedOperator(int fewestMembers) {
-    return machineLost() || disksEmptied > (fewestMembers > ReplicaSet.COPIES ? 1 : 0);
+  boolean mayNeedOperator(int fewestVoters) {
+    return machineLost() || disksEmptied > (fewestVoters > ReplicaSet.COPIES ? 1 : 0);
   }
 
   /** Whether each of these had its disk emptied, damaged or rolled back. */

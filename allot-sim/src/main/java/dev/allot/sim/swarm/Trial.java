@@ -170,7 +170,7 @@ public final class Trial {
       boolean viewLost =
           losses.harmedAll(views.keepersOf(stormEpoch)) && operator.poolIsStuckAt(stormEpoch - 1);
       long fromEpoch = viewLost ? stormEpoch - 1 : stormEpoch;
-      boolean mayAsk = losses.mayNeedOperator(views.fewestMembersSince(fromEpoch));
+      boolean mayAsk = losses.mayNeedOperator(views.fewestVotersSince(fromEpoch));
       // Membership may need a word first, and then shards.
       if (waitedMs >= RECOVERY_MS + (mayAsk ? 2 * OPERATOR_PATIENCE_MS : 0)) {
         throw PROGRESS.broken("the healed pool is not whole: %s", operator.complaints());

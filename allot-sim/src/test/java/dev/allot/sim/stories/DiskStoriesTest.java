@@ -21,6 +21,7 @@ import dev.allot.api.TaskRequest;
 import dev.allot.env.Room;
 import dev.allot.env.StateFile;
 import dev.allot.gateway.PoolApi;
+import dev.allot.sim.pool.SimulatedHost;
 import dev.allot.testkit.Disk;
 import dev.allot.testkit.Machine;
 import java.util.ArrayList;
@@ -105,6 +106,52 @@ class DiskStoriesTest {
     assertThat(stage.world.machines())
         .flatMap(machine -> DiskImage.of(machine).files().values())
         .allMatch(file -> file.length < StateFile.ROOM_BYTES);
+  }
+
+  @Test
+  void disksThatFillUnnoticedRefuseALargeChangeAndTakeTheNextSmallOne() {
+    Stage stage = stage(3);
+    stage.forceLanes(manyLanes("team-of-a-usual-name-"));
+    stage.world.machines().subList(1, 3).forEach(machine -> machine.disk().stopStateFilesGrowing());
+
+    assertThatThrownBy(() -> stage.forceLanes(manyLanes("x".repeat(59))))
+        .hasMessageContaining("nothing was changed");
+
+    assertThat(stage.forceLanes(Map.of("b", lane(1))).lanes()).containsOnlyKeys("b");
+  }
+
+  @Test
+  void aPeerWhoseDiskHangsGivesUpItsTasksAndStaysOutUntilTheDiskAnswers() {
+    Stage stage = new Stage(1, Map.of("a", lane(1)), peers(70, 0), peers(1, 1));
+    SimulatedHost hung = stage.pool.host(70);
+    String id = stage.submit(1, sleep("a", 600_000)).getFirst();
+    stage.world.runForMs(1_000);
+    hung.machine().disk().hangUntilMs(stage.world.nowMs() + 100_000);
+
+    stage.world.runForMs(60_000);
+
+    assertThat(stage.task(id).state()).isEqualTo(Task.State.WAITING);
+    assertThat(stage.waitingFor(hung)).contains("disk hangs");
+    stage.world.runForMs(35_000);
+    assertThat(stage.view().members()).hasSize(70);
+    stage.world.runForMs(15_000);
+    assertThat(stage.task(id).state()).isEqualTo(Task.State.RUNNING);
+  }
+
+  @Test
+  void disksThatAllHangForAWhileCostNoTask() {
+    Stage stage = stage(5);
+    List<String> ids = stage.submit(5, sleep("a", 200_000));
+    stage.world.runForMs(1_000);
+
+    stage
+        .world
+        .machines()
+        .forEach(machine -> machine.disk().hangUntilMs(stage.world.nowMs() + 90_000));
+    stage.world.runForMs(300_000);
+
+    assertThat(stage.states(ids)).containsOnly(Task.State.SUCCEEDED);
+    assertThat(stage.runs(_ -> true)).hasSize(5);
   }
 
   private static Map<String, Lanes.Node> manyLanes(String prefix) {

@@ -111,6 +111,23 @@ class DrainStoriesTest {
     assertThat(stage.states(ids)).containsOnly(Task.State.SUCCEEDED);
   }
 
+  @Test
+  void aNewcomerThatHasAppliedMayBeAVoterWithoutKnowingIt() {
+    Stage stage = stage(3);
+    SimulatedHost newcomer = stage.pool.add(peers(1, 2));
+    stage.world.network().setViewLagMs(newcomer.machine(), 5_000);
+    stage.pool.start(newcomer);
+    assertThat(stage.world.runUntil(() -> stage.view().members().size() == 4, 5_000)).isTrue();
+
+    drain(stage, newcomer);
+    stage.world.runForMs(100);
+
+    assertThat(drained).isEmpty();
+    stage.world.network().setViewLagMs(newcomer.machine(), 0);
+    stage.world.runForMs(30_000);
+    assertThat(drained).containsExactly(newcomer);
+  }
+
   private static Stage stage(int size) {
     return new Stage(
         SHARDS, Map.of("a", new Lanes.Node(1.0, null, null, SHARDS, null)), peers(size, 2));

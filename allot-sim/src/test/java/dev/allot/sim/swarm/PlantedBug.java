@@ -97,6 +97,11 @@ enum PlantedBug {
       "BY_PLACE.compare(task, first) >= 0",
       "false",
       Promise.DURABILITY),
+  KEEP_NO_VOTE_FOR_A_STOPPED_PEER(
+      "membership/consensus/ViewDraft",
+      "stopped.stream().limit(kept)",
+      "stopped.stream().limit(0)",
+      Promise.PROGRESS),
   DECIDE_ON_HALF_THE_VOTES(
       "membership/consensus/Quorums",
       "survivors >= majority(voters.size())",
