@@ -18,7 +18,7 @@
 
 The other option was to call `Membership.need` from each sender, so that one end is suspected. That suspends a healthy peer's tasks and may remove it, and each sender would need its own test of silence. It was not built.
 
-**Wrong guess.** I took the router for the whole cause. The story for `after` still failed, since one of its two owners was the proposer. The answer to an inquiry for the latest view is a message of membership, which does not pass the router.
+**Wrong guess.** I took the router for the whole cause. The story for `after` still failed, since one of its two owners was the proposer. The answer to an inquiry for the latest view is a message of membership, which does not pass the router. Once an inquiry has waited 500 ms, its answer now also goes through another voter, drawn anew each time.
 
 **Cost.** A link that carries traffic only one way gets a ping about every two seconds. A broken link delays messages by about 4 s, and a held call by its hold, up to 20 s for `after`.
 

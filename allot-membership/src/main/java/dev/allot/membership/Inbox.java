@@ -91,7 +91,9 @@ final class Inbox {
 
   private void knock(Knock knock) {
     parts.sponsor.receive(knock);
-    if (self.hasView() && knock.pool() == self.pool()) {
+    if (self.hasView()
+        && knock.pool() == self.pool()
+        && !knock.ancestry().partsFrom(self.ancestry())) {
       parts.feed.heardOf(knock.epoch(), knock.peer().address());
     }
   }

@@ -4,11 +4,13 @@ import dev.allot.env.Address;
 import dev.allot.env.Message;
 import dev.allot.env.PeerId;
 import dev.allot.membership.Petition.Application;
+import dev.allot.membership.Petition.Inquiry;
 import dev.allot.membership.consensus.Ballot;
 import dev.allot.membership.consensus.Vote;
 import dev.allot.membership.detector.Sluggishness;
 import dev.allot.membership.detector.VoterLiveness;
 import dev.allot.view.AgreedView;
+import dev.allot.view.Ancestry;
 import dev.allot.view.Decree;
 import dev.allot.view.Member;
 import java.util.List;
@@ -47,8 +49,13 @@ public sealed interface MembershipMessage extends Message {
   /** The voter on this disk has the petitions, or, if not {@code taken}, cannot help. */
   record PetitionReceipt(long disk, long sentAtMs, boolean taken) implements MembershipMessage {}
 
-  /** The answer to an inquiry: no later epoch had been decided when it was made. */
-  record Latest(long nonce, long epoch, Address holder) implements MembershipMessage {}
+  /**
+   * The answer to an inquiry: no later epoch had been decided when it was made.
+   *
+   * @param passOnTo set if the receiver is only a way around a broken link
+   */
+  record Latest(long nonce, long epoch, Address holder, @Nullable Inquiry passOnTo)
+      implements MembershipMessage {}
 
   /** Paxos, on the view that follows {@code viewId}: phase 1, or phase 2 if there is a decree. */
   record Proposal(long epoch, long viewId, Ballot ballot, @Nullable Decree decree, Address replyTo)
@@ -89,7 +96,8 @@ public sealed interface MembershipMessage extends Message {
   record NewerView(long epoch, Address holder) implements MembershipMessage {}
 
   /** Asks for whatever follows this view. */
-  record FetchView(long pool, long epoch, long viewId, boolean admitted, Address replyTo)
+  record FetchView(
+      long pool, Ancestry ancestry, long epoch, long viewId, boolean admitted, Address replyTo)
       implements MembershipMessage {}
 
   /**
@@ -105,7 +113,8 @@ public sealed interface MembershipMessage extends Message {
    * @param pool the pool that its disk belongs to, or zero
    * @param application set once it has been invited
    */
-  record Knock(Member peer, long pool, long epoch, @Nullable Application application)
+  record Knock(
+      Member peer, long pool, Ancestry ancestry, long epoch, @Nullable Application application)
       implements MembershipMessage {}
 
   /**

@@ -63,6 +63,10 @@ public sealed interface Petition {
   /** A change that does not concern membership. */
   record Amend(Amendment amendment) implements Petition {}
 
-  /** Asks for the latest epoch, which a majority of voters must confirm. */
-  record Inquiry(PeerId asker, Address replyTo, long nonce) implements Petition {}
+  /**
+   * Asks for the latest epoch, which a majority of voters must confirm.
+   *
+   * @param overdue the asker has waited a while, so its link to the proposer may be broken
+   */
+  record Inquiry(PeerId asker, Address replyTo, long nonce, boolean overdue) implements Petition {}
 }

@@ -11,6 +11,7 @@ import dev.allot.env.StandingLinks;
 import dev.allot.membership.consensus.Ballot;
 import dev.allot.membership.consensus.VoterDisk;
 import dev.allot.view.AgreedView;
+import dev.allot.view.Ancestry;
 import dev.allot.view.Member;
 import java.util.List;
 import java.util.function.Consumer;
@@ -111,6 +112,12 @@ public final class Self {
   /** Zero if this peer knows of no pool. */
   public long pool() {
     return view == null ? disk.pool() : view.pool();
+  }
+
+  public Ancestry ancestry() {
+    return view == null || view.epoch() < disk.ancestry().epoch()
+        ? disk.ancestry()
+        : view.ancestry();
   }
 
   public boolean admitted() {

@@ -5,6 +5,7 @@ import dev.allot.api.Lanes;
 import dev.allot.api.Reply;
 import dev.allot.env.Address;
 import dev.allot.env.Context;
+import dev.allot.env.DiskException;
 import dev.allot.env.PeerConfig;
 import dev.allot.env.PeerId;
 import dev.allot.membership.Petition.Amend;
@@ -24,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One incarnation's membership: it keeps time for the parts, and takes the peer's requests. */
 public final class ViewKeeper implements Membership {
+  private static final long READ_AGAIN_MS = 1000;
   private static final int CHORE_TICKS = 20;
 
   /** Only the proposer knows which suspects are excused, so the other voters seldom remind it. */
@@ -38,6 +40,9 @@ public final class ViewKeeper implements Membership {
   private long tickedAtMs;
   private long ticks;
   private boolean wasSlow;
+
+  /** Why its state cannot be read yet. Meanwhile it does not know who it is, and does nothing. */
+  private @Nullable String unreadable;
 
   public ViewKeeper(Context context, PeerConfig config, long memoryMb, Listener listener) {
     self =
@@ -54,7 +59,20 @@ public final class ViewKeeper implements Membership {
 
   @Override
   public void start(@Nullable Address member) {
-    self.disk().load();
+    try {
+      self.disk().load();
+      unreadable = null;
+    } catch (DiskException e) {
+      String reason =
+          "This peer waits until it can read its membership state (%s). Check its disk."
+              .formatted(e.getMessage());
+      if (!reason.equals(unreadable)) {
+        self.log(reason);
+      }
+      unreadable = reason;
+      self.afterMs(READ_AGAIN_MS, () -> start(member));
+      return;
+    }
     AgreedView stored = self.disk().view();
     if (stored != null) {
       self.hold(stored);
@@ -132,7 +150,9 @@ public final class ViewKeeper implements Membership {
 
   @Override
   public void receive(PeerId from, MembershipMessage message) {
-    inbox.receive(from, message);
+    if (unreadable == null) {
+      inbox.receive(from, message);
+    }
   }
 
   @Override
@@ -162,7 +182,16 @@ public final class ViewKeeper implements Membership {
 
   @Override
   public void found(Lanes lanes, String adminTokenHash, int shards, Reply<View> reply) {
-    parts.operator.found(lanes, adminTokenHash, shards, reply);
+    if (readable(reply)) {
+      parts.operator.found(lanes, adminTokenHash, shards, reply);
+    }
+  }
+
+  private boolean readable(Reply<?> orElse) {
+    if (unreadable != null) {
+      orElse.fail(new ApiError(ApiError.Code.UNAVAILABLE, unreadable));
+    }
+    return unreadable == null;
   }
 
   @Override
@@ -234,6 +263,9 @@ public final class ViewKeeper implements Membership {
 
   @Override
   public List<String> waitingFor() {
+    if (unreadable != null) {
+      return List.of(unreadable);
+    }
     List<String> reasons =
         new ArrayList<>(
             self.admitted() ? parts.standing.waitingFor() : List.of(parts.joiner.waitingFor()));
@@ -250,6 +282,8 @@ public final class ViewKeeper implements Membership {
 
   @Override
   public void forceRecovery(boolean confirmed, Reply<String> whatCouldBeLost) {
-    parts.operator.forceRecovery(confirmed, whatCouldBeLost);
+    if (readable(whatCouldBeLost)) {
+      parts.operator.forceRecovery(confirmed, whatCouldBeLost);
+    }
   }
 }

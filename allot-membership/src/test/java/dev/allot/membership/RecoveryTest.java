@@ -199,6 +199,23 @@ class RecoveryTest {
     pool.settlesWithinMs(5000);
   }
 
+  @Test
+  void aReadErrorThatPassesCostsNoDiskItsVote() {
+    MembershipPool pool = MembershipPool.running(14, 3);
+    List<Long> disks = pool.latest().members().stream().map(Member::disk).toList();
+    pool.machines().forEach(Machine::crash);
+    pool.machines().forEach(machine -> machine.disk().failFileReads(3));
+    pool.startAllStopped();
+    pool.world.runForMs(1000);
+
+    assertThat(pool.host(pool.machine(0)).keeper().waitingFor().getFirst())
+        .contains("input/output error");
+    pool.settlesWithinMs(10_000);
+    assertThat(pool.latest().members())
+        .map(Member::disk)
+        .containsExactlyInAnyOrderElementsOf(disks);
+  }
+
   @ParameterizedTest
   @CsvSource({"0, 1", "1, 2", "2, 3", "0, 3"})
   void aPoolOfFourGoesOnOnceItsTwoLostDisksAreReplaced(int one, int other) {

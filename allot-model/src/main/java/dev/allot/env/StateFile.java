@@ -10,7 +10,7 @@ public interface StateFile {
   /**
    * The last durable content, or null if there is none.
    *
-   * @throws DiskException if its checksum is wrong
+   * @throws DiskException if it is damaged, or cannot be read now
    */
   byte @Nullable [] read(String name);
 

@@ -36,6 +36,7 @@ public final class AgreedView implements View {
   private final ShardTable shards;
   private final Charter charter;
   private final List<Member> gone;
+  private final Ancestry ancestry;
   private final Supplier<Set<PeerId>> removedIds;
 
   /** Only a cache. It lets the thousands of peers of a simulation share one object for an epoch. */
@@ -55,11 +56,13 @@ public final class AgreedView implements View {
       ShardTable shards,
       Charter charter,
       List<Member> gone,
-      List<Member> stoppedVoters) {
-    /** Data format 2 lists no peers that are gone, and 3 no stopped voters. */
+      List<Member> stoppedVoters,
+      List<Ancestry.Restart> restarts) {
+    /** Data format 2 lists no peers that are gone, and 3 no stopped voters or restarts. */
     public Image {
       gone = requireNonNullElse(gone, List.of());
       stoppedVoters = requireNonNullElse(stoppedVoters, List.of());
+      restarts = requireNonNullElse(restarts, List.of());
     }
   }
 
@@ -84,6 +87,7 @@ public final class AgreedView implements View {
     shards = image.shards();
     charter = image.charter();
     gone = image.gone();
+    ancestry = new Ancestry(epoch, image.restarts());
     removedIds =
         Suppliers.memoize(
             () -> image.removals().stream().map(Removal::id).collect(Collectors.toSet()));
@@ -102,6 +106,7 @@ public final class AgreedView implements View {
             List.of(),
             new ShardTable(sets, decree.sidelined()),
             requireNonNull(decree.charter()),
+            List.of(),
             List.of(),
             List.of()));
   }
@@ -136,7 +141,8 @@ public final class AgreedView implements View {
             goneAfter(decree),
             voters.stream()
                 .filter(voter -> members.get(voter.id()) == null && nextVoters.contains(voter.id()))
-                .toList());
+                .toList(),
+            ancestry.next(decree).restarts());
     return new AgreedView(image, members);
   }
 
@@ -181,7 +187,17 @@ public final class AgreedView implements View {
   @JsonValue
   public Image image() {
     return new Image(
-        pool, id, epoch, roster.all(), voterIds(), removals, shards, charter, gone, stoppedVoters);
+        pool,
+        id,
+        epoch,
+        roster.all(),
+        voterIds(),
+        removals,
+        shards,
+        charter,
+        gone,
+        stoppedVoters,
+        ancestry.restarts());
   }
 
   @Override
@@ -192,6 +208,10 @@ public final class AgreedView implements View {
   /** Tells this view from every other, even from one of the same epoch in another pool. */
   public long id() {
     return id;
+  }
+
+  public Ancestry ancestry() {
+    return ancestry;
   }
 
   public Roster roster() {

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param revision counts the changes to anything but the mint
  * @param recentChanges the ids of the last few of them
  * @param retentionMs how long shards keep results and keys
- * @param cordons the peers that start nothing new, each as it was when it was cordoned. A cordon
+ * @param cordons the peers that start nothing new, each with its latest disk and address. A cordon
  *     outlasts the member, so a peer that restarts or comes back from repair is still under it.
  */
 public record Charter(
@@ -116,6 +116,9 @@ public record Charter(
               lanes, next, adminTokenHash, tokens, revision, recentChanges, retentionMs, cordons);
       case CharterAmendment.Revised change when change.fromRevision() == revision ->
           revise(change.id(), change.parts());
+      case CharterAmendment.CordonsMoved(List<Member> moved) ->
+          new Charter(
+              lanes, mint, adminTokenHash, tokens, revision, recentChanges, retentionMs, moved);
       case CharterAmendment.Leap(int steps) -> withLanes(lanes.leap(steps), steps);
       case CharterAmendment.Recovered(long epoch) -> withLanes(lanes.recoveredIn(epoch), 1);
       case CharterAmendment.MintRound old -> amend(StoredInputs.outcome(old, mint, slots), slots);

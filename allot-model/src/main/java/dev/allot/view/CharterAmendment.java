@@ -33,6 +33,9 @@ public sealed interface CharterAmendment extends Amendment {
     }
   }
 
+  /** The same cordons, with their peers' present disks and addresses. It is no new revision. */
+  record CordonsMoved(List<Member> cordons) implements CharterAmendment {}
+
   /** A forced recovery passes over the revisions and serials that lost views may have used. */
   record Leap(int steps) implements CharterAmendment {}
 

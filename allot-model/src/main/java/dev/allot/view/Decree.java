@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param charter the first charter, at founding only
  * @param wallMs by its proposer's clock, only for people to read; 0 at founding and in data format
  *     2
+ * @param afterRestart whether its proposer was no member; see {@link Ancestry}
  */
 public record Decree(
     long id,
@@ -29,7 +30,8 @@ public record Decree(
     List<CharterAmendment> amendments,
     @Nullable Charter charter,
     List<ShardTable.TightDisk> tightDisks,
-    long wallMs) {
+    long wallMs,
+    boolean afterRestart) {
 
   public Decree {
     tightDisks = requireNonNullElse(tightDisks, List.of());

@@ -47,7 +47,7 @@ final class PeerSnapshot {
     }
     latest = view;
     self = peer.id();
-    ready = peer.ready();
+    ready = peer.caughtUp();
     slow = peer.slow();
   }
 

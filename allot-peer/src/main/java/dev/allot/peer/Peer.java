@@ -76,6 +76,11 @@ public final class Peer implements Network.Listener {
     return present.duties() != null && present.membership.inTouch();
   }
 
+  /** Whether it is ready, and the shards have their copies, so that the next peer may go down. */
+  public boolean caughtUp() {
+    return ready() && present.replication.caughtUp();
+  }
+
   /** Whether clients would be served sooner by another peer. */
   public boolean slow() {
     return present.membership.slow();

@@ -38,6 +38,7 @@ public final class ReplicaManager implements Replication {
   private final StandingLinks links;
   private final List<ReplicaHost> holdings = new ArrayList<>();
   private @Nullable View view;
+  private boolean caughtUp;
   private boolean ticking;
   private long ticks;
 
@@ -71,6 +72,7 @@ public final class ReplicaManager implements Replication {
       context.store().onRoomChanged(this::roomChanged);
     }
     view = later;
+    caughtUp = caughtUp || !new ShardOverview(later).shortOfCopies();
     while (holdings.size() < later.shards().count()) {
       holdings.add(new ReplicaHost(site, holdings.size()));
     }
@@ -113,6 +115,11 @@ public final class ReplicaManager implements Replication {
   }
 
   @Override
+  public boolean caughtUp() {
+    return caughtUp;
+  }
+
+  @Override
   public void forceRecovery(int shard, boolean confirmed, Reply<String> whatCouldBeLost) {
     if (view == null) {
       whatCouldBeLost.fail(
@@ -136,6 +143,10 @@ public final class ReplicaManager implements Replication {
   @Override
   public List<String> waitingFor() {
     List<String> sentences = diskHealth.complaints();
+    if (view != null && !caughtUp) {
+      sentences.add(
+          "Some shards are still being copied to a third disk. Until they are, this peer is not ready; take no other down.");
+    }
     if (view != null) {
       sentences.addAll(new ShardOverview(view).waitingFor());
     }

@@ -15,6 +15,12 @@ public interface Replication {
   /** See {@link dev.allot.env.Network.Listener#refused}. */
   void refused(Address address);
 
+  /**
+   * Whether the shards have had their copies at some time since this incarnation joined. It never
+   * turns false, or each failure would make every peer unready.
+   */
+  boolean caughtUp();
+
   /** The operator's word on a shard that waits for disks: go on with what can be reached. */
   void forceRecovery(int shard, boolean confirmed, Reply<String> whatCouldBeLost);
 

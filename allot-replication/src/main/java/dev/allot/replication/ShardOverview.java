@@ -32,6 +32,19 @@ public record ShardOverview(View view) {
     return sets().allMatch(set -> set.whole() && (set.term() > epoch || !set.lists(peer)));
   }
 
+  /**
+   * Whether some shard is being copied, and has its history on fewer than three disks meanwhile.
+   */
+  boolean shortOfCopies() {
+    return sets()
+        .filter(set -> !set.whole() && cause(set) == null && !tooFew(set))
+        .anyMatch(set -> wholeCopies(set) < ReplicaSet.COPIES);
+  }
+
+  private long wholeCopies(ReplicaSet set) {
+    return set.seats().stream().filter(seat -> seat.whole() && view.trusts(seat.id())).count();
+  }
+
   public boolean anyForced() {
     return sets().anyMatch(ReplicaSet::forced);
   }

@@ -43,6 +43,7 @@ public final class Disk {
   boolean full;
   long syncs;
   long hungUntilMicros;
+  int failingFileReads;
   int mostFileBytes = Integer.MAX_VALUE;
   private long extraSyncMicros;
   private long syncDelayMicros;
@@ -91,6 +92,11 @@ public final class Disk {
   /** Makes each sync take up to this much longer; zero ends it. */
   public void setSlowMs(long extraMs) {
     extraSyncMicros = extraMs * 1000;
+  }
+
+  /** The next so many reads of a state file fail, and harm nothing. */
+  public void failFileReads(int count) {
+    failingFileReads = count;
   }
 
   /** No sync that begins before then ends before then. */

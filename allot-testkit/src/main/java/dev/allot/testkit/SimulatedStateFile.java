@@ -19,6 +19,10 @@ final class SimulatedStateFile implements StateFile {
 
   @Override
   public byte @Nullable [] read(String name) {
+    if (disk.failingFileReads > 0) {
+      disk.failingFileReads--;
+      throw new DiskException(name + ": input/output error", false, null);
+    }
     if (disk.damagedFiles.contains(name)) {
       throw new DiskException(name + ": checksum mismatch", true, null);
     }

@@ -283,6 +283,9 @@ public final class Proposer implements PaxosRound.Question {
 
   private @Nullable Decree draft(List<Application> fromVoters) {
     ViewDraft draft = new ViewDraft(self.view(), self.wallMs());
+    if (!self.admitted()) {
+      draft.noteRestart();
+    }
     suspicionPolicy.suspect(draft);
     weighed = requests.values();
     for (Petition request : weighed) {

@@ -92,14 +92,26 @@ final class QuorumRead {
       clear.add(voter);
     }
     if (clear.size() >= Quorums.majority(self.view().voters().size())) {
-      for (Inquiry inquiry : served) {
-        inquiries.remove(inquiry);
-        self.send(
-            inquiry.replyTo(),
-            inquiry.asker(),
-            new Latest(inquiry.nonce(), self.epoch(), self.address()));
-      }
+      served.forEach(this::answer);
       begin();
+    }
+  }
+
+  private void answer(Inquiry inquiry) {
+    inquiries.remove(inquiry);
+    self.send(
+        inquiry.replyTo(),
+        inquiry.asker(),
+        new Latest(inquiry.nonce(), self.epoch(), self.address(), null));
+    List<Member> ways =
+        self.view().voters().stream()
+            .filter(voter -> inquiry.overdue() && self.view().trusts(voter.id()))
+            .filter(voter -> !voter.id().equals(self.id()) && !voter.id().equals(inquiry.asker()))
+            .toList();
+    if (!ways.isEmpty()) {
+      self.send(
+          self.anyOf(ways).address(),
+          new Latest(inquiry.nonce(), self.epoch(), self.address(), inquiry));
     }
   }
 }

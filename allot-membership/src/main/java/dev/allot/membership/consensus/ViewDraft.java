@@ -44,6 +44,7 @@ public final class ViewDraft {
   private final List<Amendment> amendments = new ArrayList<>();
   private int size;
   private int trusted;
+  private boolean afterRestart;
 
   public ViewDraft(AgreedView base, long wallMs) {
     this.base = base;
@@ -69,7 +70,8 @@ public final class ViewDraft {
         List.of(),
         Charter.founding(lanes, adminTokenHash, shards, roster.slots()),
         table.tightDisks(),
-        0);
+        0,
+        false);
   }
 
   /** The member as the next view will have it. */
@@ -161,6 +163,10 @@ public final class ViewDraft {
     trusted++;
   }
 
+  void noteRestart() {
+    afterRestart = true;
+  }
+
   void amend(Amendment amendment) {
     amendments.add(amendment);
   }
@@ -198,6 +204,11 @@ public final class ViewDraft {
     }
     Roster roster = base.roster().with(changed.values(), removed);
     List<PeerId> voters = sameMembers() ? base.voterIds() : drawVoters(roster, sitting);
+    List<Member> cordons = presentCordons(charter, roster);
+    if (!cordons.equals(charter.cordons())) {
+      ofCharter.add(new CharterAmendment.CordonsMoved(cordons));
+      charter = charter.amend(ofCharter.getLast(), base.slots());
+    }
     followCordons(charter, LeaveRules.halting(roster.all(), voters.size()));
     ShardTable before = base.shards();
     ShardTable table = ShardPlanner.next(before, roster.all(), ofShards, epoch);
@@ -220,7 +231,8 @@ public final class ViewDraft {
             List.copyOf(ofCharter),
             null,
             table.tightDisks(),
-            wallMs);
+            wallMs,
+            afterRestart);
     // Once it was chosen, a decree that makes no view would stop every peer at every start.
     base.next(decree);
     return decree;
@@ -246,6 +258,22 @@ public final class ViewDraft {
             .toList();
     int kept = Quorums.stoppedSeats(members.size(), stopped.size());
     return Stream.concat(members.stream(), stopped.stream().limit(kept)).toList();
+  }
+
+  /** A cordon follows its peer to a new address or disk, or a change of both would shed it. */
+  private static List<Member> presentCordons(Charter charter, Roster roster) {
+    return charter.cordons().stream()
+        .map(
+            cordon ->
+                roster.incumbents(cordon).reversed().stream()
+                    .filter(
+                        now ->
+                            now.disk() == cordon.disk()
+                                || (now.newDisk() && now.samePeerAs(cordon)))
+                    .findFirst()
+                    .filter(now -> now.disk() != cordon.disk() || !now.name().equals(cordon.name()))
+                    .orElse(cordon))
+        .toList();
   }
 
   /** A pool that is about to halt starts no tasks, as it could not record their results. */

@@ -1,6 +1,7 @@
 package dev.allot.membership.consensus;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import dev.allot.codec.Codec;
 import dev.allot.env.Address;
@@ -9,6 +10,7 @@ import dev.allot.env.DiskException;
 import dev.allot.env.StateFile;
 import dev.allot.membership.MembershipFact;
 import dev.allot.view.AgreedView;
+import dev.allot.view.Ancestry;
 import dev.allot.view.Decree;
 import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
@@ -43,7 +45,8 @@ public final class VoterDisk {
       long epoch,
       long viewId,
       List<Decree> tail,
-      Vote vote) {}
+      Vote vote,
+      @Nullable Ancestry ancestry) {}
 
   private record Waiter(long changes, Runnable action) {}
 
@@ -55,6 +58,7 @@ public final class VoterDisk {
   private List<Address> contacts = List.of();
   private @Nullable AgreedView view;
   private Vote vote = Vote.NONE;
+  private Ancestry ancestry = Ancestry.NONE;
   private boolean viewFileBehind;
   private long changes;
   private long durableChanges;
@@ -66,7 +70,11 @@ public final class VoterDisk {
     this.context = context;
   }
 
-  /** Reads the files. A disk that cannot account for its votes must not pass for the same disk. */
+  /**
+   * Reads the files. A disk that cannot account for its votes must not pass for the same disk.
+   *
+   * @throws DiskException if they cannot be read now, but may be sound
+   */
   public void load() {
     try {
       byte[] bytes = context.stateFile().read(STATE_FILE);
@@ -75,6 +83,9 @@ public final class VoterDisk {
         return;
       }
     } catch (DiskException | UncheckedIOException e) {
+      if (e instanceof DiskException failure && !failure.damaged()) {
+        throw failure;
+      }
       context
           .trace()
           .log("membership state is unreadable, so this disk counts as empty: " + e.getMessage());
@@ -91,6 +102,7 @@ public final class VoterDisk {
     id = stored.disk();
     pool = stored.pool();
     contacts = stored.contacts();
+    ancestry = requireNonNullElse(stored.ancestry(), Ancestry.NONE);
     vote = view == null || view.id() == stored.viewId() ? stored.vote() : Vote.NONE;
   }
 
@@ -149,6 +161,16 @@ public final class VoterDisk {
   public void setPool(long newPool, List<Address> newContacts) {
     pool = newPool;
     contacts = newContacts;
+    changed();
+  }
+
+  /** Of a view that admitted this disk. Its store is of that history, whether or not it votes. */
+  public Ancestry ancestry() {
+    return ancestry;
+  }
+
+  public void setAncestry(Ancestry later) {
+    ancestry = later;
     changed();
   }
 
@@ -213,7 +235,7 @@ public final class VoterDisk {
     }
     long epoch = view == null ? 0 : view.epoch();
     long viewId = view == null ? 0 : view.id();
-    Stored stored = new Stored(id, pool, contacts, epoch, viewId, tail, vote);
+    Stored stored = new Stored(id, pool, contacts, epoch, viewId, tail, vote, ancestry);
     Write state = new Write(STATE_FILE, stored, () -> written(covered, epoch));
     if (viewFileBehind) {
       viewFileBehind = false;

@@ -67,6 +67,13 @@ public final class JoinSponsor {
       reply(peer, new Referral(null, MAX_WAIT_MS, List.of(), reason));
       return;
     }
+    if (knock.ancestry().partsFrom(self.ancestry())) {
+      String reason =
+          "A backup was restored on either its data folder or that of %s, and not on the other. Empty each folder that was left out of the restore."
+              .formatted(self.address());
+      reply(peer, new Referral(null, MAX_WAIT_MS, List.of(), reason));
+      return;
+    }
     boolean behind = knock.epoch() != 0 && knock.epoch() < self.epoch();
     if (self.hasView() && (self.view().member(peer.id()) != null || (behind && !self.admitted()))) {
       reply(peer, new NewerView(self.epoch(), self.address()));

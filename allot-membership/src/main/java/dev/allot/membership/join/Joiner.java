@@ -128,7 +128,9 @@ public final class Joiner {
     answered = contact == null;
     if (contact != null) {
       Application application = invitation != null && vouchedFor(invitation) ? application() : null;
-      self.send(contact, new Knock(self.description(), self.pool(), self.epoch(), application));
+      self.send(
+          contact,
+          new Knock(self.description(), self.pool(), self.ancestry(), self.epoch(), application));
     }
     nextKnock.setInMs(jittered(Math.min(KNOCK_EVERY_MS * (1 + failures), MAX_WAIT_MS)));
   }

@@ -86,7 +86,8 @@ public final class ViewFeed {
   }
 
   public void receive(WholeView whole) {
-    if (whole.view().epoch() > self.epoch()) {
+    if (whole.view().epoch() > self.epoch()
+        && !whole.view().ancestry().partsFrom(self.ancestry())) {
       adopt(whole.view(), List.of(), List.of());
     }
   }
@@ -139,11 +140,19 @@ public final class ViewFeed {
   public void fetchFrom(Address holder) {
     self.send(
         holder,
-        new FetchView(self.pool(), self.epoch(), self.viewId(), self.admitted(), self.address()));
+        new FetchView(
+            self.pool(),
+            self.ancestry(),
+            self.epoch(),
+            self.viewId(),
+            self.admitted(),
+            self.address()));
   }
 
   public void receive(PeerId from, FetchView fetch) {
-    if (fetch.epoch() >= self.epoch() || (fetch.pool() != 0 && fetch.pool() != self.pool())) {
+    if (fetch.epoch() >= self.epoch()
+        || (fetch.pool() != 0 && fetch.pool() != self.pool())
+        || fetch.ancestry().partsFrom(self.ancestry())) {
       return;
     }
     if (fetch.admitted() && self.view().member(from) == null) {

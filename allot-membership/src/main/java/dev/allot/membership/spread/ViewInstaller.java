@@ -49,6 +49,9 @@ public final class ViewInstaller {
     }
     parts.acceptor.viewChanged();
     if (self.admitted()) {
+      if (!wasAdmitted || !next.ancestry().restarts().equals(self.disk().ancestry().restarts())) {
+        self.disk().setAncestry(next.ancestry());
+      }
       if (!wasAdmitted) {
         parts.heartbeats.admitted();
         self.log("admitted as " + self.id() + " by epoch " + next.epoch());

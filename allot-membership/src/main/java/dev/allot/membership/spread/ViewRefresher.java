@@ -13,6 +13,7 @@ import java.util.TreeMap;
 /** The callers that wait for a view as new as any decided before they asked. */
 public final class ViewRefresher {
   private static final long TIMEOUT_MS = 3000;
+  private static final long OVERDUE_MS = 500;
   private static final long UNKNOWN = Long.MAX_VALUE;
 
   private record Call(Reply<View> reply, long deadlineMs, long epoch) {}
@@ -34,10 +35,20 @@ public final class ViewRefresher {
 
   /** An answer to the latest call serves all earlier ones. */
   private void inquire() {
-    forwarder.submit(new Inquiry(self.id(), self.address(), calls.lastKey()));
+    long waitedMs = self.nowMs() + TIMEOUT_MS - calls.firstEntry().getValue().deadlineMs();
+    forwarder.submit(
+        new Inquiry(self.id(), self.address(), calls.lastKey(), waitedMs >= OVERDUE_MS));
   }
 
   public void receive(Latest latest) {
+    Inquiry other = latest.passOnTo();
+    if (other != null) {
+      self.send(
+          other.replyTo(),
+          other.asker(),
+          new Latest(latest.nonce(), latest.epoch(), self.address(), null));
+      return;
+    }
     calls
         .headMap(latest.nonce(), true)
         .replaceAll(

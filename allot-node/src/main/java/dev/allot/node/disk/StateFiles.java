@@ -49,7 +49,8 @@ public final class StateFiles implements StateFile, AutoCloseable {
     } catch (NoSuchFileException e) {
       return null;
     } catch (IOException e) {
-      throw new DiskException("cannot read " + file + ": " + Failures.reason(e), false, e);
+      String error = "cannot read " + file + ": " + Failures.reason(e);
+      throw new DiskException(error, BadSectors.explain(error, folder), e);
     }
     ByteBuffer header = ByteBuffer.wrap(bytes);
     int length = bytes.length < HEADER_BYTES ? -1 : header.getInt(Integer.BYTES);

@@ -16,7 +16,6 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Two peers that keep no shard together lose their link, and everyone else reaches both. */
 class BrokenLinkStoriesTest {
@@ -60,7 +59,6 @@ class BrokenLinkStoriesTest {
   }
 
   @Test
-  @ExpectedToFail("core-6: a peer whose link to the proposer is broken gets no fresh view")
   void aTaskStartsAfterItsJobThoughOneOfTheOwnersIsTheProposer() {
     Stage stage = cappedLaneWhoseOwnersAreCutApart();
 

@@ -72,6 +72,26 @@ class PeerStoriesTest {
   }
 
   @Test
+  void aCordonFollowsItsPeerToANewDiskAndThenToANewAddress() {
+    cordon(last, true);
+    last.machine().crash();
+    last.machine().disk().wipe();
+    restartAfterMs(List.of(last), 0);
+    SimulatedHost spare = stage.pool.add(peers(1, 2));
+    last.machine().crash();
+    stage.world.swapAddresses(last.machine(), spare.machine());
+
+    restartAfterMs(List.of(last), 0);
+
+    Peers listed = stage.call(PoolApi::peers);
+    assertThat(listed.peers())
+        .filteredOn(Peers.Peer::cordoned)
+        .map(Peers.Peer::address)
+        .containsExactly(addressOf(last));
+    assertThat(listed.gone()).isEmpty();
+  }
+
+  @Test
   void aDeadPeerStaysListedWithItsTimeUntilItIsBackAndCanBeCordonedMeanwhile() {
     last.machine().powerOff();
     stage.world.runForMs(60_000);

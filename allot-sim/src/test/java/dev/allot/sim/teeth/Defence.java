@@ -15,7 +15,10 @@ enum Defence {
   RECLAIM(
       Ordeal.STRANDED_BUDGET,
       Ordeal.STRANDED,
-      new Patch("shard/claim/Claims", "orphans.forEach(this::reclaim);", "")),
+      new Patch(
+          "shard/claim/Claims",
+          "orphans.forEach(orphan -> whileOpen(Step.RECLAIM, orphan, this::reclaim));",
+          "")),
   /** The shard still reclaims, but charges for the run when the removed worker reports it. */
   FENCE(
       Ordeal.STRANDED_BUDGET,
@@ -35,7 +38,9 @@ enum Defence {
               boolean current =
               """))),
   WAIT_FOR_TASKS(
-      Ordeal.CHURN, Ordeal.REPEATS, new Patch("peer/Peer", "duties.worker.idle()", "true")),
+      Ordeal.CHURN,
+      Ordeal.REPEATS,
+      new Patch("peer/Peer", "if (duties.worker.idle())", "if (true)")),
   /** A new copy counts as whole at once, so the old one is dropped before its rows are across. */
   COPY_BEFORE_DROPPING(
       Ordeal.CHURN,

@@ -1,0 +1,62 @@
+package dev.allot.view;
+
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * Tells whether two views of a pool belong to one history. A restored backup starts a second one,
+ * with the same epochs. Its first new view must come from restarted disks, so those views are
+ * noted.
+ *
+ * @param epoch of the view that this describes
+ * @param restarts the latest of them up to that view, oldest first
+ */
+public record Ancestry(long epoch, List<Restart> restarts) {
+  public static final Ancestry NONE = new Ancestry(0, List.of());
+  private static final int REMEMBERED = 32;
+
+  /**
+   * A view that a peer proposed from its disk, without being a member.
+   *
+   * @param after the last epoch that it is sure to follow; a forced recovery passes over others
+   */
+  public record Restart(long after, long epoch, long viewId) {
+    /** It then only passes over its epochs, and names no view. */
+    private Restart inDoubt() {
+      return new Restart(after, epoch + 1, 0);
+    }
+  }
+
+  Ancestry next(Decree decree) {
+    boolean forced = decree.epoch() > epoch + 1;
+    if (!forced && !decree.afterRestart()) {
+      return new Ancestry(decree.epoch(), restarts);
+    }
+    // A forced recovery may go on from a decree that was accepted and never chosen.
+    Restart restart = new Restart(forced ? epoch - 1 : epoch, decree.epoch(), decree.id());
+    List<Restart> all =
+        Stream.concat(
+                restarts.stream().map(old -> old.epoch > restart.after ? old.inDoubt() : old),
+                Stream.of(restart))
+            .toList();
+    return new Ancestry(
+        decree.epoch(), List.copyOf(all.subList(Math.max(0, all.size() - REMEMBERED), all.size())));
+  }
+
+  /** Whether neither view can have led to the other. */
+  public boolean partsFrom(Ancestry other) {
+    return restarts.stream().anyMatch(other::lacks)
+        || other.restarts.stream().anyMatch(this::lacks);
+  }
+
+  private boolean lacks(Restart restart) {
+    boolean forgotten = restarts.size() == REMEMBERED && restart.epoch < restarts.getFirst().epoch;
+    boolean passedOver =
+        restarts.stream().anyMatch(own -> own.after < restart.epoch && restart.epoch < own.epoch);
+    return restart.viewId != 0
+        && restart.epoch <= epoch
+        && !restarts.contains(restart)
+        && !forgotten
+        && !passedOver;
+  }
+}

@@ -1,0 +1,74 @@
+package dev.allot.sim.stories;
+
+import static dev.allot.sim.stories.Stage.lane;
+import static dev.allot.sim.stories.Stage.peers;
+import static dev.allot.sim.stories.Stage.sleep;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.allot.api.Task;
+import dev.allot.sim.pool.SimulatedHost;
+import dev.allot.testkit.Disk;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** An operator puts back the copies of data folders, or replaces them with empty ones. */
+class ReplacedDiskStoriesTest {
+  @ParameterizedTest
+  @CsvSource({"3, 30", "3, 0", "64, 30"})
+  void aPeerThatARestoreLeftOutIsTurnedAwayUntilItIsEmptied(int size, int changesUndone) {
+    Stage stage = new Stage(2, Map.of("a", lane(1)), peers(size, 1));
+    List<SimulatedHost> restored = List.copyOf(stage.pool.hosts());
+    restored.forEach(host -> host.machine().crash());
+    List<Disk.Snapshot> backup =
+        restored.stream().map(host -> host.machine().disk().snapshot()).toList();
+    start(stage, restored);
+    SimulatedHost late = stage.pool.add(peers(1, 1));
+    start(stage, List.of(late));
+    IntStream.range(0, changesUndone)
+        .forEach(change -> stage.forceLanes(Map.of("a", lane(2 + change))));
+    stage.pool.hosts().forEach(host -> host.machine().crash());
+    IntStream.range(0, size).forEach(i -> restored.get(i).machine().disk().restore(backup.get(i)));
+    start(stage, restored);
+    stage.forceLanes(Map.of("b", lane(1)));
+    List<String> ids = stage.submit(20, sleep("b", 1));
+
+    start(stage, List.of(late));
+
+    assertThat(ids).map(id -> stage.task(id).state()).containsOnly(Task.State.SUCCEEDED);
+    assertThat(stage.waitingFor(late)).contains("left out of the restore");
+    restored.forEach(host -> host.machine().crash());
+    start(stage, restored);
+    assertThat(ids).map(id -> stage.task(id).state()).containsOnly(Task.State.SUCCEEDED);
+    late.machine().crash();
+    late.machine().disk().wipe();
+    start(stage, List.of(late));
+    assertThat(late.ready()).isTrue();
+  }
+
+  @Test
+  void disksCanBeEmptiedInTurnAsSoonAsEachPeerHasCaughtUp() {
+    Stage stage = new Stage(2, Map.of("a", lane(1)), peers(3, 50));
+    List<String> ids = stage.submit(5_000, sleep("a", 1));
+    stage.world.runForMs(5_000);
+
+    for (SimulatedHost host : stage.pool.hosts()) {
+      host.machine().crash();
+      host.machine().disk().wipe();
+      stage.pool.start(host);
+      assertThat(stage.world.runUntil(requireNonNull(host.peer())::caughtUp, 30_000)).isTrue();
+    }
+    stage.world.runForMs(5_000);
+
+    assertThat(stage.states(ids.subList(0, 100))).containsOnly(Task.State.SUCCEEDED);
+  }
+
+  private static void start(Stage stage, List<SimulatedHost> hosts) {
+    hosts.forEach(stage.pool::start);
+    stage.world.runForMs(20_000);
+  }
+}

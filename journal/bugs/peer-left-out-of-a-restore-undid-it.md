@@ -1,0 +1,18 @@
+# A peer that was down during a restore came back and undid all that followed
+
+Id: ops-4. A model tester of the operator's tools found it.
+
+**How it showed.** Three peers were restored, and took 40 tasks. A fourth, which had died before the restore, booted again. The pool adopted its view, the 40 tasks answered 404, and a revoked token worked.
+
+**Cause.** A restore starts a second history under the same pool id, and only epochs were compared.
+
+**Fix.** A restored pool's first view must be proposed from a disk, by a peer that is no member. `Ancestry` lists the last 32 such views, and two histories part if one lacks such a view
+at an epoch that it has passed. Peers then exchange no views, and a knock is refused with the remedy. Folders without a vote keep the list too, as their stores are of that history as well.
+
+I first meant to let a member that hears its majority ignore later views of strangers. That holds only until the next power cut, and lets the stranger's store in once the epochs have passed it.
+
+**What stays.** A folder that is left out and starts together with the restored ones still wins. Until they have made a view, they look like old disks that must catch up.
+
+**Cost.** A decree, a view and the membership file each store one more field, and a peer writes that file once when it is admitted.
+
+**Test.** `ReplacedDiskStoriesTest.aPeerThatARestoreLeftOutIsTurnedAwayUntilItIsEmptied`.
