@@ -34,11 +34,7 @@ enum PlantedBug {
       "view.member(claim.worker()) == null",
       "(view.member(claim.worker()) == null || view.member(claim.worker()).state() == dev.allot.view.Member.State.SUSPECT)",
       Promise.ONE_RESULT),
-  NEVER_RECLAIM(
-      "shard/claim/Claims",
-      "orphans.forEach(orphan -> whileOpen(Step.RECLAIM, orphan, this::reclaim));",
-      "",
-      Promise.RECOVERY),
+  NEVER_RECLAIM("shard/claim/Claims", "orphans.forEach(this::reclaim);", "", Promise.RECOVERY),
   START_A_REPEATED_ASSIGNMENT(
       "worker/ShardLink", "claim > highestClaim", "true", Promise.ONE_RESULT),
   FORGET_A_TASK_ENDED_BY_A_SHUTDOWN(

@@ -15,10 +15,7 @@ enum Defence {
   RECLAIM(
       Ordeal.STRANDED_BUDGET,
       Ordeal.STRANDED,
-      new Patch(
-          "shard/claim/Claims",
-          "orphans.forEach(orphan -> whileOpen(Step.RECLAIM, orphan, this::reclaim));",
-          "")),
+      new Patch("shard/claim/Claims", "orphans.forEach(this::reclaim);", "")),
   /** The shard still reclaims, but charges for the run when the removed worker reports it. */
   FENCE(
       Ordeal.STRANDED_BUDGET,
