@@ -5,6 +5,9 @@ import static dev.allot.sim.check.Promise.DURABILITY;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
+import com.google.common.collect.TreeRangeSet;
 import dev.allot.api.Task;
 import dev.allot.ledger.Account;
 import dev.allot.ledger.Counter;
@@ -14,7 +17,6 @@ import dev.allot.shard.claim.Claim;
 import dev.allot.shard.store.QueueRow;
 import dev.allot.task.TaskId;
 import dev.allot.task.TaskRef;
-import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -29,7 +31,7 @@ final class ShardModel {
   private final Map<Flow, Long> totals = new HashMap<>();
   private final Map<TaskRef, Long> chargedByOpenTask = new HashMap<>();
   private final Map<Long, Long> tailByQueue = new HashMap<>();
-  private final BitSet shelvedSinceOpening = new BitSet();
+  private final RangeSet<Long> shelvedSinceOpening = TreeRangeSet.create();
   private final Map<Account, Long> balances = new HashMap<>();
 
   /** The state that each term began with. */
@@ -64,7 +66,7 @@ final class ShardModel {
    * shows that if they also shelved its queue.
    */
   boolean mayBeInheritedUnseen(TaskRef task) {
-    return shelvedSinceOpening.get(Math.toIntExact(task.queue()));
+    return shelvedSinceOpening.contains(task.queue());
   }
 
   /** A new owner may know more than was acknowledged, but never less. */
@@ -86,7 +88,7 @@ final class ShardModel {
       requireKept(term, queue.key(), tailByQueue.getOrDefault(queue.id(), 0L), queue.tail());
     }
     chargedByOpenTask.clear();
-    shelvedSinceOpening.set(0, Math.toIntExact(state.nextQueue()));
+    shelvedSinceOpening.add(Range.closedOpen(0L, state.nextQueue()));
     apply(state);
   }
 
@@ -155,7 +157,7 @@ final class ShardModel {
     nextBlock = changes.nextBlock();
     for (QueueRow queue : changes.queues()) {
       tailByQueue.put(queue.id(), queue.tail());
-      shelvedSinceOpening.clear(Math.toIntExact(queue.id()));
+      shelvedSinceOpening.remove(Range.singleton(queue.id()));
     }
     slotTimeIn(changes).forEach(this::raise);
     balances.forEach(
