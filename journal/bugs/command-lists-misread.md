@@ -12,7 +12,8 @@ if a closing bracket after it still parses. A command is only assignments if an 
 needed one pass, but it rewrites the commands, so jobs of 0.5.0 could not have been resumed. Wrapping a line in a function is unsafe, as a `}` in it
 would run the rest on the sender's machine.
 
-It costs a fork for each line that differs from the earlier ones in more than its numbers. Work that a line puts in the background before its last
+It costs a fork for each line that differs from the earlier ones in more than its names and numbers. With only numbers ignored, 10,000
+lines took 31 to 49 s on a machine with a load of 90. Work that a line puts in the background before its last
 command is still ended with the task.
 
 **Test.** `JobSourcesTest.aCommandIsOneTaskWhateverItsCommentsAndQuotes` and the three tests around it.

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  * @param unreachableShards shards that were not heard out for this page, if any; their results come
  *     later
  * @param more true if the page is empty only because passing over other lanes' and jobs' results
- *     took too long; read on
+ *     took too long; read on. False if it has tasks, and they reach the end of every shard.
  */
 public record ResultPage(
     List<Task> tasks,
@@ -22,6 +22,11 @@ public record ResultPage(
 
   public ResultPage(List<Task> tasks, String next) {
     this(tasks, next, null);
+  }
+
+  /** Whether a listing may stop after this page's tasks. A busy lane never gives an empty page. */
+  public boolean reachesEnd() {
+    return endsListing() || Boolean.FALSE.equals(more);
   }
 
   /** Whether the shards in reach have nothing further for now. */

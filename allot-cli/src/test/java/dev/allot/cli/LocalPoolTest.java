@@ -3,9 +3,15 @@ package dev.allot.cli;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.allot.api.Task;
+import dev.allot.cli.command.Stdio;
 import dev.allot.cli.local.LocalPeer;
 import dev.allot.cli.local.LocalPool;
+import dev.allot.client.AllotClient;
+import dev.allot.client.ClientConfig;
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -90,5 +96,52 @@ class LocalPoolTest {
     assertThat(new String(process.getInputStream().readAllBytes(), UTF_8))
         .isEqualTo("mine mine mine mine mine mine\n");
     assertThat(process.waitFor()).isZero();
+  }
+
+  @Test
+  void theMakeRecipeKeepsAMakefilesStrictShell(@TempDir Path dir)
+      throws IOException, InterruptedException {
+    String recipe =
+        Files.readAllLines(Path.of("../examples/README.md")).stream()
+            .filter(line -> line.startsWith("make -j"))
+            .findFirst()
+            .orElseThrow();
+    Path allot = dir.resolve("allot");
+    String java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
+    Files.writeString(
+        allot, "#!/bin/sh\nexec %s %s \"$@\"\n".formatted(java, Main.class.getName()));
+    assertThat(allot.toFile().setExecutable(true)).isTrue();
+    Files.writeString(
+        dir.resolve("Makefile"),
+        "SHELL := bash\n.SHELLFLAGS := -o pipefail -c\nout:\n\t@echo $$MAKEFLAGS; false | cat\n");
+    var make = new ProcessBuilder("sh", "-c", recipe + " MODE=x").directory(dir.toFile());
+    make.environment().clear();
+    make.environment().putAll(shell.variables());
+    make.environment().put("PATH", dir + ":/usr/bin:/bin");
+    make.environment().put("CLASSPATH", System.getProperty("java.class.path"));
+
+    Process process = make.start();
+
+    assertThat(process.inputReader().readLine()).isEqualTo("-- MODE=x");
+    assertThat(process.waitFor()).isEqualTo(2);
+  }
+
+  @Test
+  void aTaskIsNotHeldForAReaderThatHasGivenUp() {
+    String script = "echo begun; head -c 20000000 /dev/zero";
+    var closed =
+        new OutputStream() {
+          @Override
+          public void write(int b) throws IOException {
+            throw new IOException("the reader has gone");
+          }
+        };
+    new Main(
+            shell.variables(),
+            new Stdio(InputStream.nullInputStream(), closed, OutputStream.nullOutputStream()))
+        .run("submit", "--lane", "batch", "--key", "left:1", "--wait", "--", "sh", "-c", script);
+
+    Task task = new AllotClient(new ClientConfig(pool.urls(), pool.token())).await("left:1");
+    assertThat(task.result().chargedMs()).isLessThan(45_000);
   }
 }

@@ -13,7 +13,8 @@ import java.util.stream.Collectors;
 public final class MakeFlags {
   private static final String VARIABLE = "MAKEFLAGS";
   private static final Splitter WORDS = Splitter.on(Pattern.compile("(?<!\\\\) "));
-  private static final Pattern ALLOT_AS_SHELL = Pattern.compile("\\.SHELLFLAGS:?=.*submit.*");
+  private static final Pattern ALLOT_AS_SHELL =
+      Pattern.compile("(?:SHELL|\\.SHELLFLAGS):?=.*submit.*");
 
   /** The inner make runs within one task, which has neither a token nor the outer one's slots. */
   private static final Pattern OUTER_ONLY =

@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.io.Writer;
 import java.util.Scanner;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Asks bash whether it can parse a text. Nothing of the text is run. */
@@ -21,6 +22,12 @@ final class BashParser implements AutoCloseable {
         printf '.\\0'
       done
       """;
+
+  /** A word that bash's grammar does not know. */
+  private static final Pattern NAME =
+      Pattern.compile(
+          "\\b(?!(?:if|then|else|elif|fi|case|esac|for|select|while|until|do|done|in|function|time|coproc"
+              + "|declare|export|local|readonly|typeset|alias|let|eval)\\b)(\\d*)[A-Za-z_]\\w*");
 
   private static final int CHARS_REMEMBERED = 16 << 20;
 
@@ -48,8 +55,11 @@ final class BashParser implements AutoCloseable {
 
   /** The first line of what bash has against it, or empty. */
   String complaintAbout(String text) {
-    // The lines of a long list mostly differ in numbers, which matter only to a here-document.
-    return complaints.getUnchecked(text.contains("<<") ? text : text.replaceAll("\\d+", "0"));
+    // The lines of a long list mostly differ in names and numbers, which matter to the grammar only
+    // in a here-document or a test.
+    boolean wordsMatter = text.contains("<<") || text.contains("[[");
+    return complaints.getUnchecked(
+        wordsMatter ? text : NAME.matcher(text).replaceAll("$1x").replaceAll("\\d+", "0"));
   }
 
   private String ask(String text) {

@@ -230,12 +230,14 @@ public final class FeedReader {
         heard.andNot(behind);
       }
       List<Integer> unheard = unheard();
+      Boolean more =
+          (results.any() && behind.isEmpty() && unheard.isEmpty()) ? Boolean.FALSE : null;
       reply.ok(
           new ResultPage(
               results.handOver(),
               FeedCursor.of(blocks),
               unheard.isEmpty() ? null : unheard,
-              cutShort ? true : null));
+              cutShort ? Boolean.TRUE : more));
     }
 
     /** One question to every owner. It ends when all have answered, or when the rest are late. */

@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class JobStoriesTest {
   private final Stage stage = new Stage(1, Map.of("a", lane(1)), peers(3, 64));
@@ -58,7 +59,7 @@ class JobStoriesTest {
     return ids;
   }
 
-  private ResultPage page(String job, @Nullable String after) {
+  private ResultPage page(@Nullable String job, @Nullable String after) {
     return stage.call((api, reply) -> api.results(null, job, after, 0, reply));
   }
 
@@ -104,5 +105,31 @@ class JobStoriesTest {
     String id = stage.submit(1, endless).getFirst();
     stage.<Task>call((api, reply) -> api.cancel(id, reply));
     return id;
+  }
+
+  @Test
+  void aListingOfABusyLaneReachesItsEnd() {
+    stage.submit(3_000, Stage.sleep("a", 0));
+    stage.world.runForMs(2_000);
+    int listed = 0;
+    ResultPage page = null;
+    for (int pages = 0; pages < 50 && (page == null || !page.reachesEnd()); pages++) {
+      stage.submit(5, Stage.sleep("a", 0));
+      stage.world.runForMs(100);
+      page = page(null, page == null ? null : page.next());
+      listed += page.tasks().size();
+    }
+
+    assertThat(page.reachesEnd()).isTrue();
+    assertThat(listed).isGreaterThan(3_000);
+  }
+
+  @Test
+  @ExpectedToFail("leads-11: a list of jobs is refused once a shard holds over 10,000")
+  void anUnfinishedJobIsListedAmongVeryManyFinishedOnes() {
+    runJobs(0, 10_250);
+    stage.submit(1, Stage.inJob("a", "last").toBuilder().sleepMs(600_000L).build());
+
+    assertThat(stage.jobs(null)).map(Job::job).contains("last");
   }
 }

@@ -72,7 +72,7 @@ public final class ResultsCommand extends Subcommand {
       if (out().checkError()) {
         return FAILED;
       }
-    } while (follow || !page.endsListing());
+    } while (follow || !page.reachesEnd());
     if (showCursor || after != null || !StatusLine.ON_TERMINAL) {
       err().println("To carry on from here: --after=" + cursor);
     }

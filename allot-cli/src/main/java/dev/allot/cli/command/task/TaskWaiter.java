@@ -2,7 +2,10 @@ package dev.allot.cli.command.task;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import dev.allot.api.ApiException;
+import dev.allot.api.Output;
+import dev.allot.api.OutputQuery;
 import dev.allot.api.Result;
 import dev.allot.api.Task;
 import dev.allot.api.TaskRequest;
@@ -15,6 +18,7 @@ import dev.allot.client.AllotClient;
 import dev.allot.client.OutputSink;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.time.Duration;
 import java.util.Optional;
 
 /**
@@ -23,6 +27,9 @@ import java.util.Optional;
 final class TaskWaiter {
   /** For a task that has no failing exit code of its own, and for output that is not whole. */
   private static final int NO_EXIT_CODE = 125;
+
+  private static final long PAST_ANY_OUTPUT = (1L << 53) - 1;
+  private static final Duration RELEASE_PATIENCE = Duration.ofSeconds(2);
 
   private final AllotClient client;
   private final Stdio stdio;
@@ -39,13 +46,13 @@ final class TaskWaiter {
     // The task outlives this command, so whoever stops waiting is told its id.
     String notice = "task " + id + " may go on; `allot task` shows it and `allot cancel` ends it";
     Task finished;
-    try (var _ = new ExitGuard(() -> err.println("allot: " + notice));
+    try (var _ = new ExitGuard(() -> giveUp(id, notice));
         var _ = LateNotice.ofStuckTask(client, () -> Optional.of(id), err);
         OutputSink out = outputSink(request)) {
       finished = request.sleepMs() != null ? client.await(id) : client.await(id, out, errorSink());
     } catch (IOException | ApiException e) {
       err.println("allot: " + Text.printableLines(String.valueOf(e.getMessage())));
-      err.println("allot: " + notice);
+      giveUp(id, notice);
       return NO_EXIT_CODE;
     }
     if (finished.state() == Task.State.SUCCEEDED) {
@@ -57,6 +64,25 @@ final class TaskWaiter {
       err.println("allot: task " + id + " " + Text.printable(TaskText.outcome(finished)));
     }
     return hasFailingCode ? requireNonNull(result.exitCode()) : NO_EXIT_CODE;
+  }
+
+  /**
+   * Tells the task's peer that nothing is left to read, or it would hold the task for this reader.
+   */
+  private void giveUp(String id, String notice) {
+    err.println("allot: " + notice);
+    Runnable release =
+        () -> {
+          try {
+            for (Output.Stream stream : Output.Stream.values()) {
+              var _ = client.output(id, new OutputQuery(null, stream, PAST_ANY_OUTPUT, 0, true));
+            }
+          } catch (ApiException _) {
+            // The peer forgets a silent reader by itself, after a minute.
+          }
+        };
+    Uninterruptibles.joinUninterruptibly(
+        Thread.ofPlatform().daemon().start(release), RELEASE_PATIENCE);
   }
 
   /** A terminal or a log shows every attempt. Anything else is data, and gets one copy. */
