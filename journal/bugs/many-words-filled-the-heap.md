@@ -14,6 +14,9 @@ not packed, and are limited to 10,000. `TaskRules.size`, which paces the intake 
 and 3 for each character of a text outside ASCII. The limit of 256 KiB on a task is measured as before. A request's body counts 50 bytes for each string
 in it against its token, from the moment that it is whole.
 
+That ended the full heaps, but 3,000 readers still froze a peer's tasks: the protocol's thread decoded one result of each page, only to learn that it was
+not empty. It now does so only for a page that is filtered by job.
+
 **Cost.** A task with over 10,000 variables is refused. A token can have fewer large batches in progress on one peer before it gets 503: about 8 of
 10,000 small commands.
 

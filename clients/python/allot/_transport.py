@@ -58,6 +58,39 @@ class Transport:
                 raise reply.error
         raise attempts.failure
 
+    def change(self, method: str, target: str, body: Json | None = None) -> Json:
+        """Changes lanes, tokens or cordons.
+
+        Each try names the pool's revision, so one left with a stalled peer undoes nothing later.
+        """
+        payload = None if body is None else json.dumps(body).encode()
+        target += "&" if "?" in target else "?"
+        attempts = Attempts(self)
+        revision_in_doubt = None
+        for _ in attempts:
+            reply = attempts.send(Request("GET", "/v1/revision", None, 0, True))
+            revision = None
+            if reply.error is None:
+                revision = reply.body["revision"]
+                request = Request(method, f"{target}revision={revision}", payload, 0, False)
+                reply = attempts.send(request)
+                if reply.error is None:
+                    return reply.body
+                if revision_in_doubt is None and reply.transient and reply.was_sent:
+                    revision_in_doubt = revision
+            if not reply.transient and reply.error.code != "overtaken":
+                settled = revision_in_doubt in (None, revision)
+                raise reply.error if settled else _in_doubt(reply.error)
+        raise attempts.failure if revision_in_doubt is None else _in_doubt(attempts.failure)
+
+
+def _in_doubt(last: AllotError) -> AllotError:
+    return AllotError(
+        "unavailable",
+        "the outcome is unknown: a try that got no answer may have made this change,"
+        f" and then: {last}",
+    )
+
 
 class Attempts:
     """The tries of one call. Iterating moves from peer to peer, and ends with patience."""

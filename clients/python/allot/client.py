@@ -267,18 +267,18 @@ class Client:
         body = {"name": name, "lane": lane, "read_only": read_only, "account": account}
         if expires_in_s is not None:
             body["expires_in"] = f"{expires_in_s:.3f}s"
-        return str(self._transport.call("POST", "/v1/tokens", body)["token"])
+        return str(self._transport.change("POST", "/v1/tokens", body)["token"])
 
     def replace_admin_token(self) -> str:
         """Ends the admin token, and returns a new one."""
-        return str(self._transport.call("POST", "/v1/admin-token", {})["token"])
+        return str(self._transport.change("POST", "/v1/admin-token", {})["token"])
 
     def tokens(self) -> dict[str, str]:
         """Each token's lane, by its name."""
         return {token["name"]: token["lane"] for token in self._get("/v1/tokens")["tokens"]}
 
     def revoke_token(self, name: str) -> None:
-        self._transport.call("DELETE", "/v1/tokens/" + quote(name, safe=""))
+        self._transport.change("DELETE", "/v1/tokens/" + quote(name, safe=""))
 
     def lanes(self) -> Json:
         return self._get("/v1/lanes")
@@ -288,7 +288,7 @@ class Client:
 
         Only with `force` does it remove a lane that has unfinished tasks or tokens.
         """
-        return self._transport.call("PUT", "/v1/lanes?force=true" if force else "/v1/lanes", tree)
+        return self._transport.change("PUT", "/v1/lanes?force=true" if force else "/v1/lanes", tree)
 
     def peers(self) -> Json:
         return self._get("/v1/peers")
@@ -298,10 +298,10 @@ class Client:
 
         The name may be a host, id, address or URL. A host stands for all its peers.
         """
-        return list(self._transport.call("POST", "/v1/cordon", {"peer": peer})["peers"])
+        return list(self._transport.change("POST", "/v1/cordon", {"peer": peer})["peers"])
 
     def uncordon(self, peer: str) -> list[Json]:
-        return list(self._transport.call("POST", "/v1/uncordon", {"peer": peer})["peers"])
+        return list(self._transport.change("POST", "/v1/uncordon", {"peer": peer})["peers"])
 
     def ledger(self) -> Json:
         return self._get("/v1/ledger")

@@ -22,10 +22,11 @@ class ConnectionsTest(unittest.TestCase):
 
         class Peer(FakePeer):
             def do_GET(self) -> None:
-                self.reply({"port": self.client_address[1]})
+                self.reply({"port": self.client_address[1], "revision": 7})
                 probes.release()
 
             def do_DELETE(self) -> None:
+                keys.append(self.path)
                 self.reply({})
 
             def do_POST(self) -> None:
@@ -54,8 +55,9 @@ class ConnectionsTest(unittest.TestCase):
         self.assertIn(self.keys[-1], left[0])
 
     def test_a_change_is_not_left_with_a_silent_peer_to_apply_later(self) -> None:
-        [left] = self.left_with_a_paused_peer(lambda client: client.revoke_token("team"))
-        self.assertRegex(left, "^GET /healthz")
+        left = self.left_with_a_paused_peer(lambda client: client.revoke_token("team"))
+        self.assertEqual({request.split()[0] for request in left}, {"GET"})
+        self.assertEqual(self.keys[-1], "/v1/tokens/team?revision=7")
 
     def test_a_slow_peer_that_answers_probes_is_waited_for(self) -> None:
         [outcome] = Client([self.serve(probes_before_accepting=2)] * 2, "token").submit([TASK])

@@ -14,6 +14,7 @@ public record ApiError(Code code, String message) {
     NOT_FOUND(404),
     CONFLICT(409),
     CURSOR_EXPIRED(410),
+    OVERTAKEN(412),
     TOO_LARGE(413),
     LANE_FULL(429),
     UNAVAILABLE(503);

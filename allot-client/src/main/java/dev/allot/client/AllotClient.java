@@ -285,7 +285,7 @@ public final class AllotClient {
 
   /** Replaces the weight tree, whole or not at all. */
   public Lanes setLanes(Lanes lanes) {
-    return failover.send(Call.put("/v1/lanes", lanes)).as(Lanes.class);
+    return failover.change(Call.put("/v1/lanes", lanes)).as(Lanes.class);
   }
 
   /** Answers as {@link #setLanes} would, and changes nothing. */

@@ -65,6 +65,43 @@ final class Failover {
     throw attempts.lastFailure();
   }
 
+  /**
+   * Sends a change of lanes, tokens or cordons. Each try names the pool's revision, so one that is
+   * left with a stalled peer cannot undo a later change.
+   */
+  PeerReply change(Call call) {
+    Attempts attempts = new Attempts(false);
+    Long revisionInDoubt = null;
+    do {
+      PeerReply response = attempts.send(Call.get("/v1/revision"));
+      long revision = -1;
+      if (response != null && response.isOk()) {
+        revision = response.body().path("revision").asLong();
+        response = attempts.send(call.with("revision", revision));
+        if (response != null && response.isOk()) {
+          return response;
+        }
+        if (revisionInDoubt == null
+            && (response == null ? attempts.lastWasSent() : response.isTransient())) {
+          revisionInDoubt = revision;
+        }
+      }
+      if (response != null && !response.isTransient() && !response.isOvertaken()) {
+        throw revisionInDoubt == null || revisionInDoubt == revision
+            ? response.failure()
+            : inDoubt(response.failure());
+      }
+    } while (attempts.prepareNext());
+    throw revisionInDoubt == null ? attempts.lastFailure() : inDoubt(attempts.lastFailure());
+  }
+
+  private static ApiException inDoubt(ApiException last) {
+    return new ApiException(
+        ApiError.Code.UNAVAILABLE,
+        "the outcome is unknown: a try that got no answer may have made this change, and then: "
+            + last.error().message());
+  }
+
   boolean hasOnePeer() {
     return config.urls().size() == 1;
   }

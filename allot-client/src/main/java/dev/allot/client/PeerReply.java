@@ -41,6 +41,10 @@ record PeerReply(
         || status == ApiError.Code.LANE_FULL.httpStatus();
   }
 
+  boolean isOvertaken() {
+    return status == ApiError.Code.OVERTAKEN.httpStatus();
+  }
+
   <T> T as(Class<T> type) {
     try {
       return JSON.treeToValue(body, type);

@@ -70,7 +70,7 @@ public final class PoolAdmin {
             readOnly,
             lifetime == null ? null : Times.format(lifetime.toMillis()),
             account);
-    return failover.send(Call.post("/v1/tokens", body)).as(Token.class);
+    return failover.change(Call.post("/v1/tokens", body)).as(Token.class);
   }
 
   /**
@@ -78,12 +78,12 @@ public final class PoolAdmin {
    * operator's token.
    */
   public String replaceAdminToken() {
-    return failover.send(Call.post("/v1/admin-token", Map.of())).body().path("token").asText();
+    return failover.change(Call.post("/v1/admin-token", Map.of())).body().path("token").asText();
   }
 
   /** As {@link AllotClient#setLanes}, and even removes lanes that have tasks or tokens. */
   public Lanes forceLanes(Lanes lanes) {
-    return failover.send(Call.put("/v1/lanes", lanes).with("force", true)).as(Lanes.class);
+    return failover.change(Call.put("/v1/lanes", lanes).with("force", true)).as(Lanes.class);
   }
 
   /** Answers as {@link #forceLanes} would, and changes nothing. */
@@ -92,7 +92,7 @@ public final class PoolAdmin {
   }
 
   public void revokeToken(String name) {
-    failover.send(Call.delete("/v1/tokens/" + Call.escape(name)));
+    failover.change(Call.delete("/v1/tokens/" + Call.escape(name)));
   }
 
   /**
@@ -110,11 +110,14 @@ public final class PoolAdmin {
    * for. It may be a host, id, address or URL, and a host stands for all its peers.
    */
   public List<Peers.Peer> cordon(String peer) {
-    return failover.send(Call.post("/v1/cordon", Map.of("peer", peer))).as(Changed.class).peers();
+    return failover.change(Call.post("/v1/cordon", Map.of("peer", peer))).as(Changed.class).peers();
   }
 
   public List<Peers.Peer> uncordon(String peer) {
-    return failover.send(Call.post("/v1/uncordon", Map.of("peer", peer))).as(Changed.class).peers();
+    return failover
+        .change(Call.post("/v1/uncordon", Map.of("peer", peer)))
+        .as(Changed.class)
+        .peers();
   }
 
   /** The ids of the pool keys that the answering peer accepts. It uses the first. */

@@ -46,6 +46,7 @@ final class ScriptedPeer implements AutoCloseable {
     server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
     server.createContext("/v1/tasks", this::answer);
     server.createContext("/healthz", this::answerProbe);
+    server.createContext("/v1/revision", this::answerProbe);
     server.setExecutor(threads);
     server.start();
   }

@@ -54,8 +54,9 @@ class SilentPeerTest {
         assertThatThrownBy(() -> admin.revokeToken("team")).hasMessageContaining("HTTP 404");
         held = paused.accept();
       }
-      assertThat(textOf(held)).startsWith("GET /healthz").doesNotContain("DELETE");
-      assertThat(paused.accept()).isNull();
+      for (; held != null; held = paused.accept()) {
+        assertThat(textOf(held)).startsWith("GET /").doesNotContain("DELETE");
+      }
     }
   }
 

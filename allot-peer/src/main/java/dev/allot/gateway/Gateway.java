@@ -29,6 +29,8 @@ import dev.allot.gateway.lane.CharterEditor;
 import dev.allot.gateway.lane.LaneCalls;
 import dev.allot.gateway.lane.LaneReaper;
 import dev.allot.gateway.lane.LaneSpreader;
+import dev.allot.gateway.lane.Precondition;
+import dev.allot.gateway.lane.RevisionWatch;
 import dev.allot.gateway.lane.TokenCalls;
 import dev.allot.gateway.pool.Auditor;
 import dev.allot.gateway.pool.ChargeReader;
@@ -108,8 +110,9 @@ public final class Gateway {
     status = new StatusReader(context, router, rpc, peers);
     reaper = new LaneReaper(context, router, rpc, editor);
     spreader = new LaneSpreader(context, router, ownShards, editor);
-    lanes = new LaneCalls(rpc, fresh, editor);
-    tokens = new TokenCalls(context.loop(), router, fresh, editor);
+    RevisionWatch watch = new RevisionWatch(context.loop(), router, rpc);
+    lanes = new LaneCalls(rpc, fresh, editor, watch);
+    tokens = new TokenCalls(context.loop(), router, fresh, editor, watch);
   }
 
   public void viewChanged(View view) {
@@ -188,28 +191,32 @@ public final class Gateway {
     lanes.read(reply);
   }
 
-  public void setLanes(Lanes wanted, boolean force, Reply<Lanes> reply) {
-    lanes.set(wanted, force, reply);
+  public void setLanes(Lanes wanted, boolean force, Precondition condition, Reply<Lanes> reply) {
+    lanes.set(wanted, force, condition, reply);
   }
 
   public void previewLanes(Lanes wanted, boolean force, Reply<Lanes> reply) {
     lanes.preview(wanted, force, reply);
   }
 
+  public void revision(Reply<Long> reply) {
+    fresh.then(reply, view -> reply.ok(view.charter().revision()));
+  }
+
   public void tokens(Reply<List<Token>> reply) {
     tokens.list(reply);
   }
 
-  public void addToken(Token wanted, String hash, Reply<Token> reply) {
-    tokens.add(wanted, hash, reply);
+  public void addToken(Token wanted, String hash, Precondition condition, Reply<Token> reply) {
+    tokens.add(wanted, hash, condition, reply);
   }
 
-  public void revokeToken(String name, Reply<List<Token>> reply) {
-    tokens.revoke(name, reply);
+  public void revokeToken(String name, Precondition condition, Reply<List<Token>> reply) {
+    tokens.revoke(name, condition, reply);
   }
 
-  public void replaceAdminToken(String hash, Reply<Boolean> reply) {
-    tokens.replaceAdmin(hash, reply);
+  public void replaceAdminToken(String hash, Precondition condition, Reply<Boolean> reply) {
+    tokens.replaceAdmin(hash, condition, reply);
   }
 
   public void admit(String tokenHash, PoolApi pool, Reply<PoolApi> reply) {
@@ -224,7 +231,8 @@ public final class Gateway {
     reply.ok(peers.list().peers());
   }
 
-  public void cordon(String peer, boolean on, Reply<List<Peers.Peer>> reply) {
-    peers.cordon(peer, on, reply);
+  public void cordon(
+      String peer, boolean on, Precondition condition, Reply<List<Peers.Peer>> reply) {
+    peers.cordon(peer, on, condition, reply);
   }
 }

@@ -19,6 +19,7 @@ import dev.allot.api.TaskRequest;
 import dev.allot.api.Token;
 import dev.allot.api.Usage;
 import dev.allot.api.Waits;
+import dev.allot.gateway.lane.Precondition;
 import dev.allot.gateway.pool.PeerReadings;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -81,6 +82,12 @@ public interface PoolApi {
 
   /** Sends no message, so that every peer of a large pool can be asked often. */
   void readings(Reply<PeerReadings> reply);
+
+  /** The count of changes to lanes, tokens and cordons. */
+  void revision(Reply<Long> reply);
+
+  /** These calls, but a change of lanes, tokens or cordons applies only where this holds. */
+  PoolApi onlyIf(Precondition condition);
 
   void tokens(Reply<List<Token>> reply);
 

@@ -24,6 +24,7 @@ import dev.allot.api.TaskRequest;
 import dev.allot.api.Token;
 import dev.allot.api.Usage;
 import dev.allot.api.Waits;
+import dev.allot.gateway.lane.Precondition;
 import dev.allot.gateway.pool.PeerReadings;
 import dev.allot.lane.Lane;
 import dev.allot.lane.LaneTree;
@@ -223,6 +224,17 @@ public final class TeamApi implements PoolApi {
   @Override
   public void setLanes(Lanes lanes, boolean force, Reply<Lanes> reply) {
     adminOnly(reply);
+  }
+
+  @Override
+  public void revision(Reply<Long> reply) {
+    adminOnly(reply);
+  }
+
+  /** A team makes no such change. */
+  @Override
+  public PoolApi onlyIf(Precondition condition) {
+    return this;
   }
 
   @Override

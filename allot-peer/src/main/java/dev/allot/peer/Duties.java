@@ -101,6 +101,7 @@ final class Duties {
       case CallMessage.ReadFeed read -> answer(() -> rpcServer.receive(from, read));
       case CallMessage.ReadOutput read -> answer(() -> rpcServer.receive(from, read));
       case CallMessage.FindCall find -> answer(() -> rpcServer.receive(from, find));
+      case CallMessage.ReadRevision read -> answer(() -> rpcServer.receive(from, read));
       case CallMessage.ReadLoad read -> answer(() -> rpcServer.receive(from, read));
       case CallMessage.Call call -> {
         if (call.epoch() > router.view().epoch()) {

@@ -24,6 +24,7 @@ import dev.allot.api.Usage;
 import dev.allot.api.Waits;
 import dev.allot.gateway.Gateway;
 import dev.allot.gateway.PoolApi;
+import dev.allot.gateway.lane.Precondition;
 import dev.allot.gateway.pool.PeerList;
 import dev.allot.gateway.pool.PeerReadings;
 import dev.allot.lane.LaneTree;
@@ -42,9 +43,25 @@ final class PeerApi implements PoolApi {
           "this peer is not a member of a pool now; try another, or see what it waits for with `allot status`");
 
   private final Supplier<Incarnation> present;
+  private final Precondition condition;
 
   PeerApi(Supplier<Incarnation> present) {
+    this(present, Precondition.NONE);
+  }
+
+  private PeerApi(Supplier<Incarnation> present, Precondition condition) {
     this.present = present;
+    this.condition = condition;
+  }
+
+  @Override
+  public PoolApi onlyIf(Precondition more) {
+    return new PeerApi(present, condition.and(more));
+  }
+
+  @Override
+  public void revision(Reply<Long> reply) {
+    serve(reply, Gateway::revision);
   }
 
   @Override
@@ -155,7 +172,7 @@ final class PeerApi implements PoolApi {
 
   @Override
   public void setLanes(Lanes lanes, boolean force, Reply<Lanes> reply) {
-    serve(reply, (gateway, once) -> gateway.setLanes(lanes, force, once));
+    serve(reply, (gateway, once) -> gateway.setLanes(lanes, force, condition, once));
   }
 
   @Override
@@ -170,7 +187,7 @@ final class PeerApi implements PoolApi {
 
   @Override
   public void cordon(String peer, boolean on, Reply<List<Peers.Peer>> reply) {
-    serve(reply, (gateway, once) -> gateway.cordon(peer, on, once));
+    serve(reply, (gateway, once) -> gateway.cordon(peer, on, condition, once));
   }
 
   @Override
@@ -207,17 +224,17 @@ final class PeerApi implements PoolApi {
 
   @Override
   public void addToken(Token wanted, String hash, Reply<Token> reply) {
-    serve(reply, (gateway, once) -> gateway.addToken(wanted, hash, once));
+    serve(reply, (gateway, once) -> gateway.addToken(wanted, hash, condition, once));
   }
 
   @Override
   public void revokeToken(String name, Reply<List<Token>> reply) {
-    serve(reply, (gateway, once) -> gateway.revokeToken(name, once));
+    serve(reply, (gateway, once) -> gateway.revokeToken(name, condition, once));
   }
 
   @Override
   public void replaceAdminToken(String hash, Reply<Boolean> reply) {
-    serve(reply, (gateway, once) -> gateway.replaceAdminToken(hash, once));
+    serve(reply, (gateway, once) -> gateway.replaceAdminToken(hash, condition, once));
   }
 
   @Override

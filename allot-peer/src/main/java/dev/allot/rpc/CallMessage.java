@@ -32,6 +32,9 @@ public sealed interface CallMessage extends Message {
   /** Asks an owner for the pool's load, as only owners hear the gossip. */
   record ReadLoad(long id) implements CallMessage {}
 
+  /** Asks any member for the revision of its charter. */
+  record ReadRevision(long id) implements CallMessage {}
+
   /** Answers the message with this id. */
   record Answer(long id, Response response) implements CallMessage {}
 

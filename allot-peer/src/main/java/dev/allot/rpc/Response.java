@@ -80,6 +80,8 @@ public sealed interface Response {
   /** The removed lanes of which the shard holds nothing any more. */
   record Retired(List<Integer> lanes) implements Response {}
 
+  record AtRevision(long revision) implements Response {}
+
   /** The id of the task's lane, or null if the task does not exist. */
   record LaneFound(@Nullable Integer lane) implements Response {}
 

@@ -114,6 +114,11 @@ public final class RpcServer {
             router.send(from, new CallMessage.Answer(read.id(), new Response.Printed(output))));
   }
 
+  public void receive(PeerId from, CallMessage.ReadRevision read) {
+    Response known = new Response.AtRevision(router.view().charter().revision());
+    router.send(from, new CallMessage.Answer(read.id(), known));
+  }
+
   public void receive(PeerId from, CallMessage.ReadLoad read) {
     router.send(from, new CallMessage.Answer(read.id(), loads.read()));
   }

@@ -33,6 +33,8 @@ final class PoolRoutes {
 
   private record Changed(List<Peers.Peer> peers) {}
 
+  private record Revision(long revision) {}
+
   private record Notice(String message) {}
 
   private final Runnable drain;
@@ -47,7 +49,14 @@ final class PoolRoutes {
   List<Route> routes() {
     return List.of(
         Route.get("/v1/lanes", Access.TEAM, in -> in.pool().<Lanes>json(PoolApi::lanes)),
-        Route.put("/v1/lanes", Access.ADMIN, PoolRoutes::setLanes).withQuery("force"),
+        Route.put("/v1/lanes", Access.ADMIN, PoolRoutes::setLanes)
+            .withQuery("force", Revisions.PARAMETER),
+        Route.get(
+            "/v1/revision",
+            Access.ADMIN,
+            in ->
+                in.pool()
+                    .<Revision>json((api, reply) -> api.revision(reply.mapping(Revision::new)))),
         Route.post("/v1/lanes/preview", Access.TEAM, PoolRoutes::previewLanes).withQuery("force"),
         Route.get("/v1/peers", Access.TEAM, in -> in.pool().json(PoolApi::peers, Peers::peers)),
         Route.get("/v1/targets", Access.TEAM, PoolRoutes::scrapeTargets),
@@ -61,8 +70,10 @@ final class PoolRoutes {
         Route.get("/v1/waits", Access.TEAM, in -> in.pool().json(PoolApi::waits, Waits::lanes)),
         Route.post("/v1/init", Access.OPERATOR, this::found).withQuery("shards"),
         Route.post("/v1/recover", Access.ADMIN, PoolRoutes::recover),
-        Route.post("/v1/cordon", Access.ADMIN, in -> cordon(in, true)),
-        Route.post("/v1/uncordon", Access.ADMIN, in -> cordon(in, false)),
+        Route.post("/v1/cordon", Access.ADMIN, in -> cordon(in, true))
+            .withQuery(Revisions.PARAMETER),
+        Route.post("/v1/uncordon", Access.ADMIN, in -> cordon(in, false))
+            .withQuery(Revisions.PARAMETER),
         Route.post("/v1/drain", Access.ADMIN, this::drain));
   }
 
@@ -75,8 +86,7 @@ final class PoolRoutes {
   private static CompletableFuture<ApiResponse> setLanes(ApiRequest request) {
     Lanes lanes = lanesOf(request);
     boolean force = request.flag("force");
-    return request
-        .pool()
+    return Revisions.namedIn(request)
         .<Lanes>change((api, reply) -> api.setLanes(lanes, force, reply))
         .thenApply(ApiResponse::json);
   }
@@ -135,8 +145,7 @@ final class PoolRoutes {
   private static CompletableFuture<ApiResponse> cordon(ApiRequest request, boolean on) {
     String peer = request.json(Named.class).peer();
     ApiRequest.required(peer, "peer");
-    return request
-        .pool()
+    return Revisions.namedIn(request)
         .<List<Peers.Peer>>change((api, reply) -> api.cordon(peer, on, reply))
         .thenApply(peers -> ApiResponse.json(new Changed(peers)));
   }

@@ -37,9 +37,11 @@ final class TokenRoutes {
             "/v1/tokens",
             Access.ADMIN,
             in -> in.pool().call(PoolApi::tokens).thenApply(TokenRoutes::listing)),
-        Route.post("/v1/tokens", Access.ADMIN, TokenRoutes::add),
-        Route.delete("/v1/tokens/{name}", Access.ADMIN, TokenRoutes::revoke),
-        Route.post("/v1/admin-token", Access.ADMIN, TokenRoutes::replaceAdmin));
+        Route.post("/v1/tokens", Access.ADMIN, TokenRoutes::add).withQuery(Revisions.PARAMETER),
+        Route.delete("/v1/tokens/{name}", Access.ADMIN, TokenRoutes::revoke)
+            .withQuery(Revisions.PARAMETER),
+        Route.post("/v1/admin-token", Access.ADMIN, TokenRoutes::replaceAdmin)
+            .withQuery(Revisions.PARAMETER));
   }
 
   private static CompletableFuture<ApiResponse> add(ApiRequest request) {
@@ -53,8 +55,7 @@ final class TokenRoutes {
             body.expiresIn() == null ? null : endOf(body.expiresIn()),
             body.account());
     String secret = Tokens.newToken();
-    return request
-        .pool()
+    return Revisions.namedIn(request)
         .<Token>change((api, reply) -> api.addToken(wanted, Tokens.hash(secret), reply))
         .thenApply(added -> ApiResponse.json(added.withSecret(secret)));
   }
@@ -69,15 +70,13 @@ final class TokenRoutes {
 
   private static CompletableFuture<ApiResponse> replaceAdmin(ApiRequest request) {
     String secret = Tokens.newToken();
-    return request
-        .pool()
+    return Revisions.namedIn(request)
         .<Boolean>change((api, reply) -> api.replaceAdminToken(Tokens.hash(secret), reply))
         .thenApply(_ -> ApiResponse.json(new AdminToken(secret)));
   }
 
   private static CompletableFuture<ApiResponse> revoke(ApiRequest request) {
-    return request
-        .pool()
+    return Revisions.namedIn(request)
         .<List<Token>>change((api, reply) -> api.revokeToken(request.path("name"), reply))
         .thenApply(TokenRoutes::listing);
   }

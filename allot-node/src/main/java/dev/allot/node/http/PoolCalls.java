@@ -3,6 +3,7 @@ package dev.allot.node.http;
 import dev.allot.api.ApiException;
 import dev.allot.api.Reply;
 import dev.allot.gateway.PoolApi;
+import dev.allot.gateway.lane.Precondition;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.Collection;
 import java.util.concurrent.CompletableFuture;
@@ -37,6 +38,12 @@ public final class PoolCalls {
 
   PoolCalls judgedBy(Judge other) {
     return new PoolCalls(loop, api, other);
+  }
+
+  /** See {@link PoolApi#onlyIf}. */
+  public PoolCalls onlyIf(Precondition condition) {
+    return judgedBy(
+        (pool, allowed) -> judge.admit(pool, allowed.mapping(part -> part.onlyIf(condition))));
   }
 
   /**

@@ -221,7 +221,8 @@ final class ServerExchange {
       thread.execute(() -> answer(overloaded(UNREAD)));
       return;
     }
-    ApiRequest request = new ApiRequest(pool, match.parameters(), body.toByteArray());
+    ApiRequest request =
+        new ApiRequest(pool.onlyIf(_ -> requireCaller()), match.parameters(), body.toByteArray());
     Executor parser = body.size() > LONG_BYTES ? server.longWork() : Runnable::run;
     body = new ByteArrayOutputStream();
     var _ =
@@ -229,6 +230,13 @@ final class ServerExchange {
             .thenComposeAsync(match.route().handler()::handle, parser)
             .exceptionally(this::explain)
             .thenAcceptAsync(this::answer, thread);
+  }
+
+  /** A caller that has hung up may have gone on to later changes, which this one must not undo. */
+  private void requireCaller() {
+    if (!connection.isActive()) {
+      throw new ApiException(ApiError.Code.UNAVAILABLE, "the caller has hung up");
+    }
   }
 
   private void answer(ApiResponse response) {

@@ -8,6 +8,7 @@ import dev.allot.api.ApiException;
 import dev.allot.api.Reply;
 import dev.allot.gateway.PoolApi;
 import dev.allot.gateway.TeamApi;
+import dev.allot.gateway.lane.Precondition;
 import java.security.MessageDigest;
 import java.security.SecureRandom;
 import java.util.HexFormat;
@@ -94,11 +95,11 @@ public final class Tokens {
   private void judge(Access needed, String given, PoolApi api, Reply<PoolApi> reply) {
     String admin = adminHash.get();
     if (isOperator(given)) {
-      reply.ok(api);
+      reply.ok(api.onlyIf(_ -> requireOperator(given)));
     } else if (needed == Access.OPERATOR) {
       reply.fail(NEEDS_KEY);
     } else if (admin != null && same(given, admin)) {
-      reply.ok(api);
+      reply.ok(api.onlyIf(Precondition.adminIs(given)));
     } else {
       // It may also be a new admin token, of which this peer has yet to hear.
       api.forTeam(
@@ -113,6 +114,12 @@ public final class Tokens {
                 }
               },
               reply::fail));
+    }
+  }
+
+  private void requireOperator(String given) {
+    if (!isOperator(given)) {
+      throw new ApiException(NEEDS_KEY);
     }
   }
 

@@ -24,6 +24,7 @@ import dev.allot.api.Usage;
 import dev.allot.api.Waits;
 import dev.allot.gateway.PoolApi;
 import dev.allot.gateway.TeamApi;
+import dev.allot.gateway.lane.Precondition;
 import dev.allot.gateway.pool.PeerReadings;
 import dev.allot.lane.LaneTree;
 import dev.allot.rpc.Hearsay;
@@ -72,6 +73,7 @@ final class CannedPool implements PoolApi {
 
   final BlockingQueue<Object> asked = new LinkedBlockingQueue<>();
   final BlockingQueue<Reply<Task>> held = new LinkedBlockingQueue<>();
+  final BlockingQueue<Precondition> conditions = new LinkedBlockingQueue<>();
   volatile ApiError foundingFailure;
   String teamHash;
   OutputQuery lastOutputQuery;
@@ -269,6 +271,17 @@ final class CannedPool implements PoolApi {
             List.of(shard),
             0,
             new Hearsay(4L, List.of(new Hearsay.LaneUse("a/b", 0, 4, 1.5)), TROUBLES)));
+  }
+
+  @Override
+  public void revision(Reply<Long> reply) {
+    reply.ok(0L);
+  }
+
+  @Override
+  public PoolApi onlyIf(Precondition condition) {
+    conditions.add(condition);
+    return this;
   }
 
   @Override

@@ -4,17 +4,26 @@ import static dev.allot.node.api.TestServer.ADMIN;
 import static dev.allot.node.api.TestServer.OPERATOR;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
+import dev.allot.api.Lanes;
 import dev.allot.api.Reply;
 import dev.allot.api.Task;
+import dev.allot.gateway.lane.Precondition;
 import dev.allot.node.TestLoop;
 import dev.allot.node.http.Tokens;
+import dev.allot.view.Charter;
+import dev.allot.view.Revision;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
 import java.net.Socket;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -71,6 +80,34 @@ class EndedTokenTest {
     Runnable revoke = () -> server.send("DELETE", "/v1/tokens/ci", ADMIN, "");
 
     assertThat(statusOfHeldCall("team", revoke)).isEqualTo(401);
+  }
+
+  @Test
+  void aPendingChangeLapsesWithItsTokenItsRevisionOrItsCaller() throws Exception {
+    Charter charter =
+        Charter.founding(new Lanes(Map.of("a", Lanes.Node.of(1))), Tokens.hash(ADMIN), 1, 1);
+    List<Precondition> conditions = new ArrayList<>();
+    Consumer<Charter> check = each -> conditions.forEach(condition -> condition.check(each));
+    try (Socket socket = server.connect()) {
+      String request =
+          "DELETE /v1/tokens/ci?revision=0 HTTP/1.1|Host: peer|Authorization: Bearer "
+              + ADMIN
+              + "||";
+      socket.getOutputStream().write(request.replace("|", "\r\n").getBytes(UTF_8));
+      assertThat(socket.getInputStream().read()).isEqualTo('H');
+      server.pool.conditions.drainTo(conditions);
+
+      check.accept(charter);
+      assertThatThrownBy(() -> check.accept(charter.revise(1, Revision.ofAdminToken("new"))))
+          .hasMessageContaining("was replaced");
+      assertThatThrownBy(() -> check.accept(charter.revise(1, Revision.ofTokens(List.of()))))
+          .hasMessageContaining("the pool is at 1, not 0");
+    }
+    Throwable lapse;
+    while ((lapse = catchThrowable(() -> check.accept(charter))) == null) {
+      Thread.sleep(10);
+    }
+    assertThat(lapse).hasMessageContaining("hung up");
   }
 
   private int statusOfHeldCall(String token, Runnable meanwhile) throws Exception {

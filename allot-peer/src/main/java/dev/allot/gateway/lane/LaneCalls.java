@@ -14,8 +14,10 @@ public final class LaneCalls {
   private final RpcClient rpc;
   private final FreshViews fresh;
   private final CharterEditor editor;
+  private final RevisionWatch watch;
 
-  public LaneCalls(RpcClient rpc, FreshViews fresh, CharterEditor editor) {
+  public LaneCalls(RpcClient rpc, FreshViews fresh, CharterEditor editor, RevisionWatch watch) {
+    this.watch = watch;
     this.rpc = rpc;
     this.fresh = fresh;
     this.editor = editor;
@@ -25,11 +27,13 @@ public final class LaneCalls {
     fresh.then(reply, view -> reply.ok(view.charter().toLanes()));
   }
 
-  public void set(Lanes lanes, boolean force, Reply<Lanes> reply) {
+  public void set(Lanes lanes, boolean force, Precondition condition, Reply<Lanes> reply) {
     LaneTree.validate(lanes);
+    Reply<Charter> changed = reply.mapping(Charter::toLanes);
     editor.change(
-        (charter, revision) -> draft(charter, lanes, force, revision),
-        reply.mapping(Charter::toLanes));
+        condition.guard((charter, revision) -> draft(charter, lanes, force, revision)),
+        // Only force can end tokens.
+        force ? watch.holding(changed) : changed);
   }
 
   public void preview(Lanes lanes, boolean force, Reply<Lanes> reply) {

@@ -26,8 +26,11 @@ public final class TokenCalls {
   private final Router router;
   private final FreshViews fresh;
   private final CharterEditor editor;
+  private final RevisionWatch watch;
 
-  public TokenCalls(Loop loop, Router router, FreshViews fresh, CharterEditor editor) {
+  public TokenCalls(
+      Loop loop, Router router, FreshViews fresh, CharterEditor editor, RevisionWatch watch) {
+    this.watch = watch;
     this.loop = loop;
     this.router = router;
     this.fresh = fresh;
@@ -38,7 +41,7 @@ public final class TokenCalls {
     fresh.then(reply, view -> reply.ok(tokensOf(view.charter())));
   }
 
-  public void add(Token wanted, String hash, Reply<Token> reply) {
+  public void add(Token wanted, String hash, Precondition condition, Reply<Token> reply) {
     String problem = TaskRules.nameProblem("name", wanted.name());
     if (problem != null) {
       throw ApiException.invalid(problem);
@@ -55,7 +58,7 @@ public final class TokenCalls {
         new Charter.TeamToken(
             wanted.name(), wanted.lane(), hash, readOnly, wanted.expiresAtMs(), wanted.account());
     editor.change(
-        CharterEditor.Edit.of(charter -> withToken(charter, token)),
+        condition.guard(CharterEditor.Edit.of(charter -> withToken(charter, token))),
         reply.mapping(_ -> describe(token)));
   }
 
@@ -85,10 +88,10 @@ public final class TokenCalls {
     return Revision.ofTokens(Stream.concat(charter.tokens().stream(), Stream.of(token)).toList());
   }
 
-  public void revoke(String name, Reply<List<Token>> reply) {
+  public void revoke(String name, Precondition condition, Reply<List<Token>> reply) {
     editor.change(
-        CharterEditor.Edit.of(charter -> without(charter, name)),
-        reply.mapping(TokenCalls::tokensOf));
+        condition.guard(CharterEditor.Edit.of(charter -> without(charter, name))),
+        watch.holding(reply.mapping(TokenCalls::tokensOf)));
   }
 
   private static Revision without(Charter charter, String name) {
@@ -103,9 +106,10 @@ public final class TokenCalls {
     return Revision.ofTokens(rest);
   }
 
-  public void replaceAdmin(String hash, Reply<Boolean> reply) {
+  public void replaceAdmin(String hash, Precondition condition, Reply<Boolean> reply) {
     editor.change(
-        CharterEditor.Edit.of(_ -> Revision.ofAdminToken(hash)), reply.mapping(_ -> true));
+        condition.guard(CharterEditor.Edit.of(_ -> Revision.ofAdminToken(hash))),
+        watch.holding(reply.mapping(_ -> true)));
   }
 
   /** Answers with the part of the pool that a token allows. One made a moment ago works too. */
@@ -121,7 +125,7 @@ public final class TokenCalls {
 
   private PoolApi allowed(Charter charter, String hash, PoolApi pool) {
     if (charter.adminTokenHash().equals(hash)) {
-      return pool;
+      return pool.onlyIf(Precondition.adminIs(hash));
     }
     Charter.TeamToken token = charter.token(hash);
     if (token == null) {

@@ -4,6 +4,7 @@ import dev.allot.api.Peers;
 import dev.allot.api.Reply;
 import dev.allot.env.Loop;
 import dev.allot.gateway.lane.CharterEditor;
+import dev.allot.gateway.lane.Precondition;
 import dev.allot.membership.Membership;
 import dev.allot.routing.Router;
 import dev.allot.view.Charter;
@@ -35,15 +36,17 @@ public final class PeerCalls {
   }
 
   /** A peer that is down can be cordoned too, so that it takes no work when it comes back. */
-  public void cordon(String name, boolean on, Reply<List<Peers.Peer>> reply) {
+  public void cordon(
+      String name, boolean on, Precondition condition, Reply<List<Peers.Peer>> reply) {
     List<Member> named = new ArrayList<>();
     editor.change(
-        CharterEditor.Edit.of(
-            charter -> {
-              named.clear();
-              named.addAll(find(name));
-              return revision(charter, named, on);
-            }),
+        condition.guard(
+            CharterEditor.Edit.of(
+                charter -> {
+                  named.clear();
+                  named.addAll(find(name));
+                  return revision(charter, named, on);
+                })),
         reply.mapping(_ -> describe(named)));
   }
 

@@ -50,7 +50,8 @@ public final class PageResults {
 
   /** Whether the search has found any. */
   boolean any() {
-    return !decoded.isEmpty();
+    // Without a filter every part has a result, so the protocol decodes nothing.
+    return !decoded.isEmpty() || (job == null && !undecoded.isEmpty());
   }
 
   int undecodedBytes() {

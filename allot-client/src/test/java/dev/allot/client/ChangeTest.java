@@ -1,0 +1,67 @@
+package dev.allot.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** The pool here moves on by one revision with each try of a change. */
+class ChangeTest {
+  private final List<String> tries = new CopyOnWriteArrayList<>();
+  private HttpServer server;
+
+  @AfterEach
+  void stop() {
+    server.stop(0);
+  }
+
+  @Test
+  void eachTryNamesTheRevisionThatItRead() throws IOException {
+    adminOfPoolThatAnswers(412, 200).revokeToken("ci");
+
+    assertThat(tries).containsExactly("revision=0", "revision=1");
+  }
+
+  @Test
+  void aRefusalAfterATryInDoubtDoesNotDenyTheChange() throws IOException {
+    PoolAdmin admin = adminOfPoolThatAnswers(503, 404, 404);
+
+    assertThatThrownBy(() -> admin.revokeToken("ci")).hasMessageContaining("outcome is unknown");
+    assertThatThrownBy(() -> admin.revokeToken("ci"))
+        .hasMessageEndingWith("HTTP 404")
+        .hasMessageNotContaining("unknown");
+  }
+
+  private PoolAdmin adminOfPoolThatAnswers(int... statuses) throws IOException {
+    server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    server.createContext("/v1/revision", exchange -> answer(exchange, 200));
+    server.createContext(
+        "/v1/tokens",
+        exchange -> {
+          tries.add(exchange.getRequestURI().getQuery());
+          answer(exchange, statuses[tries.size() - 1]);
+        });
+    server.start();
+    URI url = URI.create("http://localhost:" + server.getAddress().getPort());
+    return new AllotClient(new ClientConfig(List.of(url), "token", null, Duration.ofMinutes(1)))
+        .admin();
+  }
+
+  private void answer(HttpExchange exchange, int status) throws IOException {
+    try (exchange) {
+      exchange.sendResponseHeaders(status, 0);
+      exchange.getResponseBody().write(("{\"revision\": " + tries.size() + "}").getBytes(UTF_8));
+    }
+  }
+}
