@@ -1,5 +1,6 @@
 package dev.allot.cli.command;
 
+import dev.allot.cli.output.Text;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.allot.api.Json;
 import java.io.IOException;
@@ -32,7 +33,8 @@ public abstract class Subcommand implements Callable<Integer> {
 
   /** Prints a value on one line, as the HTTP interface spells it. */
   protected final void printJson(Object value) throws IOException {
-    out().println(JsonOutput.MAPPER.writeValueAsString(value));
+    // JSON escapes only some control characters, and reads the rest the same when they are.
+    out().println(Text.printable(JsonOutput.MAPPER.writeValueAsString(value)));
   }
 
   protected final ParameterException usage(String message) {

@@ -19,7 +19,7 @@ public record SentJob(String job, Set<String> lanes, long tasks, long known) {
    * succeed.
    */
   public boolean report(AllotClient client, boolean wait, PrintWriter out, PrintWriter err) {
-    out.println(job);
+    out.println(Text.printable(job));
     out.flush();
     if (known == tasks) {
       err.println(

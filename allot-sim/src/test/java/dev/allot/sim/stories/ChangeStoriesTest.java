@@ -1,5 +1,9 @@
 package dev.allot.sim.stories;
 
+import dev.allot.api.Submission;
+import dev.allot.api.TaskRequest;
+import dev.allot.api.Task;
+import dev.allot.api.Job;
 import static dev.allot.api.ApiError.Code.OVERTAKEN;
 import static dev.allot.api.ApiError.Code.UNAUTHORIZED;
 import static dev.allot.sim.stories.Stage.assertFails;
@@ -94,6 +98,20 @@ class ChangeStoriesTest {
     stage.world.runForMs(2_000);
 
     assertThat(knownToAll).containsExactly(true);
+  }
+
+  @Test
+  void aCallThatWasLetInBeforeARevocationDoesNotActAfterIt() {
+    stage.addToken(new Token("ci", "a", null));
+    TaskRequest task = TaskRequest.builder("a").key("k").job("j").sleepMs(600_000L).build();
+    String id = stage.submit(List.of(task)).getFirst();
+    PoolApi team = stage.call((api, reply) -> api.forTeam("ci", reply));
+    stage.<List<Token>>call((api, reply) -> api.revokeToken("ci", reply));
+
+    assertFails(() -> stage.<List<Job>>call((_, reply) -> team.cancelJob("a", "j", reply)), UNAUTHORIZED);
+    assertFails(() -> stage.<Task>call((_, reply) -> team.cancel(id, reply)), UNAUTHORIZED);
+    assertFails(() -> stage.<List<Submission>>call((_, reply) -> team.submit(List.of(task.withKey("new")), reply)), UNAUTHORIZED);
+    assertThat(stage.jobs("j")).map(job -> job.waiting() + job.running()).containsExactly(1L);
   }
 
   @Test

@@ -1,5 +1,6 @@
 package dev.allot.sim.stories;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static dev.allot.sim.stories.Stage.lane;
 import static dev.allot.sim.stories.Stage.peers;
 import static dev.allot.sim.stories.Stage.sleep;
@@ -237,6 +238,22 @@ class LaneStoriesTest {
 
     assertThat(stage.view().charter().lanes().all()).map(Lane::path).containsExactly("", "a", "c");
     assertThat(send(NEW)).map(Submission::id).containsExactly(id);
+  }
+
+  @Test
+  @ExpectedToFail("ops-2: a restored pool gives out the user numbers of lanes made since the backup")
+  void aLaneMadeAfterARestoreHasAnIdentityOfItsOwn() {
+    stage.world.machines().forEach(Machine::crash);
+    List<DiskImage> backup = stage.world.machines().stream().map(DiskImage::of).toList();
+    stage.pool.hosts().forEach(stage.pool::start);
+    stage.world.runForMs(30_000);
+    apply(Map.of("payroll", lane(1)));
+    long forgotten = stage.view().charter().lanes().open("payroll").serial();
+
+    Stage restored = new Stage(peers(3, 4), backup);
+    restored.forceLanes(Map.of("interns", lane(1)));
+
+    assertThat(restored.view().charter().lanes().open("interns").serial()).isNotEqualTo(forgotten);
   }
 
   private Collection<ShardRecord> snapshotsAfterARestart() {
