@@ -12,7 +12,7 @@ have covered submissions only, and its view can lag too.
 
 **Cost.** A message to each member for each such change, which takes 5 s while a member is silent.
 
-**What is left.** A peer that is silent for longer counts as cut off, and takes the token until it has caught up. A submission that a peer had already let
-in may be stored a few seconds after the revocation.
+**What is left.** A peer that is silent for longer counts as cut off, and takes the token until it has caught up. A submission that a peer had already sent
+to its shard may be stored a few seconds after the revocation.
 
 **Test.** `ChangeStoriesTest.aRevocationIsAnsweredOnceAMemberThatLagsHasIt` and the one after it.

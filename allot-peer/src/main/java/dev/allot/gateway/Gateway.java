@@ -58,6 +58,7 @@ import org.jspecify.annotations.Nullable;
  * failing its reply.
  */
 public final class Gateway {
+  private final Router router;
   private final FreshViews fresh;
   private final Submitter submitter;
   private final KeyConflicts conflicts;
@@ -85,6 +86,7 @@ public final class Gateway {
       RpcClient rpc,
       Membership membership,
       IntFunction<@Nullable Shard> ownShards) {
+    this.router = router;
     fresh = new FreshViews(context.loop(), router, membership);
     conflicts = new KeyConflicts(rpc, fresh);
     tasks = new TaskCalls(context.loop(), router, rpc);
@@ -121,8 +123,8 @@ public final class Gateway {
     spreader.viewChanged();
   }
 
-  public void submit(List<TaskRequest> requests, Reply<List<Submission>> reply) {
-    submitter.submit(requests, reply);
+  public void submit(List<TaskRequest> requests, Precondition condition, Reply<List<Submission>> reply) {
+    submitter.submit(requests, condition, reply);
   }
 
   public void conflicts(List<TaskRequest> tasks, Reply<List<Integer>> reply) {
@@ -137,7 +139,8 @@ public final class Gateway {
     tasks.laneOf(task, reply);
   }
 
-  public void cancel(String id, Reply<Task> reply) {
+  public void cancel(String id, Precondition condition, Reply<Task> reply) {
+condition.check(router.view().charter());
     tasks.cancel(id, reply);
   }
 
@@ -171,8 +174,12 @@ public final class Gateway {
     jobs.count(lane, job, Reply.of(counted -> forecasts.addTo(counted, reply::ok), reply::fail));
   }
 
-  public void cancelJob(String lane, String job, Reply<List<Job>> reply) {
-    jobs.cancel(lane, job, reply);
+  public void cancelJob(String lane, String job, Precondition condition, Reply<List<Job>> reply) {
+    // In the latest view, the path may be another team's.
+    fresh.then(reply, view -> {
+      condition.check(view.charter());
+      jobs.cancel(lane, job, reply);
+    });
   }
 
   public void ledger(Reply<LedgerReport> reply) {

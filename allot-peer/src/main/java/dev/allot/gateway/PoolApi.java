@@ -86,7 +86,7 @@ public interface PoolApi {
   /** The count of changes to lanes, tokens and cordons. */
   void revision(Reply<Long> reply);
 
-  /** These calls, but a change of lanes, tokens or cordons applies only where this holds. */
+  /** These calls, but those that change anything act only while this holds. */
   PoolApi onlyIf(Precondition condition);
 
   void tokens(Reply<List<Token>> reply);

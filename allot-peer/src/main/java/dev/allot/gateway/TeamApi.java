@@ -231,10 +231,9 @@ public final class TeamApi implements PoolApi {
     adminOnly(reply);
   }
 
-  /** A team makes no such change. */
   @Override
   public PoolApi onlyIf(Precondition condition) {
-    return this;
+    return new TeamApi(pool.onlyIf(condition), subtree, readOnly, sender);
   }
 
   @Override

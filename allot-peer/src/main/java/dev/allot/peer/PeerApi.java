@@ -95,7 +95,7 @@ final class PeerApi implements PoolApi {
                   .run(
                       reply,
                       why -> reply.ok(all(tasks, Submission.Status.UNKNOWN, why)),
-                      once -> duties.keeper.gateway().submit(tasks, once)));
+                      once -> duties.keeper.gateway().submit(tasks, condition, once)));
     }
   }
 
@@ -111,7 +111,7 @@ final class PeerApi implements PoolApi {
 
   @Override
   public void cancel(String id, Reply<Task> reply) {
-    serve(reply, (gateway, once) -> gateway.cancel(id, once));
+    serve(reply, (gateway, once) -> gateway.cancel(id, condition, once));
   }
 
   @Override
@@ -162,7 +162,7 @@ final class PeerApi implements PoolApi {
 
   @Override
   public void cancelJob(String lane, String job, Reply<List<Job>> reply) {
-    serve(reply, (gateway, once) -> gateway.cancelJob(lane, job, once));
+    serve(reply, (gateway, once) -> gateway.cancelJob(lane, job, condition, once));
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.allot.node.http;
 
+import java.util.function.BooleanSupplier;
 import dev.allot.api.ApiException;
 import dev.allot.api.Reply;
 import dev.allot.gateway.PoolApi;
@@ -25,19 +26,30 @@ public final class PoolCalls {
   private final Executor loop;
   private final PoolApi api;
   private final Judge judge;
+  private final BooleanSupplier callerWaits;
 
   public PoolCalls(Executor loop, PoolApi api) {
-    this(loop, api, (pool, allowed) -> allowed.ok(pool));
+    this(loop, api, (pool, allowed) -> allowed.ok(pool), () -> true);
   }
 
-  private PoolCalls(Executor loop, PoolApi api, Judge judge) {
+  private PoolCalls(Executor loop, PoolApi api, Judge judge, BooleanSupplier callerWaits) {
+this.callerWaits = callerWaits;
     this.loop = loop;
     this.api = api;
     this.judge = judge;
   }
 
   PoolCalls judgedBy(Judge other) {
-    return new PoolCalls(loop, api, other);
+    return new PoolCalls(loop, api, other, callerWaits);
+  }
+
+  PoolCalls calledBy(BooleanSupplier stillWaits) {
+    return new PoolCalls(loop, api, judge, stillWaits);
+  }
+
+  /** False once the caller has hung up. */
+  public boolean callerWaits() {
+    return callerWaits.getAsBoolean();
   }
 
   /** See {@link PoolApi#onlyIf}. */

@@ -222,7 +222,7 @@ final class ServerExchange {
       return;
     }
     ApiRequest request =
-        new ApiRequest(pool.onlyIf(_ -> requireCaller()), match.parameters(), body.toByteArray());
+        new ApiRequest(pool.calledBy(connection::isActive), match.parameters(), body.toByteArray());
     Executor parser = body.size() > LONG_BYTES ? server.longWork() : Runnable::run;
     body = new ByteArrayOutputStream();
     var _ =
@@ -230,13 +230,6 @@ final class ServerExchange {
             .thenComposeAsync(match.route().handler()::handle, parser)
             .exceptionally(this::explain)
             .thenAcceptAsync(this::answer, thread);
-  }
-
-  /** A caller that has hung up may have gone on to later changes, which this one must not undo. */
-  private void requireCaller() {
-    if (!connection.isActive()) {
-      throw new ApiException(ApiError.Code.UNAVAILABLE, "the caller has hung up");
-    }
   }
 
   private void answer(ApiResponse response) {

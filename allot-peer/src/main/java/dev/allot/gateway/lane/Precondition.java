@@ -4,7 +4,7 @@ import dev.allot.api.ApiError;
 import dev.allot.api.ApiException;
 import dev.allot.view.Charter;
 
-/** What must hold of the very charter to which a change applies. */
+/** What must hold when a call acts: for a revision, of the very charter to which it applies. */
 public interface Precondition {
   Precondition NONE = _ -> {};
 

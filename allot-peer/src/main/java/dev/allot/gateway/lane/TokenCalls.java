@@ -127,6 +127,12 @@ public final class TokenCalls {
     if (charter.adminTokenHash().equals(hash)) {
       return pool.onlyIf(Precondition.adminIs(hash));
     }
+    Charter.TeamToken token = valid(charter, hash);
+    return new TeamApi(
+        pool.onlyIf(later -> valid(later, hash)), token.lane(), token.readOnly(), new Sender(token.name(), token.account()));
+  }
+
+  private Charter.TeamToken valid(Charter charter, String hash) {
     Charter.TeamToken token = charter.token(hash);
     if (token == null) {
       throw new ApiException(
@@ -138,8 +144,7 @@ public final class TokenCalls {
           ApiError.Code.UNAUTHORIZED,
           "Authorization: the token '" + token.name() + "' has expired");
     }
-    return new TeamApi(
-        pool, token.lane(), token.readOnly(), new Sender(token.name(), token.account()));
+    return token;
   }
 
   private static List<Token> tokensOf(Charter charter) {

@@ -1,5 +1,7 @@
 package dev.allot.gateway.submit;
 
+import dev.allot.gateway.lane.Precondition;
+import dev.allot.api.ApiException;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
@@ -58,12 +60,12 @@ public final class Submitter {
   }
 
   /** A request that mixes lanes is one client's, and counts toward the lane of its first task. */
-  public void submit(List<TaskRequest> tasks, Reply<List<Submission>> reply) {
+  public void submit(List<TaskRequest> tasks, Precondition condition, Reply<List<Submission>> reply) {
     TaskRules.checkCount(tasks.size());
     if (tasks.isEmpty()) {
       reply.ok(List.of());
     } else if (windows.hasRoom(tasks.getFirst().lane())) {
-      new Sending(Senders.settle(tasks, router.view().charter()), reply).check(0, true);
+      new Sending(Senders.settle(tasks, router.view().charter()), condition, reply).check(0, true);
     } else {
       ApiError error = RpcClient.Failure.OVERLOADED.toError();
       reply.ok(
@@ -76,6 +78,7 @@ public final class Submitter {
   private final class Sending {
     private final List<TaskRequest> tasks;
     private final Reply<List<Submission>> reply;
+    private final Precondition condition;
     private final String window;
     private final Submission[] answers;
     private final Map<Integer, Piece> pieces = new LinkedHashMap<>();
@@ -91,7 +94,8 @@ public final class Submitter {
 
     private int nextStage;
 
-    Sending(List<TaskRequest> tasks, Reply<List<Submission>> reply) {
+    Sending(List<TaskRequest> tasks, Precondition condition, Reply<List<Submission>> reply) {
+this.condition = condition;
       this.tasks = tasks;
       window = tasks.getFirst().lane();
       answers = new Submission[tasks.size()];
@@ -144,11 +148,7 @@ public final class Submitter {
           tasks,
           lanes,
           Reply.of(
-              made -> {
-                plan = made;
-                unsent = tasks.size();
-                sendStage();
-              },
+              this::begin,
               error -> {
                 if (error.code() == ApiError.Code.INVALID) {
                   reply.fail(error);
@@ -156,6 +156,19 @@ public final class Submitter {
                   refuse(IntStream.range(0, tasks.size()).boxed().toList(), error);
                 }
               }));
+    }
+
+    /** The token may have ended while the request waited for a view or a plan. */
+    private void begin(JobPlan made) {
+      try {
+        condition.check(router.view().charter());
+      } catch (ApiException e) {
+        reply.fail(e.error());
+        return;
+      }
+      plan = made;
+      unsent = tasks.size();
+      sendStage();
     }
 
     /**

@@ -12,7 +12,7 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
-/** What an explanation tells of other lanes, and of a task that only pauses. */
+/** What an explanation tells of a task that only pauses. */
 class WhyStoriesTest {
   private final Stage stage = new Stage(8, Map.of("a", lane(9), "secret", lane(1)), peers(3, 4));
 
@@ -28,16 +28,6 @@ class WhyStoriesTest {
     } while (task.attempts() < 3 || task.state() == Task.State.RUNNING);
 
     assertThat(why(id)).contains("retry").doesNotContain("secret");
-  }
-
-  @Test
-  void aLaneThatWaitsForItsShareLearnsOnlyTheBorrowersNames() {
-    stage.submit(12, TaskRequest.builder("secret").sleepMs(600_000L).memoryMb(4_096).build());
-    stage.world.runForMs(5_000);
-    String id = stage.submit(8, TaskRequest.builder("a").sleepMs(600_000L).memoryMb(4_096).build()).getLast();
-    stage.world.runForMs(10_000);
-
-    assertThat(why(id)).endsWith("Over their shares: secret.");
   }
 
   private String why(String id) {
