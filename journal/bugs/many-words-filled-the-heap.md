@@ -15,10 +15,11 @@ and 3 for each character of a text outside ASCII. The limit of 256 KiB on a task
 in it against its token, from the moment that it is whole.
 
 That ended the full heaps, but 3,000 readers still froze a peer's tasks: the protocol's thread decoded one result of each page, only to learn that it was
-not empty. It now does so only for a page that is filtered by job.
+not empty. Skipping that for unfiltered pages was not enough, as `job=` froze peers in the same way. A block now names its jobs (a new last
+component), so only blocks of earlier releases are decoded there.
 
 **Cost.** A task with over 10,000 variables is refused. A token can have fewer large batches in progress on one peer before it gets 503: about 8 of
 10,000 small commands.
 
 **Test.** `TaskRulesTest.aTasksSizeCountsWordsVariablesAndWideCharacters`, `aCommandOfManyWordsIsKeptPacked`, and
-`HttpLimitsTest.aBodyCountsWhatItTakesOnceParsed`.
+`HttpLimitsTest.aBodyCountsWhatItTakesOnceParsed`, and `PageResultsTest`.

@@ -13,8 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The results for one page of the feed. A full page takes a tenth of a second to decode, so the
- * protocol decodes only enough to know that there are any, and whoever reads the page does the
- * rest.
+ * one who reads the page does that. The protocol only searches parts that do not name their jobs.
  */
 public final class PageResults {
   private static final int BYTES_SEARCHED_PER_TURN = 64 << 10;
@@ -28,13 +27,21 @@ public final class PageResults {
   /** Of the parts that are undecoded, or gave a result. */
   private int bytes;
 
+  private boolean anyWanted;
+
   PageResults(@Nullable String job) {
     this.job = job;
   }
 
   void addAll(List<ResultBlock.LaneResults> parts) {
-    undecoded.addAll(parts);
-    parts.forEach(part -> bytes += part.encoded().length);
+    for (ResultBlock.LaneResults part : parts) {
+      boolean wanted = job == null || (part.jobs() != null && part.jobs().contains(job));
+      if (wanted || part.jobs() == null) {
+        anyWanted |= wanted;
+        undecoded.add(part);
+        bytes += part.encoded().length;
+      }
+    }
   }
 
   /** Looks for a first result, and answers false if that needs another turn. */
@@ -50,8 +57,7 @@ public final class PageResults {
 
   /** Whether the search has found any. */
   boolean any() {
-    // Without a filter every part has a result, so the protocol decodes nothing.
-    return !decoded.isEmpty() || (job == null && !undecoded.isEmpty());
+    return anyWanted || !decoded.isEmpty();
   }
 
   int undecodedBytes() {

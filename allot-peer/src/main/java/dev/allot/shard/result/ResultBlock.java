@@ -1,5 +1,7 @@
 package dev.allot.shard.result;
 
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
 import dev.allot.api.Task;
 import dev.allot.codec.Codec;
 import java.util.Arrays;
@@ -18,15 +20,17 @@ public record ResultBlock(long ageMs, List<LaneResults> lanes) {
    * One lane's results. They stay encoded, so that an owner can pass them on unread.
    *
    * @param states a bit for each state among them; 0 before data format 3
+   * @param jobs the jobs among them; null before data format 4
    */
   @SuppressWarnings("ArrayRecordComponent") // Never compared.
-  public record LaneResults(int lane, byte[] encoded, int states) {
+  public record LaneResults(int lane, byte[] encoded, int states, @Nullable List<String> jobs) {
     static LaneResults of(int lane, List<Task> tasks) {
       int states = 0;
       for (Task task : tasks) {
         states |= bitOf(task.state());
       }
-      return new LaneResults(lane, Codec.PLAIN.encode(tasks.toArray(Task[]::new)), states);
+      List<String> jobs = tasks.stream().map(Task::job).filter(Objects::nonNull).distinct().toList();
+      return new LaneResults(lane, Codec.PLAIN.encode(tasks.toArray(Task[]::new)), states, jobs);
     }
 
     boolean mayHave(Task.State state) {
