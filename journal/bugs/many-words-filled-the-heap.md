@@ -18,8 +18,12 @@ That ended the full heaps, but 3,000 readers still froze a peer's tasks: the pro
 not empty. Skipping that for unfiltered pages was not enough, as `job=` froze peers in the same way. A block now names its jobs (a new last
 component), so only blocks of earlier releases are decoded there.
 
+As many readers of one such task did the same to its owner. The gate for reads now keeps a large task's room for 1 ms more for each KiB. With that the
+other team waited up to 5.5 s on three cores, where it had been 9.5 s, and no tasks were frozen. The first burst of 48 reads from each peer is not paced,
+and two suspicions were still logged.
+
 **Cost.** A task with over 10,000 variables is refused. A token can have fewer large batches in progress on one peer before it gets 503: about 8 of
 10,000 small commands.
 
 **Test.** `TaskRulesTest.aTasksSizeCountsWordsVariablesAndWideCharacters`, `aCommandOfManyWordsIsKeptPacked`, and
-`HttpLimitsTest.aBodyCountsWhatItTakesOnceParsed`, and `PageResultsTest`.
+`HttpLimitsTest.aBodyCountsWhatItTakesOnceParsed`, `PageResultsTest` and `LargeResultStoriesTest`.

@@ -14,6 +14,7 @@ import dev.allot.rpc.Response;
 import dev.allot.rpc.RpcClient;
 import dev.allot.shard.claim.Cancellations;
 import dev.allot.task.TaskId;
+import dev.allot.task.TaskRules;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -23,6 +24,7 @@ public final class TaskCalls {
   private static final long MAX_HOLD_MS = 5_000;
 
   private static final int MAX_BYTES_OF_TASK = 256 << 10;
+  private static final int BYTES_PER_MS_OF_REST = 1 << 10;
 
   private final Loop loop;
   private final Router router;
@@ -48,6 +50,16 @@ public final class TaskCalls {
             release -> look(id, 0, untilMs, release, reply));
   }
 
+  /** A large request takes its owner milliseconds to decode, so its readers are paced. */
+  private void afterRestFrom(Task task, Runnable release) {
+    int bytes = task.request() == null ? 0 : TaskRules.size(task.request());
+    if (bytes > MAX_BYTES_OF_TASK) {
+      loop.afterMs(bytes / BYTES_PER_MS_OF_REST, release);
+    } else {
+      release.run();
+    }
+  }
+
   private void look(TaskId id, long holdMs, long untilMs, Runnable onAnswer, Reply<Task> reply) {
     find(
         id,
@@ -55,7 +67,7 @@ public final class TaskCalls {
         holdMs,
         Reply.of(
             task -> {
-              onAnswer.run();
+              afterRestFrom(task, onAnswer);
               long leftMs = untilMs - loop.nowMs();
               if (task.result() == null && leftMs > 0) {
                 look(id, Math.min(leftMs, MAX_HOLD_MS), untilMs, () -> {}, reply);
