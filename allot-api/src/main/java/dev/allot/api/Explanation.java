@@ -11,6 +11,7 @@ public record Explanation(Cause cause, String message) {
     SHARD_UNREACHABLE,
     AFTER_JOB,
     JOB_LIMIT,
+    RETRY_PAUSE,
     PAUSED,
     NO_ELIGIBLE_PEER,
     CAPPED,

@@ -12,7 +12,8 @@ class EscapesTest {
   @Test
   void controlCharactersAreSpeltOut(@TempDir Path home) throws IOException {
     Shell shell = new Shell(home);
-    shell.ok("up --peers 3 --slots 1 --lanes", shell.write("lanes.yaml", "lanes: {a: {weight: 1}}"));
+    shell.ok(
+        "up --peers 3 --slots 1 --lanes", shell.write("lanes.yaml", "lanes: {a: {weight: 1}}"));
     try {
       String job = "a\u001b[2J\u009b\u202e";
       shell.run("submit --lane a --array 1 --wait --job", job, "--", "false");

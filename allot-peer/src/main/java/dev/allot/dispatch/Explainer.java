@@ -60,7 +60,12 @@ final class Explainer {
     TaskQueue queue = owned.shard.tasks().queueOf(ref);
     Lane lane = view.charter().lanes().get(queue.key().lane());
     if (task.state() == Task.State.WAITING) {
-      return explainWait(queue, lane, owned.shard.tasks().tasksAhead(ref) * lane.shards().size());
+      return queue.pausing.contains(ref)
+          ? say(
+              Cause.RETRY_PAUSE,
+              "Attempt %d failed, and it pauses before its retry.",
+              task.attempts())
+          : explainWait(queue, lane, owned.shard.tasks().tasksAhead(ref) * lane.shards().size());
     }
     String peer = requireNonNullElse(task.host(), requireNonNull(task.peers()).getLast());
     if (Boolean.TRUE.equals(task.suspended())) {
@@ -190,7 +195,7 @@ final class Explainer {
         use(lane),
         what,
         behind(ahead),
-        borrowers());
+        borrowers(lane));
   }
 
   private String lackOfCgroups() {
@@ -217,7 +222,7 @@ final class Explainer {
           lane.path(),
           use(lane),
           behind(ahead),
-          borrowers());
+          borrowers(lane));
     }
     if (!Deadlines.pays(scheduledPart.deadlineMs()) && excess(lane) > 0) {
       return say(
@@ -228,7 +233,7 @@ final class Explainer {
           use(lane),
           behind(ahead));
     }
-    String others = Deadlines.calls(scheduledPart.deadlineMs()) ? borrowers() : "";
+    String others = Deadlines.calls(scheduledPart.deadlineMs()) ? borrowers(lane) : "";
     if (ahead > 0) {
       return say(
           Cause.BEHIND_OTHERS,
@@ -247,16 +252,16 @@ final class Explainer {
         others);
   }
 
-  /** Names who holds the slots that a lane is owed and could not take back. */
-  private String borrowers() {
+  /** Names who holds the slots that a lane is owed. A team may know no more of other lanes. */
+  private String borrowers(Lane waiting) {
     List<String> over =
         view.charter().lanes().leavesWithin("").stream()
-            .filter(lane -> excess(lane) >= 1)
+            .filter(lane -> excess(waiting) <= -1 && excess(lane) >= 1)
             .sorted(Comparator.comparingDouble(this::excess).reversed())
             .limit(LANES_NAMED)
-            .map(lane -> "lane " + lane.path() + " " + use(lane))
+            .map(Lane::path)
             .toList();
-    return over.isEmpty() ? "" : " Over their shares: " + String.join("; ", over) + ".";
+    return over.isEmpty() ? "" : " Over their shares: " + String.join(", ", over) + ".";
   }
 
   private double excess(Lane lane) {

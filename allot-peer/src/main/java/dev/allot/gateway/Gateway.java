@@ -123,7 +123,8 @@ public final class Gateway {
     spreader.viewChanged();
   }
 
-  public void submit(List<TaskRequest> requests, Precondition condition, Reply<List<Submission>> reply) {
+  public void submit(
+      List<TaskRequest> requests, Precondition condition, Reply<List<Submission>> reply) {
     submitter.submit(requests, condition, reply);
   }
 
@@ -140,7 +141,7 @@ public final class Gateway {
   }
 
   public void cancel(String id, Precondition condition, Reply<Task> reply) {
-condition.check(router.view().charter());
+    condition.check(router.view().charter());
     tasks.cancel(id, reply);
   }
 
@@ -176,10 +177,12 @@ condition.check(router.view().charter());
 
   public void cancelJob(String lane, String job, Precondition condition, Reply<List<Job>> reply) {
     // In the latest view, the path may be another team's.
-    fresh.then(reply, view -> {
-      condition.check(view.charter());
-      jobs.cancel(lane, job, reply);
-    });
+    fresh.then(
+        reply,
+        view -> {
+          condition.check(view.charter());
+          jobs.cancel(lane, job, reply);
+        });
   }
 
   public void ledger(Reply<LedgerReport> reply) {

@@ -1,8 +1,8 @@
 package dev.allot.cli.command;
 
-import dev.allot.cli.output.Text;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.allot.api.Json;
+import dev.allot.cli.output.Text;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.util.concurrent.Callable;

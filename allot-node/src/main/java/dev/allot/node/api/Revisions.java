@@ -1,7 +1,7 @@
 package dev.allot.node.api;
 
-import dev.allot.api.ApiException;
 import dev.allot.api.ApiError;
+import dev.allot.api.ApiException;
 import dev.allot.gateway.lane.Precondition;
 import dev.allot.node.http.ApiRequest;
 import dev.allot.node.http.PoolCalls;

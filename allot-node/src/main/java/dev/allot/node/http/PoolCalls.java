@@ -1,6 +1,5 @@
 package dev.allot.node.http;
 
-import java.util.function.BooleanSupplier;
 import dev.allot.api.ApiException;
 import dev.allot.api.Reply;
 import dev.allot.gateway.PoolApi;
@@ -10,6 +9,7 @@ import java.util.Collection;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
@@ -33,7 +33,7 @@ public final class PoolCalls {
   }
 
   private PoolCalls(Executor loop, PoolApi api, Judge judge, BooleanSupplier callerWaits) {
-this.callerWaits = callerWaits;
+    this.callerWaits = callerWaits;
     this.loop = loop;
     this.api = api;
     this.judge = judge;

@@ -37,6 +37,7 @@ const CAUSES = {
   no_room: "no peer has room for it now",
   over_share: "its lane has its share",
   behind_others: "others of its lane come first",
+  retry_pause: "pausing before a retry",
   next_in_line: "next in line",
 };
 

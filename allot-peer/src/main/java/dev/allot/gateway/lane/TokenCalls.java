@@ -129,7 +129,10 @@ public final class TokenCalls {
     }
     Charter.TeamToken token = valid(charter, hash);
     return new TeamApi(
-        pool.onlyIf(later -> valid(later, hash)), token.lane(), token.readOnly(), new Sender(token.name(), token.account()));
+        pool.onlyIf(later -> valid(later, hash)),
+        token.lane(),
+        token.readOnly(),
+        new Sender(token.name(), token.account()));
   }
 
   private Charter.TeamToken valid(Charter charter, String hash) {

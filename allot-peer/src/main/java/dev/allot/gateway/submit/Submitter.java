@@ -1,11 +1,10 @@
 package dev.allot.gateway.submit;
 
-import dev.allot.gateway.lane.Precondition;
-import dev.allot.api.ApiException;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
 import dev.allot.api.ApiError;
+import dev.allot.api.ApiException;
 import dev.allot.api.Reply;
 import dev.allot.api.Submission;
 import dev.allot.api.TaskRequest;
@@ -13,6 +12,7 @@ import dev.allot.env.Context;
 import dev.allot.gateway.FreshViews;
 import dev.allot.gateway.job.JobPlan;
 import dev.allot.gateway.job.JobPlanner;
+import dev.allot.gateway.lane.Precondition;
 import dev.allot.lane.Lane;
 import dev.allot.lane.LaneTree;
 import dev.allot.routing.Router;
@@ -60,7 +60,8 @@ public final class Submitter {
   }
 
   /** A request that mixes lanes is one client's, and counts toward the lane of its first task. */
-  public void submit(List<TaskRequest> tasks, Precondition condition, Reply<List<Submission>> reply) {
+  public void submit(
+      List<TaskRequest> tasks, Precondition condition, Reply<List<Submission>> reply) {
     TaskRules.checkCount(tasks.size());
     if (tasks.isEmpty()) {
       reply.ok(List.of());
@@ -95,7 +96,7 @@ public final class Submitter {
     private int nextStage;
 
     Sending(List<TaskRequest> tasks, Precondition condition, Reply<List<Submission>> reply) {
-this.condition = condition;
+      this.condition = condition;
       this.tasks = tasks;
       window = tasks.getFirst().lane();
       answers = new Submission[tasks.size()];

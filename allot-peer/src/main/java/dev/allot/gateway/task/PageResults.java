@@ -12,8 +12,8 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The results for one page of the feed. A full page takes a tenth of a second to decode, so the
- * one who reads the page does that. The protocol only searches parts that do not name their jobs.
+ * The results for one page of the feed. A full page takes a tenth of a second to decode, so the one
+ * who reads the page does that. The protocol only searches parts that do not name their jobs.
  */
 public final class PageResults {
   private static final int BYTES_SEARCHED_PER_TURN = 64 << 10;

@@ -1,11 +1,11 @@
 package dev.allot.shard.result;
 
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
 import dev.allot.api.Task;
 import dev.allot.codec.Codec;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Results that were recorded together. A shard's blocks are numbered in order, and form its feed.
@@ -29,7 +29,8 @@ public record ResultBlock(long ageMs, List<LaneResults> lanes) {
       for (Task task : tasks) {
         states |= bitOf(task.state());
       }
-      List<String> jobs = tasks.stream().map(Task::job).filter(Objects::nonNull).distinct().toList();
+      List<String> jobs =
+          tasks.stream().map(Task::job).filter(Objects::nonNull).distinct().toList();
       return new LaneResults(lane, Codec.PLAIN.encode(tasks.toArray(Task[]::new)), states, jobs);
     }
 

@@ -1,9 +1,5 @@
 package dev.allot.sim.stories;
 
-import dev.allot.api.Submission;
-import dev.allot.api.TaskRequest;
-import dev.allot.api.Task;
-import dev.allot.api.Job;
 import static dev.allot.api.ApiError.Code.OVERTAKEN;
 import static dev.allot.api.ApiError.Code.UNAUTHORIZED;
 import static dev.allot.sim.stories.Stage.assertFails;
@@ -12,9 +8,13 @@ import static dev.allot.sim.stories.Stage.peers;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.allot.api.ApiError;
+import dev.allot.api.Job;
 import dev.allot.api.Lanes;
 import dev.allot.api.Peers;
 import dev.allot.api.Reply;
+import dev.allot.api.Submission;
+import dev.allot.api.Task;
+import dev.allot.api.TaskRequest;
 import dev.allot.api.Token;
 import dev.allot.gateway.PoolApi;
 import dev.allot.gateway.lane.Precondition;
@@ -108,9 +108,14 @@ class ChangeStoriesTest {
     PoolApi team = stage.call((api, reply) -> api.forTeam("ci", reply));
     stage.<List<Token>>call((api, reply) -> api.revokeToken("ci", reply));
 
-    assertFails(() -> stage.<List<Job>>call((_, reply) -> team.cancelJob("a", "j", reply)), UNAUTHORIZED);
+    assertFails(
+        () -> stage.<List<Job>>call((_, reply) -> team.cancelJob("a", "j", reply)), UNAUTHORIZED);
     assertFails(() -> stage.<Task>call((_, reply) -> team.cancel(id, reply)), UNAUTHORIZED);
-    assertFails(() -> stage.<List<Submission>>call((_, reply) -> team.submit(List.of(task.withKey("new")), reply)), UNAUTHORIZED);
+    assertFails(
+        () ->
+            stage.<List<Submission>>call(
+                (_, reply) -> team.submit(List.of(task.withKey("new")), reply)),
+        UNAUTHORIZED);
     assertThat(stage.jobs("j")).map(job -> job.waiting() + job.running()).containsExactly(1L);
   }
 

@@ -1,6 +1,5 @@
 package dev.allot.sim.stories;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static dev.allot.sim.stories.Stage.lane;
 import static dev.allot.sim.stories.Stage.peers;
 import static dev.allot.sim.stories.Stage.sleep;
@@ -27,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Changes to the tree under lanes that are in use. */
 class LaneStoriesTest {
@@ -241,7 +241,8 @@ class LaneStoriesTest {
   }
 
   @Test
-  @ExpectedToFail("ops-2: a restored pool gives out the user numbers of lanes made since the backup")
+  @ExpectedToFail(
+      "ops-2: a restored pool gives out the user numbers of lanes made since the backup")
   void aLaneMadeAfterARestoreHasAnIdentityOfItsOwn() {
     stage.world.machines().forEach(Machine::crash);
     List<DiskImage> backup = stage.world.machines().stream().map(DiskImage::of).toList();

@@ -110,6 +110,8 @@ class ScarcityStoriesTest {
     assertThat(train.running()).isEqualTo(8);
     assertThat(train.due()).isCloseTo(24, withinPercentage(0.1));
     assertThat(train.heldBy()).isEqualTo("memory");
+    assertThat(stage.<Explanation>call((api, reply) -> api.why(last, reply)).message())
+        .endsWith("Over their shares: eval.");
     assertThat(stage.why(last)).isEqualTo(Explanation.Cause.NO_ROOM);
   }
 

@@ -19,7 +19,8 @@ class WhyStoriesTest {
   @Test
   void aTaskInThePauseBeforeARetrySaysSoAndNamesNoOtherLane() {
     stage.submit(8, sleep("secret", 600_000));
-    TaskRequest failing = TaskRequest.builder("a").key("k").sleepMs(1_000L).timeLimitMs(10L).retries(9).build();
+    TaskRequest failing =
+        TaskRequest.builder("a").key("k").sleepMs(1_000L).timeLimitMs(10L).retries(9).build();
     String id = stage.submit(List.of(failing)).getFirst();
     Task task;
     do {
