@@ -235,6 +235,7 @@ paths:
       operationId: setLanes
       summary: Replace the weight tree, whole or not at all.
       parameters:
+        - $ref: "#/components/parameters/revision"
         - name: force
           in: query
           description: Remove lanes even if they have unfinished tasks or tokens. Without it, that is a conflict.
@@ -380,6 +381,21 @@ paths:
             application/json:
               schema: {$ref: "#/components/schemas/Waits"}
         default: {$ref: "#/components/responses/Failure"}
+  /v1/revision:
+    get:
+      operationId: revision
+      summary: The count of changes to lanes, tokens and cordons.
+      responses:
+        "200":
+          description: The latest revision.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [revision]
+                properties:
+                  revision: {type: integer}
+        default: {$ref: "#/components/responses/Failure"}
   /v1/tokens:
     get:
       operationId: tokens
@@ -390,6 +406,8 @@ paths:
     post:
       operationId: addToken
       summary: Make a token for a lane and the lanes under it.
+      parameters:
+        - $ref: "#/components/parameters/revision"
       requestBody:
         required: true
         content:
@@ -416,6 +434,7 @@ paths:
       operationId: revokeToken
       summary: Revoke a token. Answers with those that are left.
       parameters:
+        - $ref: "#/components/parameters/revision"
         - name: name
           in: path
           required: true
@@ -427,6 +446,8 @@ paths:
     post:
       operationId: replaceAdminToken
       summary: End the admin token, and make a new one. The operator's token may do it too.
+      parameters:
+        - $ref: "#/components/parameters/revision"
       responses:
         "200":
           description: The new admin token, shown only this once.
@@ -480,6 +501,8 @@ paths:
     post:
       operationId: cordon
       summary: The peer stays a member and starts nothing new, also after a restart. It may be down now.
+      parameters:
+        - $ref: "#/components/parameters/revision"
       requestBody: {$ref: "#/components/requestBodies/NamedPeer"}
       responses:
         "200": {$ref: "#/components/responses/ChangedPeers"}
@@ -488,6 +511,8 @@ paths:
     post:
       operationId: uncordon
       summary: The peer takes new tasks again.
+      parameters:
+        - $ref: "#/components/parameters/revision"
       requestBody: {$ref: "#/components/requestBodies/NamedPeer"}
       responses:
         "200": {$ref: "#/components/responses/ChangedPeers"}
@@ -529,6 +554,11 @@ components:
   securitySchemes:
     bearer: {type: http, scheme: bearer}
   parameters:
+    revision:
+      name: revision
+      in: query
+      description: Apply the change only to this revision, and answer 412 if the pool has moved on.
+      schema: {type: integer, minimum: 0}
     id:
       name: id
       in: path
@@ -639,7 +669,7 @@ components:
       properties:
         code:
           enum: [invalid, unauthorized, forbidden, not_found, method_not_allowed, conflict,
-                 cursor_expired, too_large, lane_full, internal, unavailable]
+                 cursor_expired, overtaken, too_large, lane_full, internal, unavailable]
         message: {type: string, description: Names the cause and the field.}
     TaskRequest:
       type: object
@@ -923,7 +953,7 @@ components:
       properties:
         cause:
           enum: [finished, running, suspended, shard_unreachable, after_job, job_limit, paused, no_eligible_peer, capped,
-                 no_allowance, no_room, over_share, behind_others, next_in_line]
+                 retry_pause, no_allowance, no_room, over_share, behind_others, next_in_line]
         message: {type: string}
     Output:
       type: object
