@@ -22,3 +22,5 @@ expired key is not doubted if its lane has since spread the key to a shard with 
 
 **Test.** `AfterStoriesTest.anExpiredJobsFailureStaysOutOfTheNextUseOfItsName`, `anAwaitedJobsExpiredTasksDoNotMakeUpForMissingOnes` and
 `aJobThatMayCountTasksTwiceEndsWhatFollowsIt`.
+The first of the gaps is `LostShardStoriesTest.anExpiredJobStaysOutOfTheNextUseOfItsNameThoughItsShardIsAway`, which is expected to fail. The crash
+of one owner did not show it.

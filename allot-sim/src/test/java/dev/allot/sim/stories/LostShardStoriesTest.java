@@ -3,6 +3,7 @@ package dev.allot.sim.stories;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.allot.api.Lanes;
 import dev.allot.api.Submission;
 import dev.allot.api.TaskRequest;
 import dev.allot.env.PeerId;
@@ -13,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** All four replicas of one of a lane's shards are cut off from the larger side. */
 class LostShardStoriesTest {
@@ -56,9 +58,41 @@ class LostShardStoriesTest {
     stage.submit(refused);
   }
 
-  private int cutOffOneShard() {
+  @Test
+  @ExpectedToFail("clients-11: old counts join a new job if all their shards are away as it begins")
+  void anExpiredJobStaysOutOfTheNextUseOfItsNameThoughItsShardIsAway() {
+    Lanes brief = new Lanes(Map.of("a", Stage.lane(1)), "10s", null);
+    stage.<Lanes>call((api, reply) -> api.setLanes(brief, true, reply));
+    TaskRequest.Builder weekly = TaskRequest.builder("a").job("weekly");
+    stage.submit(List.of(weekly.key(keyOn(shardToCutOff())).sleepMs(2_000L).build()));
+    stage.submit(1, TaskRequest.builder("a").after(List.of("weekly")).sleepMs(1L).build());
+    stage.world.runForMs(60_000);
+    int other = (cutOffOneShard() + 2) % 4;
+
+    List<TaskRequest> again = List.of(weekly.key(keyOn(other)).sleepMs(600_000L).build());
+    stage.<List<Submission>>call((api, reply) -> api.submit(again, reply));
+    stage.world.network().heal();
+    stage.world.runForMs(30_000);
+
+    assertThat(stage.jobs("weekly")).noneMatch(job -> job.succeeded() > 0 && job.unfinished() > 0);
+  }
+
+  private String keyOn(int shard) {
+    Lane lane = requireNonNull(stage.view().charter().lanes().leaf("a"));
+    return IntStream.range(0, 1_000)
+        .mapToObj(i -> "key" + i)
+        .filter(key -> lane.shardOf(key) == shard)
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private int shardToCutOff() {
     PeerId gateway = requireNonNull(stage.pool.host(0).peer()).id();
-    int shard = stage.view().shards().set(0).seated(gateway) ? 1 : 0;
+    return stage.view().shards().set(0).seated(gateway) ? 1 : 0;
+  }
+
+  private int cutOffOneShard() {
+    int shard = shardToCutOff();
     List<Machine> replicas =
         stage.view().shards().set(shard).seats().stream()
             .map(seat -> stage.world.machineAt(seat.address()))
