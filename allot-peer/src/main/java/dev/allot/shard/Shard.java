@@ -87,6 +87,7 @@ public final class Shard {
     loop = new Scope(context.loop());
     batch = new ShardBatch(log, onChange);
     journal = new Journal(batch);
+    List<ShardRecord> records = journal.read();
     state =
         new ShardState(
             id,
@@ -94,7 +95,8 @@ public final class Shard {
             router.view().charter().lanes(),
             new TaskCache(batch),
             loop,
-            journal.read());
+            records);
+    state.openOn(router.view().shards().set(id).replicas(), context.random());
     JobRows jobs = new JobRows(state, batch, this::flush);
     backlog = new ShardBacklog(state, batch, jobs);
     tally = new ChargeTally(state, batch, loop);
@@ -120,6 +122,10 @@ public final class Shard {
     claims.checkAll();
     state.queues.values().forEach(backlog::skipCancelled);
     tasks.resumeCancels();
+    // Otherwise a backup of an unused shard would open as a new one, and repeat its first ids.
+    if (records.isEmpty()) {
+      batch.use();
+    }
   }
 
   public int id() {

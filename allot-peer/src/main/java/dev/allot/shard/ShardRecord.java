@@ -2,6 +2,7 @@ package dev.allot.shard;
 
 import static java.util.Objects.requireNonNullElse;
 
+import dev.allot.env.PeerId;
 import dev.allot.ledger.Counter;
 import dev.allot.ledger.Currency;
 import dev.allot.shard.claim.Claim;
@@ -20,8 +21,9 @@ import org.jspecify.annotations.Nullable;
  *     stored as a snapshot.
  * @param upgradedAtAgeMs its age when it was first opened in data format 4, before which rows of
  *     usage and charges bear no age
- * @param era see {@link dev.allot.lane.LaneTree#eraOf}; queues with lower numbers take no more
- *     tasks
+ * @param era see {@link dev.allot.lane.LaneTree#eraOf}
+ * @param firstOpenQueue queues with lower numbers take no more tasks
+ * @param replicas the incarnations that held the shard when its owner opened it
  */
 public record ShardRecord(
     long sequence,
@@ -39,11 +41,14 @@ public record ShardRecord(
     List<Book> books,
     List<Integer> retiredLanes,
     @Nullable Long upgradedAtAgeMs,
-    long era) {
+    long era,
+    long firstOpenQueue,
+    List<PeerId> replicas) {
 
-  /** Data format 1 has no retired lanes. */
+  /** Data format 1 has no retired lanes, and those before 4 no replicas. */
   public ShardRecord {
     retiredLanes = requireNonNullElse(retiredLanes, List.of());
+    replicas = requireNonNullElse(replicas, List.of());
   }
 
   public ShardRecord withClaims(List<Claim> others) {
@@ -63,7 +68,9 @@ public record ShardRecord(
         books,
         retiredLanes,
         upgradedAtAgeMs,
-        era);
+        era,
+        firstOpenQueue,
+        replicas);
   }
 
   /**

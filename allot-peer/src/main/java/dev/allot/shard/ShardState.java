@@ -28,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /** What a shard keeps in memory, and which of it the next journal record must carry. */
@@ -54,6 +55,11 @@ public final class ShardState {
   public long ageMs;
   private long upgradedAtAgeMs;
   private long era;
+  private long firstOpenQueue;
+
+  /** Null in a new shard. */
+  private @Nullable List<PeerId> replicas;
+
   public long fencedEpoch;
   public long nextClaim;
   public long nextQueue;
@@ -96,18 +102,32 @@ public final class ShardState {
     followEra();
   }
 
-  /**
-   * After a forced recovery the shard may have forgotten tasks. So later ones go in new queues,
-   * whose numbers it cannot have used, and no id names two tasks.
-   */
+  /** After a forced recovery the shard may have forgotten tasks, and others its permits. */
   private void followEra() {
     long latest = LaneTree.eraOf(lanes.version());
     if (latest > era) {
       era = latest;
-      nextQueue = Math.max(nextQueue, era);
-      queuesByKey.clear();
+      closeQueues(Math.max(nextQueue, era));
       limits.reportAll();
     }
+  }
+
+  /**
+   * If its replicas have all restarted, the shard may have been restored from a backup, and cannot
+   * know which numbers it used after that. One seat may still bear a dead peer's name.
+   */
+  void openOn(List<PeerId> present, RandomGenerator random) {
+    if (replicas != null && present.stream().filter(replicas::contains).count() < 2) {
+      closeQueues(nextQueue + random.nextInt(Integer.MAX_VALUE));
+    }
+    replicas = present;
+  }
+
+  /** Later tasks go in new queues, numbered from here on, so that no id names two tasks. */
+  private void closeQueues(long firstOpen) {
+    nextQueue = firstOpen;
+    firstOpenQueue = firstOpen;
+    queuesByKey.clear();
   }
 
   /** Notes which of the claims' workers do not answer. */
@@ -165,7 +185,7 @@ public final class ShardState {
   public TaskQueue addQueue(QueueRow row) {
     TaskQueue queue = new TaskQueue(row, lanePart(row.key().lane()), cache);
     queues.put(queue.id, queue);
-    if (!row.gate().decided() && row.id() >= era) {
+    if (!row.gate().decided() && row.id() >= firstOpenQueue) {
       queuesByKey.put(row.key(), queue);
     }
     limits.add(queue, lanes.get(row.key().lane()));
@@ -296,7 +316,9 @@ public final class ShardState {
         counters,
         List.copyOf(retiredLanes),
         upgradedAtAgeMs,
-        era);
+        era,
+        firstOpenQueue,
+        requireNonNullElse(replicas, List.of()));
   }
 
   private void count(TaskQueue queue, Claim claim, int sign) {
@@ -334,6 +356,8 @@ public final class ShardState {
       ageMs = entry.ageMs();
       upgradedAtAgeMs = requireNonNullElse(entry.upgradedAtAgeMs(), ageMs);
       era = entry.era();
+      firstOpenQueue = entry.firstOpenQueue();
+      replicas = entry.replicas();
       fencedEpoch = entry.fencedEpoch();
       nextClaim = entry.nextClaim();
       nextQueue = entry.nextQueue();
