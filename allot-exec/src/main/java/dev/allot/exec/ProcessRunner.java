@@ -1,5 +1,7 @@
 package dev.allot.exec;
 
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
 import dev.allot.api.OutputQuery;
 import dev.allot.api.TaskRequest;
 import dev.allot.env.Address;
@@ -17,9 +19,10 @@ import dev.allot.exec.output.OutputStore;
 import dev.allot.exec.output.RunOutput;
 import dev.allot.exec.run.CommandRun;
 import dev.allot.log.Log;
+import dev.allot.task.TaskName;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.time.InstantSource;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -104,7 +107,7 @@ public final class ProcessRunner implements Runner, AutoCloseable {
         new OutputStore(
             config.folder().resolve("output"),
             OutputStore.BUDGET_BYTES,
-            InstantSource.system(),
+            () -> Instant.ofEpochMilli(NANOSECONDS.toMillis(System.nanoTime())),
             log);
   }
 
@@ -243,8 +246,8 @@ public final class ProcessRunner implements Runner, AutoCloseable {
   }
 
   @Override
-  public void readOutput(String taskId, OutputQuery query, Consumer<@Nullable Output> onRead) {
-    outputs.read(taskId, query, output -> answer(() -> onRead.accept(output)));
+  public void readOutput(TaskName task, OutputQuery query, Consumer<@Nullable Output> onRead) {
+    outputs.read(task, query, output -> answer(() -> onRead.accept(output)));
   }
 
   @Override

@@ -10,6 +10,7 @@ import dev.allot.env.Runner;
 import dev.allot.exec.account.TaskUsers;
 import dev.allot.exec.isolation.Isolation;
 import dev.allot.log.Log;
+import dev.allot.task.TaskName;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -24,7 +25,11 @@ import java.util.function.BooleanSupplier;
 
 /** A runner with a key file and a data folder to hide, called in a blocking style. */
 public final class TestRunner implements AutoCloseable {
-  public record Started(String id, Runner.Run run, CompletableFuture<Runner.Exit> exit) {
+  public record Started(TaskName name, Runner.Run run, CompletableFuture<Runner.Exit> exit) {
+    public String id() {
+      return name.id();
+    }
+
     public void measure() {
       CompletableFuture<Void> measured = new CompletableFuture<>();
       run.measure(() -> measured.complete(null));
@@ -114,7 +119,8 @@ public final class TestRunner implements AutoCloseable {
 
   public Started start(Runner.Launch launch) {
     CompletableFuture<Runner.Exit> exit = new CompletableFuture<>();
-    return new Started(launch.taskId(), runner.start(launch, exit::complete), exit);
+    return new Started(
+        TaskName.of(launch.taskId(), launch.request()), runner.start(launch, exit::complete), exit);
   }
 
   /** Asserts an end that is the command's own, with nothing on standard error. */
@@ -170,7 +176,8 @@ public final class TestRunner implements AutoCloseable {
 
   public Runner.Output read(Started task, long offset) {
     CompletableFuture<Runner.Output> output = new CompletableFuture<>();
-    runner.readOutput(task.id(), OutputQuery.of(2, Output.Stream.STDOUT, offset), output::complete);
+    runner.readOutput(
+        task.name(), OutputQuery.of(2, Output.Stream.STDOUT, offset), output::complete);
     return output.join();
   }
 

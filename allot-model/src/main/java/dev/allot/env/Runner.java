@@ -2,6 +2,7 @@ package dev.allot.env;
 
 import dev.allot.api.OutputQuery;
 import dev.allot.api.TaskRequest;
+import dev.allot.task.TaskName;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -41,7 +42,7 @@ public interface Runner {
   }
 
   /** Reads what this peer kept of the run that the query names, or answers null if it has none. */
-  void readOutput(String taskId, OutputQuery query, Consumer<@Nullable Output> onRead);
+  void readOutput(TaskName task, OutputQuery query, Consumer<@Nullable Output> onRead);
 
   /** Says that the task's result has this attempt's tails, so that they need no file here. */
   default void resultRecorded(String taskId, int attempt) {}

@@ -2,6 +2,7 @@ package dev.allot.rpc;
 
 import dev.allot.api.OutputQuery;
 import dev.allot.env.Message;
+import dev.allot.task.TaskName;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -27,7 +28,7 @@ public sealed interface CallMessage extends Message {
       implements CallMessage {}
 
   /** Asks a worker for a piece of an attempt's output. */
-  record ReadOutput(long id, String taskId, OutputQuery query) implements CallMessage {}
+  record ReadOutput(long id, TaskName task, OutputQuery query) implements CallMessage {}
 
   /** Asks an owner for the pool's load, as only owners hear the gossip. */
   record ReadLoad(long id) implements CallMessage {}

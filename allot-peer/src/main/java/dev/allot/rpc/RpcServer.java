@@ -108,7 +108,7 @@ public final class RpcServer {
 
   public void receive(PeerId from, CallMessage.ReadOutput read) {
     runner.readOutput(
-        read.taskId(),
+        read.task(),
         read.query(),
         output ->
             router.send(from, new CallMessage.Answer(read.id(), new Response.Printed(output))));

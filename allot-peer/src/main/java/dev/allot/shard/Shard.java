@@ -90,12 +90,7 @@ public final class Shard {
     List<ShardRecord> records = journal.read();
     state =
         new ShardState(
-            id,
-            log.term(),
-            router.view().charter().lanes(),
-            new TaskCache(batch),
-            loop,
-            records);
+            id, log.term(), router.view().charter().lanes(), new TaskCache(batch), loop, records);
     state.openOn(router.view().shards().set(id).replicas(), context.random());
     JobRows jobs = new JobRows(state, batch, this::flush);
     backlog = new ShardBacklog(state, batch, jobs);

@@ -10,6 +10,7 @@ import dev.allot.api.TaskRequest;
 import dev.allot.env.Address;
 import dev.allot.env.Loop;
 import dev.allot.env.Runner;
+import dev.allot.task.TaskName;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -135,8 +136,8 @@ final class SimulatedRunner implements Runner {
   }
 
   @Override
-  public void readOutput(String taskId, OutputQuery query, Consumer<@Nullable Output> onRead) {
-    boolean kept = commands.keptOutput.contains(taskId + "#" + query.attempt());
+  public void readOutput(TaskName task, OutputQuery query, Consumer<@Nullable Output> onRead) {
+    boolean kept = commands.keptOutput.contains(task.id() + "#" + query.attempt());
     loop.afterMicros(0, () -> onRead.accept(kept ? new Output(0, new byte[0], true) : null));
   }
 

@@ -1,6 +1,7 @@
 package dev.allot.exec.output;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import com.google.common.hash.Hashing;
 import dev.allot.env.Runner;
@@ -68,7 +69,9 @@ final class OutputArchive {
   private final Map<Path, Shelf> shelves = new HashMap<>();
   private final Map<String, Kept> byName = new HashMap<>();
   private long keptBytes;
-  private boolean loaded;
+
+  /** Null until it is loaded. A file's time is a reading of this. */
+  private @Nullable RunningTime time;
 
   OutputArchive(Path folder, long budgetBytes, InstantSource clock) {
     this.folder = folder;
@@ -78,18 +81,30 @@ final class OutputArchive {
 
   /** Finds what earlier starts kept. */
   synchronized void load() throws IOException {
-    if (!loaded && Files.exists(folder)) {
-      List<Kept> found = new ArrayList<>();
+    if (time != null) {
+      return;
+    }
+    List<Kept> found = new ArrayList<>();
+    if (Files.exists(folder)) {
       try (Stream<Path> files = Files.find(folder, 2, (_, file) -> file.isRegularFile())) {
         for (Path file : files.toList()) {
           var attributes = Files.readAttributes(file, BasicFileAttributes.class);
           found.add(kept(file, attributes.size(), attributes.lastModifiedTime().toMillis()));
         }
       }
-      found.sort(Comparator.comparingLong(kept -> kept.endedAtMs));
-      found.forEach(this::remember);
     }
-    loaded = true;
+    found.sort(Comparator.comparingLong(kept -> kept.endedAtMs));
+    // Files from before data format 4 bear dates, of which the middle one is surely right.
+    long firstMs =
+        found.isEmpty() ? System.currentTimeMillis() : found.get((found.size() - 1) / 2).endedAtMs;
+    time = new RunningTime(folder.resolve("running-time"), clock, firstMs);
+    for (Kept kept : found) {
+      // One that a crash cut short bears a date too, which may be far ahead.
+      if (kept.endedAtMs > time.nowMs()) {
+        time.stamp(kept.path());
+      }
+      remember(kept(kept.path(), kept.bytes, Math.min(kept.endedAtMs, time.nowMs())));
+    }
   }
 
   /** Makes the lane's folder, and returns the path of a new file in it. */
@@ -100,17 +115,19 @@ final class OutputArchive {
   }
 
   synchronized void add(String lane, String name, long size) {
-    Kept added = kept(folderOf(lane).resolve(name), size, clock.millis());
+    Kept added = kept(folderOf(lane).resolve(name), size, requireNonNull(time).nowMs());
+    time.stamp(added.path());
     added.knownSound = true;
     remember(added);
     trim();
   }
 
-  /** Returns null if the file is gone or damaged. */
-  Runner.@Nullable Output read(String name, long offset) {
+  /** Returns null if the file is gone, damaged or another lane's. */
+  Runner.@Nullable Output read(String lane, String name, long offset) {
     try {
       Kept kept = find(name);
-      if (kept == null) {
+      // Those of data format 1 lie in no lane's folder.
+      if (kept == null || !List.of(folderOf(lane), folder).contains(kept.shelf.folder)) {
         return null;
       }
       try (OutputFile file = OutputFile.open(kept.path())) {
@@ -123,7 +140,8 @@ final class OutputArchive {
   }
 
   synchronized void expire() {
-    long tooOldMs = clock.millis() - LIFE.toMillis();
+    requireNonNull(time).advance();
+    long tooOldMs = time.nowMs() - LIFE.toMillis();
     for (Shelf shelf : List.copyOf(shelves.values())) {
       while (!shelf.oldestFirst.isEmpty() && shelf.oldestFirst.getFirst().endedAtMs < tooOldMs) {
         dropOldest(shelf);

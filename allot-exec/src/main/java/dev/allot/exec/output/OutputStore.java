@@ -4,10 +4,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import com.google.common.hash.HashCode;
+import com.google.common.hash.Hashing;
 import dev.allot.api.Output;
 import dev.allot.api.OutputQuery;
 import dev.allot.env.Runner;
 import dev.allot.log.Log;
+import dev.allot.task.TaskName;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URLEncoder;
@@ -38,12 +41,6 @@ public final class OutputStore implements AutoCloseable {
     static Attempt of(Runner.Launch launch) {
       return new Attempt(launch.taskId(), launch.attempt());
     }
-
-    /** The id may come from a request, so it is encoded to stay one file name. */
-    String fileName(Output.Stream stream) {
-      String suffix = stream == Output.Stream.STDOUT ? ".out" : ".err";
-      return URLEncoder.encode(taskId, UTF_8) + "." + number + suffix;
-    }
   }
 
   private final OutputArchive archive;
@@ -61,6 +58,7 @@ public final class OutputStore implements AutoCloseable {
           Thread.ofPlatform().daemon().name("allot-output-", 1).factory(),
           new ThreadPoolExecutor.DiscardPolicy());
 
+  /** The clock must be monotonic, and need not tell the date. */
   public OutputStore(Path folder, long budgetBytes, InstantSource clock, Log log) {
     this.clock = clock;
     this.log = log;
@@ -113,22 +111,33 @@ public final class OutputStore implements AutoCloseable {
       synchronized (ending) {
         long size = ending.isArchived() ? 0 : ending.end(inResult);
         if (size > 0) {
-          archive.add(launch.request().lane(), Attempt.of(launch).fileName(stream), size);
+          archive.add(launch.request().lane(), fileName(launch, stream), size);
         }
       }
     }
   }
 
   /** Does not block. The reply comes on a thread of the store's, with null if nothing is kept. */
-  public void read(String taskId, OutputQuery query, Consumer<Runner.@Nullable Output> reply) {
-    var attempt = new Attempt(taskId, requireNonNull(query.attempt()));
+  public void read(TaskName task, OutputQuery query, Consumer<Runner.@Nullable Output> reply) {
+    var attempt = new Attempt(task.id(), requireNonNull(query.attempt()));
     keeper.execute(
         () -> {
           RunOutput output = running.get(attempt);
-          if (output == null || !output.of(query.stream()).read(query, reply)) {
-            reply.accept(archive.read(attempt.fileName(query.stream()), query.offset()));
+          if (output == null
+              || !nameOf(output.launch()).equals(task)
+              || !output.of(query.stream()).read(query, reply)) {
+            reply.accept(readFile(task, attempt.number(), query));
           }
         });
+  }
+
+  /** Before data format 4, a file was named by its task's id alone. */
+  private Runner.@Nullable Output readFile(TaskName task, int attempt, OutputQuery query) {
+    Runner.Output piece =
+        archive.read(task.lane(), fileName(task, attempt, query.stream()), query.offset());
+    return piece != null
+        ? piece
+        : archive.read(task.lane(), fileName(task.id(), attempt, query.stream()), query.offset());
   }
 
   void expire() {
@@ -162,10 +171,29 @@ public final class OutputStore implements AutoCloseable {
 
   private OutputLog logOf(Runner.Launch launch, Output.Stream stream) {
     return new OutputLog(
-        () -> archive.prepare(launch.request().lane(), Attempt.of(launch).fileName(stream)),
+        () -> archive.prepare(launch.request().lane(), fileName(launch, stream)),
         Boolean.TRUE.equals(launch.request().followed()),
         clock,
         keeper,
         log);
+  }
+
+  private static String fileName(Runner.Launch launch, Output.Stream stream) {
+    return fileName(nameOf(launch), launch.attempt(), stream);
+  }
+
+  private static String fileName(TaskName task, int attempt, Output.Stream stream) {
+    HashCode mark = Hashing.sha256().hashString(task.lane() + "\0" + task.key(), UTF_8);
+    return fileName(task.id() + "." + Long.toHexString(mark.asLong()), attempt, stream);
+  }
+
+  /** The id may come from a request, so it is encoded to stay one file name. */
+  private static String fileName(String task, int attempt, Output.Stream stream) {
+    String suffix = stream == Output.Stream.STDOUT ? ".out" : ".err";
+    return URLEncoder.encode(task, UTF_8) + "." + attempt + suffix;
+  }
+
+  private static TaskName nameOf(Runner.Launch launch) {
+    return TaskName.of(launch.taskId(), launch.request());
   }
 }

@@ -10,6 +10,7 @@ import dev.allot.api.Tail;
 import dev.allot.api.TaskRequest;
 import dev.allot.env.Runner;
 import dev.allot.log.Log;
+import dev.allot.task.TaskName;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.RandomAccessFile;
@@ -20,7 +21,9 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -37,6 +40,7 @@ class OutputTest {
 
   @TempDir Path folder;
   private final List<OutputStore> opened = new ArrayList<>();
+  private final Map<String, String> laneOf = new HashMap<>();
   private volatile Instant now = Instant.now();
 
   @AfterEach
@@ -61,7 +65,7 @@ class OutputTest {
     OutputStore store = open();
     keep(store, "a", "silent", new byte[0]);
     keep(store, "a", "text", "x".repeat(Tail.MAX_BYTES).getBytes(UTF_8));
-    assertThat(folder).isEmptyDirectory();
+    assertThat(files()).isEmpty();
 
     keep(store, "a", "binary", new byte[] {-1});
     RunOutput retried = begin(store, launch("retried", TaskRequest.builder("a").retries(1)));
@@ -252,9 +256,57 @@ class OutputTest {
     assertThat(read(store, "newest", 0)).isNotNull();
     assertThat(read(store, "flood0", 0)).isNull();
 
-    now = now.plus(OutputArchive.LIFE).plus(Duration.ofHours(1));
-    store.expire();
+    run(store, OutputArchive.LIFE.plusHours(1));
     assertThat(files()).isEmpty();
+  }
+
+  @Test
+  void outputAgesOnlyWhileItsPeerRunsAndGoesOnAgeingAfterARestart() throws IOException {
+    OutputStore store = open();
+    keep(store, "a", "task", noise(10_000));
+    run(store, OutputArchive.LIFE.minusHours(1));
+
+    now = now.plus(Duration.ofDays(8));
+    store.expire();
+    now = now.plus(Duration.ofDays(8));
+    store = open();
+    assertThat(read(store, "task", 0)).isNotNull();
+
+    run(store, Duration.ofHours(2));
+    assertThat(files()).isEmpty();
+  }
+
+  @Test
+  void anotherTaskWithTheSameIdGetsNothing() {
+    OutputStore store = open();
+    keep(store, "a", "ended", noise(10_000));
+    begin(store, launch("running", TaskRequest.builder("a"))).stdout().append(UTF_8.encode("hi"));
+
+    for (String id : List.of("ended", "running")) {
+      assertThat(read(store, id, 0)).isNotNull();
+      for (TaskName other : List.of(new TaskName(id, "b", null), new TaskName(id, "a", "key"))) {
+        var piece = new CompletableFuture<Runner.Output>();
+        store.read(other, OutputQuery.of(1, STDOUT, 0), piece::complete);
+        assertThat(piece.join()).isNull();
+      }
+    }
+  }
+
+  @Test
+  void aFileThatIsNamedByItsIdAloneIsReadOnlyForItsLane() throws IOException {
+    keep(open(), "a", "7-0-0", noise(10_000));
+    Files.move(onlyFile(), onlyFile().resolveSibling("7-0-0.1.out"));
+
+    assertThat(read(open(), "7-0-0", 0).bytes()).isEqualTo(noise(10_000));
+    laneOf.put("7-0-0", "b");
+    assertThat(read(open(), "7-0-0", 0)).isNull();
+  }
+
+  private void run(OutputStore store, Duration time) {
+    for (long steps = time.dividedBy(RunningTime.LONGEST_STEP); steps > 0; steps--) {
+      now = now.plus(RunningTime.LONGEST_STEP);
+      store.expire();
+    }
   }
 
   private OutputStore open() {
@@ -282,26 +334,26 @@ class OutputTest {
     return new Runner.Launch(id, 1, task.build(), 0, null, 64, 1);
   }
 
-  private static void keep(OutputStore store, String lane, String id, byte[] printed) {
+  private void keep(OutputStore store, String lane, String id, byte[] printed) {
+    laneOf.put(id, lane);
     RunOutput run = begin(store, launch(id, TaskRequest.builder(lane)));
     assertThat(run.stdout().append(ByteBuffer.wrap(printed))).isTrue();
     store.end(run, true);
     store.forget(id, 1);
   }
 
-  private static CompletableFuture<Runner.Output> ask(
-      OutputStore store, String id, OutputQuery query) {
+  private CompletableFuture<Runner.Output> ask(OutputStore store, String id, OutputQuery query) {
     var piece = new CompletableFuture<Runner.Output>();
-    store.read(id, query, piece::complete);
+    store.read(new TaskName(id, laneOf.getOrDefault(id, "a"), null), query, piece::complete);
     return piece;
   }
 
-  private static Runner.Output read(OutputStore store, String id, long offset) {
+  private Runner.Output read(OutputStore store, String id, long offset) {
     return ask(store, id, OutputQuery.of(1, STDOUT, offset)).join();
   }
 
   /** Returns whether that was the end. */
-  private static boolean readOn(OutputStore store, ByteArrayOutputStream got) {
+  private boolean readOn(OutputStore store, ByteArrayOutputStream got) {
     Runner.Output piece =
         ask(store, "task", new OutputQuery(1, STDOUT, got.size(), 0, true)).join();
     assertThat(piece.offset()).isEqualTo(got.size());

@@ -9,6 +9,7 @@ import dev.allot.env.Runner;
 import dev.allot.exec.Folders;
 import dev.allot.exec.RunnerCase;
 import dev.allot.exec.TestRunner;
+import dev.allot.task.TaskName;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -41,7 +42,8 @@ class PreparedTest extends RunnerCase {
 
   private static TestRunner.Started go(Runner.Prepared prepared) {
     CompletableFuture<Runner.Exit> exit = new CompletableFuture<>();
-    return new TestRunner.Started("", prepared.go(1, exit::complete), exit);
+    return new TestRunner.Started(
+        new TaskName("", "a", null), prepared.go(1, exit::complete), exit);
   }
 
   @Test

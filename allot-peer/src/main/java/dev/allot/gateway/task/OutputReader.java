@@ -16,6 +16,7 @@ import dev.allot.rpc.CallMessage;
 import dev.allot.rpc.Response;
 import dev.allot.rpc.RpcClient;
 import dev.allot.task.Outcome;
+import dev.allot.task.TaskName;
 import dev.allot.view.Member;
 import java.util.Comparator;
 import java.util.HexFormat;
@@ -104,7 +105,8 @@ public final class OutputReader {
     var exact = new OutputQuery(attempt, query.stream(), query.offset(), holdMs, query.reader());
     rpc.ask(
         worker,
-        id -> new CallMessage.ReadOutput(id, task.id(), exact),
+        id ->
+            new CallMessage.ReadOutput(id, new TaskName(task.id(), task.lane(), task.key()), exact),
         answers ? holdMs + TIMEOUT_MS : SILENT_PEER_TIMEOUT_MS,
         response -> {
           if (!(response instanceof Response.Printed printed)) {
