@@ -2,6 +2,7 @@
 
 import io
 import json
+import time
 from collections.abc import Iterator
 
 from allot import AllotError, Client, Task, TaskRequest
@@ -46,10 +47,15 @@ class RealPoolTest(PoolTestCase):
         listed = [(task.id, task.cause) for task in self.client.tasks("bulk", state=["waiting"])]
         self.assertCountEqual(listed, [(outcome.id, "no_eligible_peer") for outcome in outcomes])
 
+    def wait_until_only_unsent_tasks_are_left(self, job: str) -> None:
+        while (counts := self.client.jobs("batch", job)[0]).unfinished:
+            time.sleep(0.05)
+        self.assertEqual((counts.state, counts.missing, counts.ended), ("incomplete", 1, False))
+
     def test_a_link_waits_for_a_limited_job_until_all_of_it_is_sent(self) -> None:
         step = TaskRequest("batch", sleep_ms=50, job="steps", max_running=1, job_size=4)
         self.client.submit([step] * 3)
-        self.client.wait_for_job("batch", "steps")
+        self.wait_until_only_unsent_tasks_are_left("steps")
         [link] = self.client.submit([TaskRequest("batch", sleep_ms=1, after=["steps"])])
         assert link.id is not None
         self.assertEqual(self.client.task(link.id, wait_s=1).state, "waiting")
@@ -65,7 +71,7 @@ class RealPoolTest(PoolTestCase):
             # These fill a request, so the job's first tasks go out.
             filler = TaskRequest("batch", ["true"], env={"FILL": "x" * 30_000})
             yield from [filler] * 40
-            self.client.wait_for_job("batch", "streamed")
+            self.wait_until_only_unsent_tasks_are_left("streamed")
             [link] = self.client.submit([TaskRequest("batch", sleep_ms=1, after=["streamed"])])
             assert link.id is not None
             links.append(link.id)
