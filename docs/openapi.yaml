@@ -794,7 +794,7 @@ components:
         slowed_ms: {type: integer, description: "The time for which it ran at a speed under 1. That leaves out `suspended_ms`."}
         slowed_for: {type: array, items: {type: string}, description: A few lanes for which it was slowed.}
         mean_speed: {type: number, description: "Its mean speed, from 0 to 1, leaving out the time for which it was suspended. Missing if it was never slowed."}
-        output_lost: {type: boolean, description: "It started, and its peer never reported what it printed."}
+        output_lost: {type: boolean, description: "It started, and the result lacks what it printed. Its peer may still have that."}
     ResultPage:
       type: object
       required: [tasks, next]

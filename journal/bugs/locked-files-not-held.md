@@ -8,4 +8,4 @@ Id: specs-2. A model tester that read the kernel's guide found it.
 
 **Fix.** It adds up the kernel's lists of pages instead: `active_anon`, `inactive_anon` and `unevictable`. They hold each page once, and both versions of cgroups have them.
 
-**Test.** `LimitsTest.aFileThatIsLockedInMemoryIsHeld`, where the old code saw 4 MiB of 60.
+**Test.** `LimitsTest.aFileThatIsLockedInMemoryIsHeld`, where the old code saw 4 MiB of 60. It also passes on an emulated Linux 6.1 with cgroup v2.

@@ -20,7 +20,7 @@ of 128 KiB, over 150,000 of them, a `cwd` beyond `PATH_MAX` and a `PATH` of over
 | Search `PATH` in the peer | The task has other rights and other mounts. |
 
 **The same mistake elsewhere.** After each task the peer read all the names in its `/dev/shm` into a list, to count them. It now stops at the first one too many.
-That was found by reading, and has no test, as it takes millions of files to show.
+That was found by reading, and `HostChangesTest.namesThatATaskLeavesInSharedMemoryDoNotFillThePeersHeap` shows it on a small heap.
 
 **If another such task exists.** A lost peer cost a task nothing, so it went straight on to the next. After three peers in a row are lost within five minutes of taking it, it now rests for 30 s, doubling up to
 about an hour. It never fails for that, as it may be innocent. The rest follows from the stored claim, so a new owner keeps it.

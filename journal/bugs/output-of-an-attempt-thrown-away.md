@@ -18,6 +18,8 @@ to files if no such word comes in 5 s, or when it stops. A failure with retries 
 
 **Cost.** A task's reference and a number for each command, in a message that is sent anyway. A pool whose commits take over 5 s writes small files that nobody needs.
 
+**A wrong step.** At first a run that ended after the store had closed wrote its files too. That raced with whoever removed the folder, and made tests fail now and then. Such a run was killed by the peer's exit, and now counts as in a crash.
+
 **Left.** A peer that is killed loses the tails that it has in memory. Reading them fails; they are never shown as empty.
 
 **Tests.** `OutputStoriesTest`, `OutputTest.aSuccessThatIsNotSaidToBeTheResultSoonGetsAFile` and `CommandTest.theOutputOfASuccessThatIsNoResultOutlastsARestartAtAnotherAddress`.

@@ -10,6 +10,6 @@ Id: leads-5. A model tester of suspected bugs found it.
 
 The first version of this fix caused a bug, which the swarm found in 6 of its seeds. It judged a slowed sleep's limit by the clock, as for a command, and failed it with 124 when its peer stopped. A sleep's own timer now decides that alone.
 
-While reading `Worker`, we also made it ask afresh whether it is in touch before it starts an at-most-once task. It had used a flag that is stale after a pause. That has no test.
+While reading `Worker`, we also made it ask afresh whether it is in touch before it starts an at-most-once task. It had used a flag that is stale after a pause, and so could start a task that was already `lost`. `EvictionStoriesTest.aPeerThatWakesAfterItsRemovalDoesNotStartATaskThatIsLost` shows that.
 
 **Tests.** `TaskRunTest.aSlowedSleepThatItsPeerStopsHasNotMetItsLimit`, `GraceStoriesTest.aTaskThatPassesItsLimitOnAStoppingPeerFailsAndPays` and `aTaskThatIsCancelledOnAStoppingPeerPays`.

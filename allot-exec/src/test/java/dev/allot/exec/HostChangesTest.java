@@ -31,7 +31,8 @@ class HostChangesTest extends RunnerCase {
     LATE_MOUNT,
     CLEANED_VAR_TMP,
     LOST_ACCOUNT,
-    WRAPPED_PIDS
+    WRAPPED_PIDS,
+    MANY_NAMES
   }
 
   @Test
@@ -102,6 +103,22 @@ class HostChangesTest extends RunnerCase {
     return firsts.toString();
   }
 
+  @Test
+  void namesThatATaskLeavesInSharedMemoryDoNotFillThePeersHeap() throws IOException {
+    String smallHeap = "JAVA_TOOL_OPTIONS=-Xmx48m -XX:+ExitOnOutOfMemoryError";
+    assertThat(tell(Story.MANY_NAMES, "env", smallHeap)).isEqualTo("ok\n");
+  }
+
+  /**
+   * With cgroups, such a cell is dropped for its kernel memory before anyone looks at the names.
+   */
+  private static String manyNames(Path folder) throws IOException {
+    var means = new TestRunner.Means(Isolation.NAMESPACES, false);
+    try (var peer = new TestRunner(folder.resolve("pool/plain"), means)) {
+      return peer.said("cd /dev/shm; seq -f %0250g 200000 | xargs touch; echo ok");
+    }
+  }
+
   private static String cellOf(TestRunner peer) {
     return peer.said("cut -d' ' -f22 /proc/1/stat; readlink /proc/self/ns/mnt");
   }
@@ -118,6 +135,7 @@ class HostChangesTest extends RunnerCase {
             case CLEANED_VAR_TMP -> cleanedVarTmp(peer, folder);
             case LOST_ACCOUNT -> lostAccount(folder);
             case WRAPPED_PIDS -> wrappedPids();
+            case MANY_NAMES -> manyNames(folder);
           });
     }
   }

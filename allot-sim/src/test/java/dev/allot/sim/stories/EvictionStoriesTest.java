@@ -64,6 +64,21 @@ class EvictionStoriesTest {
     assertThat(pool.task(id).state()).isEqualTo(Task.State.SUCCEEDED);
   }
 
+  @Test
+  void aPeerThatWakesAfterItsRemovalDoesNotStartATaskThatIsLost() {
+    Stage pool = new Stage(1, Map.of("a", lane(1)), peers(5, 0), peers(1, 1, "x"));
+    Machine worker = pool.pool.host(5).machine();
+    String id = pool.submit(1, task.atMostOnce(true).build()).getFirst();
+    worker.pause();
+    pool.world.runForMs(200_000);
+    assertThat(pool.task(id).state()).isEqualTo(Task.State.LOST);
+
+    worker.resume();
+    pool.world.runForMs(5_000);
+
+    assertThat(pool.runs(_ -> true)).isEmpty();
+  }
+
   private String evictFor(long ms) {
     stage.world.machines().forEach(machine -> machine.commands().setEvicting(true));
     String id = stage.submit(1, task.build()).getFirst();
