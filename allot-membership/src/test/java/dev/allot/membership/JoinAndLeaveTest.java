@@ -112,9 +112,15 @@ class JoinAndLeaveTest {
   void votersThatDrainTogetherCannotLetEachOtherGoUnknownToTheRest() {
     MembershipPool pool = MembershipPool.running(10, 9);
     List<Machine> leavers = IntStream.range(0, 5).mapToObj(pool::voter).toList();
+    leavers.forEach(leaver -> leaver.run(pool.host(leaver).keeper()::drain));
+    Machine stayer = pool.voter(8);
+    for (int step = 0; step < 10; step++) {
+      stayer.run(pool.host(stayer)::copyShards);
+      pool.world.runForMs(500);
+    }
     Fabric.Split cut = pool.world.network().split(leavers);
     leavers.forEach(leaver -> leaver.run(pool.host(leaver)::leave));
-    pool.world.runForMs(1000);
+    pool.world.runForMs(1500);
 
     assertThat(leavers).noneMatch(leaver -> pool.host(leaver).left());
     cut.heal();

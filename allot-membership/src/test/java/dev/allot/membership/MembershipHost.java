@@ -68,6 +68,9 @@ final class MembershipHost implements Network.Listener, Membership.Listener {
   void leave() {
     leaving = true;
     keeper.drain();
+    if (view != null) {
+      resignIfDraining();
+    }
   }
 
   void stop() {
@@ -87,14 +90,22 @@ final class MembershipHost implements Network.Listener, Membership.Listener {
   public void viewChanged(View next) {
     assertThat(view == null || next.epoch() > view.epoch()).isTrue();
     view = next;
-    if (leaving && next.member(id).state() == State.DRAINING) {
+    resignIfDraining();
+  }
+
+  private void resignIfDraining() {
+    if (leaving && view.member(id).state() == State.DRAINING) {
       keeper.leave();
-      // No replicas run here to say that they have copied its shards.
-      for (int shard = 0; shard < next.shards().count(); shard++) {
-        ReplicaSet set = next.shards().set(shard);
-        if (!set.whole()) {
-          keeper.propose(new ShardAmendment.Whole(shard, set.term()));
-        }
+      copyShards();
+    }
+  }
+
+  /** No replicas run here, so this says for them that they have copied their shards. */
+  void copyShards() {
+    for (int shard = 0; shard < view.shards().count(); shard++) {
+      ReplicaSet set = view.shards().set(shard);
+      if (!set.whole()) {
+        keeper.propose(new ShardAmendment.Whole(shard, set.term()));
       }
     }
   }

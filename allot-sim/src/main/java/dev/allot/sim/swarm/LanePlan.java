@@ -19,6 +19,9 @@ import java.util.TreeMap;
  * @param nodes every node by its path, without its children
  */
 record LanePlan(SortedMap<String, Lanes.Node> nodes) {
+  /** Longer than any trial serves its shards, so no result may ever expire. */
+  static final long RETENTION_MS = 30 * 60_000;
+
   private static final int DEEPEST = 3;
 
   /** No cap is below {@code widestTask}, so that every task can run. */
@@ -87,6 +90,6 @@ record LanePlan(SortedMap<String, Lanes.Node> nodes) {
   }
 
   Lanes toTree() {
-    return LanePaths.nest(nodes);
+    return new Lanes(LanePaths.nest(nodes).lanes(), Times.format(RETENTION_MS));
   }
 }

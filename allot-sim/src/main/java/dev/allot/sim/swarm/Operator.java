@@ -6,6 +6,7 @@ import dev.allot.api.Charges;
 import dev.allot.api.LedgerReport;
 import dev.allot.api.PoolStatus;
 import dev.allot.api.Reply;
+import dev.allot.api.Task;
 import dev.allot.gateway.PoolApi;
 import dev.allot.sim.check.Promise;
 import dev.allot.sim.check.ViewCheck;
@@ -102,6 +103,10 @@ final class Operator {
           .ifPresent(status -> complaints.add(host + " " + status.waitingFor()));
     }
     return complaints;
+  }
+
+  Optional<Task> read(String id) {
+    return ask(pool.hosts().getLast(), (api, reply) -> api.task(id, 0, reply));
   }
 
   Optional<LedgerReport> audit() {

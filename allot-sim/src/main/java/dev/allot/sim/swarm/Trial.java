@@ -3,6 +3,7 @@ package dev.allot.sim.swarm;
 import static dev.allot.sim.check.Promise.PROGRESS;
 
 import dev.allot.api.LedgerReport;
+import dev.allot.api.Task;
 import dev.allot.peer.Wire;
 import dev.allot.sim.check.AuditCheck;
 import dev.allot.sim.check.CommitCheck;
@@ -11,6 +12,7 @@ import dev.allot.sim.check.CordonCheck;
 import dev.allot.sim.check.FloodCheck;
 import dev.allot.sim.check.JobCheck;
 import dev.allot.sim.check.ListingCheck;
+import dev.allot.sim.check.Promise;
 import dev.allot.sim.check.RunCheck;
 import dev.allot.sim.check.TaskCheck;
 import dev.allot.sim.check.UndoCheck;
@@ -39,6 +41,8 @@ public final class Trial {
   private static final long SETTLE_MS = 5_000;
 
   private static final double ORDERLY_STOPS = 0.25;
+  private static final double LONG_OUTAGES = 0.1;
+  private static final int RESULTS_READ_AGAIN = 10;
   private static final long OPERATOR_PATIENCE_MS = 20_000;
 
   /** Ample for the backlog that the teams build up, with each task's retries. */
@@ -149,6 +153,25 @@ public final class Trial {
     }
     if (dice.chance(ORDERLY_STOPS)) {
       demandASafeStop();
+    }
+    if (dice.chance(LONG_OUTAGES)) {
+      demandThatAnOutageAgesNothing();
+    }
+  }
+
+  private void demandThatAnOutageAgesNothing() {
+    log.accept("fault: pause every peer for longer than the retention");
+    pool.hosts().forEach(host -> host.machine().pause());
+    world.runForMs(LanePlan.RETENTION_MS * 5 / 4);
+    pool.hosts().forEach(host -> host.machine().resume());
+    world.runForMs(SETTLE_MS);
+    PROGRESS.require(
+        pool.await(operator::poolIsWhole, RECOVERY_MS), "the paused pool is not whole again");
+    for (Task outcome : dice.someOf(tasks.outcomes(), RESULTS_READ_AGAIN)) {
+      Promise.DURABILITY.require(
+          operator.read(outcome.id()).filter(outcome::equals).isPresent(),
+          "the outage has cost %s",
+          outcome);
     }
   }
 
