@@ -34,7 +34,7 @@ The outcome is the last line of standard output, in base64. Before the call, des
 Raw bytes would raise the limit from 6 MB to 8, but a result holds text, so every outcome would then rest on one disk and cost a second request.
 As it is, an outcome of up to 3 KB arrives with the feed of results.
 
-A larger one is lost if its peer dies before it is fetched. The call is then sent again, at most twice, as it could have run twice anyway; not so with `at_most_once`.
+A larger one is lost if its peer dies before it is fetched. The call is then sent again, at most twice, as it could have run twice anyway; `at_most_once` [needs a shared folder](bugs/value-of-a-call-that-cannot-run-again.md).
 Following the output, as `submit --wait` does, would lift the limit, but needs a reader for each running task. A `shared_folder` lifts both limits instead.
 The task or result carries the file's SHA-256, since loading a pickle runs code, and others may write to that folder.
 
@@ -47,4 +47,4 @@ would be a second package on every peer. The standard library replaces `__cause_
 ## Cancelling
 
 A standard future cannot be cancelled once it runs. Here that would leave no way to stop a ten-minute call, and the caller does not even know when one starts. So a future can be cancelled until it is done.
-When every open call is cancelled, as after a timeout of `map` or Ctrl-C, one request cancels the job. That is safe only because each executor makes up a job name of its own.
+When an executor is shut down and wants none of its calls, as after Ctrl-C, one request cancels the job. That is safe only because each executor makes up a job name of its own.

@@ -5,43 +5,95 @@ It imports only cloudpickle and the standard library, and holds nothing that a p
 Each call pays for the imports, so it goes without pathlib, and loads hashlib only for a file.
 """
 
-# ruff: noqa: PTH123
+# ruff: noqa: PTH120, PTH123
 
+import atexit
 import base64
+import contextlib
+import functools
 import io
 import os
 import pickle
 import sys
+import threading
 import traceback
+import types
 import zlib
 from typing import Any
 
 import cloudpickle
 
 # A result holds this much output on three disks. More is kept only by the peer that ran the task.
-_DURABLE_BYTES = 4096 // 4 * 3 - 8
+DURABLE_BYTES = 4096 // 4 * 3 - 8
 MAX_OUTCOME_BYTES = 6_000_000
+METHODS = (types.MethodType, types.BuiltinMethodType)
+_LINGER_S = 2
+_CACHED = type(functools.cache(id))
+# Objects of which a process has one. With a copy of the first two, all calls would draw the same
+# numbers, and dataclasses know the others by identity.
+_SINGLETONS = {
+    "random": ["_inst"],
+    "numpy.random.mtrand": ["_rand"],
+    "dataclasses": ["MISSING", "_FIELD", "_FIELD_CLASSVAR", "_FIELD_INITVAR"],
+}
 
 
 class TooLargeError(Exception):
     """Its argument is the size in bytes."""
 
 
-class _Pickler(cloudpickle.CloudPickler):  # type: ignore[misc]
+def home_of(value: object) -> str | None:
+    for module, names in _SINGLETONS.items():
+        if module in sys.modules:
+            for name in names:
+                if getattr(sys.modules[module], name, None) is value:
+                    return f"{module}:{name}"
+    return None
+
+
+class Pickler(cloudpickle.CloudPickler):  # type: ignore[misc]
     def reducer_override(self, value: Any) -> Any:
+        if isinstance(value, BaseException):
+            return self._reduce_error(value)
+        if home := home_of(value):
+            import pkgutil
+
+            return pkgutil.resolve_name, (home,)
+        # It is pickled by name, which is of no use where its function has to travel.
+        if type(value) is _CACHED and hasattr(value, "cache_parameters"):
+            is_importable = value.__module__ != "__main__" and "<locals>" not in value.__qualname__
+            if not is_importable:
+                return _cached, (value.__wrapped__, value.cache_parameters())
+        return super().reducer_override(value)
+
+    def _reduce_error(self, value: BaseException) -> Any:
         """Pickle calls an exception's class with `args`, which most constructors do not expect."""
-        if not isinstance(value, BaseException):
-            return super().reducer_override(value)
         classes = type(value).__mro__
         builtin: Any = next(each for each in classes if each.__module__ == "builtins")
         own = classes[: classes.index(builtin)]
         if any("__reduce__" in vars(each) or "__reduce_ex__" in vars(each) for each in own):
             return NotImplemented
         _, arguments, *state = builtin.__reduce__(value)
-        slots = (name for each in own for name in vars(each).get("__slots__", ()))
+        members = (item for each in own if "__slots__" in vars(each) for item in vars(each).items())
+        slots = (name for name, member in members if type(member) is types.MemberDescriptorType)
         fields = {name: getattr(value, name) for name in slots if hasattr(value, name)}
         fields |= dict(*state, args=value.args)
         return _new_error, (type(value), builtin, arguments), fields, None, None, _set_fields
+
+
+class _OutcomePickler(Pickler):
+    """Loading a copy of one of the caller's own classes would overwrite that class."""
+
+    def __init__(self, file: io.BytesIO, definitions: list[object]) -> None:
+        super().__init__(file)
+        self._places = {id(each): place for place, each in enumerate(definitions)}
+
+    def persistent_id(self, value: object) -> int | None:
+        return self._places.get(id(value))
+
+
+def _cached(function: Any, parameters: dict[str, Any]) -> Any:
+    return functools.lru_cache(**parameters)(function)
 
 
 def _new_error(kind: Any, builtin: Any, arguments: Any) -> Any:
@@ -55,9 +107,9 @@ def _set_fields(error: BaseException, fields: dict[str, Any]) -> None:
         object.__setattr__(error, name, value)
 
 
-def dumps(value: object) -> bytes:
+def _dumps(value: object, definitions: list[object]) -> bytes:
     file = io.BytesIO()
-    _Pickler(file).dump(value)
+    _OutcomePickler(file, definitions).dump(value)
     return file.getvalue()
 
 
@@ -70,7 +122,20 @@ def pack(data: bytes, room: int, file: str | None) -> bytes:
         raise TooLargeError(len(packed))
     with open(file, "wb") as shared:
         shared.write(packed)
+        shared.flush()
+        os.fsync(shared.fileno())
+    _sync_folder_of(file)
     return b"@" + _digest(packed)
+
+
+def _sync_folder_of(file: str) -> None:
+    # Not every file system can, and a folder may be writable but not readable.
+    with contextlib.suppress(OSError):
+        folder = os.open(os.path.dirname(file), os.O_RDONLY)
+        try:
+            os.fsync(folder)
+        finally:
+            os.close(folder)
 
 
 def unpack(parcel: bytes, file: str | None) -> bytes:
@@ -95,21 +160,22 @@ def _call(version: str, parcel: bytes, file: str | None) -> tuple[str, Any, str]
     if version != (here := sys.implementation.cache_tag):
         return "cannot_travel", f"the caller has {version}, but {sys.executable} is {here}", ""
     try:
-        function, args, kwargs = pickle.loads(unpack(parcel, file))
+        (function, args, kwargs), definitions = pickle.loads(unpack(parcel, file))
     except Exception as error:
         return "cannot_travel", f"its peer cannot load the call: {error!r}", traceback.format_exc()
     try:
         value = function(*args, **kwargs)
     except BaseException as error:
         frames = error.__traceback__ and error.__traceback__.tb_next
-        return _raised(error, "".join(traceback.format_exception(type(error), error, frames)))
+        text = "".join(traceback.format_exception(type(error), error, frames))
+        return _raised(error, text, definitions)
     try:
-        return "returned", dumps(value), ""
+        return "returned", _dumps(value, definitions), ""
     except Exception as error:
         return "cannot_travel", f"its return value cannot be pickled: {error!r}", ""
 
 
-def _raised(error: BaseException, text: str) -> tuple[str, Any, str]:
+def _raised(error: BaseException, text: str, definitions: list[object]) -> tuple[str, Any, str]:
     """The exception, and then each of its causes as far as they can be pickled."""
     chain: list[bytes] = []
     seen: set[int] = set()
@@ -117,7 +183,7 @@ def _raised(error: BaseException, text: str) -> tuple[str, Any, str]:
     while link is not None and id(link) not in seen:
         seen.add(id(link))
         try:
-            chain.append(dumps(link))
+            chain.append(_dumps(link, definitions))
         except Exception as failure:
             if not chain:
                 message = f"it raised {error!r}, which cannot be pickled: {failure!r}"
@@ -133,7 +199,7 @@ def serve(version: str, parcel: bytes, stem: str | None) -> None:
     os.dup2(2, 1)
     sys.stdout.reconfigure(line_buffering=True)  # type: ignore[union-attr]
     kind, content, text = _call(version, parcel, stem and f"{stem}.call")
-    room = _DURABLE_BYTES if stem else MAX_OUTCOME_BYTES
+    room = DURABLE_BYTES if stem else MAX_OUTCOME_BYTES
     file = stem and f"{stem}.{os.environ['ALLOT_ATTEMPT']}"
     try:
         parcel = pack(pickle.dumps((kind, content, text)), room, file)
@@ -143,5 +209,24 @@ def serve(version: str, parcel: bytes, stem: str | None) -> None:
         parcel = pack(pickle.dumps((kind, content, "")), room, None)
     with reply:
         reply.write(b"\n" + base64.b64encode(parcel))
+    _after(_LINGER_S, _leave_threads, int(kind != "returned"))
     if kind != "returned":
         sys.exit(text.rstrip() or content)
+
+
+def _after(seconds: float, function: Any, *args: object) -> None:
+    timer = threading.Timer(seconds, function, args)
+    timer.daemon = True
+    timer.start()
+
+
+def _leave_threads(exit_code: int) -> None:
+    """Python waits for every thread that the call has left, and the outcome would wait with it."""
+    others = set(threading.enumerate()) - {threading.main_thread()}
+    if names := [thread.name for thread in others if not thread.daemon]:
+        _after(_LINGER_S, os._exit, exit_code)
+        with contextlib.suppress(Exception):
+            os.write(2, f"allot: the call has ended, so its threads end too: {names}\n".encode())
+            atexit._run_exitfuncs()
+            sys.stdout.flush()
+        os._exit(exit_code)

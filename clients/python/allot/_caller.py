@@ -2,23 +2,25 @@
 
 import base64
 import inspect
+import io
 import os
 import pickle
 import sys
 import zlib
 from collections.abc import Callable
 from contextlib import suppress
-from dataclasses import replace
+from dataclasses import dataclass, replace
 from pathlib import Path
 from typing import Any
 
 import cloudpickle
 
-from allot import _callee
+from allot import _call_pickle, _callee
 from allot.client import Client
 from allot.model import AllotError, Task, TaskRequest, is_cut
 
 _MAX_TASK_BYTES = 256 << 10
+_LONGEST_DURABLE_LINE = len(base64.b64encode(bytes(_callee.DURABLE_BYTES)))
 _FOLDER_ADVICE = "give the Executor a shared_folder, or pass the name of a file"
 _SOURCE = zlib.compress(inspect.getsource(_callee).encode())
 _BOOT = (
@@ -31,6 +33,23 @@ cloudpickle.register_pickle_by_value(_callee)
 
 class RemoteTraceback(Exception):  # noqa: N818
     """The text of a traceback on a peer. It is the last cause of what a future raises."""
+
+
+@dataclass(frozen=True)
+class Call:
+    """A call's first key, and the classes and functions that went with it."""
+
+    key: str
+    definitions: list[object]
+
+    def loads(self, data: bytes) -> Any:
+        definitions = self.definitions
+
+        class Unpickler(pickle.Unpickler):
+            def persistent_load(self, place: int) -> object:
+                return definitions[place]
+
+        return Unpickler(io.BytesIO(data)).load()
 
 
 class Caller:
@@ -46,12 +65,12 @@ class Caller:
         # The slack is for the function's name, the key and the envelope.
         self._room = _MAX_TASK_BYTES - len(_SOURCE) - len(f"{self._template}{folder}") - 1024
 
-    def request(
+    def pack(
         self, key: str, name: str, call: tuple[Callable[..., Any], Any, Any]
-    ) -> TaskRequest:
+    ) -> tuple[Call, TaskRequest]:
         """`name` is only shown, as the command's last word. It raises if the call cannot travel."""
         try:
-            data = _callee.dumps(call)
+            data, definitions = _call_pickle.dumps(call)
         except Exception as error:
             cause = f"the call of {name} cannot be pickled: {error!r}"
             raise AllotError("cannot_travel", cause) from error
@@ -64,24 +83,35 @@ class Caller:
         # Any Python 3 can read this much, and then say if its version differs.
         stdin = pickle.dumps((_SOURCE, sys.implementation.cache_tag, parcel, stem), protocol=4)
         command = [*(self._template.command or ()), name]
-        return replace(self._template, key=key, command=command, stdin=stdin)
+        request = replace(self._template, key=key, command=command, stdin=stdin)
+        return Call(key, definitions), request
 
-    def outcome(self, key: str, task: Task) -> tuple[Any, BaseException | None]:
+    def is_at_hand(self, task: Task) -> bool:
+        """Whether the task's result has the outcome, or says that there is none."""
+        result = task.result
+        assert result is not None
+        if result.exit_code not in (0, 1):
+            return True
+        last_line = result.output.rpartition("\n")[2]
+        is_whole = not is_cut(result.output) or len(last_line) <= _LONGEST_DURABLE_LINE
+        return is_whole and not result.output_lost
+
+    def outcome(self, call: Call, task: Task) -> tuple[Any, BaseException | None]:
         """What the call returned or raised. It raises if there is no such thing to be had."""
         result = task.result
         assert result is not None
         where = f"task {task.id}" + (f" on {result.host}" if result.host else "")
         if result.slowing:
             where += f" (which {result.slowing})"
-        if result.exit_code not in (0, 1) or "\n" not in result.output:
+        if result.exit_code not in (0, 1):
             raise _failure(task, where)
-        printed = self._client.output(task.id) if is_cut(result.output) else result.output.encode()
-        stem = self._stem(key)
+        printed = result.output.encode() if self.is_at_hand(task) else self._client.output(task.id)
+        stem = self._stem(call.key)
         try:
             parcel = base64.b64decode(printed.rpartition(b"\n")[2], validate=True)
         except ValueError:
             parcel = b""
-        if not parcel:
+        if not parcel or b"\n" not in printed:
             raise _failure(task, where)
         remote = None
         try:
@@ -89,17 +119,17 @@ class Caller:
             kind, content, text = pickle.loads(data)
             remote = RemoteTraceback(f"{where}\n{text}".rstrip()) if text else None
             if kind == "returned":
-                return pickle.loads(content), None
+                return call.loads(content), None
             if kind == "raised":
-                return None, _linked(content, remote)
+                return None, _linked(call, content, remote)
         except Exception as error:
             cause = f"{where}: its outcome cannot be loaded here: {error!r}"
             raise AllotError("cannot_travel", cause) from remote or error
         advice = f"; {_FOLDER_ADVICE}" if kind == "too_large" else ""
         raise AllotError(kind, f"{where}: {content}{advice}") from remote
 
-    def clean_up(self, key: str, attempts: int) -> None:
-        if stem := self._stem(key):
+    def clean_up(self, call: Call, attempts: int) -> None:
+        if stem := self._stem(call.key):
             for suffix in ("call", *range(1, attempts + 1)):
                 with suppress(OSError):
                     Path(f"{stem}.{suffix}").unlink()
@@ -119,12 +149,12 @@ def _own_import_path() -> str:
     )
 
 
-def _linked(pickles: list[bytes], remote: RemoteTraceback | None) -> BaseException:
+def _linked(call: Call, pickles: list[bytes], remote: RemoteTraceback | None) -> BaseException:
     """The exception with its causes, after the last of which comes the peer's traceback."""
-    first: BaseException = pickle.loads(pickles[0])
+    first: BaseException = call.loads(pickles[0])
     chain = [first]
     with suppress(Exception):
-        chain.extend(pickle.loads(each) for each in pickles[1:])
+        chain.extend(call.loads(each) for each in pickles[1:])
     for error, cause in zip(chain, [*chain[1:], remote], strict=True):
         object.__setattr__(error, "__cause__", cause)
     return first

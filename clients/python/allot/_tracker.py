@@ -1,30 +1,32 @@
-"""Takes an executor's futures through the pool: one thread sends, and one collects results."""
+"""Takes an executor's futures through the pool: sends their calls, and collects the outcomes."""
 
-import logging
 import threading
 import time
 from collections.abc import Callable
 from concurrent.futures import Future, InvalidStateError
 from contextlib import suppress
 from dataclasses import dataclass, replace
+from functools import partial
 from itertools import count, islice
 from typing import TYPE_CHECKING, Any, TypeVar
 
+from allot._canceller import TRANSIENT, Canceller, wait_out
+from allot._crew import Crew, first_of
 from allot.client import Client
-from allot.model import AllotError, Task, TaskRequest
+from allot.model import AllotError, Submission, Task, TaskRequest
 
 if TYPE_CHECKING:
-    from allot._caller import Caller
+    from allot._caller import Call, Caller
 
 _T = TypeVar("_T")
 
 _BATCH = 1_000
 _POLL_S = 1.0
-_PAUSE_S = 1.0
+_AUDIT_PERIOD_S = 10.0
+# The tracker does the resending, so that it can leave out what is cancelled meanwhile.
+_SEND_PATIENCE_S = 1.0
+_FETCH_THREADS = 8
 _MAX_RERUNS = 2
-_TRANSIENT = ("unavailable", "lane_full", "internal")
-
-_log = logging.getLogger("allot")
 
 
 class TaskFuture(Future[_T]):
@@ -44,46 +46,63 @@ class TaskFuture(Future[_T]):
 
 @dataclass
 class _Entry:
+    """A call's task. It is unsent until it has an `id`, and then stored until it is `ended`."""
+
     future: TaskFuture[Any]
+    call: "Call"
     request: TaskRequest
-    first_key: str
-    may_be_stored: bool = False
     reruns: int = 0
+    may_be_stored: bool = False
+    id: str | None = None
+    # A result can arrive before the reply that says whether its task is this one.
+    result: Task | None = None
 
     @property
     def key(self) -> str:
         return str(self.request.key)
 
+    @property
+    def ended(self) -> bool:
+        return self.result is not None and self.result.id == self.id
+
 
 class Tracker:
-    """Each thread lives only while it has work. So a program waits for its calls before it exits,
-    as with the standard executors, and an executor that is dropped leaves nothing behind.
-    """
+    """An error settles only the calls that it is about."""
 
     def __init__(self, client: Client, lane: str, job: str, caller: "Caller") -> None:
         self._client = client
+        self._hasty = client._with_patience(_SEND_PATIENCE_S)
+        self._sends_by = self._hasty
         self._lane = lane
-        self._job = job
+        self.job = job
         self._caller = caller
         self._numbers = count()
         self._cursor: str | None = None
-        self._lock = threading.Condition()
-        self._closed = False
-        self._threads: dict[Callable[[], None], threading.Thread] = {}
+        self._audit_at = time.monotonic() + _AUDIT_PERIOD_S
+        self.closed = False
+        self._cancels_all = False
+        self._inherited = False
         # By their tasks' keys. An entry is open until its future is done.
         self._open: dict[str, _Entry] = {}
         self._unsent: dict[str, _Entry] = {}
-        self._to_kill: dict[str, _Entry] = {}
+        self._to_fetch: dict[str, _Entry] = {}
+        # Futures' callbacks run one at a time, as with a local pool of processes.
+        self._settling = threading.RLock()
+        self._lock = lock = threading.Condition()
+        self._sender = Crew(lock, self._take_batch, self._send)
+        self._collector = Crew(lock, lambda: bool(self._open), self._collect)
+        self._fetchers = Crew(lock, lambda: first_of(self._to_fetch), self._finish, _FETCH_THREADS)
+        self._canceller = Canceller(client, lane, job, lock, self._wants_none)
 
     def add(self, name: str, call: tuple[Callable[..., _T], Any, Any]) -> TaskFuture[_T]:
         self._check_open()
         future: TaskFuture[_T] = TaskFuture(self._client)
-        key = f"{self._job}:{next(self._numbers)}"
         try:
-            entry = _Entry(future, self._caller.request(key, name, call), key)
+            packed, request = self._caller.pack(f"{self.job}:{next(self._numbers)}", name, call)
         except (AllotError, OSError) as error:
             future.set_exception(error)
             return future
+        entry = _Entry(future, packed, request)
         future.add_done_callback(lambda _: self._on_done(entry))
         with self._lock:
             self._check_open()
@@ -92,156 +111,201 @@ class Tracker:
 
     def close(self, *, wait: bool, cancel: bool) -> None:
         with self._lock:
-            self._closed = True
+            self.closed = True
+            self._cancels_all |= cancel
             entries = list(self._open.values())
-        for entry in entries if cancel else ():
+        for entry in reversed(entries) if cancel else ():
             entry.future.cancel()
         with self._lock:
             # A future's callback runs on one of the threads, which cannot wait for itself.
-            if wait and threading.current_thread() not in self._threads.values():
-                self._lock.wait_for(lambda: not self._threads)
+            if wait and threading.current_thread() not in self._threads():
+                self._lock.wait_for(lambda: not self._threads())
+
+    def leave_to_parent(self) -> None:
+        """After a fork, the calls so far are still the parent's."""
+        self._inherited = True
+
+    def _threads(self) -> set[threading.Thread]:
+        crews: list[Any] = [self._sender, self._collector, self._fetchers, *self._canceller.crews]
+        return {thread for crew in crews for thread in crew.threads}
+
+    def _wants_none(self) -> bool:
+        return self.closed and (self._cancels_all or not self._open)
 
     def _check_open(self) -> None:
-        if self._closed:
+        if self.closed:
             raise RuntimeError("cannot schedule new futures after shutdown")
 
     def _enqueue(self, entry: _Entry) -> None:
         self._open[entry.key] = self._unsent[entry.key] = entry
-        self._start_threads()
+        self._sender.wake()
+        self._collector.wake()
 
     def _on_done(self, entry: _Entry) -> None:
-        cancelled = entry.future.cancelled()
-        if cancelled:
+        if entry.future.cancelled():
             # Without this, `wait` and `as_completed` do not count it as done.
             entry.future.set_running_or_notify_cancel()
-        with self._lock:
-            del self._open[entry.key]
-            if cancelled and entry.may_be_stored:
-                self._to_kill[entry.key] = entry
-                self._start_threads()
-            elif cancelled:
-                self._forget([entry])
-
-    def _start_threads(self) -> None:
-        for step in (self._send, self._collect):
-            if step not in self._threads and self._has_work(step):
-                name = f"allot-{self._job}"
-                thread = threading.Thread(target=self._run, args=[step], name=name, daemon=False)
-                thread.start()
-                self._threads[step] = thread
-
-    def _has_work(self, step: Callable[[], None]) -> bool:
-        return bool(self._open if step == self._collect else self._unsent or self._to_kill)
-
-    def _run(self, step: Callable[[], None]) -> None:
-        while True:
+        if not self._inherited:
             with self._lock:
-                if not self._has_work(step):
-                    del self._threads[step]
-                    self._lock.notify_all()
-                    return
-            try:
-                step()
-            except Exception as error:
-                self._recover(error)
+                del self._open[entry.key]
+                self._release(entry)
 
-    def _recover(self, error: Exception) -> None:
-        """The pool keeps accepted tasks through an outage, so their futures wait for it to end."""
-        if isinstance(error, AllotError) and error.code in _TRANSIENT:
-            _log.warning("job %s waits for the pool: %s", self._job, error)
-            time.sleep(_PAUSE_S)
-            return
-        with self._lock:
-            entries = list(self._open.values())
-            self._unsent.clear()
-            self._to_kill.clear()
-        for entry in entries:
-            _settle(entry.future, None, error)
+    def _release(self, entry: _Entry) -> None:
+        """Ends what is left of a call whose future is done."""
+        if entry.id is None and entry.may_be_stored:
+            return  # It is sent again, to learn the id.
+        self._unsent.pop(entry.key, None)
+        self._to_fetch.pop(entry.key, None)
+        if entry.id is not None and not entry.ended:
+            self._canceller.add(entry.id, partial(self._caller.clean_up, entry.call))
+        elif entry.future.cancelled() or entry.id is None:
+            self._caller.clean_up(entry.call, entry.result.attempts if entry.result else 0)
 
-    def _send(self) -> None:
+    def _take_batch(self) -> list[_Entry]:
+        return list(islice(self._unsent.values(), _BATCH))
+
+    def _send(self, batch: list[_Entry]) -> bool:
+        """Returns False if the pool cannot take them all now."""
         with self._lock:
-            whole_job = len(self._to_kill) > 1 and not self._open
-            doomed = list(self._to_kill.values()) if whole_job else []
-            # One whose id is not known yet is sent again, to learn it.
-            single = next((each for each in self._to_kill.values() if each.future.task_id), None)
-            batch = [] if whole_job or single else list(islice(self._unsent.values(), _BATCH))
+            batch = [entry for entry in batch if entry.key in self._unsent]
+            doubts = [entry.may_be_stored for entry in batch]
             for entry in batch:
                 entry.may_be_stored = True
-        if whole_job:
-            self._client.cancel_job(self._lane, self._job)
-            self._forget(doomed)
-        elif single:
-            self._client.cancel(str(single.future.task_id))
-            self._forget([single])
-        else:
-            self._submit(batch)
-
-    def _submit(self, batch: list[_Entry]) -> None:
-        requests = [entry.request for entry in batch]
-        submissions = self._client.submit(requests)
-        with self._lock:
-            for entry, request, submission in zip(batch, requests, submissions, strict=True):
-                if submission.stored:
-                    self._unsent.pop(submission.key, None)
-                    if entry.request is request:
-                        entry.future.task_id = submission.id
-        if errors := [each.error for each in submissions if each.error is not None]:
-            raise errors[0]
-
-    def _forget(self, entries: list[_Entry]) -> None:
-        with self._lock:
-            for entry in entries:
-                self._to_kill.pop(entry.key, None)
-                self._unsent.pop(entry.key, None)
-        for entry in entries:
-            self._caller.clean_up(entry.first_key, attempts=1)
-
-    def _collect(self) -> None:
         try:
-            page = self._client.results(self._lane, self._cursor, _POLL_S, job=self._job)
-        except AllotError as error:
-            if error.code != "cursor_expired":
-                raise
-            self._cursor = None
+            submissions = self._sends_by.submit([entry.request for entry in batch])
+        except Exception as error:
+            if len(batch) > 1:
+                # Some of them may be stored, and only a resend of each can tell.
+                return all(self._send([entry]) for entry in batch)
+            self._refuse(batch[0], error)
+            return True
+        for entry, in_doubt, submission in zip(batch, doubts, submissions, strict=True):
+            self._record(entry, in_doubt, submission)
+        errors = [each.error for each in submissions if each.error is not None]
+        # Where all peers are slow, only a patient client gets through.
+        is_stuck = sum(error.code == "unavailable" for error in errors) == len(batch)
+        self._sends_by = self._client if is_stuck else self._hasty
+        return not any(wait_out(self.job, error) for error in errors)
+
+    def _record(self, entry: _Entry, was_in_doubt: bool, submission: Submission) -> None:
+        error = submission.error
+        if error is not None and error.code not in TRANSIENT:
+            self._refuse(entry, error)
+            return
+        with self._lock:
+            if submission.stored:
+                entry.id = entry.future.task_id = submission.id
+                del self._unsent[entry.key]
+            elif submission.status == "refused":
+                entry.may_be_stored = was_in_doubt
+            if entry.key not in self._open:
+                self._release(entry)
+            elif entry.ended:
+                self._fetch(entry)
+
+    def _refuse(self, entry: _Entry, error: Exception) -> None:
+        with self._lock:
+            entry.may_be_stored = False
+            self._release(entry)
+        self._settle(entry, None, error)
+
+    def _collect(self, _: bool) -> None:
+        try:
+            page = self._client.results(self._lane, self._cursor, _POLL_S, job=self.job)
+        except Exception as error:
+            if not wait_out(self.job, error):
+                self._cursor = None
+                self._audit()
+                time.sleep(_POLL_S)
             return
         for task in page.tasks:
-            if entry := self._open.get(str(task.key)):
-                self._finish(entry, task)
+            self._on_result(task)
         self._cursor = page.next
+        if not page.tasks and not page.more and time.monotonic() >= self._audit_at:
+            self._audit()
 
-    def _finish(self, entry: _Entry, task: Task) -> None:
-        entry.future.task_id = task.id
+    def _audit(self) -> None:
+        """The feed does not mention a task that has expired, so each must be accounted for."""
+        self._audit_at = time.monotonic() + _AUDIT_PERIOD_S
+        with self._lock:
+            stored = {each.id: each for each in self._open.values() if each.id and not each.ended}
+        # These two only spare a look at each task.
+        with suppress(Exception):
+            if len(stored) <= sum(
+                part.unfinished for part in self._hasty.jobs(self._lane, self.job)
+            ):
+                return
+            for task in self._hasty.tasks(self._lane, job=self.job, state=("waiting", "running")):
+                stored.pop(task.id, None)
+        for task_id, entry in stored.items():
+            try:
+                task = self._client.task(task_id)
+            except Exception as error:
+                if wait_out(self.job, error):
+                    return
+                self._settle(entry, None, error)
+            else:
+                if task.result is not None:
+                    self._on_result(task)
+
+    def _on_result(self, task: Task) -> None:
+        with self._lock:
+            entry = self._open.get(str(task.key))
+            if entry is None or entry.ended:
+                return
+            entry.result = task
+            if not entry.ended:
+                return
+            if not self._caller.is_at_hand(task):
+                # A peer that does not answer must not hold up the other calls.
+                self._fetch(entry)
+                return
+        self._finish(entry)
+
+    def _fetch(self, entry: _Entry) -> None:
+        self._to_fetch[entry.key] = entry
+        self._fetchers.wake()
+
+    def _finish(self, entry: _Entry) -> None:
+        task = entry.result
+        assert task is not None
         if task.state == "cancelled":
-            entry.future.cancel()
+            with self._settling, suppress(BaseException):
+                entry.future.cancel()
             return
         try:
-            value, error = self._caller.outcome(entry.first_key, task)
-        except AllotError as failure:
-            if failure.code in _TRANSIENT:
-                raise
-            if failure.code == "output_lost" and self._rerun(entry):
+            value, error = self._caller.outcome(entry.call, task)
+        except BaseException as failure:
+            if isinstance(failure, AllotError) and self._tries_again(entry, failure):
                 return
             value, error = None, failure
-        self._caller.clean_up(entry.first_key, task.attempts)
-        _settle(entry.future, value, error)
+        self._caller.clean_up(entry.call, task.attempts)
+        self._settle(entry, value, error)
 
-    def _rerun(self, entry: _Entry) -> bool:
-        """A peer that dies just after a call takes a large outcome with it."""
+    def _tries_again(self, entry: _Entry, failure: AllotError) -> bool:
+        if wait_out(self.job, failure):
+            with self._lock:
+                if entry.key in self._open:
+                    self._fetch(entry)
+            return True
+        # A peer that dies just after a call takes a large outcome with it.
+        if failure.code != "output_lost" or entry.request.at_most_once:
+            return False
         with self._lock:
-            if entry.request.at_most_once or entry.reruns == _MAX_RERUNS:
+            if entry.reruns == _MAX_RERUNS:
                 return False
             if self._open.pop(entry.key, None):
                 entry.reruns += 1
-                entry.request = replace(entry.request, key=f"{entry.first_key}.{entry.reruns}")
-                entry.future.task_id, entry.may_be_stored = None, False
+                entry.request = replace(entry.request, key=f"{entry.call.key}.{entry.reruns}")
+                entry.id = entry.future.task_id = entry.result = None
+                entry.may_be_stored = False
                 self._enqueue(entry)
             return True
 
-
-def _settle(future: TaskFuture[Any], value: Any, error: BaseException | None) -> None:
-    # It may have been cancelled meanwhile.
-    with suppress(InvalidStateError):
-        if error is None:
-            future.set_result(value)
-        else:
-            future.set_exception(error)
+    def _settle(self, entry: _Entry, value: Any, error: BaseException | None) -> None:
+        # It may have been cancelled meanwhile, and a callback's `sys.exit` must not end the thread.
+        with self._settling, suppress(InvalidStateError, SystemExit, KeyboardInterrupt):
+            if error is None:
+                entry.future.set_result(value)
+            else:
+                entry.future.set_exception(error)

@@ -1,6 +1,7 @@
 """The calls of a pool."""
 
 import base64
+import copy
 import io
 import os
 import time
@@ -8,6 +9,7 @@ from collections.abc import Iterable, Iterator, Sequence
 from contextlib import ExitStack, suppress
 from dataclasses import replace
 from datetime import date
+from functools import partial
 from pathlib import Path
 from typing import IO, Literal
 from urllib.parse import quote, urlencode
@@ -81,8 +83,8 @@ class Client:
         """Submits one task and waits for its result, whose texts are whole up to 8 MiB.
 
         A binary file given as `stdout` gets every byte of the attempt that counts: as it comes or,
-        if the task has retries, at the end. `stderr` gets every attempt's. If one cannot get it
-        all, this raises "output_lost".
+        if the task has retries, at the end. `stderr` gets every attempt's. If one cannot get all
+        of the last attempt, this raises "output_lost".
         """
         if stdout is None and stderr is None:
             return self._with_whole_texts(self.wait(self._submit_one(task)))
@@ -93,17 +95,21 @@ class Client:
                 "stdout": _follow.Sink(nowhere)
                 if stdout is None
                 else stack.enter_context(_follow.data_sink(stdout, bool(task.retries))),
-                "stderr": _follow.Sink(nowhere if stderr is None else stderr),
+                "stderr": _follow.Sink(nowhere) if stderr is None else _follow.Log(stderr),
             }
-            return self._copy(self._submit_one(replace(task, followed=True)), sinks)
+            task_id = self._submit_one(replace(task, followed=True))
+            try:
+                return self._copy(task_id, sinks)
+            except BaseException:
+                _follow.leave(partial(self._with_patience(0)._piece, task_id, reader=True))
+                raise
 
     def output(self, task_id: str, stream: Stream = "stdout") -> bytes:
         """Waits for the result, and returns one stream exactly, or raises "output_lost".
 
         A peer keeps up to 8 MiB of each. For more, give `run` a file, or the task its `stdout`.
         """
-        if self.wait(task_id).state == "lost":
-            raise AllotError("output_lost", f"task {task_id} was lost with its peer")
+        self.wait(task_id)
         whole = io.BytesIO()
         self._copy(task_id, {stream: _follow.Sink(whole)}, reader=False)
         return whole.getvalue()
@@ -123,9 +129,7 @@ class Client:
 
         A running task may take its grace period to end.
         """
-        path = _task_path(task_id) + "/cancel"
-        reply = self._transport.call("POST", path, {}, _CANCEL_HOLD_S, harmless_if_late=True)
-        task = Task.from_json(reply)
+        task = self._ask_to_cancel(task_id)
         return task if task.result is not None else self.wait(task_id)
 
     def why(self, task_id: str) -> Explanation:
@@ -309,6 +313,18 @@ class Client:
     def status(self) -> Json:
         """A figure that is unknown, as a shard is out of reach, has no key. It is not 0."""
         return self._get("/v1/status")
+
+    def _with_patience(self, patience_s: float) -> "Client":
+        """A client that shares this one's connections."""
+        client = copy.copy(self)
+        client._transport = copy.copy(self._transport)
+        client._transport.patience_s = patience_s
+        return client
+
+    def _ask_to_cancel(self, task_id: str) -> Task:
+        path = _task_path(task_id) + "/cancel"
+        reply = self._transport.call("POST", path, {}, _CANCEL_HOLD_S, harmless_if_late=True)
+        return Task.from_json(reply)
 
     def _submit_one(self, task: TaskRequest) -> str:
         [submission] = self.submit([task])

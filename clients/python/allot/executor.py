@@ -5,6 +5,7 @@ import itertools
 import os
 import secrets
 import sys
+import weakref
 from collections.abc import Callable, Iterable, Iterator
 from dataclasses import replace
 from pathlib import Path
@@ -27,8 +28,9 @@ class Executor(futures.Executor):
 
     `tasks` is a lane, or a request with no command whose other fields every task gets. The tasks
     form a new job, whose name is in `job` and begins with the request's. `python` must be this
-    version of Python on every peer, with cloudpickle and whatever the calls import. Caller and
-    outcomes that are too large for a task go through `shared_folder`, if there is one.
+    version of Python on every peer, with cloudpickle and whatever the calls import. Calls and
+    outcomes that are too large for a task go through `shared_folder`, if there is one. With
+    `at_most_once` there must be one. After a fork, the child's calls form a job of their own.
 
     A future raises what its call raised. For anything else it raises `AllotError`, whose code is
     "cannot_travel", "too_large", "task_failed", "output_lost" or one of the pool's.
@@ -50,12 +52,28 @@ class Executor(futures.Executor):
         if taken := [name for name in _SET_BY_EXECUTOR if getattr(template, name) is not None]:
             raise ValueError(f"an Executor's tasks cannot be given {', '.join(taken)}")
         folder = None if shared_folder is None else Path(shared_folder).resolve(strict=True)
-        self.job = f"{template.job or 'python'}-{secrets.token_hex(6)}"
+        if template.at_most_once and folder is None:
+            raise ValueError(
+                "with at_most_once, an Executor needs a shared_folder: without one, a large outcome"
+                " lies on one peer, and the call cannot run again if that peer dies"
+            )
         client = client or Client()
+
+        def new_tracker() -> Tracker:
+            job = f"{template.job or 'python'}-{secrets.token_hex(6)}"
+            # Left to the client, a batch would declare calls that may be cancelled unsent.
+            request = replace(template, job=job, job_size=template.job_size or 1)
+            return Tracker(client, template.lane, job, Caller(client, request, python, folder))
+
+        self._new_tracker = new_tracker
+        self._tracker = new_tracker()
         # A wrong URL, token or lane shows here. Later the executor waits out any outage.
         client.jobs(template.lane, self.job)
-        caller = Caller(client, replace(template, job=self.job), python, folder)
-        self._tracker = Tracker(client, template.lane, self.job, caller)
+        _executors.add(self)
+
+    @property
+    def job(self) -> str:
+        return self._tracker.job
 
     def submit(
         self, fn: Callable[_P, _T], /, *args: _P.args, **kwargs: _P.kwargs
@@ -111,6 +129,21 @@ class Executor(futures.Executor):
             self.shutdown(cancel_futures=True)
             raise
         return False
+
+
+_executors: weakref.WeakSet[Executor] = weakref.WeakSet()
+
+
+def _start_afresh() -> None:
+    """A child of a fork has none of the threads, and would use the same keys as its parent."""
+    for executor in _executors:
+        inherited, executor._tracker = executor._tracker, executor._new_tracker()
+        inherited.leave_to_parent()
+        executor._tracker.closed = inherited.closed
+
+
+if hasattr(os, "register_at_fork"):
+    os.register_at_fork(after_in_child=_start_afresh)
 
 
 def _name(fn: object) -> str:

@@ -3,6 +3,7 @@
 import os
 import signal
 import subprocess
+import sys
 import tempfile
 import unittest
 from pathlib import Path
@@ -39,6 +40,18 @@ class PoolTestCase(unittest.TestCase):
 
     def setUp(self) -> None:
         self.client = Client(self.urls, self.token)
+
+    def python(self, script: str, folder: Path, *arguments: str) -> subprocess.Popen[str]:
+        (folder / "main.py").write_text(script)
+        env = os.environ | {
+            "ALLOT_URL": ",".join(self.urls),
+            "ALLOT_TOKEN": self.token,
+            "PYTHONPATH": str(Path(__file__).parents[1]),
+        }
+        command = [sys.executable, str(folder / "main.py"), *arguments]
+        return subprocess.Popen(
+            command, env=env, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True
+        )
 
     def kill_peer(self, index: int) -> None:
         """It is started again when the test ends."""

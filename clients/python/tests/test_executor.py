@@ -82,18 +82,6 @@ class ExecutorTest(PoolTestCase):
         self.addCleanup(folder.cleanup)
         return Path(folder.name)
 
-    def python(self, script: str, folder: Path) -> subprocess.Popen[str]:
-        (folder / "main.py").write_text(script)
-        env = os.environ | {
-            "ALLOT_URL": ",".join(self.urls),
-            "ALLOT_TOKEN": self.token,
-            "PYTHONPATH": str(Path(__file__).parents[1]),
-        }
-        command = [sys.executable, str(folder / "main.py")]
-        return subprocess.Popen(
-            command, env=env, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True
-        )
-
     def assert_fails(self, future: futures.Future[Any], code: str, message: str) -> AllotError:
         with self.assertRaisesRegex(AllotError, message) as caught:
             future.result(PATIENCE_S)

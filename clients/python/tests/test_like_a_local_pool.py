@@ -1,0 +1,159 @@
+"""The same scripts print the same with an `Executor` as with a `ProcessPoolExecutor`."""
+
+import importlib.util
+import tempfile
+import textwrap
+import unittest
+from pathlib import Path
+
+from tests.local_pool import PoolTestCase
+
+HEAD = """
+import concurrent.futures, multiprocessing, sys, allot
+
+def new_pool():
+    if sys.argv[1] == "allot":
+        return allot.Executor("batch")
+    return concurrent.futures.ProcessPoolExecutor(1, multiprocessing.get_context("fork"))
+
+def call(fn, *args):
+    with new_pool() as pool:
+        return pool.submit(fn, *args).result(100)
+
+def count_draws(fn):
+    with new_pool() as pool:
+        return len({future.result() for future in [pool.submit(fn) for _ in range(4)]})
+"""
+
+
+class LikeALocalPoolTest(PoolTestCase):
+    lanes = "lanes: {batch: {weight: 1}}"
+
+    def assert_both_print(self, expected: str, script: str) -> None:
+        for kind in ("local", "allot"):
+            with tempfile.TemporaryDirectory() as folder:
+                program = self.python(HEAD + textwrap.dedent(script), Path(folder), kind)
+                self.addCleanup(program.kill)
+                self.assertEqual(program.communicate(timeout=120)[0], expected + "\n", kind)
+
+    def test_objects_that_come_back_leave_their_classes_alone(self) -> None:
+        script = """
+            class Model:
+                tax = 0
+                def step(self):
+                    self.value = 10 * RATE
+                    return self
+            class Stop(Exception):
+                def rate(self):
+                    return RATE
+            def stop():
+                raise Stop()
+            values = []
+            for RATE in 1, 2, 3:
+                values.append(call(Model.step, Model()).value)
+            try:
+                call(stop)
+            except Stop as error:
+                RATE = 4
+                values += [Model().step().value, error.rate()]
+            with new_pool() as pool:
+                future = pool.submit(Model)
+                Model.tax = 19
+            print(values, Model.tax, type(future.result()) is Model)
+        """
+        self.assert_both_print("[10, 20, 30, 40, 4] 19 True", script)
+
+    def test_functions_and_enums_that_come_back_are_the_scripts_own(self) -> None:
+        script = """
+            import enum
+            class Mode(enum.Enum):
+                FAST = 1
+                def cost(self):
+                    return RATE
+            def rate():
+                return RATE
+            def choose():
+                return rate, Mode.FAST
+            RATE = 1
+            function, mode = call(choose)
+            RATE = 2
+            print(function is rate, mode is Mode.FAST, call(function), mode.cost())
+        """
+        self.assert_both_print("True True 2 2", script)
+
+    def test_calls_draw_their_own_random_numbers(self) -> None:
+        script = """
+            from random import Random, randint, random, seed
+            own = Random(7)
+            gauss = Random().gauss
+            def a(): return random()
+            def b(): return randint(0, 2**60)
+            def c(): return own.random()
+            def d(): return gauss(0, 1)
+            def seeded(): return seed(1) or random()
+            def draw(generator): return generator.random()
+            print([count_draws(each) for each in (a, b, c, d, seeded)], end=" ")
+            print(call(draw, own) == call(draw, own) == Random(7).random())
+        """
+        self.assert_both_print("[4, 4, 4, 4, 1] True", script)
+
+    @unittest.skipUnless(importlib.util.find_spec("numpy"), "it needs NumPy")
+    def test_calls_draw_their_own_random_numbers_from_numpy(self) -> None:
+        script = """
+            from numpy.random import RandomState, default_rng, rand
+            new, old = default_rng(7), RandomState(7)
+            normal = default_rng().normal
+            def a(): return rand()
+            def b(): return new.random()
+            def c(): return old.rand()
+            def d(): return normal()
+            print([count_draws(each) for each in (a, b, c, d)])
+        """
+        self.assert_both_print("[4, 4, 4, 4]", script)
+
+    def test_a_dataclass_keeps_its_fields(self) -> None:
+        script = """
+            import dataclasses
+            @dataclasses.dataclass
+            class Settings:
+                rate: float
+                layers: int = 2
+            def describe(settings):
+                fields = dataclasses.fields(settings)
+                needed = [each.name for each in fields if each.default is dataclasses.MISSING]
+                return dataclasses.asdict(settings), needed
+            print(*call(describe, Settings(0.5)))
+        """
+        self.assert_both_print("{'rate': 0.5, 'layers': 2} ['rate']", script)
+
+    def test_a_cached_function_and_an_exceptions_slot_travel(self) -> None:
+        script = """
+            import functools
+            @functools.lru_cache(maxsize=None)
+            def fibonacci(n):
+                return n if n < 2 else fibonacci(n - 1) + fibonacci(n - 2)
+            class Failed(Exception):
+                __slots__ = "code"
+                def __init__(self, code):
+                    self.code = code
+            def fail():
+                raise Failed(3)
+            try:
+                call(fail)
+            except Failed as error:
+                print(call(fibonacci, 80), error.code)
+        """
+        self.assert_both_print("23416728348467685 3", script)
+
+    def test_a_call_that_leaves_a_thread_gives_its_value(self) -> None:
+        script = """
+            import os, threading, time
+            def leave():
+                threading.Thread(target=time.sleep, args=[3600]).start()
+                return 42
+            print(new_pool().submit(leave).result(30), flush=True)
+            for worker in multiprocessing.active_children():
+                worker.kill()
+            os._exit(0)
+        """
+        self.assert_both_print("42", script)
