@@ -159,10 +159,11 @@ public final class Self {
   }
 
   public void send(Address address, PeerId to, MembershipMessage message) {
-    if (address.equals(address())) {
-      afterMs(0, () -> inbox.accept(message));
-    } else {
+    if (!address.equals(address())) {
       context.send(address, to, message);
+    } else if (to.equals(id()) || to.equals(PeerId.ANY)) {
+      // An answer to whoever had this address before is not for this incarnation.
+      afterMs(0, () -> inbox.accept(message));
     }
   }
 

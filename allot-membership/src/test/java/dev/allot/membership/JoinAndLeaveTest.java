@@ -6,10 +6,12 @@ import dev.allot.api.ApiError;
 import dev.allot.env.Address;
 import dev.allot.env.Envelope;
 import dev.allot.env.PeerId;
+import dev.allot.membership.MembershipMessage.FetchView;
 import dev.allot.membership.MembershipMessage.Knock;
 import dev.allot.testkit.Fabric;
 import dev.allot.testkit.Machine;
 import dev.allot.testkit.Observer;
+import dev.allot.view.Ancestry;
 import dev.allot.view.Member;
 import dev.allot.view.ShardAmendment;
 import dev.allot.view.ShardTable;
@@ -174,6 +176,20 @@ class JoinAndLeaveTest {
             });
     pool.world.runForMs(5000);
     assertThat(pool.latest().epoch()).isEqualTo(epoch);
+  }
+
+  @Test
+  void aLateQuestionFromItsOwnAddressDoesNotMakeAPeerDismissItself() {
+    MembershipPool pool = MembershipPool.running(12, 4);
+    Machine moved = pool.voter(1);
+    PeerId id = pool.host(moved).id();
+    FetchView late =
+        new FetchView(pool.latest().pool(), Ancestry.NONE, 0, 0, true, moved.address());
+
+    moved.run(() -> pool.host(moved).keeper().receive(new PeerId(1), late));
+    pool.world.runForMs(1000);
+
+    assertThat(pool.host(moved).id()).isEqualTo(id);
   }
 
   @ParameterizedTest
