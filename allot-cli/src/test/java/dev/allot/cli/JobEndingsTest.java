@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -17,6 +18,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** When the command line calls a job a success, against real peers. */
 @Timeout(180)
@@ -194,5 +196,19 @@ class JobEndingsTest {
 
     assertThat(process.inputReader().lines().filter(line -> line.contains("large:"))).hasSize(400);
     assertThat(process.waitFor()).isZero();
+  }
+
+  @Test
+  @ExpectedToFail("clients-7: a line with a key of its own loses its place in the job")
+  void linesWithKeysOfTheirOwnKeepTheirPlaces() {
+    List<String> numbers = IntStream.rangeClosed(1, 20).mapToObj(Integer::toString).toList();
+    String lines =
+        numbers.stream()
+            .map(n -> "{\"key\": \"part-%s\", \"command\": [\"echo\", \"%s\"]}\n".formatted(n, n))
+            .collect(Collectors.joining());
+    shell.typing(lines).ok("submit --lane a --job parts --wait --json-lines -");
+
+    assertThat(shell.ok("job logs parts").lines()).isEqualTo(numbers);
+    assertThat(shell.ok("logs parts:03")).isEqualTo("3");
   }
 }
