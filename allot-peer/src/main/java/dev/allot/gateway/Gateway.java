@@ -90,7 +90,7 @@ public final class Gateway {
     fresh = new FreshViews(context.loop(), router, membership);
     conflicts = new KeyConflicts(rpc, fresh);
     tasks = new TaskCalls(context.loop(), router, rpc);
-    feed = new FeedReader(context.loop(), router, rpc);
+    feed = new FeedReader(context.loop(), router, rpc, fresh);
     output = new OutputReader(router, rpc, tasks);
     lister = new TaskLister(context.loop(), router, rpc, fresh);
     charges = new ChargeReader(context.loop(), router, rpc, fresh);

@@ -2,9 +2,10 @@ package dev.allot.rpc;
 
 import dev.allot.api.OutputQuery;
 import dev.allot.env.Message;
+import dev.allot.shard.result.FeedPosition;
+import dev.allot.shard.result.FeedQuery;
 import dev.allot.task.TaskName;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** The messages of calls. */
 public sealed interface CallMessage extends Message {
@@ -18,13 +19,7 @@ public sealed interface CallMessage extends Message {
    * Reads on in the results of all the shards that one owner has. An owner with an older tree does
    * not, as it may take the path for that of an earlier lane.
    */
-  record ReadFeed(
-      long id,
-      long laneVersion,
-      String lane,
-      @Nullable String job,
-      List<FeedPosition> positions,
-      int maxBytesEach)
+  record ReadFeed(long id, long laneVersion, List<FeedPosition> positions, FeedQuery query)
       implements CallMessage {}
 
   /** Asks a worker for a piece of an attempt's output. */
@@ -38,7 +33,4 @@ public sealed interface CallMessage extends Message {
 
   /** Answers the message with this id. */
   record Answer(long id, Response response) implements CallMessage {}
-
-  /** The next block to read in one shard. */
-  record FeedPosition(int shard, long block) {}
 }

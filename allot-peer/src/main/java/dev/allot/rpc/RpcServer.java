@@ -14,12 +14,9 @@ import dev.allot.routing.Router;
 import dev.allot.shard.Shard;
 import dev.allot.shard.Tasks;
 import dev.allot.shard.queue.NewTask;
-import dev.allot.shard.result.FeedPart;
 import dev.allot.task.TaskRef;
 import dev.allot.view.View;
-import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +28,7 @@ public final class RpcServer {
   private final Runner runner;
   private final Intake intake;
   private final LoadReader loads;
+  private final FeedServer feeds;
   private final Map<PeerId, LastSubmit> lastSubmits = new HashMap<>();
 
   private record LastSubmit(long id, long epoch) {}
@@ -40,6 +38,7 @@ public final class RpcServer {
     this.dispatcher = dispatcher;
     this.runner = runner;
     intake = new Intake(loop, () -> router.view().charter().lanes(), dispatcher::shard);
+    feeds = new FeedServer(loop, router, dispatcher);
     loads = new LoadReader(router, dispatcher);
   }
 
@@ -88,22 +87,7 @@ public final class RpcServer {
   }
 
   public void receive(PeerId from, CallMessage.ReadFeed read) {
-    List<FeedPart> parts = new ArrayList<>();
-    List<Integer> notOwned = new ArrayList<>();
-    boolean behind = router.view().charter().lanes().version() < read.laneVersion();
-    for (CallMessage.FeedPosition position : read.positions()) {
-      Shard shard = dispatcher.shard(position.shard());
-      FeedPart part =
-          shard == null || behind
-              ? null
-              : shard.readFeed(position.block(), read.lane(), read.job(), read.maxBytesEach());
-      if (part == null) {
-        notOwned.add(position.shard());
-      } else if (part.expired() || part.nextBlock() != position.block()) {
-        parts.add(part);
-      }
-    }
-    router.send(from, new CallMessage.Answer(read.id(), new Response.Feed(parts, notOwned)));
+    feeds.read(read, feed -> router.send(from, new CallMessage.Answer(read.id(), feed)));
   }
 
   public void receive(PeerId from, CallMessage.ReadOutput read) {

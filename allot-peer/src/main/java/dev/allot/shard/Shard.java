@@ -24,8 +24,8 @@ import dev.allot.shard.job.PermitIssuer;
 import dev.allot.shard.queue.LaneBacklog;
 import dev.allot.shard.queue.ShardBacklog;
 import dev.allot.shard.queue.TaskCache;
-import dev.allot.shard.result.FeedPart;
 import dev.allot.shard.result.Results;
+import dev.allot.shard.result.ShardFeed;
 import dev.allot.shard.result.TaskListing;
 import dev.allot.shard.store.Journal;
 import dev.allot.shard.store.ShardBatch;
@@ -61,6 +61,7 @@ public final class Shard {
   private final ShardState state;
   private final ShardBacklog backlog;
   private final Results results;
+  private final ShardFeed feed;
   private final WorkerOrders outbox;
   private final Claims claims;
   private final Tasks tasks;
@@ -96,7 +97,9 @@ public final class Shard {
     backlog = new ShardBacklog(state, batch, jobs);
     tally = new ChargeTally(state, batch, loop);
     charges = new ChargeHistory(state, batch, tally, this::flush, loop);
-    results = new Results(state, batch, jobs, tally, loop);
+    results =
+        new Results(state, batch, tally, loop, context.random().nextInt(1, Integer.MAX_VALUE));
+    feed = new ShardFeed(state, batch, jobs, results);
     outbox = new WorkerOrders(id, batch, router, onChange, this::takeBack, loop);
     claims = new Claims(state, backlog, results, outbox, router, onChange, loop);
     tasks = new Tasks(state, batch, backlog, jobs, claims, results, pace, loop);
@@ -273,12 +276,8 @@ public final class Shard {
     return state.ledgers.transfersOut();
   }
 
-  /** Null if the shard cannot answer now. */
-  public @Nullable FeedPart readFeed(
-      long fromBlock, String subtree, @Nullable String job, int maxBytes) {
-    return batch.withheld()
-        ? null
-        : batch.unlessLost(() -> results.read(fromBlock, subtree, job, maxBytes));
+  public ShardFeed feed() {
+    return feed;
   }
 
   public List<LaneUsage> usageBetween(List<Long> wallMs) {

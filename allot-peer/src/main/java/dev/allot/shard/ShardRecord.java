@@ -6,6 +6,7 @@ import dev.allot.env.PeerId;
 import dev.allot.ledger.Counter;
 import dev.allot.ledger.Currency;
 import dev.allot.shard.claim.Claim;
+import dev.allot.shard.result.ResultBlock;
 import dev.allot.shard.store.QueueRow;
 import dev.allot.task.TaskRef;
 import java.util.List;
@@ -24,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  * @param era see {@link dev.allot.lane.LaneTree#eraOf}
  * @param firstOpenQueue queues with lower numbers take no more tasks
  * @param replicas the incarnations that held the shard when its owner opened it
+ * @param lastExpired the mark of the block before the first
  */
 public record ShardRecord(
     long sequence,
@@ -43,12 +45,14 @@ public record ShardRecord(
     @Nullable Long upgradedAtAgeMs,
     long era,
     long firstOpenQueue,
-    List<PeerId> replicas) {
+    List<PeerId> replicas,
+    ResultBlock.Mark lastExpired) {
 
-  /** Data format 1 has no retired lanes, and those before 4 no replicas. */
+  /** Data format 1 has no retired lanes, and those before 4 no replicas or marks. */
   public ShardRecord {
     retiredLanes = requireNonNullElse(retiredLanes, List.of());
     replicas = requireNonNullElse(replicas, List.of());
+    lastExpired = requireNonNullElse(lastExpired, ResultBlock.Mark.NONE);
   }
 
   public ShardRecord withClaims(List<Claim> others) {
@@ -70,7 +74,8 @@ public record ShardRecord(
         upgradedAtAgeMs,
         era,
         firstOpenQueue,
-        replicas);
+        replicas,
+        lastExpired);
   }
 
   /**

@@ -16,6 +16,7 @@ import dev.allot.shard.job.JobLimits;
 import dev.allot.shard.queue.QueueKey;
 import dev.allot.shard.queue.TaskCache;
 import dev.allot.shard.queue.TaskQueue;
+import dev.allot.shard.result.ResultBlock;
 import dev.allot.shard.store.QueueRow;
 import dev.allot.task.TaskRef;
 import dev.allot.view.Charter;
@@ -65,6 +66,7 @@ public final class ShardState {
   public long nextQueue;
   public long firstBlock = 1;
   public long nextBlock = 1;
+  public ResultBlock.Mark lastExpired = ResultBlock.Mark.NONE;
 
   /** Rises whenever a lane part comes or goes. */
   public long lanePartsVersion;
@@ -318,7 +320,8 @@ public final class ShardState {
         upgradedAtAgeMs,
         era,
         firstOpenQueue,
-        requireNonNullElse(replicas, List.of()));
+        requireNonNullElse(replicas, List.of()),
+        lastExpired);
   }
 
   private void count(TaskQueue queue, Claim claim, int sign) {
@@ -355,6 +358,7 @@ public final class ShardState {
       }
       ageMs = entry.ageMs();
       upgradedAtAgeMs = requireNonNullElse(entry.upgradedAtAgeMs(), ageMs);
+      lastExpired = entry.lastExpired();
       era = entry.era();
       firstOpenQueue = entry.firstOpenQueue();
       replicas = entry.replicas();

@@ -1,17 +1,23 @@
 package dev.allot.gateway.task;
 
+import com.google.common.collect.Maps;
 import dev.allot.api.ApiError;
 import dev.allot.api.Reply;
 import dev.allot.api.ResultPage;
 import dev.allot.env.Countdown;
 import dev.allot.env.Loop;
 import dev.allot.env.PeerId;
+import dev.allot.gateway.FreshViews;
 import dev.allot.gateway.OwnerGates;
+import dev.allot.lane.LaneTree;
 import dev.allot.routing.Router;
 import dev.allot.rpc.CallMessage;
 import dev.allot.rpc.Response;
 import dev.allot.rpc.RpcClient;
 import dev.allot.shard.result.FeedPart;
+import dev.allot.shard.result.FeedPosition;
+import dev.allot.shard.result.FeedQuery;
+import dev.allot.view.View;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashSet;
@@ -19,7 +25,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Follows the results of many shards as one feed. */
@@ -44,9 +52,11 @@ public final class FeedReader {
   private final Loop loop;
   private final Router router;
   private final RpcClient rpc;
+  private final FreshViews fresh;
   private final OwnerGates gates;
 
-  public FeedReader(Loop loop, Router router, RpcClient rpc) {
+  public FeedReader(Loop loop, Router router, RpcClient rpc, FreshViews fresh) {
+    this.fresh = fresh;
     this.loop = loop;
     this.router = router;
     this.rpc = rpc;
@@ -60,15 +70,17 @@ public final class FeedReader {
       long waitMs,
       Reply<ResultPage> reply) {
     int count = router.view().shards().count();
-    long[] blocks = after == null ? new long[count] : FeedCursor.parse(after, count);
-    new Page(lane, job, blocks, waitMs, reply).poll();
+    FeedCursor cursor = after == null ? FeedCursor.start(count) : FeedCursor.parse(after, count);
+    new Page(lane, job, cursor, waitMs, reply).poll();
   }
 
   /** One reply in the making. */
   private final class Page {
     private final String lane;
     private final @Nullable String job;
-    private final long[] blocks;
+    private final FeedPosition[] positions;
+    private final long sinceMs;
+    private final long startDateMs = loop.wallMs();
     private final Reply<ResultPage> reply;
     private final long startedAtMs = loop.nowMs();
     private final long waitMs;
@@ -83,14 +95,29 @@ public final class FeedReader {
     /** The shards whose last answer left results to read. */
     private final BitSet behind = new BitSet();
 
+    /**
+     * Those whose owners have proved that they still are, since the page was about to be the last.
+     */
+    private final BitSet confirmed = new BitSet();
+
+    /** The voters' lanes, of which this peer may not have heard yet. Null until then. */
+    private @Nullable LaneTree latest;
+
+    private boolean confirming;
     private boolean moved;
     private boolean answered;
 
-    Page(String lane, @Nullable String job, long[] blocks, long waitMs, Reply<ResultPage> reply) {
+    Page(
+        String lane,
+        @Nullable String job,
+        FeedCursor cursor,
+        long waitMs,
+        Reply<ResultPage> reply) {
       this.lane = lane;
       team = lane.substring(0, (lane + "/").indexOf('/'));
       this.job = job;
-      this.blocks = blocks;
+      positions = cursor.positions().toArray(FeedPosition[]::new);
+      sinceMs = cursor.sinceMs();
       this.waitMs = waitMs;
       this.reply = reply;
       results = new PageResults(job);
@@ -99,92 +126,116 @@ public final class FeedReader {
     void poll() {
       moved = false;
 
-      Map<PeerId, List<CallMessage.FeedPosition>> byOwner = new LinkedHashMap<>();
+      Map<PeerId, List<FeedPosition>> byOwner = new LinkedHashMap<>();
       int[] shards = shards();
       for (int shard : shards) {
         PeerId owner = router.ownerOf(shard);
-        if (router.answers(owner) && !asked.contains(owner)) {
-          byOwner
-              .computeIfAbsent(owner, _ -> new ArrayList<>())
-              .add(new CallMessage.FeedPosition(shard, blocks[shard]));
+        if (router.answers(owner) && !asked.contains(owner) && !heardOut(shard)) {
+          byOwner.computeIfAbsent(owner, _ -> new ArrayList<>()).add(positions[shard]);
         }
       }
       int bytesEach = Math.min(MAX_BYTES_PER_SHARD, PAGE_BYTES / Math.max(1, shards.length));
       Round round = new Round(byOwner.size());
       byOwner.forEach(
-          (owner, positions) -> {
+          (owner, from) -> {
             asked.add(owner);
             gates
                 .of(owner)
                 .pass(
                     team,
-                    (long) positions.size() * (bytesEach + MAX_BYTES_OVER),
-                    release -> ask(owner, positions, bytesEach, release, round));
+                    (long) from.size() * (bytesEach + MAX_BYTES_OVER),
+                    release -> ask(owner, from, bytesEach, release, round));
           });
     }
 
     private void ask(
-        PeerId owner,
-        List<CallMessage.FeedPosition> positions,
-        int bytesEach,
-        Runnable release,
-        Round round) {
+        PeerId owner, List<FeedPosition> from, int bytesEach, Runnable release, Round round) {
       if (answered) {
         release.run();
         return;
       }
+      var query = new FeedQuery(lane, job, sinceMs, bytesEach, latest != null);
       rpc.ask(
           owner,
-          id ->
-              new CallMessage.ReadFeed(
-                  id, router.view().charter().lanes().version(), lane, job, positions, bytesEach),
+          id -> new CallMessage.ReadFeed(id, lanes().version(), from, query),
           OWNER_TIMEOUT_MS,
           response -> {
             asked.remove(owner);
             if (response instanceof Response.Feed feed) {
-              positions.forEach(
-                  position ->
-                      heard.set(position.shard(), !feed.notOwned().contains(position.shard())));
-              feed.parts().forEach(part -> take(part, positions));
+              Map<Integer, FeedPart> parts = Maps.uniqueIndex(feed.parts(), FeedPart::shard);
+              for (FeedPosition at : from) {
+                if (feed.notOwned().contains(at.shard())) {
+                  heard.clear(at.shard());
+                } else {
+                  take(at, parts.get(at.shard()), query.confirm());
+                }
+              }
             }
             round.owners.done();
             release.run();
           });
     }
 
-    private int[] shards() {
+    private LaneTree lanes() {
+      LaneTree known = router.view().charter().lanes();
+      return latest != null && latest.version() > known.version() ? latest : known;
+    }
+
+    /** The shards that the lane uses. */
+    private BitSet used() {
+      BitSet used = new BitSet();
       if (lane.isEmpty()) {
-        return IntStream.range(0, blocks.length).toArray();
+        used.set(0, positions.length);
+      } else {
+        lanes().leavesWithin(lane).forEach(leaf -> leaf.shards().forEach(used::set));
       }
-      return router.view().charter().lanes().leavesWithin(lane).stream()
-          .flatMap(leaf -> leaf.shards().stream())
-          .distinct()
-          .mapToInt(shard -> shard)
+      return used;
+    }
+
+    /** Those, and any that it has left since the reader was last there. */
+    private int[] shards() {
+      BitSet used = used();
+      return IntStream.range(0, positions.length)
+          .filter(shard -> used.get(shard) || !positions[shard].idle())
           .toArray();
     }
 
     /**
      * An answer counts only if the cursor is still where it was asked from; a new owner may have
-     * moved it.
+     * moved it. A shard with nothing new sends no part.
      */
-    private void take(FeedPart part, List<CallMessage.FeedPosition> askedFrom) {
-      if (answered
-          || !askedFrom.contains(
-              new CallMessage.FeedPosition(part.shard(), blocks[part.shard()]))) {
+    private void take(FeedPosition askedFrom, @Nullable FeedPart part, boolean sure) {
+      int shard = askedFrom.shard();
+      if (answered || askedFrom.block() != positions[shard].block()) {
         return;
       }
-      if (part.expired()) {
-        answered = true;
-        reply.fail(
-            new ApiError(
-                ApiError.Code.CURSOR_EXPIRED,
-                "after: the results at this cursor are no longer kept"));
+      FeedPart.Status status = part == null ? FeedPart.Status.AT_END : part.status();
+      if (status == FeedPart.Status.EXPIRED) {
+        refuse("the results at this cursor are no longer kept");
         return;
       }
-      moved = true;
-      blocks[part.shard()] = part.nextBlock();
-      behind.set(part.shard(), part.more());
-      results.addAll(part.results());
+      if (status == FeedPart.Status.DIVERGED) {
+        refuse("this cursor is past results that were lost in a restore or a forced recovery");
+        return;
+      }
+      heard.set(shard);
+      confirmed.set(shard, sure);
+      behind.set(shard, status == FeedPart.Status.MORE);
+      positions[shard] = askedFrom.idling(false);
+      if (part != null) {
+        moved = true;
+        positions[shard] = new FeedPosition(shard, part.nextBlock(), part.stamp(), false);
+        results.addAll(part.results());
+      }
+    }
+
+    private void refuse(String why) {
+      answered = true;
+      reply.fail(new ApiError(ApiError.Code.CURSOR_EXPIRED, "after: " + why));
+    }
+
+    private boolean heardOut(int shard) {
+      return confirmed.get(shard) && !behind.get(shard);
     }
 
     private void searchAndDecide() {
@@ -201,8 +252,12 @@ public final class FeedReader {
     private void decide() {
       long elapsedMs = loop.nowMs() - startedAtMs;
       // Other jobs' results and slow owners end an empty page only after a while.
-      boolean caughtUp = behind.isEmpty() && unheard().isEmpty();
-      if (results.any()) {
+      boolean caughtUp = latest != null && IntStream.of(shards()).allMatch(this::heardOut);
+      boolean maybeLast =
+          waitMs == 0 && behind.isEmpty() && IntStream.of(shards()).allMatch(heard::get);
+      if (results.any() && maybeLast && !confirming) {
+        confirm();
+      } else if (results.any()) {
         boolean small = results.undecodedBytes() < LARGE_PAGE_BYTES;
         boolean pace = waitMs > 0 && small && elapsedMs < MIN_PERIOD_MS;
         answered = true;
@@ -210,6 +265,8 @@ public final class FeedReader {
       } else if (elapsedMs >= waitMs + (caughtUp ? 0 : OWNER_TIMEOUT_MS)) {
         answered = true;
         answer();
+      } else if (elapsedMs >= waitMs && behind.isEmpty() && latest == null) {
+        confirm();
       } else {
         loop.afterMs(
             moved && !behind.isEmpty()
@@ -219,25 +276,52 @@ public final class FeedReader {
       }
     }
 
-    private List<Integer> unheard() {
-      return IntStream.of(shards()).filter(shard -> !heard.get(shard)).sorted().boxed().toList();
+    /** Before a last page, makes sure of which shards the lane uses, and then of their owners. */
+    private void confirm() {
+      confirming = true;
+      Consumer<View> goOn =
+          view -> {
+            latest = view.charter().lanes();
+            poll();
+          };
+      if (lane.isEmpty()) {
+        goOn.accept(router.view());
+      } else {
+        fresh.then(Reply.of(_ -> {}, _ -> loop.afterMs(MAX_PERIOD_MS, this::poll)), goOn);
+      }
     }
 
     /** An empty page that names no shard says that the reader has caught up. */
     private void answer() {
       boolean cutShort = !results.any() && !behind.isEmpty();
-      if (cutShort) {
-        heard.andNot(behind);
-      }
-      List<Integer> unheard = unheard();
+      List<Integer> unheard =
+          IntStream.of(shards())
+              .filter(shard -> results.any() ? !heard.get(shard) : !heardOut(shard))
+              .boxed()
+              .toList();
       Boolean more =
-          (results.any() && behind.isEmpty() && unheard.isEmpty()) ? Boolean.FALSE : null;
+          (results.any() && IntStream.of(shards()).allMatch(this::heardOut)) ? Boolean.FALSE : null;
       reply.ok(
           new ResultPage(
               results.handOver(),
-              FeedCursor.of(blocks),
+              cursor().text(),
               unheard.isEmpty() ? null : unheard,
               cutShort ? Boolean.TRUE : more));
+    }
+
+    private FeedCursor cursor() {
+      BitSet used = used();
+      List<FeedPosition> next =
+          Stream.of(positions)
+              .map(
+                  at ->
+                      !used.get(at.shard()) && heard.get(at.shard()) && !behind.get(at.shard())
+                          ? at.idling(true)
+                          : at)
+              .toList();
+      // A shard that is used, and has not answered yet, owes all that it has recorded meanwhile.
+      boolean owed = used.stream().anyMatch(shard -> positions[shard].idle());
+      return new FeedCursor(next, owed && sinceMs != FeedCursor.NO_DATE ? sinceMs : startDateMs);
     }
 
     /** One question to every owner. It ends when all have answered, or when the rest are late. */

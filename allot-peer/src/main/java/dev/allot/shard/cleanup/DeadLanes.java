@@ -138,7 +138,8 @@ public final class DeadLanes {
           Expiry.keysOf(part).forEach(batch::delete);
           List<ResultBlock.LaneResults> others =
               block.lanes().stream().filter(each -> each.lane() != lane).toList();
-          batch.replace(row.key(), row.value(), new ResultBlock(block.ageMs(), others));
+          batch.replace(
+              row.key(), row.value(), new ResultBlock(block.ageMs(), others, block.mark()));
         }
       }
     }

@@ -149,6 +149,7 @@ public final class Expiry {
     rows.forEach(batch::delete);
     blocks.forEach(batch::delete);
     state.firstBlock += blocks.size();
+    state.lastExpired = Codec.PLAIN.decode(blocks.getLast().value(), ResultBlock.class).mark();
     batch.afterCommit(
         () -> {
           stepping = false;

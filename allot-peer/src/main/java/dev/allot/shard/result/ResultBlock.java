@@ -1,5 +1,7 @@
 package dev.allot.shard.result;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.allot.api.Task;
 import dev.allot.codec.Codec;
 import java.util.Arrays;
@@ -10,7 +12,20 @@ import org.jspecify.annotations.Nullable;
 /**
  * Results that were recorded together. A shard's blocks are numbered in order, and form its feed.
  */
-public record ResultBlock(long ageMs, List<LaneResults> lanes) {
+public record ResultBlock(long ageMs, List<LaneResults> lanes, Mark mark) {
+  /**
+   * What readers' cursors are checked against.
+   *
+   * @param stamp drawn at random when the shard opens. Numbers and terms repeat after a restore.
+   */
+  public record Mark(int stamp, long dateMs) {
+    public static final Mark NONE = new Mark(0, 0);
+  }
+
+  /** Data formats before 4 have no mark. */
+  public ResultBlock {
+    mark = requireNonNullElse(mark, Mark.NONE);
+  }
 
   public int bytes() {
     return lanes.stream().mapToInt(part -> part.encoded().length).sum();

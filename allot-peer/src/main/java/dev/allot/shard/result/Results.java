@@ -8,11 +8,9 @@ import dev.allot.api.TaskRequest;
 import dev.allot.codec.Codec;
 import dev.allot.env.Loop;
 import dev.allot.env.PeerId;
-import dev.allot.lane.Lane;
 import dev.allot.shard.ShardState;
 import dev.allot.shard.claim.Claim;
 import dev.allot.shard.job.JobNotes;
-import dev.allot.shard.job.JobRows;
 import dev.allot.shard.queue.OpenTask;
 import dev.allot.shard.queue.TaskQueue;
 import dev.allot.shard.store.RowKeys;
@@ -31,11 +29,10 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Records each task's one result, finds it again, and feeds results to readers in order. */
+/** Records each task's one result, and finds it again. */
 public final class Results {
   private static final int MAX_BLOCK_TASKS = 256;
   private static final int MAX_BLOCK_CHARS = 128 << 10;
@@ -46,9 +43,9 @@ public final class Results {
 
   private final ShardState state;
   private final ShardBatch batch;
-  private final JobRows jobs;
   private final ChargeTally charges;
   private final Loop loop;
+  private final int stamp;
   private final Map<TaskRef, List<Consumer<Task>>> watchers = new HashMap<>();
   private final Map<Integer, List<Task>> open = new LinkedHashMap<>();
   private final NavigableMap<Long, ResultBlock> recent = new TreeMap<>();
@@ -59,10 +56,10 @@ public final class Results {
   private long committedUpTo;
   private long bytesRecorded;
 
-  public Results(ShardState state, ShardBatch batch, JobRows jobs, ChargeTally charges, Loop loop) {
+  public Results(ShardState state, ShardBatch batch, ChargeTally charges, Loop loop, int stamp) {
     this.charges = charges;
     this.loop = loop;
-    this.jobs = jobs;
+    this.stamp = stamp;
     this.state = state;
     this.batch = batch;
     committedUpTo = state.nextBlock;
@@ -208,45 +205,12 @@ public final class Results {
     }
   }
 
-  /** Committed blocks never change, so even an owner that has been replaced answers rightly. */
-  public FeedPart read(long fromBlock, String subtree, @Nullable String job, int maxBytes) {
-    long from = fromBlock == FeedPart.OLDEST ? state.firstBlock : fromBlock;
-    boolean expired = from < state.firstBlock;
-    if (expired || from >= committedUpTo) {
-      return new FeedPart(state.shard, from, List.of(), expired, false);
-    }
-    // A reader who is far behind need not go through every other job, nor one whose lane has just
-    // spread here through the shard's whole past.
-    boolean skips = (job != null || fromBlock == FeedPart.OLDEST) && !recent.containsKey(from);
-    JobRows.Span span = skips ? jobs.spanOf(subtree, job) : null;
-    if (span == null) {
-      return read(from, lane -> Lane.within(state.lanes.get(lane).path(), subtree), maxBytes);
-    }
-    if (from >= span.toBlock() || span.fromBlock() >= committedUpTo) {
-      return new FeedPart(state.shard, committedUpTo, List.of(), false, false);
-    }
-    return read(Math.max(from, span.fromBlock()), span.lanes()::contains, maxBytes);
+  /** Whether this committed block is one of the last few, which are in memory. */
+  boolean isRecent(long block) {
+    return recent.containsKey(block);
   }
 
-  private FeedPart read(long from, IntPredicate wantedLane, int maxBytes) {
-    List<ResultBlock.LaneResults> parts = new ArrayList<>();
-    long next = from;
-    int bytes = 0;
-    for (Iterator<ResultBlock> blocks = committedBlocks(from, maxBytes);
-        blocks.hasNext() && bytes < maxBytes;
-        next++) {
-      ResultBlock block = blocks.next();
-      bytes += block.bytes();
-      for (ResultBlock.LaneResults part : block.lanes()) {
-        if (wantedLane.test(part.lane())) {
-          parts.add(part);
-        }
-      }
-    }
-    return new FeedPart(state.shard, next, parts, false, next < committedUpTo);
-  }
-
-  private Iterator<ResultBlock> committedBlocks(long from, int maxBytes) {
+  Iterator<ResultBlock> committedBlocks(long from, int maxBytes) {
     if (recent.containsKey(from)) {
       return recent.subMap(from, committedUpTo).values().iterator();
     }
@@ -263,7 +227,8 @@ public final class Results {
     }
     List<ResultBlock.LaneResults> parts = new ArrayList<>(open.size());
     open.forEach((lane, tasks) -> parts.add(ResultBlock.LaneResults.of(lane, tasks)));
-    ResultBlock block = new ResultBlock(state.ageMs, parts);
+    ResultBlock block =
+        new ResultBlock(state.ageMs, parts, new ResultBlock.Mark(stamp, loop.wallMs()));
     recent.put(state.nextBlock, block);
     batch.insert(RowKeys.results(state.nextBlock), block);
     charges.recorded(state.nextBlock++, open);

@@ -4,14 +4,19 @@ import static dev.allot.sim.stories.Stage.assertFails;
 import static dev.allot.sim.stories.Stage.lane;
 import static dev.allot.sim.stories.Stage.peers;
 import static dev.allot.sim.stories.Stage.sleep;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Maps;
 import dev.allot.api.ApiError;
+import dev.allot.api.ResultPage;
+import dev.allot.api.Task;
 import dev.allot.api.TaskRequest;
 import dev.allot.testkit.Disk;
 import dev.allot.testkit.Machine;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -35,6 +40,35 @@ class RestoreStoriesTest {
     stage.submit(40, WAITING);
 
     lost.forEach(id -> assertFails(() -> stage.task(id), ApiError.Code.NOT_FOUND));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 30})
+  void aCursorFromAfterTheBackupIsRefusedAndAnEarlierOneGoesOn(int roundsSince) {
+    finish(3);
+    String early = page(null).next();
+    backUp();
+    finish(5);
+    String late = page(early).next();
+
+    restore();
+    List<String> since = finish(roundsSince);
+
+    assertFails(() -> page(late), ApiError.Code.CURSOR_EXPIRED);
+    assertThat(page(early).tasks()).map(Task::id).containsExactlyInAnyOrderElementsOf(since);
+  }
+
+  private List<String> finish(int rounds) {
+    List<String> ids = new ArrayList<>();
+    for (int round = 0; round < rounds; round++) {
+      ids.addAll(stage.submit(8, sleep("a", 10)));
+      stage.world.runForMs(500);
+    }
+    return ids;
+  }
+
+  private ResultPage page(@Nullable String after) {
+    return stage.call((api, reply) -> api.results(null, null, after, 0, reply));
   }
 
   private void backUp() {
