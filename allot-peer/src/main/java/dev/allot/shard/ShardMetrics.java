@@ -53,10 +53,12 @@ public final class ShardMetrics {
     for (LanePart lanePart : state.laneParts.values()) {
       Meter meter = lanePart.meter();
       if (lanePart.waitingTasks() + meter.claimedSlots() > 0) {
-        double given =
-            Math.max(0, meter.heldSlots() - meter.suspendedSlots() - meter.slowedSlots());
         counts.add(
-            new LaneCount(lanePart.lane(), given, lanePart.waitingTasks(), meter.suspendedSlots()));
+            new LaneCount(
+                lanePart.lane(),
+                meter.servingSlots(),
+                lanePart.waitingTasks(),
+                meter.suspendedSlots()));
       }
     }
     return counts;

@@ -225,6 +225,11 @@ public final class Meter {
     return slotsByWorker.count(worker);
   }
 
+  /** The slots that its tasks are given now, less those in transit. */
+  public double servingSlots() {
+    return Math.max(0, givenSlots) * transit.efficiency();
+  }
+
   /** The part of its running tasks' slots that they are not given. */
   public double slowedSlots() {
     return Math.max(0, runningSlots - givenSlots);

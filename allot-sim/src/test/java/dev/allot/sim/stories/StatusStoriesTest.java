@@ -5,13 +5,29 @@ import static dev.allot.sim.stories.Stage.peers;
 import static dev.allot.sim.stories.Stage.sleep;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.allot.api.Lanes;
 import dev.allot.gateway.PoolApi;
 import dev.allot.sim.pool.SimulatedHost;
 import java.util.Map;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class StatusStoriesTest {
+  @Test
+  void tasksThatStandStillBesideALenderTakeNothingOffTheCountOfTheOthers() {
+    Map<String, Lanes.Node> lanes = Map.of("batch", Stage.lane(1), "web", Stage.lane(1));
+    Stage small = new Stage(1, lanes, Stage.peers(4, 1));
+    small.submit(4, Stage.sleep("batch", 600_000));
+    small.world.runForMs(2_000);
+    small.submit(2, Stage.sleep("web", 600_000));
+    small.world.runForMs(5_000);
+
+    assertThat(small.call(PoolApi::status).lanes())
+        .map(lane -> lane.running())
+        .containsExactly(2L, 2L);
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 2, 3})
   void everyPeerShowsTheSlotsInUseAtOnceAndThroughADrain(int leaver) {
