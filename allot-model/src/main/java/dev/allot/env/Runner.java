@@ -2,7 +2,6 @@ package dev.allot.env;
 
 import dev.allot.api.OutputQuery;
 import dev.allot.api.TaskRequest;
-import dev.allot.task.TaskName;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;

@@ -2,9 +2,9 @@ package dev.allot.rpc;
 
 import dev.allot.api.OutputQuery;
 import dev.allot.env.Message;
+import dev.allot.env.TaskName;
 import dev.allot.shard.result.FeedPosition;
 import dev.allot.shard.result.FeedQuery;
-import dev.allot.task.TaskName;
 import java.util.List;
 
 /** The messages of calls. */

@@ -10,7 +10,7 @@ import dev.allot.api.TaskRequest;
 import dev.allot.env.Address;
 import dev.allot.env.Loop;
 import dev.allot.env.Runner;
-import dev.allot.task.TaskName;
+import dev.allot.env.TaskName;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;

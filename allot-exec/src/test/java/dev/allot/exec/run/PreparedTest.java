@@ -6,10 +6,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.allot.api.TaskRequest;
 import dev.allot.env.Runner;
+import dev.allot.env.TaskName;
 import dev.allot.exec.Folders;
 import dev.allot.exec.RunnerCase;
 import dev.allot.exec.TestRunner;
-import dev.allot.task.TaskName;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;

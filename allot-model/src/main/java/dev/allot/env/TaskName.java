@@ -1,4 +1,4 @@
-package dev.allot.task;
+package dev.allot.env;
 
 import dev.allot.api.TaskRequest;
 import org.jspecify.annotations.Nullable;
