@@ -48,6 +48,15 @@ public record CellProcesses(ProcessHandle first, CellGroups groups) {
     return false;
   }
 
+  /** A {@link #freeze} returns before that, and a fork that has begun is still carried out. */
+  public boolean haveStopped() throws IOException {
+    if (groups.hasUnified()) {
+      return groups.hasStopped();
+    }
+    List<Long> all = list();
+    return all.stream().allMatch(ProcessTree::isStopped) && Set.copyOf(all).containsAll(list());
+  }
+
   /** Without a freezer, a SIGCONT may have woken some. */
   public void keepFrozen() {
     if (!groups.hasUnified()) {

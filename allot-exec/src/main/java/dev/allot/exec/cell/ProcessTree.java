@@ -92,6 +92,12 @@ public final class ProcessTree {
     return new Load(ticks * MS_PER_TICK, runnable);
   }
 
+  /** Whether each of its threads is stopped or has ended. */
+  static boolean isStopped(long pid) {
+    return entries(pid, "task").stream()
+        .allMatch(thread -> "TtZX".contains(stat(thread).getFirst()));
+  }
+
   private static int runnable(List<String> stat) {
     return stat.getFirst().equals("R") ? 1 : 0;
   }

@@ -29,10 +29,10 @@ public record FilePlan(
    *
    * @param forRoot for a task that runs as root, from which modes hide nothing
    */
-  public static FilePlan of(List<Route> hidden, boolean forRoot) throws IOException {
+  public static FilePlan of(List<ResolvedPath> hidden, boolean forRoot) throws IOException {
     long hostMounts = MountChanges.count();
     List<Path> all = new ArrayList<>();
-    hidden.forEach(route -> all.add(route.target()));
+    hidden.forEach(each -> all.add(each.target()));
     if (!TaskUser.PEER_IS_ROOT || forRoot) {
       all.add(HiddenPaths.REGISTRY);
     }
@@ -51,15 +51,15 @@ public record FilePlan(
   }
 
   /** The folders in which one rename on the host would uncover a secret. */
-  private static List<Path> shielded(List<Route> hidden, List<Cover> covers) {
+  private static List<Path> shielded(List<ResolvedPath> hidden, List<Cover> covers) {
     List<Path> names = new ArrayList<>();
     for (Cover cover : covers) {
       if (!cover.folder()) {
         names.add(cover.path());
       }
       hidden.stream()
-          .filter(route -> route.target().startsWith(cover.path()))
-          .forEach(route -> names.addAll(route.links()));
+          .filter(each -> each.target().startsWith(cover.path()))
+          .forEach(each -> names.addAll(each.links()));
     }
     return names.stream()
         .map(name -> requireNonNull(name.getParent()))

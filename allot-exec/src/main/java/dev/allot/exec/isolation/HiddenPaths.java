@@ -67,19 +67,19 @@ public final class HiddenPaths implements AutoCloseable {
   }
 
   /** Where the listed paths lead just now. Every launch asks. */
-  public List<Route> current() throws IOException {
+  public List<ResolvedPath> current() throws IOException {
     List<Path> paths = given();
-    List<Route> routes = Route.ofAll(paths);
+    List<ResolvedPath> found = ResolvedPath.ofAll(paths);
     // A secret stays one when its link moves on. But nobody else may add to the list for good.
     List<Path> targets =
-        routes.stream()
-            .filter(route -> !paths.contains(route.target()) && route.hasTrustedLinks())
-            .map(Route::target)
+        found.stream()
+            .filter(each -> !paths.contains(each.target()) && each.hasTrustedLinks())
+            .map(ResolvedPath::target)
             .toList();
     if (!targets.isEmpty()) {
       publish(targets);
     }
-    return routes;
+    return found;
   }
 
   /** The listed paths, some of which may not exist. */

@@ -51,7 +51,6 @@ public final class OutputStore implements AutoCloseable {
   /** Those of them that have ended, and for how many wakes. */
   private final Map<Attempt, Integer> held = new ConcurrentHashMap<>();
 
-  private volatile boolean closed;
   private final ScheduledExecutorService keeper =
       new ScheduledThreadPoolExecutor(
           THREADS,
@@ -82,9 +81,6 @@ public final class OutputStore implements AutoCloseable {
     Runner.Launch launch = output.launch();
     archive(output, succeeded || !launch.request().hasRetries());
     held.put(Attempt.of(launch), 0);
-    if (closed) {
-      keep(Attempt.of(launch));
-    }
   }
 
   /** For an ended attempt whose tails nobody will ask this peer for. */
@@ -151,7 +147,6 @@ public final class OutputStore implements AutoCloseable {
 
   @Override
   public void close() {
-    closed = true;
     held.keySet().forEach(this::keep);
     keeper.shutdown();
   }

@@ -2,6 +2,7 @@ package dev.allot.exec.run;
 
 import dev.allot.exec.cell.Cell;
 import dev.allot.exec.cell.CellProcesses;
+import dev.allot.exec.cell.ProcessTree;
 import dev.allot.exec.limit.CpuShare;
 import dev.allot.exec.limit.CpuWatch;
 import dev.allot.exec.limit.LimitWatch;
@@ -189,18 +190,23 @@ final class Supervision {
       cpu.hurry();
     }
     frozen = true;
-    boolean still = cell.processes().freeze() && cell.groups().hasStopped();
-    return still || now - signalByNanos > 0;
+    CellProcesses processes = cell.processes();
+    // One that only waits for a CPU may be in the middle of a fork, however long that takes.
+    return (processes.freeze() && processes.haveStopped())
+        || (now - signalByNanos > 0 && ProcessTree.load(processes.list()).runnable() == 0);
   }
 
   /** Returns how long to wait. */
   private long steer() throws IOException {
     CellProcesses processes = cell.processes();
     if (wishes.terminateWanted()) {
+      long lookedAtNanos = System.nanoTime();
+      if (!standsStill()) {
+        // Looking at many processes must not take the CPU that they need in order to stop.
+        return Math.clamp(System.nanoTime() - lookedAtNanos, RETRY_NANOS, FREEZE_PATIENCE_NANOS);
+      }
       // An unread reply may tell that it has ended by itself.
-      if (!standsStill()
-          || Descriptor.poll(0, cell.first().connection()) != 0
-          || !processes.signal(Linux.SIGTERM)) {
+      if (Descriptor.poll(0, cell.first().connection()) != 0 || !processes.signal(Linux.SIGTERM)) {
         return RETRY_NANOS;
       }
       terminated = true;

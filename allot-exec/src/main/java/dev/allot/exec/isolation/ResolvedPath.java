@@ -12,19 +12,19 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /** Where a path leads, and through which symbolic links. All of these lie in real folders. */
-public record Route(Path target, List<Path> links) {
+public record ResolvedPath(Path target, List<Path> links) {
   /** Leaves out those that lead nowhere, or where the peer cannot follow. */
-  static List<Route> ofAll(List<Path> paths) {
-    List<Route> routes = new ArrayList<>();
+  static List<ResolvedPath> ofAll(List<Path> paths) {
+    List<ResolvedPath> found = new ArrayList<>();
     for (Path path : paths) {
       try {
         Path target = path.toRealPath();
-        routes.add(new Route(target, target.equals(path) ? List.of() : linksOn(path)));
+        found.add(new ResolvedPath(target, target.equals(path) ? List.of() : linksOn(path)));
       } catch (IOException _) {
         // No task can follow it either.
       }
     }
-    return routes;
+    return found;
   }
 
   private static List<Path> linksOn(Path path) {
