@@ -29,6 +29,7 @@ public final class SimulatedHost {
   private final Set<Reply<?>> openCalls = new LinkedHashSet<>();
   private Map<String, List<String>> devices = Map.of();
   private @Nullable Peer peer;
+  private boolean hibernating;
 
   SimulatedHost(World world, Machine machine, Workload.Group group) {
     this.world = world;
@@ -100,6 +101,16 @@ public final class SimulatedHost {
         });
   }
 
+  /** Pauses the whole machine, so that calls fail and do not wait for it, or wakes it. */
+  public void setHibernating(boolean asleep) {
+    hibernating = asleep;
+    if (asleep) {
+      machine.pause();
+    } else {
+      machine.resume();
+    }
+  }
+
   /** Makes a call over the network. No split stands between a client and a peer. */
   public <T> void call(BiConsumer<PoolApi, Reply<T>> call, Reply<T> answer) {
     world.afterMicros(CLIENT_ONE_WAY_MICROS, () -> arrive(call, answer));
@@ -107,7 +118,7 @@ public final class SimulatedHost {
 
   private <T> void arrive(BiConsumer<PoolApi, Reply<T>> call, Reply<T> answer) {
     Peer called = peer;
-    if (called == null) {
+    if (called == null || hibernating) {
       breakConnection(answer);
       return;
     }

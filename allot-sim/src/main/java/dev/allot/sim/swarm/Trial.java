@@ -161,9 +161,9 @@ public final class Trial {
 
   private void demandThatAnOutageAgesNothing() {
     log.accept("fault: pause every peer for longer than the retention");
-    pool.hosts().forEach(host -> host.machine().pause());
+    pool.hosts().forEach(host -> host.setHibernating(true));
     world.runForMs(LanePlan.RETENTION_MS * 5 / 4);
-    pool.hosts().forEach(host -> host.machine().resume());
+    pool.hosts().forEach(host -> host.setHibernating(false));
     world.runForMs(SETTLE_MS);
     PROGRESS.require(
         pool.await(operator::poolIsWhole, RECOVERY_MS), "the paused pool is not whole again");
