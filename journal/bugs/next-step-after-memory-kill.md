@@ -10,6 +10,6 @@ Id: tasks-18. A model tester of running commands found it.
 
 `oom_kill_disable` was the tester's idea. It makes only page faults wait: [memory-ceiling.md](../memory-ceiling.md) saw `dd` get "Bad address" under it, and the script would go on with no event at all.
 
-**Left.** It is a race, which a stalled peer loses. Version 1 has no way to kill a group whole; version 2 does it in the kernel. A refused fork also returns before the peer hears of it, which `KnownGapsTest` shows as an expected failure.
+**Left.** It is a race, which a stalled peer loses. At a load of 90 on 32 cores the script won 5 runs of 239, and 1 of 337 if it slept for 30 ms first. So the test, which at first allowed no loss with that sleep, has no sleep and wants most runs stopped. Version 1 has no way to kill a group whole; version 2 does it in the kernel. A refused fork also returns before the peer hears of it, which `KnownGapsTest` shows as an expected failure.
 
 **Test.** `LimitsTest.aScriptDoesNotGoOnAfterAStepThatWasKilledForMemory`.
