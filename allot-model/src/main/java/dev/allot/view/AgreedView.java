@@ -214,6 +214,7 @@ public final class AgreedView implements View {
     return ancestry;
   }
 
+  @Override
   public Roster roster() {
     return roster;
   }

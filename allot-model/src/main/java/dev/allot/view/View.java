@@ -25,6 +25,10 @@ public interface View {
   /** Every member, in order of id. */
   Collection<Member> members();
 
+  default Roster roster() {
+    return Roster.EMPTY.with(members(), List.of());
+  }
+
   /**
    * The latest peers that were removed and have not come back, newest first. One that died is
    * suspect since it fell silent, and one that asked to leave is draining since it left.

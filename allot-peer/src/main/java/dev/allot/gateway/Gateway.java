@@ -21,6 +21,7 @@ import dev.allot.api.Token;
 import dev.allot.api.Usage;
 import dev.allot.api.Waits;
 import dev.allot.env.Context;
+import dev.allot.env.Loop;
 import dev.allot.gateway.forecast.Forecasts;
 import dev.allot.gateway.job.JobCalls;
 import dev.allot.gateway.job.JobPlanner;
@@ -59,6 +60,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Gateway {
   private final Router router;
+  private final Loop loop;
   private final FreshViews fresh;
   private final Submitter submitter;
   private final KeyConflicts conflicts;
@@ -87,6 +89,7 @@ public final class Gateway {
       Membership membership,
       IntFunction<@Nullable Shard> ownShards) {
     this.router = router;
+    loop = context.loop();
     fresh = new FreshViews(context.loop(), router, membership);
     conflicts = new KeyConflicts(rpc, fresh);
     tasks = new TaskCalls(context.loop(), router, rpc);
@@ -164,6 +167,10 @@ public final class Gateway {
 
   public void tasks(TaskQuery query, @Nullable String after, int limit, Reply<TaskPage> reply) {
     lister.list(query, after, limit, reply);
+  }
+
+  public long dateMs() {
+    return loop.wallMs();
   }
 
   public void charges(

@@ -68,6 +68,9 @@ public interface PoolApi {
   void charges(
       @Nullable String lane, Charges.By by, long sinceMs, long untilMs, Reply<Charges> reply);
 
+  /** The pool's date in milliseconds, which this machine's clock need not agree with. */
+  void date(Reply<Long> reply);
+
   /** Counts the tasks of one job, or of every job, in a lane and the lanes under it. */
   void jobs(@Nullable String lane, @Nullable String job, Reply<List<Job>> reply);
 

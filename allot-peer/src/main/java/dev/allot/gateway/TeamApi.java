@@ -133,6 +133,11 @@ public final class TeamApi implements PoolApi {
   }
 
   @Override
+  public void date(Reply<Long> reply) {
+    pool.date(reply);
+  }
+
+  @Override
   public void charges(
       @Nullable String lane, Charges.By by, long sinceMs, long untilMs, Reply<Charges> reply) {
     if (allowed(lane, "lane", reply)) {

@@ -30,6 +30,7 @@ import java.util.stream.IntStream;
 /** What an incarnation does once a view has admitted it: work, own shards, and answer calls. */
 final class Duties {
   private final Context context;
+  private final PoolClock clock;
   final Router router;
   final Worker worker;
   final Dispatcher dispatcher;
@@ -40,14 +41,15 @@ final class Duties {
   private final RpcServer rpcServer;
 
   Duties(
-      Context context,
+      Context machine,
       Runner runner,
       Membership membership,
       View view,
       PeerConfig config,
       OpenReplies replies) {
     this.membership = membership;
-    this.context = context;
+    clock = new PoolClock(machine, requireNonNull(view.member(machine.self())).address(), view);
+    context = machine.on(clock);
     router = new Router(context, view, this::receive);
     HostAccounts accounts = new HostAccounts(context, runner, router, membership::propose);
     worker = new Worker(context, runner, router, membership::inTouch, config, accounts);
@@ -63,6 +65,7 @@ final class Duties {
 
   void viewChanged(View view) {
 
+    clock.viewChanged(view);
     dispatcher.viewChanged(view);
     rpcServer.viewChanged(view);
     worker.viewChanged();
@@ -92,6 +95,7 @@ final class Duties {
   void receive(PeerId from, Message message) {
     switch (message) {
       case RoutingMessage routed -> router.receive(from, routed);
+      case ClockMessage date -> clock.receive(from, date);
       case OwnerMessage news -> dispatcher.receive(from, news);
       case DispatchMessage news -> dispatcher.receive(from, news);
       case WorkerMessage.Orders orders -> worker.receive(orders);

@@ -147,6 +147,11 @@ final class PeerApi implements PoolApi {
   }
 
   @Override
+  public void date(Reply<Long> reply) {
+    serve(reply, (gateway, once) -> once.ok(gateway.dateMs()));
+  }
+
+  @Override
   public void charges(
       @Nullable String lane, Charges.By by, long sinceMs, long untilMs, Reply<Charges> reply) {
     serve(

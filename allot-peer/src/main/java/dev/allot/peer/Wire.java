@@ -20,6 +20,7 @@ public final class Wire {
           MembershipMessage.class,
           ReplicationMessage.class,
           RoutingMessage.class,
+          ClockMessage.class,
           CallMessage.class,
           DispatchMessage.class,
           OwnerMessage.class,

@@ -10,6 +10,7 @@ import dev.allot.api.Task;
 import dev.allot.api.TaskPage;
 import dev.allot.api.TaskQuery;
 import dev.allot.api.Times;
+import dev.allot.gateway.PoolApi;
 import dev.allot.node.http.Access;
 import dev.allot.node.http.ApiRequest;
 import dev.allot.node.http.ApiResponse;
@@ -73,9 +74,15 @@ final class ListingRoutes {
   }
 
   private static CompletableFuture<ApiResponse> charges(ApiRequest request) {
+    return request
+        .pool()
+        .call(PoolApi::date)
+        .thenCompose(nowMs -> charges(request, Instant.ofEpochMilli(nowMs)));
+  }
+
+  private static CompletableFuture<ApiResponse> charges(ApiRequest request, Instant now) {
     Charges.By by =
         oneOf("by", requireNonNullElse(request.query("by"), "lane"), Charges.By.values());
-    Instant now = Instant.now();
     long sinceMs = momentMs(request, "since", "30d", now);
     if (sinceMs < now.minus(Duration.ofDays(ChargeHistory.KEEP_DAYS + 1)).toEpochMilli()) {
       throw ApiException.invalid(

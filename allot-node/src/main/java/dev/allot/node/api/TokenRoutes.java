@@ -46,13 +46,17 @@ final class TokenRoutes {
 
   private static CompletableFuture<ApiResponse> add(ApiRequest request) {
     NewToken body = request.json(NewToken.class);
+    return request.pool().call(PoolApi::date).thenCompose(nowMs -> add(request, body, nowMs));
+  }
+
+  private static CompletableFuture<ApiResponse> add(ApiRequest request, NewToken body, long nowMs) {
     Token wanted =
         new Token(
             ApiRequest.required(body.name(), "name"),
             requireNonNullElse(body.lane(), ""),
             null,
             body.readOnly(),
-            body.expiresIn() == null ? null : endOf(body.expiresIn()),
+            body.expiresIn() == null ? null : endOf(body.expiresIn(), nowMs),
             body.account());
     String secret = Tokens.newToken();
     return Revisions.namedIn(request)
@@ -60,12 +64,12 @@ final class TokenRoutes {
         .thenApply(added -> ApiResponse.json(added.withSecret(secret)));
   }
 
-  private static long endOf(String lifetime) {
+  private static long endOf(String lifetime, long nowMs) {
     Duration time = Times.parse(lifetime);
     if (time == null || time.isZero()) {
       throw ApiException.invalid("expires_in: must be a time such as 12h or 90d, not " + lifetime);
     }
-    return System.currentTimeMillis() + time.toMillis();
+    return nowMs + time.toMillis();
   }
 
   private static CompletableFuture<ApiResponse> replaceAdmin(ApiRequest request) {

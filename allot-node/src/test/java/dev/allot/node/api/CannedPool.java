@@ -40,6 +40,9 @@ import java.util.stream.LongStream;
 
 /** A protocol that gives fixed answers and keeps what it was asked. */
 final class CannedPool implements PoolApi {
+  /** How far its date is from this machine's. */
+  volatile long aheadMs;
+
   private static final List<PoolStatus.Borrower> BORROWERS =
       List.of(new PoolStatus.Borrower("a/b", 1.5));
   private static final List<PoolStatus.Trouble> TROUBLES =
@@ -224,6 +227,11 @@ final class CannedPool implements PoolApi {
         after == null
             ? new TaskPage(List.of(), "on", null)
             : new TaskPage(Collections.nCopies(copies, TASK), null, null));
+  }
+
+  @Override
+  public void date(Reply<Long> reply) {
+    reply.ok(System.currentTimeMillis() + aheadMs);
   }
 
   @Override

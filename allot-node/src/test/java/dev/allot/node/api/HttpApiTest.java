@@ -163,6 +163,22 @@ class HttpApiTest {
   }
 
   @Test
+  void lifetimesAndTimesAgoCountFromThePoolsDate() throws Exception {
+    long dayMs = 86_400_000;
+    server.pool.aheadMs = -3 * dayMs;
+    long nowMs = System.currentTimeMillis();
+
+    String wanted = "{\"name\": \"ci\", \"lane\": \"a\", \"expires_in\": \"5s\"}";
+    long endMs =
+        json(server.send("POST", "/v1/tokens", ADMIN, wanted)).get("expires_at_ms").asLong();
+    server.get("/v1/charges");
+
+    assertThat(endMs).isBetween(nowMs - 3 * dayMs, nowMs - 2 * dayMs);
+    assertThat((Long) ((List<?>) server.pool.asked.remove()).getLast())
+        .isBetween(nowMs - 3 * dayMs, nowMs - 2 * dayMs);
+  }
+
+  @Test
   void aListingsFiltersAreDecodedAndChecked() {
     server.get("/v1/tasks?lane=a&job=j&state=waiting,%20LOST&host=h&limit=7");
     server.get("/v1/charges?by=job&since=2200-01-01&until=2200-01-02");

@@ -29,7 +29,7 @@ public final class UsageHistory {
     this.state = state;
     this.batch = batch;
     // An earlier owner may have served the shard and gone before it took the first sample.
-    boolean neverSampled = state.ageMs < LEAST_KEEP_MS && rowsFrom(0).isEmpty();
+    boolean neverSampled = state.ageMs < LEAST_KEEP_MS && rowsBetween(0, Long.MAX_VALUE).isEmpty();
     lastSample = neverSampled ? new UsageSample(List.of()) : present();
     lastSampleWallMs = wallMs;
   }
@@ -55,7 +55,7 @@ public final class UsageHistory {
 
   /** Reads between two samples, or a short step would get all of a period's use or none. */
   private UsageSample usageAt(long wallMs, UsageSample present, long nowMs) {
-    List<Store.Row> rows = rowsFrom(wallMs);
+    List<Store.Row> rows = rowsBetween(wallMs, nowMs + USAGE_SAMPLE_MS);
     if (rows.isEmpty()) {
       return lastSample.towards(present, wallMs - lastSampleWallMs, nowMs - lastSampleWallMs);
     }
@@ -64,9 +64,9 @@ public final class UsageHistory {
     return sampleIn(rows.getFirst()).towards(next, wallMs - beganMs, USAGE_SAMPLE_MS);
   }
 
-  /** The next two samples. */
-  private List<Store.Row> rowsFrom(long wallMs) {
-    return batch.scan(RowKeys.usage(wallMs), RowKeys.usage(Long.MAX_VALUE), 2, Integer.MAX_VALUE);
+  /** The first two samples. Any that lie in the future are from when most clocks were ahead. */
+  private List<Store.Row> rowsBetween(long fromMs, long toMs) {
+    return batch.scan(RowKeys.usage(fromMs), RowKeys.usage(toMs), 2, Integer.MAX_VALUE);
   }
 
   private static UsageSample sampleIn(Store.Row row) {

@@ -52,10 +52,12 @@ class ReadingsStoriesTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"10, 0", "60000, 0", "10, 60000", "60000, -60000"})
+  @CsvSource({"10, 0", "60000, 0", "10, 60000", "60000, -60000", "10, 900", "60000, -900"})
   void aWaitCoversTheCommitWhateverTheWorkersClockSays(long taskMs, long clockStepMs) {
     stage.world.machines().forEach(machine -> machine.disk().setSyncDelayMs(90));
     stage.world.machines().forEach(each -> each.moveWallClockMs(each.index() * clockStepMs));
+    // The pool's date settles on the median, and leaves the small differences.
+    stage.world.runForMs(12_000);
     long sentAtMs = stage.world.nowMs();
 
     submit(10, taskMs);

@@ -1,0 +1,77 @@
+package dev.allot.sim.stories;
+
+import static dev.allot.sim.stories.Stage.lane;
+import static dev.allot.sim.stories.Stage.peers;
+import static dev.allot.sim.stories.Stage.sleep;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.allot.api.Charges;
+import dev.allot.api.Usage;
+import dev.allot.sim.pool.SimulatedHost;
+import dev.allot.testkit.World;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A pool has one date, which a minority of wrong clocks does not move. */
+class DateStoriesTest {
+  private final Stage stage = new Stage(4, Map.of("a", lane(1)), peers(3, 4));
+
+  @ParameterizedTest
+  @CsvSource({"-730, false", "-730, true", "365, false", "365, true"})
+  void oneWrongClockHidesNoCharges(int days, boolean fromItsStart) {
+    SimulatedHost wrong = stage.pool.host(2);
+    wrong.machine().moveWallClockMs(Duration.ofDays(days).toMillis());
+    if (fromItsStart) {
+      wrong.machine().crash();
+      stage.pool.start(wrong);
+      stage.world.runForMs(20_000);
+    }
+    List<String> ids = stage.submit(120, sleep("a", 250));
+    stage.world.runForMs(10_000);
+
+    long nowMs = World.START_WALL_MICROS / 1000 + stage.world.nowMs();
+    for (SimulatedHost asked : stage.pool.hosts()) {
+      Charges today =
+          stage.call(
+              asked, (api, reply) -> api.charges(null, Charges.By.LANE, nowMs, nowMs, reply));
+      assertThat(today.rows()).map(Charges.Row::tasks).containsExactly(120L);
+      assertThat(receivedMs(asked, 25_000)).isEqualTo(120 * 250);
+    }
+    assertThat(ids).allMatch(id -> nowMs - Stage.resultOf(stage.task(id)).finishedAtMs() < 10_000);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1", "3"})
+  void workThatWasDoneUnderADateAheadDoesNotReadAsPresent(int wrongClocks) {
+    List<SimulatedHost> wrong = stage.pool.hosts().subList(0, wrongClocks);
+    for (int days : new int[] {3, -3}) {
+      wrong.forEach(host -> host.machine().moveWallClockMs(Duration.ofDays(days).toMillis()));
+      stage.world.runForMs(2_000);
+      stage.submit(96, sleep("a", 500));
+      stage.world.runForMs(15_000);
+    }
+    stage.world.runForMs(25_000);
+
+    assertThat(receivedMs(stage.pool.host(0), 10_000)).isZero();
+  }
+
+  @Test
+  void whenEveryClockIsSetThePoolFollows() {
+    long dayMs = Duration.ofDays(1).toMillis();
+    stage.world.machines().forEach(machine -> machine.moveWallClockMs(dayMs));
+    stage.world.runForMs(1_500);
+
+    long acceptedAtMs = stage.task(stage.submit(1, sleep("a", 10)).getFirst()).acceptedAtMs();
+
+    assertThat(acceptedAtMs - World.START_WALL_MICROS / 1000).isGreaterThan(dayMs);
+  }
+
+  private long receivedMs(SimulatedHost asked, long sinceMs) {
+    Usage usage = stage.call(asked, (api, reply) -> api.usage(sinceMs, 1, reply));
+    return usage.lanes().getFirst().receivedMs().getFirst();
+  }
+}
