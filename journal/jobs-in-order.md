@@ -39,7 +39,7 @@ job that is complete already.
 A Python generator stated no size, so a link could start between two of its requests. The Java client takes only lists, and the command line counts
 its input first. Reading the whole generator first would start nothing until it ends. A size of one more than was sent can never be taken back, as the
 largest word counts. So the client holds back each job's latest task and counts it in the size. Tasks that wait for a job of the same stream are held
-too, since the pool may not know that job yet. The cost is that a stream of one-task jobs is sent only at its end.
+too, since the pool may not know that job yet. The cost is that a stream of one-task jobs is sent only at its end, or [once it is very long](bugs/endless-generator-sent-nothing.md).
 
 ## Counts that outlast the retention
 

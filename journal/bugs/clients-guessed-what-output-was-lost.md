@@ -10,4 +10,4 @@
 
 The cost is that a large outcome on a dead peer is computed again only once the pool has removed that peer.
 
-**Test.** `test_following.py`.
+**Test.** `test_following.py`, and `FollowingTest` for the Java client and `submit --wait`.

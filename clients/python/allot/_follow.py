@@ -8,7 +8,7 @@ import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass
-from typing import IO
+from typing import IO, get_args
 
 from allot.model import AllotError, Output, Stream, Task
 
@@ -221,6 +221,6 @@ def follow(
 
 def leave(read_piece: Callable[[None, Stream, int], Output]) -> None:
     """Spares a followed task the wait for a reader that has given up."""
-    with suppress(AllotError):
-        read_piece(None, "stdout", _PAST_THE_END)
-        read_piece(None, "stderr", _PAST_THE_END)
+    for stream in get_args(Stream):
+        with suppress(AllotError):
+            read_piece(None, stream, _PAST_THE_END)

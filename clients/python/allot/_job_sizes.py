@@ -1,5 +1,6 @@
 """A job may take several requests, and nothing is to start after it before the last."""
 
+import math
 from collections import Counter, defaultdict
 from collections.abc import Collection, Iterable, Iterator
 from dataclasses import replace
@@ -7,6 +8,10 @@ from dataclasses import replace
 from allot.model import TaskRequest
 
 _Placed = tuple[int, TaskRequest]
+_Part = tuple[str, str | None]
+
+# A stream holds back up to twice as many tasks.
+_WINDOW = 100_000
 
 
 def with_job_sizes(tasks: Iterable[TaskRequest]) -> Iterator[_Placed]:
@@ -23,38 +28,74 @@ def _counted(tasks: Collection[TaskRequest]) -> Iterator[_Placed]:
 
 
 def _streamed(tasks: Iterable[TaskRequest]) -> Iterator[_Placed]:
-    """Holds back each job's latest task, so the pool is one short of the size until the end."""
-    members: defaultdict[tuple[str, str | None], set[str | int]] = defaultdict(set)
-    latest: dict[tuple[str, str | None], list[_Placed]] = {}
-    lanes: defaultdict[str | None, set[str]] = defaultdict(set)
-    open_jobs: set[str] = set()
-    followers: list[_Placed] = []
-
-    def sized(some: Iterable[_Placed]) -> Iterator[_Placed]:
-        for place, task in some:
-            size = len(members.get((task.lane, task.job), ()))
-            yield place, _sized(task, size, len(lanes.get(task.job, ())))
-
+    stream = _Stream()
     for place, task in enumerate(tasks):
-        job = task.lane, task.job
-        if task.job:
-            lanes[task.job].add(task.lane)
+        yield from stream.add(place, task)
+        if (place + 1) % _WINDOW == 0 and stream.held() >= _WINDOW:
+            yield from stream.end_jobs(before=place + 1 - _WINDOW)
+    yield from stream.end_jobs(before=math.inf)
+
+
+class _Stream:
+    """Holds back each job's latest task, so the pool is one short of the size until the end."""
+
+    def __init__(self) -> None:
+        self._members: defaultdict[_Part, set[str | int]] = defaultdict(set)
+        self._lanes: defaultdict[str | None, set[str]] = defaultdict(set)
+        self._latest: dict[_Part, list[_Placed]] = {}
+        self._followers: list[_Placed] = []
+        # The place of each job's latest task, while more may come.
+        self._open: dict[str | None, int] = {}
+
+    def held(self) -> int:
+        return len(self._latest) + len(self._followers)
+
+    def add(self, place: int, task: TaskRequest) -> Iterator[_Placed]:
+        part = task.lane, task.job
         member = task.key or place
-        unsized = bool(task.job) and task.job_size is None
-        is_new = unsized and member not in members[job]
+        is_new = bool(task.job) and task.job_size is None and member not in self._members[part]
+        if is_new and task.job not in self._open and self._has_ended(task.job):
+            raise ValueError(
+                f"tasks[{place}]: job {task.job!r} was sent as whole, since the generator gave it"
+                f" no task among {_WINDOW:,} of other jobs; pass a list, or give job_size"
+            )
+        if task.job:
+            self._lanes[task.job].add(task.lane)
         if is_new:
-            members[job].add(member)
-            open_jobs.add(task.job or "")
-            yield from sized(latest.pop(job, ()))
-        if open_jobs.intersection(task.after or ()):
+            self._members[part].add(member)
+            self._open[task.job] = place
+            yield from self._sized(self._latest.pop(part, ()))
+        latest = self._latest.get(part)
+        if self._follows_open_job(task):
             # It cannot start before the end, and the pool may not know yet of what it waits for.
-            followers.append((place, task))
-        elif is_new or (task.key and job in latest and latest[job][0][1].key == task.key):
-            latest.setdefault(job, []).append((place, task))
+            self._followers.append((place, task))
+        elif is_new or (task.key and latest and latest[0][1].key == task.key):
+            self._latest.setdefault(part, []).append((place, task))
         else:
-            yield from sized([(place, task)])
-    held = followers + [placed for repeats in latest.values() for placed in repeats]
-    yield from sized(sorted(held, key=lambda placed: placed[0]))
+            yield from self._sized([(place, task)])
+
+    def end_jobs(self, before: float) -> Iterator[_Placed]:
+        """An endless stream can be sent only by taking the jobs that it has left to be whole."""
+        self._open = {job: place for job, place in self._open.items() if place >= before}
+        followers, self._followers = self._followers, []
+        due: list[_Placed] = []
+        for placed in followers:
+            waits = self._follows_open_job(placed[1]) or placed[1].job in self._open
+            (self._followers if waits else due).append(placed)
+        for part in [part for part in self._latest if part[1] not in self._open]:
+            due += self._latest.pop(part)
+        return self._sized(sorted(due, key=lambda placed: placed[0]))
+
+    def _has_ended(self, job: str | None) -> bool:
+        return any(self._members.get((lane, job)) for lane in self._lanes.get(job, ()))
+
+    def _follows_open_job(self, task: TaskRequest) -> bool:
+        return any(job in self._open for job in task.after or ())
+
+    def _sized(self, some: Iterable[_Placed]) -> Iterator[_Placed]:
+        for place, task in some:
+            size = len(self._members.get((task.lane, task.job), ()))
+            yield place, _sized(task, size, len(self._lanes.get(task.job, ())))
 
 
 def _sized(task: TaskRequest, size: int, lanes: int) -> TaskRequest:

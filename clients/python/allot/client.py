@@ -36,6 +36,8 @@ _LONG_POLL_S = 5.0
 _TASKS_PER_PAGE = 1000
 _POLL_INTERVAL_S = 0.2
 _CANCEL_HOLD_S = 20.0
+# A peer gives each shard this long to read its charges.
+_CHARGES_HOLD_S = 15.0
 
 
 class Client:
@@ -186,10 +188,14 @@ class Client:
     def finished(self, lane: str | None = None, *, job: str | None = None) -> Iterator[Task]:
         """The tasks that have finished by now. If a shard is out of reach, it raises at the end."""
         after = None
-        while (page := self.results(lane, after, job=job)).tasks or page.more:
-            yield from page.tasks
-            after = page.next
-        _check_whole(page.unreachable_shards)
+        while True:
+            page = self._get("/v1/results", lane=lane, job=job, after=after)
+            yield from map(Task.from_json, page["tasks"])
+            # A busy lane never gives an empty page, but one with tasks can say that no more follow.
+            if not page.get("more", bool(page["tasks"])):
+                break
+            after = page["next"]
+        _check_whole(page.get("unreachable_shards", ()))
 
     def tasks(
         self,
@@ -252,7 +258,8 @@ class Client:
         first, last = (
             f"{day:%Y-%m-%d}" if isinstance(day, date) else day for day in (since, until)
         )
-        return self._get("/v1/charges", lane=lane, by=by, since=first, until=last)
+        target = _target("/v1/charges", lane=lane, by=by, since=first, until=last)
+        return self._transport.call("GET", target, hold_s=_CHARGES_HOLD_S, harmless_if_late=True)
 
     def create_token(
         self,
@@ -365,9 +372,13 @@ class Client:
     def _get(self, path: str, wait_s: float = 0, **parameters: str | int | None) -> Json:
         if wait_s > 0:
             parameters["wait"] = f"{round(wait_s * 1000)}ms"
-        query = urlencode({name: value for name, value in parameters.items() if value is not None})
-        target = f"{path}?{query}" if query else path
+        target = _target(path, **parameters)
         return self._transport.call("GET", target, hold_s=wait_s, harmless_if_late=True)
+
+
+def _target(path: str, **parameters: str | int | None) -> str:
+    query = urlencode({name: value for name, value in parameters.items() if value is not None})
+    return f"{path}?{query}" if query else path
 
 
 def _check_whole(unreachable_shards: Sequence[int]) -> None:

@@ -3,6 +3,7 @@
 import base64
 import io
 import unittest
+from itertools import islice
 from typing import IO, cast
 from urllib.parse import parse_qsl, urlsplit
 
@@ -31,8 +32,15 @@ class FollowingTest(unittest.TestCase):
                     return
                 result = {"output": "", "attempt": 1, "finished_at_ms": 0, "charged_ms": 0}
                 result |= {"exit_code": 0} if state == "succeeded" else {}
-                task = {"id": "1", "lane": "batch", "state": state, "accepted_at_ms": 0}
-                self.reply(task | {"attempts": len(attempts), "result": result})
+                task: dict[str, object] = {
+                    "id": "1",
+                    "lane": "batch",
+                    "state": state,
+                    "accepted_at_ms": 0,
+                }
+                task |= {"attempts": len(attempts), "result": result}
+                page = {"tasks": [task], "next": "cursor", "more": False}
+                self.reply(page if url.path == "/v1/results" else task)
 
             def give_output(self, query: dict[str, str]) -> None:
                 attempt = int(query.get("attempt", len(attempts)))
@@ -81,6 +89,9 @@ class FollowingTest(unittest.TestCase):
 
         self.client("succeeded", b"hello").run(TASK, stdout=cast(IO[bytes], Wrapper()))
         self.assertEqual(pieces, [b"hello"])
+
+    def test_the_finished_tasks_of_a_busy_lane_have_an_end(self) -> None:
+        self.assertEqual(len(list(islice(self.client("succeeded").finished("batch"), 5))), 1)
 
     def test_a_reader_that_gives_up_says_so(self) -> None:
         closed = io.BytesIO()

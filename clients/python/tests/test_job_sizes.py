@@ -2,9 +2,11 @@
 
 import json
 import unittest
+from collections.abc import Iterator
 from typing import Any
 
 from allot import Client, TaskRequest
+from allot._job_sizes import with_job_sizes
 from tests.fake_peer import FakePeer
 
 
@@ -70,3 +72,17 @@ class JobSizesTest(unittest.TestCase):
         jobs = ["x", "y", None, "y", "x"]
         self.client.submit(TaskRequest("batch", sleep_ms=1, job=job) for job in jobs)
         self.assertEqual([[task.get("job") for task in tasks] for tasks in self.requests], [jobs])
+
+    def test_an_endless_generator_of_jobs_is_sent_and_none_grows_afterwards(self) -> None:
+        sent: list[int] = []
+
+        def jobs() -> Iterator[TaskRequest]:
+            for n in range(200_001):
+                yield TaskRequest("a", job=f"j{n}", after=[f"j{n - 1}"] if n % 2 else None)
+            self.assertEqual(len(sent), 100_000)
+            self.assertTrue(sent == sorted(sent))
+            yield TaskRequest("a", job="j0")
+
+        with self.assertRaisesRegex(ValueError, "'j0' was sent as whole"):
+            for place, _ in with_job_sizes(jobs()):
+                sent.append(place)

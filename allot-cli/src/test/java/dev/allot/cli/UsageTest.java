@@ -2,7 +2,12 @@ package dev.allot.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.nio.file.Path;
+import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -40,6 +45,22 @@ class UsageTest {
 
     assertThat(shell.fails("status --url 127.0.0.1:99999")).contains("port over 65535");
     assertThat(shell.fails("status --url https://my_host:99999")).contains("port over 65535");
+  }
+
+  @Test
+  void aPeerThatIsDownAsTheCommandStartsIsWaitedFor() throws IOException {
+    // A socket that is bound but does not listen refuses connections, and keeps its port.
+    try (var down = new Socket()) {
+      down.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
+      Shell shell = new Shell(home).with("ALLOT_TOKEN", "token");
+      long startNs = System.nanoTime();
+
+      String said = shell.fails("peers --patience 2s --url 127.0.0.1:" + down.getLocalPort());
+
+      assertThat(Duration.ofNanos(System.nanoTime() - startNs))
+          .isGreaterThan(Duration.ofMillis(1_900));
+      assertThat(said).containsOnlyOnce("trying again for up to 2s");
+    }
   }
 
   @Test

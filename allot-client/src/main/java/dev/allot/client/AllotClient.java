@@ -28,6 +28,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import java.util.stream.StreamSupport;
@@ -48,14 +50,27 @@ public final class AllotClient {
 
   private static final Duration CANCEL_HOLD = Duration.ofSeconds(20);
 
+  /** A peer gives each shard this long to read its charges. */
+  private static final Duration CHARGES_HOLD = Duration.ofSeconds(15);
+
+  private static final long PAST_ANY_OUTPUT = (1L << 53) - 1;
+
   private record Jobs(List<Job> jobs) {}
 
   private final ClientConfig config;
   private final Failover failover;
 
   public AllotClient(ClientConfig config) {
+    this(config, null);
+  }
+
+  /**
+   * @param onWait if given, the client also spends its patience on peers that it has never reached,
+   *     as they may be restarting. It is told the cause, once.
+   */
+  public AllotClient(ClientConfig config, @Nullable Consumer<String> onWait) {
     this.config = config;
-    failover = new Failover(config);
+    failover = new Failover(config, onWait);
   }
 
   public ClientConfig config() {
@@ -141,10 +156,22 @@ public final class AllotClient {
    * Waits for the task's result, and gives its streams to the sinks as they come, each on a thread
    * of its own. Output of over 8 MiB is sure to be there only if the task is {@code followed}.
    *
-   * @throws OutputLostException if a sink did not get all of its stream
+   * @throws OutputLostException if a sink did not get all of the last attempt's stream, also if the
+   *     task was cancelled or lost
    */
   public Task await(String id, OutputSink out, OutputSink err) throws IOException {
     return new OutputFollower(this, id, out, err).follow();
+  }
+
+  /** Tells a followed task's peer that its reader has given up, so that the task need not wait. */
+  public void stopReading(String id) {
+    for (Output.Stream stream : Output.Stream.values()) {
+      try {
+        var _ = output(id, new OutputQuery(null, stream, PAST_ANY_OUTPUT, 0, true));
+      } catch (ApiException _) {
+        // The peer forgets a silent reader by itself, after a minute.
+      }
+    }
   }
 
   /**
@@ -209,10 +236,12 @@ public final class AllotClient {
    */
   public Stream<Task> finished(@Nullable String lane, @Nullable String job) {
     return Stream.iterate(
-            results(lane, job, null, Duration.ZERO),
-            page -> !hasCaughtUp(page),
-            page -> results(lane, job, page.next(), Duration.ZERO))
-        .flatMap(page -> page.tasks().stream());
+            Optional.of(results(lane, job, null, Duration.ZERO)),
+            Optional::isPresent,
+            last ->
+                last.filter(page -> !hasCaughtUp(page))
+                    .map(page -> results(lane, job, page.next(), Duration.ZERO)))
+        .flatMap(page -> page.orElseThrow().tasks().stream());
   }
 
   /**
@@ -255,6 +284,7 @@ public final class AllotClient {
       @Nullable String lane, Charges.By by, @Nullable String since, @Nullable String until) {
     Call call =
         Call.get("/v1/charges")
+            .taking(CHARGES_HOLD)
             .with("lane", lane)
             .with("by", word(by))
             .with("since", since)
@@ -317,10 +347,10 @@ public final class AllotClient {
   }
 
   private static boolean hasCaughtUp(ResultPage page) {
-    if (page.endsListing() && page.unreachableShards() != null) {
+    if (page.reachesEnd() && page.unreachableShards() != null) {
       throw new ApiException(ApiError.Code.UNAVAILABLE, Outage.ofShards(page.unreachableShards()));
     }
-    return page.endsListing();
+    return page.reachesEnd();
   }
 
   private static String word(Enum<?> constant) {

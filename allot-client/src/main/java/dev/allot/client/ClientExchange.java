@@ -1,6 +1,7 @@
 package dev.allot.client;
 
 import com.fasterxml.jackson.core.JacksonException;
+import com.fasterxml.jackson.core.io.JsonEOFException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.MissingNode;
 import java.io.IOException;
@@ -103,14 +104,25 @@ final class ClientExchange implements AutoCloseable {
     int status = connection.getResponseCode();
     boolean failed = status >= HttpURLConnection.HTTP_BAD_REQUEST;
     JsonNode json = MissingNode.getInstance();
+    boolean isCut;
     try (InputStream in = failed ? connection.getErrorStream() : connection.getInputStream()) {
       if (in != null) {
         json = PeerReply.JSON.readTree(in);
       }
+      // The JDK takes a break in the headers for their end. It also withholds the body of a 401.
+      isCut =
+          json.isMissingNode()
+              && connection.getContentLengthLong() != 0
+              && status != HttpURLConnection.HTTP_NO_CONTENT
+              && status != HttpURLConnection.HTTP_UNAUTHORIZED;
     } catch (JacksonException e) {
       if (!failed) {
         throw new IOException("the reply is not JSON; is this a peer's --http address?", e);
       }
+      isCut = e instanceof JsonEOFException;
+    }
+    if (isCut) {
+      throw new IOException("the connection broke within the reply");
     }
     return new PeerReply(
         peer,

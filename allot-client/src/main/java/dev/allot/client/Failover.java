@@ -5,12 +5,16 @@ import dev.allot.api.ApiException;
 import dev.allot.api.TaskRequest;
 import java.io.IOException;
 import java.net.ConnectException;
+import java.net.NoRouteToHostException;
+import java.net.SocketTimeoutException;
 import java.net.URI;
 import java.net.UnknownHostException;
 import java.security.cert.CertificateException;
 import java.time.Duration;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import javax.net.ssl.SSLHandshakeException;
 import org.jspecify.annotations.Nullable;
 
@@ -35,8 +39,14 @@ final class Failover {
   private final AtomicInteger current;
   private volatile boolean everConnected;
 
-  Failover(ClientConfig config) {
+  /** If there is one, even peers that have never answered are waited for, and it is told once. */
+  private final @Nullable Consumer<String> onWait;
+
+  private final AtomicBoolean toldOfWait = new AtomicBoolean();
+
+  Failover(ClientConfig config, @Nullable Consumer<String> onWait) {
     this.config = config;
+    this.onWait = onWait;
     http = new Http(config);
     owners = new Owners(config, http);
     current = new AtomicInteger(ThreadLocalRandom.current().nextInt(config.urls().size()));
@@ -179,7 +189,7 @@ final class Failover {
       } catch (IOException e) {
         lastWasSent = !(e instanceof ClientExchange.NotSentException);
         everConnected |= lastWasSent;
-        awaitsListener = peerMayBeStarting && e.getCause() instanceof ConnectException;
+        awaitsListener |= (peerMayBeStarting || onWait != null) && isDown(e.getCause());
         connectionFailure = describe(peer, e);
         return null;
       }
@@ -218,6 +228,9 @@ final class Failover {
       if (!(everConnected || awaitsListener) || leftMs <= 0) {
         return false;
       }
+      if (!everConnected && onWait != null && !toldOfWait.getAndSet(true)) {
+        onWait.accept(connectionFailure);
+      }
       if (count % Math.min(peers, PEERS_BETWEEN_PAUSES) == 0) {
         return pause(leftMs);
       }
@@ -242,6 +255,13 @@ final class Failover {
         return false;
       }
     }
+  }
+
+  /** As opposed to a wrong name or certificate, which no wait would mend. */
+  private static boolean isDown(@Nullable Throwable cause) {
+    return cause instanceof ConnectException
+        || cause instanceof NoRouteToHostException
+        || cause instanceof SocketTimeoutException;
   }
 
   private String describe(URI peer, IOException failure) {

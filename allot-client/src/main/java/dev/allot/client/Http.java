@@ -43,7 +43,13 @@ final class Http {
 
   Http(ClientConfig config) {
     token = config.token();
-    tls = config.caPem() == null ? null : Trust.only(config.caPem());
+    if (config.caPem() != null) {
+      tls = new LayeredTls(Trust.only(config.caPem()));
+    } else if (config.urls().stream().anyMatch(url -> "https".equals(url.getScheme()))) {
+      tls = new LayeredTls(HttpsURLConnection.getDefaultSSLSocketFactory());
+    } else {
+      tls = null;
+    }
   }
 
   /** Waits for the reply for as long as any peer may take. */

@@ -55,6 +55,11 @@ final class OneCopySink implements OutputSink {
   }
 
   @Override
+  public boolean showsEveryAttempt() {
+    return false;
+  }
+
+  @Override
   public void restart(int attempt) throws IOException {
     printed = new Prefix();
     if (written.length == 0 || rewind.by(written.length)) {
@@ -72,7 +77,8 @@ final class OneCopySink implements OutputSink {
       throw new OutputLostException(
           "the task ran again and printed something else than the "
               + written.length
-              + " bytes that were written already");
+              + " bytes that were written already",
+          null);
     }
   }
 }

@@ -1,5 +1,7 @@
 package dev.allot.client;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.IOException;
 import java.io.OutputStream;
 
@@ -12,6 +14,17 @@ public interface OutputSink extends AutoCloseable {
 
   /** What came so far was from an attempt that does not count. The next one's bytes follow. */
   default void restart(int attempt) throws IOException {}
+
+  /** If not, an attempt is left unread once another has begun. */
+  default boolean showsEveryAttempt() {
+    return true;
+  }
+
+  /** Some bytes of an attempt that does not count are lost, and would have come here. */
+  default void gap(int attempt, String cause) throws IOException {
+    String line = "\nallot: output of attempt " + attempt + " is missing here: " + cause + "\n";
+    write(line.getBytes(UTF_8));
+  }
 
   /** The task has its result, and the bytes since the last restart are all of its stream. */
   default void finish() throws IOException {}

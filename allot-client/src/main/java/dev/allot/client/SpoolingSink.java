@@ -28,6 +28,11 @@ final class SpoolingSink implements OutputSink {
   }
 
   @Override
+  public boolean showsEveryAttempt() {
+    return false;
+  }
+
+  @Override
   public void restart(int attempt) throws IOException {
     spool.truncate(0);
   }

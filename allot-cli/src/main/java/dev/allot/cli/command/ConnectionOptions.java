@@ -1,13 +1,18 @@
 package dev.allot.cli.command;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.allot.api.Peers;
+import dev.allot.api.Times;
 import dev.allot.cli.input.UserFiles;
 import dev.allot.cli.local.LocalPool;
+import dev.allot.cli.output.Text;
 import dev.allot.client.AllotClient;
 import dev.allot.client.ClientConfig;
 import dev.allot.node.Node;
 import dev.allot.node.PoolKey;
 import java.io.IOException;
+import java.io.PrintStream;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -40,10 +45,18 @@ public final class ConnectionOptions {
   /** With the pool key, the command acts as the operator and needs neither token nor CA file. */
   public AllotClient open(CommandHost host, @Nullable Path keyFile) throws IOException {
     try {
-      return new AllotClient(config(host, keyFile));
+      // The pool of `allot up` does not come back by itself.
+      boolean isLocal = url == null && host.variable("ALLOT_URL").isEmpty();
+      return new AllotClient(config(host, keyFile), isLocal ? null : cause -> sayWait(host, cause));
     } catch (IllegalArgumentException e) {
       throw new CommandException(String.valueOf(e.getMessage()));
     }
+  }
+
+  private void sayWait(CommandHost host, String cause) {
+    String limit = Times.format(patience.toMillis());
+    new PrintStream(host.stdio().err(), true, UTF_8)
+        .println("allot: " + Text.printable(cause) + "; trying again for up to " + limit);
   }
 
   /** Calls that one peer and no other, with the credentials that the pool would get. */

@@ -4,8 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.allot.api.ApiException;
-import dev.allot.api.Output;
-import dev.allot.api.OutputQuery;
 import dev.allot.api.Result;
 import dev.allot.api.Task;
 import dev.allot.api.TaskRequest;
@@ -15,6 +13,7 @@ import dev.allot.cli.output.LateNotice;
 import dev.allot.cli.output.TaskText;
 import dev.allot.cli.output.Text;
 import dev.allot.client.AllotClient;
+import dev.allot.client.OutputLostException;
 import dev.allot.client.OutputSink;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -28,7 +27,6 @@ final class TaskWaiter {
   /** For a task that has no failing exit code of its own, and for output that is not whole. */
   private static final int NO_EXIT_CODE = 125;
 
-  private static final long PAST_ANY_OUTPUT = (1L << 53) - 1;
   private static final Duration RELEASE_PATIENCE = Duration.ofSeconds(2);
 
   private final AllotClient client;
@@ -52,7 +50,12 @@ final class TaskWaiter {
       finished = request.sleepMs() != null ? client.await(id) : client.await(id, out, errorSink());
     } catch (IOException | ApiException e) {
       err.println("allot: " + Text.printableLines(String.valueOf(e.getMessage())));
-      giveUp(id, notice);
+      Task ended = e instanceof OutputLostException lost ? lost.finishedTask() : null;
+      if (ended == null) {
+        giveUp(id, notice);
+      } else {
+        sayOutcome(ended);
+      }
       return NO_EXIT_CODE;
     }
     if (finished.state() == Task.State.SUCCEEDED) {
@@ -61,9 +64,13 @@ final class TaskWaiter {
     Result result = requireNonNull(finished.result());
     boolean hasFailingCode = result.exitCode() != null && result.exitCode() != 0;
     if (!hasFailingCode || result.reason() != null || TaskText.slowingOfFailure(finished) != null) {
-      err.println("allot: task " + id + " " + Text.printable(TaskText.outcome(finished)));
+      sayOutcome(finished);
     }
     return hasFailingCode ? requireNonNull(result.exitCode()) : NO_EXIT_CODE;
+  }
+
+  private void sayOutcome(Task task) {
+    err.println("allot: task " + task.id() + " " + Text.printable(TaskText.outcome(task)));
   }
 
   /**
@@ -71,18 +78,8 @@ final class TaskWaiter {
    */
   private void giveUp(String id, String notice) {
     err.println("allot: " + notice);
-    Runnable release =
-        () -> {
-          try {
-            for (Output.Stream stream : Output.Stream.values()) {
-              var _ = client.output(id, new OutputQuery(null, stream, PAST_ANY_OUTPUT, 0, true));
-            }
-          } catch (ApiException _) {
-            // The peer forgets a silent reader by itself, after a minute.
-          }
-        };
     Uninterruptibles.joinUninterruptibly(
-        Thread.ofPlatform().daemon().start(release), RELEASE_PATIENCE);
+        Thread.ofPlatform().daemon().start(() -> client.stopReading(id)), RELEASE_PATIENCE);
   }
 
   /** A terminal or a log shows every attempt. Anything else is data, and gets one copy. */
