@@ -707,6 +707,7 @@ components:
         job_lanes: {type: integer, default: 1, description: How many lanes have a part of its job.}
         sender: {readOnly: true, description: "The pool's own note of the token. It is never shown, and is refused in a request."}
         first_sender: {$ref: "#/components/schemas/FirstSender"}
+        position: {type: integer, description: "Its place in its job, for a task whose key is not `JOB:NUMBER`. It is not compared in a resend."}
     FirstSender:
       type: object
       description: Who sent the task that this one repeats. The pool shows it in a task's `request`. Sent back with the admin token, it makes the task run as that sender. Any other token must have the same account.
@@ -757,6 +758,7 @@ components:
         stdout_file: {type: string, description: "The file on the peer that takes its standard output, if it named one."}
         stderr_file: {type: string, description: As `stdout_file`.}
         cause: {$ref: "#/components/schemas/Explanation/properties/cause", description: Why it waits. Given only in a listing.}
+        position: {type: integer, description: "Its place in its job, if its request gave one."}
     Attempt:
       type: object
       required: [attempt, started_at_ms, ended_at_ms]
@@ -807,7 +809,7 @@ components:
           description: Shards that were not heard out. An empty page without it means caught up.
         more:
           type: boolean
-          description: The page is empty only because passing over others' results took too long. Read on.
+          description: "True if the page is empty only because passing over other results took too long, so read on. False if the page reached the end of the results."
     Lanes:
       type: object
       additionalProperties: false

@@ -6,7 +6,7 @@
 
 **Cause.** A task's place is kept only in the key that the command line makes up.
 
-**Fix.** None has landed. This one was tried, and passed the test: `TaskRequest` and `Task` get a `position`, which the command line sets for lines
+**Fix.** `TaskRequest` and `Task` get a `position`, which the command line sets for lines
 with keys and for reruns, and which is no part of the digest. `JOB:ITEM` falls back on listing the job, which also finds `z:008`.
 
-**Test.** `JobEndingsTest.linesWithKeysOfTheirOwnKeepTheirPlaces`, which is expected to fail.
+**Test.** `JobEndingsTest.linesWithKeysOfTheirOwnKeepTheirPlaces`, which failed before.

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param earlierAttempts the last few attempts that ended and gave no result, oldest first
  * @param stdoutFile the file on the peer that takes its standard output, if it named one
  * @param cause why a task waits; given only in a listing
+ * @param position its place in its job, if its sender gave one
  */
 public record Task(
     String id,
@@ -39,7 +40,8 @@ public record Task(
     @Nullable List<Attempt> earlierAttempts,
     @Nullable String stdoutFile,
     @Nullable String stderrFile,
-    Explanation.@Nullable Cause cause) {
+    Explanation.@Nullable Cause cause,
+    @Nullable Long position) {
   private static final Pattern ITEM = Pattern.compile("[0-9]{1,18}");
 
   public Task(
@@ -71,11 +73,18 @@ public record Task(
         null,
         null,
         null,
+        null,
         null);
   }
 
-  /** Its number in its job, if its key is {@code JOB:NUMBER}, as an array's keys are. */
+  /**
+   * Its number in its job, if it has a position or its key is {@code JOB:NUMBER}, as an array's
+   * keys are.
+   */
   public @Nullable Long item() {
+    if (position != null) {
+      return position;
+    }
     if (job == null || key == null || !key.startsWith(job + ":")) {
       return null;
     }
@@ -112,7 +121,8 @@ public record Task(
         earlierAttempts,
         stdoutFile,
         stderrFile,
-        why);
+        why,
+        position);
   }
 
   /** Every state but waiting and running is final. */

@@ -36,6 +36,7 @@ import org.jspecify.annotations.Nullable;
  * @param jobLanes how many lanes have a part of its job, if more than one
  * @param firstSender set in the request of a task that may be rerun, so that the rerun keeps its
  *     rights
+ * @param position its place in its job, for a task whose key does not give that
  */
 public record TaskRequest(
     String lane,
@@ -67,7 +68,8 @@ public record TaskRequest(
     @Nullable Integer maxRunning,
     @Nullable Integer jobSize,
     @Nullable Integer jobLanes,
-    @Nullable FirstSender firstSender) {
+    @Nullable FirstSender firstSender,
+    @Nullable Long position) {
 
   public static final long DEFAULT_GRACE_MS = 10_000;
 
@@ -117,6 +119,7 @@ public record TaskRequest(
         .jobSize(jobSize)
         .jobLanes(jobLanes)
         .firstSender(firstSender)
+        .position(position)
         .followed(followed)
         .sender(sender);
   }
@@ -204,6 +207,7 @@ public record TaskRequest(
     private @Nullable Integer jobSize;
     private @Nullable Integer jobLanes;
     private @Nullable FirstSender firstSender;
+    private @Nullable Long position;
 
     private Builder(String lane) {
       this.lane = lane;
@@ -359,6 +363,11 @@ public record TaskRequest(
       return this;
     }
 
+    public Builder position(@Nullable Long position) {
+      this.position = position;
+      return this;
+    }
+
     public TaskRequest build() {
       return new TaskRequest(
           lane,
@@ -390,7 +399,8 @@ public record TaskRequest(
           maxRunning,
           jobSize,
           jobLanes,
-          firstSender);
+          firstSender,
+          position);
     }
   }
 }

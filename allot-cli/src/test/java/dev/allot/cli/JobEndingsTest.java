@@ -18,7 +18,6 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** When the command line calls a job a success, against real peers. */
 @Timeout(180)
@@ -199,7 +198,6 @@ class JobEndingsTest {
   }
 
   @Test
-  @ExpectedToFail("clients-7: a line with a key of its own loses its place in the job")
   void linesWithKeysOfTheirOwnKeepTheirPlaces() {
     List<String> numbers = IntStream.rangeClosed(1, 20).mapToObj(Integer::toString).toList();
     String lines =

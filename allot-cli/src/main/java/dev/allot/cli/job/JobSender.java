@@ -172,12 +172,20 @@ public final class JobSender {
   private TaskRequest inJob(JobSource.Item item, String job) {
     int spanned = Math.max(sizeByLane.size(), requireNonNullElse(item.task().jobLanes(), 0));
     return Templates.inJob(item.task(), job, item.number()).toBuilder()
+        .position(item.task().key() == null ? null : positionOf(item))
         .jobSize(
             Math.max(
                 sizeByLane.getOrDefault(item.task().lane(), 1),
                 requireNonNullElse(item.task().jobSize(), 0)))
         .jobLanes(spanned > 1 ? spanned : null)
         .build();
+  }
+
+  /**
+   * A rerun's tasks have no numbers of their own, and keep the places of those that they repeat.
+   */
+  private static @Nullable Long positionOf(JobSource.Item item) {
+    return item.number() == 0 ? item.task().position() : Long.valueOf(item.number());
   }
 
   /**

@@ -47,6 +47,7 @@ public final class Rerun implements JobSource {
                   requireNonNull(task.request()).toBuilder()
                       .key(Reruns.keyOf(name, task.id()))
                       .after(afterFor(task))
+                      .position(task.item())
                       .firstSender(firstSenderOf(task))
                       .build();
               action.accept(new Item(0, () -> "task " + task.id(), again));

@@ -93,7 +93,8 @@ public final class Results {
         claim.ends(),
         request.stdout(),
         request.stderr(),
-        null);
+        null,
+        request.position());
   }
 
   /** The claim must be with a worker. */

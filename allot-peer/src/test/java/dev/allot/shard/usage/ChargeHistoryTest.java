@@ -152,6 +152,7 @@ class ChargeHistoryTest {
         null,
         null,
         null,
+        null,
         null);
   }
 

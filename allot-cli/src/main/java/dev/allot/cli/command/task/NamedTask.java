@@ -3,16 +3,22 @@ package dev.allot.cli.command.task;
 import dev.allot.api.ApiError;
 import dev.allot.api.ApiException;
 import dev.allot.api.Job;
+import dev.allot.api.Task;
 import dev.allot.api.TaskQuery;
 import dev.allot.cli.command.CommandException;
 import dev.allot.cli.job.JobWatcher;
 import dev.allot.client.AllotClient;
 import dev.allot.task.TaskRules;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Function;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /** Calls about one task, whose name people often give as that of its job. */
 final class NamedTask {
+  private static final Pattern JOB_AND_ITEM = Pattern.compile("(.+):(\\d{1,18})");
+
   private NamedTask() {}
 
   /**
@@ -24,10 +30,12 @@ final class NamedTask {
     try {
       return call.apply(name);
     } catch (ApiException e) {
-      List<Job> parts =
-          e.error().code() == ApiError.Code.NOT_FOUND ? jobsCalled(client, name) : List.of();
-      if (parts.isEmpty()) {
+      if (e.error().code() != ApiError.Code.NOT_FOUND) {
         throw e;
+      }
+      List<Job> parts = jobsCalled(client, name);
+      if (parts.isEmpty()) {
+        return call.apply(idOfItem(client, name).orElseThrow(() -> e));
       }
       if (JobWatcher.sum(parts).total() > 1) {
         throw new CommandException(
@@ -37,6 +45,23 @@ final class NamedTask {
       TaskQuery its = TaskQuery.ALL.inLane(parts.getFirst().lane()).ofJob(name);
       return call.apply(client.tasks(its).findFirst().orElseThrow(() -> e).id());
     }
+  }
+
+  /** For an item that its task's key does not spell out. It must be the only one of its number. */
+  private static Optional<String> idOfItem(AllotClient client, String name) {
+    Matcher item = JOB_AND_ITEM.matcher(name);
+    if (!item.matches()) {
+      return Optional.empty();
+    }
+    Long number = Long.valueOf(item.group(2));
+    List<String> ids =
+        jobsCalled(client, item.group(1)).stream()
+            .flatMap(job -> client.tasks(TaskQuery.ALL.inLane(job.lane()).ofJob(job.job())))
+            .filter(task -> number.equals(task.item()))
+            .map(Task::id)
+            .distinct()
+            .toList();
+    return ids.size() == 1 ? Optional.of(ids.getFirst()) : Optional.empty();
   }
 
   private static List<Job> jobsCalled(AllotClient client, String name) {
