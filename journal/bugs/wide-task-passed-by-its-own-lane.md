@@ -1,4 +1,4 @@
-# A wide task never started behind its own lane's backlog (shares-2, shares-6)
+# A wide task never started behind its own lane's backlog (shares-2, shares-6, recheck-core-2)
 
 **Found by** a model tester of fairness, on three real peers.
 
@@ -14,6 +14,8 @@
 **Fix.** `PassedLine` notes when a narrower task of no higher priority starts before a wide one. After 2 s the wide task gathers on one peer, whatever its deadline. Its width then counts as used under its limits, and its shard's lack of permits goes before every deadline. Two shards that gather under one cap give way to the lower number, or each could keep half for ever. Only the lane's longest wait gathers, and not while the lane is over 30% beyond its due. This replaces an older special case, which applied only to a lane that was behind.
 
 **Wrong guess.** I first counted only the starts of the wide task's own shard. With a task as wide as the whole cap, one story of 19 still failed: that shard gave its permits away and started nothing, while the lane's other shards did the passing. Gossip now carries each lane part's latest start.
+
+**A bug that the fix caused (recheck-core-2).** A model tester of these fixes gave a lane with a cap of 4 one task of 4 slots that needed a GPU, which another lane held. The lane kept its whole cap for that task, and ran nothing for as long. I had seen this cost and accepted it, which was wrong: kept permits bring a peer's room no nearer. Yet the task needs them to ask a peer at all. So it now tries for 5 s with its permits in hand, and then rests until it has idled only 5% of the cap. Each try is twice as long, so one outlasts whatever is in the way. A task as wide as its cap can thus wait some forty times as long as the tasks in its way run. A message that reserves a peer without a claim would avoid that, and was not built. `oneThatWaitsForAnotherLanesDeviceLeavesTheCapToTheRestAndStillStarts` shows it.
 
 **Cost.** A lane idles up to one wide task's room while it gathers. Each lane part's report has two more fields.
 

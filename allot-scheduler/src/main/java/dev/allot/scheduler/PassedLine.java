@@ -17,6 +17,15 @@ final class PassedLine {
   /** A worker that has no room for a claim has given it back by then. */
   private static final long COMES_BACK_MS = 2_000;
 
+  /**
+   * Permits that are kept bring a peer's room no nearer. So once a task has its permits, it tries
+   * for this long, and then rests until it has idled only {@link #IDLED} of the cap.
+   */
+  private static final long FIRST_TRY_MS = 5_000;
+
+  private static final double IDLED = 0.05;
+  private static final long NEVER = Long.MAX_VALUE;
+
   private final int lane;
   private final Lines lines;
   private final Scheduler pool;
@@ -30,7 +39,33 @@ final class PassedLine {
   private long claimedAtMs;
   private LanePartLoad.@Nullable Start untold;
 
-  private record Wait(Shape shape, int priority, long sinceMs, long sinceWallMs) {}
+  /** One line's wait, as a series of tries. */
+  private static final class Wait {
+    final Shape shape;
+    final int priority;
+    final long sinceWallMs;
+    long nextTryAtMs;
+    long tryBeganAtMs = NEVER;
+    long firstRefusedAtMs = NEVER;
+    long tryMs = FIRST_TRY_MS;
+
+    Wait(Backlog.Line line, Loop loop) {
+      shape = line.shape();
+      priority = line.priority();
+      sinceWallMs = loop.wallMs();
+      nextTryAtMs = loop.nowMs() + PATIENCE_MS;
+    }
+
+    /** Each try is twice as long as the last, so one will outlast the tasks that are in the way. */
+    void endTryIfDue(double partOfCap, long nowMs) {
+      if (firstRefusedAtMs != NEVER && nowMs - firstRefusedAtMs >= tryMs && partOfCap > IDLED) {
+        nextTryAtMs = tryBeganAtMs + (long) ((double) (nowMs - tryBeganAtMs) * partOfCap / IDLED);
+        tryBeganAtMs = NEVER;
+        firstRefusedAtMs = NEVER;
+        tryMs *= 2;
+      }
+    }
+  }
 
   PassedLine(int lane, Lines lines, Scheduler pool, Loop loop) {
     this.lane = lane;
@@ -71,6 +106,9 @@ final class PassedLine {
         && claimed.shape.equals(shape)
         && loop.nowMs() - claimedAtMs < COMES_BACK_MS) {
       wait = claimed;
+      if (wait.tryBeganAtMs != NEVER) {
+        wait.firstRefusedAtMs = Math.min(wait.firstRefusedAtMs, loop.nowMs());
+      }
       claimed = null;
     }
   }
@@ -79,17 +117,20 @@ final class PassedLine {
    * The line for which room must now be gathered. That idles room, so a lane does it for its
    * longest wait alone, and not while it is well over its due.
    */
-  Backlog.@Nullable Line overdue() {
+  Backlog.@Nullable Line overdue(int cap) {
     Backlog.Line line = wait == null ? null : lines.of(wait.shape);
     if (wait == null || line == null) {
       wait = null;
       return null;
     }
+    wait.endTryIfDue((double) lines.width(line) / cap, loop.nowMs());
     LaneLoad load = pool.load().of(lane);
     boolean overdue =
-        loop.nowMs() - wait.sinceMs >= PATIENCE_MS
+        loop.nowMs() >= wait.nextTryAtMs
             && wait.sinceWallMs <= load.passedSinceMs
             && load.held < pool.load().due(lane) * (1 + Deadlines.PATIENCE) + 1;
+    wait.tryBeganAtMs = overdue ? Math.min(wait.tryBeganAtMs, loop.nowMs()) : NEVER;
+    wait.firstRefusedAtMs = overdue ? wait.firstRefusedAtMs : NEVER;
     return overdue ? line : null;
   }
 
@@ -97,9 +138,9 @@ final class PassedLine {
     return wait != null && line.priority() > wait.priority;
   }
 
-  /** {@link Long#MAX_VALUE} if no line is passed. */
+  /** {@link Long#MAX_VALUE} if no line is passed, or it rests. */
   long sinceWallMs() {
-    return wait == null ? Long.MAX_VALUE : wait.sinceWallMs;
+    return wait == null || loop.nowMs() < wait.nextTryAtMs - PATIENCE_MS ? NEVER : wait.sinceWallMs;
   }
 
   private void started(Shape shape, int priority) {
@@ -109,7 +150,7 @@ final class PassedLine {
       }
       if (passes(shape, line)) {
         if (wait == null || outrankedBy(line)) {
-          wait = new Wait(line.shape(), line.priority(), loop.nowMs(), loop.wallMs());
+          wait = new Wait(line, loop);
         }
         return;
       }

@@ -412,7 +412,7 @@ public final class ScheduledPart {
 
   private void readLines() {
     lines.read(rules.paused() ? List.of() : backlog.lines(), rules.cap(), loop.nowMs());
-    awaited = passed.overdue();
+    awaited = passed.overdue(rules.cap());
   }
 
   private boolean queuesForCpu() {

@@ -83,6 +83,27 @@ class WideTaskStoriesTest {
   }
 
   @Test
+  void oneThatWaitsForAnotherLanesDeviceLeavesTheCapToTheRestAndStillStarts() {
+    Map<String, List<String>> gpu = Map.of("gpu", List.of("0"));
+    Map<String, Lanes.Node> lanes = Map.of("a", capped(4), "b", lane(1));
+    Stage stage =
+        new Stage(4, lanes, host -> host.setDevices(gpu), peers(1, 8, "ssd"), peers(2, 8));
+    Map<String, Integer> oneGpu = Map.of("gpu", 1);
+    stage.submit(1, sleep("b", 250_000, 0, 1, "ssd").toBuilder().devices(oneGpu).build());
+    stage.world.runForMs(2_000);
+    stage.submit(3_000, sleep("a", 1_000, 0, 1, "ssd"));
+    String wide =
+        stage
+            .submit(1, sleep("a", 1_000, 1, 4, "ssd").toBuilder().devices(oneGpu).build())
+            .getFirst();
+    stage.world.runForMs(240_000);
+
+    assertThat(stage.slotsUsed(240_000, "a")).isGreaterThan(0.9 * 4);
+    stage.world.runForMs(250_000);
+    assertThat(stage.runs(run -> run.id().equals(wide))).hasSize(1);
+  }
+
+  @Test
   void oneOfLowerPriorityGathersNothing() {
     Stage stage = backlogged(Need.HALF_A_CAP);
 
