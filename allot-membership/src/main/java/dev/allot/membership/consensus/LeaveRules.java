@@ -31,7 +31,7 @@ public record LeaveRules(AgreedView view) {
     return set.whole() && heirs().limit(ReplicaSet.COPIES).allMatch(heir -> set.seated(heir.id()));
   }
 
-  /** Whether the pool cannot work without the members that are stopping. */
+  /** Whether the pool cannot work without the members that are stopping, or have just stopped. */
   public boolean halting() {
     return halting(view.members(), view.voters().size());
   }
@@ -40,10 +40,8 @@ public record LeaveRules(AgreedView view) {
     int stopping = 0;
     int working = 0;
     for (Member member : members) {
-      if (member.state() != State.SUSPECT) {
-        stopping += member.stopping() ? 1 : 0;
-        working += member.stopping() ? 0 : 1;
-      }
+      stopping += member.stopping() ? 1 : 0;
+      working += member.stopping() || member.state() == State.SUSPECT ? 0 : 1;
     }
     int seats = Math.clamp(members.size() - stopping, Quorums.seatsToKeep(voters), Quorums.MAX);
     return stopping > 0 && working < Math.max(ReplicaSet.COPIES, Quorums.majority(seats));
@@ -61,7 +59,7 @@ public record LeaveRules(AgreedView view) {
     List<String> reasons = new ArrayList<>();
     if (halting()) {
       reasons.add(
-          "The pool cannot work without the peers that are stopping, so it starts no tasks. They exit once the running tasks have ended, or their grace has.");
+          "The pool cannot work without the peers that are stopping, or have stopped, so all its peers are cordoned. A stopping peer exits once the running tasks have ended, or its grace has. Start it again, or add a peer.");
     }
     List<Member> draining =
         view.members().stream()

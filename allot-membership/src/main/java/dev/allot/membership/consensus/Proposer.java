@@ -245,8 +245,10 @@ public final class Proposer implements PaxosRound.Question {
 
   @Override
   public boolean isQuorum(Map<Long, PeerId> answers) {
-    List<Member> voters = self.view().voters();
-    return Quorums.isQuorum(voters, answers) || Quorums.isSurvivingHalf(voters, answers, replaced);
+    AgreedView view = self.view();
+    return Quorums.isQuorum(view.voters(), answers)
+        || Quorums.isQuorumOfMembers(view, answers)
+        || Quorums.isSurvivingHalf(view, answers, replaced);
   }
 
   @Override

@@ -1,6 +1,7 @@
 package dev.allot.membership.consensus;
 
 import dev.allot.env.PeerId;
+import dev.allot.view.AgreedView;
 import dev.allot.view.Member;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -20,6 +21,8 @@ public final class Quorums {
 
   /** The fewest voters that recover without two of their disks, and without one. */
   private static final List<Integer> SPARING = List.of(8, 4);
+
+  private static final int FEWEST_WITHOUT_THE_STOPPED = 5;
 
   private static final Comparator<Member> BY_LOT =
       Comparator.comparingLong(Member::disk).thenComparing(Member::id);
@@ -71,20 +74,35 @@ public final class Quorums {
   }
 
   /**
-   * Whether exactly half of the voters answer as the incarnations that the view names, and new
-   * disks have taken the addresses of all the others. That half meets every majority, and the other
-   * half, whose incarnations are over, cannot claim the same.
+   * Whether the members would have a quorum of disks if the stopped peers had kept no seats. From
+   * five members on, that shares two disks with every other quorum, and so one that is not old.
    */
-  static boolean isSurvivingHalf(
-      List<Member> voters, Map<Long, PeerId> answers, Set<PeerId> replaced) {
+  static boolean isQuorumOfMembers(AgreedView view, Map<Long, PeerId> answers) {
+    List<Member> members =
+        view.voters().stream().filter(voter -> view.member(voter.id()) != null).toList();
+    long disks = members.stream().filter(voter -> answers.containsKey(voter.disk())).count();
+    return members.size() >= FEWEST_WITHOUT_THE_STOPPED && disks >= recoveryQuorum(members.size());
+  }
+
+  /**
+   * Whether exactly half of the voters answer as the incarnations that the view names, and all the
+   * others have stopped or had their addresses taken by new disks, at least one the latter. That
+   * half meets every majority, and the other half, whose incarnations are over, cannot claim the
+   * same.
+   */
+  static boolean isSurvivingHalf(AgreedView view, Map<Long, PeerId> answers, Set<PeerId> replaced) {
+    List<Member> voters = view.voters();
     long survivors =
         voters.stream()
-            .filter(
-                voter ->
-                    voter.id().equals(answers.get(voter.disk())) && !replaced.contains(voter.id()))
+            .filter(voter -> voter.id().equals(answers.get(voter.disk())))
+            .filter(voter -> view.member(voter.id()) != null && !replaced.contains(voter.id()))
             .count();
     long lost = voters.stream().filter(voter -> replaced.contains(voter.id())).count();
-    return voters.size() > MIN && survivors == lost && survivors + lost == voters.size();
+    long over = lost + view.stoppedVoters().size();
+    return voters.size() > MIN
+        && lost > 0
+        && survivors == over
+        && survivors + over == voters.size();
   }
 
   /**

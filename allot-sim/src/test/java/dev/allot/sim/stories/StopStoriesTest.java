@@ -14,6 +14,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Stopping peers in good order loses no result, and is as safe as cutting their power. */
 class StopStoriesTest {
@@ -38,9 +39,10 @@ class StopStoriesTest {
     assertThat(stage.runs(_ -> true)).hasSize(4);
   }
 
-  @Test
-  void aBusyPoolThatIsStoppedPeerAfterPeerLosesNoTask() {
-    Stage stage = new Stage(8, Map.of("a", lane(1)), peers(5, 2));
+  @ParameterizedTest
+  @ValueSource(ints = {5, 9})
+  void aBusyPoolThatIsStoppedPeerAfterPeerLosesNoTask(int size) {
+    Stage stage = new Stage(8, Map.of("a", lane(1)), peers(size, 2));
     List<String> ids = stage.submit(300, sleep("a", 3_000).toBuilder().atMostOnce(true).build());
 
     stage.pool.hosts().forEach(host -> stop(stage, host));
@@ -90,6 +92,26 @@ class StopStoriesTest {
 
     assertThat(ids).map(id -> stage.task(id).state()).containsOnly(Task.State.SUCCEEDED);
     assertThat(stage.call(PoolApi::status).unavailable()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"8, 3, false", "8, 3, true", "4, 1, true", "5, 2, true"})
+  void keptVotesDoNotHinderARestartOrANewDisk(int size, int stopped, boolean wiped) {
+    Stage stage = new Stage(8, Map.of("a", lane(1)), peers(size, 2));
+    stage.pool.hosts().subList(size - stopped, size).forEach(host -> stop(stage, host));
+    SimulatedHost restarted = stage.pool.host(1);
+    stop(stage, restarted);
+    if (wiped) {
+      restarted.machine().disk().wipe();
+    }
+    stage.world.runForMs(20_000);
+
+    stage.pool.start(restarted);
+    stage.world.runForMs(30_000);
+
+    List<String> ids = stage.submit(10, sleep("a", 1));
+    stage.world.runForMs(1_000);
+    assertThat(ids).map(id -> stage.task(id).state()).containsOnly(Task.State.SUCCEEDED);
   }
 
   @Test

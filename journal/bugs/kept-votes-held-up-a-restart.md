@@ -1,0 +1,15 @@
+# Votes that stopped peers kept held up an ordinary restart
+
+Id: recheck-core-1. A model tester of the fixes to membership found it. [Keeping those votes](../stopping-a-pool.md) had caused it, and I had taken it for a cost.
+
+**How it showed.** Three of eight peers were stopped, and one of the other five was restarted. The pool stayed down. So did a pool of four with one stopped, when another disk was replaced.
+
+**Cause.** The kept seats raised every quorum, to 6 disks of 8 and 3 of 4.
+
+**Fix.** Two more sets count as quorums. Four of the five members' disks share two with any six of eight, so one old disk still does no harm. And a stopped peer's incarnation is over,
+so it counts toward the half that [cannot answer any more](small-pool-needed-an-operator.md), beside at least one that a new disk has replaced. Two of three members alone would not do:
+they share only one disk with three of four. The tester's idea, that the stopping peer gives the seats up, would bring back the first bug, as it cannot know that it is not the next of a whole stop.
+
+Four of five can now suspect the fifth. That ended the cordon of a halting pool, so a stopping member now keeps it up while it is a suspect too.
+
+**Test.** `StopStoriesTest.keptVotesDoNotHinderARestartOrANewDisk`.
