@@ -1,5 +1,8 @@
 """Clocks that are wrong, and time that passes."""
 
+import re
+from datetime import datetime
+
 from blackbox.rig.clock import Clock
 from blackbox.scenarios.stage import Stage, scenario
 from blackbox.timing import DAY_S, now
@@ -24,8 +27,10 @@ def wrong_dates(stage: Stage) -> None:
         stage.pool.kill(*victims)
         stage.pool.heal()
         stage.wait(1)
-    ids = stage.store([stage.tasks.synthetic(lane, 10) for lane in stage.lanes * 5])
-    stamps = [stage.ask("GET", f"/v1/tasks/{id}").reply["accepted_at_ms"] / 1000 for id in ids]
+    stage.store([stage.tasks.synthetic(lane, 10) for lane in stage.lanes * 5])
+    # Tasks bear the pool's date, and only a log shows its machine's.
+    dates = [re.findall(r"^\d{4}-\S+Z", peer.said(), re.M)[-1] for peer in stage.pool.peers]
+    stamps = [datetime.fromisoformat(date).timestamp() for date in dates]
     stage.require("checker", max(stamps) - min(stamps) > 3000, "libfaketime moved the dates")
 
 

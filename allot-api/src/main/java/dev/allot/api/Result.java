@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param stderr the tail of its standard error; null if it printed none
  * @param suspendedMs the part of the time from start to finish for which it was suspended
  * @param host the name of the machine that ran it
+ * @param cpuMs the CPU time of the attempts that were charged
  * @param slowedMs the part of that time for which its speed was under 1
  * @param slowedFor the paths of a few lanes for which it was slowed; null if it never was
  * @param meanSpeed its speed from start to finish, from 0 to 1; null if it was never slowed

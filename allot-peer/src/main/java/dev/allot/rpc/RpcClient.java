@@ -214,6 +214,7 @@ public final class RpcClient {
         fail(reason != null ? reason : silenceOf(set));
       } else if ((request instanceof Request.Submit
               || request instanceof Request.FindKeys
+              || request instanceof Request.ReadCharges
               || request instanceof Request.PeekJobs)
           && set.waiting() != null) {
         // That can last for minutes, and answers from the lane's other shards wait for this one.

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 public final class MemoryLog implements ShardLog {
   private final NavigableMap<byte[], byte[]> rows = new TreeMap<>(Arrays::compareUnsigned);
   private final Deque<Runnable> uncommitted = new ArrayDeque<>();
+  public Room room = Room.AMPLE;
   public int rowsRead;
   public int largestBatchBytes;
 
@@ -73,7 +74,7 @@ public final class MemoryLog implements ShardLog {
 
   @Override
   public Room room() {
-    return Room.AMPLE;
+    return room;
   }
 
   @Override

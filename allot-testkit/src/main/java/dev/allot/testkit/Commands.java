@@ -9,6 +9,9 @@ import org.jspecify.annotations.Nullable;
 
 /** How commands fare on one machine, across restarts of its process. */
 public final class Commands {
+  /** The CPU time that each command reports. */
+  public long cpuMs;
+
   private static final long DEFAULT_MEMORY_MB = 4096;
   private static final long DEFAULT_USE_MB = 100;
 

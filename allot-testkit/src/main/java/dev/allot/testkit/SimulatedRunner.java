@@ -295,7 +295,7 @@ final class SimulatedRunner implements Runner {
               computes && code == 0 ? beganAtMicros + "\n" : "",
               "",
               null,
-              0,
+              commands.cpuMs,
               memoryMb(),
               null,
               true,

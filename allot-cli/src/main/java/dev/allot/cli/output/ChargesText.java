@@ -47,6 +47,10 @@ public final class ChargesText {
   public static void printCsv(Charges charges, Charges.By by, PrintWriter out) {
     out.println(
         String.join(",", cells(by, "lane", Text.word(by), "from,through,tasks,charged_ms,cpu_ms")));
+    // Whole rows may be missing too, which no mark in the others could say.
+    if (!charges.unreachableShards().isEmpty()) {
+      return;
+    }
     String days = dayOf(charges.fromMs()) + "," + lastDay(charges);
     for (Charges.Row row : charges.rows()) {
       String figures = row.tasks() + "," + row.chargedMs() + "," + row.cpuMs();

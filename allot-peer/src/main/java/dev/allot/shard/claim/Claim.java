@@ -31,6 +31,7 @@ import org.jspecify.annotations.Nullable;
  * @param host its worker's, which the view forgets when it removes the worker
  * @param ends how the last few attempts ended; null if none has
  * @param stopAsked the task is cancelled, and its worker is to end it within its grace period
+ * @param cpuMs the CPU time of the attempts that were charged
  */
 public record Claim(
     TaskRef task,
@@ -46,11 +47,12 @@ public record Claim(
     int slots,
     @Nullable String host,
     @Nullable List<Attempt> ends,
-    boolean stopAsked) {
+    boolean stopAsked,
+    long cpuMs) {
   private static final int MAX_ENDS_KEPT = 10;
 
   public static Claim first(TaskRef task) {
-    return new Claim(task, 0, null, List.of(), 0, 0, 0, 0, 0, false, 0, null, null, false);
+    return new Claim(task, 0, null, List.of(), 0, 0, 0, 0, 0, false, 0, null, null, false, 0);
   }
 
   Claim granted(
@@ -71,13 +73,18 @@ public record Claim(
         width,
         toHost,
         ends,
-        false);
+        false,
+        cpuMs);
   }
 
   /** The attempt never started, so it does not count. */
   Claim givenBack() {
     return waiting(
-        List.copyOf(attempts.subList(0, attempts.size() - 1)), failures, peerFaults, chargedMs);
+        List.copyOf(attempts.subList(0, attempts.size() - 1)),
+        failures,
+        peerFaults,
+        chargedMs,
+        cpuMs);
   }
 
   boolean workerTriedBefore() {
@@ -86,15 +93,15 @@ public record Claim(
 
   /** The attempt counts, but toward no limit. */
   Claim blameless() {
-    return waiting(attempts, failures, peerFaults, chargedMs);
+    return waiting(attempts, failures, peerFaults, chargedMs, cpuMs);
   }
 
   Claim peerFault() {
-    return waiting(attempts, failures, peerFaults + 1, chargedMs);
+    return waiting(attempts, failures, peerFaults + 1, chargedMs, cpuMs);
   }
 
-  Claim failed(long chargeMs) {
-    return waiting(attempts, failures + 1, peerFaults, chargedMs + chargeMs);
+  Claim failed(long chargeMs, long usedCpuMs) {
+    return waiting(attempts, failures + 1, peerFaults, chargedMs + chargeMs, cpuMs + usedCpuMs);
   }
 
   public Claim holding(long allowance, int width) {
@@ -112,7 +119,8 @@ public record Claim(
         width,
         host,
         ends,
-        stopAsked);
+        stopAsked,
+        cpuMs);
   }
 
   Claim askedToStop() {
@@ -138,7 +146,8 @@ public record Claim(
         slots,
         host,
         ends,
-        true);
+        true,
+        cpuMs);
   }
 
   /** {@code end} is null if the attempt never started. */
@@ -163,11 +172,12 @@ public record Claim(
         0,
         null,
         kept,
-        false);
+        false,
+        cpuMs);
   }
 
-  private Claim waiting(List<PeerId> made, int failed, int faults, long charged) {
+  private Claim waiting(List<PeerId> made, int failed, int faults, long charged, long cpu) {
     return new Claim(
-        task, 0, null, made, failed, faults, charged, 0, 0, false, 0, null, ends, false);
+        task, 0, null, made, failed, faults, charged, 0, 0, false, 0, null, ends, false, cpu);
   }
 }

@@ -44,7 +44,7 @@ public final class Retries {
       case RAN -> {
         boolean retriesLeft = claim.failures() < requireNonNullElse(request.retries(), 0);
         boolean failed = outcome.ending() == Task.State.FAILED;
-        yield failed && retriesLeft ? claim.failed(outcome.meteredMs()) : null;
+        yield failed && retriesLeft ? claim.failed(outcome.meteredMs(), outcome.cpuMs()) : null;
       }
       case PEER_FAULT -> atMostOnce(request) ? null : afterPeerFault(claim);
       case NOT_LAUNCHED -> {

@@ -51,9 +51,21 @@ public final class ChargeHistory {
   /** The days from one up to another, counted from 1970 in UTC. */
   public record Query(String lane, Charges.By by, long fromDay, long toDay) {}
 
+  /**
+   * After more stores than these, it could meet sums that it took from memory, and starts again.
+   */
   @SuppressWarnings("ArrayRecordComponent") // Never compared.
   private record Reading(
-      Query query, byte[] from, ChargeSums sums, Consumer<List<Charges.Row>> reply) {}
+      Query query,
+      byte[] from,
+      ChargeSums sums,
+      long mostStores,
+      Consumer<List<Charges.Row>> reply) {
+    static Reading of(Query query, long mostStores, Consumer<List<Charges.Row>> reply) {
+      return new Reading(
+          query, RowKeys.charges(query.fromDay(), 0), new ChargeSums(), mostStores, reply);
+    }
+  }
 
   /** {@code flush} appends the open batch, so that a scan sees its rows. */
   public ChargeHistory(
@@ -71,7 +83,7 @@ public final class ChargeHistory {
 
   /** Those who ask take turns, a step each. It stops early if it has {@link ChargeSums#tooMany}. */
   public void read(Query query, Consumer<List<Charges.Row>> reply) {
-    readings.add(new Reading(query, RowKeys.charges(query.fromDay(), 0), new ChargeSums(), reply));
+    readings.add(Reading.of(query, Long.MAX_VALUE, reply));
     if (readings.size() == 1) {
       stepLater();
     }
@@ -90,34 +102,43 @@ public final class ChargeHistory {
     }
   }
 
-  private void readOn(Reading reading) {
-    Query query = reading.query();
-    if (Arrays.equals(reading.from(), RowKeys.charges(query.fromDay(), 0))) {
-      storeLatest();
-    }
+  private void readOn(Reading begun) {
+    Query query = begun.query();
+    boolean first = Arrays.equals(begun.from(), RowKeys.charges(query.fromDay(), 0));
+    Reading reading = (first || tally.stores() > begun.mostStores()) ? begin(begun) : begun;
     List<Store.Row> rows =
         batch.scan(
             reading.from(), RowKeys.charges(query.toDay(), 0), ROWS_PER_STEP, BYTES_PER_STEP);
-    for (Store.Row row : rows) {
-      LaneCharges charges = Codec.PLAIN.decode(row.value(), LaneCharges.class);
-      if (charges.within(state.lanes, query.lane())) {
-        String path = charges.pathIn(state.lanes);
-        charges.entries().forEach(entry -> reading.sums().add(rowOf(path, entry, query.by())));
-      }
-    }
+    rows.forEach(row -> add(reading, Codec.PLAIN.decode(row.value(), LaneCharges.class)));
     if (rows.isEmpty() || reading.sums().tooMany()) {
       batch.afterCommit(() -> reading.reply().accept(reading.sums().rows()));
     } else {
-      readings.add(new Reading(query, after(rows), reading.sums(), reading.reply()));
+      readings.add(
+          new Reading(query, after(rows), reading.sums(), reading.mostStores(), reading.reply()));
     }
   }
 
-  /** A full disk's reserve is for cancels, so there the latest charges are left out. */
-  private void storeLatest() {
+  /** A full disk's reserve is for cancels, so there the latest charges are read from memory. */
+  private Reading begin(Reading asked) {
     flush.run();
     if (batch.room().atLeast(Room.SHORT)) {
       tally.store();
       flush.run();
+    }
+    Query query = asked.query();
+    List<LaneCharges> latest = tally.unstored(query.fromDay(), query.toDay());
+    Reading reading =
+        Reading.of(query, latest.isEmpty() ? Long.MAX_VALUE : tally.stores(), asked.reply());
+    latest.forEach(charges -> add(reading, charges));
+    return reading;
+  }
+
+  private void add(Reading reading, LaneCharges charges) {
+    if (charges.within(state.lanes, reading.query().lane())) {
+      String path = charges.pathIn(state.lanes);
+      charges
+          .entries()
+          .forEach(entry -> reading.sums().add(rowOf(path, entry, reading.query().by())));
     }
   }
 

@@ -7,6 +7,7 @@ import dev.allot.api.Result;
 import dev.allot.api.Task;
 import dev.allot.codec.Codec;
 import dev.allot.env.Loop;
+import dev.allot.shard.LanePart;
 import dev.allot.shard.ShardState;
 import dev.allot.shard.result.ResultBlock;
 import dev.allot.shard.store.RowKeys;
@@ -38,6 +39,7 @@ public final class ChargeTally {
       new LinkedHashMap<>();
   private boolean anyStored;
   private long nextBlock;
+  private long stores;
   private int unstoredTasks;
   private long unstoredSinceAgeMs;
 
@@ -79,6 +81,22 @@ public final class ChargeTally {
     }
   }
 
+  /** What the rows leave out, of the days from one up to another. */
+  List<LaneCharges> unstored(long fromDay, long toDay) {
+    return unstored.entrySet().stream()
+        .filter(each -> each.getKey().day() >= fromDay && each.getKey().day() < toDay)
+        .map(
+            each ->
+                LaneCharges.none(state.lanes, each.getKey().lane())
+                    .plus(each.getValue().values(), state.ageMs))
+        .toList();
+  }
+
+  /** Changes whenever sums move into the rows. */
+  long stores() {
+    return stores;
+  }
+
   void store() {
     if (unstored.isEmpty()) {
       return;
@@ -94,13 +112,16 @@ public final class ChargeTally {
         });
     batch.put(RowKeys.chargesMark(), new Mark(nextBlock));
     anyStored = true;
+    stores++;
     unstored.clear();
     unstoredTasks = 0;
   }
 
   private void count(int lane, List<Task> tasks) {
     // Those are the tasks of a lane that has died, and another may have its id.
-    if (batch.withheld() || !state.lanes.has(lane)) {
+    LanePart lanePart = state.laneParts.get(lane);
+    if (!state.lanes.has(lane)
+        || (lanePart != null && lanePart.serial != state.lanes.get(lane).serial())) {
       return;
     }
     if (unstored.isEmpty()) {

@@ -64,7 +64,8 @@ class JournalTest {
     for (int index = 0; index < CLAIMS; index++) {
       TaskRef task = new TaskRef(0, index);
       state.setClaim(
-          task, new Claim(task, 0, null, List.of(), 10, 0, 0, 0, 0, false, 0, null, ends, false));
+          task,
+          new Claim(task, 0, null, List.of(), 10, 0, 0, 0, 0, false, 0, null, ends, false, 0));
     }
   }
 

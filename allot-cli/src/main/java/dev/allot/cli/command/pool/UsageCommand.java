@@ -80,7 +80,7 @@ public final class UsageCommand extends Subcommand {
     if (!json && !unreachable.isEmpty()) {
       err().println(Text.leftOut(unreachable));
     }
-    return OK;
+    return unreachable.isEmpty() ? OK : FAILED;
   }
 
   /** Returns the shards that did not answer. */
