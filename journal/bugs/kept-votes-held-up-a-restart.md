@@ -1,8 +1,8 @@
 # Votes that stopped peers kept held up an ordinary restart
 
-Id: recheck-core-1. A model tester of the fixes to membership found it. [Keeping those votes](../stopping-a-pool.md) had caused it, and I had taken it for a cost.
+Ids: recheck-core-1, recheck-core-3. A model tester of the fixes to membership found them. [Keeping those votes](../stopping-a-pool.md) had caused it, and I had taken it for a cost.
 
-**How it showed.** Three of eight peers were stopped, and one of the other five was restarted. The pool stayed down. So did a pool of four with one stopped, when another disk was replaced.
+**How it showed.** Three of eight peers were stopped, and one of the other five was restarted. The pool stayed down. So did a pool of four with one stopped, when another disk was replaced, and one in which two stopped peers came back on new disks.
 
 **Cause.** The kept seats raised every quorum, to 6 disks of 8 and 3 of 4.
 
@@ -12,4 +12,4 @@ they share only one disk with three of four. The tester's idea, that the stoppin
 
 Four of five can now suspect the fifth. That ended the cordon of a halting pool, so a stopping member now keeps it up while it is a suspect too.
 
-**Test.** `StopStoriesTest.keptVotesDoNotHinderARestartOrANewDisk`.
+**Tests.** `StopStoriesTest.keptVotesDoNotHinderARestartOrANewDisk` and `twoOfFourThatWereStoppedCanComeBackOnNewDisks`.

@@ -115,6 +115,20 @@ class StopStoriesTest {
   }
 
   @Test
+  void twoOfFourThatWereStoppedCanComeBackOnNewDisks() {
+    Stage stage = new Stage(8, Map.of("a", lane(1)), peers(4, 2));
+    List<String> ids = stage.submit(10, sleep("a", 1));
+    List<SimulatedHost> replaced = stage.pool.hosts().subList(2, 4);
+    replaced.forEach(host -> stop(stage, host));
+    replaced.forEach(host -> host.machine().disk().wipe());
+
+    replaced.forEach(stage.pool::start);
+    stage.world.runForMs(30_000);
+
+    assertThat(stage.states(ids)).containsOnly(Task.State.SUCCEEDED);
+  }
+
+  @Test
   void aStoppedPeerLosesItsVoteToANewcomer() {
     Stage stage = new Stage(1, Map.of("a", lane(1)), peers(4, 1));
     stop(stage, stage.pool.host(3));
