@@ -65,7 +65,7 @@ public record FilePlan(
         .map(name -> requireNonNull(name.getParent()))
         .distinct()
         .filter(folder -> covers.stream().noneMatch(cover -> folder.startsWith(cover.path())))
-        .filter(Shield::suits)
+        .filter(folder -> Shield.suits(folder, covers))
         .sorted()
         .toList();
   }

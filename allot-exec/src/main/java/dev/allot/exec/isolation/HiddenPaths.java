@@ -41,7 +41,12 @@ public final class HiddenPaths implements AutoCloseable {
   private boolean closed;
 
   public HiddenPaths(List<Path> paths) {
-    own = paths.stream().map(Path::toAbsolutePath).toList();
+    // The operator answers for where the links lead at the start, whoever made them.
+    own =
+        paths.stream()
+            .flatMap(path -> Stream.of(path.toAbsolutePath(), resolve(path)))
+            .distinct()
+            .toList();
   }
 
   public void publish() throws IOException {
@@ -73,7 +78,7 @@ public final class HiddenPaths implements AutoCloseable {
     // A secret stays one when its link moves on. But nobody else may add to the list for good.
     List<Path> targets =
         found.stream()
-            .filter(each -> !paths.contains(each.target()) && each.hasTrustedLinks())
+            .filter(each -> !paths.contains(each.target()) && each.trusted())
             .map(ResolvedPath::target)
             .toList();
     if (!targets.isEmpty()) {

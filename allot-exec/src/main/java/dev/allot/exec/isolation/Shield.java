@@ -15,6 +15,8 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.NotLinkException;
 import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -35,20 +37,34 @@ final class Shield {
 
   private Shield() {}
 
-  /** Tasks must have no right to add names, and must see the system's own folders change. */
-  static boolean suits(Path folder) {
-    FileStatus status = Stamp.of(folder).status();
-    if (folder.getNameCount() < 2
-        || status == null
-        || status.uid() != 0
-        || (status.mode() | OWNER_WRITES) != MODE) {
-      return false;
+  /**
+   * Tasks must see the system's own folders change. And they must have no right to write anywhere
+   * below, as no file can be renamed from one mount to another.
+   */
+  static boolean suits(Path top, List<FilePlan.Cover> covers) {
+    Deque<Path> folders = new ArrayDeque<>(List.of(top));
+    int room = MOST_ENTRIES;
+    while (!folders.isEmpty() && top.getNameCount() >= 2) {
+      Path folder = folders.removeFirst();
+      FileStatus status = Stamp.of(folder).status();
+      if (status == null || status.uid() != 0 || (status.mode() | OWNER_WRITES) != MODE) {
+        return false;
+      }
+      try (Stream<Path> all = Files.list(folder)) {
+        List<Path> entries = all.limit(room + 1L).toList();
+        room -= entries.size();
+        entries.stream()
+            .filter(entry -> Files.isDirectory(entry, NOFOLLOW_LINKS))
+            .filter(entry -> covers.stream().noneMatch(cover -> cover.path().equals(entry)))
+            .forEach(folders::add);
+      } catch (IOException | UncheckedIOException _) {
+        return false;
+      }
+      if (room < 0) {
+        return false;
+      }
     }
-    try (Stream<Path> entries = Files.list(folder)) {
-      return entries.skip(MOST_ENTRIES).findAny().isEmpty();
-    } catch (IOException | UncheckedIOException _) {
-      return false;
-    }
+    return folders.isEmpty();
   }
 
   /** Returns the host's folder as it was copied. Covered files are left empty. */

@@ -12,8 +12,22 @@ public record Script(String text) {
       Files.isExecutable(Path.of("/bin/bash")) ? "/bin/bash" : "/bin/sh";
 
   public static Script of(String sent) {
-    String text = (sent.startsWith("\uFEFF") ? sent.substring(1) : sent).replace("\r\n", "\n");
-    return new Script(hasMacLines(text) ? text.replace('\r', '\n') : text);
+    String text = sent.startsWith("\uFEFF") ? sent.substring(1) : sent;
+    if (hasMacLines(text)) {
+      return new Script(text.replace("\r\n", "\n").replace('\r', '\n'));
+    }
+    return new Script(hasWindowsLines(text) ? text.replace("\r\n", "\n") : text);
+  }
+
+  /**
+   * Goes by the first line, the one after a leading comment, and the last. None of them can be in a
+   * here-document, whose carriage returns are meant.
+   */
+  private static boolean hasWindowsLines(String text) {
+    List<String> lines = Splitter.on('\n').omitEmptyStrings().splitToList(text);
+    int leading = text.startsWith("#") ? 2 : 1;
+    return lines.stream().limit(leading).anyMatch(line -> line.endsWith("\r"))
+        || (!lines.isEmpty() && lines.getLast().endsWith("\r"));
   }
 
   /**

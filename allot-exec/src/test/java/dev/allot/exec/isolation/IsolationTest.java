@@ -148,6 +148,28 @@ class IsolationTest extends RunnerCase {
     assertThat(task.exit().join().errors()).contains("Permission denied");
   }
 
+  @Test
+  void aTasksLinkAtAHiddenPathHidesNothingOfAnotherLanes() throws IOException {
+    assumeTrue(TaskUser.PEER_IS_ROOT && isolation() == Isolation.NAMESPACES);
+    Folders.create(peer.secret.getParent(), "rwxrwxrwx");
+    Path theirs = Folders.create(folder.resolve("shared"), "rwxrwxrwx").resolve("theirs");
+    peer.run(shell("b", "mkdir $1; echo kept >$1/file", theirs));
+
+    assertThat(peer.said("ln -s $1 $2", theirs, peer.secret)).isEmpty();
+
+    assertThat(peer.run(shell("b", "cat $1/file", theirs)).output()).isEqualTo("kept\n");
+  }
+
+  @Test
+  void aFileCanBeRenamedBetweenFoldersBesideASecret() throws IOException {
+    Path secret = newSecret("current");
+    Path work = Folders.create(secret.resolveSibling("work"), "rwxrwxrwx");
+    Path out = Folders.create(secret.resolveSibling("out"), "rwxrwxrwx");
+
+    String rename = "touch $1/x; perl -e 'rename shift, shift or die $!' $1/x $2/x";
+    assertThat(peer.said(rename, work, out)).isEmpty();
+  }
+
   private TestRunner restart() throws IOException {
     peer.close();
     return new TestRunner(peer.key.getParent(), isolation());

@@ -111,6 +111,9 @@ public class CommandTest extends RunnerCase {
     assertEnded(script("#!/bin/sh -e\r" + body.replace("\n", "\r")), 1, "in|a b|");
     assertEnded(script("#!/bin/sh -e\r" + body.replace("\n", "\r") + "\n"), 1, "in|a b|");
     assertEnded(script("#!/bin/sh\nprintf ran\r\nexit 3\r\n"), 3, "ran");
+    assertEnded(script("#!/bin/sh\n# more\nprintf ran\r\nexit 3\r\n\n"), 3, "ran");
+    assertEnded(script("#!/bin/sh\nprintf ran\r\nexit 3"), 3, "ran");
+    assertEnded(script("cat <<END\na,b\r\n1,2\r\nEND\n"), 0, "a,b\r\n1,2\r\n");
     assertEnded(script("# a note\rprintf ran\rexit 3\n"), 3, "ran");
     assertEnded(script("printf ran\rexit 3\r\n"), 3, "ran");
     assertEnded(script("#!/bin/sh\rprintf ran\nexit 3\n"), 3, "ran");
