@@ -14,7 +14,8 @@ as can be: a change is dropped once its caller has hung up. That leaves the mome
 connection open.
 
 A refusal that follows a try in doubt is now reported as an unknown outcome, unless the revision shows that nothing has changed. The secret of a token
-that such a try made is still lost, so the token must be revoked and made again.
+that such a try made is still lost, so the token must be revoked and made again. The first fix missed `token revoke`: the JDK resends a request without a body
+by itself, so the client never saw the lost reply. Such a request now streams an empty body, which turns that off.
 
 **Cost.** One more request for each change, and resends when several are made at once.
 

@@ -129,6 +129,9 @@ final class Http {
       connection.setRequestProperty("Authorization", "Bearer " + token);
     }
     byte[] body = call.body() == null ? null : PeerReply.JSON.writeValueAsBytes(call.body());
+    if (body == null && !call.method().equals("GET")) {
+      body = new byte[0];
+    }
     if (body != null) {
       connection.setDoOutput(true);
       connection.setRequestProperty("Content-Type", "application/json");

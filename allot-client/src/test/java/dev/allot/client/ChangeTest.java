@@ -18,6 +18,8 @@ import org.junit.jupiter.api.Test;
 
 /** The pool here moves on by one revision with each try of a change. */
 class ChangeTest {
+  private static final int HANG_UP = 0;
+
   private final List<String> tries = new CopyOnWriteArrayList<>();
   private HttpServer server;
 
@@ -43,6 +45,13 @@ class ChangeTest {
         .hasMessageNotContaining("unknown");
   }
 
+  @Test
+  void aLostReplyIsNotHiddenByASilentResend() throws IOException {
+    PoolAdmin admin = adminOfPoolThatAnswers(HANG_UP, 404);
+
+    assertThatThrownBy(() -> admin.revokeToken("ci")).hasMessageContaining("outcome is unknown");
+  }
+
   private PoolAdmin adminOfPoolThatAnswers(int... statuses) throws IOException {
     server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
     server.createContext("/v1/revision", exchange -> answer(exchange, 200));
@@ -60,6 +69,9 @@ class ChangeTest {
 
   private void answer(HttpExchange exchange, int status) throws IOException {
     try (exchange) {
+      if (status == HANG_UP) {
+        return;
+      }
       exchange.sendResponseHeaders(status, 0);
       exchange.getResponseBody().write(("{\"revision\": " + tries.size() + "}").getBytes(UTF_8));
     }
