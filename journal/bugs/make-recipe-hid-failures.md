@@ -1,4 +1,4 @@
-# The make recipe hid a strict Makefile's failures (connect-4)
+# The make recipe hid a strict Makefile's failures (connect-4, recheck-jobs-4)
 
 **Found by.** A model tester of the clients and connectors.
 
@@ -7,7 +7,8 @@ empty.
 
 **Cause.** The recipe put allot's words in `.SHELLFLAGS`, which replaced the Makefile's own.
 
-**Fix.** All of allot's words are now in `SHELL`, which ends in `bash`. Make 4.3 cannot run such a shell under `.ONESHELL`, and stops with an error.
+**Fix.** A one-line file, read after the Makefile, puts allot's words before that Makefile's own `SHELL`. The first fix set `SHELL` on the command line and ended it in
+`bash`. A model tester of the fixes showed that this dropped options given in `SHELL`, and ran plain Makefiles by another shell than make would. Make 4.3 cannot run such a shell under `.ONESHELL`, and stops with an error.
 Whoever keeps the old command line keeps the old behaviour, as make never tells its shell which flags were overridden.
 
 **Test.** `LocalPoolTest.theMakeRecipeKeepsAMakefilesStrictShell`.

@@ -1,4 +1,4 @@
-# An old rerun hid a new failure (clients-3, reports-2)
+# An old rerun hid a new failure (clients-3, reports-2, recheck-jobs-1)
 
 **Found by.** Model testers of the clients, and of faults known from other schedulers.
 
@@ -11,6 +11,8 @@ job for the rerun if the counts and the sums are equal. That costs 16 bytes a qu
 reruns. Matching ids in the command line would have served only that, and would have read every result. `job rerun` refuses a name that holds other
 tasks.
 
-The cost is that failures which 0.5.0 recorded have no sum, so such a job stays `failed` whatever its rerun does.
+Failures that 0.5.0 recorded have no sum, and at first such a job could never be mended, so what followed it was cancelled. A model tester of the fixes
+showed that (recheck-jobs-1). For such a job the count now suffices, if the rerun has a sum, since that rerun is then newer than the failures. `FormatTest`
+shows it on every released format. A job that was already rerun under 0.5.0 still reads as `failed`, as nothing tells that rerun from an older one.
 
 **Test.** `JobStoriesTest.onlyARerunOfTheVeryTasksMendsAJob` and `JobEndingsTest.aJobThatOnlyHasTheNameOfARerunMendsNothing`.

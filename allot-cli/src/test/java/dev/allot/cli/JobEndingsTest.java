@@ -84,6 +84,27 @@ class JobEndingsTest {
   }
 
   @Test
+  void aWaitGoesOnWithTheRerunOnceTheJobHasExpired() throws IOException {
+    String lanes = "{retention: %s, lanes: {a: {weight: 1}}}";
+    String script = "case $ALLOT_TASK_KEY in *rerun*) sleep 600;; *) exit 1;; esac";
+    shell.run("submit --lane a --job brief --array 1 --wait -- sh -c", script);
+    shell.ok("job rerun brief");
+    var wait = CompletableFuture.supplyAsync(() -> shell.run("job wait brief"));
+    shell.ok("lanes apply", shell.write("short.yaml", lanes.formatted("10s")));
+    try {
+      while (shell.run("job list brief").exitCode() == 0) {
+        LockSupport.parkNanos(Duration.ofMillis(200).toNanos());
+      }
+    } finally {
+      shell.ok("lanes apply", shell.write("long.yaml", lanes.formatted("7d")));
+    }
+    LockSupport.parkNanos(Duration.ofSeconds(2).toNanos());
+    shell.ok("job cancel brief.rerun-1");
+
+    assertThat(wait.join().err()).endsWith("1 cancelled\n");
+  }
+
+  @Test
   void aRerunDoesNotLeaveOutExpiredFailures() throws IOException {
     String lanes = "{retention: %s, lanes: {a: {weight: 1}}}";
     shell.ok("lanes apply", shell.write("short.yaml", lanes.formatted("10s")));

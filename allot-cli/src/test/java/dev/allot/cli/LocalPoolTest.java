@@ -113,7 +113,8 @@ class LocalPoolTest {
     assertThat(allot.toFile().setExecutable(true)).isTrue();
     Files.writeString(
         dir.resolve("Makefile"),
-        "SHELL := bash\n.SHELLFLAGS := -o pipefail -c\nout:\n\t@echo $$MAKEFLAGS; false | cat\n");
+        "SHELL := bash -o pipefail\n.SHELLFLAGS := -e -c\nout:\n\t@echo $$MAKEFLAGS; false | cat; true\n");
+    Files.copy(Path.of("../examples/make/pool.mk"), dir.resolve("pool.mk"));
     var make = new ProcessBuilder("sh", "-c", recipe + " MODE=x").directory(dir.toFile());
     make.environment().clear();
     make.environment().putAll(shell.variables());

@@ -14,11 +14,11 @@ public final class MakeFlags {
   private static final String VARIABLE = "MAKEFLAGS";
   private static final Splitter WORDS = Splitter.on(Pattern.compile("(?<!\\\\) "));
   private static final Pattern ALLOT_AS_SHELL =
-      Pattern.compile("(?:SHELL|\\.SHELLFLAGS):?=.*submit.*");
+      Pattern.compile("(?:SUBMIT|SHELL|\\.SHELLFLAGS):?=.*submit.*");
 
   /** The inner make runs within one task, which has neither a token nor the outer one's slots. */
   private static final Pattern OUTER_ONLY =
-      Pattern.compile("(?:SHELL|\\.SHELLFLAGS):?=.*|-j\\d*|--jobserver-.*");
+      Pattern.compile("(?:SHELL|\\.SHELLFLAGS):?=.*|SUBMIT=.*submit.*|-j\\d*|--jobserver-.*");
 
   private MakeFlags() {}
 

@@ -1,5 +1,7 @@
 package dev.allot.cli.job;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.allot.api.ApiError;
 import dev.allot.api.ApiException;
 import dev.allot.api.Job;
@@ -59,9 +61,10 @@ public final class JobWatcher {
   /**
    * Shows progress, then the counts, and returns whether the job has succeeded.
    *
-   * @param parts reads the job's counts in each of its lanes
+   * @param first reads the job's counts in each of its lanes
    */
-  public static boolean await(AllotClient client, Supplier<List<Job>> parts, PrintWriter err) {
+  public static boolean await(AllotClient client, Supplier<List<Job>> first, PrintWriter err) {
+    Supplier<List<Job>> parts = outlastingExpiry(client, first);
     Job ended;
     List<Job> atFirst = parts.get();
     var gaps = new GapNotice(err);
@@ -79,6 +82,38 @@ public final class JobWatcher {
     }
     err.println(JobText.summary(ended));
     return succeeded(client, ended, parts, err);
+  }
+
+  /** Reads a job's parts, and those of its rerun once the job has expired while that runs. */
+  public static Supplier<List<Job>> outlastingExpiry(AllotClient client, Supplier<List<Job>> job) {
+    return new Supplier<>() {
+      private Supplier<List<Job>> current = job;
+      private List<Job> last = List.of();
+
+      @Override
+      public List<Job> get() {
+        try {
+          last = current.get();
+          return last;
+        } catch (ApiException e) {
+          List<Job> open =
+              last.stream().filter(part -> part.state() != Job.State.SUCCEEDED).toList();
+          if (e.error().code() != ApiError.Code.NOT_FOUND
+              || open.isEmpty()
+              || open.stream().anyMatch(part -> part.rerun() == null)) {
+            throw e;
+          }
+          last = List.of();
+          current =
+              () ->
+                  open.stream()
+                      .flatMap(
+                          part -> find(client, part.lane(), requireNonNull(part.rerun())).stream())
+                      .toList();
+          return get();
+        }
+      }
+    };
   }
 
   /** Whether a job that has ended has succeeded. It says what the counts alone do not. */

@@ -51,6 +51,7 @@ final class AfterResolver {
   private final Map<JobRef, JobProgress> known = new LinkedHashMap<>();
   private final Map<List<JobRef>, After> afters = new HashMap<>();
   private final Set<JobRef> done = new HashSet<>();
+  private final Set<JobRef> mended = new LinkedHashSet<>();
   private final Set<JobRef> missing = new HashSet<>();
 
   /**
@@ -173,6 +174,7 @@ final class AfterResolver {
             followWaits(edges());
             return;
           }
+          failed.stream().filter(rerun::contains).forEach(mended::add);
           meanings.replaceAll(
               (_, parts) ->
                   parts.stream().map(job -> rerun.contains(job) ? job.rerun() : job).toList());
@@ -273,7 +275,7 @@ final class AfterResolver {
     boolean risky =
         progress(own).tasks() > 0
             && after.jobs().stream().anyMatch(job -> isNewWaitOfOldJob(Map.entry(own, job)));
-    return risky ? new After(after.jobs(), after.tasks(), true) : after;
+    return risky ? new After(after.jobs(), after.tasks(), true, after.mended()) : after;
   }
 
   private @Nullable String problemOf(TaskRequest task, Set<JobRef> stuck) {
@@ -293,6 +295,10 @@ final class AfterResolver {
         .orElse(null);
   }
 
+  private boolean leadsToAny(JobRef job, List<JobRef> reruns) {
+    return reruns.contains(job) || (mended.contains(job) && leadsToAny(job.rerun(), reruns));
+  }
+
   /** A request's tasks mostly name the same jobs. */
   private After afterOf(TaskRequest task) {
     return afters.computeIfAbsent(
@@ -300,7 +306,10 @@ final class AfterResolver {
         _ -> {
           List<JobRef> awaited = awaitedBy(task);
           return new After(
-              awaited, awaited.stream().mapToLong(job -> progress(job).tasks()).sum(), false);
+              awaited,
+              awaited.stream().mapToLong(job -> progress(job).tasks()).sum(),
+              false,
+              mended.stream().filter(job -> leadsToAny(job, awaited)).toList());
         });
   }
 }

@@ -11,6 +11,7 @@ import dev.allot.shard.job.JobRef;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -115,16 +116,58 @@ final class AfterWatch {
     } else if (pass.gap() != null
         || lost
         || !waiters.jobs().stream().allMatch(j -> pass.of(j).complete())) {
-      waiters.note(obstacleIn(pass));
-      loop.afterMs(pauseMs, () -> shard.guarded(() -> look(null)));
-      pauseMs = Math.min(2 * pauseMs, LONGEST_PAUSE_MS);
+      lookAgain(obstacleIn(pass));
     } else if (earlier != null
         && coversAll
         && waiters.jobs().stream().allMatch(job -> pass.confirms(earlier, job))) {
-      waiters.decide(null);
+      openIfStillMended(arrivals);
     } else {
       look(pass);
     }
+  }
+
+  private void lookAgain(String obstacle) {
+    waiters.note(obstacle);
+    loop.afterMs(pauseMs, () -> shard.guarded(() -> look(null)));
+    pauseMs = Math.min(2 * pauseMs, LONGEST_PAUSE_MS);
+  }
+
+  /** A job may have taken more tasks while the rerun that stands in for it ran. */
+  private void openIfStillMended(long arrivals) {
+    List<JobRef> mended = waiters.mended();
+    if (mended.isEmpty()) {
+      waiters.decide(null);
+      return;
+    }
+    reader.read(
+        mended.stream().flatMap(job -> Stream.of(job, job.rerun())).distinct().toList(),
+        0,
+        pass -> inTerm(() -> judgeMended(mended, pass, arrivals)));
+  }
+
+  private void judgeMended(List<JobRef> mended, ProgressReader.Pass pass, long arrivals) {
+    if (!waiters.remain()) {
+      return;
+    }
+    if (pass.gap() != null || arrivals != waiters.arrivals()) {
+      lookAgain(obstacleIn(pass));
+      return;
+    }
+    // One that has expired ended long ago.
+    for (JobRef job : mended.stream().filter(each -> pass.of(each).remains().kept()).toList()) {
+      JobProgress progress = pass.of(job);
+      if (!progress.state(false).ended()) {
+        lookAgain("Tasks were added to " + describe(job) + ", and have not finished.");
+        return;
+      }
+      if (!progress.isRerunBy(pass.of(job.rerun()))) {
+        waiters.decide(
+            "it was to run after %s, which took more tasks, not all of which succeeded"
+                .formatted(describe(job)));
+        return;
+      }
+    }
+    waiters.decide(null);
   }
 
   private @Nullable String failureIn(ProgressReader.Pass pass) {

@@ -17,7 +17,9 @@ import dev.allot.shard.Tasks;
 import dev.allot.task.Reruns;
 import dev.allot.task.TaskRules;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Counts and cancels the tasks of jobs. */
@@ -72,6 +74,7 @@ public final class JobCalls {
     private final @Nullable String job;
     private final Reply<List<Job>> reply;
     private final JobSums sums = new JobSums();
+    private final Set<String> soughtOutside = new HashSet<>();
     private boolean tooMany;
 
     Counting(String scope, @Nullable String job, Reply<List<Job>> reply) {
@@ -120,11 +123,28 @@ public final class JobCalls {
             new ApiError(
                 ApiError.Code.TOO_LARGE,
                 "job: there are too many jobs to list; name one, or a narrower lane"));
-      } else if (name != null && !failed.isEmpty()) {
+      } else if (name != null && !failed.isEmpty() && !soughtOutside.contains(name)) {
         ask(failed, Reruns.nameAfter(name));
       } else {
-        reply.ok(sums.jobs(scope, job));
+        seekPartsOutside();
       }
+    }
+
+    /** The caller learns nothing of such a part but that it has been sent. */
+    private void seekPartsOutside() {
+      for (String name : scope.isEmpty() ? List.<String>of() : sums.lackingLanes(scope, job)) {
+        if (soughtOutside.add(name)) {
+          fresh.withLatestLeaves(
+              "",
+              reply,
+              all ->
+                  ask(
+                      all.stream().filter(leaf -> !Lane.within(leaf.path(), scope)).toList(),
+                      name));
+          return;
+        }
+      }
+      reply.ok(sums.jobs(scope, job));
     }
   }
 }

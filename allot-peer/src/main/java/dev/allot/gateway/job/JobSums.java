@@ -3,6 +3,7 @@ package dev.allot.gateway.job;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Multimaps;
 import dev.allot.api.Job;
+import dev.allot.lane.Lane;
 import dev.allot.shard.job.JobPart;
 import dev.allot.shard.job.JobProgress;
 import dev.allot.task.Reruns;
@@ -32,6 +33,7 @@ final class JobSums {
             byName.values().stream().filter(part -> part.progress().spansLanes()).toList(),
             part -> part.counts().job());
     return byName.values().stream()
+        .filter(part -> Lane.within(part.counts().lane(), scope))
         .filter(part -> job == null || job.equals(part.counts().job()))
         .<Job>mapMulti(
             (part, jobs) -> {
@@ -43,6 +45,15 @@ final class JobSums {
                 jobs.accept(judge(part, scope.equals(part.counts().lane()) ? 0 : lacking));
               }
             })
+        .toList();
+  }
+
+  /** The jobs that lack some of their lanes, which may only lie outside the scope. */
+  List<String> lackingLanes(String scope, @Nullable String job) {
+    return jobs(scope, job).stream()
+        .filter(each -> each.missingLanes() > 0)
+        .map(Job::job)
+        .distinct()
         .toList();
   }
 

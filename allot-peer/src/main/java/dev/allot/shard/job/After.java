@@ -8,7 +8,8 @@ import java.util.List;
  * @param tasks how many they had when it was sent. If they later have fewer, a failure may have
  *     been forgotten.
  * @param mayCloseCycle whether it is a new wait of a job that others may already wait for
+ * @param mended the jobs for which reruns among {@code jobs} stand in
  */
-public record After(List<JobRef> jobs, long tasks, boolean mayCloseCycle) {
-  public static final After NOTHING = new After(List.of(), 0, false);
+public record After(List<JobRef> jobs, long tasks, boolean mayCloseCycle, List<JobRef> mended) {
+  public static final After NOTHING = new After(List.of(), 0, false, List.of());
 }

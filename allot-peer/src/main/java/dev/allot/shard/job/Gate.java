@@ -1,5 +1,9 @@
 package dev.allot.shard.job;
 
+import static java.util.Objects.requireNonNullElse;
+
+import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -9,13 +13,23 @@ import org.jspecify.annotations.Nullable;
  * @param tasksAwaited see {@link After#tasks}
  * @param failure why its tasks will never start
  * @param mayCloseCycle see {@link After#mayCloseCycle}
+ * @param mended see {@link After#mended}
  */
 public record Gate(
-    long tasksAwaited, boolean decided, @Nullable String failure, boolean mayCloseCycle) {
+    long tasksAwaited,
+    boolean decided,
+    @Nullable String failure,
+    boolean mayCloseCycle,
+    List<JobRef> mended) {
   public static final Gate UNDECIDED = new Gate(0, false, null);
 
+  /** Data formats before 4 have no mended jobs. */
+  public Gate {
+    mended = requireNonNullElse(mended, List.of());
+  }
+
   public Gate(long tasksAwaited, boolean decided, @Nullable String failure) {
-    this(tasksAwaited, decided, failure, false);
+    this(tasksAwaited, decided, failure, false, List.of());
   }
 
   public Gate awaiting(After after) {
@@ -23,7 +37,10 @@ public record Gate(
         Math.max(after.tasks(), tasksAwaited),
         decided,
         failure,
-        mayCloseCycle || after.mayCloseCycle());
+        mayCloseCycle || after.mayCloseCycle(),
+        after.mended().isEmpty()
+            ? mended
+            : Stream.concat(mended.stream(), after.mended().stream()).distinct().toList());
   }
 
   public boolean open() {

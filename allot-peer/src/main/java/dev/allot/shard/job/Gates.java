@@ -54,6 +54,10 @@ public final class Gates {
       return queues.stream().mapToLong(queue -> queue.gate.tasksAwaited()).max().orElse(0);
     }
 
+    public List<JobRef> mended() {
+      return queues.stream().flatMap(queue -> queue.gate.mended().stream()).distinct().toList();
+    }
+
     public boolean mayCloseCycle() {
       return queues.stream().anyMatch(queue -> queue.gate.mayCloseCycle());
     }

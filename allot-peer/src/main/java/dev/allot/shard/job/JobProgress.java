@@ -76,13 +76,17 @@ public record JobProgress(
     return unsuccessful > 0 && succeeded + unsuccessful == tasks && surelyWhole();
   }
 
-  /** Whether the other job repeats each of its tasks that did not succeed, and nothing else. */
+  /**
+   * Whether the other job repeats each of its tasks that did not succeed, and nothing else. Results
+   * from before data format 4 have no sum of ids, so for them the count must do. A rerun that has a
+   * sum is newer than they are, and so not left over from an earlier use of the name.
+   */
   public boolean isRerunBy(JobProgress other) {
     return needsRerun()
         && other.remains.kept()
         && other.tasks == unsuccessful
-        && notes.unsuccessfulIds() != 0
-        && other.notes.repeatedIds() == notes.unsuccessfulIds();
+        && other.notes.repeatedIds() != 0
+        && (notes.unsuccessfulIds() == 0 || other.notes.repeatedIds() == notes.unsuccessfulIds());
   }
 
   public boolean spansLanes() {

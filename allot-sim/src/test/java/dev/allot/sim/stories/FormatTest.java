@@ -64,6 +64,13 @@ class FormatTest {
         .as("a job's charge, which formats before 3 do not sum")
         .isEqualTo(version < 3 ? null : Long.valueOf(chargedMs));
 
+    Task failed =
+        sample.finished().stream().filter(task -> "job".equals(task.job())).findAny().orElseThrow();
+    stage.submit(
+        List.of(Stage.inJob(failed.lane(), "job.rerun-1").withKey("job.rerun-1:" + failed.id())));
+    stage.world.runForMs(1_000);
+    assertThat(stage.jobs("job")).map(Job::state).containsExactly(Job.State.SUCCEEDED);
+
     List<TaskRequest> again = List.of(FormatSample.FULL, FormatSample.ONCE);
     assertThat(stage.<List<Submission>>call((api, reply) -> api.submit(again, reply)))
         .map(Submission::status)

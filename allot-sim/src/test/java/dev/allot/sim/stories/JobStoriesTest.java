@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.tuple;
 import com.google.common.collect.Lists;
 import dev.allot.api.ApiError;
 import dev.allot.api.Job;
+import dev.allot.api.Lanes;
 import dev.allot.api.ResultPage;
 import dev.allot.api.Task;
 import dev.allot.api.TaskRequest;
@@ -17,6 +18,8 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 class JobStoriesTest {
@@ -98,6 +101,44 @@ class JobStoriesTest {
     assertThat(stage.jobs(null))
         .map(Job::job, Job::state, Job::rerun)
         .contains(tuple("x", Job.State.SUCCEEDED, "x.rerun-1"), tuple("y", Job.State.FAILED, null));
+  }
+
+  @Test
+  void aGroupSeesTheEndOfAJobThatHasAPartOutsideIt() {
+    Lanes.Node group = Lanes.Node.group(1, Map.of("x", lane(1)));
+    stage.forceLanes(Map.of("a", lane(1), "eng", group));
+    stage.submit(1, Stage.inJob("eng/x", "two").toBuilder().jobLanes(2).build());
+    stage.world.runForMs(1_000);
+    assertThat(jobsOf("eng", "two")).map(Job::state).containsExactly(Job.State.INCOMPLETE);
+
+    stage.submit(1, Stage.inJob("a", "two").toBuilder().jobLanes(2).build());
+    stage.world.runForMs(1_000);
+    assertThat(jobsOf("eng", "two")).map(Job::state).containsExactly(Job.State.SUCCEEDED);
+    assertThat(jobsOf("eng", null)).map(Job::state).containsExactly(Job.State.SUCCEEDED);
+  }
+
+  private List<Job> jobsOf(String lane, @Nullable String job) {
+    return stage.call((api, reply) -> api.jobs(lane, job, reply));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void whatFollowsAJobUnderRerunWaitsForTasksThatAreAddedToIt(boolean addedSucceeds) {
+    TaskRequest slow = Stage.inJob("a", "cc.rerun-1").toBuilder().sleepMs(5_000L).build();
+    stage.submit(List.of(slow.withKey("cc.rerun-1:" + cancelledTaskOf("cc"))));
+    String link =
+        stage.submit(1, Stage.inJob("a", "ld").toBuilder().after(List.of("cc")).build()).getFirst();
+    String added =
+        stage.submit(1, Stage.inJob("a", "cc").toBuilder().sleepMs(20_000L).build()).getFirst();
+    stage.world.runForMs(15_000);
+    assertThat(stage.task(link).state()).isEqualTo(Task.State.WAITING);
+
+    if (!addedSucceeds) {
+      stage.<Task>call((api, reply) -> api.cancel(added, reply));
+    }
+    stage.world.runForMs(15_000);
+    assertThat(stage.task(link).state())
+        .isEqualTo(addedSucceeds ? Task.State.SUCCEEDED : Task.State.CANCELLED);
   }
 
   private String cancelledTaskOf(String job) {

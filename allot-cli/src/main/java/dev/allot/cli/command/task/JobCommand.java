@@ -83,8 +83,9 @@ public final class JobCommand extends Subcommand {
     @Override
     public Integer call() throws IOException {
       AllotClient client = connection.open(host());
-      Job ended = JobWatcher.watch(() -> job.counts(client), this::show);
-      return JobWatcher.succeeded(client, ended, () -> job.parts(client), err()) ? OK : FAILED;
+      var parts = JobWatcher.outlastingExpiry(client, () -> job.parts(client));
+      Job ended = JobWatcher.watch(() -> JobWatcher.sum(parts.get()), this::show);
+      return JobWatcher.succeeded(client, ended, parts, err()) ? OK : FAILED;
     }
 
     private void show(Job counts) {

@@ -26,10 +26,6 @@ final class NamedJob {
   @Option(names = "--all-lanes", description = "Every lane that has a job of this name.")
   boolean allLanes;
 
-  Job counts(AllotClient client) {
-    return JobWatcher.sum(parts(client));
-  }
-
   List<Job> parts(AllotClient client) {
     // The pool takes it for the group of all lanes, which an unset variable must not reach.
     if ("".equals(lane)) {
