@@ -8,4 +8,6 @@ Ids: operator-7, history-11. Model testers of the operator's tools and of client
 
 **Fix.** Stopped peers keep their seats where the voters would otherwise fall below 8 or 4. [The design](../stopping-a-pool.md) has the options and the cost.
 
+**What stays.** From 12 peers on, a power cut spares the votes of three or more disks, and a stop only two (`aPoolOfTwelveComesBackWithoutThreeDisksAsAfterAPowerCut`, an expected failure).
+
 **Tests.** `StopStoriesTest.thePoolComesBackWithoutTheDisksThatStoppedLast`, with stops together and two minutes apart, and `JoinAndLeaveTest.aStoppedPeerKeepsANeededVoteForADay`.
