@@ -9,6 +9,7 @@ import dev.allot.api.Charges;
 import dev.allot.api.Lanes;
 import dev.allot.api.Result;
 import dev.allot.api.Task;
+import dev.allot.env.Room;
 import dev.allot.lane.LaneTree;
 import dev.allot.shard.MemoryLog;
 import dev.allot.shard.ShardState;
@@ -79,6 +80,23 @@ class ChargeHistoryTest {
 
     assertThat(read(Charges.By.LANE, ChargeHistory.firstOfMonth(450 - 330), 450)).isEqualTo(year);
     assertThat(read(Charges.By.LANE, 449, 450)).isNotEmpty().isEqualTo(yesterday);
+  }
+
+  @Test
+  void aFullDiskLeavesNoChargeOut() {
+    record(List.of(task("j", "ann", 100)));
+    tally.recorded(state.nextBlock++, Map.of(lane, List.of(task("j", "ann", 10))));
+    log.room = Room.SCARCE;
+
+    assertThat(read(Charges.By.LANE, 0, 1)).map(Charges.Row::chargedMs).containsExactly(110L);
+  }
+
+  @Test
+  void aShardThatPurgesADeadLaneStillCountsTheOthers() {
+    batch.withhold(true);
+    record(List.of(task("j", "ann", 100)));
+
+    assertThat(read(Charges.By.LANE, 0, 1)).map(Charges.Row::chargedMs).containsExactly(100L);
   }
 
   @Test
