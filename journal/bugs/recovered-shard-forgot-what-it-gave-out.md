@@ -17,6 +17,8 @@ The flag `forced` of a replica set would not do, as it is gone once the set is w
 
 **A wrong turn.** Slot-time is the currency of the root lane, so renewing every lane threw away the ledger itself, and the mint ran once a second. The stories of ids and caps passed all the same. A story about allowance showed it.
 
-**Cost.** After a recovery, ids are up to ten characters longer, and a job's new tasks take turns with its earlier ones. For the second that the reports take, a job's limit can still be passed. [A restore](restore-reused-task-ids.md) needs another remedy.
+**A bug of the fix.** The swarm then ran 4 slots under a cap of 3, while an operator forced 64 shards in turn. New permits count once the shards *in reach* have covered their running tasks, and during a recovery hardly any are. Those that a recovery made now wait for all of the lane's shards.
+
+**Cost.** A capped lane starts nothing until its last stuck shard has been forced. After a recovery, ids are up to ten characters longer, and a job's new tasks take turns with its earlier ones. For the second that the reports take, a job's limit can still be passed. [A restore](restore-reused-task-ids.md) needs another remedy.
 
 **Tests.** `ForcedShardStoriesTest`. Without the renewal its cap of 2 ran 6 to 9 tasks.

@@ -51,6 +51,7 @@ final class Permits {
   /** What shards lack, the earliest first. */
   private final Map<Currency, List<Lack>> lacks = new LinkedHashMap<>();
 
+  private long eraSeenToBegin = -1;
   private LaneTree tree;
   private boolean anyCap;
 
@@ -88,6 +89,9 @@ final class Permits {
   }
 
   void follow(LaneTree next) {
+    if (LaneTree.eraOf(next.version()) != LaneTree.eraOf(tree.version())) {
+      eraSeenToBegin = LaneTree.eraOf(next.version());
+    }
     tree = next;
     capsByLane.clear();
     anyCap = tree.all().stream().anyMatch(lane -> lane.cap() != Lane.NO_CAP);
@@ -319,10 +323,18 @@ final class Permits {
     Currency currency = limit.currency();
     if (!currency.pinned()
         && !settled.contains(currency)
+        && (currency.capVersion() != eraSeenToBegin || allReport(limit.lane()))
         && loadTable.shards().stream().allMatch(posted -> covered(posted.load, currency))) {
       settled.add(currency);
     }
     return currency.pinned() || settled.contains(currency) ? Math.max(0, unused(owned, limit)) : 0;
+  }
+
+  /** A forced recovery renews caps just when shards are closed, and their tasks may still run. */
+  private boolean allReport(Lane capped) {
+    return tree.leavesWithin(capped.path()).stream()
+        .flatMap(leaf -> leaf.shards().stream())
+        .allMatch(shard -> loadTable.shard(shard) != null);
   }
 
   private static boolean covered(ShardLoad load, Currency currency) {

@@ -12,6 +12,7 @@ import dev.allot.api.TaskRequest;
 import dev.allot.dispatch.DispatchMessage;
 import dev.allot.env.Address;
 import dev.allot.env.Envelope;
+import dev.allot.lane.Lane;
 import dev.allot.ledger.Counter;
 import dev.allot.ledger.Currency;
 import dev.allot.sim.pool.SimulatedHost;
@@ -22,6 +23,9 @@ import dev.allot.view.Seat;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -110,12 +114,52 @@ class ForcedShardStoriesTest {
     stage.world.runForMs(1_000);
   }
 
+  @Test
+  void aCapCountsTheTasksOfAShardThatIsYetToBeForced() {
+    Lane lane = requireNonNull(stage.view().charter().lanes().leaf("capped"));
+    int mint = lane.id() % 4;
+    int busy = (mint + 1) % 4;
+    List<Machine> torn =
+        Stream.of(mint, busy).flatMap(shard -> machinesOf(shard).stream()).toList();
+    TaskRequest task = sleep("capped", 600_000);
+    List<TaskRequest> tasks = IntStream.range(0, 400).mapToObj(i -> task.withKey("k" + i)).toList();
+    stage.submit(
+        tasks.stream()
+            .filter(each -> lane.shardOf(requireNonNull(each.key())) == busy)
+            .limit(2)
+            .toList());
+    stage.world.runForMs(6_000);
+    stage.submit(
+        tasks.stream().filter(each -> lane.shardOf(requireNonNull(each.key())) == mint).toList());
+    List<Stage.Run> crashed = stage.runs(run -> torn.contains(run.machine()));
+    Predicate<Stage.Run> alive = run -> run.toMs() == Long.MAX_VALUE && !crashed.contains(run);
+    torn.forEach(Machine::crash);
+    for (Machine machine : torn) {
+      machine.disk().tearLog(machine.disk().snapshot());
+      stage.pool.start(stage.pool.host(machine.index()));
+    }
+    stage.world.runForMs(10_000);
+
+    stage.<String>call((api, reply) -> api.forceRecovery(mint, true, reply));
+
+    for (int look = 0; look < 400; look++) {
+      stage.world.runForMs(100);
+      assertThat(stage.runs(alive)).hasSizeLessThanOrEqualTo(2);
+    }
+    stage.<String>call((api, reply) -> api.forceRecovery(busy, true, reply));
+    stage.world.runForMs(20_000);
+    assertThat(stage.runs(alive)).hasSize(2);
+  }
+
+  private List<Machine> machinesOf(int shard) {
+    return stage.view().shards().set(shard).seats().stream()
+        .map(seat -> requireNonNull(stage.world.machineAt(seat.address())))
+        .toList();
+  }
+
   /** Also forces the shards, and the view, that lost too many disks with it. */
   private void recover(int shard) {
-    List<Machine> lost =
-        stage.view().shards().set(shard).seats().stream()
-            .map(seat -> requireNonNull(stage.world.machineAt(seat.address())))
-            .toList();
+    List<Machine> lost = machinesOf(shard);
     lost.forEach(Machine::crash);
     lost.forEach(machine -> machine.disk().wipe());
     lost.forEach(machine -> stage.pool.start(stage.pool.host(machine.index())));
