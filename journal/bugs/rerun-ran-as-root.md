@@ -11,7 +11,9 @@ the team's command ran as user 0. On any pool, a rerun ran under the account of 
 admin's rerun runs as the first sender, even if that token is gone. Any other token must have the same account. A check in the command line alone was
 the first idea, but it cannot learn who its caller is, and it would have taken reruns away from operators.
 
-Results of 0.5.0 have only the token's name, so for those the account is the one that the token has now. A team without an account may rerun the
+Results of 0.5.0 have only the token's name, so for those the account is the one that the token has now. If that token is gone, the rerun is refused. At first it counted as having no account,
+and a model tester of the fixes got a sealed value that way (recheck-tasks-8). A team without an account may rerun the
 admin's task. It then runs under the lane's identity, and shows the team as its submitter.
 
-**Test.** `ResendStoriesTest.theAdminsRerunRunsAsTheFirstSender` and `aTeamsRerunNeedsTheFirstSendersAccount`.
+**Test.** `ResendStoriesTest.theAdminsRerunRunsAsTheFirstSender`, `aTeamsRerunNeedsTheFirstSendersAccount` and
+`anOldResultWhoseTokenIsGoneIsNotRerunUnderAnotherAccount`.

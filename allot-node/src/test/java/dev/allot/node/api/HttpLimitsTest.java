@@ -47,8 +47,10 @@ class HttpLimitsTest {
       open(head("GET /v1/results?lane=large", ADMIN, 0).repeat(4));
     }
     // Replies are refused by their estimates, which may leave room once the real sizes are known.
-    while (server.get("/v1/results?lane=large").statusCode() != 503) {
+    for (int more = 0; server.get("/v1/results?lane=large").statusCode() != 503; more++) {
+      assertThat(more).as("further connections").isLessThan(10);
       open(head("GET /v1/results?lane=large", ADMIN, 0).repeat(4));
+      Thread.sleep(500);
     }
 
     assertThat(server.send("GET", "/v1/results?lane=large", OPERATOR, "").statusCode())

@@ -1,5 +1,6 @@
 package dev.allot.gateway.submit;
 
+import com.google.common.base.Strings;
 import dev.allot.api.ApiError;
 import dev.allot.api.ApiException;
 import dev.allot.api.FirstSender;
@@ -9,8 +10,8 @@ import dev.allot.lane.LaneRules;
 import dev.allot.task.TaskRules;
 import dev.allot.view.Charter;
 import java.util.List;
-import java.util.Objects;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a task that is run again under the account that it had. The admin's rerun counts as the
@@ -32,6 +33,12 @@ final class Senders {
       return task;
     }
     String account = first.account() != null ? first.account() : accountOf(first.name(), charter);
+    if (account == null) {
+      throw new ApiException(
+          ApiError.Code.FORBIDDEN,
+          field
+              + "the token that sent the task is gone, so its account is not known; submit it anew");
+    }
     if (!isPossible(first.name(), account)) {
       throw ApiException.invalid(field + "must be as the task's request shows it");
     }
@@ -58,13 +65,16 @@ final class Senders {
         && (account.isEmpty() || (LaneRules.isAccountName(account) && !account.equals("root")));
   }
 
-  private static String accountOf(String token, Charter charter) {
+  /** For a result from before data format 4, which has at most its token's name. */
+  private static @Nullable String accountOf(@Nullable String token, Charter charter) {
+    if (Strings.isNullOrEmpty(token) || token.equals(Sender.ADMIN.name())) {
+      return "";
+    }
     return charter.tokens().stream()
         .filter(each -> each.name().equals(token))
-        .map(Charter.TeamToken::account)
-        .filter(Objects::nonNull)
+        .map(each -> Strings.nullToEmpty(each.account()))
         .findFirst()
-        .orElse("");
+        .orElse(null);
   }
 
   private static String describe(String account) {

@@ -62,6 +62,19 @@ class ResendStoriesTest {
   }
 
   @Test
+  void anOldResultWhoseTokenIsGoneIsNotRerunUnderAnotherAccount() {
+    TaskRequest old =
+        cancelledTaskOf("ann").toBuilder()
+            .key("again")
+            .firstSender(new FirstSender("ann", null))
+            .build();
+    stage.<List<Token>>call((api, reply) -> api.revokeToken("ann", reply));
+
+    assertFails(() -> send("team", old), ApiError.Code.FORBIDDEN);
+    assertFails(() -> stage.submit(List.of(old.sentBy(Sender.ADMIN))), ApiError.Code.FORBIDDEN);
+  }
+
+  @Test
   void underAnotherAccountTheSameKeyIsAConflict() {
     TaskRequest task = TaskRequest.sleep("a", "setup:1", 10);
     send("ann", task);
