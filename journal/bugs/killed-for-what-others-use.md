@@ -15,6 +15,8 @@ though the host had no room for that, and v1 counts a refused fork in the group 
 | Keep the sum of tasks' memory limits within the host | A lender could no longer start at once beside small borrowers. |
 | Keep 512 processes for a slot, and evict the task that has the most | A task within its limit would lose days of work to a newcomer. |
 
+**A bug of the first version** (recheck-tasks-6, from a model tester of the fixes): a task of all the slots had the same limit as all tasks together. Beside one neighbour it met the shared limit first, so its leak got it evicted again and again. No task now gets over seven eighths of that limit.
+
 **Cost.** Where the host allows under 683 processes for each slot, the default limit is lower than in 0.5.0. `--slot-processes` raises it.
 
 **Left.** The kill itself remains under v1, and a task that runs at most once fails by it; `KnownGapsTest` shows the kill, as an expected failure. Before Linux 6.1 there is no `pids.peak`, so a task that finds the peer out of processes is still blamed.

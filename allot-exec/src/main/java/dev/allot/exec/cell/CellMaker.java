@@ -172,7 +172,7 @@ public final class CellMaker implements AutoCloseable {
   }
 
   public long processLimit(int slots) {
-    return Math.min(slotProcesses * slots, allProcesses);
+    return Capacity.taskProcesses(slotProcesses * slots, allProcesses);
   }
 
   /** Someone killed the zygote or deleted the cells' folder, and the sandbox must be replaced. */

@@ -70,4 +70,9 @@ public final class Capacity {
         Math.clamp(processes / Math.max(1, slots), LEAST_SLOT_PROCESSES, MOST_SLOT_PROCESSES);
     return Math.max(1, Math.min(part, processes / 2));
   }
+
+  /** A task that leaks processes must meet its own limit before that of all tasks. */
+  public static long taskProcesses(long wanted, long processes) {
+    return Math.min(wanted, processes - processes / 8);
+  }
 }

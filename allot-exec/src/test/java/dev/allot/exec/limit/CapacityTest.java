@@ -27,4 +27,10 @@ class CapacityTest {
     assertThat(Capacity.slotProcesses(1536, 8)).isEqualTo(192);
     assertThat(Capacity.slotProcesses(300, 1)).isEqualTo(150);
   }
+
+  @Test
+  void aTaskOfAllTheSlotsLeavesProcessesForItsNeighbours() {
+    assertThat(Capacity.taskProcesses(8 * 192, 1536)).isEqualTo(1344);
+    assertThat(Capacity.taskProcesses(192, 1536)).isEqualTo(192);
+  }
 }

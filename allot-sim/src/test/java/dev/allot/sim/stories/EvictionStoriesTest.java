@@ -11,6 +11,7 @@ import dev.allot.testkit.Machine;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A task that dies for what others use is not at fault, and neither is its peer. */
 class EvictionStoriesTest {
@@ -77,6 +78,21 @@ class EvictionStoriesTest {
     pool.world.runForMs(5_000);
 
     assertThat(pool.runs(_ -> true)).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail("recheck-tasks-7: peers that stop in good order count as lost to the task")
+  void aTaskDoesNotRestBecauseItsPeersStoppedInGoodOrder() {
+    Stage pool = new Stage(1, Map.of("a", lane(1)), peers(5, 0), peers(4, 1, "x"));
+    pool.submit(1, task.command(List.of("sleep", "600")).build());
+
+    for (int stops = 0; stops < 3; stops++) {
+      pool.world.runForMs(10_000);
+      pool.pool.host(pool.runs(_ -> true).get(stops).machine().index()).shutDown(1_000);
+    }
+    pool.world.runForMs(10_000);
+
+    assertThat(pool.runs(_ -> true)).hasSize(4);
   }
 
   private String evictFor(long ms) {
