@@ -1,4 +1,4 @@
-# Every call drew the same random numbers (clients-13)
+# Every call drew the same random numbers (clients-13, recheck-jobs-6, recheck-jobs-7)
 
 **Found by.** A model tester of the clients.
 
@@ -6,7 +6,7 @@
 
 **Cause.** That name is a method of the module's hidden generator, which was pickled with its state. NumPy's `rand` is the same, and so is a script's own `rng = default_rng()`.
 
-**Fix.** The two hidden generators travel by name, so each process uses its own. A generator that a travelling function uses as a global goes as it is with the first call. Each later call gets a copy that is seeded from the state and the call's turn, so a seeded script repeats, and the caller's generator is not advanced. Refusing such calls was the other choice, but would stop scripts that seed the generator in each call.
+**Fix.** The two hidden generators travel by name, so each process uses its own. A generator that a travelling function uses as a global goes as it is, and the caller's is then seeded from its own next draws. So it moves on, as in a loop, and a seeded script repeats. The first fix left the caller's generator alone and counted turns by the global's name. A model tester of the fixes showed that two names then gave the same numbers, and that seeding again could not be seen. Refusing such calls was the other choice, but would stop scripts that seed the generator in each call.
 
 A generator in an argument is copied, as `ProcessPoolExecutor` does. One that is inside a global object, a class or a closure is also copied, and there a local pool's worker would advance it from call to call. The manual says so.
 

@@ -2,21 +2,21 @@
 
 import copy
 import io
+import os
 import random
 import sys
-from collections.abc import Iterator
-from itertools import count
+import threading
 from types import FunctionType
 from typing import Any
 
 from allot import _callee
 
-# By a global's name: the random generator that it holds, and the turns of calls that take it.
-_generators: dict[tuple[str, str], tuple[object, Iterator[int]]] = {}
+# By process, as a fork can inherit a lock that is held.
+_locks: dict[int, threading.Lock] = {}
 
 
 def dumps(call: object) -> tuple[bytes, list[object]]:
-    """The pickle, and the classes and functions in it to which the outcome may refer."""
+    """The pickle, and the classes in it to which the outcome may refer."""
     file = io.BytesIO()
     pickler = _CallPickler(file)
     # The list is complete by the time that its turn comes.
@@ -28,32 +28,27 @@ class _CallPickler(_callee.Pickler):
     def __init__(self, file: io.BytesIO) -> None:
         super().__init__(file)
         self.definitions: list[object] = []
-        self._turns: dict[int, int] = {}
+        self._snapshots: dict[int, Any] = {}
 
     def reducer_override(self, value: Any) -> Any:
-        if turn := self._turns.get(id(value)):
-            return _own_stream(value, turn).__reduce_ex__(self.proto)
+        if id(value) in self._snapshots:
+            return self._snapshots[id(value)].__reduce_ex__(self.proto)
         reduced = super().reducer_override(value)
         if reduced is NotImplemented:
             return reduced
         if isinstance(value, FunctionType):
             _attributes, slots = reduced[2]
-            for name, used in slots["__globals__"].items():
-                self._count_use((value.__module__, name), used)
-            # A closure has state, which the call may change.
-            if value.__closure__ is None:
-                self.definitions.append(value)
+            for used in slots["__globals__"].values():
+                self._take_stream(used.__self__ if isinstance(used, _callee.METHODS) else used)
         elif isinstance(value, type):
             self.definitions.append(value)
         return reduced
 
-    def _count_use(self, name: tuple[str, str], value: Any) -> None:
-        if isinstance(value, _callee.METHODS):
-            value = value.__self__
-        if _is_generator(value) and not _callee.home_of(value) and id(value) not in self._turns:
-            if _generators.setdefault(name, (value, count()))[0] is not value:
-                _generators[name] = value, count()
-            self._turns[id(value)] = next(_generators[name][1])
+    def _take_stream(self, value: Any) -> None:
+        if _is_generator(value) and not _callee.home_of(value) and id(value) not in self._snapshots:
+            with _locks.setdefault(os.getpid(), threading.Lock()):
+                self._snapshots[id(value)] = copy.deepcopy(value)
+                _move_on(value)
 
 
 def _is_generator(value: object) -> bool:
@@ -62,17 +57,15 @@ def _is_generator(value: object) -> bool:
     return isinstance(value, (random.Random, *kinds))
 
 
-def _own_stream(generator: Any, turn: int) -> Any:
-    """Copies of a script's generator would all draw the same numbers, which calls in a loop do not.
+def _move_on(generator: Any) -> None:
+    """A call in a loop would advance its script's generator, so that the next draws other numbers.
 
-    The new seed comes from the generator's state, so a script that seeds it still repeats.
+    The new seed comes from the generator itself, so a script that seeds it still repeats.
     """
-    generator = copy.deepcopy(generator)
     if isinstance(generator, random.Random):
-        generator.seed(f"{generator.getrandbits(256)} {turn}")
+        generator.seed(generator.getrandbits(256))
     elif hasattr(generator, "bit_generator"):
         bits = generator.bit_generator
-        return type(generator)(type(bits)([*generator.bytes(32), turn]))
+        bits.state = type(bits)([*generator.bytes(32)]).state
     else:
-        generator.seed([*generator.bytes(32), turn])
-    return generator
+        generator.seed([*generator.bytes(32)])

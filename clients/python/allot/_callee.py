@@ -224,9 +224,9 @@ def _leave_threads(exit_code: int) -> None:
     """Python waits for every thread that the call has left, and the outcome would wait with it."""
     others = set(threading.enumerate()) - {threading.main_thread()}
     if names := [thread.name for thread in others if not thread.daemon]:
-        _after(_LINGER_S, os._exit, exit_code)
         with contextlib.suppress(Exception):
             os.write(2, f"allot: the call has ended, so its threads end too: {names}\n".encode())
+            _after(_LINGER_S, os._exit, exit_code)
             atexit._run_exitfuncs()
             sys.stdout.flush()
         os._exit(exit_code)

@@ -37,7 +37,7 @@ class RemoteTraceback(Exception):  # noqa: N818
 
 @dataclass(frozen=True)
 class Call:
-    """A call's first key, and the classes and functions that went with it."""
+    """A call's first key, and the classes that went with it."""
 
     key: str
     definitions: list[object]

@@ -1,10 +1,14 @@
 """Threads that live only while they have work."""
 
 import threading
+from collections import deque
 from collections.abc import Callable
 from typing import Generic, TypeVar
 
 _Work = TypeVar("_Work")
+
+# Its `crews` are those that the current thread works for, in turn.
+_member = threading.local()
 
 
 class Crew(Generic[_Work]):
@@ -31,17 +35,32 @@ class Crew(Generic[_Work]):
         """Call it under the lock, for each piece of new work."""
         if len(self.threads) < self._most:
             thread = threading.Thread(target=self._run, name="allot-executor", daemon=False)
-            thread.start()
+            try:
+                thread.start()
+            except RuntimeError:
+                # Python 3.12 before 3.12.3 starts no thread once the main one has ended.
+                if self.threads:
+                    return
+                if not hasattr(_member, "crews"):
+                    raise
+                thread = threading.current_thread()
+                _member.crews.append(self)
             self.threads.add(thread)
 
     def _run(self) -> None:
-        while True:
-            with self._lock:
-                if not (work := self._take()):
-                    self.threads.discard(threading.current_thread())
-                    self._lock.notify_all()
-                    return
-            self._do(work)
+        crews = _member.crews = deque([self])
+        while crews:
+            if (crew := crews.popleft())._work_once():
+                crews.append(crew)
+
+    def _work_once(self) -> bool:
+        with self._lock:
+            if not (work := self._take()):
+                self.threads.discard(threading.current_thread())
+                self._lock.notify_all()
+                return False
+        self._do(work)
+        return True
 
 
 def first_of(queue: dict[str, _Work]) -> _Work | None:

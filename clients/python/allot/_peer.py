@@ -92,7 +92,9 @@ class Peer:
                 return True
         if now >= self._dial_at:
             self._dial_at = now + _DIAL_EVERY_S
-            threading.Thread(target=self._dial, name="allot-dial", daemon=True).start()
+            # At exit, Python may start no more threads.
+            with suppress(RuntimeError):
+                threading.Thread(target=self._dial, name="allot-dial", daemon=True).start()
         return False
 
     def shun_unless_well(self, reply: Reply) -> None:

@@ -38,8 +38,11 @@ class Watch:
     def add(self, waiter: Waiter) -> None:
         with self._lock:
             if not self._running:
-                threading.Thread(target=self._run, name="allot-watch", daemon=True).start()
-            self._running = self._used = True
+                # At exit, Python may start no more threads. The call still has its own time limit.
+                with suppress(RuntimeError):
+                    threading.Thread(target=self._run, name="allot-watch", daemon=True).start()
+                    self._running = True
+            self._used = True
             self._waiters.add(waiter)
 
     def remove(self, waiter: Waiter) -> None:

@@ -5,6 +5,7 @@ import socket
 import threading
 import unittest
 from collections.abc import Callable
+from unittest import mock
 
 from allot import Client, TaskRequest
 from tests.fake_peer import FakePeer
@@ -58,6 +59,18 @@ class ConnectionsTest(unittest.TestCase):
         left = self.left_with_a_paused_peer(lambda client: client.revoke_token("team"))
         self.assertEqual({request.split()[0] for request in left}, {"GET"})
         self.assertEqual(self.keys[-1], "/v1/tokens/team?revision=7")
+
+    def test_a_call_goes_through_when_python_starts_no_more_threads(self) -> None:
+        start = threading.Thread.start
+
+        def only_for_the_peer(thread: threading.Thread) -> None:
+            if thread.name.startswith("allot-"):
+                raise RuntimeError("can't create new thread at interpreter shutdown")
+            start(thread)
+
+        with mock.patch.object(threading.Thread, "start", only_for_the_peer):
+            [outcome] = Client([self.serve()] * 2, "token").submit([TASK])
+        self.assertTrue(outcome.stored)
 
     def test_a_slow_peer_that_answers_probes_is_waited_for(self) -> None:
         [outcome] = Client([self.serve(probes_before_accepting=2)] * 2, "token").submit([TASK])

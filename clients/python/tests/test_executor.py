@@ -105,6 +105,14 @@ class ExecutorTest(PoolTestCase):
         terms.append(100)
         self.assertEqual(future.result()(4), 7)
 
+    def test_a_function_comes_back_with_what_the_call_did_to_it(self) -> None:
+        def train(model: Any) -> Any:
+            model().append(3)
+            return model
+
+        weights: list[int] = []
+        self.assertEqual(self.executor().submit(train, lambda w=weights: w).result()(), [3])
+
     def test_a_script_sends_its_own_classes_and_modules_and_waits_at_exit(self) -> None:
         folder = self.scratch()
         (folder / "helper.py").write_text("def double(x): return 2 * x")

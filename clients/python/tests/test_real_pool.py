@@ -3,6 +3,7 @@
 import io
 import json
 import time
+import unittest
 from collections.abc import Iterator
 
 from allot import AllotError, Client, Task, TaskRequest
@@ -81,6 +82,22 @@ class RealPoolTest(PoolTestCase):
         self.client.submit(steps())
         self.assertEqual(self.client.wait(links[0]).state, "succeeded")
         self.assertEqual(self.client.wait_for_job("batch", "streamed")[0].succeeded, 4)
+
+    @unittest.expectedFailure
+    def test_a_job_has_not_succeeded_while_a_call_extends_it(self) -> None:
+        step = TaskRequest("batch", sleep_ms=1, job="extended")
+        self.client.submit([step] * 5)
+        states: list[str] = []
+
+        def more() -> Iterator[TaskRequest]:
+            yield from [step] * 3
+            # These fill a request, so the job's first new tasks go out.
+            yield from [TaskRequest("batch", ["true"], env={"FILL": "x" * 30_000})] * 40
+            self.wait_until_only_unsent_tasks_are_left("extended")
+            states.append(self.client.jobs("batch", "extended")[0].state)
+
+        self.client.submit(more())
+        self.assertEqual(states, ["incomplete"])
 
     def test_a_job_is_counted_and_its_failures_keep_their_requests(self) -> None:
         self.client.submit(TaskRequest("batch", [word], job="mixed") for word in ("true", "false"))
