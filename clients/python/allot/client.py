@@ -111,7 +111,9 @@ class Client:
 
         A peer keeps up to 8 MiB of each. For more, give `run` a file, or the task its `stdout`.
         """
-        self.wait(task_id)
+        task = self.wait(task_id)
+        if file := task.stdout_file if stream == "stdout" else task.stderr_file:
+            raise AllotError("output_lost", f"the task's {stream} went to the file {file}")
         whole = io.BytesIO()
         self._copy(task_id, {stream: _follow.Sink(whole)}, reader=False)
         return whole.getvalue()

@@ -15,7 +15,7 @@ GONE, SILENT = (404, "not_found"), (503, "unavailable")
 
 
 class FollowingTest(unittest.TestCase):
-    def client(self, state: str, *attempts: bytes | tuple[int, str]) -> Client:
+    def client(self, state: str, *attempts: bytes | tuple[int, str], **fields: str) -> Client:
         """Of a peer with one finished task, whose attempts printed the same on both streams."""
         offsets = self.offsets = list[int]()
 
@@ -38,7 +38,7 @@ class FollowingTest(unittest.TestCase):
                     "state": state,
                     "accepted_at_ms": 0,
                 }
-                task |= {"attempts": len(attempts), "result": result}
+                task |= {"attempts": len(attempts), "result": result, **fields}
                 page = {"tasks": [task], "next": "cursor", "more": False}
                 self.reply(page if url.path == "/v1/results" else task)
 
@@ -62,6 +62,12 @@ class FollowingTest(unittest.TestCase):
     def test_lost_output_of_a_cancelled_task_is_not_empty(self) -> None:
         self.assertEqual(self.code_of_output(self.client("cancelled", GONE)), "output_lost")
         self.assertEqual(self.client("cancelled").output("1"), b"")
+
+    def test_a_stream_that_went_to_a_file_is_not_empty(self) -> None:
+        client = self.client("succeeded", b"", stdout_file="/logs/out")
+        with self.assertRaisesRegex(AllotError, "/logs/out"):
+            client.output("1")
+        self.assertEqual(client.output("1", "stderr"), b"")
 
     def test_an_outage_is_not_a_loss(self) -> None:
         self.assertEqual(self.code_of_output(self.client("succeeded", SILENT)), "unavailable")
