@@ -16,4 +16,6 @@ It costs a fork for each line that differs from the earlier ones in more than it
 lines took 31 to 49 s on a machine with a load of 90. Work that a line puts in the background before its last
 command is still ended with the task.
 
+**What the fix broke (recheck-jobs-12, recheck-jobs-13).** A model tester of the fixes found two things. A loop of several lines that started its work with `&` was now taken as one command, and succeeded with that work killed, as the list's `wait` was another task. Such a command is refused unless it waits itself. And one stray quote joined all the later lines, parsing the whole text again for each, which took over 30 s for 3,000 lines. An open quote, loop or here-document may now span 200 lines. `aListThatBashWouldReadOtherwiseIsRefusedAndNotRun` and `aStrayQuoteIsNotClosedByAnotherFarBelow` show both.
+
 **Test.** `JobSourcesTest.aCommandIsOneTaskWhateverItsCommentsAndQuotes` and the three tests around it.

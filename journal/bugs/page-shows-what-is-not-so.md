@@ -1,4 +1,4 @@
-# The web page showed old figures as live, and texts as other texts (page-1 to page-7)
+# The web page showed old figures as live, and texts as other texts (page-1 to page-7, recheck-jobs-11)
 
 **Found by** a model tester of the web page, in Chromium on five real peers.
 
@@ -16,4 +16,6 @@ Of the smaller ones: a lane in a paused group now has the badge, and `why` names
 
 K34, a card that stays at "Loading…" in an outage, did not show for the tester, and `outage.test.js` holds that card to its message.
 
-**Tests.** `web/test/fidelity.test.js`. All twelve failed on 0.5.0. The outage of page-1 and the absent peer of page-7 are made by replacing the pool's replies.
+The first cursor kept a line as runs of text, and copied them all at each overwrite. A model tester of the fixes froze the page for 14 s with a spinner of 60 KB (recheck-jobs-11). A line is now an array of cells.
+
+**Tests.** `web/test/fidelity.test.js`. The spinner's test failed on that first cursor, and the other twelve on 0.5.0. The outage of page-1 and the absent peer of page-7 are made by replacing the pool's replies.

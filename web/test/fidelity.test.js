@@ -42,6 +42,13 @@ test("the cursor moves as in a terminal, and what was drawn over can be seen", a
   await see(pre, String.raw`row1,a\u000drow2,b\u000d`);
 });
 
+test("a spinner that turns 60,000 times does not hold the page up", async (t) => {
+  const script = String.raw`for i in $(seq 60000); do printf '|\b.'; done; echo end`;
+  const page = await visit(t);
+  await find(page, await pool.submit({ lane: "batch", command: ["sh", "-c", script] }));
+  await page.locator("pre", { hasText: "..end" }).waitFor({ timeout: 30_000 });
+});
+
 test("a failure's last line keeps what a carriage return would hide", async (t) => {
   const script = String.raw`printf 'frobnicate\r: not found\n' >&2; exit 1`;
   await pool.submit({ lane: "batch", job: "crlf", command: ["sh", "-c", script] });

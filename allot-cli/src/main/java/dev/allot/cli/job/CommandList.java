@@ -15,6 +15,15 @@ final class CommandList implements LineFile.Parser {
   private static final Pattern ENDS_IN_BACKSLASH =
       Pattern.compile("(?<!\\\\)(?:\\\\\\\\)*+\\\\\\z");
   private static final Pattern IN_BACKGROUND = Pattern.compile("(?<!\\\\)&\\s*\\z");
+
+  /** Work that is sent to the background at the end of a loop or group, and never waited for. */
+  private static final Pattern LEFT_BEHIND =
+      Pattern.compile(
+          "(?<![\\\\&])&(?=(?:\\s|#.*)*+(?:(?:done|fi|else|elif|esac)\\b|[})]|;;))(?!(?s:.*)\\bwait\\b)");
+
+  /** Each further line has the whole command parsed again, and a stray quote takes in all lines. */
+  private static final int MAX_OPEN_LINES = 200;
+
   private static final Pattern OPERATOR = Pattern.compile("&&|\\|\\||[;|\\n]|&(?!>)");
   private static final Pattern ASSIGNMENT = Pattern.compile("\\w+\\+?=");
   private static final Pattern EXIT = Pattern.compile("exit(?!\\S)");
@@ -38,7 +47,7 @@ final class CommandList implements LineFile.Parser {
 
   @Override
   public boolean joinsNext(String lines) {
-    return bash.wantsMore(lines)
+    return (bash.wantsMore(lines) && lines.lines().count() < MAX_OPEN_LINES)
         || (ENDS_IN_BACKSLASH.matcher(lines).find() && !endsInComment(lines));
   }
 
@@ -47,6 +56,10 @@ final class CommandList implements LineFile.Parser {
   public TaskRequest parse(String text, long number) {
     if (!bash.parses(text)) {
       throw ApiException.invalid("bash cannot read it: " + bash.complaintAbout(text));
+    }
+    if (leavesWorkBehind(text)) {
+      throw ApiException.invalid(
+          "its task would end before the work that it starts with &; end the command with '; wait', or give each piece a line");
     }
     if (onlySetsUp(text)) {
       throw ApiException.invalid(
@@ -64,6 +77,16 @@ final class CommandList implements LineFile.Parser {
   @Override
   public void close() {
     bash.close();
+  }
+
+  /** Two operators in a row parse only within quotes or a comment. */
+  private boolean leavesWorkBehind(String text) {
+    return LEFT_BEHIND
+        .matcher(text)
+        .results()
+        .anyMatch(
+            found ->
+                !bash.parses(text.substring(0, found.end()) + " |" + text.substring(found.end())));
   }
 
   /** After a whole command, a closing bracket parses only within a comment. */

@@ -155,6 +155,23 @@ class JobSourcesTest {
   }
 
   @Test
+  void aLoopThatWaitsForItsOwnWorkIsTaken() throws IOException {
+    try (LineFile file = file("for i in 1 2; do work $i & done; wait\necho 'a & done'\n")) {
+      assertThat(itemsOf(LineSources.eachLine(file, TaskRequest.builder("batch").build())))
+          .hasSize(2);
+    }
+  }
+
+  @Test
+  void aStrayQuoteIsNotClosedByAnotherFarBelow() throws IOException {
+    try (LineFile file = file("cat bob's\n" + "true\n".repeat(300) + "cat ann's\n")) {
+      JobSource source = LineSources.eachLine(file, TaskRequest.builder("batch").build());
+
+      assertThatThrownBy(() -> itemsOf(source)).hasMessageStartingWith("input, line 1: ");
+    }
+  }
+
+  @Test
   void workInTheBackgroundIsWaitedForThoughACommentFollows() throws IOException {
     try (LineFile file = file("slow '#' &  # one\n")) {
       assertThat(itemsOf(LineSources.eachLine(file, TaskRequest.builder("batch").build())))
@@ -164,7 +181,16 @@ class JobSourcesTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"a &&", "echo 'open", "a )", "OUT=x  # results", "cd /tmp;"})
+  @ValueSource(
+      strings = {
+        "a &&",
+        "echo 'open",
+        "a )",
+        "OUT=x  # results",
+        "cd /tmp;",
+        "for i in 1 2; do\nwork $i &  # one\ndone\nwait",
+        "(work &)"
+      })
   void aListThatBashWouldReadOtherwiseIsRefusedAndNotRun(String last, @TempDir Path dir)
       throws IOException {
     try (LineFile file = file("touch " + dir + "/a $(touch " + dir + "/b)\n" + last + "\n")) {

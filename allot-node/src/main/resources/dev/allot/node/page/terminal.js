@@ -19,6 +19,7 @@ const COLOURS = ["grey", "red", "green", "yellow", "blue", "magenta", "cyan", ""
 
 /** @type {Style} */
 const PLAIN = { colour: "", bold: false };
+const BLANK = { text: " ", style: PLAIN };
 
 /**
  * @param {Style} style
@@ -44,65 +45,37 @@ function restyle(style, parameters) {
   return { colour, bold };
 }
 
-/** One line, with its cursor. Columns are UTF-16 code units. */
+/** One line, with its cursor. Each character takes a column. */
 class Line {
   /** @type {Run[]} */
-  runs = [];
+  cells = [];
   column = 0;
   /** Whether any text was drawn over or erased. */
   lostText = false;
-  #length = 0;
 
   /**
    * @param {string} text
    * @param {Style} style
    */
   write(text, style) {
-    if (this.column > this.#length) {
-      this.#splice(this.#length, 0, " ".repeat(this.column - this.#length), PLAIN);
+    this.lostText ||= this.column < this.cells.length;
+    while (this.cells.length < this.column) {
+      this.cells.push(BLANK);
     }
-    this.#splice(this.column, text.length, text, style);
-    this.column += text.length;
+    for (const character of text) {
+      this.cells[this.column++] = { text: character, style };
+    }
   }
 
   /** @param {number} mode 0 for from the cursor, 1 for up to it, 2 for the whole line */
   erase(mode) {
-    const blanks = mode === 1 ? " ".repeat(Math.min(this.column + 1, this.#length)) : "";
-    const from = mode === 0 ? Math.min(this.column, this.#length) : 0;
-    this.#splice(from, mode === 1 ? blanks.length : Infinity, blanks, PLAIN);
-  }
-
-  /**
-   * @param {number} from
-   * @param {number} count
-   * @param {string} text
-   * @param {Style} style
-   */
-  #splice(from, count, text, style) {
-    if (from === this.#length) {
-      this.runs.push({ text, style });
+    const from = mode === 0 ? this.column : 0;
+    this.lostText ||= from < this.cells.length;
+    if (mode === 1) {
+      this.cells.fill(BLANK, 0, this.column + 1);
     } else {
-      this.lostText = true;
-      this.runs = [
-        ...this.#slice(0, from),
-        { text, style },
-        ...this.#slice(from + count, Infinity),
-      ];
+      this.cells.splice(from);
     }
-    this.#length = from + text.length + Math.max(0, this.#length - from - count);
-  }
-
-  /**
-   * @param {number} from
-   * @param {number} to
-   */
-  #slice(from, to) {
-    let at = 0;
-    return this.runs.flatMap(({ text, style }) => {
-      const part = text.slice(Math.max(0, from - at), Math.max(0, to - at));
-      at += text.length;
-      return part ? [{ text: part, style }] : [];
-    });
   }
 }
 
@@ -121,7 +94,7 @@ function linesOf(printed) {
     } else if (token === "\r") {
       line.column = 0;
     } else if (token.endsWith("\n")) {
-      line.runs.push({ text: "\n", style });
+      line.cells.push({ text: "\n", style });
       lines.push((line = new Line()));
     } else if (token === "\b") {
       line.column = Math.max(0, line.column - 1);
@@ -140,7 +113,7 @@ export function styledText(printed) {
   const lines = linesOf(printed);
   /** @type {{text: string, classes: string}[]} */
   const spans = [];
-  for (const { text, style } of lines.flatMap((line) => line.runs).filter((run) => run.text)) {
+  for (const { text, style } of lines.flatMap((line) => line.cells)) {
     const classes = `${style.colour && `ink-${style.colour}`} ${style.bold ? "bold" : ""}`.trim();
     const last = spans.at(-1);
     if (last?.classes === classes) {
