@@ -293,7 +293,7 @@ public final class CellGroups {
         : read(memoryStatistics).sum("slab");
   }
 
-  public boolean holdsSharedMemory() throws IOException {
+  private boolean holdsSharedMemory() throws IOException {
     return read(memoryStatistics).sum("shmem") >= Leftovers.LEAST_BYTES;
   }
 

@@ -21,8 +21,6 @@ import org.jspecify.annotations.Nullable;
 
 /** One attempt at a command: it finds a cell, runs there, and says truly how that ended. */
 public final class CommandRun implements Runner.Run {
-  private static final long MOST_INNOCENT_BYTES = 64 << 20;
-
   private final Runner.Launch launch;
   private final RunOutput output;
   private final Executor loop;
@@ -189,9 +187,6 @@ public final class CommandRun implements Runner.Run {
         return faulted(shortage);
       }
       boolean diskFull = spawn.code() != 0 && launcher.scratch().isFull();
-      if (diskFull && failedForOthersFiles(spawn, cell.groups(), begun)) {
-        return faulted("this peer could not run it to its end, as its disk filled up");
-      }
       reusable = spawn.leftCellReady() && breach == null && shortage == null && clear(cell);
       return exit(spawn, tenant.user(), breach, diskFull, begun);
     } finally {
@@ -207,16 +202,6 @@ public final class CommandRun implements Runner.Run {
         launcher.cellMaker().leftovers().limitAllTasks();
       }
     }
-  }
-
-  /** A task that may have filled the disk itself must not go on to fill the next peer's. */
-  private boolean failedForOthersFiles(Spawn spawn, CellGroups groups, Supervision seen)
-      throws IOException {
-    return !wishes.killWanted()
-        && !seen.terminated()
-        && output.stderr().tail().contains("No space left on device")
-        && spawn.writtenBytes() < MOST_INNOCENT_BYTES
-        && !groups.holdsSharedMemory();
   }
 
   /** The limit that the run went over, whatever its main process made of that. */

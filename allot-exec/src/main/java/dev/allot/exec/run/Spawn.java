@@ -37,7 +37,6 @@ public final class Spawn {
   private static final int PEEK = 0x1000005;
 
   private static final int USAGE_BYTES = 144;
-  private static final int SECTORS_WRITTEN_AT = 96;
   private static final int SIGNAL_INFO_BYTES = 128;
   private static final int CLOCK_MONOTONIC = 1;
   private static final int STOPPED = 0x7f;
@@ -67,7 +66,6 @@ public final class Spawn {
   private long lifeNanos;
   private long wholeLifeNanos;
   private long cpuMicros;
-  private long writtenBytes;
   private long largestProcessKb;
   private @Nullable CannotRun refusal;
   private @Nullable String peerFault;
@@ -217,8 +215,6 @@ public final class Spawn {
     pipeFull = reply.of(pipesWithRoom) < PIPES;
     probedAfterNanos = Math.max(0, nanos(reply, probedAt) - nanos(reply, forkedAt));
     cpuMicros = cpuMicros(reply, total) - cpuMicros(reply, totalBefore);
-    writtenBytes =
-        (reply.at(total + SECTORS_WRITTEN_AT) - reply.at(totalBefore + SECTORS_WRITTEN_AT)) << 9;
     int signal = (int) reply.at(status) & 0x7f;
     // A task can make its parent its tracer, and then its stops are reported too.
     if (reply.of(reaped) == 0 || signal == STOPPED) {
@@ -296,11 +292,6 @@ public final class Spawn {
 
   public long cpuMs() {
     return Math.round(cpuMicros / 1000.0);
-  }
-
-  /** To disks, which a tmpfs is not. */
-  long writtenBytes() {
-    return writtenBytes;
   }
 
   long largestProcessBytes() {
