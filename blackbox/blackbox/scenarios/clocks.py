@@ -3,6 +3,7 @@
 import re
 from datetime import datetime
 
+from blackbox.checks.durability import LONGEST_TICK_S
 from blackbox.rig.clock import Clock
 from blackbox.scenarios.stage import Stage, scenario
 from blackbox.timing import DAY_S, now
@@ -12,6 +13,7 @@ AGEING_TREE = {
     "lanes": {"old": {"weight": 1}, "held": {"weight": 1, "paused": True}, "new": {"weight": 1}}
 }
 KEPT_S = 70
+STILL_S = 35
 JUMPS_S = [-400 * DAY_S, -3600, -5, 5, 3600, 30 * DAY_S]
 
 
@@ -67,7 +69,7 @@ def expiry(stage: Stage) -> None:
         for peer in stage.pool.peers:
             peer.pause()
         since = now()
-        stage.wait(KEPT_S / 2)
+        stage.wait(STILL_S)
         stage.recorder.mark("stood-still", since=since)
 
     faults = {1: leap, 3: lambda: stage.pool.kill(*stage.pick(1)), 4: stand_still}
@@ -79,6 +81,9 @@ def expiry(stage: Stage) -> None:
             stage.recorder.mark("disturbed", since=since)
         if step == 5:
             stage.store(requests)
+            # Later than this, forgetting the keys would be right, and the resend in vain.
+            served_s = now() - began - STILL_S + len(faults) * LONGEST_TICK_S
+            stage.require("checker", served_s < KEPT_S, f"the resend came after {served_s:.0f} s")
         for _ in range(4):
             stage.wait(KEPT_S / 28)
             for id in ids:
