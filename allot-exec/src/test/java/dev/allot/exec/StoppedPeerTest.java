@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A runner in a JVM of its own gets SIGSTOP, while its tasks go on. */
 class StoppedPeerTest extends RunnerCase {
@@ -99,6 +100,29 @@ class StoppedPeerTest extends RunnerCase {
     }
   }
 
+  @Test
+  @ExpectedToFail("K8: once one process waits at a full pipe, the rest of a stall is free for all")
+  void aTaskThatWorksOnBehindAFullPipeIsChargedForTheStall() throws Exception {
+    Path signs = Folders.create(folder.resolve("signs"), "rwxrwxrwx");
+    String script =
+        "head -c 1M /dev/zero & : >$1/mark$2; until [ -e $1/continued ]; do sleep 0.05; done";
+    Process child = TestRunner.startJava(Patient.class, folder.resolve("stopped"), signs, script);
+    try (BufferedReader lines = child.inputReader()) {
+      assertThat(lines.readLine()).isEqualTo("running");
+      onHost("kill -STOP $1", child.pid());
+      Files.createFile(signs.resolve("stopped"));
+      await(() -> Files.exists(signs.resolve("mark0")));
+      TimeUnit.MILLISECONDS.sleep(2 * STOP_MS);
+      onHost("kill -CONT $1", child.pid());
+      long livedMs = System.currentTimeMillis() - modifiedMs(signs.resolve("began0"));
+      Files.createFile(signs.resolve("continued"));
+
+      assertThat(End.parse(lines.readLine()).ownMs()).isGreaterThan(livedMs - 500);
+    } finally {
+      child.destroyForcibly();
+    }
+  }
+
   private static long modifiedMs(Path file) throws IOException {
     return Files.getLastModifiedTime(file).toMillis();
   }
@@ -168,7 +192,7 @@ class StoppedPeerTest extends RunnerCase {
     public static void main(String[] arguments) throws IOException, InterruptedException {
       try (TestRunner peer = new TestRunner(Path.of(arguments[0]), Isolation.NAMESPACES)) {
         List<CompletableFuture<String>> ends = new ArrayList<>();
-        for (String rest : SCRIPTS) {
+        for (String rest : arguments.length > 2 ? List.of(arguments[2]) : SCRIPTS) {
           String script = ": >$1/began$2; " + UNTIL_STOPPED + rest;
           long start = System.nanoTime();
           var task = peer.start(shell("a", script, arguments[1], Integer.toString(ends.size())));

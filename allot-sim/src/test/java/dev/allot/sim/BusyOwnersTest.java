@@ -2,6 +2,7 @@ package dev.allot.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.base.Suppliers;
 import dev.allot.env.Address;
 import dev.allot.env.Envelope;
 import dev.allot.task.WorkerMessage;
@@ -12,9 +13,11 @@ import dev.allot.workload.report.LaneShare;
 import dev.allot.workload.report.Report;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Shares when one lane's owners run out of CPU, and the other lanes' owners do not. */
 class BusyOwnersTest {
@@ -33,10 +36,14 @@ class BusyOwnersTest {
 
   private static final long CPU_MICROS_A_START = 8_000;
 
+  private static final Supplier<List<Report>> REPORTS =
+      Suppliers.memoize(
+          () -> IntStream.rangeClosed(1, 4).parallel().mapToObj(BusyOwnersTest::run).toList());
+
   /** A light lane gets 11 slots if it shares an owner with the heavy one, and otherwise 15. */
   @Test
   void theOthersAreNotHeldToItsPace() {
-    List<Report> reports = IntStream.rangeClosed(1, 4).parallel().mapToObj(this::run).toList();
+    List<Report> reports = REPORTS.get();
 
     Map<String, Double> served =
         reports.stream()
@@ -54,6 +61,15 @@ class BusyOwnersTest {
     assertThat(served.get("light")).isGreaterThan(12);
     assertThat(served.get("lighter")).isGreaterThan(12);
     assertThat(served.get("long")).isGreaterThan(20);
+  }
+
+  @Test
+  @ExpectedToFail("K61, K69: a lane waits behind another's starts at the owners that they share")
+  void theOthersGetTheSlotsThatTheyAskForInAPoolThatIsMostlyIdle() {
+    assertThat(REPORTS.get())
+        .flatMap(Report::lanes)
+        .filteredOn(lane -> !lane.lane().equals("heavy"))
+        .allSatisfy(lane -> assertThat(lane.servedSlots()).isGreaterThan(20));
   }
 
   @Test
@@ -77,7 +93,7 @@ class BusyOwnersTest {
         .allSatisfy(lane -> assertThat(lane.servedSlots()).isGreaterThan(20));
   }
 
-  private Report run(int seed) {
+  private static Report run(int seed) {
     Simulation simulation =
         new Simulation(WorkloadFile.parse(WORKLOAD.replace("\"seed\": 1", "\"seed\": " + seed)));
     simulation.world().watch(new CostlyStarts());

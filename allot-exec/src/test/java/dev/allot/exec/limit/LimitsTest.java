@@ -157,6 +157,26 @@ public class LimitsTest extends RunnerCase {
   }
 
   @Test
+  @ExpectedToFail("K10: a peer that restarts forgets what lanes have left in memory")
+  void filesLeftInMemoryStillCountAgainstTheirLaneAfterARestart() throws IOException {
+    assumeCgroup("memory");
+    Path memory = Folders.create(folder.resolve("memory"), "rwxr-xr-x");
+    assumeTrue(onHost("mount -t tmpfs left $1", memory).isEmpty(), "it cannot mount");
+    try {
+      try (TestRunner small = open(folder, new TaskLimits(24, null, null))) {
+        assertEnded(small.run(limited("a", 200, "head -c 180M /dev/zero >$1/a", memory)), 0, "");
+      }
+      try (TestRunner again = open(folder, new TaskLimits(24, null, null))) {
+        assertThat(again.run(limited("a", 200, taking(40))).code())
+            .as("past its limit")
+            .isNotZero();
+      }
+    } finally {
+      onHost("umount --lazy $1", memory);
+    }
+  }
+
+  @Test
   void aLaneLeavesNoMoreInMemoryThanItsTasksLimit() throws IOException {
     assumeCgroup("memory");
     Path memory = Folders.create(folder.resolve("memory"), "rwxr-xr-x");

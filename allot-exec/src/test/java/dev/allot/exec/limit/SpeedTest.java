@@ -8,7 +8,9 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.allot.env.Runner;
 import dev.allot.exec.RunnerCase;
+import dev.allot.exec.TaskLimits;
 import dev.allot.exec.TestRunner;
+import dev.allot.exec.account.TaskUsers;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -17,6 +19,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The tasks share one core, and are compared only with each other, so other load does no harm. */
 class SpeedTest extends RunnerCase {
@@ -79,6 +82,21 @@ class SpeedTest extends RunnerCase {
     assertThat(workMs(slowed)).isLessThan(workMs(lender) / 5);
     assertThat(slowed.keptFromCpuMs()).isGreaterThan(workMs(lender) / 2);
     assertThat(lender.keptFromCpuMs()).isZero();
+  }
+
+  @Test
+  @ExpectedToFail(
+      "first-look-2: peers that share cores weigh the same, whatever their tasks' speeds")
+  void aTaskAtFullSpeedComesBeforeTheSlowedOneOfAnotherPeer() throws IOException {
+    try (var neighbour =
+        new TestRunner(
+            folder.resolve("pool/neighbour"), means(), TaskUsers.DEFAULT, TaskLimits.DEFAULT, 1)) {
+      TestRunner.Started borrower =
+          neighbour.start(shell("b", ON_ONE_CORE + WIDE, folder.resolve("gate")), 0.2);
+      Runner.Exit lender = start(SECOND + WORK, 1).exit().join();
+
+      assertThat(workMs(stop(borrower))).isLessThan(workMs(lender) / 5);
+    }
   }
 
   @Test

@@ -26,6 +26,11 @@ class RandomWorkloadTest {
   }
 
   @Test
+  void aSeedThatOnceStrandedTasksBehindThoseWithGpusKeepsEveryPromise() {
+    assertThat(ShareTrial.run(10)).matches(ShareTrial::passed);
+  }
+
+  @Test
   void tasksThatAskNotToBeSlowedKeepToTheSureShareOfALaneThatNeverIs() {
     assertThat(ShareTrial.run(68)).matches(ShareTrial::passed);
   }

@@ -1,0 +1,117 @@
+package dev.allot.sim.stories;
+
+import static dev.allot.sim.stories.Stage.lane;
+import static dev.allot.sim.stories.Stage.peers;
+import static dev.allot.sim.stories.Stage.resultOf;
+import static dev.allot.sim.stories.Stage.sleep;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
+
+import dev.allot.api.Lanes;
+import dev.allot.api.PoolStatus;
+import dev.allot.api.TaskRequest;
+import dev.allot.gateway.PoolApi;
+import dev.allot.sim.pool.SimulatedHost;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Known ways in which a lane gets more or less than its share with nothing to excuse it. */
+class UnfairStoriesTest {
+  @Test
+  @ExpectedToFail("first-look-1: a slowed command pays by its speed, though it loses no time")
+  void aCommandThatSlowingDoesNotDelayPaysForAllItsTime() {
+    Stage stage = new Stage(1, Map.of("batch", lane(1), "web", lane(3)), peers(3, 4));
+    List<String> batch = stage.submit(12, waiting("batch", 60));
+    stage.world.runForMs(2_000);
+    stage.submit(9, sleep("web", 600_000));
+    stage.world.runForMs(300_000);
+
+    assertThat(resultOf(stage.task(batch.getFirst())).chargedMs())
+        .isCloseTo(60_000, withinPercentage(5));
+  }
+
+  @Test
+  @ExpectedToFail("shares-4: slowing does not hold back commands that sleep")
+  void theLaneThatCameFirstCompletesOnlyItsShareOfCommandsThatSleep() {
+    Stage stage = new Stage(4, Map.of("batch", lane(1), "web", lane(3)), peers(3, 4));
+    stage.submit(40, waiting("batch", 590));
+    stage.world.runForMs(2_000);
+    stage.submit(800, waiting("web", 10));
+    stage.world.runForMs(600_000);
+
+    double batch = completedMs(stage, "batch");
+    assertThat(batch / (batch + completedMs(stage, "web"))).isCloseTo(0.25, withinPercentage(5));
+  }
+
+  @Test
+  @ExpectedToFail("leads-3: the tasks that fill a cap are slowed for a sibling that cannot start")
+  void aCappedGroupGetsItsShareWhileOneChildFillsTheCap() {
+    Map<String, Lanes.Node> children = Map.of("x", lane(1), "y", lane(3));
+    Lanes.Node group = new Lanes.Node(2, 8, null, null, children);
+    Stage stage = new Stage(8, Map.of("g", group, "b", lane(1)), peers(3, 12));
+    for (String lane : List.of("b", "g/x", "g/y")) {
+      stage.submit(100, sleep(lane, 600_000));
+      stage.world.runForMs(4_000);
+    }
+    stage.world.runForMs(80_000);
+
+    assertThat(stage.slotsUsed(60_000, "g")).isCloseTo(8, withinPercentage(5));
+  }
+
+  @Test
+  @ExpectedToFail("leads-15: a lane stays named as the lender after it has ceased to gain")
+  void twoLanesAreNotEachSaidToBeSlowedForTheOther() {
+    Stage stage = new Stage(8, Map.of("a", lane(3), "b", lane(1)), peers(5, 24));
+    Random random = new Random(1);
+    stage.submit(
+        IntStream.range(0, 1_200)
+            .mapToObj(
+                i ->
+                    sleep(i % 2 == 0 ? "a" : "b", random.nextLong(20_000, 600_000))
+                        .withKey("k" + i))
+            .toList());
+    stage.world.runForMs(25_000);
+    List<SimulatedHost> victims = stage.pool.hosts().subList(2, 5);
+    victims.forEach(host -> host.machine().crash());
+    stage.world.runForMs(35_000);
+    victims.forEach(stage.pool::start);
+    stage.world.runForMs(90_000);
+
+    assertThat(stage.<PoolStatus>call(PoolApi::status).lanes())
+        .filteredOn(lane -> lane.slowedFor() != null && !lane.slowedFor().isEmpty())
+        .hasSizeLessThan(2);
+  }
+
+  @Test
+  @ExpectedToFail("K54: a stranded task earns 3% of its peer, and its lane has no other to start")
+  void aLaneWhoseOnlyTaskIsOnAPeerThatGpuTasksFillGetsItsShare() {
+    Map<String, Lanes.Node> lanes = Map.of("train", lane(80), "etl", lane(11), "eval", lane(1));
+    Stage stage = new Stage(1, lanes, peers(3, 8, "cpu"), peers(1, 8, "gpu"));
+    stage.submit(24, sleep("etl", 3_600_000, 0, 1, "cpu"));
+    stage.world.runForMs(2_000);
+    stage.submit(1, sleep("eval", 3_600_000));
+    stage.world.runForMs(2_000);
+    stage.submit(8, sleep("train", 3_600_000, 0, 1, "gpu"));
+    stage.world.runForMs(620_000);
+
+    assertThat(stage.slotsUsed(600_000, "eval")).isCloseTo(1, withinPercentage(5));
+  }
+
+  private static TaskRequest waiting(String lane, int seconds) {
+    return TaskRequest.builder(lane).command(List.of("sleep", Integer.toString(seconds))).build();
+  }
+
+  private static double completedMs(Stage stage, String lane) {
+    return stage
+        .runs(run -> lane.equals(run.request().lane()) && run.toMs() != Long.MAX_VALUE)
+        .stream()
+        .mapToDouble(
+            run -> 1000 * Double.parseDouble(requireNonNull(run.request().command()).getLast()))
+        .sum();
+  }
+}

@@ -1,0 +1,80 @@
+package dev.allot.sim.swarm;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.allot.sim.Simulation;
+import dev.allot.workload.format.WorkloadFile;
+import dev.allot.workload.report.Report;
+import java.nio.file.Path;
+import java.util.function.LongFunction;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/**
+ * Workloads on which the judge finds a promise broken, with a test for each cause. Any change
+ * reshuffles a run, so each test has several seeds. It ends at the first that shows the fault.
+ */
+class MissedSharesTest {
+  private static final String OFF_ITS_DUE = "a lane is over 5% off its due";
+
+  @Test
+  @ExpectedToFail("K52: room for a wide task is gathered too slowly, or refilled by narrow ones")
+  void aLaneOfWideTasksGetsItsShare() {
+    assertNever(OFF_ITS_DUE, ShareTrial::report, 552, 768, 585);
+  }
+
+  @Test
+  @ExpectedToFail("K56: a task that needs nearly all of a peer's memory waits for borrowers to end")
+  void aTaskThatGrowsToAPeersMemoryIsPausedForAtMostAMinute() {
+    assertNever("a task was suspended for over 60 s", ShareTrial::report, 327, 218, 298);
+  }
+
+  @Test
+  @ExpectedToFail("K57: one start that passes a trickle by holds a scarce peer for minutes")
+  void aTrickleThatNeedsScarcePeersGetsItsShare() {
+    assertNever(OFF_ITS_DUE, ShareTrial::report, 87, 64, 19, 6);
+  }
+
+  @Test
+  @ExpectedToFail("K58: a lane that runs many long tasks slowly finishes few of them")
+  void aLaneOfLongTasksCompletesItsShare() {
+    assertNever("crediting tasks as they finish", ShareTrial::report, 44, 608);
+  }
+
+  @Test
+  @ExpectedToFail("K59: offers chase lanes that have gone to sleep")
+  void lanesThatComeAndGoGetTheirSharesThoughGossipIsLate() {
+    String workload =
+        """
+        {"seed": SEED, "run_s": 630, "warmup_s": 30,
+         "pool": [{"peers": 4, "slots": 2}],
+         "lanes": {"steady": 1, "a": 1, "b": 1},
+         "streams": [
+           {"lane": "steady", "arrival": {"outstanding": 24}, "duration_ms": {"log_uniform": [50, 60000]}},
+           {"lane": "a", "arrival": {"outstanding": 12}, "duration_ms": {"log_uniform": [50, 2000]}, "on_s": 2, "off_s": 3},
+           {"lane": "b", "arrival": {"outstanding": 12}, "duration_ms": {"log_uniform": [50, 2000]}, "on_s": 5, "off_s": 6}],
+         "faults": [{"at_s": 0, "do": "gossip_lag", "ms": 2000}]}
+        """;
+    assertNever(OFF_ITS_DUE, seed -> run(workload.replace("SEED", "" + seed)), 1, 2, 3);
+  }
+
+  @Test
+  @ExpectedToFail("K60: the lightest lanes take up whatever the heavy lane is short of")
+  void lanesThatAreDueAFiftiethOfASlotGetIt() {
+    Path file = Path.of("../workloads/real-pools/many-light-lanes.json");
+    assertThat(Simulation.run(WorkloadFile.read(file)).violations()).isEmpty();
+  }
+
+  private static Report run(String workload) {
+    return Simulation.run(WorkloadFile.parse(workload));
+  }
+
+  private static void assertNever(String fault, LongFunction<Report> run, long... seeds) {
+    for (long seed : seeds) {
+      assertThat(run.apply(seed).violations())
+          .as("seed %d", seed)
+          .filteredOn(violation -> violation.what().endsWith(fault))
+          .isEmpty();
+    }
+  }
+}
