@@ -2,6 +2,7 @@
 
 One file for each design decision: the problem, the options with their numbers, and what went wrong.
 These are records of their time. [docs/performance.md](../docs/performance.md) has the current figures.
+The folder [bugs](bugs/README.md) has a file for each bug, mended or open. [Tests that were made easier](eased-tests.md) were judged again.
 
 ## The first working commit
 

@@ -15,3 +15,5 @@
 So nothing had got worse, and no lane is held back for the other.
 
 **What was done.** The test now compares the two lanes' sum with what one lane gets from the same tasks, on four seeds, and wants 93% of it. The old floor is kept for each of those seeds, as an expected failure: `aDeepLaneGetsItsHalfOfThePoolThoughClaimsSpendLongInTransit`. The ceiling is not mended.
+
+**Checked by** a model that did not write the change, by reading. It is sound. The thin lane's floor and the judge now hold on four seeds, and the old floor stays in sight. The margin is thin on both sides: the sum is about 96% of one lane's, against 93%, and the expected failure would pass if all four seeds got over 80, which about one seed in five does.

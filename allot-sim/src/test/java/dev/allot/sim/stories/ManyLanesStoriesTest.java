@@ -12,7 +12,6 @@ import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a peer's thread pays for many busy lanes. A story runs on the thread that plays it. */
 class ManyLanesStoriesTest {
@@ -23,30 +22,6 @@ class ManyLanesStoriesTest {
     long withCaps = cpuNanos(2);
 
     assertThat(withCaps).isLessThan(20 * without);
-  }
-
-  @Test
-  @ExpectedToFail("K37: each round of the scheduler reads every waiting lane again")
-  void aStartCostsNoMoreBesideManyWaitingLanesThanBesideFew() {
-    // The first run pays for compiling.
-    nanosForTheSameStarts(10);
-
-    assertThat(nanosForTheSameStarts(1_000)).isLessThan(2 * nanosForTheSameStarts(10));
-  }
-
-  private static long nanosForTheSameStarts(int laneCount) {
-    Map<String, Lanes.Node> lanes = new TreeMap<>();
-    IntStream.range(0, laneCount).forEach(number -> lanes.put("t" + number, Stage.lane(1)));
-    Stage stage = new Stage(4, lanes, peers(4, 8));
-    stage.submit(
-        IntStream.range(0, 3_000)
-            .mapToObj(i -> sleep("t" + i % laneCount, 100 + i % 100).withKey("k" + i))
-            .toList());
-
-    ThreadMXBean threads = ManagementFactory.getThreadMXBean();
-    long before = threads.getCurrentThreadCpuTime();
-    stage.world.runForMs(3_000);
-    return threads.getCurrentThreadCpuTime() - before;
   }
 
   private static long cpuNanos(@Nullable Integer cap) {

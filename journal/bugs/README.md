@@ -1,0 +1,37 @@
+# Bugs
+
+Each file tells of one cause: who found it, how it showed, why, what was done, and which test shows it. A bug that is still open has a test that is marked as expected to fail, and a line in the README's [known issues](../../README.md#known-issues).
+
+To find a bug, search this folder for its id. `K1` to `K92` number what was already known or suspected at 0.5.0. Ids such as `history-10` name a tester's part and the find's number in it, and those that begin with `recheck-` come from attempts to break the mends. All testers were models.
+
+## Known, with no test
+
+These have no expected failure, for the reason given. None was mended unless a file here names it.
+
+| Id | What | Why there is no test |
+| --- | --- | --- |
+| K2 | Output beyond the last 4 KiB is on one disk, and can be lost with it. | It is a [stated limit](../../docs/tasks.md), and the loss is reported. |
+| K3 | A replica that is far behind is emptied before it is copied. | No loss has been seen. |
+| K6 | A task that starts more processes than its range of pids has can meet another's pid. A host before Linux 6.14 with 32,768 pids gives ranges of about 128. | It is a bug, but takes such a host or a chance meeting. No test was written. |
+| K7 | A task that is suspended for memory can see EINTR. | That is how the kernel's freezer works. The other choice is to kill it. |
+| K9 | Three black-box scenarios were 0.1 to 0.2 s off. | It is unconfirmed, and needs 13 quiet cores. |
+| K11 | A task can lose its user name for 2 to 7 ms at a `useradd`. | It is a race that needs `nss-systemd`. |
+| K13 | A slowed task can gain up to 5% on its time limit. | The allowance is an estimate, and the error is within a loaded machine's noise. |
+| K15 | Two different files that are sent under one job name at once can pass the check for conflicts. | It is a race between two command lines, known from reading. No test was written. |
+| K16 | TIME LEFT, a job that was once in `(other)`, and the metrics' slots in use can be off. | The first is an estimate. The others were not reproduced for lack of time. |
+| K17, K18 | Alerts, blame and the judge of shares have blind spots. | They are gaps in checks, and give no wrong result themselves. |
+| K19 | A jar that is replaced by hand may run its old classes. | The JDK does that, and the manual says what to delete. |
+| K20, K67 | A shard that has lost three replicas waits, and so does its allowance. | The promise is for two. Going on could lose accepted tasks. |
+| K22, K23, K30, K32 | At 4,000 peers, a large crash, take-back or spreading split stalls others for seconds, and slow peers take turns being sidelined. | They were seen at that size, and the stalls were not traced. |
+| K27, K28 | A store cannot free a disk with less room than one compaction needs, and running tasks freeze once the reserve fills. | They are [limits of a full disk](../full-disk.md). The second is reckoned, not measured. |
+| K29, K31, K38 | An internal error in a view ends the peer, a shard stays closed while it is copied, and a change of key drops a link. | Each is unconfirmed on today's code. |
+| K33, K66 | Starved peers or cores delay clients and failover by seconds. | They depend on the load of real cores. |
+| K39 | A few forced recoveries use up a container's user numbers. | It is the stated price of never reusing one. |
+| K40 to K43, K46 to K50 | Isolation is weaker under an ordinary user, under Landlock, without cgroups, beside a login, with a full quota of keys, and between pools. Secrets with innocent names are shown. Files outside the scratch folder and GPUs are not fenced. Two credentials give much. | All but the quota of keys are [stated limits](../../docs/isolation.md) or follow from the host. Nobody tried to lift them, or wrote tests for them. |
+| K55, K62 | A task within its sure share is slowed, and short windows are off. | See [shares](shares-missed-on-some-mixes.md). |
+| K64 | A slowed borrower held a lock for 31 to 34 s, against 30. | It happens in some runs on 13 quiet cores, and the cause is unconfirmed. |
+| K68 | A crashed peer was ready only after 34 to 130 s. | That was on an emulated machine, and is unconfirmed on a real one. |
+| K75, K78 to K80 | Some checks have had no clean run. | They are gaps in testing. |
+| K81 to K92 | A command can run twice, three lost disks can lose tasks, and the like. | They are limits by nature, which the manual states. |
+
+K70 to K73, K76 and K77 are [tests that were made easier](../eased-tests.md).
