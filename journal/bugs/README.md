@@ -27,11 +27,23 @@ These have no expected failure, for the reason given. None was mended unless a f
 | K29, K31, K38 | An internal error in a view ends the peer, a shard stays closed while it is copied, and a change of key drops a link. | Each is unconfirmed on today's code. |
 | K33, K66 | Starved peers or cores delay clients and failover by seconds. | They depend on the load of real cores. |
 | K39 | A few forced recoveries use up a container's user numbers. | It is the stated price of never reusing one. |
-| K40 to K43, K46 to K50 | Isolation is weaker under an ordinary user, under Landlock, without cgroups, beside a login, with a full quota of keys, and between pools. Secrets with innocent names are shown. Files outside the scratch folder and GPUs are not fenced. Two credentials give much. | All but the quota of keys are [stated limits](../../docs/isolation.md) or follow from the host. Nobody tried to lift them, or wrote tests for them. |
+| K40, K41, K42, K43, K46, K47, K48, K49, K50 | Isolation is weaker under an ordinary user, under Landlock, without cgroups, beside a login, with a full quota of keys, and between pools. Secrets with innocent names are shown. Files outside the scratch folder and GPUs are not fenced. Two credentials give much. | All but the quota of keys are [stated limits](../../docs/isolation.md) or follow from the host. Nobody tried to lift them, or wrote tests for them. |
 | K55, K62 | A task within its sure share is slowed, and short windows are off. | See [shares](shares-missed-on-some-mixes.md). |
 | K64 | A slowed borrower held a lock for 31 to 34 s, against 30. | It happens in some runs on 13 quiet cores, and the cause is unconfirmed. |
 | K68 | A crashed peer was ready only after 34 to 130 s. | That was on an emulated machine, and is unconfirmed on a real one. |
 | K75, K78 to K80 | Some checks have had no clean run. | They are gaps in testing. |
 | K81 to K92 | A command can run twice, three lost disks can lose tasks, and the like. | They are limits by nature, which the manual states. |
+
+These were seen while other bugs were mended, mostly by reading. They have no id and no test.
+
+- A resend of an expired key can count twice if its lane has spread since.
+- A job's `max_running` can be passed for about a second after its issuing shard was forced.
+- Usage samples from a time when most clocks were ahead spoil a few steps once that date comes.
+- `allot bench` corrects a result's times twice for a machine whose clock is over 2 s off.
+- A running task misses a later mount on a host with private mounts.
+- A killed peer loses what its running tasks printed, if that is under 4 KiB. Reading it then fails.
+- Only a tmpfs's `nr_inodes` bounds the empty files that a lane leaves there.
+- The count of a task's scratch files may skip paths beyond `PATH_MAX`.
+- `--stdout` and `--stderr` may overwrite each other if they name one file through `..` or a link.
 
 K70 to K73, K76 and K77 are [tests that were made easier](../eased-tests.md).

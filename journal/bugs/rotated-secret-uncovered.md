@@ -18,7 +18,7 @@ Ids: tasks-7, and part of K40. A model tester of running commands found it.
 A shield freezes the folder's other names for the task's life, and takes no new ones. So it is used only for a secret whose mode does not guard it, in a small folder of root's that is not one of the system's top folders.
 A key with mode 600 under a root peer needs neither. Landlock never had the gap for running tasks.
 
-**Three bugs of the first version** were found by a model tester of the fixes (recheck-tasks-2, -3 and -4). A task that could write a hidden path's name made it a link to another team's folder, and so hid that from running tasks too. If the link went
+**Three bugs of the first version** were found by a model tester of the fixes (recheck-tasks-2, recheck-tasks-3 and recheck-tasks-4). A task that could write a hidden path's name made it a link to another team's folder, and so hid that from running tasks too. If the link went
 between our two passes over the path, the target looked like root's choice and stayed hidden for good. Paths are now followed in one pass, and only through links of root, the peer or the target's owner. And a shield made each subfolder a mount, so `rename` between
 them failed with EXDEV. It is now used only where tasks can write nothing below. `aTasksLinkAtAHiddenPathHidesNothingOfAnotherLanes` and `aFileCanBeRenamedBetweenFoldersBesideASecret` show these. By reading, a task that swaps a folder of its own for a link just before the cover is mounted could still misplace that cover in one cell.
 
