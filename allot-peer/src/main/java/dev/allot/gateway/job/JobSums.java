@@ -41,7 +41,7 @@ final class JobSums {
                   part.progress().spansLanes() ? spanning.get(part.counts().job()) : List.of(part);
               // The shards drop an expired job one by one, so what is left of it may not be whole.
               if (whole.stream().anyMatch(each -> each.progress().remains().kept())) {
-                int lacking = Math.max(0, part.progress().notes().lanes() - whole.size());
+                int lacking = lanesLacking(part, whole, scope);
                 jobs.accept(judge(part, scope.equals(part.counts().lane()) ? 0 : lacking));
               }
             })
@@ -55,6 +55,15 @@ final class JobSums {
         .map(Job::job)
         .distinct()
         .toList();
+  }
+
+  /**
+   * Parts outside the scope may be another team's job, unless they make up just what is lacking.
+   */
+  private static int lanesLacking(JobPart part, List<JobPart> whole, String scope) {
+    int lanes = part.progress().notes().lanes();
+    long inScope = whole.stream().filter(each -> Lane.within(each.counts().lane(), scope)).count();
+    return whole.size() == lanes ? 0 : (int) Math.max(0, lanes - inScope);
   }
 
   private Job judge(JobPart part, int missingLanes) {

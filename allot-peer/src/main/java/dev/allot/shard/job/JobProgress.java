@@ -4,6 +4,7 @@ import com.google.common.collect.ImmutableSet;
 import dev.allot.api.Job;
 import dev.allot.shard.store.QueueRow;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * How far a job has got, on one shard or on all.
@@ -31,7 +32,9 @@ public record JobProgress(
         queue.succeeded(),
         unsuccessful,
         queue.notes(),
-        waits ? queue.key().after() : List.of(),
+        waits
+            ? Stream.concat(queue.key().after().stream(), queue.gate().mended().stream()).toList()
+            : List.of(),
         remains,
         queue.lastBlock());
   }

@@ -23,7 +23,6 @@ class JobGapsStoriesTest {
       new Stage(4, Map.of("a", lane(1), "eng", TEAM, "ops", TEAM), peers(3, 4));
 
   @Test
-  @ExpectedToFail("recheck-late-3: any part of that name in the pool stands for the missing one")
   void anotherTeamsJobOfTheSameNameDoesNotCompleteAHalfSentOne() {
     for (String lane : List.of("eng/x", "ops/x", "ops/y")) {
       stage.submit(1, inJob(lane, "nightly").toBuilder().jobLanes(2).build());
@@ -36,7 +35,19 @@ class JobGapsStoriesTest {
   }
 
   @Test
-  @ExpectedToFail("recheck-late-2: the search for cycles follows only the rerun, and not its job")
+  @ExpectedToFail("recheck-late-3: a part does not say which job of its name it belongs to")
+  void twoTeamsHalfSentJobsOfOneNameDoNotCompleteEachOther() {
+    for (String lane : List.of("eng/x", "ops/x")) {
+      stage.submit(1, inJob(lane, "nightly").toBuilder().jobLanes(2).build());
+    }
+    stage.world.runForMs(1_000);
+
+    assertThat(stage.<List<Job>>call((api, reply) -> api.jobs("eng", "nightly", reply)))
+        .map(Job::state)
+        .containsExactly(Job.State.INCOMPLETE);
+  }
+
+  @Test
   void aCycleThroughAJobUnderRerunIsRefused() {
     String id = stage.submit(1, lasting("cc", 600_000)).getFirst();
     stage.<Task>call((api, reply) -> api.cancel(id, reply));
