@@ -17,7 +17,7 @@
 **How it works.** `DeclaredTasks` picks the tasks, a shard's `Expectations` notes them in the job's counts, and `ArrivalCheck` looks for them and strikes them off.
 
 - Each call to a shard names one task of every other shard. That is stored with the call's own tasks, so it holds if the peer dies in the middle.
-- Before the sender hears of refusals, the job notes the tasks that were not stored. Of more than 64 it notes a sample, with the first and the last. The declared size still counts them all.
+- Before the sender hears of refusals, the job notes the tasks that were not stored. A sample of 64 goes in its counts, and the rest in rows of their own (`ExpectedLists`). Readers turn to those rows once the sample has arrived.
 - `job_last_key` names the end of a submission of several requests.
 - A task has arrived once its lane has its key, or as many tasks with its digest as its request had. Tasks that give `job_last_key` go by key alone.
 
@@ -29,5 +29,5 @@ The calls that strike tasks off first ran back to back. The story of slow syncs 
 
 - A task with no key, or with one that may be replaced, is known only by what it is. An identical task can take its place. If that comes later, it is the same request as a resend. An earlier one could be told apart by its date, which would let a wrong clock keep a job from ever ending.
 - A client's call of several requests names no last task if its tasks have no keys. If it stops between two requests, only the size guards the rest.
-- Someone who resends all the noted tasks of a large gap, and not the others, is held back by the size alone.
-- A shard also looks every 5 s for the tasks that it has noted, until 30 s after its own tasks of the job have ended. If a missing task is resent alone later than that, and expires before anything reads the job or adds several tasks to it, the job lacks it again.
+- Tasks that never reached the pool, or whose peer died with their request, are named only in part. Someone who sends the named ones, and not the others, is held back by the size alone. So is someone whose refusal could not be noted, because the noting shard was away or its disk was nearly full.
+- A task must be seen before it expires, for which shards [look by themselves](bugs/resent-task-missing-again.md). Identical tasks that come under new keys, or in a gap of over 64, are counted, so all of them must be there at one time.

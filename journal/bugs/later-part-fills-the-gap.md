@@ -14,8 +14,8 @@ At first that refused to resume a job that a single task had joined (recheck-use
 
 **Fix.** The pool notes which tasks a job lacks, and looks them up before it says so. [The design](../missing-tasks.md) has the options, the cost and what is left. The command line still refuses a part that neither repeats nor completes a short job, as 0.5.0 may have begun that.
 
-A model tester of that fix found two gaps (recheck-gaps-3). A key that another job had taken counted as the task's arrival, which is mended (`aKeyThatAnotherJobHasIsNoTaskOfThisOne`). And if over 64 tasks are refused and all but a few are resent, those few are likely not in the sample. That is open (`anotherTaskDoesNotMakeUpForOneOfVeryManyThatIsNotResent`). Noting them all needs rows of their own, as the notes are rewritten with each change of the counts.
+A model tester of that fix found two gaps (recheck-gaps-3). A key that another job had taken counted as the task's arrival, which is mended (`aKeyThatAnotherJobHasIsNoTaskOfThisOne`). And if over 64 tasks are refused and all but a few are resent, those few are likely not in the sample. They now all have rows of their own, as the notes are rewritten with each change of the counts (`anotherTaskDoesNotMakeUpForOneOfVeryManyThatIsNotResent`, `aLargeGapIsFilledByAllItsTasksAndNoFewer`). That costs a row for each refused task, and a lookup of each after every request of the job. It was not timed.
 
-Another found two more. I had let any array through that repeated one task, and between requests the pool knew only the last key, so `0-60:2` filled `0-20` (recheck-names-1). The refusal is back, and the first request names a sample of the later keys. And a lane that refused all of its part of an extension noted nothing, though another lane had taken its own (recheck-names-4, `JobGapsStoriesTest.aJobThatIsExtendedInTwoLanesLacksWhatOneOfThemRefused`). That still holds if the two lanes' tasks come in different requests.
+Another found two more. I had let any array through that repeated one task, and between requests the pool knew only the last key, so `0-60:2` filled `0-20` (recheck-names-1). The refusal is back, and the first request names a sample of the later keys. And a lane that refused all of its part of an extension noted nothing, though another lane had taken its own (recheck-names-4, `JobGapsStoriesTest.aJobThatIsExtendedInTwoLanesLacksWhatOneOfThemRefused`). If the lanes' tasks come in different requests, one that has fewer lanes than its `job_lanes` now notes its refused tasks though it stored nothing (`soDoesOneThatIsExtendedByARequestForEachLane`). So such a refusal leaves a finished job `incomplete` until the tasks are resent.
 
 **Test.** `MissingTasksStoriesTest`, and `JobEndingsTest.noOtherTaskTakesThePlaceOfOneThatAnInterruptedSubmissionLeft`. The former expected failure filled its gap with identical tasks under new keys, which the manual allows as a resend. Its successor, `anotherRequestsTasksDoNotMakeUpForMissingOnes`, uses different tasks, and `withALastKeyEvenAnIdenticalTaskTakesNoPlace` keeps the identical ones. `earlierIdenticalTasksDoNotMakeUpForMissingOnes` is expected to fail.

@@ -1,13 +1,17 @@
 # A resent task was missing again once it had expired (recheck-names-6)
 
-**Open.** It came with [the notes of missing tasks](../missing-tasks.md), and is kept as they prevent a false success.
+It came with [the notes of missing tasks](../missing-tasks.md).
 
 **Found by.** A model tester of that fix, on real peers.
 
-**How it shows.** A refused task is resent alone after 40 s, succeeds, and expires while its job still runs. Nobody reads the job meanwhile. The job then stays `incomplete`, though every task has succeeded. A follower, `job wait` or `job list` within the retention prevents it.
+**How it showed.** A refused task was resent alone after 40 s, succeeded, and expired while its job still ran. Nobody read the job meanwhile. The job then stayed `incomplete`, though every task had succeeded.
 
-**Cause.** A shard looks only for what its open queues expect, and a queue that is idle for 30 s is shelved.
+**Cause.** A shard looked only for what its open queues expected, and a queue that is idle for 30 s is shelved.
 
-**No fix was tried.** Keeping such queues open would poll every abandoned job for a week. The sweep of shelved counts runs only as results expire, which may be too late.
+**Fix.** Each shard also goes through all its jobs' counts eight times in a retention, and at least hourly, and looks for what they expect. Keeping the queues open would have polled every abandoned job every 5 s for a week.
 
-**Test.** `MissingTasksStoriesTest.andOneWhoseMissingTasksWereResentMuchLater`, an expected failure.
+**Cost.** The round reads a page of counts in a tick. It was not timed.
+
+**What is left.** A task can still expire unseen if the noting shard is away for a whole retention, or if the retention is cut to less than the task's age before the next round. The job then lacks it until it is sent again.
+
+**Test.** `MissingTasksStoriesTest.andOneWhoseMissingTasksWereResentMuchLater`.

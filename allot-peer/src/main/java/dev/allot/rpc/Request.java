@@ -67,6 +67,9 @@ public sealed interface Request {
   /** Answered with {@link Response.Matches}. */
   record FindExpected(List<Expected.Of> jobs) implements Request {}
 
+  /** Answered with {@link Response.ExpectedPage}. */
+  record ListExpected(JobRef job, long from) implements Request {}
+
   /** These have arrived. Answered with {@link Response.Noted}. */
   record StrikeOff(List<Expected.Of> jobs) implements Request {}
 

@@ -8,6 +8,7 @@ import dev.allot.api.Task;
 import dev.allot.dispatch.SilentShard;
 import dev.allot.env.Runner;
 import dev.allot.shard.ShardAudit;
+import dev.allot.shard.job.Expected;
 import dev.allot.shard.job.JobPart;
 import dev.allot.shard.job.JobProgress;
 import dev.allot.shard.job.JobRef;
@@ -70,6 +71,8 @@ public sealed interface Response {
 
   /** For each task that was asked about, in order, how many the shard has that match it. */
   record Matches(List<Integer> counts) implements Response {}
+
+  record ExpectedPage(Expected.Page page) implements Response {}
 
   record Noted() implements Response {}
 

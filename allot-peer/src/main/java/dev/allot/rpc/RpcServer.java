@@ -144,6 +144,7 @@ public final class RpcServer {
       case Request.ForgetJobs forget -> forget.jobs().stream().allMatch(job -> job.lane() < known);
       case Request.NoteExpected note -> allBelow(known, note.jobs());
       case Request.FindExpected find -> allBelow(known, find.jobs());
+      case Request.ListExpected list -> list.job().lane() < known;
       case Request.StrikeOff strike -> allBelow(known, strike.jobs());
       default -> true;
     };
@@ -234,6 +235,10 @@ public final class RpcServer {
           tasks
               .expectations()
               .find(find.jobs(), counts -> reply.accept(new Response.Matches(counts)));
+      case Request.ListExpected list ->
+          tasks
+              .expectations()
+              .list(list.job(), list.from(), page -> reply.accept(new Response.ExpectedPage(page)));
       case Request.StrikeOff strike ->
           tasks.expectations().strikeOff(strike.jobs(), () -> reply.accept(new Response.Noted()));
       case Request.ReportPermits permits ->

@@ -1,5 +1,7 @@
 package dev.allot.gateway.job;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.MultimapBuilder;
 import dev.allot.api.ApiError;
@@ -28,7 +30,7 @@ import java.util.function.Function;
  */
 final class ArrivalCheck {
   /** A shard reads all of a question in one turn of its loop. */
-  private static final int TASKS_PER_QUESTION = 500;
+  static final int TASKS_PER_QUESTION = 500;
 
   private record Sought(JobRef job, Expected task) {}
 
@@ -37,6 +39,7 @@ final class ArrivalCheck {
   private final Map<Integer, Lane> lanes = new HashMap<>();
   private final Map<Sought, Integer> matches = new HashMap<>();
   private final Set<Integer> away = new TreeSet<>();
+  private boolean outOfDate;
 
   /** {@code allowedMs} is how much longer than usual a shard may take to answer. */
   ArrivalCheck(RpcClient rpc, List<Lane> leaves, long allowedMs) {
@@ -45,8 +48,83 @@ final class ArrivalCheck {
     leaves.forEach(lane -> lanes.put(lane.id(), lane));
   }
 
-  /** Answers whether any had arrived, in which case the counts that named them are out of date. */
+  /**
+   * Answers whether any had arrived, in which case the counts that named them are out of date. It
+   * reads a job's lists only until it finds that a task is missing.
+   */
   void check(List<Expected.Of> jobs, Reply<Boolean> reply) {
+    check(jobs, false, reply);
+  }
+
+  /** Looks for every task, as one that expires unseen would be missing for good. */
+  void checkAll(List<Expected.Of> jobs, Reply<Boolean> reply) {
+    check(jobs, true, reply);
+  }
+
+  private void check(List<Expected.Of> jobs, boolean all, Reply<Boolean> reply) {
+    Reply<Boolean> next =
+        Reply.of(
+            arrived -> {
+              outOfDate = arrived;
+              List<Expected.Of> listed =
+                  jobs.stream()
+                      .filter(job -> job.tasks().stream().anyMatch(Expected::standsForList))
+                      .filter(job -> all || haveAllArrived(named(job)))
+                      .toList();
+              ListMultimap<Integer, Expected.Of> lists = byShard(listed);
+              Countdown ends = new Countdown(lists.size(), () -> end(outOfDate, reply));
+              lists.forEach((shard, job) -> readList(shard, job.job(), 0, all, ends));
+            },
+            reply::fail);
+    look(
+        jobs.stream().map(ArrivalCheck::named).filter(job -> !job.tasks().isEmpty()).toList(),
+        next);
+  }
+
+  private static Expected.Of named(Expected.Of job) {
+    return new Expected.Of(
+        job.job(), job.tasks().stream().filter(task -> !task.standsForList()).toList());
+  }
+
+  private boolean haveAllArrived(Expected.Of sought) {
+    return arrivedOf(sought).equals(sought);
+  }
+
+  private void readList(int shard, JobRef job, long from, boolean all, Countdown ends) {
+    rpc.call(
+        shard,
+        new Request.ListExpected(job, from),
+        allowedMs,
+        Response.ExpectedPage.class,
+        answer -> {
+          Expected.Of sought = new Expected.Of(job, answer.page().tasks());
+          Long next = answer.page().next();
+          ArrivalCheck ofPage =
+              new ArrivalCheck(rpc, List.of(requireNonNull(lanes.get(job.lane()))), allowedMs);
+          ofPage.look(
+              sought.tasks().isEmpty() ? List.of() : List.of(sought),
+              Reply.of(
+                  arrived -> {
+                    // Another reader may have emptied the list since the counts named it.
+                    outOfDate |= arrived || sought.tasks().isEmpty();
+                    if (next != null && (all || ofPage.haveAllArrived(sought))) {
+                      readList(shard, job, next, all, ends);
+                    } else {
+                      ends.done();
+                    }
+                  },
+                  _ -> {
+                    away.addAll(ofPage.away);
+                    ends.done();
+                  }));
+        },
+        _ -> {
+          away.add(shard);
+          ends.done();
+        });
+  }
+
+  private void look(List<Expected.Of> jobs, Reply<Boolean> reply) {
     List<Map.Entry<Integer, List<Expected.Of>>> questions = inCalls(byShard(jobs));
     Countdown answers = new Countdown(questions.size(), () -> strikeOff(jobs, reply));
     for (Map.Entry<Integer, List<Expected.Of>> question : questions) {
@@ -86,13 +164,16 @@ final class ArrivalCheck {
             allowedMs,
             unreachable -> {
               away.addAll(unreachable);
-              if (away.isEmpty()) {
-                reply.ok(!arrived.isEmpty());
-              } else {
-                reply.fail(
-                    new ApiError(ApiError.Code.UNAVAILABLE, Outage.ofShards(List.copyOf(away))));
-              }
+              end(!arrived.isEmpty(), reply);
             });
+  }
+
+  private void end(boolean anyArrived, Reply<Boolean> reply) {
+    if (away.isEmpty()) {
+      reply.ok(anyArrived);
+    } else {
+      reply.fail(new ApiError(ApiError.Code.UNAVAILABLE, Outage.ofShards(List.copyOf(away))));
+    }
   }
 
   private Expected.Of arrivedOf(Expected.Of sought) {

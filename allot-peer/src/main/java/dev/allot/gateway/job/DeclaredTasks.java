@@ -1,12 +1,15 @@
 package dev.allot.gateway.job;
 
+import static com.google.common.collect.ImmutableSet.toImmutableSet;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Lists;
 import com.google.common.collect.MultimapBuilder;
 import com.google.common.collect.Multiset;
+import dev.allot.api.ApiError;
 import dev.allot.api.Submission;
 import dev.allot.api.TaskRequest;
 import dev.allot.lane.Lane;
@@ -31,8 +34,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Picks the tasks of a request that their jobs are to expect by name. Every call to a shard names a
- * task of each other shard, and the last of the sender's later requests. At the end, the tasks that
- * were not stored are named too. Of very many, a sample must do.
+ * task of each other shard, and the last of the sender's later requests. At the end, all the tasks
+ * that were not stored are named too.
  */
 public final class DeclaredTasks {
   private static final int SAMPLE = 64;
@@ -55,6 +58,7 @@ public final class DeclaredTasks {
     final Set<String> keys = new HashSet<>();
     final Multiset<Long> twins = HashMultiset.create();
     int size;
+    int lanes;
     final Set<String> lastKeys = new LinkedHashSet<>();
     @Nullable List<Expected> underWay;
 
@@ -79,6 +83,29 @@ public final class DeclaredTasks {
       return answer.status() == Submission.Status.CONFLICT && tasks.get(place).jobLastKey() != null
           ? new Expected(answer.key(), TaskRules.digest(tasks.get(place)), 1)
           : at(place);
+    }
+
+    /** The rest of a large gap. A client gives identical tasks new keys at each try. */
+    Expected listed(int place, Submission answer) {
+      Expected task = after(place, answer);
+      return task.twins() > 1 && answer.status() != Submission.Status.CONFLICT
+          ? new Expected(null, task.digest(), task.twins())
+          : task;
+    }
+
+    /** In pieces, of which the first is a sample that a reader can check at once. */
+    List<List<Expected>> inPieces(List<Integer> lacking, List<Submission> answers) {
+      Set<Integer> first = sample(lacking, SAMPLE).collect(toImmutableSet());
+      List<Expected> rest =
+          lacking.stream()
+              .filter(place -> !first.contains(place))
+              .map(place -> listed(place, answers.get(place)))
+              .distinct()
+              .toList();
+      List<List<Expected>> pieces = new ArrayList<>();
+      pieces.add(first.stream().map(place -> after(place, answers.get(place))).distinct().toList());
+      pieces.addAll(Lists.partition(rest, ArrivalCheck.TASKS_PER_QUESTION));
+      return pieces;
     }
 
     List<Expected> underWay(Lane lane) {
@@ -118,6 +145,7 @@ public final class DeclaredTasks {
     }
     Part part = parts.computeIfAbsent(Name.of(task), _ -> new Part());
     part.size = Math.max(part.size, requireNonNullElse(task.jobSize(), 0));
+    part.lanes = Math.max(part.lanes, requireNonNullElse(task.jobLanes(), 0));
     if (task.jobLastKey() != null) {
       part.lastKeys.add(task.jobLastKey());
     }
@@ -146,7 +174,8 @@ public final class DeclaredTasks {
 
   /**
    * The tasks that are not known to be stored, under a shard that took another of their job. A
-   * request that adds nothing to a job leaves it as it was.
+   * request that adds nothing to a job leaves it as it was, unless it has only some of the job's
+   * lanes, whose others may have taken their shares.
    */
   ListMultimap<Integer, Expected.Of> unstored(List<Submission> answers, LaneTree lanes) {
     Set<String> grown =
@@ -157,17 +186,22 @@ public final class DeclaredTasks {
             .collect(Collectors.toSet());
     ListMultimap<Integer, Expected.Of> byShard =
         MultimapBuilder.treeKeys().arrayListValues().build();
+    Multiset<String> lanesByJob = HashMultiset.create();
+    parts.keySet().forEach(name -> lanesByJob.add(requireNonNull(name.job())));
     parts.forEach(
         (name, part) -> {
+          boolean grew = grown.contains(name.job());
           List<Integer> lacking =
-              part.places.stream().filter(place -> answers.get(place).error() != null).toList();
-          if (grown.contains(name.job()) && !part.mayDrop() && !lacking.isEmpty()) {
-            List<Expected> sample =
-                sample(lacking, SAMPLE)
-                    .map(place -> part.after(place, answers.get(place)))
-                    .distinct()
+              part.places.stream()
+                  .filter(place -> isLacking(answers.get(place).error(), grew))
+                  .toList();
+          boolean oneOfSeveral = part.lanes > lanesByJob.count(name.job());
+          if ((grew || oneOfSeveral) && !part.mayDrop() && !lacking.isEmpty()) {
+            JobRef job = jobOf(name, lanes);
+            List<Expected.Of> expected =
+                part.inPieces(lacking, answers).stream()
+                    .map(piece -> new Expected.Of(job, List.copyOf(piece)))
                     .toList();
-            var expected = new Expected.Of(jobOf(name, lanes), sample);
             // If only its other lanes took a task, any shard here may be the one with its counts.
             part.places.stream()
                 .map(answers::get)
@@ -176,11 +210,18 @@ public final class DeclaredTasks {
                     answer ->
                         List.of(requireNonNull(TaskId.parse(requireNonNull(answer.id()))).shard()))
                 .findFirst()
-                .orElse(lanes.get(expected.job().lane()).shards())
-                .forEach(shard -> byShard.put(shard, expected));
+                .orElse(lanes.get(job.lane()).shards())
+                .forEach(shard -> byShard.putAll(shard, expected));
           }
         });
     return byShard;
+  }
+
+  /** A mistake that has changed nothing must not spoil a job. */
+  private static boolean isLacking(@Nullable ApiError error, boolean grew) {
+    return error != null
+        && (grew
+            || (error.code() != ApiError.Code.CONFLICT && error.code() != ApiError.Code.INVALID));
   }
 
   /** Those of which shards may have noted tasks. */

@@ -117,7 +117,8 @@ public final class ProgressReader {
   void tidy(LaneTree lanes, Collection<JobRef> jobs, Runnable then) {
     ArrivalCheck arrivals = new ArrivalCheck(rpc, lanesOf(jobs, lanes), UNHURRIED_MS);
     Reply<Boolean> end = Reply.of(_ -> then.run(), _ -> then.run());
-    new Reading(UNHURRIED_MS, false, pass -> arrivals.check(pass.expected(), end)).ask(lanes, jobs);
+    new Reading(UNHURRIED_MS, false, pass -> arrivals.checkAll(pass.expected(), end))
+        .ask(lanes, jobs);
   }
 
   private static List<Lane> lanesOf(Collection<JobRef> jobs, LaneTree lanes) {

@@ -110,15 +110,23 @@ public final class JobRows {
     }
   }
 
-  /** Notes as many of these tasks as keep the job within {@code most}, if it has counts here. */
-  void expect(int lane, String job, List<Expected> tasks, int most) {
+  /** The counts that this shard has of a job. */
+  List<QueueRow> countsOf(int lane, String job) {
+    return Stream.concat(
+            openQueuesOf(lane, job).stream().map(TaskQueue::row),
+            Stream.ofNullable(batch.get(shelfOf(lane, job), QueueRow.class)))
+        .toList();
+  }
+
+  ExpectedLists newLists() {
+    return new ExpectedLists(batch, flush);
+  }
+
+  /** Notes these tasks, if the job has counts here. */
+  void expect(int lane, String job, List<Expected> tasks) {
     Collection<TaskQueue> open = openQueuesOf(lane, job);
     QueueRow shelved = batch.get(shelfOf(lane, job), QueueRow.class);
-    Set<Expected> had = new HashSet<>(shelved == null ? List.of() : shelved.notes().expected());
-    open.forEach(queue -> had.addAll(queue.notes.expected()));
-    int room = Math.max(0, most - had.size());
-    JobNotes more =
-        JobNotes.expecting(tasks.stream().filter(task -> !had.contains(task)).limit(room).toList());
+    JobNotes more = JobNotes.expecting(tasks);
     if (!open.isEmpty()) {
       TaskQueue queue = open.iterator().next();
       queue.notes = queue.notes.merge(more);
@@ -207,9 +215,7 @@ public final class JobRows {
     if (state.firstBlock == 1) {
       return 0;
     }
-    return Stream.concat(
-            openQueuesOf(lane, job).stream().map(TaskQueue::row),
-            Stream.ofNullable(batch.get(shelfOf(lane, job), QueueRow.class)))
+    return countsOf(lane, job).stream()
         .mapToLong(
             row ->
                 (requireNonNullElse(row.firstBlock(), FeedPart.OLDEST) < state.firstBlock
@@ -278,11 +284,7 @@ public final class JobRows {
   /** That of the queues that count, in one page of the lanes from this one on. */
   public Span spanFrom(
       long firstLane, String subtree, @Nullable String job, Predicate<QueueRow> counts) {
-    List<Integer> lanes =
-        state.lanes.leavesWithin(subtree).stream()
-            .filter(lane -> lane.id() >= firstLane && lane.shards().contains(state.shard))
-            .map(Lane::id)
-            .toList();
+    List<Integer> lanes = lanesWithin(subtree).stream().filter(lane -> lane >= firstLane).toList();
     long fromBlock = Long.MAX_VALUE;
     long toBlock = 0;
     Set<Integer> withResults = new HashSet<>();
@@ -296,6 +298,14 @@ public final class JobRows {
     }
     return new Span(
         fromBlock, toBlock, withResults, queues.done() ? null : lanes.get(queues.laneIndex));
+  }
+
+  /** Those that have a part on this shard. */
+  List<Integer> lanesWithin(String subtree) {
+    return state.lanes.leavesWithin(subtree).stream()
+        .filter(lane -> lane.shards().contains(state.shard))
+        .map(Lane::id)
+        .toList();
   }
 
   private static byte[] shelfOf(int lane, String job) {

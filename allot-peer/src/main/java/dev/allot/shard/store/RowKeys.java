@@ -22,6 +22,7 @@ public final class RowKeys {
   private static final byte RESULTS = 'R';
   private static final byte TASK = 'T';
   private static final byte USAGE = 'U';
+  private static final byte EXPECTED = 'X';
 
   /** No UTF-8 text has this byte, so it sorts after every name. */
   private static final byte AFTER_TEXT = (byte) 0xff;
@@ -115,6 +116,14 @@ public final class RowKeys {
 
   public static byte[] queue(int lane, String job, int queue) {
     return named(QUEUE, lane, job, 1 + Integer.BYTES).put((byte) 0).putInt(queue).array();
+  }
+
+  public static byte[] expected(long list, long place) {
+    return paired(EXPECTED, list, place);
+  }
+
+  public static long listOfExpected(byte[] key) {
+    return ByteBuffer.wrap(key).getLong(1);
   }
 
   public static byte[] afterQueuesOf(int lane) {

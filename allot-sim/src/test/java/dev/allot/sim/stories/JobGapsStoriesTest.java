@@ -123,6 +123,25 @@ class JobGapsStoriesTest {
   }
 
   @Test
+  void soDoesOneThatIsExtendedByARequestForEachLane() {
+    stage.forceLanes(Map.of("a", lane(1), "full", new Lanes.Node(1, null, null, 1, null, 1L)));
+    stage.submit(List.of(partOfTwo("a"), partOfTwo("full")));
+    stage.world.runForMs(1_000);
+    stage.submit(1, inJob("full", "filler").toBuilder().needs(List.of("nothing")).build());
+
+    stage.submit(1, partOfTwo("a").toBuilder().sleepMs(1L).build());
+    List<TaskRequest> more = List.of(partOfTwo("full").toBuilder().sleepMs(1L).build());
+    stage.<List<Submission>>call((api, reply) -> api.submit(more, reply));
+    stage.world.runForMs(1_000);
+    assertThat(stage.jobs("nightly")).map(Job::missing).containsExactly(0L, 1L);
+
+    stage.<List<Job>>call((api, reply) -> api.cancelJob("full", "filler", reply));
+    stage.submit(more);
+    stage.world.runForMs(1_000);
+    assertThat(stage.jobs("nightly")).map(Job::state).containsOnly(Job.State.SUCCEEDED);
+  }
+
+  @Test
   void theAdminsRerunOfTwoTeamsTasksIsOneJob() {
     for (String team : List.of("eng", "ops")) {
       stage.addToken(new Token(team, team, null));

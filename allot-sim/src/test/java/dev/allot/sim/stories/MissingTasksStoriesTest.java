@@ -99,7 +99,6 @@ class MissingTasksStoriesTest {
   }
 
   @Test
-  @ExpectedToFail("recheck-gaps-3: of over 64 tasks that were not stored, only a sample is noted")
   void anotherTaskDoesNotMakeUpForOneOfVeryManyThatIsNotResent() {
     List<TaskRequest> refused = new ArrayList<>(sendToAFullLane(frames(1, 400)));
     IntStream.range(0, 3).forEach(_ -> refused.remove(1));
@@ -108,6 +107,68 @@ class MissingTasksStoriesTest {
     stage.world.runForMs(30_000);
 
     assertThat(stage.jobs("frames")).map(Job::state).containsExactly(Job.State.INCOMPLETE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"same keys", "new keys", "last key", "identical"})
+  void aLargeGapIsFilledByAllItsTasksAndNoFewer(String kind) {
+    List<TaskRequest> tasks =
+        IntStream.range(0, 3_000)
+            .mapToObj(
+                i ->
+                    OTHER.toBuilder()
+                        .key("f" + i)
+                        .sleepMs(2L)
+                        .stdin(kind.equals("identical") ? null : "frame " + i)
+                        .jobLastKey(kind.equals("last key") ? "f2999" : null)
+                        .build())
+            .toList();
+    List<TaskRequest> refused =
+        new ArrayList<>(
+            sendToAFullLane(tasks).stream()
+                .map(task -> kind.equals("new keys") ? task.withKey("new-" + task.key()) : task)
+                .toList());
+    TaskRequest forgotten = refused.remove(1);
+    stage.replicas(0).getFirst().machine().crash();
+    stage.world.runForMs(45_000);
+    stage.submit(refused);
+    stage.submit(3, OTHER);
+    String follower = follow();
+    stage.world.runForMs(30_000);
+
+    assertLacks(1, follower);
+    stage.submit(List.of(forgotten));
+    assertSucceeds(follower);
+  }
+
+  @Test
+  void aLargeGapThatIsFilledUnreadAndInPartsOutlastsItsKeys() {
+    List<TaskRequest> refused = new ArrayList<>(sendToAFullLane(frames(1, 200)));
+    stage.submit(1, OTHER.toBuilder().sleepMs(300_000L).build());
+    stage.world.runForMs(45_000);
+    Lanes brief = new Lanes(Map.of("a", lane(1), "b", lane(1)), "10s", null);
+    stage.<Lanes>call((api, reply) -> api.setLanes(brief, true, reply));
+    TaskRequest last = refused.removeLast();
+    refused.forEach(task -> stage.submit(List.of(task)));
+    stage.world.runForMs(60_000);
+    stage.submit(List.of(last));
+    stage.world.runForMs(60_000);
+
+    assertThat(stage.jobs("frames")).map(Job::missing).containsExactly(0L);
+  }
+
+  @Test
+  void theGapOfAnExpiredJobStaysOutOfTheNextUseOfItsName() {
+    sendToAFullLane(frames(1, 400));
+    Lanes brief = new Lanes(Map.of("a", lane(1), "b", lane(1)), "10s", null);
+    stage.<Lanes>call((api, reply) -> api.setLanes(brief, true, reply));
+    stage.world.runForMs(60_000);
+    stage.<Lanes>call(
+        (api, reply) -> api.setLanes(new Lanes(brief.lanes(), "1d", null), true, reply));
+
+    stage.submit(sendToAFullLane(frames(401, 600)));
+    stage.world.runForMs(10_000);
+    assertSucceeds(follow());
   }
 
   @Test
@@ -157,6 +218,20 @@ class MissingTasksStoriesTest {
     assertLacks(1, follower);
     stage.submit(frames(6, 12));
     assertSucceeds(follower);
+  }
+
+  @Test
+  @ExpectedToFail("users-3: of the tasks that never reached the pool, only some are named")
+  void anotherTaskDoesNotMakeUpForOneThatWasNeverSentThoughTheLastWas() {
+    stage.submit(
+        frames(1, 5).stream()
+            .map(task -> task.toBuilder().jobSize(9).jobLastKey("f9").build())
+            .toList());
+    stage.submit(frames(9, 9));
+    stage.submit(3, OTHER);
+    stage.world.runForMs(5_000);
+
+    assertThat(stage.jobs("frames")).map(Job::state).containsExactly(Job.State.INCOMPLETE);
   }
 
   @Test
@@ -220,7 +295,6 @@ class MissingTasksStoriesTest {
   }
 
   @Test
-  @ExpectedToFail("recheck-names-6: nobody looks for what a shelved queue expects")
   void andOneWhoseMissingTasksWereResentMuchLater() {
     List<TaskRequest> refused = sendToAFullLane(frames(1, 20));
     stage.world.runForMs(45_000);
