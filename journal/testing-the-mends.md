@@ -92,7 +92,7 @@ A fourth model, which wrote none of them, judged the changes after `9df5e42f`. I
 
 | Test | Verdict | What was done |
 | --- | --- | --- |
-| The swarm's machines keep their host names when they move | Weaker, and still so. It is a real fault, but a milder one, and seeds 4910 and 14626 pass only with both it and the mend. The name also hides the rule for new disks, so two planted bugs must now undo both. | [The loss that remains](bugs/new-disk-stood-for-one-that-had-moved.md) is an expected failure, and a known issue. The swarm is left as it is, or it would find that loss at random. |
+| The swarm's machines keep their host names when they move | Weaker, and since undone. It is a real fault, but a milder one, and seeds 4910 and 14626 passed only with both it and the mend. The name also hides the rule for new disks, so two planted bugs must now undo both. | [The loss that remained](bugs/new-disk-stood-for-one-that-had-moved.md) was mended, and the swarm names hosts after their addresses again. |
 | `AddressStoriesTest` | Weaker, in the same way. | Its three older stories name hosts after their addresses again, and pass. |
 | The swarm's retention of 90 minutes | As strict. Seed 19920's results had rightly expired, no check allows an expiry, and the long outage grew with it. The short retention only adds checks. | |
 | `MissedSharesTest` | Weaker. The mended seeds 218 and 327 came after failing ones, so they never ran. | They have a test of their own, which passes. |

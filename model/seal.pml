@@ -8,8 +8,8 @@
  * running. Any peer may restart at any time, and up to LOSSES of them come back with an old or an empty disk.
  *
  * With ADDRESSES, a restarted peer may also be anywhere. Any other peer may then answer at its old
- * address, and so may a new disk. One on a host of the same name counts as one of the LOSSES until
- * the old one joins again. One on another host is no loss at all.
+ * address, and so may a new disk. One in the same folder of the same machine counts as one of the
+ * LOSSES until the old one joins again. One anywhere else is no loss at all, whatever its host's name.
  */
 #ifndef WIDTH
 #define WIDTH 4 /* seats in a set */

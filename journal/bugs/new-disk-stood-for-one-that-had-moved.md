@@ -8,16 +8,27 @@ In the other two, a batch was on three disks, of which one was then damaged and 
 
 **Cause.** The mend of disks-1 lets a new disk stand for the lost one at its address. It did so even if the view had since listed that disk elsewhere, and even if the new disk was in another machine.
 
-**Fix.** A seat follows its disk to each address and host name under which it is a member, and forgets any replacement as it does. A new disk stands for it only at that address and under that host name. Cordons already knew a machine that was set up anew in this way.
+**Fix.** A seat follows its disk to each address, host name and location under which it is a member, and forgets any replacement as it does. A new disk stands for it only if all three match.
+
+The location is a keyed hash of `/etc/machine-id`, the firmware's UUID and the folder's real path (`FolderLocation`). An id that is missing or unreadable counts as empty. So it only adds a condition, and no host is less safe for it. The UUID tells apart the clones of an image that has a machine id baked in, if the peer runs as root. The path tells apart the peers of one host.
+
+The first mend went by the host name alone. That was wrong where hosts are named after their addresses, as in clouds, and where peers of one host swap ports.
 
 | Other option | Why not |
 | --- | --- |
 | No disk ever stands for another | Every emptied disk in a power cut would need an operator. |
+| A replacement counts only if the rest is safe even though the disk still exists | It is the same as the first. A batch may be on the unheard disk and on two that were rolled back, and a heard disk cannot show that it was not. So no set would ever be sealed by a replacement. |
 | Wait a while for the moved disk | A promise would rest on a clock. |
 | Let another host count if three disks of four are intact | It is safe with one old disk but not with two, and needs a second kind of replacement. |
+| The firmware's UUID alone, which outlasts a new installation | Containers share it, and some boards all have the same. |
+| A host with no id replaces nothing | Containers with fixed names are safe, and would need an operator. |
 
-**Cost.** If a machine is lost while its shards' other replicas restart, and its successor has another host name, those shards wait for `allot recover --all-shards`. Their status gives the name. Containers that get a random host name at each start are such a case.
+**Cost.** If a machine is lost or installed anew while its shards' other replicas restart, those shards wait for `allot recover --all-shards`. So they do if the new folder has another path, and in containers that get a new host name or machine id at each start. A member and a seat each store 8 bytes more.
 
-**Limit.** An empty folder at the same address, on a host of the same name, is taken as the operator's word that the disk is lost. If the folder has only moved and has not joined yet, it counts as one of the three disks whose loss can lose a task. That can happen by accident where hosts are named after their addresses, or where peers of one host swap ports. A seat that 0.5.0 stored has no name until its disk has joined once, and goes by its address.
+**Limits.**
 
-**Tests.** `ReplicaSetTest`, `AddressStoriesTest.norDoNewMachinesThatAreHandedTheAddresses`, and the seeds in `SwarmTest`. The first two were seen to fail with the mends undone. The swarm's machines now keep their names when they move, so it no longer meets the limit above, and its seeds pass partly for that reason. `AddressStoriesTest.evenIfHostsAreNamedAfterTheirAddresses` is the limit's expected failure: with two moved disks and one that was rolled back, accepted tasks are lost. The SPIN model has both rules: it holds with them, and with either left out (`KEEP_REPLACEMENT`, `ANY_HOST`) one lost disk is enough to lose a batch.
+- An empty folder in a disk's very place is taken as the operator's word that the disk is lost. A volume that was taken away or failed to mount then counts as one of the three disks whose loss can lose a task.
+- Machines that share their ids or have none, use one path, and are named after their addresses still look alike. `AddressStoriesTest.orHaveNeitherIdsNorNamesOfTheirOwn` is the expected failure.
+- A seat that 0.5.0 stored has no name or location until its disk has joined once, and goes by its address.
+
+**Tests.** `ReplicaSetTest`, `FolderLocationTest`, `AddressStoriesTest`, and the seeds in `SwarmTest`. `evenIfHostsAreNamedAfterTheirAddresses` was an expected failure until the location was added. The swarm names hosts after their addresses again. Seed 4910 then fails without the location. Seed 14626 passes either way, as other mends have changed its course. The SPIN model needed no new rule, as it knows only a new disk in the same place and one elsewhere. It holds with both rules, and with either left out (`KEEP_REPLACEMENT`, `ANY_HOST`) one lost disk is enough to lose a batch.

@@ -85,7 +85,8 @@ public final class Self {
         config.deviceCounts(),
         List.of(),
         false,
-        disk.pool() == 0);
+        disk.pool() == 0,
+        config.location());
   }
 
   public void hold(AgreedView next) {

@@ -9,6 +9,8 @@ import java.util.TreeMap;
  * What an operator says about a peer. {@code join} may include {@code listen}.
  *
  * @param devices the names of its devices, by kind
+ * @param location a hash of what its machine is known by and of its data folder's path, or 0 if
+ *     that is not known. Unlike an address or a host name, it is not handed on to another peer.
  */
 public record PeerConfig(
     Address listen,
@@ -18,11 +20,12 @@ public record PeerConfig(
     String zone,
     String host,
     String url,
-    Map<String, List<String>> devices) {
+    Map<String, List<String>> devices,
+    long location) {
   /** A peer whose machine goes by the name in its address. */
   public PeerConfig(
       Address listen, List<Address> join, int slots, List<String> labels, String zone) {
-    this(listen, join, slots, labels, zone, listen.host(), "", Map.of());
+    this(listen, join, slots, labels, zone, listen.host(), "", Map.of(), 0);
   }
 
   /** How many devices it has of each kind. */

@@ -21,6 +21,7 @@ import java.util.Map;
  * @param refusedAccounts those of the pool's Unix accounts that it cannot run tasks as, in order
  * @param stopping whether it drains only to stop, and is expected back with its data folder
  * @param newDisk whether its data folder had never been in the pool before this incarnation
+ * @param location see {@link dev.allot.env.PeerConfig#location}
  */
 public record Member(
     PeerId id,
@@ -38,7 +39,8 @@ public record Member(
     Map<String, Integer> devices,
     List<String> refusedAccounts,
     boolean stopping,
-    boolean newDisk) {
+    boolean newDisk,
+    long location) {
 
   /** A member that was stored without a host name goes by its address. */
   public Member {
@@ -72,7 +74,8 @@ public record Member(
         Map.of(),
         List.of(),
         false,
-        false);
+        false,
+        0);
   }
 
   /** For people: its host, and its address too, as a host may run several peers. */
@@ -114,7 +117,7 @@ public record Member(
       State newState, boolean cordon, long atMs, List<String> refused, boolean stops) {
     return new Member(
         id, address, disk, slots, labels, zone, newState, memoryMb, host, url, cordon, atMs,
-        devices, refused, stops, newDisk);
+        devices, refused, stops, newDisk, location);
   }
 
   /** A suspect and a draining peer get no new tasks and give up their shard duties. */

@@ -43,8 +43,17 @@ class ReplicaSetTest {
   }
 
   @Test
+  void aNewDiskStandsOnlyForOneThatWasLastSeenInItsLocation() {
+    ReplicaSet carried = joined(set, member(DISK, FIRST, "a", 2));
+
+    assertThat(replacement(joined(set, member(NEW_DISK, FIRST, "a", 2)))).isZero();
+    assertThat(replacement(joined(carried, member(NEW_DISK, FIRST, "a", 1)))).isZero();
+    assertThat(replacement(joined(carried, member(NEW_DISK, FIRST, "a", 2)))).isEqualTo(NEW_DISK);
+  }
+
+  @Test
   void aSeatOfAnEarlierReleaseGoesByItsAddressAlone() {
-    Seat seat = new Seat(new PeerId(DISK), DISK, FIRST, true, 0, null);
+    Seat seat = new Seat(new PeerId(DISK), DISK, FIRST, true, 0, null, 0);
     ReplicaSet stored = ReplicaSet.founding(1, List.of(seat));
 
     assertThat(replacement(joined(stored, member(NEW_DISK, FIRST, "b")))).isEqualTo(NEW_DISK);
@@ -57,6 +66,10 @@ class ReplicaSetTest {
   }
 
   private static Member member(long disk, Address address, String host) {
+    return member(disk, address, host, 1);
+  }
+
+  private static Member member(long disk, Address address, String host, long location) {
     return new Member(
         new PeerId(disk),
         address,
@@ -73,7 +86,8 @@ class ReplicaSetTest {
         Map.of(),
         List.of(),
         false,
-        disk == NEW_DISK);
+        disk == NEW_DISK,
+        location);
   }
 
   private static long replacement(ReplicaSet set) {

@@ -7,6 +7,7 @@ import dev.allot.log.Log;
 import dev.allot.node.api.Metrics;
 import dev.allot.node.api.Routes;
 import dev.allot.node.disk.DataFolder;
+import dev.allot.node.disk.FolderLocation;
 import dev.allot.node.disk.RocksStore;
 import dev.allot.node.disk.StateFiles;
 import dev.allot.node.http.HttpServer;
@@ -93,8 +94,9 @@ public final class Node implements AutoCloseable {
     KeyFile keys = own(new KeyFile(config.key(), log));
     String machine = machineName();
     var endpoint = HttpEndpoint.of(config, machine);
-    PeerConfig peerConfig = config.peerConfig(machine, endpoint.url());
     DataFolder data = own(DataFolder.open(config.data(), log));
+    PeerConfig peerConfig =
+        config.peerConfig(machine, endpoint.url(), FolderLocation.of(config.data()));
     NettyLoop loop = own(new NettyLoop(crash));
     var network =
         own(

@@ -76,7 +76,7 @@ public record NodeConfig(
     return requireNonNullElse(advertise, listen);
   }
 
-  PeerConfig peerConfig(String host, String url) {
-    return new PeerConfig(advertised(), join, slots, labels, zone, host, url, devices);
+  PeerConfig peerConfig(String host, String url, long location) {
+    return new PeerConfig(advertised(), join, slots, labels, zone, host, url, devices, location);
   }
 }

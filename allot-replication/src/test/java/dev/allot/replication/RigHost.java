@@ -54,7 +54,8 @@ final class RigHost implements Network.Listener, ShardLog.Listener, Membership {
             Map.of(),
             List.of(),
             false,
-            newDisk);
+            newDisk,
+            0);
     Context context =
         new Context(
             id,

@@ -52,6 +52,7 @@ class ViewDraftTest {
         Map.of(),
         List.of(),
         false,
-        true);
+        true,
+        0);
   }
 }

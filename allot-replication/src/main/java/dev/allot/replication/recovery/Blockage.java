@@ -18,7 +18,7 @@ final class Blockage {
             ? "finds all its disks empty, damaged or old, and waits for a good one"
             : "waits for the disks at "
                 + unheard
-                + ", as those it has heard may be old. If one is lost, start a peer on an empty folder at its address, under its host name";
+                + ", as those it has heard may be old. If one is lost, start its peer on an empty folder, with the same machine, path, address and host name. If the machine is gone for good too, the shard must be forced";
     return cause + ". " + lossByForce(survey);
   }
 

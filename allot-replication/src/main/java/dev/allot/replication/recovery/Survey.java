@@ -27,9 +27,9 @@ import java.util.stream.Stream;
  * of a set of four. That many witnesses therefore end their term, and hold every committed batch. A
  * witness still has all that it synced, which is certain only of the very incarnation that was
  * seated. The term's owner is enough by itself, as no batch exists that it did not write. After
- * restarts any two disks may be old ones, so all must be heard. A new disk at a seat's address, on
- * a host of the same name, stands for a lost one. A disk that has only moved there does not, and
- * none stands for two seats.
+ * restarts any two disks may be old ones, so all must be heard. A new disk at a seat's address, in
+ * the same folder of the same machine, stands for a lost one. A disk that has only moved there does
+ * not, and none stands for two seats.
  */
 record Survey(ReplicaSet set, List<Report> reports) {
   /** One disk's answer. */

@@ -51,7 +51,7 @@ class SurveyTest {
     List<Seat> seats = new ArrayList<>();
     List<Survey.Report> reports = new ArrayList<>();
     for (int disk = 1; disk <= answers.length(); disk++) {
-      Seat seat = new Seat(new PeerId(disk), disk, new Address("m" + disk, 1), true, 0, null);
+      Seat seat = new Seat(new PeerId(disk), disk, new Address("m" + disk, 1), true, 0, null, 0);
       seats.add(seat);
       if (answers.charAt(disk - 1) != '-') {
         reports.add(report(seat, answers.charAt(disk - 1)));
@@ -64,9 +64,9 @@ class SurveyTest {
 
   @Test
   void aDiskThatAnswersForItsOwnSeatLeavesAnotherUnheard() {
-    Seat lost = new Seat(new PeerId(1), 1, new Address("m1", 1), true, 2, null);
-    Seat own = new Seat(new PeerId(2), 2, new Address("m1", 1), true, 0, null);
-    Seat third = new Seat(new PeerId(3), 3, new Address("m3", 1), true, 0, null);
+    Seat lost = new Seat(new PeerId(1), 1, new Address("m1", 1), true, 2, null, 0);
+    Seat own = new Seat(new PeerId(2), 2, new Address("m1", 1), true, 0, null, 0);
+    Seat third = new Seat(new PeerId(3), 3, new Address("m3", 1), true, 0, null, 0);
     List<Seat> seats = List.of(lost, own, third);
     ReplicaSet set = ReplicaSet.founding(TERM, seats).succeededBy(TERM + 1, seats, false);
 

@@ -30,12 +30,14 @@ public final class SimulatedHost {
   private Map<String, List<String>> devices = Map.of();
   private @Nullable Peer peer;
   private @Nullable String ownName;
+  private long location;
   private boolean hibernating;
 
   SimulatedHost(World world, Machine machine, Workload.Group group) {
     this.world = world;
     this.machine = machine;
     this.group = group;
+    location = machine.index() + 1L;
     machine.commands().setMemoryMb(group.memoryMbOrDefault());
   }
 
@@ -62,6 +64,11 @@ public final class SimulatedHost {
     ownName = "host" + machine.index();
   }
 
+  /** From its next start it is like every other such host: it has no id, and the usual folder. */
+  public void loseMachineId() {
+    location = -1;
+  }
+
   public String name() {
     return ownName != null ? ownName : machine.address().host();
   }
@@ -80,7 +87,8 @@ public final class SimulatedHost {
             group.zone(),
             name(),
             "",
-            devices);
+            devices,
+            location);
     Peer started = machine.start(environment -> new Peer(config, environment));
     peer = started;
     machine.run(started::start);

@@ -64,7 +64,7 @@ public final class SimulatedPool {
   }
 
   /** Sets up the hosts that there are, and those yet to be added. */
-  public void forEveryHost(Consumer<SimulatedHost> setUp) {
+  void forEveryHost(Consumer<SimulatedHost> setUp) {
     hosts.forEach(setUp);
     setUps.add(setUp);
   }

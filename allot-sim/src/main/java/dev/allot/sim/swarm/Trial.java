@@ -17,7 +17,6 @@ import dev.allot.sim.check.RunCheck;
 import dev.allot.sim.check.TaskCheck;
 import dev.allot.sim.check.UndoCheck;
 import dev.allot.sim.check.ViewCheck;
-import dev.allot.sim.pool.SimulatedHost;
 import dev.allot.sim.pool.SimulatedPool;
 import dev.allot.testkit.World;
 import dev.allot.view.View;
@@ -95,7 +94,6 @@ public final class Trial {
     dice = new Dice(world.forkRandom());
     scenario = Scenario.draw(dice);
     pool = new SimulatedPool(world);
-    pool.forEveryHost(SimulatedHost::takeOwnName);
     Narrator narrator = new Narrator(world, out, detail == Detail.MESSAGES);
     boolean silent = detail == Detail.NOTHING;
     log = silent ? _ -> {} : narrator::say;

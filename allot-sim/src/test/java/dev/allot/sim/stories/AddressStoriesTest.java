@@ -61,10 +61,27 @@ class AddressStoriesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      "swarm-4910: a new disk at a moved one's address and host name counts as its loss")
   void evenIfHostsAreNamedAfterTheirAddresses() {
     formNamedByAddress();
+
+    assertNewMachinesAtTheAddressesLoseNothing();
+  }
+
+  @Test
+  void orHaveNoIdsButKeepTheirNames() {
+    form(
+        host -> {
+          host.loseMachineId();
+          host.takeOwnName();
+        });
+
+    assertNewMachinesAtTheAddressesLoseNothing();
+  }
+
+  @Test
+  @ExpectedToFail("swarm-4910: nothing tells such a machine from one whose disk was emptied")
+  void orHaveNeitherIdsNorNamesOfTheirOwn() {
+    form(SimulatedHost::loseMachineId);
 
     assertNewMachinesAtTheAddressesLoseNothing();
   }
@@ -94,7 +111,10 @@ class AddressStoriesTest {
     stage.world.runForMs(40_000);
 
     assertThat(stage.waitingFor(set.get(1)))
-        .contains("waits for the disks at " + place, "under its host name", "allot recover");
+        .contains(
+            "waits for the disks at " + place,
+            "same machine, path, address and host name",
+            "allot recover");
   }
 
   @Test

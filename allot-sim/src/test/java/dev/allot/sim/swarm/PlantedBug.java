@@ -116,11 +116,11 @@ enum PlantedBug {
   LET_AN_ADDRESS_STAND_FOR_A_DISK(
       Promise.DURABILITY,
       new Patch("view/plan/ShardPlanner", ".filter(Member::newDisk)", ""),
-      new Patch("view/Seat", "host.equals(newcomer.host())", "true")),
+      new Patch("view/Seat", "sameHost && sameLocation", "true")),
   COUNT_A_MOVED_DISK_TWICE(
       Promise.DURABILITY,
       new Patch("view/plan/ShardPlanner", ".filter(Member::newDisk)", ""),
-      new Patch("view/Seat", "host.equals(newcomer.host())", "true"),
+      new Patch("view/Seat", "sameHost && sameLocation", "true"),
       new Patch("replication/recovery/Survey", "free.remove(at)", "free.get(at)")),
   WRITE_A_BATCH_THAT_CANNOT_BE_SENT(
       "shard/store/ShardBatch",
