@@ -65,6 +65,16 @@ paths:
                   type: array
                   maxItems: 10000
                   items: {$ref: "#/components/schemas/TaskRequest"}
+                later:
+                  type: array
+                  maxItems: 10000
+                  description: "For each lane and job of this request, a task that a later request will bring. It is not stored, and the job lacks it until it has come `count` times, under any keys."
+                  items:
+                    type: object
+                    required: [task, count]
+                    properties:
+                      task: {$ref: "#/components/schemas/TaskRequest"}
+                      count: {type: integer, description: "Over 100,000 counts as that many."}
       responses:
         "200":
           description: Every task is accepted or a duplicate.
@@ -708,6 +718,7 @@ components:
         max_running: {type: integer, description: The most tasks of its job that run at once.}
         job_size: {type: integer, description: "How many tasks its job has in this lane. No task starts after a job that has fewer. By default, those in this request."}
         job_last_key: {type: string, description: "The key of the task that its sender will send last for its job in this lane. The job lacks that task until it comes, whatever others join it. A task that gives this needs a key, and must keep it when it is sent again."}
+        job_later: {type: object, readOnly: true, description: "The pool sets it from `later`, refuses it from a client, and never shows it."}
         job_lanes: {type: integer, default: 1, description: How many lanes have a part of its job.}
         sender: {readOnly: true, description: "The pool's own note of the token. It is never shown, and is refused in a request."}
         first_sender: {$ref: "#/components/schemas/FirstSender"}

@@ -18,7 +18,7 @@
 
 - Each call to a shard names one task of every other shard. That is stored with the call's own tasks, so it holds if the peer dies in the middle.
 - Before the sender hears of refusals, the job notes the tasks that were not stored. A sample of 64 goes in its counts, and the rest in rows of their own (`ExpectedLists`). Readers turn to those rows once the sample has arrived.
-- `job_last_key` names the end of a submission of several requests.
+- `job_last_key` names the end of a submission of several requests. A last task that has no key is shown whole, in `later`, and the pool notes its digest. A key that the client made up would not do, as a program that runs again makes up others.
 - A task has arrived once its lane has its key, or as many tasks with its digest as its request had. Tasks that give `job_last_key` go by key alone.
 
 **Cost.** Each task of a job has one more row, by which its digest is found. Under the simulator's costs in `OverloadStoriesTest` that took a saturated shard from 9,000 or more tasks a second to 8,240. Identical tasks of one call now share their row, so only tasks that differ pay it. A request with several tasks of a job is followed by up to three calls to each of the lane's shards, which its sender does not wait for, and which concurrent requests share. A partly refused request takes one more commit. Reading a job that lacks tasks takes one more round. None of this was timed on real peers.
@@ -28,6 +28,6 @@ The calls that strike tasks off first ran back to back. The story of slow syncs 
 **What is left.**
 
 - A task with no key, or with one that may be replaced, is known only by what it is. An identical task can take its place. If that comes later, it is the same request as a resend. An earlier one could be told apart by its date, which would let a wrong clock keep a job from ever ending.
-- A client's call of several requests names no last task if its tasks have no keys. If it stops between two requests, only the size guards the rest.
+- A request shows at most 8 MiB of later tasks, counts at most 100,000 identical ones, and shows none that is invalid. A keyless task that gives `job_size` is not shown, as its sender may drop it.
 - Tasks that never reached the pool, or whose peer died with their request, are named only in part. Someone who sends the named ones, and not the others, is held back by the size alone. So is someone whose refusal could not be noted, because the noting shard was away or its disk was nearly full.
 - A task must be seen before it expires, for which shards [look by themselves](bugs/resent-task-missing-again.md). Identical tasks that come under new keys, or in a gap of over 64, are counted, so all of them must be there at one time.

@@ -18,4 +18,6 @@ A model tester of that fix found two gaps (recheck-gaps-3). A key that another j
 
 Another found two more. I had let any array through that repeated one task, and between requests the pool knew only the last key, so `0-60:2` filled `0-20` (recheck-names-1). The refusal is back, and the first request names a sample of the later keys. And a lane that refused all of its part of an extension noted nothing, though another lane had taken its own (recheck-names-4, `JobGapsStoriesTest.aJobThatIsExtendedInTwoLanesLacksWhatOneOfThemRefused`). If the lanes' tasks come in different requests, one that has fewer lanes than its `job_lanes` now notes its refused tasks though it stored nothing (`soDoesOneThatIsExtendedByARequestForEachLane`). So such a refusal leaves a finished job `incomplete` until the tasks are resent.
 
+A client's call without keys named no last task, so any task filled its job if it stopped between two requests. The clients now show that task to the pool (`JobEndingsTest.noOtherTaskMakesUpForWhatAKeylessCallLeftUnsent`, `test_no_other_task_makes_up_for_what_a_keyless_call_left_unsent`). It costs the clients a hash of each keyless task of a job.
+
 **Test.** `MissingTasksStoriesTest`, and `JobEndingsTest.noOtherTaskTakesThePlaceOfOneThatAnInterruptedSubmissionLeft`. The former expected failure filled its gap with identical tasks under new keys, which the manual allows as a resend. Its successor, `anotherRequestsTasksDoNotMakeUpForMissingOnes`, uses different tasks, and `withALastKeyEvenAnIdenticalTaskTakesNoPlace` keeps the identical ones. `earlierIdenticalTasksDoNotMakeUpForMissingOnes` is expected to fail.

@@ -10,6 +10,7 @@ from typing import NamedTuple
 from allot import _unsent
 from allot._earlier import EarlierTasks
 from allot._job_sizes import with_job_sizes
+from allot._last_tasks import LastTasks
 from allot._peer import Request
 from allot._shortfalls import Shortfalls
 from allot._transport import Attempts, Transport
@@ -31,13 +32,16 @@ def submit(
     parts: set[tuple[str, str | None]] = set()
     spoilt: set[str] = set()
     failed: list[tuple[TaskRequest, Submission]] = []
-    for bodies in _requests(tasks, earlier, shortfalls):
+    lasts = LastTasks()
+    for bodies in _requests(tasks, earlier, shortfalls, lasts):
         batch = _Batch(sorted(bodies, key=lambda body: body.place), earlier.outage)
+        outcomes.update(zip(batch.places, batch.outcomes, strict=True))
+        later = lasts.after((body.given for body in bodies), outcomes)
         batch.refuse_followers_of(spoilt)
         awaited = {job for body in bodies for job in body.given.after or ()}
         if earlier.outage is None and not _unsent.wait_for(awaited, transport.patience_s):
             earlier.outage = AllotError("unavailable", "not sent")
-        if earlier.outage is None and not batch.send(transport):
+        if earlier.outage is None and not batch.send(transport, later):
             earlier.outage = AllotError("unavailable", "not sent")
         outcomes.update(zip(batch.places, batch.outcomes, strict=True))
         spoilt |= batch.spoilt_jobs()
@@ -48,7 +52,7 @@ def submit(
 
 
 def _requests(
-    tasks: Iterable[TaskRequest], earlier: EarlierTasks, shortfalls: Shortfalls
+    tasks: Iterable[TaskRequest], earlier: EarlierTasks, shortfalls: Shortfalls, lasts: LastTasks
 ) -> Iterable[list["_Body"]]:
     """Only a call of several requests pays for listing its jobs' earlier tasks."""
 
@@ -63,7 +67,7 @@ def _requests(
         first = next(split(with_job_sizes(_recorded(rest, seen))), [])
         count, tasks = len(seen), chain(seen, rest)
     if len(first) < count:
-        return split(with_job_sizes(tasks, earlier.keys))
+        return split(with_job_sizes(tasks, earlier.keys, lasts))
     return [first] if first else []
 
 
@@ -151,15 +155,16 @@ class _Batch:
             seen |= jobs
             jobs = self.spoilt_jobs() - seen
 
-    def send(self, transport: Transport) -> bool:
+    def send(self, transport: Transport, later: list[str]) -> bool:
         """Returns whether every task got a final status."""
         unsettled = [i for i, outcome in enumerate(self.outcomes) if not _is_final(outcome)]
         if not unsettled:
             return True
+        shown = f',"later":[{",".join(later)}]' if later else ""
         attempts = Attempts(transport)
         for _ in attempts:
             tasks = ",".join(self._bodies[index].json for index in unsettled)
-            payload = f'{{"tasks":[{tasks}]}}'.encode()
+            payload = f'{{"tasks":[{tasks}]{shown}}}'.encode()
             request = Request("POST", "/v1/tasks", payload, harmless_if_late=True)
             if len(self._bodies) == 1:
                 reply = attempts.submit(request, self._bodies[0].given.lane, self._bodies[0].key)

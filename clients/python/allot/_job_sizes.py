@@ -5,6 +5,7 @@ from collections import Counter, defaultdict
 from collections.abc import Callable, Collection, Iterable, Iterator
 from dataclasses import replace
 
+from allot._last_tasks import LastTasks
 from allot.model import TaskRequest
 
 _Placed = tuple[int, TaskRequest]
@@ -16,16 +17,22 @@ _WINDOW = 100_000
 
 
 def with_job_sizes(
-    tasks: Iterable[TaskRequest], earlier: _Earlier = lambda _lane, _job: set()
+    tasks: Iterable[TaskRequest],
+    earlier: _Earlier = lambda _lane, _job: set(),
+    lasts: LastTasks | None = None,
 ) -> Iterator[_Placed]:
     """The tasks in the order to send them, each with its place among those given.
 
     `earlier` gives the keys that a lane's job has already.
     """
-    return _counted(tasks, earlier) if isinstance(tasks, Collection) else _streamed(tasks, earlier)
+    if isinstance(tasks, Collection):
+        return _counted(tasks, earlier, lasts)
+    return _streamed(tasks, earlier, lasts)
 
 
-def _counted(tasks: Collection[TaskRequest], earlier: _Earlier) -> Iterator[_Placed]:
+def _counted(
+    tasks: Collection[TaskRequest], earlier: _Earlier, lasts: LastTasks | None
+) -> Iterator[_Placed]:
     unsized = dict.fromkeys((t.lane, t.job) for t in tasks if t.job and t.job_size is None)
     members: set[tuple[str, str, str | int]] = {
         (lane, job, key) for lane, job in unsized for key in earlier(lane, job)
@@ -33,8 +40,11 @@ def _counted(tasks: Collection[TaskRequest], earlier: _Earlier) -> Iterator[_Pla
     last_new_keys: dict[_Part, str] = {}
     for place, task in enumerate(tasks):
         if task.job:
-            if task.key and (task.lane, task.job, task.key) not in members:
+            is_new = (task.lane, task.job, task.key or place) not in members
+            if is_new and task.key:
                 last_new_keys[task.lane, task.job] = task.key
+            if is_new and lasts and task.job_size is None:
+                lasts.add(place, task)
             members.add((task.lane, task.job, task.key or place))
     sizes = Counter((lane, job) for lane, job, _ in members)
     lanes = Counter(job for _, job in sizes)
@@ -43,8 +53,10 @@ def _counted(tasks: Collection[TaskRequest], earlier: _Earlier) -> Iterator[_Pla
         yield place, _sized(task, sizes[part], lanes[part[1]], last_new_keys.get(part))
 
 
-def _streamed(tasks: Iterable[TaskRequest], earlier: _Earlier) -> Iterator[_Placed]:
-    stream = _Stream(earlier)
+def _streamed(
+    tasks: Iterable[TaskRequest], earlier: _Earlier, lasts: LastTasks | None
+) -> Iterator[_Placed]:
+    stream = _Stream(earlier, lasts)
     for place, task in enumerate(tasks):
         yield from stream.add(place, task)
         if (place + 1) % _WINDOW == 0 and stream.held() >= _WINDOW:
@@ -55,7 +67,8 @@ def _streamed(tasks: Iterable[TaskRequest], earlier: _Earlier) -> Iterator[_Plac
 class _Stream:
     """Holds back each job's latest task, so the pool is one short of the size until the end."""
 
-    def __init__(self, earlier: _Earlier) -> None:
+    def __init__(self, earlier: _Earlier, lasts: LastTasks | None) -> None:
+        self._lasts = lasts
         self._earlier = earlier
         self._sent_whole: set[str | None] = set()
         self._members: defaultdict[_Part, set[str | int]] = defaultdict(set)
@@ -88,6 +101,8 @@ class _Stream:
             self._members[part].add(member)
             if task.key:
                 self._last_new_keys[part] = task.key
+            if self._lasts:
+                self._lasts.add(place, task)
             yield from self._sized(self._latest.pop(part, ()))
         latest = self._latest.get(part)
         if self._follows_open_job(task):

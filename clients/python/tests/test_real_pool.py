@@ -40,6 +40,26 @@ class RealPoolTest(PoolTestCase):
         assert submission.id is not None
         self.assertEqual(self.client.cancel(submission.id).state, "cancelled")
 
+    def test_no_other_task_makes_up_for_what_a_keyless_call_left_unsent(self) -> None:
+        def stopping(tasks: list[TaskRequest]) -> Iterator[TaskRequest]:
+            yield from tasks
+            raise InterruptedError
+
+        for job, texts in (("unlike", "abcdefghij"), ("alike", "a" * 10)):
+            with self.subTest(job):
+                tasks = [
+                    TaskRequest("batch", sleep_ms=1, job=job, stdin=x * 200_000) for x in texts
+                ]
+                with self.assertRaises(InterruptedError):
+                    self.client.submit(stopping(tasks))
+                self.client.submit([TaskRequest("batch", sleep_ms=2, job=job)] * 10)
+                [part] = self.client.jobs("batch", job)
+                self.assertEqual(part.missing, 1)
+
+                self.client.submit(tasks[5:])
+                [part] = self.client.jobs("batch", job)
+                self.assertEqual(part.missing, 0)
+
     def test_submits_more_than_one_request_takes(self) -> None:
         tasks = (TaskRequest("bulk", key=str(i), sleep_ms=1, needs=["none"]) for i in range(10_500))
         outcomes = self.client.submit(tasks)

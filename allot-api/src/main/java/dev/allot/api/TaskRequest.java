@@ -39,6 +39,7 @@ import org.jspecify.annotations.Nullable;
  * @param position its place in its job, for a task whose key does not give that
  * @param jobLastKey the key of the task that its sender will send last for its job in this lane.
  *     The job lacks that task until it has come, whatever others join it.
+ * @param jobLater set by the pool from a request's {@link LaterTask}s, and never stored or shown
  */
 public record TaskRequest(
     String lane,
@@ -72,7 +73,8 @@ public record TaskRequest(
     @Nullable Integer jobLanes,
     @Nullable FirstSender firstSender,
     @Nullable Long position,
-    @Nullable String jobLastKey) {
+    @Nullable String jobLastKey,
+    LaterTask.@Nullable Digest jobLater) {
 
   public static final long DEFAULT_GRACE_MS = 10_000;
 
@@ -124,6 +126,7 @@ public record TaskRequest(
         .firstSender(firstSender)
         .position(position)
         .jobLastKey(jobLastKey)
+        .jobLater(jobLater)
         .followed(followed)
         .sender(sender);
   }
@@ -213,6 +216,7 @@ public record TaskRequest(
     private @Nullable FirstSender firstSender;
     private @Nullable Long position;
     private @Nullable String jobLastKey;
+    private LaterTask.@Nullable Digest jobLater;
 
     private Builder(String lane) {
       this.lane = lane;
@@ -373,6 +377,11 @@ public record TaskRequest(
       return this;
     }
 
+    public Builder jobLater(LaterTask.@Nullable Digest jobLater) {
+      this.jobLater = jobLater;
+      return this;
+    }
+
     public Builder jobLastKey(@Nullable String jobLastKey) {
       this.jobLastKey = jobLastKey;
       return this;
@@ -411,7 +420,8 @@ public record TaskRequest(
           jobLanes,
           firstSender,
           position,
-          jobLastKey);
+          jobLastKey,
+          jobLater);
     }
   }
 }

@@ -3,6 +3,7 @@ package dev.allot.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.allot.api.ApiException;
 import dev.allot.api.Job;
 import dev.allot.api.Json;
 import dev.allot.api.TaskRequest;
@@ -16,6 +17,7 @@ import java.io.PrintWriter;
 import java.io.Writer;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.UUID;
@@ -30,6 +32,8 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** When the command line calls a job a success, against real peers. */
@@ -50,6 +54,27 @@ class JobEndingsTest {
   @AfterAll
   static void down() {
     shell.ok("down");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"abcdefghij", "aaaaaaaaaa"})
+  void noOtherTaskMakesUpForWhatAKeylessCallLeftUnsent(String texts) {
+    TaskRequest step = TaskRequest.builder("a").job(texts).sleepMs(1L).build();
+    List<TaskRequest> tasks =
+        texts
+            .chars()
+            .mapToObj(each -> step.toBuilder().stdin(Character.toString(each).repeat(200_000)))
+            .map(TaskRequest.Builder::build)
+            .toList();
+    List<TaskRequest> withABadOne = new ArrayList<>(tasks);
+    withABadOne.add(7, TaskRequest.builder("nowhere").sleepMs(1L).build());
+    AllotClient client = client();
+    assertThatThrownBy(() -> client.submit(withABadOne)).isInstanceOf(ApiException.class);
+    client.submit(Collections.nCopies(10, step));
+    assertThat(client.jobs("a", texts)).map(Job::missing).containsExactly(1L);
+
+    client.submit(tasks.subList(5, 10));
+    assertThat(client.jobs("a", texts)).map(Job::missing).containsExactly(0L);
   }
 
   @Test

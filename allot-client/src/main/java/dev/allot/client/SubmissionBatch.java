@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElseGet;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.allot.api.ApiError;
 import dev.allot.api.ApiException;
+import dev.allot.api.LaterTask;
 import dev.allot.api.Submission;
 import dev.allot.api.Task;
 import dev.allot.api.TaskRequest;
@@ -33,9 +34,11 @@ final class SubmissionBatch {
   /** Far below a peer's limit on a request, so that one batch never holds a peer up for long. */
   private static final int MAX_BYTES = 1 << 20;
 
+  private static final int MAX_LATER_BYTES = 8 << 20;
+
   private static final Pattern TASK_INDEX = Pattern.compile("^tasks\\[(\\d+)]");
 
-  private record Request(List<TaskRequest> tasks) {}
+  private record Request(List<TaskRequest> tasks, @Nullable List<LaterTask> later) {}
 
   private record Reply(List<Submission> tasks) {}
 
@@ -50,8 +53,11 @@ final class SubmissionBatch {
   private final List<TaskRequest> tasks;
 
   private final List<Submission> outcomes = new ArrayList<>();
+  private final LastTasks lasts;
 
-  private SubmissionBatch(List<TaskRequest> callersList, int firstIndex, List<TaskRequest> tasks) {
+  private SubmissionBatch(
+      List<TaskRequest> callersList, int firstIndex, List<TaskRequest> tasks, LastTasks lasts) {
+    this.lasts = lasts;
     this.firstIndex = firstIndex;
     this.given = callersList.subList(firstIndex, firstIndex + tasks.size());
     this.tasks = new ArrayList<>(tasks);
@@ -67,7 +73,8 @@ final class SubmissionBatch {
   /** {@code earlier} gives the keys that a lane's job has already. */
   static List<SubmissionBatch> split(
       List<TaskRequest> given, BiFunction<String, String, List<String>> earlier) {
-    List<TaskRequest> tasks = withJobSizes(given, earlier);
+    LastTasks lasts = new LastTasks();
+    List<TaskRequest> tasks = withJobSizes(given, earlier, lasts);
     var batches = new ArrayList<SubmissionBatch>();
     var open = new ArrayList<TaskRequest>();
     int openBytes = 0;
@@ -76,7 +83,7 @@ final class SubmissionBatch {
       TaskRequest keyed = keyed(task);
       int bytes = sizeOf(keyed);
       if (!open.isEmpty() && (open.size() == MAX_TASKS || openBytes + bytes > MAX_BYTES)) {
-        batches.add(new SubmissionBatch(tasks, firstIndex, open));
+        batches.add(new SubmissionBatch(tasks, firstIndex, open, lasts));
         firstIndex += open.size();
         open.clear();
         openBytes = 0;
@@ -85,26 +92,31 @@ final class SubmissionBatch {
       openBytes += bytes;
     }
     if (!open.isEmpty()) {
-      batches.add(new SubmissionBatch(tasks, firstIndex, open));
+      batches.add(new SubmissionBatch(tasks, firstIndex, open, lasts));
     }
     return batches;
   }
 
   /** A job may take several requests, and nothing is to start after it before the last. */
   private static List<TaskRequest> withJobSizes(
-      List<TaskRequest> tasks, BiFunction<String, String, List<String>> earlier) {
+      List<TaskRequest> tasks, BiFunction<String, String, List<String>> earlier, LastTasks lasts) {
     Set<List<String>> listed = new HashSet<>();
     Map<List<String>, Set<Object>> members = new HashMap<>();
     Map<List<String>, String> lastNewKeys = new HashMap<>();
-    for (TaskRequest task : tasks) {
+    for (int place = 0; place < tasks.size(); place++) {
+      TaskRequest task = tasks.get(place);
       if (task.job() != null) {
         List<String> part = Arrays.asList(task.lane(), task.job());
         Set<Object> keys = members.computeIfAbsent(part, _ -> new HashSet<>());
         if (task.jobSize() == null && listed.add(part)) {
           keys.addAll(earlier.apply(task.lane(), task.job()));
         }
-        if (keys.add(requireNonNullElseGet(task.key(), Object::new)) && task.key() != null) {
+        boolean isNew = keys.add(requireNonNullElseGet(task.key(), Object::new));
+        if (isNew && task.key() != null) {
           lastNewKeys.put(part, task.key());
+        }
+        if (isNew && task.jobSize() == null) {
+          lasts.add(place, task);
         }
       }
     }
@@ -180,7 +192,8 @@ final class SubmissionBatch {
   /** The places, in the caller's list, of the tasks that would conflict. */
   Stream<Integer> conflicts(Failover failover) {
     try {
-      PeerReply response = failover.send(Call.idempotentPost("/v1/conflicts", new Request(tasks)));
+      PeerReply response =
+          failover.send(Call.idempotentPost("/v1/conflicts", new Request(tasks, null)));
       return response.as(Conflicts.class).conflicts().stream().map(place -> firstIndex + place);
     } catch (ApiException e) {
       throw renumber(e, unsettled());
@@ -194,8 +207,10 @@ final class SubmissionBatch {
     if (open.isEmpty()) {
       return true;
     }
+    List<LaterTask> later = later();
     do {
-      var request = new Request(open.stream().map(tasks::get).toList());
+      var request =
+          new Request(open.stream().map(tasks::get).toList(), later.isEmpty() ? null : later);
       Call call = Call.idempotentPost("/v1/tasks", request);
       PeerReply response =
           tasks.size() == 1 ? attempts.submit(call, tasks.getFirst()) : attempts.send(call);
@@ -216,6 +231,19 @@ final class SubmissionBatch {
       open.forEach(this::redrawKeyIfRefused);
     } while (!open.isEmpty() && attempts.prepareNext());
     return open.isEmpty();
+  }
+
+  private List<LaterTask> later() {
+    List<LaterTask> later = new ArrayList<>();
+    int bytes = 0;
+    for (LaterTask each : lasts.after(given, firstIndex + given.size())) {
+      bytes += sizeOf(each.task());
+      if (bytes > MAX_LATER_BYTES) {
+        break;
+      }
+      later.add(each);
+    }
+    return later;
   }
 
   /**

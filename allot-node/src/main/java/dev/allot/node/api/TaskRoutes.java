@@ -8,6 +8,7 @@ import dev.allot.api.ApiException;
 import dev.allot.api.Explanation;
 import dev.allot.api.Job;
 import dev.allot.api.JobPage;
+import dev.allot.api.LaterTask;
 import dev.allot.api.Output;
 import dev.allot.api.OutputQuery;
 import dev.allot.api.Reply;
@@ -24,7 +25,9 @@ import dev.allot.node.http.ApiResponse;
 import dev.allot.node.http.Route;
 import dev.allot.task.TaskRules;
 import io.netty.handler.codec.http.HttpResponseStatus;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
@@ -38,7 +41,10 @@ final class TaskRoutes {
   /** A longer wait is cut to this, so that calls whose clients have gone do not pile up. */
   private static final long MAX_WAIT_MS = TimeUnit.MINUTES.toMillis(5);
 
-  private record Batch(List<TaskRequest> tasks) {}
+  /** A shard may read this many rows to count identical tasks. */
+  private static final int MOST_LATER_TWINS = 100_000;
+
+  private record Batch(List<TaskRequest> tasks, @Nullable List<LaterTask> later) {}
 
   /** The error is that of the task which decides the HTTP status. */
   private record Outcomes(List<Submission> tasks, @Nullable ApiError error) {}
@@ -73,7 +79,8 @@ final class TaskRoutes {
   }
 
   private List<TaskRequest> tasksOf(ApiRequest request) {
-    List<TaskRequest> tasks = ApiRequest.required(request.json(Batch.class).tasks(), "tasks");
+    Batch batch = request.json(Batch.class);
+    List<TaskRequest> tasks = ApiRequest.required(batch.tasks(), "tasks");
     TaskRules.checkCount(tasks.size());
 
     for (int i = 0; i < tasks.size(); i++) {
@@ -83,11 +90,43 @@ final class TaskRoutes {
       if (tasks.get(i).sender() != null) {
         throw ApiException.invalid("tasks[" + i + "].sender: the pool sets it, from the token");
       }
+      if (tasks.get(i).jobLater() != null) {
+        throw ApiException.invalid("tasks[" + i + "].job_later: the pool sets it, from later");
+      }
     }
+    Map<JobName, LaterTask.Digest> later = digestsOf(requireNonNullElse(batch.later(), List.of()));
     // A team's calls put their token's sender in the admin's place.
     return IntStream.range(0, tasks.size())
         .mapToObj(i -> secrets.open(tasks.get(i), i).sentBy(Sender.ADMIN))
+        .map(
+            task ->
+                later.isEmpty() || task.job() == null
+                    ? task
+                    : task.toBuilder()
+                        .jobLater(later.remove(new JobName(task.lane(), task.job())))
+                        .build())
         .toList();
+  }
+
+  /** One that is invalid can never come, and is refused under its own place when it is sent. */
+  private Map<JobName, LaterTask.Digest> digestsOf(List<LaterTask> later) {
+    TaskRules.checkCount(later.size());
+    Map<JobName, LaterTask.Digest> digests = new HashMap<>();
+    for (LaterTask each : later) {
+      TaskRequest task = ApiRequest.required(each.task(), "later.task");
+      if (task.job() != null && TaskRules.problem(task) == null) {
+        try {
+          digests.put(
+              new JobName(task.lane(), task.job()),
+              new LaterTask.Digest(
+                  TaskRules.digest(secrets.open(task, 0)),
+                  Math.clamp(each.count(), 1, MOST_LATER_TWINS)));
+        } catch (ApiException _) {
+          // Its sealed values are not its own.
+        }
+      }
+    }
+    return digests;
   }
 
   private CompletableFuture<ApiResponse> submit(ApiRequest request) {

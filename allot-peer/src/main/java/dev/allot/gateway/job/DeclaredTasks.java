@@ -9,6 +9,7 @@ import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
 import com.google.common.collect.MultimapBuilder;
 import com.google.common.collect.Multiset;
+import com.google.common.collect.Streams;
 import dev.allot.api.ApiError;
 import dev.allot.api.Submission;
 import dev.allot.api.TaskRequest;
@@ -60,6 +61,7 @@ public final class DeclaredTasks {
     int size;
     int lanes;
     final Set<String> lastKeys = new LinkedHashSet<>();
+    final List<Expected> shownLater = new ArrayList<>();
     @Nullable List<Expected> underWay;
 
     /** A sender that gives a smaller size keeps the right to drop what is refused. */
@@ -68,7 +70,7 @@ public final class DeclaredTasks {
     }
 
     boolean declares() {
-      return !lastKeys.isEmpty() || (places.size() > 1 && !mayDrop());
+      return !lastKeys.isEmpty() || !shownLater.isEmpty() || (places.size() > 1 && !mayDrop());
     }
 
     Expected at(int place) {
@@ -124,7 +126,10 @@ public final class DeclaredTasks {
             Stream.concat(lastByShard.values().stream(), sample(keyless, KEYLESS_UNDER_WAY));
         List<String> later = lastKeys.stream().filter(key -> !keys.contains(key)).toList();
         underWay =
-            Stream.concat(sample(later, SAMPLE).map(Expected::byKey), chosen.map(this::at))
+            Streams.concat(
+                    shownLater.stream(),
+                    sample(later, SAMPLE).map(Expected::byKey),
+                    chosen.map(this::at))
                 .distinct()
                 .toList();
       }
@@ -146,6 +151,9 @@ public final class DeclaredTasks {
     Part part = parts.computeIfAbsent(Name.of(task), _ -> new Part());
     part.size = Math.max(part.size, requireNonNullElse(task.jobSize(), 0));
     part.lanes = Math.max(part.lanes, requireNonNullElse(task.jobLanes(), 0));
+    if (task.jobLater() != null) {
+      part.shownLater.add(new Expected(null, task.jobLater().value(), task.jobLater().count()));
+    }
     if (task.jobLastKey() != null) {
       part.lastKeys.add(task.jobLastKey());
     }

@@ -28,11 +28,17 @@ public record JobPlan(
   /** A job's size is not stored with each task, where it would be wrong for a rerun. */
   public NewTask taskFor(
       int place, Lane lane, long origin, TaskRequest task, @Nullable String laneProblem) {
-    boolean sized = task.jobSize() != null || task.jobLanes() != null || task.jobLastKey() != null;
+    boolean sized =
+        task.jobSize() != null
+            || task.jobLanes() != null
+            || task.jobLastKey() != null
+            || task.jobLater() != null;
     return new NewTask(
         lane.id(),
         origin,
-        sized ? task.toBuilder().jobSize(null).jobLanes(null).jobLastKey(null).build() : task,
+        sized
+            ? task.toBuilder().jobSize(null).jobLanes(null).jobLastKey(null).jobLater(null).build()
+            : task,
         task.job() == null ? JobNotes.NONE : notes.apply(JobRef.of(lane, task.job())),
         afters.get(place),
         laneProblem != null ? laneProblem : problems.get(place));
