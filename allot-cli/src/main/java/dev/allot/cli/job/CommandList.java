@@ -17,21 +17,11 @@ final class CommandList implements LineFile.Parser {
       Pattern.compile("(?<!\\\\)(?:\\\\\\\\)*+\\\\\\z");
   private static final Pattern IN_BACKGROUND = Pattern.compile("(?<!\\\\)&\\s*\\z");
 
-  /** A message or an assignment that runs nothing, up to its end. */
-  private static final String NOTE =
-      "(?:(?:echo|printf|disown)\\b|\\w+\\+?=)(?:(?!\\$\\()[^;&|\\n`]|(?<=>)&)*+(?:;(?!;))?";
-
-  /**
-   * Work that is sent to the background in a loop, or with nothing after it, and is not awaited.
-   */
+  /** Work that is sent to the background, and is neither awaited nor killed. */
   private static final Pattern LEFT_BEHIND =
       Pattern.compile(
-          ("(?<![\\\\&<>|;])&(?![&>])"
-                  + "(?!(?:(?s:.*)(?:[;&|\\n({!]|\\b(?:if|then|else|do|while|until|time)\\b))?\\s*+(?:wait|kill)\\b)"
-                  + "(?=(?:\\s|#.*|NOTE)*+(?:(?:done|fi|else|elif|esac)\\b|[})]|;;)"
-                  + "|\\s*+NOTE(?:\\s|#.*|NOTE)*+\\z"
-                  + "|(?:(?!\\bdo\\b)(?s:.))*?[;&\\n]\\s*+done\\b)")
-              .replace("NOTE", NOTE));
+          "(?<![\\\\&<>|;])&(?![&>])"
+              + "(?!(?:(?s:.*)(?:[;&|\\n({!]|\\b(?:if|then|else|do|while|until|time)\\b))?\\s*+(?:wait|kill)\\b)");
 
   /** Ends where a subshell begins: at a bracket, or at a compound command that reads a pipe. */
   private static final Pattern BEFORE_SUBSHELL =
@@ -94,7 +84,7 @@ final class CommandList implements LineFile.Parser {
     }
     if (leavesWorkBehind(text)) {
       throw ApiException.invalid(
-          "its task would end before the work that it starts with &; end the command with '; wait', or give each piece a line");
+          "its task would end before the work that it starts with &; end the command with '; wait', or give each piece a line. If that work is a server, end with '&& kill $!'");
     }
     if (onlySetsUp(text)) {
       throw ApiException.invalid(
@@ -103,8 +93,7 @@ final class CommandList implements LineFile.Parser {
               + "' would not reach the others; use --cwd, --env or --script");
     }
     // A task ends with its main process, which would kill the work and call that success.
-    String script =
-        IN_BACKGROUND.matcher(withoutComment(text)).find() ? text + "\nwait $! && wait" : text;
+    String script = endsInBackground(text) ? text + "\nwait $! && wait" : text;
     TaskRequest numbered = Templates.filled(template, Long.toString(number)).build();
     return Templates.forItem(numbered, text, List.of("bash", "-c", script));
   }
@@ -139,14 +128,21 @@ final class CommandList implements LineFile.Parser {
                     && leavesWorkBehind(rest.substring(0, end)));
   }
 
-  /** Two operators in a row parse only within quotes or a comment. */
+  /**
+   * Two operators in a row parse only within quotes or a comment. The {@code wait} that is added
+   * after a last {@code &} reaches what the outermost commands have started.
+   */
   private boolean leavesWorkBehind(String text) {
     return LEFT_BEHIND
         .matcher(text)
         .results()
-        .anyMatch(
-            found ->
-                !bash.parses(text.substring(0, found.end()) + " |" + text.substring(found.end())));
+        .map(MatchResult::end)
+        .filter(end -> !bash.parses(text.substring(0, end) + " |" + text.substring(end)))
+        .anyMatch(end -> !endsInBackground(text) || !bash.parses(text.substring(0, end)));
+  }
+
+  private boolean endsInBackground(String text) {
+    return IN_BACKGROUND.matcher(withoutComment(text)).find();
   }
 
   /** After a whole command, a closing bracket parses only within a comment. */

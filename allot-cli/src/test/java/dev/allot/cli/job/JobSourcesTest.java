@@ -165,7 +165,10 @@ class JobSourcesTest {
         "echo 'a | while b; do c & done'; wait",
         "(work &) | tee log; wait",
         "a || { work & }; wait",
-        "(serve & ask); echo $((1 & 2))",
+        "(serve & ask && kill $!); echo $((1 & 2))",
+        "((x & 1)) && get a\\&b # c & d",
+        "one & two &",
+        "slow & quick && wait $!",
         "for i in 1 2; do work $i & done; time wait",
         "for i in 1 2; do work $i & done; while wait -n; do :; done",
         "seq 2 | { while read i; do work $i & done; wait; }",
@@ -175,8 +178,8 @@ class JobSourcesTest {
         "for i in 1 2; do serve & ask; kill $!; done",
         "for i in 1 2; do a 2>&1 |& b &>c && d; done",
         "for i in 1 2; do get 'a?b&c'; done",
-        "serve & ask; echo done",
-        "serve & x=$(ask); echo $x",
+        "serve & ask && kill $!; echo done",
+        "serve & x=$(ask); kill $!; echo $x",
         "if cd a; then make; fi",
         "cd a && echo *",
         "cd a; echo one >b",
@@ -227,7 +230,13 @@ class JobSourcesTest {
         "seq 2 | while read i; do for j in 1 2; do x; done; work & done; wait",
         "seq 2 | { while read i; do work $i & done; }; wait",
         "(for i in 1 2; do work $i & done); wait",
-        "(work &)"
+        "(work &)",
+        "slow & quick",
+        "slow & quick; echo done",
+        "one & wait; slow & quick",
+        "(slow & quick); wait",
+        "{ slow & quick; } &",
+        "get a?b=1&c"
       })
   void aListThatBashWouldReadOtherwiseIsRefusedAndNotRun(String last, @TempDir Path dir)
       throws IOException {
