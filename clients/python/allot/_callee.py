@@ -121,7 +121,12 @@ def _reduce_enum(kind: Any, reduced: Any) -> Any:
             seeds = texts
     attributes = {name: each for name, each in reduced[2][0].items() if name not in members}
     fields = {each._name_: (each._value_, _own_fields(each)) for each in members.values()}
-    state = reduced[5], (attributes, reduced[2][1]), fields
+    further_values = [
+        (value, member._name_)
+        for value, member in kind._value2member_map_.items()
+        if member._name_ in members and value is not member._value_
+    ]
+    state = reduced[5], (attributes, reduced[2][1]), fields, further_values
     return reduced[0], (*reduced[1][:3], seeds, *reduced[1][4:]), state, None, None, _fill_enum
 
 
@@ -137,7 +142,7 @@ def _own_fields(member: object) -> dict[str, Any]:
 
 
 def _fill_enum(kind: Any, state: Any) -> None:
-    fill, attributes, members = state
+    fill, attributes, members, further_values = state
     by_value = kind._value2member_map_
     for seed in [seed for seed, member in by_value.items() if member._name_ in members]:
         del by_value[seed]
@@ -147,6 +152,7 @@ def _fill_enum(kind: Any, state: Any) -> None:
         vars(kind[name]).update(fields, _value_=value)
         with contextlib.suppress(TypeError):
             by_value[value] = kind[name]
+    by_value.update((value, kind[name]) for value, name in further_values)
     fill(kind, attributes)
 
 

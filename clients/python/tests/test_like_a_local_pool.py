@@ -145,6 +145,22 @@ class LikeALocalPoolTest(PoolTestCase):
         """
         self.assert_both_print("['Load'] Load", script)
 
+    def test_a_member_with_several_values_is_found_by_each(self) -> None:
+        script = """
+            import enum
+            class Answer(enum.Enum):
+                def __new__(cls, first, *others):
+                    member = object.__new__(cls)
+                    member._value_ = first
+                    cls._value2member_map_.update(dict.fromkeys(others, member))
+                    return member
+                YES = "yes", "y"
+            def read(text):
+                return Answer(text).name
+            print(call(read, "yes"), call(read, "y"))
+        """
+        self.assert_both_print("YES YES", script)
+
     def test_named_tuples_aliases_and_members_with_locks_travel(self) -> None:
         script = """
             import enum, threading, typing
