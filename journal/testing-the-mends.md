@@ -116,6 +116,21 @@ Each of these failed for the right reason once its fix was undone:
 
 Two fixes could still be undone in part with these tests passing: the bounds on descriptors, and the jobs that a block of results names. `FewDescriptorsTest` and `ResultBlockTest` close those gaps.
 
+Later, a model that wrote none of them undid these fixes, a part at a time. Each test failed for the right reason.
+
+| What was undone | What failed |
+| --- | --- |
+| In the make recipe: the Makefile's shell, the passing of flags, the target's variable, and its renaming | The three tests of make in `LocalPoolTest` |
+| In Snakemake's profile: `--at-most-once`, the last wait for the lock, the token, the check for an interruption, and a lock for each output. The script also removed outputs again. | Each of the six tests of `SnakemakeProfileTest` |
+| The check of subshells in command lists | Six cases of `JobSourcesTest`, with all of the piped loops |
+| keeper-1, in the pool | `aRemovedLanesTaskIsNotRerunInANewLaneOfItsName` |
+| keeper-4: the rule for shared URLs, and the check of identity in `keys` | `PeerNamesTest`, and a new test in `OperationsTest` |
+| The early reply after a launch, and the clock's reading after it | Two of the tests of slow launches, and then all three |
+| The loading of the GPU filter | `aTaskOpensOnlyItsOwnGpu` |
+| The preference for a task that is told to end, and the note of a spell of slowing | The two tests of `CpuShareTest` for them |
+
+Three of these tests covered a rule but not its use. `PeerNamesTest` passed when the listing no longer applied its rule. By reading, no test covered the command line's half of keeper-1, or that a run tells its `CpuShare` of a SIGTERM. `HttpEndpointTest`, `RerunTest` and `CpuWatchTest` were added, and each failed with that part undone. Two calls still have no test: the one by which `CpuWatch` notes a spell of slowing, and the one by which `job rerun` finds that a job is of today's lane.
+
 ## Leads
 
 These come from reading, or were seen only a few times. None has a test, and later mends may have changed some.

@@ -15,7 +15,6 @@ These have no expected failure, for the reason given. None was mended unless a f
 | K7 | A task that is suspended for memory can see EINTR. | That is how the kernel's freezer works. The other choice is to kill it. |
 | K9 | Three black-box scenarios were 0.1 to 0.2 s off. | It is unconfirmed, and needs 13 quiet cores. |
 | K11 | A task can lose its user name for 2 to 7 ms at a `useradd`. | It is a race that needs `nss-systemd`. |
-| K13 | A slowed task can gain up to 5% on its time limit. | The allowance is an estimate, and the error is within a loaded machine's noise. |
 | K16 | `usage --by job` can be low for a job that was once among the smallest of over 100. | It is a stated limit of bounded storage. [The rest of K16](small-faults-in-reports.md) did not reproduce. |
 | K17, K18 | Alerts, blame and the judge of shares have blind spots. | They are gaps in checks, and give no wrong result themselves. |
 | K19 | A jar that is replaced by hand may run its old classes. | The JDK does that, and the manual says what to delete. |
@@ -39,12 +38,8 @@ These were seen while other bugs were mended, mostly by reading. They have no te
 - A peer of 0.5.0 that never voted has one state file. If that is damaged at the upgrade, its store is [taken for another pool's](store-of-another-pool.md) and must be moved away by hand. Nothing tells the two apart, so `ForeignStoreStoriesTest` asks only that it says so and loses nothing.
 - A dead peer keeps its vote until it is removed, 13 s later, even if a new peer has joined meanwhile. So four deaths within that time can stop a pool that never had fewer than four running. That is more than the two failures that five peers promise, and a suspect must keep its vote while it may still be restored.
 - A follower that another program sends does not wait for [an `Executor`'s unsent calls](gaps-in-sending-jobs.md). The pool cannot know of them.
-- In a list of commands, `slow & quick` [ends with `quick`](command-lists-lost-work.md), as any task does (the rest of sdk-8). It cannot be told from a server and its client.
-- A rerun with `--as` by the command line of 0.5.0 [runs under its caller's account](rerun-ran-as-root.md) (the rest of keeper-5). Nothing tells it from another job.
-- Peers with two networks behind a load balancer [need names of their own](key-check-behind-a-load-balancer.md) (recheck-votes-3).
 - A running task misses a later mount on a host with private mounts. That is what private means, and the manual says so.
 - A killed peer loses what its running tasks printed, if that is under 4 KiB, and reading it then fails. It is the stated price of [writing no file](../whole-output.md) for little output.
 - Only a tmpfs's `nr_inodes` bounds the empty files that a lane leaves there, since the kernel counts their memory with its caches. The manual says to set it.
-- The count of a task's scratch files skips paths beyond `PATH_MAX`. Such files are then as free as those outside the scratch folder. Following them would let a task use up the peer's descriptors.
 
 K70 to K73, K76 and K77 are [tests that were made easier](../eased-tests.md).

@@ -29,4 +29,4 @@ The first idea was to mint or retire the difference. That fails if the shard tha
 
 ## `why` hid the shard that held a sure share (ledger-2)
 
-The same tester split off a lane's first shard, and its `--no-suspend` tasks waited "until one of them ends", though none ran. All of their permits begin at that shard. `why` now names it (`whyNamesTheShardThatHoldsTheSureShare`). The wait itself stays. Permits go wherever tasks are, so any shard may hold them all, and its tasks may still run. Minting a part at each shard would help only a lane that has never run such a task.
+The same tester split off a lane's first shard, and its `--no-suspend` tasks waited "until one of them ends", though none ran. All of their permits begin at that shard. `why` now names it (`whyNamesTheShardThatHoldsTheSureShare`). The wait itself stays. Permits go wherever tasks are, so any shard may hold them all, and its tasks may still run. Minting a part at each shard would help only a lane that has never run such a task. `aTaskThatCannotBeSuspendedRunsThoughItsLanesFirstShardIsAway` is the expected failure, and passes without the split.

@@ -8,6 +8,6 @@
 
 **Fix.** Members that give the same HTTPS URL are listed by their advertised addresses, which their certificates hold. `keys` makes the same check of identity as `drain`. We did not stop putting the name in the URL, as peers behind NAT rely on that.
 
-**Left.** If peers talk on one network and serve clients on another, nothing listens at those URLs (recheck-votes-3). The view does not hold the other address. `keys` and `drain` then fail with an error, and the manual gives the way out.
+**Left.** If peers talk on one network and serve clients on another, nothing listens at those URLs (recheck-votes-3). The view does not hold the other address. `keys` and `drain` then fail with an error, and the manual gives the way out. A mend needs a second URL in each member, which we did not try. `HttpEndpointTest.eachIsListedWhereItServesClientsOnAnotherNetwork` is the expected failure.
 
-**Test.** `PeerNamesTest.peersThatShareALoadBalancersNameAreListedByTheirAddresses`. The check of identity in `keys` has no test of its own.
+**Tests.** `PeerNamesTest.peersThatShareALoadBalancersNameAreListedByTheirAddresses`, `HttpEndpointTest.eachIsListedWhereItServesClients` and `OperationsTest.oneThatAnswersAtAnothersUrlDoesNotVouchForItsKeys`.

@@ -15,4 +15,4 @@ counts a slowed task's time as a tenth. Running the task at full speed would hav
 
 **Second fix.** While a slowed task that is told to end is behind its due, it weighs as much as a task at full speed, and its group is not idle. The kernel then tends to move it to the borrowers' core. If it stays, it gets up to half of the lender's, for no more than its speed and its grace period. On idle cores, `grace-when-slowed` then passed seeds 1 to 10. Doing so for every slowed task would cost lenders that much all the time.
 
-**Tests.** `CpuShareTest.aSlowedTaskThatIsToldToEndGetsItsDueEvenOnALendersCore`, whose last case is the old behaviour. `TaskRunTest.theGracePeriodLeavesOutTimeKeptFromACpuAndTimeSuspended` and `aGracePeriodEndsThoughTheTaskNeverGetsACpu`.
+**Tests.** `CpuShareTest.aSlowedTaskThatIsToldToEndGetsItsDueEvenOnALendersCore`, whose last case is the old behaviour, and `CpuWatchTest` on a real process. `TaskRunTest.theGracePeriodLeavesOutTimeKeptFromACpuAndTimeSuspended` and `aGracePeriodEndsThoughTheTaskNeverGetsACpu`.

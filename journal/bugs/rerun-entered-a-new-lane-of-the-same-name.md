@@ -16,6 +16,6 @@ The tester also showed that a rerun follows a change of the lane's `account`. Th
 
 ## The fix refused too much (keeper-1)
 
-A model tester of the operator's tools found that after an upgrade no job of 0.5.0 could be rerun in a lane whose name had ever passed on, even a job of today's lane. An old result does not say which lane holds it, so the pool assumed the worst. `job rerun` knows that from the job's listing, and now says so in `first_sender`. The end of `ResendStoriesTest.aRemovedLanesTaskIsNotRerunInANewLaneOfItsName` shows it.
+A model tester of the operator's tools found that after an upgrade no job of 0.5.0 could be rerun in a lane whose name had ever passed on, even a job of today's lane. An old result does not say which lane holds it, so the pool assumed the worst. `job rerun` knows that from the job's listing, and now says so in `first_sender`. The end of `ResendStoriesTest.aRemovedLanesTaskIsNotRerunInANewLaneOfItsName` shows the pool's half, and `RerunTest` the command line's.
 
 An old task with a sealed variable is still refused in such a lane. Its seal covers `first_sender`, and opening a secret for another team would be worse.

@@ -22,4 +22,4 @@ admin's task. It then runs under the lane's identity, and shows the team as its 
 
 A model tester of the operator's tools used the old `allot job rerun` on new peers. It drops `first_sender`, which it does not know, so a team's command ran as root again. The pool now refuses a task of `NAME.rerun-N` whose key names a task, unless it has `first_sender` (`ResendStoriesTest.aRerunThatDoesNotSayWhoSentTheTaskIsRefused`).
 
-An old client's rerun with `--as` is not caught. Its keys look like those of a job whose items are dates, which must keep working. The changelog says to upgrade the clients.
+An old client's rerun with `--as` is not caught. Its keys look like those of a job whose items are dates, which must keep working. Real ids are as short as `2-0-0`, so only a search for each such task on its shard could tell them apart, which we did not try. The changelog says to upgrade the clients, and `ResendStoriesTest.suchARerunIsRefusedUnderAnotherNameToo` is the expected failure.

@@ -1,12 +1,16 @@
 package dev.allot.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.net.httpserver.HttpServer;
 import dev.allot.cli.local.LocalPeer;
 import dev.allot.cli.local.LocalPool;
 import dev.allot.node.Node;
 import dev.allot.node.PoolKey;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -71,6 +75,36 @@ class OperationsTest {
   @Order(2)
   void usageNamesItsLongestPeriod() {
     assertThat(shell.fails("usage --since 3000d")).contains("since: must be at most 400d ago");
+  }
+
+  @Test
+  @Order(2)
+  void oneThatAnswersAtAnothersUrlDoesNotVouchForItsKeys() throws IOException {
+    LocalPeer unasked = pool.peer(1);
+    byte[] listing =
+        shell
+            .ok("peers --json")
+            .replace(unasked.url() + "\"", pool.peer(0).url() + "\"")
+            .getBytes(UTF_8);
+    var lister = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    lister.createContext(
+        "/v1/peers",
+        exchange -> {
+          exchange.sendResponseHeaders(200, listing.length);
+          exchange.getResponseBody().write(listing);
+          exchange.close();
+        });
+    lister.start();
+    try {
+      String url = "http://127.0.0.1:" + lister.getAddress().getPort();
+      Shell.Outcome keys = shell.with("ALLOT_URL", url).run("keys --key " + pool.keyFile());
+
+      assertThat(keys.exitCode()).as("%s", keys).isNotZero();
+      assertThat(keys.err()).contains(unasked.address() + ": another peer answers");
+      assertThat(keys.out()).containsPattern("unknown +1 +" + unasked.address());
+    } finally {
+      lister.stop(0);
+    }
   }
 
   @Test

@@ -77,6 +77,16 @@ class KnownGapsTest extends RunnerCase {
   }
 
   @Test
+  @ExpectedToFail("the count of scratch space skips paths that are longer than PATH_MAX")
+  void filesInAVeryDeepFolderCountAsScratch() throws IOException {
+    String descend = "perl -e 'mkdir($_) && chdir($_) || die for (q(d) x 200) x shift; exec @ARGV'";
+    try (TestRunner tight = open(new TaskLimits(null, 4, null))) {
+      assertThat(tight.sh(descend + " 25 sh -c 'head -c 8M /dev/zero >a; sleep 5'").reason())
+          .isEqualTo("over its scratch space limit of 4 MiB");
+    }
+  }
+
+  @Test
   @ExpectedToFail("admin-8: a running task's Landlock rules cannot be narrowed")
   void underLandlockARunningTaskMissesTheKeyOfALaterPeer()
       throws IOException, InterruptedException {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class CpuShareTest {
   private static final double SPAN = 0.1;
@@ -102,11 +103,21 @@ class CpuShareTest {
 
   @Test
   void aTaskThatWorksInBurstsAndNeverWaitsGainsLittleTime() {
+    assertThat(keptMsInTenMinutesOfBursts()).isLessThan(30_000);
+  }
+
+  @Test
+  @ExpectedToFail("K13: the time kept from a CPU is estimated from glances, and never taken back")
+  void aTaskThatWorksInBurstsAndNeverWaitsGainsNoTime() {
+    assertThat(keptMsInTenMinutesOfBursts()).isLessThan(1_000);
+  }
+
+  private static long keptMsInTenMinutesOfBursts() {
     SplittableRandom random = new SplittableRandom(1);
     CpuShare share = new CpuShare(1, 1);
     for (int span = 0; span < 6000; span++) {
       share.observe(SPAN, SPAN / 2, random.nextInt(2), 0.5);
     }
-    assertThat(share.keptFromCpuMs()).as("of ten minutes").isLessThan(30_000);
+    return share.keptFromCpuMs();
   }
 }

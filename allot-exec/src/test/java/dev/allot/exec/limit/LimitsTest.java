@@ -6,6 +6,7 @@ import static dev.allot.exec.TestRunner.onHost;
 import static dev.allot.exec.TestRunner.shell;
 import static dev.allot.exec.TestRunner.sleepers;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeFalse;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.allot.api.TaskRequest;
@@ -63,6 +64,28 @@ public class LimitsTest extends RunnerCase {
     // Under cgroup v1 the peer races the script, and on a crowded machine loses one time in a
     // hundred.
     assertThat(Folders.list(shared)).hasSizeLessThan(Cgroup.ofPeer("memory").unified() ? 1 : 7);
+  }
+
+  /** The kernel's kill is held back, so that only its notice can tell the peer, and none races. */
+  @Test
+  void underVersion1ATaskIsKilledWholeAtTheNoticeOfAKillForMemory() throws Exception {
+    assumeCgroup("memory");
+    assumeFalse(Cgroup.ofPeer("memory").unified());
+    Path shared = Folders.create(folder.resolve("shared"), "rwxrwxrwx");
+    String script =
+        "cat /proc/self/cgroup; until [ -e $1/go ]; do sleep 0.01; done;"
+            + " perl -e '$x = 1 x shift' 200000000; touch $1/done";
+    TestRunner.Started task = peer.start(limited("a", 64, script, shared));
+    await(() -> peer.printed(task).contains(":memory:"));
+    List<String> memberships = peer.printed(task).lines().toList();
+    Cgroup.of("memory", memberships, Path.of("/sys/fs/cgroup")).write("memory.oom_control", "1");
+    Files.createFile(shared.resolve("go"));
+
+    Runner.Exit exit = task.exit().join();
+
+    assertThat(exit.code()).isEqualTo(137);
+    assertThat(exit.reason()).isEqualTo("killed for lack of memory; its limit is 64 MiB");
+    assertThat(shared.resolve("done")).doesNotExist();
   }
 
   @Test

@@ -18,6 +18,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A lane's cap is changed while one shard's replicas are cut off from the larger side. */
 class CapsInASplitStoriesTest {
@@ -90,6 +91,19 @@ class CapsInASplitStoriesTest {
 
     assertThat(stage.<Explanation>call(inReach, (api, reply) -> api.why(id, reply)).toString())
         .contains("held by shard %d,".formatted(first));
+  }
+
+  @Test
+  @ExpectedToFail("ledger-2: a shard that is out of reach may hold all of a lane's sure share")
+  void aTaskThatCannotBeSuspendedRunsThoughItsLanesFirstShardIsAway() {
+    stage.forceLanes(Map.of("a", Stage.lane(1)));
+    SimulatedHost inReach = cutOff(lane.shards().getFirst());
+    TaskRequest task = tasksOn(lane.shards().getLast(), 1, 600_000).getFirst();
+
+    submit(inReach, List.of(task.toBuilder().suspend(false).build()));
+    stage.world.runForMs(120_000);
+
+    assertThat(stage.running()).hasSize(1);
   }
 
   @Test

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Tasks that are sent again, under their keys or as reruns. */
 class ResendStoriesTest {
@@ -72,6 +73,20 @@ class ResendStoriesTest {
     assertThat(send("bob", nameless.toBuilder().job("dates").key("dates:1-2-3").build()))
         .map(Submission::status)
         .containsOnly(Submission.Status.ACCEPTED);
+  }
+
+  @Test
+  @ExpectedToFail("keeper-5: the key of 0.5.0's rerun with --as looks like any other job's")
+  void suchARerunIsRefusedUnderAnotherNameToo() {
+    String id = cancelledIdOf("ann");
+    TaskRequest nameless =
+        requireNonNull(stage.task(id).request()).toBuilder()
+            .firstSender(null)
+            .job("again")
+            .key("again:" + id)
+            .build();
+
+    assertFails(() -> stage.submit(List.of(nameless.sentBy(Sender.ADMIN))), ApiError.Code.INVALID);
   }
 
   @Test
@@ -133,9 +148,13 @@ class ResendStoriesTest {
   }
 
   private TaskRequest cancelledTaskOf(String token) {
+    return requireNonNull(stage.task(cancelledIdOf(token)).request());
+  }
+
+  private String cancelledIdOf(String token) {
     String id = requireNonNull(send(token, Stage.sleep("a", 600_000)).getFirst().id());
     stage.<Task>call((api, reply) -> api.cancel(id, reply));
-    return requireNonNull(stage.task(id).request());
+    return id;
   }
 
   private List<Submission> send(String token, TaskRequest... tasks) {
