@@ -99,7 +99,8 @@ final class Link {
   /**
    * Takes a greeted connection. The newer one wins, as the other end would not dial if its old one
    * worked. If both dialled at once, both ends keep the lower address's. The loser is still read
-   * until it falls idle, so the change loses nothing.
+   * until it falls idle, so the change loses nothing. But a peer that bears the address always wins
+   * over one that the name merely led to.
    */
   void adopt(PeerConnection fresh) {
     boolean ours = fresh.dialled() != null;
@@ -110,7 +111,9 @@ final class Link {
         connection != null
             && connection.ageTicks() < CROSSING_TICKS
             && ours != (connection.dialled() != null);
-    if (!crossed || ours == ownDialWins) {
+    boolean oneIsAlias =
+        connection != null && connection.answeredByAlias() != fresh.answeredByAlias();
+    if (oneIsAlias ? !fresh.answeredByAlias() : !crossed || ours == ownDialWins) {
       connection = fresh;
     }
     retryMs = 0;
@@ -122,6 +125,14 @@ final class Link {
   void broke() {
     connection = null;
     if (ticksUnused < limits.idleTicks() / 2) {
+      dial();
+    }
+  }
+
+  /** Sends no more on its connection, and dials again only when there is something to send. */
+  void leave() {
+    connection = null;
+    if (unsent != null) {
       dial();
     }
   }

@@ -44,6 +44,7 @@ final class PeerConnection extends ByteToMessageDecoder {
   private int filled;
   private boolean versionRead;
   private boolean greeted;
+  private boolean answeredByAlias;
   private boolean closed;
   private boolean owesAck;
   private boolean awaitsAnswer;
@@ -77,6 +78,11 @@ final class PeerConnection extends ByteToMessageDecoder {
     return greeted;
   }
 
+  /** Whether the peer that answered goes by another address than the one dialled. */
+  boolean answeredByAlias() {
+    return answeredByAlias;
+  }
+
   int ageTicks() {
     return ageTicks;
   }
@@ -89,7 +95,7 @@ final class PeerConnection extends ByteToMessageDecoder {
     return ticksSinceData;
   }
 
-  /** Counts one more tick since its key was retired, and returns them all. */
+  /** Counts one more tick since it was retired, and returns them all. */
   int tickOutdated() {
     return ++ticksOutdated;
   }
@@ -197,7 +203,9 @@ final class PeerConnection extends ByteToMessageDecoder {
       events.received(begun);
     } else {
       greeted = true;
-      events.greeted(this, Codec.PLAIN.decode(begun, Hello.class));
+      Hello hello = Codec.PLAIN.decode(begun, Hello.class);
+      answeredByAlias = dialledWith != null && !dialledWith.to().equals(hello.from());
+      events.greeted(this, hello);
     }
   }
 

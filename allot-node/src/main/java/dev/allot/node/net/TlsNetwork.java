@@ -206,16 +206,22 @@ public final class TlsNetwork implements Network, AutoCloseable {
   }
 
   /**
-   * Moves the link off a connection that a retired key could have opened, and says when to close
-   * that. Closing it at once would lose the messages on their way.
+   * Moves the link off a connection that a retired key could have opened, or that a stale name may
+   * have led to the wrong peer, and says when to close that. Closing it at once would lose the
+   * messages on their way.
    */
   private boolean retire(PeerConnection connection, @Nullable Link link) {
     // The other end would take a young connection's successor for a crossing dial, and drop that.
-    if (connection.ageTicks() <= Link.CROSSING_TICKS || !tls.isOutdated(connection.channel())) {
+    if (connection.ageTicks() <= Link.CROSSING_TICKS
+        || !(connection.answeredByAlias() || tls.isOutdated(connection.channel()))) {
       return false;
     }
     if (link != null && link.uses(connection)) {
-      link.broke();
+      if (connection.answeredByAlias()) {
+        link.leave();
+      } else {
+        link.broke();
+      }
     }
     return connection.tickOutdated() > OUTDATED_TICKS;
   }

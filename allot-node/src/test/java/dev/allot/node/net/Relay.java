@@ -17,8 +17,16 @@ final class Relay implements AutoCloseable {
   private final Queue<Socket> sockets = new ConcurrentLinkedQueue<>();
   private final Set<Socket> silenced = ConcurrentHashMap.newKeySet();
 
+  private volatile Address target;
+
   Relay(Address target) throws IOException {
-    Thread.startVirtualThread(() -> accept(target));
+    this.target = target;
+    Thread.startVirtualThread(this::accept);
+  }
+
+  /** As when a name is corrected: open connections stay where they are. */
+  void leadTo(Address newTarget) {
+    target = newTarget;
   }
 
   Address address() {
@@ -30,7 +38,7 @@ final class Relay implements AutoCloseable {
     silenced.addAll(sockets);
   }
 
-  private void accept(Address target) {
+  private void accept() {
     try {
       while (true) {
         Socket caller = port.accept();

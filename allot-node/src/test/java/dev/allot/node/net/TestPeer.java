@@ -30,12 +30,16 @@ final class TestPeer implements Network.Listener, AutoCloseable {
   final BlockingQueue<Address> refusals = new LinkedBlockingQueue<>();
 
   TestPeer(Identity key, Address address, LinkLimits limits) throws IOException {
+    this(key, address, address, limits);
+  }
+
+  TestPeer(Identity key, Address listen, Address address, LinkLimits limits) throws IOException {
     this.address = address;
     keys = List.of(key);
     var codec = new Codec(List.of(TestMessage.class));
     network =
         new TlsNetwork(
-            test.loop, codec, new PeerTls(() -> keys), address, address, test.log, limits);
+            test.loop, codec, new PeerTls(() -> keys), listen, address, test.log, limits);
     network.listen();
     test.run(() -> network.start(this));
   }

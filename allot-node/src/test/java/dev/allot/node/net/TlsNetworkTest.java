@@ -50,6 +50,11 @@ class TlsNetworkTest {
     return start(KEY, freeAddress(), limits);
   }
 
+  private TestPeer startBehind(Relay relay, Address listen) throws IOException {
+    peers.add(new TestPeer(KEY, listen, relay.address(), QUICK));
+    return peers.getLast();
+  }
+
   @AfterEach
   void stop() {
     peers.forEach(TestPeer::close);
@@ -108,6 +113,31 @@ class TlsNetworkTest {
   }
 
   @Test
+  void aNameThatLedToAnotherPeerIsTriedAgain() throws Exception {
+    TestPeer a = start(QUICK);
+    TestPeer other = start(QUICK);
+    try (var name = new Relay(other.address)) {
+      Address listen = freeAddress();
+      TestPeer b = startBehind(name, listen);
+      eventually(() -> sendUntilHeard(a, b.address, other, "astray"));
+
+      name.leadTo(listen);
+      eventually(() -> sendUntilHeard(a, b.address, b, "home"));
+    }
+  }
+
+  @Test
+  void aLinkUnderAnotherNameClosesOnceUnused() throws Exception {
+    TestPeer a = start(QUICK);
+    TestPeer b = start(QUICK);
+
+    a.send(new Address("localhost", b.address.port()), "by name");
+
+    assertThat(b.next()).isEqualTo("by name");
+    eventually(() -> a.network.connectionCount() == 0);
+  }
+
+  @Test
   void aPeerThatStopsIsReportedUnaskedAndReachedAgainOnceBack() throws Exception {
     TestPeer a = start(LinkLimits.DEFAULT);
     TestPeer b = start(LinkLimits.DEFAULT);
@@ -125,8 +155,9 @@ class TlsNetworkTest {
   @Test
   void aSilentConnectionIsReplacedAndIsNoRefusal() throws Exception {
     TestPeer a = start(new LinkLimits(50, 20, 10_000, MIB, MIB));
-    TestPeer b = start(QUICK);
-    try (var relay = new Relay(b.address)) {
+    Address listen = freeAddress();
+    try (var relay = new Relay(listen)) {
+      TestPeer b = startBehind(relay, listen);
       eventually(() -> sendUntilHeard(a, relay.address(), b, "before"));
 
       relay.silence();
