@@ -16,6 +16,7 @@ import dev.allot.api.TaskRequest;
 import dev.allot.lane.Lane;
 import dev.allot.lane.LaneTree;
 import dev.allot.shard.job.Expected;
+import dev.allot.shard.job.JobNotes;
 import dev.allot.shard.job.JobRef;
 import dev.allot.shard.queue.NewTask;
 import dev.allot.task.TaskId;
@@ -185,7 +186,8 @@ public final class DeclaredTasks {
    * request that adds nothing to a job leaves it as it was, unless it has only some of the job's
    * lanes, whose others may have taken their shares.
    */
-  ListMultimap<Integer, Expected.Of> unstored(List<Submission> answers, LaneTree lanes) {
+  ListMultimap<Integer, Expected.Of> unstored(
+      List<Submission> answers, LaneTree lanes, JobPlan plan) {
     Set<String> grown =
         IntStream.range(0, tasks.size())
             .filter(place -> answers.get(place).status() == Submission.Status.ACCEPTED)
@@ -206,9 +208,14 @@ public final class DeclaredTasks {
           boolean oneOfSeveral = part.lanes > lanesByJob.count(name.job());
           if ((grew || oneOfSeveral) && !part.mayDrop() && !lacking.isEmpty()) {
             JobRef job = jobOf(name, lanes);
+            JobNotes said = plan.notes().apply(job);
+            JobNotes span =
+                grew && said.spansLanes()
+                    ? JobNotes.declared(0, said.lanes(), said.groupDepth())
+                    : null;
             List<Expected.Of> expected =
                 part.inPieces(lacking, answers).stream()
-                    .map(piece -> new Expected.Of(job, List.copyOf(piece)))
+                    .map(piece -> new Expected.Of(job, List.copyOf(piece), span))
                     .toList();
             // If only its other lanes took a task, any shard here may be the one with its counts.
             part.places.stream()

@@ -67,10 +67,16 @@ public final class JobPlanner {
   }
 
   /** Has the jobs expect what the request could not store, before its sender hears of that. */
-  public void end(DeclaredTasks declared, List<Submission> answers, LaneTree lanes, Runnable then) {
+  public void end(
+      DeclaredTasks declared,
+      JobPlan plan,
+      List<Submission> answers,
+      LaneTree lanes,
+      Runnable then) {
     new Gather<>(rpc, Response.Noted.class, _ -> {})
         .atOnce(
-            ArrivalCheck.questions(declared.unstored(answers, lanes), Request.NoteExpected::new),
+            ArrivalCheck.questions(
+                declared.unstored(answers, lanes, plan), Request.NoteExpected::new),
             0,
             _ -> {
               toTidy.addAll(declared.jobs(lanes));

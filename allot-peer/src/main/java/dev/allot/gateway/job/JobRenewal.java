@@ -109,6 +109,8 @@ final class JobRenewal {
       ProgressReader.Pass pass,
       Consumer<@Nullable ApiError> then) {
     List<JobRef> expired = unsure.stream().filter(job -> isExpired(pass.of(job))).toList();
+    // Counts of no tasks can only keep a job from ending, which is no reason to refuse it.
+    boolean mustKnow = expired.stream().anyMatch(job -> pass.of(job).tasks() > 0);
     Set<JobRef> asked = new LinkedHashSet<>(expired);
     expired.stream()
         .filter(job -> pass.of(job).spansLanes())
@@ -117,7 +119,8 @@ final class JobRenewal {
                 sent.lanes()
                     .leavesWithin(inLane(job, sent, pass).group())
                     .forEach(lane -> asked.add(JobRef.of(lane, job.job()))));
-    reader.peek(asked, latest -> forget(sent, expired, latest, then));
+    reader.peek(
+        asked, latest -> forget(sent, expired, latest, mustKnow ? then : _ -> then.accept(null)));
   }
 
   private boolean isSurelyCurrent(JobRef job) {
@@ -126,7 +129,7 @@ final class JobRenewal {
   }
 
   private static boolean isExpired(JobProgress job) {
-    return job.tasks() > 0 && job.remains() != Remains.CURRENT;
+    return job.hasCounts() && job.remains() != Remains.CURRENT;
   }
 
   private void forget(

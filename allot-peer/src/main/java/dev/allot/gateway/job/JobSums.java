@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Adds up the shards' parts of jobs, and judges each job with its other lanes and its reruns. */
@@ -75,9 +76,9 @@ final class JobSums {
   List<Job> jobs(String scope, Predicate<String> names) {
     ListMultimap<String, JobPart> spanning =
         Multimaps.index(
-            byName.values().stream().filter(part -> part.progress().spansLanes()).toList(),
+            withTasks().filter(part -> part.progress().spansLanes()).toList(),
             part -> part.counts().job());
-    return byName.values().stream()
+    return withTasks()
         .filter(part -> Lane.within(part.counts().lane(), scope))
         .filter(part -> names.test(part.counts().job()))
         .<Job>mapMulti(
@@ -97,6 +98,10 @@ final class JobSums {
               }
             })
         .toList();
+  }
+
+  private Stream<JobPart> withTasks() {
+    return byName.values().stream().filter(part -> part.progress().tasks() > 0);
   }
 
   /**

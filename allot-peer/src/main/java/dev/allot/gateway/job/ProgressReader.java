@@ -245,7 +245,7 @@ public final class ProgressReader {
     private void add(int shard, List<JobRef> asked, List<JobProgress> parts) {
       for (int i = 0; i < asked.size(); i++) {
         List<Part> ofJob = found.computeIfAbsent(asked.get(i), _ -> new ArrayList<>());
-        if (parts.get(i).tasks() > 0) {
+        if (parts.get(i).hasCounts()) {
           ofJob.add(new Part(shard, asked.get(i), parts.get(i)));
         }
       }

@@ -369,7 +369,7 @@ public final class Submitter {
       unanswered -= count;
       if (unanswered == 0) {
         List<Submission> all = Arrays.asList(answers);
-        planner.end(declared, all, lanes, () -> reply.ok(all));
+        planner.end(declared, plan, all, lanes, () -> reply.ok(all));
       } else if (unanswered == unsent && count > 0) {
         context.loop().afterMicros(0, this::sendStage);
       }

@@ -85,7 +85,7 @@ public final class AwaitedJobs {
       JobRef job = jobs.get(i);
       JobProgress now = progress.get(i);
       boolean asSeen = now.remains() != Remains.CURRENT && now.lastBlock() == lastBlocks.get(i);
-      if (now.tasks() > 0 && !(asSeen && rows.forget(job.lane(), job.job()))) {
+      if (now.hasCounts() && !(asSeen && rows.forget(job.lane(), job.job()))) {
         left.add(job);
       }
     }

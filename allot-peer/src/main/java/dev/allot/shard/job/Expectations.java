@@ -96,8 +96,7 @@ public final class Expectations {
         roundWaits = true;
         tidier.accept(jobs, () -> roundWaits = false);
       }
-    } else if (!batch.room().atLeast(Room.SHORT)
-        || !lists.sweepSome((job, list) -> list.equals(listOf(job)))) {
+    } else if (!hasRoom() || !lists.sweepSome((job, list) -> list.equals(listOf(job)))) {
       round = null;
     }
   }
@@ -145,15 +144,21 @@ public final class Expectations {
   }
 
   public void note(List<Expected.Of> jobs, Runnable reply) {
-    jobs.forEach(each -> note(each.job(), unnoted(each.job(), each.tasks())));
+    for (Expected.Of each : jobs) {
+      JobRef job = each.job();
+      List<Expected> unknown = unnoted(job, each.tasks());
+      if (each.span() != null && isOurs(job) && !unknown.isEmpty() && hasRoom()) {
+        rows.holdPlace(job.lane(), job.job(), each.span());
+      }
+      note(job, unknown);
+    }
     batch.afterCommit(reply);
   }
 
   private void note(JobRef job, List<Expected> tasks) {
     int room = Math.min(MOST_AT_ONCE, roomWithin(MOST_NOTED, job));
     List<QueueRow> counts = countsOf(job);
-    // What is left of a disk that is this full is for expiry and cancels.
-    if (tasks.size() <= room || counts.isEmpty() || !batch.room().atLeast(Room.SHORT)) {
+    if (tasks.size() <= room || counts.isEmpty() || !hasRoom()) {
       expect(job, tasks.stream().limit(room).toList());
       return;
     }
@@ -252,6 +257,11 @@ public final class Expectations {
     return task.twins() > 0 && isOurs(job)
         ? DigestIndex.count(batch, job.lane(), task.digest(), task.twins())
         : 0;
+  }
+
+  /** What is left of a fuller disk is for running tasks and cancels. */
+  private boolean hasRoom() {
+    return batch.room().atLeast(Room.SHORT);
   }
 
   private boolean isOurs(JobRef job) {

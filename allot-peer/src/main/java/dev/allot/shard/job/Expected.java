@@ -14,8 +14,16 @@ import org.jspecify.annotations.Nullable;
  * @param twins how many tasks of its request had this digest, or 0 if only the key will do
  */
 public record Expected(@Nullable String key, long digest, int twins) {
-  /** Some of one job's. */
-  public record Of(JobRef job, List<Expected> tasks) {}
+  /**
+   * Some of one job's.
+   *
+   * @param span the job's lanes, if this one must remember them though it has taken no task
+   */
+  public record Of(JobRef job, List<Expected> tasks, @Nullable JobNotes span) {
+    public Of(JobRef job, List<Expected> tasks) {
+      this(job, tasks, null);
+    }
+  }
 
   /** Of a list. {@code next} is where the next page begins, if there is one. */
   public record Page(List<Expected> tasks, @Nullable Long next) {}

@@ -20,11 +20,8 @@ public record JobPart(Job counts, QueueTimes times, Running running, JobProgress
   }
 
   public JobPart plus(JobPart other) {
-    return new JobPart(
-        counts.plus(other.counts),
-        times.plus(other.times),
-        running.plus(other.running),
-        progress.plus(other.progress));
+    JobProgress sum = progress.plus(other.progress);
+    return new JobPart(counts.plus(other.counts), sum.times(), running.plus(other.running), sum);
   }
 
   /** The job as users see it, once every shard's part is in. */

@@ -99,6 +99,11 @@ public record JobProgress(
         && (notes.summed() < unsuccessful || other.notes.repeatedIds() == notes.unsuccessfulIds());
   }
 
+  /** A lane that refused its part of a job has counts of no tasks. */
+  public boolean hasCounts() {
+    return tasks > 0 || spansLanes();
+  }
+
   public boolean spansLanes() {
     return notes.spansLanes();
   }

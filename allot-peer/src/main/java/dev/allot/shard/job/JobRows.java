@@ -2,18 +2,22 @@ package dev.allot.shard.job;
 
 import static java.util.Objects.requireNonNullElse;
 
+import com.google.common.hash.Hashing;
+import dev.allot.api.TaskRequest;
 import dev.allot.codec.Codec;
 import dev.allot.env.Store;
 import dev.allot.lane.Lane;
 import dev.allot.shard.LanePart;
 import dev.allot.shard.ShardState;
 import dev.allot.shard.queue.NewTask;
+import dev.allot.shard.queue.QueueKey;
 import dev.allot.shard.queue.TaskQueue;
 import dev.allot.shard.result.FeedPart;
 import dev.allot.shard.store.QueueRow;
 import dev.allot.shard.store.RowKeys;
 import dev.allot.shard.store.ShardBatch;
 import dev.allot.task.Reruns;
+import dev.allot.task.Shape;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
@@ -116,6 +120,28 @@ public final class JobRows {
             openQueuesOf(lane, job).stream().map(TaskQueue::row),
             Stream.ofNullable(batch.get(shelfOf(lane, job), QueueRow.class)))
         .toList();
+  }
+
+  /**
+   * Gives a job counts of no tasks, if it has none here, so that a task which this lane refused
+   * joins the job's other lanes whoever sends it again.
+   */
+  void holdPlace(int lane, String job, JobNotes span) {
+    Lane own = state.lanes.get(lane);
+    note(lane, job, span, had -> had.lanes() < span.lanes());
+    if (own.open() && countsOf(lane, job).isEmpty()) {
+      // It numbers the job's list, and lies beyond the numbers of real queues.
+      long id =
+          1L << 62
+              | Hashing.murmur3_128()
+                      .hashUnencodedChars(lane + " " + state.ageMs + " " + job)
+                      .asLong()
+                  >>> 3;
+      Shape shape = Shape.of(TaskRequest.builder(own.path()).build());
+      QueueKey key = new QueueKey(lane, job, 0, shape, List.of(), 0, List.of(), List.of());
+      batch.put(shelfOf(lane, job), QueueRow.empty(id, key).noting(span));
+      anyOutlastResults = true;
+    }
   }
 
   ExpectedLists newLists() {

@@ -67,6 +67,9 @@ public record QueueRow(
 
   /** The counts of two emptied queues of one job. */
   public QueueRow plus(QueueRow other) {
+    if (tail == 0) {
+      return other.noting(notes);
+    }
     boolean firstKnown = firstBlock != null && other.firstBlock != null;
     return new QueueRow(
         id,

@@ -16,7 +16,10 @@ import dev.allot.api.TaskRequest;
 import dev.allot.api.Token;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** How a job stands when its name is shared, or it is rerun. */
@@ -92,7 +95,6 @@ class JobGapsStoriesTest {
   }
 
   @Test
-  @ExpectedToFail("users-5: a resend that gives no job_lanes is taken for another job")
   void aRefusedTaskThatIsResentAloneJoinsItsJobInOtherLanes() {
     stage.forceLanes(Map.of("a", lane(1), "full", new Lanes.Node(1, null, null, 1, null, 1L)));
     stage.submit(1, inJob("full", "filler").toBuilder().needs(List.of("nothing")).build());
@@ -104,6 +106,80 @@ class JobGapsStoriesTest {
     stage.world.runForMs(1_000);
 
     assertThat(stage.jobs("nightly")).map(Job::state).containsOnly(Job.State.SUCCEEDED);
+  }
+
+  @Test
+  void itsFollowersWaitForTheOtherLaneAndNoOtherTaskStandsInForIt() {
+    TaskRequest refused = sendWithOneLaneFull(60_000);
+    assertThat(stage.jobs("nightly")).map(Job::lane).containsExactly("a");
+    stage.submit(1, inJob("full", "nightly").toBuilder().sleepMs(7L).build());
+    String follower =
+        stage
+            .submit(1, inJob("full", "report").toBuilder().after(List.of("nightly")).build())
+            .getFirst();
+    stage.world.runForMs(1_000);
+    assertThat(stage.jobs("nightly")).map(Job::missing).containsExactly(0L, 1L);
+
+    stage.submit(List.of(refused));
+    stage.world.runForMs(40_000);
+    assertThat(stage.task(follower).state()).isEqualTo(Task.State.WAITING);
+    stage.world.runForMs(30_000);
+    assertThat(stage.task(follower).state()).isEqualTo(Task.State.SUCCEEDED);
+    assertThat(stage.jobs("nightly"))
+        .allMatch(job -> job.state() == Job.State.SUCCEEDED && job.acceptedAtMs() != null);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {10_500, 12_000, 60_000})
+  void onceThatJobHasExpiredItsNameIsFreeInTheLaneThatRefusedIt(long laterMs) {
+    sendWithOneLaneFull(1);
+    Lanes brief = new Lanes(Map.of("a", lane(1), "full", lane(1)), "10s", null);
+    stage.<Lanes>call((api, reply) -> api.setLanes(brief, true, reply));
+    stage.world.runForMs(laterMs);
+
+    stage.submit(1, inJob("full", "nightly").toBuilder().sleepMs(7L).build());
+    stage.world.runForMs(1_000);
+
+    assertThat(stage.jobs("nightly")).map(Job::state).containsExactly(Job.State.SUCCEEDED);
+  }
+
+  @Test
+  @ExpectedToFail("users-5: a lane that is out of reach cannot note what it refused")
+  void aTaskThatIsResentAloneJoinsItsJobThoughItsLaneWasOutOfReach() {
+    Lanes.Node narrow = new Lanes.Node(1, null, null, 1, null, null, null, null, null);
+    Stage wide = new Stage(4, Map.of("a", lane(1), "far", narrow), peers(16, 1));
+    int away = wide.view().charter().lanes().leavesWithin("far").getFirst().shards().getFirst();
+    wide.world.network().split(wide.replicas(away).stream().map(host -> host.machine()).toList());
+    List<TaskRequest> both = List.of(inJob("a", "nightly"), inJob("far", "nightly").withKey("k"));
+    wide.world.runForMs(30_000);
+    var gateway =
+        IntStream.range(0, 16)
+            .mapToObj(wide.pool::host)
+            .filter(host -> !wide.replicas(away).contains(host))
+            .findFirst()
+            .orElseThrow();
+    wide.<List<Submission>>call(gateway, (api, reply) -> api.submit(both, reply));
+    wide.world.network().heal();
+    wide.world.runForMs(60_000);
+
+    wide.submit(both.subList(1, 2));
+    wide.world.runForMs(5_000);
+
+    assertThat(wide.jobs("nightly"))
+        .map(Job::state)
+        .containsExactly(Job.State.SUCCEEDED, Job.State.SUCCEEDED);
+  }
+
+  /** Gives the task that was refused. Its lane then has room, and all the shards. */
+  private TaskRequest sendWithOneLaneFull(long otherLanesMs) {
+    stage.forceLanes(Map.of("a", lane(1), "full", new Lanes.Node(1, null, null, 1, null, 1L)));
+    stage.submit(1, inJob("full", "filler").toBuilder().needs(List.of("nothing")).build());
+    List<TaskRequest> both =
+        List.of(lasting("nightly", otherLanesMs), inJob("full", "nightly").withKey("k"));
+    stage.<List<Submission>>call((api, reply) -> api.submit(both, reply));
+    stage.<List<Job>>call((api, reply) -> api.cancelJob("full", "filler", reply));
+    stage.forceLanes(Map.of("a", lane(1), "full", new Lanes.Node(1, null, null, 4, null, 100L)));
+    return both.getLast();
   }
 
   @Test
