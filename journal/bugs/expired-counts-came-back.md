@@ -18,10 +18,12 @@ grow without bound for a job that never ends.
 It costs one more round, with a commit, for the first request of each job at each peer, and again after half the retention. That was not timed. A
 sender that outlasts the retention can end as `unknown` though it repeated nothing.
 
-**Two gaps were closed later.** If all of a name's old counts are on shards that are out of reach, the tasks are still accepted, because refusing would stop every new job while one shard is away. They now bear the date (`BlindStart`). Readers leave out the older parts if all have expired and had ended a retention before that date, and the next request deletes them. So dates decide only for a job that began in an outage. A follower takes an expired failure for its job's only once all shards have answered. My first version waited for their held answers, which delayed a cancel by the whole hold. While the shard is away, each request of such a job costs one more round. Old counts still join if their job spanned lanes, or if a new task reaches their shard in the moment of its return.
+**Two gaps were closed later.** If all of a name's old counts are on shards that are out of reach, the tasks are still accepted, because refusing would stop every new job while one shard is away. They now bear the date (`BlindStart`). Readers leave out the older parts if all have expired and had ended a retention before that date, and the next request deletes them. So dates decide only for a job that began in an outage. A follower takes an expired failure for its job's only once all shards have answered. My first version waited for their held answers, which delayed a cancel by the whole hold. While the shard is away, each request of such a job costs one more round. Old counts still join if a new task reaches their shard in the moment of its return.
+
+At first they also joined if their job had spanned lanes, as it may have lived on in another. Readers now ask the other lanes, and put the same test of dates to their parts (`BlindStart.livedOn`). While such counts are there, reading the job takes one more round, and needs all the shards of its group.
 
 A resend of an expired key was not doubted if its lane had since spread the key to another shard. The former shard now says so when it is asked for the key. That can make a job of a spread lane `unknown` in more cases, as the doubt is not counted off there.
 
 **Test.** `AfterStoriesTest.anExpiredJobsFailureStaysOutOfTheNextUseOfItsName`, `anAwaitedJobsExpiredTasksDoNotMakeUpForMissingOnes` and
 `aJobThatMayCountTasksTwiceEndsWhatFollowsIt`.
-The gaps are shown by `LostShardStoriesTest`, whose story of two lanes is expected to fail, and `AfterStoriesTest.anExpiredKeyThatHasMovedToAnotherShardMakesUpForNoMissingTask`.
+The gaps are shown by `LostShardStoriesTest` and `AfterStoriesTest.anExpiredKeyThatHasMovedToAnotherShardMakesUpForNoMissingTask`.

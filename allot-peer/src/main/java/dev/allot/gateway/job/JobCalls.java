@@ -221,6 +221,7 @@ public final class JobCalls {
       if (name == null) {
         sums.retain(range::contains);
       }
+      sums.leaveOutLeftovers();
       seekReruns();
     }
 

@@ -16,6 +16,7 @@ import dev.allot.shard.job.Remains;
 import dev.allot.task.Reruns;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -34,15 +35,52 @@ final class JobSums {
 
   void add(JobPart part) {
     String name = nameOf(part.counts().lane(), part.counts().job());
-    List<JobPart> parts = partsByName.get(name);
-    parts.add(part);
-    if (byName.merge(name, part, JobPart::plus).progress().notes().blindStart() != null) {
-      List<JobPart> leftovers = BlindStart.leftovers(parts, JobPart::progress);
-      parts.stream()
-          .filter(each -> !leftovers.contains(each))
-          .reduce(JobPart::plus)
-          .ifPresent(sum -> byName.put(name, sum));
-    }
+    partsByName.put(name, part);
+    byName.merge(name, part, JobPart::plus);
+  }
+
+  /** Call it whenever all that were asked have answered. */
+  void leaveOutLeftovers() {
+    byName.replaceAll(
+        (name, sum) -> {
+          if (sum.progress().notes().blindStart() == null) {
+            return sum;
+          }
+          List<JobPart> leftovers = livedOn(name, sum.counts()) ? List.of() : leftoversOf(name);
+          return partsByName.get(name).stream()
+              .filter(each -> !leftovers.contains(each))
+              .reduce(JobPart::plus)
+              .orElse(sum);
+        });
+  }
+
+  private List<JobPart> leftoversOf(String name) {
+    return BlindStart.leftovers(partsByName.get(name), JobPart::progress);
+  }
+
+  /** The group in which the job of its leftovers may have lived on, if that spanned lanes. */
+  private Optional<String> groupOfLeftovers(String name) {
+    return leftoversOf(name).stream()
+        .reduce(JobPart::plus)
+        .filter(sum -> sum.progress().spansLanes())
+        .map(sum -> inLane(sum).group());
+  }
+
+  private boolean livedOn(String name, Job own) {
+    String group = groupOfLeftovers(name).orElse(null);
+    return group != null
+        && byName.values().stream()
+            .map(JobPart::counts)
+            .filter(other -> other.job().equals(own.job()) && !other.lane().equals(own.lane()))
+            .filter(other -> Lane.within(other.lane(), group))
+            .anyMatch(
+                other ->
+                    BlindStart.livedOn(
+                        progressOf(name), progressOf(nameOf(other.lane(), other.job()))));
+  }
+
+  private List<JobProgress> progressOf(String name) {
+    return partsByName.get(name).stream().map(JobPart::progress).toList();
   }
 
   void retain(Predicate<String> names) {
@@ -132,14 +170,24 @@ final class JobSums {
         .toList();
   }
 
-  /** By name, the group around the scope that may hold the lanes which a job seems to lack. */
+  /**
+   * By name, the group around the scope that may hold the lanes which a job seems to lack, or those
+   * of its leftovers.
+   */
   Map<String, String> groupsToSearch(String scope, Predicate<String> names) {
     Map<String, String> groups = new TreeMap<>();
     for (Job each : jobs(scope, names)) {
-      String group = inLane(requireNonNull(byName.get(nameOf(each.lane(), each.job())))).group();
-      if (each.missingLanes() > 0 && !Lane.within(group, scope)) {
-        groups.merge(each.job(), group, (one, other) -> Lane.within(one, other) ? other : one);
-      }
+      String name = nameOf(each.lane(), each.job());
+      Stream<String> lacking =
+          each.missingLanes() > 0
+              ? Stream.of(inLane(requireNonNull(byName.get(name))).group())
+              : Stream.empty();
+      Stream.concat(lacking, groupOfLeftovers(name).stream())
+          .filter(group -> !Lane.within(group, scope))
+          .forEach(
+              group ->
+                  groups.merge(
+                      each.job(), group, (one, other) -> Lane.within(one, other) ? other : one));
     }
     return groups;
   }

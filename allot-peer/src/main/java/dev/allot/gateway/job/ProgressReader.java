@@ -1,5 +1,7 @@
 package dev.allot.gateway.job;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Lists;
 import dev.allot.api.ApiError;
 import dev.allot.api.Reply;
@@ -12,6 +14,7 @@ import dev.allot.rpc.Response;
 import dev.allot.rpc.RpcClient;
 import dev.allot.shard.job.BlindStart;
 import dev.allot.shard.job.Expected;
+import dev.allot.shard.job.JobNotes;
 import dev.allot.shard.job.JobProgress;
 import dev.allot.shard.job.JobRef;
 import dev.allot.shard.job.Remains;
@@ -20,6 +23,7 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -162,9 +166,11 @@ public final class ProgressReader {
     private final Map<JobRef, List<Part>> found = new LinkedHashMap<>();
     private final Countdown end;
     private Collection<JobRef> all = List.of();
+    private @Nullable LaneTree tree;
     private @Nullable ApiError gap;
     private boolean cutShortByExpired;
     private boolean untilFailure;
+    private boolean judgesLeftovers = true;
 
     Reading(long holdMs, boolean awaited, Consumer<Pass> then) {
       this.awaited = awaited;
@@ -176,18 +182,74 @@ public final class ProgressReader {
                 if (cutShortByExpired) {
                   read(all, 0, then);
                 } else {
-                  then.accept(pass());
+                  seekOtherLanes(then);
                 }
               });
     }
 
-    private Pass pass() {
+    /** Whether counts that span lanes are leftovers depends on the job's other lanes. */
+    private void seekOtherLanes(Consumer<Pass> then) {
+      LaneTree lanes = requireNonNull(tree);
+      Map<JobRef, List<JobRef>> others = new LinkedHashMap<>();
+      for (JobRef job : judgesLeftovers ? found.keySet() : Set.<JobRef>of()) {
+        JobNotes notes =
+            BlindStart.leftovers(partsOf(job), part -> part).stream()
+                .map(JobProgress::notes)
+                .reduce(JobNotes.NONE, JobNotes::merge);
+        if (notes.spansLanes()) {
+          others.put(
+              job,
+              lanes.leavesWithin(notes.groupAround(lanes.get(job.lane()).path())).stream()
+                  .map(lane -> JobRef.of(lane, job.job()))
+                  .filter(other -> !other.equals(job))
+                  .toList());
+        }
+      }
+      if (others.isEmpty() || gap != null) {
+        then.accept(pass(others.keySet()));
+        return;
+      }
+      Reading elsewhere =
+          new Reading(
+              0,
+              false,
+              seen -> {
+                gap = seen.gap();
+                others
+                    .entrySet()
+                    .removeIf(job -> gap == null && !livedOn(job.getKey(), job.getValue(), seen));
+                then.accept(pass(others.keySet()));
+              });
+      elsewhere.judgesLeftovers = false;
+      elsewhere.ask(lanes, others.values().stream().flatMap(List::stream).distinct().toList());
+    }
+
+    private boolean livedOn(JobRef job, List<JobRef> others, Pass seen) {
+      return others.stream()
+          .map(
+              other ->
+                  seen.parts().stream()
+                      .filter(part -> part.job().equals(other))
+                      .map(Part::progress)
+                      .toList())
+          .anyMatch(otherLane -> BlindStart.livedOn(partsOf(job), otherLane));
+    }
+
+    private List<JobProgress> partsOf(JobRef job) {
+      return requireNonNull(found.get(job)).stream().map(Part::progress).toList();
+    }
+
+    /** The jobs that may have lived on keep all their parts. */
+    private Pass pass(Set<JobRef> livedOn) {
       Map<JobRef, JobProgress> sums = new LinkedHashMap<>();
       List<Part> own = new ArrayList<>();
       List<Part> leftovers = new ArrayList<>();
       found.forEach(
           (job, parts) -> {
-            List<Part> older = BlindStart.leftovers(parts, Part::progress);
+            List<Part> older =
+                judgesLeftovers && !livedOn.contains(job)
+                    ? BlindStart.leftovers(parts, Part::progress)
+                    : List.of();
             List<Part> rest =
                 parts.stream().filter(part -> !older.contains(part) && counts(part)).toList();
             leftovers.addAll(older);
@@ -208,6 +270,7 @@ public final class ProgressReader {
 
     void ask(LaneTree lanes, Collection<JobRef> jobs) {
       all = jobs;
+      tree = lanes;
       Map<Integer, List<JobRef>> byShard = new TreeMap<>();
       for (JobRef job : jobs) {
         Lane lane = lanes.get(job.lane());

@@ -1,5 +1,7 @@
 package dev.allot.shard.job;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
@@ -18,14 +20,12 @@ public record BlindStart(long atMs, long expiredUntilMs) {
     return one == null || (other != null && other.atMs > one.atMs) ? other : one;
   }
 
-  /** Of the shards' parts of a job in one lane, those that belong to an earlier use of its name. */
+  /**
+   * Of the shards' parts of a job in one lane, those that belong to an earlier use of its name. If
+   * any spans lanes, that holds only if the job has not {@link #livedOn} in another.
+   */
   public static <T> List<T> leftovers(List<T> parts, Function<T, JobProgress> progressOf) {
-    BlindStart start =
-        parts.stream()
-            .map(part -> progressOf.apply(part).notes().blindStart())
-            .filter(Objects::nonNull)
-            .max(Comparator.comparingLong(BlindStart::atMs))
-            .orElse(null);
+    BlindStart start = latestOf(parts.stream().map(progressOf).toList());
     if (start == null) {
       return List.of();
     }
@@ -33,15 +33,29 @@ public record BlindStart(long atMs, long expiredUntilMs) {
     return older.stream().map(progressOf).allMatch(start::foundExpired) ? older : List.of();
   }
 
-  private boolean follows(JobProgress part) {
-    BlindStart own = part.notes().blindStart();
-    return part.times().acceptedAtMs() < atMs && (own == null || own.atMs <= expiredUntilMs);
+  /** Whether another lane's parts of the name kept it in use until these began blindly. */
+  public static boolean livedOn(List<JobProgress> parts, List<JobProgress> otherLane) {
+    BlindStart start = requireNonNull(latestOf(parts));
+    return otherLane.stream().anyMatch(JobProgress::spansLanes)
+        && !otherLane.stream().filter(start::follows).allMatch(start::foundExpired);
   }
 
-  /** A job over several lanes may have lived on in another. */
+  private static @Nullable BlindStart latestOf(List<JobProgress> parts) {
+    return parts.stream()
+        .map(part -> part.notes().blindStart())
+        .filter(Objects::nonNull)
+        .max(Comparator.comparingLong(BlindStart::atMs))
+        .orElse(null);
+  }
+
+  private boolean follows(JobProgress part) {
+    BlindStart own = part.notes().blindStart();
+    return part.tasks() > 0
+        && part.times().acceptedAtMs() < atMs
+        && (own == null || own.atMs <= expiredUntilMs);
+  }
+
   private boolean foundExpired(JobProgress part) {
-    return part.remains() != Remains.CURRENT
-        && part.times().finishedAtMs() <= expiredUntilMs
-        && !part.spansLanes();
+    return part.remains() != Remains.CURRENT && part.times().finishedAtMs() <= expiredUntilMs;
   }
 }

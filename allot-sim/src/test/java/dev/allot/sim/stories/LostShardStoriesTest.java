@@ -19,7 +19,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** All four replicas of one of a lane's shards are cut off from the larger side. */
 class LostShardStoriesTest {
@@ -136,7 +135,6 @@ class LostShardStoriesTest {
   }
 
   @Test
-  @ExpectedToFail("clients-11: counts of a job over several lanes are never taken for leftovers")
   void anExpiredJobOfTwoLanesStaysOutOfTheNextUseOfItsNameThoughItsShardIsAway() {
     Lanes brief = new Lanes(Map.of("a", Stage.lane(1), "b", Stage.lane(1)), "10s", null);
     stage.<Lanes>call((api, reply) -> api.setLanes(brief, true, reply));
@@ -155,6 +153,38 @@ class LostShardStoriesTest {
     stage.world.runForMs(30_000);
 
     assertThat(stage.jobs("weekly")).noneMatch(job -> job.succeeded() > 0 && job.unfinished() > 0);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void itsFailureCountsOnlyIfItsOtherLaneHasLivedOn(boolean livesOn) {
+    Lanes brief = new Lanes(Map.of("a", Stage.lane(1), "b", Stage.lane(1)), "10s", null);
+    stage.<Lanes>call((api, reply) -> api.setLanes(brief, true, reply));
+    TaskRequest.Builder weekly = TaskRequest.builder("a").job("weekly");
+    TaskRequest report = TaskRequest.builder("a").after(List.of("weekly")).sleepMs(1L).build();
+    List<String> ids =
+        stage.submit(
+            List.of(
+                weekly.key(keyOn(shardToCutOff())).sleepMs(600_000L).build(),
+                Stage.inJob("b", "weekly").toBuilder().sleepMs(livesOn ? 600_000L : 1L).build()));
+    stage.submit(1, report);
+    stage.world.runForMs(1_000);
+    stage.<Task>call((api, reply) -> api.cancel(ids.getFirst(), reply));
+    stage.world.runForMs(60_000);
+    int other = (cutOffOneShard() + 2) % 4;
+
+    List<TaskRequest> again = List.of(weekly.key(keyOn(other)).sleepMs(60_000L).build());
+    stage.<List<Submission>>call((api, reply) -> api.submit(again, reply));
+    stage.world.network().heal();
+    stage.world.runForMs(30_000);
+    String follower = stage.submit(1, report).getFirst();
+    stage.world.runForMs(3_000);
+
+    assertThat(stage.<List<Job>>call((api, reply) -> api.jobs("a", "weekly", reply)))
+        .map(Job::cancelled)
+        .containsExactly(livesOn ? 1L : 0L);
+    assertThat(stage.task(follower).state())
+        .isEqualTo(livesOn ? Task.State.CANCELLED : Task.State.WAITING);
   }
 
   @Test
