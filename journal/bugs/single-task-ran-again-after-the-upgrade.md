@@ -13,6 +13,6 @@
 | List the job, and compare each random key | Every single task would list its job for ever after, which reads a busy lane's results and needs all its shards. |
 | Index the old keys at the upgrade | It rewrites every shard for a week's results. |
 
-**A like case.** A task that 0.5.0 took with over 10,000 variables, or too large to launch, gets 400 on a resend and not `duplicate`. It is not run again.
+**A like case, mended.** A task that 0.5.0 took with over 10,000 variables, or too large to launch, got 400 on a resend and not `duplicate`. Those limits now apply only to a task that its shard lacks, as a lane's time limit does (`OversizedTaskStoriesTest`). So a new one that comes beside a resend, or in a job that is resumed, is refused without keeping the other tasks out.
 
 **Test.** `JobEndingsTest.aSingleTaskThatHasARandomKeyIsNotAddedAgain`, an expected failure.

@@ -65,6 +65,19 @@ public final class TaskRules {
    * The cause, starting with the field, or null if the task is valid. Its lane is not looked up.
    */
   public static @Nullable String problem(TaskRequest task) {
+    String problem = problemEvenIfStored(task);
+    return problem != null ? problem : problemIfNew(task);
+  }
+
+  /** The limits that release 0.5.0 lacked, of a task that is otherwise valid. */
+  public static @Nullable String problemIfNew(TaskRequest task) {
+    return task.env() != null && task.env().size() > MAX_VARIABLES
+        ? "env: at most " + MAX_VARIABLES + " variables"
+        : LaunchLimits.problem(task);
+  }
+
+  /** As {@link #problem}, for a task that may be a resend. */
+  public static @Nullable String problemEvenIfStored(TaskRequest task) {
     if (task.lane() == null || task.lane().isEmpty()) {
       return "lane: is required";
     }
@@ -206,9 +219,6 @@ public final class TaskRules {
     if (task.env() != null && !validEnv(task.env())) {
       return "env: a name is not empty and has no '=', and names and values are text with no NUL";
     }
-    if (task.env() != null && task.env().size() > MAX_VARIABLES) {
-      return "env: at most " + MAX_VARIABLES + " variables";
-    }
     if (task.cwd() != null && !(task.cwd().startsWith("/") && plain(task.cwd()))) {
       return "cwd: must be an absolute path";
     }
@@ -227,7 +237,7 @@ public final class TaskRules {
           + " characters, and the limit is "
           + MAX_CHARS;
     }
-    return LaunchLimits.problem(task);
+    return null;
   }
 
   /** About the bytes that the parts which can be large take, in memory or in a message. */

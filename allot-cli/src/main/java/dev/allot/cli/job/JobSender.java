@@ -50,6 +50,7 @@ public final class JobSender {
   private final SendOrder order = new SendOrder();
   private boolean limited;
   private boolean sized;
+  private @Nullable String oversized;
   private final List<JobSource.Item> batch = new ArrayList<>();
   private long total;
   private long withOwnKeys;
@@ -87,6 +88,10 @@ public final class JobSender {
         name == null
             ? List.of()
             : sizes.lanes().stream().filter(lane -> earlier.exists(lane, name)).toList();
+    // Only the pool knows whether a job that it has already has that task.
+    if (oversized != null && resumed.isEmpty()) {
+      throw ApiException.invalid(oversized);
+    }
     sizeByLane.putAll(sizes.byLane());
     if (!resumed.isEmpty()) {
       takeInEarlierTasks(requireNonNull(name), resumed, sizes);
@@ -242,13 +247,17 @@ public final class JobSender {
 
   private void survey(JobSource.Item item, @Nullable String name) {
     String problem =
-        TaskRules.problem(
+        TaskRules.problemEvenIfStored(
             item.task().toBuilder()
                 .job(requireNonNullElse(name, UNNAMED))
                 .jobLastKey(null)
                 .build());
     if (problem != null) {
       throw ApiException.invalid(item.origin().get() + ": " + problem);
+    }
+    String ifNew = TaskRules.problemIfNew(item.task());
+    if (ifNew != null && oversized == null) {
+      oversized = item.origin().get() + ": " + ifNew;
     }
     withOwnKeys += item.task().key() == null ? 0 : 1;
     try {

@@ -11,6 +11,7 @@ import dev.allot.rpc.Request;
 import dev.allot.rpc.Response;
 import dev.allot.rpc.RpcClient;
 import dev.allot.shard.store.LaneKey;
+import dev.allot.task.TaskRules;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -19,9 +20,8 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Whether tasks' lanes take them. A task that was sent before its lane was removed, or its time
- * limit lowered, may be stored and run. So a resend must get its id, and only a new task is
- * invalid.
+ * Whether tasks' lanes take them. A task that was sent before its lane was removed, or a limit
+ * lowered, may be stored and run. So a resend must get its id, and only a new task is invalid.
  */
 public final class Admissibility {
   private Admissibility() {}
@@ -40,7 +40,7 @@ public final class Admissibility {
       return "time_limit_ms: %s is more than the %s that lane '%s' allows"
           .formatted(Times.format(task.timeLimitMs()), Times.format(limitMs), task.lane());
     }
-    return null;
+    return TaskRules.problemIfNew(task);
   }
 
   /** Fails the reply, or runs {@code send} if the tasks are admissible or may be a resend. */

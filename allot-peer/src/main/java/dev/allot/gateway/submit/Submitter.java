@@ -125,7 +125,7 @@ public final class Submitter {
       boolean viewWillDo = viewWillDoSoFar;
       int next = from;
       for (int cost = 0; next < tasks.size() && cost < COST_PER_STEP; next++) {
-        String problem = TaskRules.problem(tasks.get(next));
+        String problem = TaskRules.problemEvenIfStored(tasks.get(next));
         if (problem != null) {
           reply.fail(new ApiError(ApiError.Code.INVALID, "tasks[" + next + "]." + problem));
           return;
