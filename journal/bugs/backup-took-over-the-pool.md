@@ -1,6 +1,6 @@
 # A backup that was tried out took over the live pool
 
-keeper-8. A model tester of the operator's tools found it. It was in 0.5.0 too.
+keeper-8, and recheck-copies-1 to -3. A model tester of the operator's tools found it. It was in 0.5.0 too.
 
 ## How it showed
 
@@ -23,18 +23,36 @@ I rejected falling back on the remembered addresses when no seed answers: the fi
 
 A pool that comes back wholly at new addresses waits 3 s longer. A peer that has moved, and whose `--join` machines are all gone too, waits until its `--join` is corrected. The state file has one more field.
 
+## Copies that put out running peers (recheck-copies-2)
+
+A model tester of the mend ran one copy at a drained machine's address, which the folders still remembered. It fetched the live view for the others, and they replaced three running members.
+
+The copies that kept away sent their ballots to no member, took the silence for death, and were a quorum of disks. The one copy that was in touch then carried their view to the live pool, whose members took any view that followed their own. In the simulator the same happened whenever one copy named a live peer, even long after the copies had formed their pool, or had been forced to.
+
+No rule for the copies can close this, as they cannot know what they are. The members can: if a majority of them runs, every real quorum has one of them in it. So a member that has heard a majority within 6 s now drops what a non-member sends it, if that puts a trusted member's disk at another address (`Inbox.fromCopies`). That covers proposals, votes reported in promises, decrees and whole views. It drops a non-member's dismissal too. The rule only drops messages. A real decision still arrives from a member, or once the majority has fallen silent. The live pool's next view then makes the copies strangers for good.
+
+| Other option | Why not |
+| --- | --- |
+| A copy that has once called the pool never keeps away again | It mends only the drained address, and leaves the copies waiting for a vacancy. |
+| Drop such news from members too | If it was really decided, those who refuse it could stay behind for good. |
+
+**Cost.** When most voters move at once, the peers that stayed vote for that after up to 6 s, not 3. A removed peer that hears of it only from a newer member learns it up to 6 s later.
+
+**Test.** `CopiedFolderStoriesTest.copiesPutOutNoPeerThatRunsAndIsInTouch` has five ways to meet. Eleven of its fifteen cases failed before, and a split that heals never did. With the rule, 79 seeds of each way passed.
+
+## Seeds that move together (recheck-copies-1)
+
+The first mend caused this. The three `--join` machines of five moved, and named only each other. Neither side called the other, and the status advised `recover`, which would make two pools. 0.5.0 heals.
+
+The stall stays, and `seedsThatMoveTogetherFindThePeersThatStayed` is its expected failure. I weighed letting the moved folders ask the old addresses, and join peers there that have lost their majority. But copies of three running peers look just the same to two members that are cut off. They would roll back three disks, or make a second pool, while the stall loses nothing.
+
+Both sides' status, and the warning of `recover`, now say to add a peer that stayed to `--join`. `seedsThatMovedTogetherAndThePeersThatStayedSayHowToMeet` failed before, and shows that one such change ends the stall.
+
 ## What is left
 
-The first is an expected failure, `aCopyThatReachesThePoolLeavesARestartingPeerItsPlace`. The others are by reading.
+- **keeper-8.** A copy whose `--join` names a live peer is the same, to the pool, as a folder that has moved. It takes the place of an original that stops. `aCopyThatReachesThePoolLeavesARestartingPeerItsPlace` is the expected failure.
+- **recheck-copies-3.** Four of five copies were tried under the old key, while the pool was stopped. The fifth live peer started first and joined the trial, and the other four stayed out. In the simulator it joins if it starts within about 6 s of the copies, while they still call its address. Four peers that have really moved must take it in just so. `aPeerWhoseFolderWasNotCopiedDoesNotJoinTheCopies` is the expected failure.
+- By reading, a live peer that restarts or has lost its majority can take the copies' view, if the live pool has had no view since the one that they began from.
+- By reading, a folder from 0.5.0 or before has no stored address. Its view gives one only if it has a seat, so other such copies still call the live pool.
 
-- A copy whose `--join` names a live peer is the same, to the pool, as a folder that has moved. It takes the place of an original that stops. It also answers ballots under the original's disk id, so a quorum of such copies that is then cut off can agree on a second view for one epoch.
-- A folder from 0.5.0 or before has no stored address. Its view gives one only if it has a seat, so other such copies still call the live pool.
-- Once admitted to their own pool, copies may call old addresses. The live pool refuses them as another history if it has had a view since the backup, as it has after any stop. After a snapshot of running peers it may not have.
-
-So the manual says to try a backup under a new key, which rules out all three.
-
-A model tester of the mend found three more on real peers. None has been tried yet. The trial under a new key held.
-
-- **recheck-copies-2.** One copy ran at a drained machine's address, which the folders still remembered. It fetched the live view for the others, and they replaced three running members. By reading, `Self.send` drops the ballots of a copy that keeps away, and `Originals` takes that silence for death.
-- **recheck-copies-3.** Four of five copies were tried under the old key, while the pool was stopped. The fifth live peer started first and joined the trial, and the other four stayed out. It showed in two runs of three, and has no test of its own.
-- **recheck-copies-1, caused by the mend.** The three `--join` machines of five moved, and named only each other. Neither side called the other, and the status advised `recover`. 0.5.0 heals. Such folders look just like a backup that is tried out, so no rule can serve both. The mend stays, as this stall loses nothing and ends once a `--join` is corrected. The status should say so. `seedsThatMoveTogetherFindThePeersThatStayed` is the expected failure.
+So the manual says to try a backup under a new key, which rules out all of these. That held on real peers.

@@ -25,6 +25,7 @@ import dev.allot.membership.MembershipMessage.Voted;
 import dev.allot.membership.MembershipMessage.WholeView;
 import dev.allot.membership.spread.ViewInstaller;
 import dev.allot.view.AgreedView;
+import dev.allot.view.Decree;
 import dev.allot.view.Member;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -44,7 +45,7 @@ final class Inbox {
   }
 
   void receive(PeerId from, MembershipMessage message) {
-    if (self.ended() || fromStranger(message)) {
+    if (self.ended() || fromStranger(message) || fromCopies(from, message)) {
       return;
     }
     parts.operator.overhear(from, message);
@@ -93,6 +94,37 @@ final class Inbox {
       case WholeView(AgreedView view) -> self.strangerTo(view.pool(), view.ancestry());
       default -> false;
     };
+  }
+
+  /**
+   * Copies of the voters' folders can be a quorum by themselves, and agree to replace the members.
+   * So a member that hears a majority takes such news only from another member. If the pool has
+   * really decided it, then one of that majority has voted for it, or they soon fall silent.
+   */
+  private boolean fromCopies(PeerId from, MembershipMessage message) {
+    if (!self.admitted() || parts.standing.adrift() || self.view().member(from) != null) {
+      return false;
+    }
+    return switch (message) {
+      case Proposal proposal -> displaces(proposal.decree());
+      case Promised promise -> displaces(promise.vote().accepted());
+      case Decided decided -> decided.decrees().stream().anyMatch(this::displaces);
+      case WholeView(AgreedView view) -> view.members().stream().anyMatch(this::displaces);
+      case Dismissed _ -> true;
+      default -> false;
+    };
+  }
+
+  private boolean displaces(@Nullable Decree decree) {
+    return decree != null
+        && decree.epoch() > self.epoch()
+        && decree.members().stream().anyMatch(this::displaces);
+  }
+
+  private boolean displaces(Member peer) {
+    return self.view().roster().incumbents(peer).stream()
+        .filter(member -> !member.address().equals(peer.address()))
+        .anyMatch(member -> self.view().trusts(member.id()));
   }
 
   /** The addresses at which a message shows that peers run. */

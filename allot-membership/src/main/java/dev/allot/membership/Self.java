@@ -180,6 +180,12 @@ public final class Self {
         && seeds().stream().noneMatch(this::remembers);
   }
 
+  /** For the operator of a peer that {@link #keepsAway}. */
+  public String whyItKeepsAway() {
+    return "The data folder of the peer at %s has moved from %s, so it does not call the peers that it knew. If any have stayed where they were, add one of those to its --join."
+        .formatted(address(), disk.home());
+  }
+
   /**
    * A peer that runs at this address has been in touch, with this peer or with one of its seeds.
    */

@@ -290,6 +290,9 @@ public final class ViewKeeper implements Membership {
     List<String> reasons =
         new ArrayList<>(
             self.admitted() ? parts.standing.waitingFor() : List.of(parts.joiner.waitingFor()));
+    if (self.keepsAway()) {
+      reasons.addFirst(self.whyItKeepsAway());
+    }
     parts.proposer.waitingFor().ifPresent(reasons::add);
     if (self.disk().hung()) {
       reasons.add(

@@ -206,7 +206,7 @@ class RecoveryTest {
   }
 
   @Test
-  @ExpectedToFail("keeper-8, recheck-copies-2: one copy that reaches the pool lets copies in")
+  @ExpectedToFail("keeper-8: to the pool, it looks like a folder that has moved")
   void aCopyThatReachesThePoolLeavesARestartingPeerItsPlace() {
     MembershipPool pool = MembershipPool.running(1, 5);
     List<Machine> live = List.copyOf(pool.machines());

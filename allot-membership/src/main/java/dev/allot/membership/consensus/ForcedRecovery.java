@@ -177,8 +177,13 @@ public final class ForcedRecovery {
             + " Whatever only they knew is lost: later changes of lanes, tokens and cordons, the"
             + " tasks and results of lanes that were made since, minted allowance, and where"
             + " shards were moved to, with the tasks stored there since. If they are in fact running"
-            + " and only cut off, there will be two pools.")
-        .formatted(self.epoch(), voters.size() - missing.size(), voters.size(), missing);
+            + " and only cut off, there will be two pools.%s")
+        .formatted(
+            self.epoch(),
+            voters.size() - missing.size(),
+            voters.size(),
+            missing,
+            self.keepsAway() ? " " + self.whyItKeepsAway() : "");
   }
 
   private void succeed(String outcome) {

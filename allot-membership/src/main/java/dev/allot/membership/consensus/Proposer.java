@@ -314,12 +314,18 @@ public final class Proposer implements PaxosRound.Question {
     }
     Map<Long, PeerId> answers = round.answers();
     List<Member> voters = self.view().voters();
+    String missing = unanswered(answers).stream().map(Address::toString).collect(joining(", "));
+    String remedy =
+        self.keepsAway()
+            ? "The peers at %s have not been asked, as this data folder has moved. Run `allot recover` only if they are all lost, or this is a copy that is being tried out."
+                .formatted(missing)
+            : "Too few peers run for the pool to go on. Start the peers at %s on their data folders. If they run at new addresses, add this peer to their --join. If those are lost, run `allot recover`."
+                .formatted(missing);
     return Optional.of(
-        ("Too few peers run for the pool to go on. Start the peers at %s on their data folders. If"
-                + " those are lost, run `allot recover`. (The view after epoch %d needs %d of its %d"
-                + " voters still running, or %d of their disks; %d answered.)")
+        ("%s (The view after epoch %d needs %d of its %d voters still running, or %d of their"
+                + " disks; %d answered.)")
             .formatted(
-                unanswered(answers).stream().map(Address::toString).collect(joining(", ")),
+                remedy,
                 self.epoch(),
                 Quorums.majority(voters.size()),
                 voters.size(),
