@@ -86,6 +86,7 @@ class HttpEndpointTest {
         Map.of(),
         List.of(),
         false,
-        false);
+        false,
+        0);
   }
 }
