@@ -10,7 +10,11 @@ import threading
 from types import FunctionType
 from typing import Any
 
-from allot import _callee
+import cloudpickle
+
+from allot import _callee, _hashed_class
+
+cloudpickle.register_pickle_by_value(_hashed_class)
 
 # By process, as a fork can inherit a lock that is held.
 _locks: dict[int, threading.Lock] = {}
@@ -44,6 +48,8 @@ class _CallPickler(_callee.Pickler):
                 self.take_stream(used)
         elif isinstance(value, type):
             self.definitions.append(value)
+            if len(reduced) > 2:
+                return _hashed_class.reduce(value, reduced)
         return reduced
 
     def take_stream(self, used: Any) -> None:
