@@ -124,8 +124,10 @@ final class Secrets {
   }
 
   private static boolean isSecret(String name, String value) {
+    // Make copies the variables of its command line into this one.
+    String names = name.equals("MAKEFLAGS") ? value : name;
     return !NEVER_SECRET.contains(name)
-        && (SECRET_NAME.matcher(name).find() || SECRET_VALUE.matcher(value).find());
+        && (SECRET_NAME.matcher(names).find() || SECRET_VALUE.matcher(value).find());
   }
 
   /** It depends on all that decides what the process does, and not on limits or placement. */

@@ -78,6 +78,7 @@ class SecretsTest {
     "DB_PWORD, hunter",
     "PWD_DB, hunter",
     "PWD2, hunter",
+    "MAKEFLAGS, k -- MODE=x API_TOKEN=hunter",
     "ADMINPWHASH, hunter",
     "MAIL, smtp://ann@example.invalid:hunter@mail.invalid",
     "SIGNER, -----BEGIN PGP PRIVATE KEY BLOCK----- hunter"
