@@ -3,6 +3,8 @@
 # Snakemake clears a job's outputs between tries, which is sound only once the earlier try can write
 # no more. So a try runs under a lock for each output, and only for as long as those files name it.
 set -e
+# Snakemake outlives SIGTERM, and clears the outputs as soon as this script ends.
+(($# == 0)) || trap '' TERM
 locks=$(
   python3 -c 'import hashlib, json, sys
 for name in sorted(set(json.load(sys.stdin)["output"])):
@@ -38,10 +40,13 @@ for lock in $locks; do
 done
 try=$(</proc/sys/kernel/random/uuid)
 name_try "$try"
-trap 'exit 1' HUP INT TERM
+left=
+trap 'exit 1' HUP INT
+trap 'left=interrupted' TERM
 status=0
 "$@" --env SNAKEMAKE_TRY="$try" --script "$0" || status=$?
 # The task may count as lost and yet run, on a peer that has stalled.
+trap '' TERM
 take_locks
-name_try ""
+name_try "$left"
 exit $status
