@@ -1,6 +1,7 @@
 package dev.allot.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.allot.api.Task;
@@ -170,7 +171,38 @@ class LocalPoolTest {
     assertThat(dir.resolve("out.interrupted-" + id)).content().endsWith("late\n");
   }
 
+  @Test
+  void theNextMakeTakesBackALineThatTheLastOneLostSightOf(@TempDir Path dir)
+      throws IOException, InterruptedException {
+    Files.setPosixFilePermissions(dir, PosixFilePermissions.fromString("rwxrwxrwx"));
+    String makefile =
+        """
+        .DELETE_ON_ERROR:
+        out:
+        \t@echo $$ALLOT_TASK_ID; until [ -e go ]; do sleep 0.1; done; echo first >$@
+        \t@echo second >>$@
+        """;
+    String token = shell.ok("token create maker --lane batch").strip();
+    Process first = make(dir, makefile, token);
+    String id = first.inputReader().readLine();
+    // As in an outage, the line can neither follow its task nor cancel it.
+    shell.ok("token revoke maker");
+    assertThat(first.waitFor()).isEqualTo(2);
+    Files.createFile(dir.resolve("go"));
+    var _ = new AllotClient(new ClientConfig(pool.urls(), pool.token())).await(id);
+
+    assertThat(make(dir, makefile, token).waitFor()).as("while it still cannot").isEqualTo(2);
+    assertThat(make(dir, makefile).waitFor()).isZero();
+    assertThat(dir.resolve("out")).hasContent("first\nsecond\n");
+    assertThat(dir.resolve("out.interrupted-" + id)).hasContent("first\n");
+    assertThat(make(dir, makefile).inputReader().readLine()).contains("up to date");
+  }
+
   private Process make(Path dir, String makefile) throws IOException {
+    return make(dir, makefile, pool.token());
+  }
+
+  private Process make(Path dir, String makefile, String token) throws IOException {
     String recipe =
         Files.readAllLines(Path.of("../examples/README.md")).stream()
             .filter(line -> line.startsWith("make -j"))
@@ -182,10 +214,11 @@ class LocalPoolTest {
         allot, "#!/bin/sh\nexec %s %s \"$@\"\n".formatted(java, Main.class.getName()));
     assertThat(allot.toFile().setExecutable(true)).isTrue();
     Files.writeString(dir.resolve("Makefile"), makefile);
-    Files.copy(Path.of("../examples/make/pool.mk"), dir.resolve("pool.mk"));
+    Files.copy(Path.of("../examples/make/pool.mk"), dir.resolve("pool.mk"), REPLACE_EXISTING);
     var make = new ProcessBuilder("sh", "-c", "exec " + recipe + " MODE=x").directory(dir.toFile());
     make.environment().clear();
     make.environment().putAll(shell.variables());
+    make.environment().put("ALLOT_TOKEN", token);
     make.environment().put("PATH", dir + ":/usr/bin:/bin");
     make.environment().put("CLASSPATH", System.getProperty("java.class.path"));
     return make.start();

@@ -80,33 +80,31 @@ public final class SubmitCommand extends Subcommand {
     return sent.report(client, wait, out(), err()) ? OK : FAILED;
   }
 
-  private int submitOne(AllotClient client, TaskRequest template) {
+  private int submitOne(AllotClient client, TaskRequest template) throws IOException {
     TaskRequest request = Templates.withFilesLocated(template).followed(wait ? true : null).build();
     if (!wait) {
-      out().println(send(client, request));
+      out().println(idOf(send(client, request)));
       return OK;
     }
     var waiter = new TaskWaiter(client, host().stdio(), err());
     String target = host().environment().get(MakeLine.TARGET_VARIABLE);
     return target == null
-        ? waiter.await(send(client, request), request)
-        : new MakeLine(client, target, err())
-            .run(() -> send(client, request), id -> waiter.await(id, request));
+        ? waiter.await(idOf(send(client, request)), request)
+        : new MakeLine(client, target, err()).run(() -> send(client, request), waiter, request);
   }
 
-  private String send(AllotClient client, TaskRequest request) {
+  private Submission send(AllotClient client, TaskRequest request) {
     boolean resumes = request.job() != null && request.key() == null;
     Submission sent = resumes ? SoleTask.send(client, request) : client.submit(request);
-    String id = idOf(sent);
     if (resumes && sent.status() == Submission.Status.DUPLICATE) {
       err()
           .println(
               "allot: the job has this task already; to run it anew, give another --job or a --key");
     }
-    return id;
+    return sent;
   }
 
-  private static String idOf(Submission submission) {
+  static String idOf(Submission submission) {
     String cause = submission.error() == null ? "" : ": " + submission.error().message();
     return switch (submission.status()) {
       case ACCEPTED, DUPLICATE -> requireNonNull(submission.id());

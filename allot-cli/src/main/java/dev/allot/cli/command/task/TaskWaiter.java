@@ -32,6 +32,7 @@ final class TaskWaiter {
   private final AllotClient client;
   private final Stdio stdio;
   private final PrintWriter err;
+  private volatile boolean hasLeftTask;
 
   TaskWaiter(AllotClient client, Stdio stdio, PrintWriter err) {
     this.client = client;
@@ -73,6 +74,11 @@ final class TaskWaiter {
     return hasFailingCode ? requireNonNull(result.exitCode()) : NO_EXIT_CODE;
   }
 
+  /** Whether the wait has ended while the task may go on. */
+  boolean hasLeftTask() {
+    return hasLeftTask;
+  }
+
   private void sayOutcome(Task task) {
     err.println("allot: task " + task.id() + " " + Text.printable(TaskText.outcome(task)));
   }
@@ -86,6 +92,7 @@ final class TaskWaiter {
    * Tells the task's peer that nothing is left to read, or it would hold the task for this reader.
    */
   private void release(String id) {
+    hasLeftTask = true;
     Uninterruptibles.joinUninterruptibly(
         Thread.ofPlatform().daemon().start(() -> client.stopReading(id)), RELEASE_PATIENCE);
   }
