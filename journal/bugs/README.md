@@ -12,7 +12,7 @@ These have no expected failure, for the reason given. None was mended unless a f
 | --- | --- | --- |
 | K2 | Output beyond the last 4 KiB is on one disk, and can be lost with it. | It is a [stated limit](../../docs/tasks.md), and the loss is reported. |
 | K3 | A replica that is far behind is emptied before it is copied. | By argument it breaks no promise. Footprints are kept from the last whole set on, so a copy is emptied only if that set did without it, or a later copy is whole besides. Three other disks then have its rows, unless they are lost. |
-| K7 | A task that is suspended for memory can see EINTR. | That is how the kernel's freezer works. The other choice is to kill it. |
+| K7 | A task that is suspended for memory can see EINTR, or a short read: `dd count=1` once copied 45 MiB of 300 from `/dev/zero`, and succeeded. | That is how the kernel's freezer works. The other choice is to kill it. |
 | K9 | Three black-box scenarios were 0.1 to 0.2 s off. | It is unconfirmed, and needs 13 quiet cores. |
 | K11 | A task can lose its user name for 2 to 7 ms at a `useradd`. | It is a race that needs `nss-systemd`. |
 | K16 | `usage --by job` can be low for a job that was once among the smallest of over 100. | It is a stated limit of bounded storage. [The rest of K16](small-faults-in-reports.md) did not reproduce. |

@@ -14,12 +14,12 @@ A check at run time, that no job is left, would catch every form. It would also 
 
 **Test.** `JobSourcesTest`.
 
-## A piped loop (sdk-8, recheck-gaps-2)
+## A piped loop (sdk-8, recheck-gaps-2, desk-5)
 
 A third tester found that `seq 2 | while read i; do work $i & done; wait` succeeded with its work killed. That loop is a subshell, so the `wait` has nothing to wait for. It is now refused, with the form that works. `time wait` and `while wait -n` are no longer refused. `JobSourcesTest` has the cases.
 
 The first mend was one more pattern, and a tester got round it with a file called `$f.done`, an inner loop and braces (recheck-gaps-2). Now bash says where each subshell ends, and the rule for a whole command is applied to it.
 
-The find's other case, `slow & quick`, succeeded with `slow` killed. We first left it, as it reads just like `serve & ask`, whose server must be killed when the task ends, and a task that waited for all its processes would hang on those. Now both are refused: any `&` needs a `wait` or `kill` after it. That also replaced the patterns for loops and messages. `JobSourcesTest` failed in six new cases before the mend.
+The find's other case, `slow & quick`, succeeded with `slow` killed, and another tester met it again with `nohup ./train & sleep 1` (desk-5). We first left it, as it reads just like `serve & ask`, whose server must be killed when the task ends, and a task that waited for all its processes would hang on those. Now both are refused: any `&` needs a `wait` or `kill` after it. That also replaced the patterns for loops and messages. `JobSourcesTest` failed in six new cases before the mend.
 
 **Cost.** `serve & ask` must become `serve & ask && kill $!`, and three cases of the test were rewritten in that way. A `wait` for only some of the work, as in `a & b & wait $!`, is taken at its word.

@@ -14,4 +14,6 @@ Id: tasks-18. A model tester of running commands found it.
 
 We looked for an exact way a second time, and found none. A small process that waits for the event would still win when the peer is stalled, but it would be in the same race, and cost a process for each cell. Asking the peer at each fork, through seccomp, would be exact for processes, and would stop every script while its peer stalls. In all these cases the result says truly that the task failed.
 
-**Test.** `LimitsTest.aScriptDoesNotGoOnAfterAStepThatWasKilledForMemory`.
+**A third try.** Settled peers lost none of 760 races, 600 of them beside 12 busy loops on their three cores. With three pools starting on those cores they lost 7 of 270, all among a pool's first four tasks. A trace showed the run's thread taking up to 580 ms to freeze the task, and we guessed at the kernel's lock on cgroups. So we sent SIGSTOP first, which needs no such lock. In 8 of 11 slow cases the delay then lay in or before the signal, so the thread seems simply to lack a CPU, and we undid the change. A real-time priority for that thread could not be tried, as the test machine refuses it.
+
+**Tests.** In `LimitsTest`, `underVersion1ATaskIsKilledWholeAtTheNoticeOfAKillForMemory` holds the kernel's kill back, so it has no race. It cannot tell how quickly the peer acts. So `aScriptDoesNotGoOnAfterAStepThatWasKilledForMemory` stays as it is, though it failed once on an overloaded machine. Beside 15 busy loops on three cores it lost none of 300 races. Both fail without the fix.
