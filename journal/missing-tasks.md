@@ -27,7 +27,8 @@ The calls that strike tasks off first ran back to back. The story of slow syncs 
 
 **What is left.**
 
-- A task with no key, or with one that may be replaced, is known only by what it is. An identical task can take its place. If that comes later, it is the same request as a resend. An earlier one could be told apart by its date, which would let a wrong clock keep a job from ever ending.
+- A task with no key, or with one that may be replaced, is known only by what it is. An identical task can take its place. If that comes later, nothing can tell it from a resend: the manual of 0.5.0 lets a refused task come again under a new key, and a new identical task is that same request, byte for byte. An earlier one could be told apart, but we reasoned against each way and tried none. By its date, a wrong clock could keep a job from ever ending. By counting the identical tasks at the refusal, the job would never end once some of those expired. By raising the job's size at the refusal, a long job whose keys expire would end as `unknown`.
 - A request shows at most 8 MiB of later tasks, counts at most 100,000 identical ones, and shows none that is invalid. A keyless task that gives `job_size` is not shown, as its sender may drop it.
 - Tasks that never reached the pool, or whose peer died with their request, are named only in part. Someone who sends the named ones, and not the others, is held back by the size alone. So is someone whose refusal could not be noted, because the noting shard was away or its disk was nearly full.
+- An extension that reaches one lane of a job, and whose request for another lane is never sent or cannot be noted, looks just like an extension of the first lane alone.
 - A task must be seen before it expires, for which shards [look by themselves](bugs/resent-task-missing-again.md). Identical tasks that come under new keys, or in a gap of over 64, are counted, so all of them must be there at one time.

@@ -341,12 +341,45 @@ class JobEndingsTest {
   }
 
   @Test
-  @ExpectedToFail("keeper-2: a single task that 0.5.0 took is not found by what it is")
   void aSingleTaskThatHasARandomKeyIsNotAddedAgain() {
     String submit = "submit --lane a --job upgraded --sleep 1ms";
     String first = shell.ok(submit + " --key", UUID.randomUUID().toString());
 
     assertThat(shell.ok(submit)).isEqualTo(first);
+  }
+
+  @Test
+  @ExpectedToFail("keeper-2: a large job is not searched while it is young")
+  void norIsItInALargeJob() {
+    shell.ok("submit --lane a --job grown --array 1-1000 --needs nothing --sleep 1ms");
+    String submit = "submit --lane a --job grown --sleep 1ms";
+    String first = shell.ok(submit + " --key", UUID.randomUUID().toString());
+    String second = shell.ok(submit);
+    shell.ok("job cancel grown");
+
+    assertThat(second).isEqualTo(first);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 1_000})
+  void norIsOneWhoseEarlierSiblingHasExpired(int others, @TempDir Path other) throws IOException {
+    Shell brief = new Shell(other);
+    String lanes = brief.write("lanes.yaml", "retention: 10s\nlanes: {a: {weight: 1}}");
+    brief.ok("up --peers 3 --slots 4 --lanes", lanes);
+    try {
+      brief.ok("submit --lane a --job train --needs nothing --sleep 1ms --array", "1-" + others);
+      String submit = "submit --lane a --job train --needs nothing --sleep 1ms --env";
+      String sibling = brief.ok(submit, "D=1").strip();
+      String first = brief.ok(submit, "D=2");
+      brief.ok("cancel", sibling);
+      while (brief.run("task", sibling).out().contains(sibling)) {
+        LockSupport.parkNanos(200_000_000);
+      }
+
+      assertThat(brief.ok(submit, "D=2")).isEqualTo(first);
+    } finally {
+      brief.ok("down");
+    }
   }
 
   @Test
