@@ -83,7 +83,7 @@ Many lanes with under half their due are trickles that get all their work done, 
 
 - **Stranded tasks (part of K55).** A task whose lane was over its share when GPU tasks filled its peer [stays stranded](bugs/stranded-behind-gpu-tasks.md). A capped lane whose permits are all in such tasks is the same case, as in seed 7408.
 - **Gathering (K52).** It costs other lanes far more than the wide lane is due, if the tasks in its way are long: seeds 768, 585, 87, 7071 and 7473. Nothing charges the wide lane for what it idles, and the peer is chosen with no regard to what runs there. In 552 the narrow lane needs 9 slots of the wide task's peer, and so the memory that the next wide task needs to start.
-- **Gathering on the wrong peer.** A lane never gives up the peer on which it began. In seed 40264 that peer's tasks cannot be slowed and last minutes, and the lane gets 1.7 of 16 slots. Trying another peer after a wait that doubles is the first thing to try next.
+- **Gathering on the wrong peer.** A lane never gives up the peer on which it began. In seed 40264 that peer's tasks cannot be slowed and last minutes, and the lane gets 1.7 of 16 slots. We later let it move to the next peer after 30 s, and after twice as long each time. That seed still gave 1.6 slots, and 30370, 30426 and 768 all failed by more, the last by 6.9 times its limit for 2.1. So the rule was left out, and not run on other seeds. A move presumably loses the room already gathered, and only the worker knows what is in the way.
 - **Capped lanes that are slowed.** A lane at its cap cannot make up what its tasks lose beside others. Seeds 30498 and 30559 are 12 to 18% short.
 - **Trickles on scarce peers (K57).** Long tasks take what a trickle leaves for a moment, and `Arrears` bars only a lane that is 10% over. Seeds 6, 64 and 7035.
 - **The stricter reading (K58).** Some of it is the luck of where the window falls. In seed 7067 a lane held its 4 slots at full speed in every snapshot that we looked at, and was credited 4.4.

@@ -31,4 +31,4 @@ The cause is [two lenders on one core](../cpu-weights.md#two-lenders-on-one-core
 
 So moving them helps, and we did not build it. The only way to move a thread is to narrow its affinity for a moment. A child that is forked then keeps the narrow mask, and a program that sets its own can lose it. The script also knew where every heavy task was, which a peer does not know of its neighbours'. A quota on borrowers would free the cores, but they could no longer use idle ones.
 
-**Tests.** In `SpeedTest`: `aTaskAtFullSpeedComesBeforeTheSlowedOneOfAnotherPeer` and `peersThatShareCoresLeaveEachOthersGroupsAloneAndNoneBehind`. `aTaskAtFullSpeedLeavesAnothersCoreForABorrowers` is an expected failure, on hosts with 16 cores or more.
+**Tests.** In `SpeedTest`: `aTaskAtFullSpeedComesBeforeTheSlowedOneOfAnotherPeer` and `peersThatShareCoresLeaveEachOthersGroupsAloneAndNoneBehind`. `aTaskAtFullSpeedLeavesAnothersCoreForABorrowers` is an expected failure, on hosts with 16 cores or more. It is the test of K63 too, as it holds a task at full speed to at most 10% more than its CPU time beside a borrower.

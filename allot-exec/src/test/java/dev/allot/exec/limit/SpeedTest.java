@@ -157,7 +157,7 @@ class SpeedTest extends RunnerCase {
 
   /** Forks put lenders together by chance. Here one moves itself, and may then use both cores. */
   @Test
-  @ExpectedToFail("first-look-2: Linux is slow to part two lenders while a borrower has a core")
+  @ExpectedToFail("first-look-2, K63: Linux is slow to part two lenders beside a borrower")
   void aTaskAtFullSpeedLeavesAnothersCoreForABorrowers() throws Exception {
     // Linux balances so many cores at most once in as many milliseconds.
     assumeTrue(Runtime.getRuntime().availableProcessors() >= 16);
