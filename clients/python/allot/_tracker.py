@@ -1,5 +1,6 @@
 """Takes an executor's futures through the pool: sends their calls, and collects the outcomes."""
 
+import sys
 import threading
 import time
 from collections.abc import Callable
@@ -86,6 +87,7 @@ class Tracker:
         self.closed = False
         self._cancels_all = False
         self._inherited = False
+        self._has_failed_job = False
         # By their tasks' keys. An entry is open until its future is done.
         self._open: dict[str, _Entry] = {}
         self._unsent: dict[str, _Entry] = {}
@@ -105,14 +107,26 @@ class Tracker:
         try:
             packed, request = self._caller.pack(f"{self.job}:{next(self._numbers)}", name, call)
         except (AllotError, OSError) as error:
+            self._fail_job(name, error)
             future.set_exception(error)
             return future
-        entry = _Entry(future, packed, request)
-        future.add_done_callback(lambda _: self._on_done(entry))
+        self._admit(_Entry(future, packed, request))
+        return future
+
+    def _admit(self, entry: _Entry) -> None:
+        entry.future.add_done_callback(lambda _: self._on_done(entry))
         with self._lock:
             self._check_open()
             self._enqueue(entry)
-        return future
+
+    def _fail_job(self, name: str, error: Exception) -> None:
+        """A task fails in place of a call that cannot be sent, so that no follower runs."""
+        if not self._has_failed_job:
+            with suppress(AllotError, OSError):
+                key = f"{self.job}:{next(self._numbers)}"
+                packed, request = self._caller.pack(key, name, (sys.exit, (str(error),), {}))
+                self._admit(_Entry(TaskFuture(self._client), packed, request))
+                self._has_failed_job = True
 
     def close(self, *, wait: bool, cancel: bool) -> None:
         with self._lock:

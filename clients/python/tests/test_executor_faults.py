@@ -66,6 +66,13 @@ class ExecutorFaultsTest(PoolTestCase):
         self.assertEqual(getattr(error, "code", None), "task_failed")
         self.assertIn("job broken", str(error))
 
+    def test_a_call_that_cannot_be_sent_stops_the_followers_of_its_job(self) -> None:
+        executor = self.executor()
+        executor.submit(abs, 1)
+        self.assertIsNotNone(executor.submit(len, os.urandom(270_000)).exception(0))
+        follower = self.client.run(TaskRequest("batch", sleep_ms=1, after=[executor.job]))
+        self.assertEqual(follower.state, "cancelled")
+
     def test_a_follower_of_its_job_waits_for_calls_that_are_unsent(self) -> None:
         submit = Client.submit
 
