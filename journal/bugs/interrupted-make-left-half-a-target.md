@@ -13,3 +13,5 @@ It is renamed because allot cannot see whether it is `.PRECIOUS`. We thought of 
 **Cost.** A precious target is set aside too. SIGKILL of `allot` still leaves the task running.
 
 **Test.** `LocalPoolTest.anInterruptedMakeLeavesNoTaskAndNoHalfMadeTarget`.
+
+**SIGQUIT (desk-9).** A model tester of the clients showed the same after Ctrl-\\, at which the JVM only prints its threads. It lets no program handle that signal, and `-Xrs` would turn off the shutdown hooks. So for a line of make, the start script leaves a small watcher that turns SIGQUIT into SIGTERM. The threads are still printed. The test is `LocalPoolTest.sigquitEndsALineOfMakeThoughJavaOutlivesIt`.

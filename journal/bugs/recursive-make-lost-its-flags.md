@@ -11,3 +11,5 @@ recipe would have made the inner make call allot with no token, and a wrapper sc
 Makefile that sets `.SHELLFLAGS` itself is not recognized.
 
 **Test.** `LocalPoolTest.aMakeWithinAMakeGetsItsOptionsAndVariables`.
+
+**By another way (desk-7).** A model tester of the clients gave `SUBMIT` in the environment. Then `MAKEFLAGS` does not name allot, and `make -n clean` deleted files again. The variable that `pool.mk` exports now counts as a sign too. The test is `LocalPoolTest.itGetsThemHoweverTheRecipeWasGivenItsCommand`.

@@ -122,6 +122,36 @@ class LocalPoolTest {
   }
 
   @Test
+  void itGetsThemHoweverTheRecipeWasGivenItsCommand() {
+    Shell line = shell.with("ALLOT_MAKE_TARGET", "clean").with("MAKEFLAGS", "n -j4");
+
+    assertThat(line.ok("submit --lane batch --wait -- printenv MAKEFLAGS")).isEqualTo("n");
+  }
+
+  @Test
+  void sigquitEndsALineOfMakeThoughJavaOutlivesIt(@TempDir Path jdk)
+      throws IOException, InterruptedException {
+    Path java = Files.createDirectory(jdk.resolve("bin")).resolve("java");
+    Files.writeString(
+        java,
+        """
+        #!/bin/bash
+        trap '' QUIT
+        trap 'exit 43' TERM
+        sleep 1; kill -QUIT 0
+        for _ in {1..100}; do sleep 0.1; done
+        """);
+    assertThat(java.toFile().setExecutable(true)).isTrue();
+    var start =
+        new ProcessBuilder(
+            "setsid", "--wait", "env", "--default-signal", "../packaging/bin/allot", "submit");
+    start.environment().put("ALLOT_JAVA_HOME", jdk.toString());
+    start.environment().put("ALLOT_MAKE_TARGET", "out");
+
+    assertThat(start.start().waitFor()).isEqualTo(43);
+  }
+
+  @Test
   void theStartScriptLeavesTheCallersVariablesAlone(@TempDir Path jdk)
       throws IOException, InterruptedException {
     Path java = Files.createDirectory(jdk.resolve("bin")).resolve("java");

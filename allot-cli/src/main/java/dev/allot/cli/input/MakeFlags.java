@@ -11,6 +11,9 @@ import java.util.stream.Collectors;
  * build with other variables, and run the commands of a dry run.
  */
 public final class MakeFlags {
+  /** Set by examples/make/pool.mk, which makes it empty to have unfinished lines taken back. */
+  public static final String TARGET_VARIABLE = "ALLOT_MAKE_TARGET";
+
   private static final String VARIABLE = "MAKEFLAGS";
   private static final Splitter WORDS = Splitter.on(Pattern.compile("(?<!\\\\) "));
   private static final Pattern ALLOT_AS_SHELL =
@@ -25,7 +28,8 @@ public final class MakeFlags {
   /** The variables for a task, which are none unless make runs this command as its shell. */
   public static Map<String, String> passedOn(Map<String, String> environment) {
     List<String> words = WORDS.splitToList(environment.getOrDefault(VARIABLE, ""));
-    if (words.stream().noneMatch(ALLOT_AS_SHELL.asMatchPredicate())) {
+    if (!environment.containsKey(TARGET_VARIABLE)
+        && words.stream().noneMatch(ALLOT_AS_SHELL.asMatchPredicate())) {
       return Map.of();
     }
     return Map.of(

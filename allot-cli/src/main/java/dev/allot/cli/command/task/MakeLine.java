@@ -24,9 +24,6 @@ import java.util.function.Supplier;
  * taken back, and until that is done a note in make's folder tells the next make to do it first.
  */
 final class MakeLine {
-  /** Set by examples/make/pool.mk, which makes it empty to have the notes dealt with. */
-  static final String TARGET_VARIABLE = "ALLOT_MAKE_TARGET";
-
   private static final String NOTE_PREFIX = ".allot-unfinished-";
 
   private final AllotClient client;

@@ -7,6 +7,7 @@ import dev.allot.api.TaskRequest;
 import dev.allot.cli.command.CommandException;
 import dev.allot.cli.command.ConnectionOptions;
 import dev.allot.cli.command.Subcommand;
+import dev.allot.cli.input.MakeFlags;
 import dev.allot.cli.job.SentJob;
 import dev.allot.cli.job.SoleTask;
 import dev.allot.cli.job.Templates;
@@ -87,7 +88,7 @@ public final class SubmitCommand extends Subcommand {
       return OK;
     }
     var waiter = new TaskWaiter(client, host().stdio(), err());
-    String target = host().environment().get(MakeLine.TARGET_VARIABLE);
+    String target = host().environment().get(MakeFlags.TARGET_VARIABLE);
     return target == null
         ? waiter.await(idOf(send(client, request)), request)
         : new MakeLine(client, target, err()).run(() -> send(client, request), waiter, request);
