@@ -19,10 +19,11 @@ public final class DiskUse extends SimpleFileVisitor<Path> {
   private static final long BLOCK_BYTES = 4096;
 
   private long bytes;
+  private long files;
 
   private DiskUse() {}
 
-  public static long of(CellFiles files, List<Long> processes) {
+  public static ScratchWatch.Footprint of(CellFiles files, List<Long> processes) {
     DiskUse use = new DiskUse();
     try {
       Files.walkFileTree(files.onHost(), use);
@@ -34,7 +35,7 @@ public final class DiskUse extends SimpleFileVisitor<Path> {
       ProcessTree.entries(pid, "fd")
           .forEach(open -> use.addIfDeleted(open, files.inside(), counted));
     }
-    return use.bytes;
+    return new ScratchWatch.Footprint(use.bytes, use.files);
   }
 
   /** Programs often delete a temporary file as soon as they have opened it. */
@@ -44,6 +45,7 @@ public final class DiskUse extends SimpleFileVisitor<Path> {
       if (target.startsWith(folder)
           && target.toString().endsWith(" (deleted)")
           && counted.add(Files.readAttributes(open, BasicFileAttributes.class).fileKey())) {
+        files++;
         bytes += allocatedBytes(open);
       }
     } catch (IOException _) {
@@ -58,6 +60,7 @@ public final class DiskUse extends SimpleFileVisitor<Path> {
 
   @Override
   public FileVisitResult visitFile(Path file, BasicFileAttributes attributes) {
+    files++;
     try {
       bytes += attributes.size() > BLOCK_BYTES ? allocatedBytes(file) : BLOCK_BYTES;
     } catch (IOException _) {
@@ -73,6 +76,7 @@ public final class DiskUse extends SimpleFileVisitor<Path> {
 
   @Override
   public FileVisitResult postVisitDirectory(Path folder, @Nullable IOException failure) {
+    files++;
     bytes += BLOCK_BYTES;
     return FileVisitResult.CONTINUE;
   }

@@ -3,7 +3,7 @@ package dev.allot.exec.limit;
 import static java.util.Objects.requireNonNull;
 
 import dev.allot.env.Room;
-import dev.allot.exec.linux.Kernel;
+import dev.allot.exec.linux.FreeSpace;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Comparator;
@@ -49,13 +49,21 @@ public final class ScratchWatch {
   public interface User {
     int slots();
 
-    long scratchBytes();
+    Footprint scratch();
 
     /** Makes it fail. */
     void exceeded(String reason);
 
     /** Ends it, for the disk's fault. */
     void crowdedOut();
+  }
+
+  /** What a task holds of the disk. */
+  public record Footprint(long bytes, long files) {
+    /** In the unit in which the disk is running out. */
+    long partOf(FreeSpace free) {
+      return free.byInodes() ? files * FreeSpace.BYTES_PER_INODE : bytes;
+    }
   }
 
   /**
@@ -97,7 +105,7 @@ public final class ScratchWatch {
 
   /** Throws if the disk has no room for another task. */
   public void add(User user) throws IOException {
-    long freeBytes = Kernel.freeBytes(folder);
+    long freeBytes = FreeSpace.of(folder).bytes();
     if (freeBytes < FULL_BYTES) {
       throw new IOException("the disk of " + folder + " is full");
     }
@@ -111,7 +119,7 @@ public final class ScratchWatch {
 
   /** After a task failed, perhaps between two looks. If it filled the disk itself, it is told. */
   public boolean isFull() throws IOException {
-    long freeBytes = Kernel.freeBytes(folder);
+    long freeBytes = FreeSpace.of(folder).bytes();
     if (freeBytes < FULL_BYTES) {
       review();
     }
@@ -184,7 +192,7 @@ public final class ScratchWatch {
   /** Returns the free bytes. */
   private synchronized long review() throws IOException {
     long startMs = nowMs();
-    long freeBytes = Kernel.freeBytes(folder);
+    long freeBytes = FreeSpace.of(folder).bytes();
     if (freeBytes >= leastFloorBytes) {
       // Once it has had room, a task can be the one that takes it.
       users.replaceAll((_, arrival) -> foundNoRoom(arrival) ? Arrival.now(freeBytes) : arrival);
@@ -199,25 +207,28 @@ public final class ScratchWatch {
   }
 
   private void judge(long freeBytesBefore) throws IOException {
-    Map<User, Long> sizes = new HashMap<>();
-    users.keySet().forEach(user -> sizes.put(user, user.scratchBytes()));
-    long usedBytes = sizes.values().stream().mapToLong(Long::longValue).sum();
+    Map<User, Footprint> sizes = new HashMap<>();
+    users.keySet().forEach(user -> sizes.put(user, user.scratch()));
+    FreeSpace free = FreeSpace.of(folder);
+    long usedBytes = sizes.values().stream().mapToLong(size -> size.partOf(free)).sum();
     // What is written meanwhile must not count as both free and used.
-    long freeBytes = Math.min(freeBytesBefore, Kernel.freeBytes(folder));
+    long freeBytes = Math.min(freeBytesBefore, free.bytes());
     long room = freeBytes + usedBytes;
     long stoppedBytes = 0;
     roomBytes = nowMs() < wipedByMs ? Math.max(room, roomBytes) : room;
     long allowedBytes = Math.max(0, roomBytes - floorBytes());
-    List<Map.Entry<User, Long>> largestFirst =
+    List<Map.Entry<User, Footprint>> largestFirst =
         sizes.entrySet().stream()
-            .sorted(Comparator.comparingLong(size -> -size.getValue() / size.getKey().slots()))
+            .sorted(
+                Comparator.comparingLong(
+                    size -> -size.getValue().partOf(free) / size.getKey().slots()))
             .toList();
-    for (Map.Entry<User, Long> size : largestFirst) {
+    for (Map.Entry<User, Footprint> size : largestFirst) {
       User user = size.getKey();
-      long bytes = size.getValue();
+      long bytes = size.getValue().partOf(free);
       Arrival arrival = users.get(user);
       long limitMb = slotLimitMb == null ? Long.MAX_VALUE : (long) slotLimitMb * user.slots();
-      if (bytes >> 20 > limitMb) {
+      if (size.getValue().bytes() >> 20 > limitMb) {
         user.exceeded("over its scratch space limit of " + limitMb + " MiB");
         stoppedBytes += bytes;
         usedBytes -= bytes;
@@ -229,8 +240,8 @@ public final class ScratchWatch {
         } else {
           stoppedBytes += bytes;
           user.exceeded(
-              "out of scratch space: it had %d MiB, the most of any task, and the peer's disk has %d MiB for all"
-                  .formatted(bytes >> 20, allowedBytes >> 20));
+              "out of scratch space: it had %s, the most of any task, and the peer's disk has %s for all"
+                  .formatted(describe(bytes, free), describe(allowedBytes, free)));
         }
         wipedByMs = nowMs() + WIPE_DELAY_MS;
         usedBytes -= bytes;
@@ -241,6 +252,10 @@ public final class ScratchWatch {
         arrival.othersBytes().accumulateAndGet(stoppedBytes, Math::max);
       }
     }
+  }
+
+  private static String describe(long bytes, FreeSpace free) {
+    return free.byInodes() ? bytes / FreeSpace.BYTES_PER_INODE + " files" : (bytes >> 20) + " MiB";
   }
 
   /** When something else fills the disk, a modest task is the largest too. */

@@ -1,19 +1,12 @@
 package dev.allot.exec.linux;
 
-import static dev.allot.exec.linux.Libc.check;
 import static dev.allot.exec.linux.Libc.syscall;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.file.Path;
 
 /** What the peer asks of the kernel that Java has no word for. */
 public final class Kernel {
-  private static final int OUTPUT_AT = Libc.BUFFER_BYTES / 2;
-
-  /** Makes a disk that runs out of inodes count as one that runs out of space. */
-  private static final long MOST_BYTES_PER_INODE = 64 * 1024;
-
   private Kernel() {}
 
   public static int gid() {
@@ -47,18 +40,5 @@ public final class Kernel {
     syscall(Syscall.PRLIMIT64, 0, resource, 0, Libc.bufferAddress());
     long limit = Libc.buffer().getLong();
     return limit < 0 ? Long.MAX_VALUE : limit;
-  }
-
-  /** What an account without privilege can still write on the path's disk. */
-  public static long freeBytes(Path path) throws IOException {
-    long name = Libc.inBuffer(FileNames.bytes(path));
-    check(path.toString(), syscall(Syscall.STATFS, name, name + OUTPUT_AT));
-    ByteBuffer fields = Libc.buffer();
-    long bytes = fields.getLong(OUTPUT_AT + 8) * fields.getLong(OUTPUT_AT + 32);
-    long inodes = fields.getLong(OUTPUT_AT + 40);
-    long freeInodes = fields.getLong(OUTPUT_AT + 48);
-    return inodes > 0 && Long.compareUnsigned(freeInodes, bytes / MOST_BYTES_PER_INODE) < 0
-        ? freeInodes * MOST_BYTES_PER_INODE
-        : bytes;
   }
 }

@@ -373,7 +373,7 @@ public final class CommandRun implements Runner.Run {
     }
 
     @Override
-    public long scratchBytes() {
+    public ScratchWatch.Footprint scratch() {
       return DiskUse.of(cell.files(), cell.processes().list());
     }
 

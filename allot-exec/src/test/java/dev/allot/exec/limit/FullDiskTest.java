@@ -27,9 +27,14 @@ class FullDiskTest {
   private final Task task = new Task(0);
   private ScratchWatch watch;
 
-  private record Task(long scratchBytes, CountDownLatch stopped) implements ScratchWatch.User {
+  private record Task(ScratchWatch.Footprint scratch, CountDownLatch stopped)
+      implements ScratchWatch.User {
     Task(long megabytes) {
-      this(megabytes << 20, new CountDownLatch(1));
+      this(megabytes, 1);
+    }
+
+    Task(long megabytes, long files) {
+      this(new ScratchWatch.Footprint(megabytes << 20, files), new CountDownLatch(1));
     }
 
     @Override
@@ -67,6 +72,22 @@ class FullDiskTest {
     onHost("rm $1/cells/a", disk);
 
     assertThat(watch.othersFilledIt(task, UID, watch.isFull())).isTrue();
+  }
+
+  @Test
+  void theTaskWithTheMostFilesIsToBlameWhenInodesRunOut() throws IOException {
+    onHost("mount -o remount,nr_inodes=4000 $1", disk);
+    Task large = new Task(19, 1);
+    Task many = new Task(16, 3990);
+    watch.add(large);
+    watch.add(many);
+    onHost("cd $1/cells; seq 4000 | xargs touch", disk);
+    assertThat(watch.isFull()).isTrue();
+    onHost("rm $1/cells/*", disk);
+
+    assertThat(many.stopped().getCount()).isZero();
+    assertThat(large.stopped().getCount()).isOne();
+    assertThat(watch.othersFilledIt(large, UID, watch.isFull())).isTrue();
   }
 
   @Test

@@ -1,7 +1,9 @@
 package dev.allot.node.disk;
 
 import dev.allot.env.Room;
+import dev.allot.exec.linux.FreeSpace;
 import java.io.File;
+import java.io.IOException;
 import java.nio.file.Path;
 
 /** The size of the disk that holds a store, and how much of it is free. */
@@ -15,7 +17,16 @@ public record Space(long totalBytes, long freeBytes) {
 
   static Gauge of(Path folder) {
     File disk = folder.toFile();
-    return () -> new Space(disk.getTotalSpace(), disk.getUsableSpace());
+    return () -> new Space(disk.getTotalSpace(), freeBytes(folder));
+  }
+
+  /** A disk that cannot be measured has no room that the store could count on. */
+  private static long freeBytes(Path folder) {
+    try {
+      return FreeSpace.of(folder).bytes();
+    } catch (IOException _) {
+      return 0;
+    }
   }
 
   /**

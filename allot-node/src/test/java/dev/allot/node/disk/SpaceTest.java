@@ -1,8 +1,10 @@
 package dev.allot.node.disk;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.allot.env.Room;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -71,5 +73,23 @@ class SpaceTest {
   })
   void aStoreIsCompactedLessOftenTheLargerItIs(long tablesMib, Room room, long restS) {
     assertThat(Compactor.restMs(tablesMib << 20, room)).isEqualTo(restS * 1000);
+  }
+
+  @Test
+  void aDiskWithNoInodesLeftIsFull(@TempDir Path disk) throws Exception {
+    assumeTrue(
+        run("mount", "-t", "tmpfs", "-o", "size=200m,nr_inodes=2", "few", disk.toString()),
+        "it cannot mount");
+    try {
+      Files.createFile(disk.resolve("last"));
+
+      assertThat(Space.of(disk).read()).isEqualTo(new Space(200 << 20, 0));
+    } finally {
+      run("umount", "--lazy", disk.toString());
+    }
+  }
+
+  private static boolean run(String... command) throws Exception {
+    return new ProcessBuilder(command).start().waitFor() == 0;
   }
 }
