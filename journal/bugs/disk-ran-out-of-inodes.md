@@ -10,4 +10,4 @@
 
 **Left.** Counting files takes time, so inodes can still run out for a moment. A neighbour that meets that goes to another peer at no charge. On a tmpfs even a hard link needs an inode, so a peer there cannot write its membership until one is free.
 
-**Tests.** `FullDiskTest.theTaskWithTheMostFilesIsToBlameWhenInodesRunOut` and `SpaceTest.aDiskWithNoInodesLeftIsFull`.
+**Tests.** `FullDiskTest.theTaskWithTheMostFilesIsToBlameWhenInodesRunOut` and `SpaceTest.aDiskWithNoInodesLeftIsFull`. Both fail with the fix undone. The tester's two scripts held, once each.
