@@ -34,7 +34,7 @@ The random workloads gained nothing. Only those with caps or `--no-suspend` can 
 | All three | 42 | 136 |
 | The first two, run on the 167 seeds that all three had changed | 40 | 135 |
 
-Chance could explain that, but we did not show that it does. Seeds 91053 and 91225, which failed already, account for the rise in the sum. Seeds 91346 and 92020 had passed with ease and now failed, and were not traced.
+Chance could explain that, but we did not show that it does. Seeds 91053 and 91225, which failed already, account for the rise in the sum. Seeds 91346 and 92020 had passed with ease and now failed, and were not traced. With only the first two changes, one run of 360 s on real peers gave the lanes just 0.65 and 0.63. Tests were using the same cores, and we did not find out how the slots were lost.
 
 **What is left.** Priority is still exact only on each shard. In those runs an urgent task mostly waited under 90 s behind brief tasks, and 185 s at worst. Behind long ones that other lanes compete with, it waited up to 510 s. `shards: 1` avoids that.
 
