@@ -11,22 +11,20 @@
 
 **What failed.** One fixed deadline for all parts that were passed over let a lane take the GPU that another's shards were handing on (seed 40053). The lane's own deadline, less a margin, let a cap swing whole again. A quarter of a loan's deadline does neither.
 
-**What the mend broke.** A model tester of it found that a capped lane lost its slot at a turn, to long tasks that cannot be squeezed (recheck-widths-2). The turn now comes after 30 s only if no other lane waits to start such tasks. **That is still open for the turn after five minutes:** if such tasks fill the rest of the pool or of a group's cap, the lane waits for one to end, and got 0.51 of its slot in the story. The find's script also still fails, at 79 to 87% of the dues. Some of its tasks are brief, so it probably meets the 30 s turns of those. 0.5.0 kept the slot more often, but only by never serving the other shards, which we judged worse. The cure is to hand the slot on with the permit. `itStillKeepsItsSlotOnceItsShardsMustTakeTurns` is the expected failure.
+**What the mend broke.** A model tester of it found that a capped lane lost its slot at a turn, to long tasks that cannot be squeezed (recheck-widths-2). The slot was on offer at once, and the permit reached the next shard a commit later. A first mend only put the turn off, from 30 s to five minutes, where another lane waits to start such tasks. Three changes now keep the slot:
 
-**A try at that cure, which was left out.** The slot is on offer at once, and the permit reaches the next shard a commit later. We tried three changes:
+- **The slot goes with the permit.** If a lane or group is due its whole limit, and a lane outside it waits to start long tasks that cannot be squeezed, its permits move before a round's offers are placed. As many offered slots go along, in one `Handover` message. Sending the offer just after the transfer was not enough: the next shard spent the permit on a full peer, and the offer then went to the other lane.
+- **A turn within a lane's due goes before other turns.** Under a group's cap, a sibling lane's shard that had been passed over took the group's permit.
+- **A cap within the sure share keeps tasks firm.** Gossip counts a moving permit on both shards, so for 2 s the new task was a borrower, and GPU tasks that woke then stranded it. Such a lane now counts as over its sure share only if gossip says so for a second, as it does after a cap is lowered.
 
-1. **The slot goes with the permit.** If a lane or group is due its whole limit, and a lane outside it waits to start long tasks that cannot be squeezed, its permits move before a round's offers are placed. As many offered slots go along, in the same message. Sending the offer just after the transfer was not enough: the next shard spent the permit on a full peer, and the offer then went to the other lane.
-2. **A turn within a lane's due goes before other turns.** Under a group's cap, a sibling lane's shard that had been passed over took the group's permit.
-3. **A cap within the sure share keeps tasks firm,** though gossip counts a moving permit twice. Without this, GPU tasks that wake just after a turn strand the new task.
-
-| A lane with a cap of 1, beside GPU tasks of 15 minutes | Before | With all three |
+| A lane with a cap of 1, beside GPU tasks of 15 minutes | Before | After |
 | --- | --- | --- |
 | Tasks of 12 s, simulated for 700 s | 0.43 | 1.00 |
 | The same with `--no-suspend` in place of the cap, or inside a group's cap | 0.43 | 1.00 |
 | Tasks of 12 s, on three real peers for 420 s, run once | 0.16 | 0.999 |
 | Tasks of 2 s, in the same run | 0.13 | 0.996 |
 
-The random workloads gained nothing. Only those with caps or `--no-suspend` can change, and we ran 332 such seeds, from 91001 to 91500 and from 92001 on. The *sum* is as in [mixed shapes](../mixed-shapes.md).
+**Cost.** Such a slot idles for one commit. The random workloads gained nothing. Only those with caps or `--no-suspend` can change, and we ran 332 such seeds, from 91001 to 91500 and from 92001 on. The *sum* is as in [mixed shapes](../mixed-shapes.md).
 
 | | Fail | Sum |
 | --- | --- | --- |
@@ -34,8 +32,10 @@ The random workloads gained nothing. Only those with caps or `--no-suspend` can 
 | All three | 42 | 136 |
 | The first two, run on the 167 seeds that all three had changed | 40 | 135 |
 
-Chance could explain that, but we did not show that it does. Seeds 91053 and 91225, which failed already, account for the rise in the sum. Seeds 91346 and 92020 had passed with ease and now failed, and were not traced. With only the first two changes, one run of 360 s on real peers gave the lanes just 0.65 and 0.63. Tests were using the same cores, and we did not find out how the slots were lost.
+Chance could explain that, but we did not show that it does. Seeds 91053 and 91225, which failed already, account for the rise in the sum. Seeds 91346 and 92020 had passed with ease and now failed, and were not traced. With only the first two changes, one run of 360 s on real peers gave the lanes just 0.65 and 0.63. Tests were using the same cores, and we did not find out how the slots were lost. We kept all three changes, as one more failing seed is a smaller harm than a lane that gets a sixth of its slot.
+
+**What it does not cover.** If the permit and the offer reach the first shard's owner in different rounds, or the transfer has to be sent again, they still part. A lane that wakes can also take a slot before gossip has told of its long tasks.
 
 **What is left.** Priority is still exact only on each shard. In those runs an urgent task mostly waited under 90 s behind brief tasks, and 185 s at worst. Behind long ones that other lanes compete with, it waited up to 510 s. `shards: 1` avoids that.
 
-**Test.** `PassedOverStoriesTest`.
+**Test.** `PassedOverStoriesTest`, whose last four cases failed without these changes.

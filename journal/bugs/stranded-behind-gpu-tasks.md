@@ -20,6 +20,6 @@
 
 **A lane that wakes.** In 2 of 4 runs, a GPU lane that was due 11 of 12 slots woke, took 3 on each of its four shards, and left a lane that was due 1 with nothing. Each shard rounds its part of the sure share by itself. We made no try at this.
 
-**A capped lane at a turn.** Gossip counts a moving permit on both shards, so for 2 s the new task is a borrower, and GPU tasks that wake then strand it. [A mend was tried](one-shard-kept-its-lanes-turn.md), and left out.
+**One more cause is mended:** a capped lane's task was [stranded at a turn](one-shard-kept-its-lanes-turn.md).
 
 **Tests.** In `UnfairStoriesTest`, `aLaneWhoseOnlyTaskIsOnAPeerThatGpuTasksFillGetsItsShare` and `aTaskRunsAtFullSpeedOnceItsLaneIsBackWithinItsSureShare`. `aTaskRunsAtFullSpeedOnceItsLaneHasFallenFromOverItsShare` is the expected failure.

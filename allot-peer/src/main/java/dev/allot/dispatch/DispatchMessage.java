@@ -6,6 +6,7 @@ import dev.allot.ledger.Counter;
 import dev.allot.ledger.Currency;
 import dev.allot.scheduler.LanePartLoad;
 import dev.allot.scheduler.Vacancy;
+import dev.allot.task.Offer;
 import java.util.List;
 
 /** What shard owners tell each other. */
@@ -39,6 +40,12 @@ public sealed interface DispatchMessage extends Message {
 
   /** A committed counter from one shard's root to another's. */
   record Transfer(Currency currency, Counter counter) implements DispatchMessage {}
+
+  /**
+   * Permits, and the slots that came free with them. If the two came apart, the first would be
+   * spent on a full peer or on another lane.
+   */
+  record Handover(List<Transfer> permits, List<Offer> offers) implements DispatchMessage {}
 
   /** The receiving shard has committed this counter, so none up to it need be sent again. */
   record TransferMerged(Currency currency, Counter counter) implements DispatchMessage {}

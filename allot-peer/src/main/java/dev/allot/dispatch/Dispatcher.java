@@ -188,6 +188,11 @@ public final class Dispatcher {
         scheduleRound();
       }
       case DispatchMessage.Transfer transfer -> transfers.receive(from, transfer);
+      case DispatchMessage.Handover handover -> {
+        handover.permits().forEach(transfer -> transfers.receive(from, transfer));
+        offers.addAll(handover.offers());
+        scheduleRound();
+      }
       case DispatchMessage.TransferMerged merged -> transfers.receive(merged);
     }
   }
@@ -223,9 +228,7 @@ public final class Dispatcher {
   /** A task and its claim go in the same write whenever it can start at once. */
   private void round() {
     forEachShard(OwnedShard::followLaneParts);
-    List<Offer> offered = offers;
-    offers = new ArrayList<>();
-    long againInMs = scheduler.round(offered, mail);
+    long againInMs = scheduler.round(this::takeOffers, mail);
     if (againInMs > 0) {
       context.loop().afterMs(againInMs, this::scheduleRound);
     }
@@ -234,6 +237,33 @@ public final class Dispatcher {
     shards.values().forEach(owned -> owned.shard.flushIfDue());
     roundPending = false;
     mail.send();
+  }
+
+  private List<Offer> takeOffers() {
+    if (!offers.isEmpty()) {
+      forEachShard(owned -> permits.passOnWithSlots(owned, this::setAside));
+    }
+    List<Offer> offered = offers;
+    offers = new ArrayList<>();
+    return offered;
+  }
+
+  /** If the permits are never sent, the offers lapse. */
+  private Consumer<DispatchMessage.Transfer> setAside(int shard, long slots) {
+    List<Offer> along = new ArrayList<>();
+    for (long left = slots; left > 0 && !offers.isEmpty(); ) {
+      Offer offer = offers.removeFirst();
+      int count = (int) Math.min(left, offer.slots());
+      left -= count;
+      along.add(offer.passedOn(count));
+      if (count < offer.slots()) {
+        offers.addFirst(offer.withSlots(offer.slots() - count));
+      }
+    }
+    return transfer -> {
+      mail.handOver(shard, transfer, along);
+      scheduleRound();
+    };
   }
 
   private void tick() {

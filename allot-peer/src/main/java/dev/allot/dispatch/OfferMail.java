@@ -16,6 +16,7 @@ import java.util.Map;
 final class OfferMail implements Scheduler.Outbox {
   private final Router router;
   private final Map<PeerId, List<Offer>> passed = new LinkedHashMap<>();
+  private final Map<PeerId, DispatchMessage.Handover> handovers = new LinkedHashMap<>();
 
   OfferMail(Router router) {
     this.router = router;
@@ -40,7 +41,18 @@ final class OfferMail implements Scheduler.Outbox {
         .forEach(owner -> router.send(owner, new DispatchMessage.AskForOffers(shard, want)));
   }
 
+  void handOver(int shard, DispatchMessage.Transfer permits, List<Offer> offers) {
+    DispatchMessage.Handover handover =
+        handovers.computeIfAbsent(
+            router.ownerOf(shard),
+            _ -> new DispatchMessage.Handover(new ArrayList<>(), new ArrayList<>()));
+    handover.permits().add(permits);
+    handover.offers().addAll(offers);
+  }
+
   void send() {
+    handovers.forEach(router::send);
+    handovers.clear();
     passed.forEach((owner, offers) -> router.send(owner, new OwnerMessage.Offers(offers)));
     passed.clear();
   }

@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -58,6 +59,12 @@ final class Permits {
 
   private LaneTree tree;
   private boolean anyCap;
+
+  /** The offers that go to another shard with its permits. */
+  interface SlotsAlong {
+    /** Answers what sends them with a transfer. */
+    Consumer<DispatchMessage.Transfer> setAside(int shard, long slots);
+  }
 
   /** Its count goes down as this owner sends it permits. */
   private static final class Lack {
@@ -212,18 +219,34 @@ final class Permits {
 
   /** Passes unused permits to shards whose tasks stand ahead of this one's. */
   void passOn(OwnedShard owned) {
+    passOn(owned, _ -> true, (_, _) -> transfers::send);
+  }
+
+  /**
+   * Does so ahead of a round's offers where the slots could be lost for long, and sends those along
+   * with the permits. A slot that came free would otherwise be gone before its permit arrived.
+   */
+  void passOnWithSlots(OwnedShard owned, SlotsAlong slots) {
+    passOn(owned, this::slotsAtRisk, slots);
+  }
+
+  private boolean slotsAtRisk(Limit limit) {
+    return scheduler.load().losesWhatItFrees(limit.lane(), limit.currency().pinned());
+  }
+
+  private void passOn(OwnedShard owned, Predicate<Limit> which, SlotsAlong slots) {
     if (lacks.isEmpty()) {
       return;
     }
     for (Currency currency : owned.shard.ledgers().currencies()) {
       Limit limit = lacks.containsKey(currency) ? limitOf(currency) : null;
-      if (limit != null) {
-        passOn(owned, limit);
+      if (limit != null && which.test(limit)) {
+        passOn(owned, limit, slots);
       }
     }
   }
 
-  private void passOn(OwnedShard owned, Limit limit) {
+  private void passOn(OwnedShard owned, Limit limit, SlotsAlong slots) {
     while (owned.shard.writable() && unused(owned, limit) > 0) {
       long spare = unused(owned, limit) - kept(owned, limit);
       ScheduledPart local = firstInLine(owned, limit);
@@ -238,7 +261,9 @@ final class Permits {
       long count =
           Math.min(spare < 0 ? unused(owned, limit) : surplus > 0 ? surplus : spare, lack.count);
       lack.count -= count;
-      transfers.pay(owned.shard, limit.currency(), lack.shard, count);
+      Consumer<DispatchMessage.Transfer> carrier =
+          slots.setAside(lack.shard, limit.slotsFor(count));
+      transfers.pay(owned.shard, limit.currency(), lack.shard, count, carrier);
     }
   }
 

@@ -29,9 +29,12 @@ public final class Deadlines {
     return HEAD_START_MS + Math.max(deadlineMs, -HEAD_START_MS / 2);
   }
 
-  /** For a task to which another shard of its lane makes way. It goes before other loans. */
-  static float inTurn(float deadlineMs) {
-    return borrowing(deadlineMs) / 4;
+  /**
+   * For a task to which another shard of its lane makes way. It goes before other loans, and before
+   * other turns if its lane is due its {@code wholeCap}, as it is then no loan at all.
+   */
+  static float inTurn(float deadlineMs, boolean wholeCap) {
+    return borrowing(deadlineMs) / (wholeCap ? 8 : 4);
   }
 
   /** Whether the task should start beside others, rather than wait for one to end. */

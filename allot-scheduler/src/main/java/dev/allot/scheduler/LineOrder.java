@@ -85,7 +85,7 @@ final class LineOrder {
         return Math.min(allowance.starved() ? -Deadlines.MARGIN_MS : 0, laneMs);
       }
       return quota.passedOver() && meter.claimedSlots() == 0
-          ? Deadlines.inTurn(laneMs)
+          ? Deadlines.inTurn(laneMs, pool.load().due(lane) >= rules.cap() - Shares.ROUNDING)
           : Deadlines.borrowing(laneMs);
     }
     // What cannot be squeezed lies unevenly on a lane's shards, and must not hold the rest up.

@@ -47,6 +47,7 @@ public final class PoolLoad {
   private final BitSet atLimit = new BitSet();
   private final boolean full;
   private final long grabbingLanes;
+  private final int[] longGrabbers;
   private final boolean anyOverDue;
   private final double commonLagMs;
   private final Shares duesOfAll;
@@ -129,6 +130,10 @@ public final class PoolLoad {
     commonLagMs = Math.max(0, Arrays.stream(withheld).sum() * DRIFT_FADES_MS / Math.max(1, slots));
     full = given.usable(Lane.ROOT) >= capacity;
     grabbingLanes = Arrays.stream(lanes).filter(LaneLoad::grabs).count();
+    longGrabbers =
+        IntStream.range(0, lanes.length)
+            .filter(lane -> lanes[lane].grabs() && !lanes[lane].brief)
+            .toArray();
     anyOverDue = IntStream.range(0, lanes.length).anyMatch(this::overDue);
     shares = new double[lanes.length];
     Arrays.setAll(shares, lane -> apart.get(lane) ? allowed[lane] : given.share(lane));
@@ -414,6 +419,17 @@ public final class PoolLoad {
   /** Whether another lane might take what this one frees, and could not be made to return it. */
   boolean othersGrab(int lane) {
     return grabbingLanes > (of(lane).grabs() ? 1 : 0);
+  }
+
+  /**
+   * Whether a lane or group is due all of its cap, or of what may be {@code pinned}, and a lane
+   * outside it might take a slot that it frees for a long task that cannot be squeezed.
+   */
+  public boolean losesWhatItFrees(Lane limited, boolean pinned) {
+    return longGrabbers.length > 0
+        && (pinned ? atLimit(limited.id()) : due(limited.id()) >= limited.cap() - Shares.ROUNDING)
+        && Arrays.stream(longGrabbers)
+            .anyMatch(lane -> !Lane.within(tree.get(lane).path(), limited.path()));
   }
 
   boolean anyOverDue() {

@@ -432,7 +432,7 @@ public final class ScheduledPart {
       rules = LaneSettings.of(load.tree(), lane);
     }
     followed = load;
-    sureUse.follow(load, load.of(shard, lane));
+    sureUse.follow(load, load.of(shard, lane), rules.cap());
     order.follow(load, rules, loop.wallMs());
     allowance.follow(load, shard, lane, rules.shards(), pool.sureShares().of(lane), loop.wallMs());
   }

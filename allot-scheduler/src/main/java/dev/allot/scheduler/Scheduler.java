@@ -146,8 +146,11 @@ public final class Scheduler {
     return lanePart.tick(topUps);
   }
 
-  /** Starts all that can start now. Answers how soon more could with no news, or 0. */
-  public long round(List<Offer> offers, Outbox outbox) {
+  /**
+   * Starts all that can start now. Answers how soon more could with no news, or 0. It takes the
+   * offers once the lane parts are up to date.
+   */
+  public long round(Supplier<List<Offer>> offered, Outbox outbox) {
     againInMs = 0;
     waiting.clear();
     for (ScheduledPart lanePart : laneParts) {
@@ -158,6 +161,7 @@ public final class Scheduler {
     for (ScheduledPart lanePart : waiting) {
       guard.run(lanePart.shard(), () -> announce(lanePart, outbox));
     }
+    List<Offer> offers = offered.get();
     // An offer is from any peer at all, which would not do for a task that asks to be near others.
     push(Backlog.Line::near);
     offers.forEach(offer -> place(offer, outbox));

@@ -1,6 +1,7 @@
 package dev.allot.scheduler;
 
 import com.google.common.collect.Multiset;
+import dev.allot.lane.Lane;
 import dev.allot.task.Shape;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +19,8 @@ final class SureUse {
   private final Scheduler pool;
 
   private double siblingsUse;
+  private int cap = Lane.NO_CAP;
+  private double mostScarcity = 1;
   private long sureAgainAtMs = Long.MIN_VALUE;
   private long overSinceMs = Long.MAX_VALUE;
   private long inDoubtAgainAtMs = Long.MIN_VALUE;
@@ -29,7 +32,12 @@ final class SureUse {
     this.pool = pool;
   }
 
-  void follow(PoolLoad load, @Nullable LanePartLoad echo) {
+  void follow(PoolLoad load, @Nullable LanePartLoad echo, int cap) {
+    this.cap = cap;
+    mostScarcity = 1;
+    for (Shape shape : load.of(lane).special.keySet()) {
+      mostScarcity = Math.max(mostScarcity, pool.ring().fit(shape).scarcity());
+    }
     siblingsUse = Math.max(0, load.of(lane).sureUse - (echo == null ? 0 : echo.sureUse()));
   }
 
@@ -39,8 +47,12 @@ final class SureUse {
       return;
     }
     overSinceMs = Math.min(overSinceMs, nowMs);
-    sureAgainAtMs = nowMs + SURE_AGAIN_AFTER_MS;
-    if (nowMs - overSinceMs >= STALE_MS) {
+    // A lane stays over a cap only if that was lowered.
+    boolean lasts = nowMs - overSinceMs >= STALE_MS;
+    if (lasts || !capKeepsItWithin(mostScarcity)) {
+      sureAgainAtMs = nowMs + SURE_AGAIN_AFTER_MS;
+    }
+    if (lasts) {
       inDoubtAgainAtMs = sureAgainAtMs;
     }
   }
@@ -54,8 +66,14 @@ final class SureUse {
     double more = slots * fit.scarcity();
     double use = own() + more;
     return within(nowMs)
-        && siblingsUse + use <= pool.sureShares().of(lane)
-        && use <= allowance.mostOfSureShare(more);
+        && (capKeepsItWithin(Math.max(mostScarcity, fit.scarcity()))
+            || (siblingsUse + use <= pool.sureShares().of(lane)
+                && use <= allowance.mostOfSureShare(more)));
+  }
+
+  /** Gossip counts a permit twice while it moves between shards, and is not needed then. */
+  private boolean capKeepsItWithin(double scarcity) {
+    return cap * scarcity <= pool.sureShares().of(lane);
   }
 
   /**

@@ -116,7 +116,7 @@ final class SchedulerRig implements Scheduler.Outbox {
   }
 
   void round(Offer... offers) {
-    scheduler.round(List.of(offers), this);
+    scheduler.round(() -> List.of(offers), this);
   }
 
   @Override
