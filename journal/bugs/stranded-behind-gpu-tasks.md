@@ -18,7 +18,7 @@
 
 **Why half a peer idles.** In the story of recheck-widths-1, each peer of 8 slots has one task of 1 slot, whose lane gets all 3 slots that it asks for. A second GPU task of 4 would stop that task, as GPU tasks are never slowed. For the 18.9 slots that the test asks, the small lane would have to fall to 1.3 of its 3, at equal weights. So 12 and 3 is the fair division, and the due of 21 that the status shows cannot be met. Letting wide GPU tasks take the borrowers' floor changed nothing: after 13 refusals the lane all but stops asking, probably because it earns only by the service that is given. The two open faults therefore pull opposite ways. Slowing a GPU task by one slot would mend both, but the manual promises not to.
 
-**A lane that wakes.** In 2 of 4 runs, a GPU lane that was due 11 of 12 slots woke, took 3 on each of its four shards, and left a lane that was due 1 with nothing. Each shard rounds its part of the sure share by itself. We made no try at this.
+**A lane that wakes.** In 2 of 4 runs, a GPU lane that was due 11 of 12 slots woke, took 3 on each of its four shards, and left a lane that was due 1 with nothing. Each shard rounds its part of the sure share by itself. We had no time to try a fix. `UnfairStoriesTest.aGpuLaneThatWakesLeavesTheLastSlotToALaneThatIsDueIt` is the expected failure.
 
 **One more cause is mended:** a capped lane's task was [stranded at a turn](one-shard-kept-its-lanes-turn.md).
 

@@ -10,6 +10,7 @@ import dev.allot.api.Lanes;
 import dev.allot.api.PoolStatus;
 import dev.allot.gateway.PoolApi;
 import dev.allot.sim.pool.SimulatedHost;
+import dev.allot.testkit.World;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -95,6 +96,21 @@ class UnfairStoriesTest {
     stage.world.runForMs(55_000);
 
     assertThat(stage.slotsUsed(40_000, "gpu")).isGreaterThan(0.9 * 21);
+  }
+
+  @Test
+  @ExpectedToFail("each of a waking lane's shards rounds its part of the sure share up")
+  void aGpuLaneThatWakesLeavesTheLastSlotToALaneThatIsDueIt() {
+    Map<String, Lanes.Node> lanes = Map.of("train", lane(11), "eval", lane(1));
+    for (int seed = 1; seed <= 8; seed++) {
+      Stage stage = new Stage(new World(seed), 8, lanes, _ -> {}, peers(3, 4, "gpu"));
+      stage.submit(1_500, sleep("eval", 2_000));
+      stage.world.runForMs(4_700);
+      stage.submit(40, sleep("train", 900_000, 0, 1, "gpu"));
+      stage.world.runForMs(200_000);
+
+      assertThat(stage.slotsUsed(180_000, "eval")).isCloseTo(1, withinPercentage(5));
+    }
   }
 
   @Test
